@@ -1,0 +1,1 @@
+// Lets a module that has no source file yet link.

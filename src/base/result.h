@@ -1,0 +1,33 @@
+// Expected failures (bad input, an unreachable peer, a full disk) are returned. Bugs use SITELOG_CHECK.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+#include <string>
+#include <tl/expected.hpp>
+#include <type_traits>
+#include <utility>
+
+namespace sitelog {
+
+struct Error {
+  std::string message;
+};
+
+template <class Value = void>
+using Result = tl::expected<Value, Error>;
+
+template <class... Arguments>
+tl::unexpected<Error> make_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return tl::unexpected(Error{fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+// For start-up and command-line code, where main() prints the message and exits with status 1.
+template <class Value>
+Value get_or_throw(Result<Value> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  if constexpr (!std::is_void_v<Value>) return std::move(*result);
+}
+
+}  // namespace sitelog

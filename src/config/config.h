@@ -1,0 +1,137 @@
+// The cluster's TOML file, parsed. docs/configuration.md describes each key.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/types.h"
+
+namespace sitelog::config {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+inline constexpr std::string_view kDefaultRule = "ANY 2 OF standbys AND ANY 1 OF remote";
+
+// Addresses are "host:port" strings. A process listens on the addresses that it advertises.
+struct ProcessConfig {
+  std::string name;
+  std::string site;
+  std::string peer_address;    // Replication, control messages and administrative calls.
+  std::string client_address;  // RESP; Sentinel discovery on a monitor.
+  std::string http_address;    // Metrics and health; empty disables them.
+  // Maps an advertised address to the address that this process dials instead (NAT, the link emulator).
+  std::map<std::string, std::string, std::less<>> routes;
+
+  const std::string& resolve_route(const std::string& address) const {
+    const auto route = routes.find(address);
+    return route == routes.end() ? address : route->second;
+  }
+};
+
+struct NodeConfig : ProcessConfig {
+  std::filesystem::path data_directory;
+  AckLevel ack_level = AckLevel::kFlushed;
+  int priority = 0;  // Among otherwise equal candidates, the highest becomes primary.
+};
+
+struct EtcdConfig {
+  std::vector<std::string> endpoints;  // "host:port" of each member's client listener.
+  std::string key_prefix = "/sitelog";
+};
+
+struct TimeoutConfig {
+  Duration heartbeat_interval = 100ms;
+  Duration failure_timeout = 5s;
+  Duration site_loss_timeout = 10s;
+  Duration commit_timeout = 10s;
+  Duration read_timeout = 1s;
+};
+
+struct ReplicationConfig {
+  // Log that a node may hold, or have requested, beyond its flushed LSN.
+  std::uint64_t window_bytes = 32 * kMiB;
+  // Log that the primary may hold beyond its commit LSN.
+  std::uint64_t max_uncommitted_bytes = 32 * kMiB;
+  // A standby that lags by more fetches from a peer in its site and stops being a voter.
+  std::uint64_t max_voter_lag_bytes = 256 * kMiB;
+  // Bytes per second for a catch-up that commits are not waiting for.
+  std::uint64_t catch_up_rate = 600 * kMiB;
+  // Flow control limits the log to `guaranteed_rate` bytes per second while the spare standby lags by more
+  // than `max_spare_lag_bytes`, or the best remote standby's replay by more than `max_replay_lag_bytes`.
+  bool flow_control = true;
+  std::uint64_t guaranteed_rate = 100 * kMiB;
+  std::uint64_t max_spare_lag_bytes = 128 * kMiB;
+  std::uint64_t max_replay_lag_bytes = 1 * kGiB;
+  // Sends the log to each remote site once; one standby there forwards it to the others.
+  bool relay = false;
+  unsigned cross_site_connection_count = 1;
+  std::string congestion_control;  // Empty selects the kernel's default.
+  bool compression = false;
+};
+
+enum class PayloadStorage : std::uint8_t { kBlob, kLog };
+
+struct StorageConfig {
+  PayloadStorage payload_storage = PayloadStorage::kBlob;
+  std::optional<Duration> payload_retention;  // Unset keeps payloads forever.
+  std::uint64_t segment_bytes = 64 * kMiB;
+  std::uint64_t min_log_bytes = 1 * kGiB;     // Kept for LOG.READ even when every member has it.
+  std::uint64_t max_log_bytes = 64 * kGiB;    // Cap on the log that is kept for an absent member.
+  std::uint64_t min_free_bytes = 512 * kMiB;  // With less free disk space, a node accepts no more log.
+  std::uint64_t memory_bytes = 2 * kGiB;      // Caches, write buffers and the tail together.
+};
+
+struct ClientConfig {
+  unsigned io_thread_count = 2;
+  unsigned max_connection_count = 16384;
+};
+
+// Certificates are `<directory>/<process name>.crt` and `.key`, signed by `<directory>/ca.crt`.
+// Administrative commands use the name "admin".
+struct TlsConfig {
+  std::filesystem::path directory;
+};
+
+enum class Role : std::uint8_t { kRead, kWrite, kAdmin };  // Each role includes the ones before it.
+
+struct UserConfig {
+  std::string name;
+  Role role = Role::kRead;
+  std::filesystem::path password_file;
+};
+
+struct Config {
+  // `sitelog init` copies the rules and the members into the cluster record, which then decides.
+  std::string rule{kDefaultRule};
+  std::string site_loss_rule;  // Empty never weakens the rule.
+  std::string preferred_site;  // Defaults to the first node's site.
+  std::vector<NodeConfig> nodes;
+  std::vector<ProcessConfig> monitors;
+  EtcdConfig etcd;
+  TimeoutConfig timeouts;
+  ReplicationConfig replication;
+  StorageConfig storage;
+  ClientConfig clients;
+  std::optional<TlsConfig> tls;
+  std::vector<UserConfig> users;
+  bool insecure = false;  // Permits non-loopback addresses without TLS and authentication.
+
+  Result<const NodeConfig*> find_node(std::string_view name) const;
+  Result<const ProcessConfig*> find_monitor(std::string_view name) const;
+};
+
+// Errors name the file, line and key. Relative paths are resolved against the file's directory.
+Result<Config> load_config(const std::filesystem::path& path);
+
+// Returns TOML that load_config reads back as `config`. Omits keys that have their default value.
+std::string format_config(const Config& config);
+
+}  // namespace sitelog::config

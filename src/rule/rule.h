@@ -1,0 +1,70 @@
+// The commit rule: a monotone formula over sets of standbys. Pure and immutable.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/types.h"
+
+namespace sitelog::rule {
+
+inline constexpr std::size_t kMaxMemberCount = 64;
+
+// Bit i stands for the member with index i.
+using NodeSet = std::uint64_t;
+constexpr NodeSet make_node_set(std::size_t member_index) { return NodeSet{1} << member_index; }
+constexpr bool contains(NodeSet nodes, std::size_t member_index) { return (nodes >> member_index & 1U) != 0; }
+
+struct Member {
+  std::string name;
+  std::string site;
+  AckLevel ack_level = AckLevel::kFlushed;
+};
+
+// The log prefixes that one standby has acknowledged.
+struct AckedLsns {
+  Lsn received_lsn;
+  Lsn flushed_lsn;
+  Lsn replayed_lsn;
+};
+
+// A rule whose groups are resolved against a member list. Groups never include the primary.
+class Rule {
+ public:
+  // Fails with a message that points at the token if `text` is malformed, names an unknown node or site,
+  // or cannot be satisfied under any choice of primary.
+  static Result<Rule> parse(std::string_view text, std::vector<Member> members);
+
+  // Returns the highest LSN at which the rule holds over `voters`, or 0 if they cannot satisfy it.
+  // `acked_lsns` is indexed by member. Does not allocate.
+  Lsn compute_quorum_lsn(std::size_t primary_index, NodeSet voters,
+                         std::span<const AckedLsns> acked_lsns) const;
+
+  // Whether the rule holds when exactly `standbys` have acknowledged at every level.
+  bool is_satisfied(std::size_t primary_index, NodeSet standbys) const;
+
+  // Whether every commit set (the primary plus a subset of `voters` that satisfies the rule) contains one
+  // of `reporters`, the nodes that answered a fence and are not suspect.
+  bool has_recovery_quorum(std::size_t primary_index, NodeSet voters, NodeSet reporters) const;
+
+  // Names the clauses that `standbys` leave unmet and the nodes that they lack. Empty if the rule holds.
+  std::string describe_unmet_clauses(std::size_t primary_index, NodeSet standbys) const;
+
+  // Whether any clause has `AT level`.
+  bool has_clause_at(AckLevel level) const;
+
+  const std::vector<Member>& get_members() const;
+  std::string format() const;  // Canonical text.
+
+ private:
+  struct Formula;
+  explicit Rule(std::shared_ptr<const Formula> formula) : formula_(std::move(formula)) {}
+  std::shared_ptr<const Formula> formula_;
+};
+
+}  // namespace sitelog::rule

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "config/config.h"
+#include "node/client/client_metrics.h"
+#include "protocol/serving_state.h"
+
+namespace sitelog::log {
+class Log;
+}
+
+namespace sitelog::store {
+class Database;
+class Transaction;
+}  // namespace sitelog::store
+
+namespace sitelog::node {
+
+class PrimaryPort;
+
+// Everything between a client socket and the log: I/O threads that parse, read and reply, a worker pool for
+// reads that block, and the executor, which runs on the core thread.
+//
+// Unless its comment says otherwise, a method must be called on the core thread. No method calls the
+// PrimaryPort or writes to the tail before it returns, so each may be called from the protocol state machine.
+class ClientService {
+ public:
+  // Listens on `node.client_address` and starts the threads; throws if that fails. Until the first
+  // set_serving_state, reads and writes are refused. All arguments must outlive this object.
+  ClientService(const config::Config& config, const config::NodeConfig& node, asio::io_context& core_context,
+                store::Database& database, log::Log& log, PrimaryPort& primary_port);
+
+  // Closes the listener and every connection, and joins the threads. Call it on the core thread or while
+  // `core_context` is not running. Handlers that remain queued in `core_context` do nothing.
+  ~ClientService();
+
+  // When `state` ends a primacy (is_primary is false, or the epoch differs), the executor never again touches
+  // the tail or the port for that epoch, and the commit progress is reset.
+  void set_serving_state(std::shared_ptr<const protocol::ServingState> state);
+
+  // Call it after Database::set_commit_lsn, on a standby too. `progress` belongs to the last ServingState, so
+  // in a new epoch call set_serving_state first.
+  void set_commit_progress(protocol::CommitProgress progress);
+
+  // Completes every read barrier whose number is at most `sequence`.
+  void complete_barrier(std::uint64_t sequence);
+
+  // Retries the writes that wait for write budget or for space in the tail.
+  void resume_writes();
+
+  // Any thread. Call it when the database's visible LSN advanced or the applier freed space in the tail.
+  // It costs a few atomic loads unless a request waits.
+  void notify_visible_lsn();
+
+  // Queues `body` as one transaction that no client waits for. It is dropped if this node is not the primary
+  // or refuses writes when its turn comes.
+  void submit_internal_transaction(std::function<void(store::Transaction&)> body);
+
+  // Any thread.
+  ClientMetrics get_metrics() const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace sitelog::node

@@ -1,0 +1,98 @@
+// One node's copy of the replicated log. docs/log-format.md describes the files and their recovery.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <vector>
+
+#include "log/file_system.h"
+#include "log/frame.h"
+#include "log/log_types.h"
+
+namespace sitelog::log {
+
+// Starts no threads and reads no clocks: LogWriter, or a simulator, calls flush and prepare_segment.
+// One owner thread calls append and truncate. All other functions are thread-safe.
+//
+// Invariant: start LSN <= flushed LSN <= end LSN, and each is a frame boundary.
+class Log {
+ public:
+  // Blocks trim for as long as a copy exists. May outlive the log.
+  using Pin = std::shared_ptr<const void>;
+  // Returns true to keep the segment [start_lsn, end_lsn).
+  using KeepPredicate = std::function<bool(Lsn start_lsn, Lsn end_lsn)>;
+
+  // Creates or recovers the log in `directory`. Verifies it from the segment that holds the byte before
+  // `scan_from_lsn`, drops everything after the first invalid frame, and makes the rest durable.
+  //
+  // `directory` may hold synced copies of a peer's segments under their original names, the last one cut
+  // at any frame boundary. `file_system` must outlive the log.
+  static Result<std::unique_ptr<Log>> open(FileSystem& file_system, const std::filesystem::path& directory,
+                                           const LogOptions& options, Lsn scan_from_lsn);
+  ~Log();  // Does not flush.
+
+  const OpenReport& get_open_report() const;
+  // Every later open reports a loss again, so that a crash cannot hide it, until this is called. Call it
+  // once the node is durably suspect.
+  Result<> acknowledge_data_loss();
+
+  Lsn get_start_lsn() const;  // The log is contiguous from here to the end.
+  Lsn get_end_lsn() const;
+  Lsn get_flushed_lsn() const;
+
+  // Requires frame.get_lsn() == get_end_lsn(). Never waits for the disk.
+  void append(Frame frame);
+  // Durably discards the log from `lsn`, after waiting for a write in flight. Does nothing if `lsn` is at
+  // or beyond the end. Refuses an LSN that is below the start or inside a frame. After a disk error, every
+  // flush fails until a retry succeeds.
+  Result<> truncate(Lsn lsn);
+
+  // Writes and syncs everything that was appended before the call. An error, such as a full disk, loses
+  // nothing: call again later. A failed sync is fatal (see File::sync).
+  Result<FlushCompletion> flush();
+  // Returns false if the log was truncated after `completion`. On the owner thread, get_flushed_lsn() is
+  // never stale and can be used instead.
+  bool is_current(const FlushCompletion& completion) const;
+  // Blocks until there is something to flush. Returns false if `stop_token` is triggered first.
+  bool wait_for_unflushed_frames(const std::stop_token& stop_token);
+  // Creates the next segment's file in advance. Optional: otherwise flush does it when it needs one.
+  Result<> prepare_segment();
+  bool has_prepared_segment() const;
+
+  // The read functions for frames start at the frame boundary `from_lsn`, include unflushed frames, and
+  // return at most `max_bytes`, except that the first frame is returned whatever its size. They may return
+  // less than is available, and return nothing at the end LSN.
+  //
+  // Never waits for the disk. Returns nothing if no cached frame starts at `from_lsn`.
+  std::vector<Frame> read_cached_frames(Lsn from_lsn, std::size_t max_bytes) const;
+  // Blocks, and verifies checksums. `from_lsn` must come from a frame or a peer; for a client's LSN use
+  // find_frame first.
+  Result<std::vector<Frame>> read_frames(Lsn from_lsn, std::size_t max_bytes) const;
+  // Blocks. Returns the verified frame with get_lsn() <= lsn < get_end_lsn(), or an error if there is none.
+  // For a Position, pass the LSN of the byte before it. Also reads segments that trim kept.
+  Result<Frame> find_frame(Lsn lsn) const;
+  // Blocks. Returns bytes that lie within one frame, also from segments that trim kept. Verifies no
+  // checksum: store one beside the address.
+  Result<SharedBytes> read_bytes(Lsn lsn, std::size_t byte_count) const;
+  // Blocks. Hashes the verified bytes in [from_lsn, to_lsn); segment boundaries do not affect the result.
+  Result<std::uint64_t> compute_digest(Lsn from_lsn, Lsn to_lsn) const;
+
+  // Blocks. Removes each segment that ends at or below `below_lsn`, unless `should_keep` returns true for
+  // it. Never removes the last flushed frame. Does nothing while the log is pinned.
+  Result<> trim(Lsn below_lsn, const KeepPredicate& should_keep = {});
+  // Waits for a trim in progress. While the pin exists, paths from list_segments stay valid.
+  [[nodiscard]] Pin pin_segments();
+  // Returns all segments that hold flushed frames, kept ones included, in LSN order.
+  std::vector<SegmentInfo> list_segments() const;
+
+ private:
+  struct State;
+  explicit Log(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sitelog::log

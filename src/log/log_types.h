@@ -1,0 +1,51 @@
+// Options and reports of Log.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "base/types.h"
+
+namespace sitelog::log {
+
+struct LogOptions {
+  // The preallocated size of a segment. Frames never span segments, so a large frame extends its file.
+  std::uint64_t segment_bytes = 64 * kMiB;
+  // The most that is written between two syncs, and so the window that a power loss can tear. A multiple
+  // of kBlockBytes.
+  std::uint64_t max_write_bytes = 2 * kMiB;
+  // Flushed frames that stay in memory. Unflushed frames always do; the caller bounds those.
+  std::uint64_t cache_bytes = 64 * kMiB;
+  std::size_t max_open_segment_count = 128;
+};
+
+enum class LogCondition : std::uint8_t {
+  kClean,
+  kTornTail,            // A write that never completed was dropped. Nothing that was flushed is lost.
+  kDamaged,             // Flushed log is lost. The valid prefix is kept.
+  kEndsBelowScanStart,  // The valid prefix is kept. Without one, the log is empty at scan_from_lsn.
+};
+
+struct OpenReport {
+  LogCondition condition = LogCondition::kClean;
+  std::string detail;     // For operators; empty if the log is clean.
+  Position end_position;  // The epoch is that of the last frame, or 0 if the scan saw no frame.
+  Lsn max_commit_lsn;     // The highest in the scanned frames. It may exceed the end after damage.
+
+  bool has_lost_data() const { return condition > LogCondition::kTornTail; }
+};
+
+struct FlushCompletion {
+  Lsn flushed_lsn;
+  std::uint64_t truncation_count = 0;  // See Log::is_current.
+};
+
+// The first `end_lsn - start_lsn` bytes of the file are its flushed frames; a copy needs only those.
+struct SegmentInfo {
+  Lsn start_lsn;
+  Lsn end_lsn;
+  std::filesystem::path path;
+};
+
+}  // namespace sitelog::log

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <stdexcept>
+
+#include "log/file_system.h"
+
+namespace sitelog::test_support {
+
+// Thrown where a real process would end. Catch it, destroy the objects that use the file system, and
+// construct them again.
+struct SimulatedCrash : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// An in-memory disk whose faults depend only on the seed. Thread-safe. To simulate a killed process,
+// destroy its objects without calling lose_power: unsynced writes then stay visible, and unsynced.
+class SimulatedFileSystem final : public log::FileSystem {
+ public:
+  explicit SimulatedFileSystem(std::uint64_t seed = 0);
+  // A copy is an independent disk with the same synced and unsynced state. No file of the assignment's
+  // target may be open.
+  SimulatedFileSystem(const SimulatedFileSystem& other);
+  SimulatedFileSystem& operator=(const SimulatedFileSystem& other);
+  ~SimulatedFileSystem() override;
+
+  // Keeps a random subset of the unsynced sectors, size changes and directory changes, and cancels a
+  // scheduled crash. Files that are open must not be used afterwards.
+  void lose_power();
+  // After `operation_count` more modifying operations, the next one loses power and throws SimulatedCrash.
+  void schedule_power_loss(std::uint64_t operation_count);
+  // The same, but only the process ends: unsynced changes stay.
+  void schedule_process_crash(std::uint64_t operation_count);
+  // The next File::sync drops a random subset of the file's unsynced sectors and throws SimulatedCrash.
+  void fail_next_sync();
+  void cancel_scheduled_faults();
+  // While the disk is full, creating or extending a file fails, possibly after a partial write.
+  void set_disk_full(bool is_full);
+  // Durably inverts bit `bit_index` of the byte at `offset`.
+  void flip_bit(const std::filesystem::path& path, std::uint64_t offset, unsigned bit_index = 0);
+
+  std::uint64_t get_operation_count() const;  // Modifying operations so far.
+  std::uint64_t get_read_byte_count() const;
+  std::size_t get_open_file_count() const;
+
+  Result<std::shared_ptr<log::File>> open_file(const std::filesystem::path& path, log::OpenMode mode,
+                                               log::Caching caching) override;
+  Result<bool> has_file(const std::filesystem::path& path) override;
+  Result<> rename_file(const std::filesystem::path& old_path, const std::filesystem::path& new_path) override;
+  Result<> remove_file(const std::filesystem::path& path) override;
+  Result<> create_directory(const std::filesystem::path& directory) override;
+  Result<std::vector<std::string>> list_directory(const std::filesystem::path& directory) override;
+  Result<> sync_directory(const std::filesystem::path& directory) override;
+
+ private:
+  struct Disk;
+  class SimulatedFile;
+
+  std::shared_ptr<Disk> disk_;
+};
+
+}  // namespace sitelog::test_support

@@ -1,0 +1,152 @@
+#include "net/stream.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509.h>
+
+#include <array>
+
+namespace sitelog::net {
+namespace {
+
+constexpr std::size_t kMaxTlsRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+
+class TlsErrorCategory final : public std::error_category {
+ public:
+  const char* name() const noexcept override { return "tls"; }
+  std::string message(int code) const override {
+    const char* reason = ERR_reason_error_string(static_cast<unsigned>(code));
+    return fmt::format("TLS: {}", reason != nullptr ? reason : "unknown error");
+  }
+};
+const TlsErrorCategory kTlsErrorCategory;
+
+// Returns the plaintext of the next TLS record: the bytes of `buffers` after the first `offset`.
+// Copies only if the record spans several buffers.
+asio::const_buffer gather_record(std::span<const asio::const_buffer> buffers, std::size_t offset) {
+  thread_local std::array<char, kMaxTlsRecordBytes> record;
+  std::size_t record_size = 0;
+  for (const asio::const_buffer& buffer : buffers) {
+    const asio::const_buffer rest = buffer + offset;
+    offset -= buffer.size() - rest.size();
+    if (record_size == 0 && (rest.size() >= record.size() || &buffer == &buffers.back())) {
+      return asio::buffer(rest, record.size());
+    }
+    record_size += asio::buffer_copy(asio::buffer(record) + record_size, rest);
+    if (record_size == record.size()) break;
+  }
+  return asio::buffer(record, record_size);
+}
+
+}  // namespace
+
+bool is_tls_error(const asio::error_code& error) { return error.category() == kTlsErrorCategory; }
+
+Stream::Stream(Socket socket, TlsContext* tls, Side side) : socket_(std::move(socket)) {
+  asio::error_code ignored;  // These fail only on a broken socket, which the first read reports.
+  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  socket_.non_blocking(true, ignored);
+  if (tls == nullptr) return;
+  tls_session_ = tls->create_session();
+  SSL_set_fd(tls_session_.get(), socket_.native_handle());
+  (side == Side::kClient ? SSL_set_connect_state : SSL_set_accept_state)(tls_session_.get());
+}
+
+void Stream::continue_handshake(asio::error_code& error) {
+  error.clear();
+  if (!tls_session_ || !begin_tls_call(error)) return;
+  const int result = SSL_do_handshake(tls_session_.get());
+  if (result != 1) error = translate_tls_result(result, Direction::kRead);
+}
+
+std::size_t Stream::read_some(asio::mutable_buffer buffer, asio::error_code& error) {
+  if (!tls_session_) return socket_.read_some(buffer, error);
+  if (!begin_tls_call(error)) return 0;
+  std::size_t total_count = 0;
+  while (total_count < buffer.size() && (total_count == 0 || has_buffered_input())) {
+    const asio::mutable_buffer rest = buffer + total_count;
+    std::size_t byte_count = 0;
+    const int result = SSL_read_ex(tls_session_.get(), rest.data(), rest.size(), &byte_count);
+    if (result != 1) {
+      // After some data, the next call reports the error.
+      if (const auto failure = translate_tls_result(result, Direction::kRead); total_count == 0)
+        error = failure;
+      break;
+    }
+    total_count += byte_count;
+  }
+  return total_count;
+}
+
+std::size_t Stream::write_some(std::span<const asio::const_buffer> buffers, asio::error_code& error) {
+  if (!tls_session_) return socket_.write_some(buffers, error);
+  if (!begin_tls_call(error)) return 0;
+  std::size_t total_count = 0;
+  while (true) {
+    const asio::const_buffer record = gather_record(buffers, total_count);
+    if (record.size() == 0) break;
+    std::size_t byte_count = 0;
+    const int result = SSL_write_ex(tls_session_.get(), record.data(), record.size(), &byte_count);
+    if (result != 1) {
+      if (const auto failure = translate_tls_result(result, Direction::kWrite); total_count == 0)
+        error = failure;
+      break;
+    }
+    total_count += byte_count;
+  }
+  return total_count;
+}
+
+bool Stream::has_buffered_input() const { return tls_session_ && SSL_has_pending(tls_session_.get()) == 1; }
+
+std::string Stream::get_certificate_name() const {
+  const X509* certificate = tls_session_ ? SSL_get0_peer_certificate(tls_session_.get()) : nullptr;
+  if (certificate == nullptr) return {};
+  std::array<char, 256> name{};
+  const int size =
+      X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
+  return {name.data(), static_cast<std::size_t>(std::max(size, 0))};
+}
+
+void Stream::move_to_context(asio::io_context& io_context) {
+  asio::error_code error;  // On failure the socket is closed, which the next operation reports.
+  const auto protocol = socket_.local_endpoint(error).protocol();
+  Socket socket(io_context);
+  if (!error) socket.assign(protocol, socket_.release(error), error);
+  socket.non_blocking(true, error);
+  socket_ = std::move(socket);
+}
+
+void Stream::close() {
+  asio::error_code ignored;
+  socket_.close(ignored);
+}
+
+// OpenSSL keeps the descriptor's number, which another socket may have been given after close().
+bool Stream::begin_tls_call(asio::error_code& error) {
+  ERR_clear_error();
+  errno = 0;
+  error = socket_.is_open() ? asio::error_code{} : asio::error::bad_descriptor;
+  return !error;
+}
+
+asio::error_code Stream::translate_tls_result(int result, Direction direction) {
+  const int system_error = errno;
+  switch (const int status = SSL_get_error(tls_session_.get(), result)) {
+    case SSL_ERROR_WANT_READ:
+    case SSL_ERROR_WANT_WRITE:
+      if (direction == Direction::kRead) {
+        read_wait_type_ = status == SSL_ERROR_WANT_READ ? Socket::wait_read : Socket::wait_write;
+      }
+      return asio::error::would_block;
+    case SSL_ERROR_ZERO_RETURN:
+      return asio::error::eof;
+    case SSL_ERROR_SYSCALL:
+      if (system_error == 0) return asio::error::eof;
+      return {system_error, asio::system_category()};
+    default:
+      return {static_cast<int>(ERR_get_error()), kTlsErrorCategory};
+  }
+}
+
+}  // namespace sitelog::net

@@ -1,0 +1,63 @@
+// TLS 1.3 contexts over the certificate directory of config::TlsConfig.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "config/config.h"
+
+namespace sitelog::net {
+
+inline constexpr std::string_view kAdminName = "admin";
+inline constexpr std::string_view kAuthorityName = "ca";
+inline constexpr std::string_view kEtcdName = "etcd";
+
+std::filesystem::path get_certificate_path(const config::TlsConfig& tls, std::string_view name);
+std::filesystem::path get_key_path(const config::TlsConfig& tls, std::string_view name);
+
+// Returns and clears this thread's OpenSSL error.
+std::string take_tls_error();
+
+enum class TlsMode : std::uint8_t {
+  kMutual,  // Peers and administrative calls: both sides present a certificate.
+  kServer,  // RESP listeners: presents a certificate and asks for none.
+  kClient,  // RESP clients: verifies the server against the CA and presents nothing.
+};
+
+struct TlsSessionDeleter {
+  void operator()(SSL* session) const;
+};
+using TlsSession = std::unique_ptr<SSL, TlsSessionDeleter>;
+
+// Thread-safe. New sessions use the current files; established sessions are not affected by a reload.
+class TlsContext {
+ public:
+  // Returns nullptr if `tls` is unset. `name` selects the certificate, and is unused in TlsMode::kClient.
+  static Result<std::shared_ptr<TlsContext>> create(const std::optional<config::TlsConfig>& tls, TlsMode mode,
+                                                    std::string_view name = {});
+
+  // Reloads the files first if they have changed. Keeps the previous ones while the new ones are invalid.
+  TlsSession create_session();
+
+ private:
+  TlsContext(config::TlsConfig tls, TlsMode mode, std::string_view name);
+  std::vector<std::filesystem::file_time_type> read_modification_times() const;
+  Result<> reload_if_changed();
+
+  const config::TlsConfig tls_;
+  const TlsMode mode_;
+  const std::string name_;
+  std::mutex mutex_;  // Guards the members below.
+  std::vector<std::filesystem::file_time_type> modification_times_;
+  std::shared_ptr<SSL_CTX> context_;
+};
+
+}  // namespace sitelog::net

@@ -1,0 +1,79 @@
+// Sessions between named processes, and the server side of administrative calls, on one port.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/shared_bytes.h"
+#include "config/config.h"
+
+namespace sitelog::net {
+
+inline constexpr std::size_t kMaxMessageBytes = 8 * kMiB;
+inline constexpr std::size_t kMaxBulkBytes = 32 * kMiB;
+inline constexpr std::size_t kMaxRpcBytes = 64 * kMiB;
+
+struct PeerConfig {
+  std::string name;
+  std::string peer_address;  // As advertised; the transport applies ProcessConfig::routes.
+  bool is_cross_site = false;
+  bool needs_bulk = false;
+  bool operator==(const PeerConfig&) const = default;
+};
+
+enum class PeerState : std::uint8_t {
+  kDisconnected,  // The initial state, which is not reported.
+  kConnected,     // Both directions work.
+  kRefused,       // The host refused, reset or closed the last connection before the handshake finished.
+};
+
+// Sends the response to one call. Call it at most once, from any thread, even after the transport is gone.
+using RpcResponder = std::function<void(SharedBytes response)>;
+
+// Called on the io_context's thread, never from within a call to the Transport. A callback may call any
+// method of the Transport, but must not destroy it.
+class TransportHandler {
+ public:
+  virtual ~TransportHandler() = default;
+  // `bytes` is valid during the call only.
+  virtual void on_message(const std::string& peer, std::string_view bytes) = 0;
+  // `bytes` keeps a receive buffer of about 2 MiB alive, which it shares with the neighbouring bulks.
+  virtual void on_bulk(const std::string& peer, std::uint64_t stream_id, SharedBytes bytes) = 0;
+  // Reports changes only. Messages and bulks arrive only while the state is kConnected.
+  virtual void on_peer_state(const std::string& peer, PeerState state) = 0;
+  // Under TLS, `caller` is the name in the caller's certificate; without TLS, the name that it claims.
+  virtual void on_rpc(const std::string& caller, SharedBytes request, RpcResponder respond) = 0;
+};
+
+// Not thread-safe: use and destroy it on the io_context's thread (or while that does not run). No callback
+// runs after the destructor, which closes the port and every connection.
+//
+// Within one session, messages arrive in order, and so do bulks, but the two may overtake each other. If
+// anything that was sent in state kConnected is lost, both sides leave that state.
+class Transport {
+ public:
+  // Listens on `self.peer_address`. `io_context` and `handler` must outlive the transport.
+  static Result<std::unique_ptr<Transport>> create(asio::io_context& io_context, const config::Config& config,
+                                                   const config::ProcessConfig& self,
+                                                   TransportHandler& handler);
+  virtual ~Transport() = default;
+
+  // Replaces the set of peers, ignoring this process's own name. A session needs each side to list the other.
+  // Unchanged peers keep their sessions. A removed or changed peer is reported as kDisconnected.
+  virtual void set_peers(const std::vector<PeerConfig>& peers) = 0;
+
+  // Both write to the socket at once and never block. They drop the data unless `peer` is connected.
+  virtual void send_message(std::string_view peer, std::string_view bytes) = 0;
+  // The peer receives the concatenation of `parts`, at most kMaxBulkBytes.
+  virtual void send_bulk(std::string_view peer, std::uint64_t stream_id,
+                         std::span<const SharedBytes> parts) = 0;
+};
+
+}  // namespace sitelog::net

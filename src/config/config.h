@@ -12,6 +12,7 @@
 
 #include "base/result.h"
 #include "base/types.h"
+#include "rule/rule.h"
 
 namespace sitelog::config {
 
@@ -19,6 +20,7 @@ using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 
 inline constexpr std::string_view kDefaultRule = "ANY 2 OF standbys AND ANY 1 OF remote";
+inline constexpr int kMaxPriority = 1000;
 
 // Addresses are "host:port" strings. A process listens on the addresses that it advertises.
 struct ProcessConfig {
@@ -126,6 +128,7 @@ struct Config {
 
   Result<const NodeConfig*> find_node(std::string_view name) const;
   Result<const ProcessConfig*> find_monitor(std::string_view name) const;
+  std::vector<rule::Member> get_rule_members() const;
 };
 
 // Errors name the file, line and key. Relative paths are resolved against the file's directory.

@@ -19,12 +19,25 @@ inline constexpr std::size_t kMaxMemberCount = 64;
 using NodeSet = std::uint64_t;
 constexpr NodeSet make_node_set(std::size_t member_index) { return NodeSet{1} << member_index; }
 constexpr bool contains(NodeSet nodes, std::size_t member_index) { return (nodes >> member_index & 1U) != 0; }
+constexpr NodeSet make_full_node_set(std::size_t member_count) {
+  return member_count == kMaxMemberCount ? ~NodeSet{0} : make_node_set(member_count) - 1;
+}
 
 struct Member {
   std::string name;
   std::string site;
   AckLevel ack_level = AckLevel::kFlushed;
 };
+
+inline constexpr std::size_t kMaxNameLength = 63;
+
+// Node and site names appear in rules, file names, certificates and metric labels. A valid one starts with an
+// ASCII letter or digit, continues with those, '-', '_' or '.', and has at most kMaxNameLength bytes.
+bool is_valid_name(std::string_view name);
+bool is_name_character(char character);
+
+std::vector<std::string> get_node_names(NodeSet nodes, std::span<const Member> members);
+std::string format_node_set(NodeSet nodes, std::span<const Member> members);  // Such as "dr1, dr2".
 
 // The log prefixes that one standby has acknowledged.
 struct AckedLsns {
@@ -57,6 +70,10 @@ class Rule {
 
   // Whether any clause has `AT level`.
   bool has_clause_at(AckLevel level) const;
+
+  // Whether exchanging the two members, as standbys, never changes whether the rule holds. May return false
+  // for members that are interchangeable only because a clause is redundant.
+  bool are_interchangeable(std::size_t left_index, std::size_t right_index) const;
 
   const std::vector<Member>& get_members() const;
   std::string format() const;  // Canonical text.

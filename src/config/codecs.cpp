@@ -1,0 +1,141 @@
+#include "config/codecs.h"
+
+#include <algorithm>
+#include <sstream>
+
+#include "config/address.h"
+#include "rule/rule.h"
+
+namespace sitelog::config {
+namespace {
+
+template <class Codec, class Value>
+Result<Value> check_range(const Codec& codec, Value value) {
+  if (value >= codec.minimum && value <= codec.maximum) return value;
+  return make_error("expected {} to {}, got {}", codec.encode(codec.minimum), codec.encode(codec.maximum),
+                    codec.encode(value));
+}
+
+}  // namespace
+
+tl::unexpected<Error> make_type_error(const toml::node& node, std::string_view expectation) {
+  std::ostringstream type_name;
+  type_name << node.type();
+  return make_error("expected {}, got a value of type {}", expectation, type_name.str());
+}
+
+Result<bool> BooleanCodec::decode(const toml::node& node) {
+  if (!node.is_boolean()) return make_type_error(node, "true or false, without quotes");
+  return node.as_boolean()->get();
+}
+
+std::string BooleanCodec::encode(bool value) { return fmt::to_string(value); }
+
+Result<std::int64_t> IntegerCodec::decode(const toml::node& node) const {
+  if (!node.is_integer()) return make_type_error(node, "an integer, without quotes");
+  return check_range(*this, node.as_integer()->get());
+}
+
+std::string IntegerCodec::encode(std::int64_t value) { return fmt::to_string(value); }
+
+Result<std::uint64_t> SizeCodec::decode(const toml::node& node) const {
+  if (const auto* integer = node.as_integer()) {
+    if (integer->get() < 0) return make_error("expected a size, got {}", integer->get());
+    return check_range(*this, static_cast<std::uint64_t>(integer->get()));
+  }
+  if (!node.is_string()) return make_type_error(node, R"(a size such as "64MiB")");
+  return parse_byte_count(node.as_string()->get()).and_then([this](std::uint64_t value) {
+    return check_range(*this, value);
+  });
+}
+
+std::string SizeCodec::encode(std::uint64_t byte_count) {
+  return StringCodec::encode(format_byte_count(byte_count));
+}
+
+Result<Duration> DurationCodec::decode(const toml::node& node) const {
+  if (!node.is_string()) return make_type_error(node, R"(a duration such as "5s")");
+  return parse_duration(node.as_string()->get()).and_then([this](Duration value) {
+    return check_range(*this, value);
+  });
+}
+
+std::string DurationCodec::encode(std::optional<Duration> duration) {
+  return StringCodec::encode(duration ? format_duration(*duration) : "");
+}
+
+Result<std::string> StringCodec::decode(const toml::node& node) const {
+  if (!node.is_string()) return make_type_error(node, "a string");
+  const std::string& text = node.as_string()->get();
+  if (text.find('\0') != std::string::npos) return make_error("the string contains a NUL character");
+  if (check_text == nullptr) return text;
+  return check_text(text).map([&] { return text; });
+}
+
+std::string StringCodec::encode(const std::string& text) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(toml::value<std::string>(text), toml::format_flags::allow_unicode_strings);
+  return stream.str();
+}
+
+Result<> check_name(std::string_view text) {
+  if (rule::is_valid_name(text)) return {};
+  return make_error(
+      R"(expected 1 to {} letters, digits, '-', '_' or '.', starting with a letter or digit; got "{}")",
+      rule::kMaxNameLength, make_printable(text));
+}
+
+Result<> check_address(std::string_view text) {
+  return parse_address(text).map([](const Address&) {});
+}
+
+Result<std::filesystem::path> PathCodec::decode(const toml::node& node) {
+  const Result<std::string> text = StringCodec{}.decode(node);
+  if (!text) return tl::unexpected(text.error());
+  if (text->empty()) return make_error("the path is empty");
+  return std::filesystem::absolute(*node.source().path).parent_path() / *text;
+}
+
+std::string PathCodec::encode(const std::filesystem::path& path) {
+  return StringCodec::encode(path.string());
+}
+
+Result<std::vector<std::string>> AddressListCodec::decode(const toml::node& node) {
+  if (!node.is_array()) return make_type_error(node, R"(an array such as ["host:2379"])");
+  std::vector<std::string> addresses;
+  for (const toml::node& element : *node.as_array()) {
+    const Result<std::string> address = kAddressCodec.decode(element);
+    if (!address) return tl::unexpected(address.error());
+    addresses.push_back(*address);
+  }
+  if (addresses.empty()) return make_error("expected at least one address");
+  return addresses;
+}
+
+std::string AddressListCodec::encode(const std::vector<std::string>& addresses) {
+  std::vector<std::string> elements;
+  std::ranges::transform(addresses, std::back_inserter(elements), StringCodec::encode);
+  return fmt::format("[{}]", fmt::join(elements, ", "));
+}
+
+Result<RouteCodec::Routes> RouteCodec::decode(const toml::node& node) {
+  if (!node.is_table()) return make_type_error(node, R"(a table such as { "host:7000" = "proxy:7000" })");
+  Routes routes;
+  for (const auto& [key, value] : *node.as_table()) {
+    if (const Result<> result = check_address(key.str()); !result) return tl::unexpected(result.error());
+    const Result<std::string> target = kAddressCodec.decode(value);
+    if (!target) return tl::unexpected(target.error());
+    routes.emplace(key.str(), *target);
+  }
+  return routes;
+}
+
+std::string RouteCodec::encode(const Routes& routes) {
+  std::vector<std::string> entries;
+  for (const auto& [address, target] : routes) {
+    entries.push_back(fmt::format("{} = {}", StringCodec::encode(address), StringCodec::encode(target)));
+  }
+  return fmt::format("{{ {} }}", fmt::join(entries, ", "));
+}
+
+}  // namespace sitelog::config

@@ -1,0 +1,113 @@
+// Every key of the configuration file. Loading and formatting both visit these tables.
+//
+// A visitor has:
+//   visit_key(name, field, codec, presence)  one value; the field's initializer is its default
+//   visit_table(name, field)                 [name], as a struct or an optional struct
+//   visit_tables(name, field)                [[name]], as a vector of structs
+#pragma once
+
+#include "config/codecs.h"
+#include "config/config.h"
+
+namespace sitelog::config {
+
+enum class Presence : std::uint8_t { kOptional, kRequired };
+
+template <class Visitor>
+void visit_keys(Visitor& visitor, ProcessConfig& process) {
+  visitor.visit_key("name", process.name, kNameCodec, Presence::kRequired);
+  visitor.visit_key("site", process.site, kNameCodec, Presence::kRequired);
+  visitor.visit_key("peer_address", process.peer_address, kAddressCodec, Presence::kRequired);
+  visitor.visit_key("client_address", process.client_address, kAddressCodec, Presence::kRequired);
+  visitor.visit_key("http_address", process.http_address, kAddressCodec);
+  visitor.visit_key("routes", process.routes, RouteCodec{});
+}
+
+template <class Visitor>
+void visit_keys(Visitor& visitor, NodeConfig& node) {
+  visit_keys(visitor, static_cast<ProcessConfig&>(node));
+  visitor.visit_key("data_directory", node.data_directory, PathCodec{}, Presence::kRequired);
+  visitor.visit_key("ack", node.ack_level, EnumCodec<AckLevel>{{"received", "flushed", "replayed"}});
+  visitor.visit_key("priority", node.priority, IntegerCodec{-kMaxPriority, kMaxPriority});
+}
+
+template <class Visitor>
+void visit_keys(Visitor& visitor, EtcdConfig& etcd) {
+  visitor.visit_key("endpoints", etcd.endpoints, AddressListCodec{}, Presence::kRequired);
+  visitor.visit_key("key_prefix", etcd.key_prefix, StringCodec{});
+}
+
+template <class Visitor>
+void visit_keys(Visitor& visitor, TimeoutConfig& timeouts) {
+  visitor.visit_key("heartbeat_interval", timeouts.heartbeat_interval, DurationCodec{10ms, 10s});
+  visitor.visit_key("failure_timeout", timeouts.failure_timeout, DurationCodec{100ms, 3600s});
+  visitor.visit_key("site_loss_timeout", timeouts.site_loss_timeout, DurationCodec{100ms, 86400s});
+  visitor.visit_key("commit_timeout", timeouts.commit_timeout, DurationCodec{10ms, 3600s});
+  visitor.visit_key("read_timeout", timeouts.read_timeout, DurationCodec{1ms, 3600s});
+}
+
+template <class Visitor>
+void visit_keys(Visitor& visitor, ReplicationConfig& replication) {
+  visitor.visit_key("window_bytes", replication.window_bytes, SizeCodec{kMiB, kGiB});
+  visitor.visit_key("max_uncommitted_bytes", replication.max_uncommitted_bytes, SizeCodec{kMiB, kGiB});
+  visitor.visit_key("max_voter_lag", replication.max_voter_lag_bytes, SizeCodec{kMiB});
+  visitor.visit_key("catch_up_rate", replication.catch_up_rate, SizeCodec{kMiB});
+  visitor.visit_key("flow_control", replication.flow_control, BooleanCodec{});
+  visitor.visit_key("guaranteed_rate", replication.guaranteed_rate, SizeCodec{64 * kKiB});
+  visitor.visit_key("max_spare_lag", replication.max_spare_lag_bytes, SizeCodec{kMiB});
+  visitor.visit_key("max_replay_lag", replication.max_replay_lag_bytes, SizeCodec{kMiB});
+  visitor.visit_key("relay", replication.relay, BooleanCodec{});
+  visitor.visit_key("cross_site_connection_count", replication.cross_site_connection_count,
+                    IntegerCodec{1, 64});
+  visitor.visit_key("congestion_control", replication.congestion_control, kNameCodec);
+  visitor.visit_key("compression", replication.compression, BooleanCodec{});
+}
+
+template <class Visitor>
+void visit_keys(Visitor& visitor, StorageConfig& storage) {
+  visitor.visit_key("payload_storage", storage.payload_storage, EnumCodec<PayloadStorage>{{"blob", "log"}});
+  visitor.visit_key("payload_retention", storage.payload_retention, DurationCodec{1s, 36500 * 86400s});
+  visitor.visit_key("segment_bytes", storage.segment_bytes, SizeCodec{kMiB, 4 * kGiB});
+  visitor.visit_key("min_log_bytes", storage.min_log_bytes, SizeCodec{0});
+  visitor.visit_key("max_log_bytes", storage.max_log_bytes, SizeCodec{kMiB});
+  visitor.visit_key("min_free_bytes", storage.min_free_bytes, SizeCodec{0});
+  visitor.visit_key("memory_bytes", storage.memory_bytes, SizeCodec{64 * kMiB});
+}
+
+template <class Visitor>
+void visit_keys(Visitor& visitor, ClientConfig& clients) {
+  visitor.visit_key("io_thread_count", clients.io_thread_count, IntegerCodec{1, 64});
+  visitor.visit_key("max_connection_count", clients.max_connection_count, IntegerCodec{1, 1'000'000});
+}
+
+template <class Visitor>
+void visit_keys(Visitor& visitor, TlsConfig& tls) {
+  visitor.visit_key("directory", tls.directory, PathCodec{}, Presence::kRequired);
+}
+
+template <class Visitor>
+void visit_keys(Visitor& visitor, UserConfig& user) {
+  visitor.visit_key("name", user.name, kNameCodec, Presence::kRequired);
+  visitor.visit_key("role", user.role, EnumCodec<Role>{{"read", "write", "admin"}});
+  visitor.visit_key("password_file", user.password_file, PathCodec{}, Presence::kRequired);
+}
+
+// Values come before tables, as TOML requires of the formatted text.
+template <class Visitor>
+void visit_keys(Visitor& visitor, Config& config) {
+  visitor.visit_key("rule", config.rule, StringCodec{});
+  visitor.visit_key("site_loss_rule", config.site_loss_rule, StringCodec{});
+  visitor.visit_key("preferred_site", config.preferred_site, kNameCodec);
+  visitor.visit_key("insecure", config.insecure, BooleanCodec{});
+  visitor.visit_table("etcd", config.etcd);
+  visitor.visit_table("timeouts", config.timeouts);
+  visitor.visit_table("replication", config.replication);
+  visitor.visit_table("storage", config.storage);
+  visitor.visit_table("clients", config.clients);
+  visitor.visit_table("tls", config.tls);
+  visitor.visit_tables("user", config.users);
+  visitor.visit_tables("node", config.nodes);
+  visitor.visit_tables("monitor", config.monitors);
+}
+
+}  // namespace sitelog::config

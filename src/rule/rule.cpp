@@ -1,0 +1,225 @@
+// Resolves a rule's groups once for each possible primary, and evaluates it.
+#include "rule/rule.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "base/check.h"
+#include "rule/syntax.h"
+
+namespace sitelog::rule {
+namespace {
+
+// A clause under one primary. It holds at an LSN if `required_count` of its units do, and a unit holds if
+// any of its nodes does. A unit is one node, or one site's nodes for ANY n SITES.
+struct ResolvedClause {
+  NodeSet group = 0;
+  std::vector<NodeSet> units;
+  std::size_t required_count = 0;  // At least 1, so that a clause over an empty group is false.
+  AckLevel min_level = AckLevel::kReceived;
+};
+
+NodeSet get_site_nodes(std::span<const Member> members, std::size_t member_index) {
+  NodeSet nodes = 0;
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    if (members[index].site == members[member_index].site) nodes |= make_node_set(index);
+  }
+  return nodes;
+}
+
+NodeSet resolve_group(const Clause& clause, std::span<const Member> members, std::size_t primary_index) {
+  const NodeSet standbys = make_full_node_set(members.size()) & ~make_node_set(primary_index);
+  switch (clause.group_kind) {
+    case GroupKind::kStandbys:
+      return standbys;
+    case GroupKind::kLocal:
+      return standbys & get_site_nodes(members, primary_index);
+    case GroupKind::kRemote:
+      return standbys & ~get_site_nodes(members, primary_index);
+    case GroupKind::kSite:
+    case GroupKind::kNodeList:
+      break;
+  }
+  return standbys & clause.named_nodes;
+}
+
+ResolvedClause resolve_clause(const Clause& clause, std::span<const Member> members,
+                              std::size_t primary_index) {
+  ResolvedClause resolved{.group = resolve_group(clause, members, primary_index),
+                          .required_count = clause.count,
+                          .min_level = clause.level.value_or(AckLevel::kReceived)};
+  for (NodeSet remaining = resolved.group; remaining != 0; remaining &= ~resolved.units.back()) {
+    const std::size_t index = std::countr_zero(remaining);
+    const bool is_per_site = clause.quantifier == Quantifier::kAnySites;
+    resolved.units.push_back(is_per_site ? remaining & get_site_nodes(members, index) : make_node_set(index));
+  }
+  if (clause.quantifier == Quantifier::kAll)
+    resolved.required_count = std::max<std::size_t>(resolved.units.size(), 1);
+  if (clause.quantifier == Quantifier::kMajority) resolved.required_count = resolved.units.size() / 2 + 1;
+  return resolved;
+}
+
+// `replayed` includes `flushed`, though a standby may apply a frame before its flush completes.
+Lsn get_lsn_at_level(const AckedLsns& lsns, AckLevel level) {
+  if (level == AckLevel::kReceived) return lsns.received_lsn;
+  return level == AckLevel::kFlushed ? lsns.flushed_lsn : std::min(lsns.flushed_lsn, lsns.replayed_lsn);
+}
+
+// The one evaluator: returns the highest LSN at which an expression holds.
+class Evaluator {
+ public:
+  Evaluator(std::span<const Member> members, std::span<const ResolvedClause> clauses, NodeSet voters,
+            std::span<const AckedLsns> acked_lsns)
+      : members_(members), clauses_(clauses), voters_(voters), acked_lsns_(acked_lsns) {}
+
+  Lsn evaluate_expression(const Expression& expression) const {
+    if (expression.kind == Expression::Kind::kClause)
+      return evaluate_clause(clauses_[expression.clause_index]);
+    const bool is_and = expression.kind == Expression::Kind::kAnd;
+    Lsn result = is_and ? Lsn::max() : Lsn{};
+    for (const Expression& operand : expression.operands) {
+      const Lsn lsn = evaluate_expression(operand);
+      result = is_and ? std::min(result, lsn) : std::max(result, lsn);
+    }
+    return result;
+  }
+
+  // Appends the clauses that keep `expression` from holding.
+  void collect_unmet_clauses(const Expression& expression, std::vector<std::size_t>& clause_indexes) const {
+    if (evaluate_expression(expression) != Lsn{}) return;
+    if (expression.kind == Expression::Kind::kClause) clause_indexes.push_back(expression.clause_index);
+    for (const Expression& operand : expression.operands) collect_unmet_clauses(operand, clause_indexes);
+  }
+
+ private:
+  Lsn evaluate_clause(const ResolvedClause& clause) const {
+    if (clause.units.size() < clause.required_count) return Lsn{};
+    std::array<std::uint64_t, kMaxMemberCount> offsets;  // The first `count` are set, in descending order.
+    std::size_t count = 0;
+    for (const NodeSet unit : clause.units) {
+      const std::uint64_t offset = evaluate_unit(unit, clause.min_level).get_offset();
+      std::size_t index = count++;
+      for (; index > 0 && offsets[index - 1] < offset; --index) offsets[index] = offsets[index - 1];
+      offsets[index] = offset;
+    }
+    return Lsn{offsets[clause.required_count - 1]};
+  }
+
+  Lsn evaluate_unit(NodeSet unit, AckLevel min_level) const {
+    Lsn result;
+    for (NodeSet nodes = unit & voters_; nodes != 0; nodes &= nodes - 1) {
+      const std::size_t index = std::countr_zero(nodes);
+      result = std::max(result,
+                        get_lsn_at_level(acked_lsns_[index], std::max(members_[index].ack_level, min_level)));
+    }
+    return result;
+  }
+
+  std::span<const Member> members_;
+  std::span<const ResolvedClause> clauses_;
+  NodeSet voters_;
+  std::span<const AckedLsns> acked_lsns_;
+};
+
+// With these acknowledgements, the evaluator's result is nonzero exactly if the voters satisfy the rule.
+constexpr auto kCompleteAcks = [] {
+  std::array<AckedLsns, kMaxMemberCount> acks;
+  acks.fill({Lsn::max(), Lsn::max(), Lsn::max()});
+  return acks;
+}();
+
+}  // namespace
+
+struct Rule::Formula {
+  Evaluator make_evaluator(std::size_t primary_index, NodeSet voters,
+                           std::span<const AckedLsns> acked_lsns = kCompleteAcks) const {
+    SITELOG_CHECK(primary_index < members.size() && acked_lsns.size() >= members.size(),
+                  "primary_index={} acked_lsns.size={} member_count={}", primary_index, acked_lsns.size(),
+                  members.size());
+    return {members, clauses_by_primary[primary_index], voters, acked_lsns};
+  }
+
+  std::vector<std::size_t> find_unmet_clauses(std::size_t primary_index, NodeSet standbys) const {
+    std::vector<std::size_t> clause_indexes;
+    make_evaluator(primary_index, standbys).collect_unmet_clauses(tree.root, clause_indexes);
+    return clause_indexes;
+  }
+
+  std::vector<Member> members;
+  SyntaxTree tree;
+  std::vector<std::vector<ResolvedClause>> clauses_by_primary;
+};
+
+Result<Rule> Rule::parse(std::string_view text, std::vector<Member> members) {
+  if (members.empty() || members.size() > kMaxMemberCount) {
+    return make_error("the cluster has {} members; expected 1 to {}", members.size(), kMaxMemberCount);
+  }
+  Result<SyntaxTree> tree = parse_syntax_tree(text, members);
+  if (!tree) return tl::unexpected(tree.error());
+
+  const auto formula = std::make_shared<Formula>(Formula{std::move(members), std::move(*tree)});
+  Rule rule(formula);
+  bool is_satisfiable = false;
+  for (std::size_t primary_index = 0; primary_index < formula->members.size(); ++primary_index) {
+    auto& clauses = formula->clauses_by_primary.emplace_back();
+    for (const Clause& clause : formula->tree.clauses)
+      clauses.push_back(resolve_clause(clause, formula->members, primary_index));
+    is_satisfiable = is_satisfiable || rule.is_satisfied(primary_index, ~NodeSet{0});
+  }
+  if (is_satisfiable) return rule;
+
+  const Clause& clause = formula->tree.clauses[formula->find_unmet_clauses(0, ~NodeSet{0}).front()];
+  return tl::unexpected(
+      make_error_at(text, clause.text_offset, clause.text_length,
+                    fmt::format("the members cannot satisfy the rule under any primary; with primary {}, {}",
+                                formula->members.front().name, rule.describe_unmet_clauses(0, ~NodeSet{0}))));
+}
+
+Lsn Rule::compute_quorum_lsn(std::size_t primary_index, NodeSet voters,
+                             std::span<const AckedLsns> acked_lsns) const {
+  return formula_->make_evaluator(primary_index, voters, acked_lsns).evaluate_expression(formula_->tree.root);
+}
+
+bool Rule::is_satisfied(std::size_t primary_index, NodeSet standbys) const {
+  return compute_quorum_lsn(primary_index, standbys, kCompleteAcks) != Lsn{};
+}
+
+// The rule is monotone, so a commit set without a reporter exists exactly if the largest such set is one.
+bool Rule::has_recovery_quorum(std::size_t primary_index, NodeSet voters, NodeSet reporters) const {
+  return contains(reporters, primary_index) || !is_satisfied(primary_index, voters & ~reporters);
+}
+
+std::string Rule::describe_unmet_clauses(std::size_t primary_index, NodeSet standbys) const {
+  std::vector<std::string> descriptions;
+  for (const std::size_t clause_index : formula_->find_unmet_clauses(primary_index, standbys)) {
+    const ResolvedClause& clause = formula_->clauses_by_primary[primary_index][clause_index];
+    const auto met_count =
+        std::ranges::count_if(clause.units, [&](NodeSet unit) { return (unit & standbys) != 0; });
+    const NodeSet missing_nodes = clause.group & ~standbys;
+    descriptions.push_back(fmt::format(
+        "'{}' has {} of {} ({})", format_clause(formula_->tree.clauses[clause_index], formula_->members),
+        met_count, clause.required_count,
+        missing_nodes == 0 ? "the group is too small"
+                           : "missing " + format_node_set(missing_nodes, formula_->members)));
+  }
+  return fmt::to_string(fmt::join(descriptions, "; "));
+}
+
+bool Rule::has_clause_at(AckLevel level) const {
+  return std::ranges::any_of(formula_->tree.clauses,
+                             [&](const Clause& clause) { return clause.level == level; });
+}
+
+bool Rule::are_interchangeable(std::size_t left_index, std::size_t right_index) const {
+  return formula_->members[left_index].site == formula_->members[right_index].site &&
+         std::ranges::all_of(formula_->tree.clauses, [&](const Clause& clause) {
+           return contains(clause.named_nodes, left_index) == contains(clause.named_nodes, right_index);
+         });
+}
+
+const std::vector<Member>& Rule::get_members() const { return formula_->members; }
+
+std::string Rule::format() const { return format_syntax_tree(formula_->tree, formula_->members); }
+
+}  // namespace sitelog::rule

@@ -1,0 +1,127 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "log/frame.h"
+#include "log/log.h"
+#include "store/read_set.h"
+#include "store/snapshot.h"
+#include "store/storage.h"
+
+namespace sitelog::store {
+
+class Applier;
+class Replayer;
+class Tail;
+
+struct DatabaseOptions {
+  // Unapplied versions may take half of this; recently applied ones stay in the rest as a cache.
+  std::uint64_t tail_bytes = 256 * kMiB;
+  // apply_step waits for a batch of this much log, or of a quarter of tail_bytes, unless it is forced.
+  std::uint64_t apply_batch_bytes = 16 * kMiB;
+  // True leaves new payloads in the log (config::PayloadStorage::kLog); false copies them to the Storage.
+  bool keep_payloads_in_log = false;
+};
+
+enum class LoadStatus : std::uint8_t {
+  kLoaded,
+  kWouldBlock,  // Some keys are not loaded. Repeat the call on a worker thread with IoMode::kBlocking.
+  kTooLarge,    // The values exceed ReadSet::kMaxValueByteCount. Some keys are not loaded.
+};
+
+// The tail over a Storage. It starts no thread and reads no clock; see DatabaseDriver.
+//
+// Invariant: durable <= applied <= visible = min(commit, replayed), and applied <= flushed. All are frame
+// ends. A new Database is replaying, and all of these LSNs are at the Storage's applied position.
+class Database {
+ public:
+  // `storage` and `log` must outlive the Database. The log must hold storage.get_applied_state().position.
+  Database(const DatabaseOptions& options, Storage& storage, const log::Log& log);
+  ~Database();
+
+  // ---- Any thread ----
+
+  // Loads every key at the visible position. Never returns uncommitted data. An error is an I/O error.
+  Result<LoadStatus> read(ReadSet& keys, IoMode mode) const;
+
+  // Loads what Transaction::get needs. Keys that are in the tail cost no storage read.
+  Result<LoadStatus> prefetch(ReadSet& keys, IoMode mode) const;
+
+  // Returns the verified bytes of a payload of a committed version, or nullopt if it has expired. Blocks.
+  Result<std::optional<std::string>> read_payload(const PayloadReference& payload) const;
+
+  // Returns the state of `space` (default: of all) at the visible position. For worker threads: it copies the
+  // unapplied versions of that space.
+  std::shared_ptr<const Snapshot> create_snapshot(std::optional<KeySpace> space = std::nullopt) const;
+
+  // Returns the state of all key spaces at the last frame end at or below `lsn`. Fails unless
+  // applied <= lsn <= visible. Under load: hold_apply on every node, choose an `lsn` that is at least the
+  // highest result, wait until it is visible, create the snapshot, then release_apply.
+  Result<std::shared_ptr<const Snapshot>> create_snapshot_at(Lsn lsn) const;
+
+  // Waits for a running apply_step, suspends later ones and returns the applied position. Holds are counted.
+  // Keep them short: the tail fills meanwhile.
+  Position hold_apply();
+  void release_apply();
+
+  Lsn get_replayed_lsn() const;
+  Lsn get_visible_lsn() const;
+  Position get_visible_position() const;
+  Position get_applied_position() const;
+
+  // Replay starts here after a crash, so the log must be kept from here.
+  Position get_durable_position() const;
+
+  // Returns the log ranges that must be kept for their payloads. Call get_durable_position first.
+  std::vector<LsnRange> get_log_payload_ranges() const;
+
+  // While this is true, the executor must start no transaction and replay_step does nothing.
+  bool is_tail_full() const;
+  std::uint64_t get_unapplied_tail_bytes() const;
+
+  // Replays a bounded number of frames from the log into the tail and returns whether it replayed any. Does
+  // nothing while executing. Blocks if the frames are not cached. May be repeated after an error.
+  Result<bool> replay_step();
+
+  // Writes one batch of committed and flushed log to the Storage and returns whether there was one. `force`
+  // accepts a small batch. Blocks. May be repeated after an error.
+  Result<bool> apply_step(bool force);
+
+  // ---- Core thread ----
+
+  // Both ignore a lower value. The commit LSN may exceed the end of the local log, but the local log below it
+  // must be part of the committed history: truncate first.
+  void set_commit_lsn(Lsn commit_lsn);
+  void set_flushed_lsn(Lsn flushed_lsn);
+
+  // Discards every version above `lsn`, a frame end, and lowers the flushed LSN to it. Call it right AFTER
+  // Log::truncate(lsn), before any append or set_commit_lsn. Waits for a running replay_step. Requires
+  // replaying. Fails, changing nothing, if `lsn` is below the visible LSN (a forced promotion): reopen the
+  // Database if `lsn` is at least the applied position, else rebuild the Storage.
+  Result<> truncate(Lsn lsn);
+
+  // Lets Transaction write to the tail. Requires that the replayed LSN is the end of the log.
+  void start_executing();
+
+  // While executing, every frame that is appended to the log passes through here, in order and before a
+  // commit LSN can cover it. Advances the replayed LSN.
+  void finish_frame(const log::Frame& frame);
+
+  // Resumes replay. Discards the transactions of a frame that was not finished. Does nothing if replaying.
+  void stop_executing();
+
+ private:
+  friend class Transaction;
+
+  Storage& storage_;
+  const log::Log& log_;
+  std::unique_ptr<Tail> tail_;
+  std::unique_ptr<Replayer> replayer_;
+  std::unique_ptr<Applier> applier_;
+};
+
+}  // namespace sitelog::store

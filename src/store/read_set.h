@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "store/change.h"
+
+namespace sitelog::store {
+
+// A batch of keys and the versions that Database::read or Database::prefetch loaded for them. It owns copies
+// of both. Reuse it: clear() keeps the capacity. One set may serve many requests. Not thread-safe, but it may
+// be handed from one thread to another.
+class ReadSet {
+ public:
+  using Index = std::uint32_t;
+
+  void clear();
+
+  // Returns the key's index; indexes count up from 0. Duplicates are allowed.
+  Index add_key(Key key);
+
+  Index get_key_count() const { return static_cast<Index>(slots_.size()); }
+  std::size_t get_byte_count() const { return keys_.size() + values_.size(); }
+
+  // The view is valid until the next add_key or clear.
+  Key get_key(Index index) const;
+
+  // Returns whether the last read or prefetch covered this key. After LoadStatus::kWouldBlock, the requests
+  // whose keys are all loaded may proceed.
+  bool is_loaded(Index index) const { return slots_[index].state != State::kUnloaded; }
+
+  // The following three require Database::read.
+
+  // Requires is_loaded(index). The view is valid until the next read, prefetch or clear.
+  Version get_version(Index index) const;
+
+  // Returns the LSN of the key's newest version if that was replayed but not visible, else Lsn{}.
+  Lsn get_uncommitted_lsn(Index index) const { return slots_[index].uncommitted_lsn; }
+
+  // Every version is the key's state at this position.
+  Position get_position() const { return position_; }
+
+  // A load fails with LoadStatus::kTooLarge instead of copying more value bytes than this.
+  static constexpr std::size_t kMaxValueByteCount = 128 * kMiB;
+
+ private:
+  friend class Loader;
+  friend class Transaction;
+
+  enum class State : std::uint8_t { kUnloaded, kInTail, kAbsent, kPresent };
+
+  struct Slot {
+    std::uint64_t hash = 0;
+    std::size_t key_offset = 0;
+    std::uint32_t key_size = 0;
+    KeySpace space = KeySpace::kMeta;
+    State state = State::kUnloaded;
+    std::uint32_t value_offset = 0;
+    std::uint32_t value_size = 0;
+    Position position;
+    PayloadReference payload;
+    Lsn uncommitted_lsn;
+  };
+
+  std::vector<Slot> slots_;
+  std::string keys_;
+  std::string values_;
+  Position position_;  // After a prefetch: the applied position that the loaded versions are not older than.
+};
+
+}  // namespace sitelog::store

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "log/frame.h"
+#include "store/change.h"
+#include "store/read_set.h"
+
+namespace sitelog::store {
+
+class Database;
+class Tail;
+
+// The executor's view of the newest state, committed or not, and its buffered writes. Never blocks.
+// Reuse one object: commit and abort start the next transaction and keep the capacity.
+// Core thread only, between Database::start_executing and Database::stop_executing.
+class Transaction {
+ public:
+  explicit Transaction(Database& database);
+
+  // Starts loading the tail's index entries for these keys into the CPU cache. Optional; call it a few
+  // transactions ahead.
+  void hint_keys(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) const;
+
+  // Returns the newest version of a prefetched key, including this transaction's own writes (those have
+  // kPendingPosition). Returns nullopt if the prefetch is stale or did not load the key: abort, repeat
+  // Database::prefetch and run the transaction again. The view is valid until the next put, remove, commit or
+  // abort, and may be passed to that put.
+  std::optional<Version> get(const ReadSet& keys, ReadSet::Index index);
+
+  // WATCH: returns whether another transaction wrote or deleted the key after `lsn`, or nullopt as `get`
+  // does. `lsn` is a visible or replayed LSN of this Database. Never misses a change. For an absent key and
+  // an `lsn` that has left the tail, it may also report the deletion of another key with a similar hash.
+  std::optional<bool> has_changed_since(const ReadSet& keys, ReadSet::Index index, Lsn lsn);
+
+  // Copies `key` and `value`. The bytes of `payload` must stay valid until commit or abort. A write that
+  // exceeds a limit in change.h makes commit fail.
+  void put(Key key, std::string_view value, Payload payload = {});
+  void remove(Key key);
+
+  // Logs that the payloads at addresses below `lsn` have expired, unless they already have. `index` is that
+  // of kPayloadExpiryKey. Returns false if the prefetch is stale.
+  [[nodiscard]] bool expire_payloads(const ReadSet& keys, ReadSet::Index index, Lsn lsn);
+
+  // Returns the payload that this transaction attached to `key`, if any.
+  Payload get_pending_payload(Key key) const;
+
+  bool has_writes() const { return !writes_.empty() || limit_error_.has_value(); }
+
+  // Returns the highest position among the versions that this transaction read. A reply that logs nothing
+  // must wait until it is committed.
+  Position get_dependency() const { return dependency_; }
+
+  // Appends one record to `frame`, publishes the writes in the tail and returns their position. Requires
+  // has_writes(). If a limit was exceeded, returns an error that names it and writes nothing.
+  Result<Position> commit(log::FrameBuilder& frame);
+
+  void abort();
+
+ private:
+  struct Write {
+    std::uint64_t hash = 0;
+    std::size_t value_offset = 0;  // In bytes_; the key follows the value.
+    std::uint32_t value_size = 0;
+    std::uint32_t key_size = 0;
+    KeySpace space = KeySpace::kMeta;
+    bool is_deletion = false;
+    Payload payload;
+  };
+
+  void add_write(const Change& change);
+  bool check_limits(const Change& change, std::size_t byte_count);
+  std::optional<std::size_t> find_write(Key key, std::uint64_t hash) const;
+  Change get_change(const Write& write) const;
+  std::optional<Version> find_published(const ReadSet& keys, ReadSet::Index index);
+
+  Tail& tail_;
+  std::vector<Write> writes_;  // At most one for each key.
+  // Maps a hash to an index in writes_; used only by transactions that are too large for a linear search.
+  absl::flat_hash_map<std::uint64_t, std::size_t> write_indexes_;
+  std::string bytes_;
+  std::size_t byte_count_ = 0;  // Counted against kMaxTransactionBytes.
+  std::optional<Error> limit_error_;
+  Position dependency_;
+  std::vector<Change> changes_;  // Scratch space of commit.
+};
+
+}  // namespace sitelog::store

@@ -104,8 +104,8 @@ class Database {
   // Database if `lsn` is at least the applied position, else rebuild the Storage.
   Result<> truncate(Lsn lsn);
 
-  // Lets Transaction write to the tail. Requires that the replayed LSN is the end of the log.
-  void start_executing();
+  // Lets Transaction write to the tail in `epoch`. Requires that the replayed LSN is the end of the log.
+  void start_executing(Epoch epoch);
 
   // While executing, every frame that is appended to the log passes through here, in order and before a
   // commit LSN can cover it. Advances the replayed LSN.

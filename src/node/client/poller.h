@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <span>
+
+#include "base/types.h"
+
+namespace sitelog::node {
+
+// Level-triggered epoll with a wake-up call. A readable socket costs one read, whereas Asio's edge-triggered
+// reactor adds a read that fails or an epoll_ctl (journal/client-path.md). Only wake is thread-safe.
+class Poller {
+ public:
+  Poller();  // Throws if the process has no free descriptors.
+  ~Poller();
+  Poller(const Poller&) = delete;
+  Poller& operator=(const Poller&) = delete;
+
+  // `tag` must not be null. Closing a descriptor removes it. Returns false if the kernel refuses.
+  [[nodiscard]] bool add_descriptor(int descriptor, std::uint32_t events, void* tag);
+  void set_events(int descriptor, std::uint32_t events, void* tag);
+
+  // Blocks until a descriptor is ready, `deadline` passes, or wake is called; a wake since the last return
+  // counts. The result is valid until the next call, and a wake-up appears in it with a null tag.
+  std::span<const epoll_event> wait_for_events(TimePoint deadline);
+
+  // Makes a system call only if the thread is blocked in wait_for_events.
+  void wake();
+
+ private:
+  enum class State : std::uint8_t { kRunning, kBlocked, kWoken };
+
+  int epoll_descriptor_;
+  int event_descriptor_;
+  std::atomic<State> state_ = State::kRunning;
+  std::array<epoll_event, 256> events_{};
+};
+
+}  // namespace sitelog::node

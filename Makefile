@@ -1,0 +1,50 @@
+# Entry points. Each installs the Debian packages that it lacks; CMake does the build.
+
+BUILD_DIRECTORY ?= build
+CMAKE_FLAGS ?=
+CORE_COUNT := $(shell nproc)
+# A compiler process needs up to 1.5 GiB.
+JOB_COUNT ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1572864); \
+  print (n < 1 ? 1 : n < $(CORE_COUNT) ? n : $(CORE_COUNT)) }' /proc/meminfo)
+# Each test worker runs a local cluster, which needs about 4 cores.
+TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+
+CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
+BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+
+.PHONY: all demo build-tests test unit-test cluster-test lint package clean
+.NOTPARALLEL:
+
+all:
+	@scripts/install-packages build
+	$(CONFIGURE) -DSITELOG_BUILD_TESTS=OFF
+	$(BUILD) --target sitelog
+
+demo: all
+	$(BUILD_DIRECTORY)/sitelog demo
+
+build-tests:
+	@scripts/install-packages build test
+	$(CONFIGURE) -DSITELOG_BUILD_TESTS=ON
+	$(BUILD)
+
+test: unit-test cluster-test
+
+unit-test: build-tests
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(CORE_COUNT) --output-on-failure
+
+cluster-test: build-tests
+	SITELOG_BINARY=$(abspath $(BUILD_DIRECTORY))/sitelog /usr/bin/python3 -m pytest \
+	  --numprocesses $(TEST_WORKER_COUNT) tests/integration tests/blackbox
+
+# clang-tidy needs the compilation database and the generated headers.
+lint: build-tests
+	@scripts/install-packages lint
+	BUILD_DIRECTORY=$(BUILD_DIRECTORY) scripts/lint
+
+package: all
+	@scripts/install-packages package
+	$(BUILD) --target package
+
+clean:
+	rm -rf $(BUILD_DIRECTORY)

@@ -15,13 +15,14 @@ constexpr std::size_t kMaxFileBytes = kMiB;
 // Visits the keys of one TOML table and keeps the first error.
 class TableLoader {
  public:
-  // `path` is empty for the root, and otherwise like "node[2]".
+  // `path` is empty for the root, and otherwise like "node[2]". `root_names` are keys of the root table.
   template <class Section>
-  static Result<> load_section(const toml::node& node, const std::string& path, Section& section) {
+  static Result<> load_section(const toml::node& node, const std::string& path, Section& section,
+                               std::span<const std::string> root_names = {}) {
     if (!node.is_table())
       return tl::unexpected(
           locate_error(node.source(), path, make_type_error(node, "a table").value().message));
-    TableLoader loader(*node.as_table(), path);
+    TableLoader loader(*node.as_table(), path, root_names);
     visit_keys(loader, section);
     // A misspelled key explains a missing one, so it is reported first.
     return loader.check_unknown_keys().and_then([&] { return loader.result_; });
@@ -43,13 +44,14 @@ class TableLoader {
   template <class Section>
   void visit_table(std::string_view name, Section& section) {
     const toml::node* const node = find_node(name);
-    if (node != nullptr && result_) result_ = load_section(*node, get_key_path(name), section);
+    if (node != nullptr && result_) result_ = load_section(*node, get_key_path(name), section, known_names_);
   }
 
   template <class Section>
   void visit_table(std::string_view name, std::optional<Section>& section) {
     const toml::node* const node = find_node(name);
-    if (node != nullptr && result_) result_ = load_section(*node, get_key_path(name), section.emplace());
+    if (node != nullptr && result_)
+      result_ = load_section(*node, get_key_path(name), section.emplace(), known_names_);
   }
 
   template <class Section>
@@ -62,7 +64,7 @@ class TableLoader {
     }
     for (const toml::node& element : *node->as_array()) {
       const std::string path = fmt::format("{}[{}]", get_key_path(name), sections.size());
-      if (result_) result_ = load_section(element, path, sections.emplace_back());
+      if (result_) result_ = load_section(element, path, sections.emplace_back(), known_names_);
     }
   }
 
@@ -72,7 +74,8 @@ class TableLoader {
   }
 
  private:
-  TableLoader(const toml::table& table, std::string path) : table_(table), path_(std::move(path)) {}
+  TableLoader(const toml::table& table, std::string path, std::span<const std::string> root_names)
+      : table_(table), path_(std::move(path)), root_names_(root_names) {}
 
   const toml::node* find_node(std::string_view name) {
     known_names_.emplace_back(name);
@@ -90,14 +93,17 @@ class TableLoader {
   Result<> check_unknown_keys() const {
     for (const auto& [key, node] : table_) {
       if (std::ranges::count(known_names_, key.str()) > 0) continue;
-      return tl::unexpected(locate_error(key.source(), get_key_path(make_printable(key.str())),
-                                         "unknown key" + format_suggestion(key.str(), known_names_)));
+      const std::string message = std::ranges::count(root_names_, key.str()) > 0
+                                      ? "this key belongs at the top of the file, before the first table"
+                                      : "unknown key" + format_suggestion(key.str(), known_names_);
+      return tl::unexpected(locate_error(key.source(), get_key_path(make_printable(key.str())), message));
     }
     return {};
   }
 
   const toml::table& table_;
   std::string path_;
+  std::span<const std::string> root_names_;
   std::vector<std::string> known_names_;
   Result<> result_;
 };

@@ -20,23 +20,15 @@ struct ResolvedClause {
   AckLevel min_level = AckLevel::kReceived;
 };
 
-NodeSet get_site_nodes(std::span<const Member> members, std::size_t member_index) {
-  NodeSet nodes = 0;
-  for (std::size_t index = 0; index < members.size(); ++index) {
-    if (members[index].site == members[member_index].site) nodes |= make_node_set(index);
-  }
-  return nodes;
-}
-
 NodeSet resolve_group(const Clause& clause, std::span<const Member> members, std::size_t primary_index) {
   const NodeSet standbys = make_full_node_set(members.size()) & ~make_node_set(primary_index);
   switch (clause.group_kind) {
     case GroupKind::kStandbys:
       return standbys;
     case GroupKind::kLocal:
-      return standbys & get_site_nodes(members, primary_index);
+      return standbys & get_site_nodes(members[primary_index].site, members);
     case GroupKind::kRemote:
-      return standbys & ~get_site_nodes(members, primary_index);
+      return standbys & ~get_site_nodes(members[primary_index].site, members);
     case GroupKind::kSite:
     case GroupKind::kNodeList:
       break;
@@ -52,7 +44,8 @@ ResolvedClause resolve_clause(const Clause& clause, std::span<const Member> memb
   for (NodeSet remaining = resolved.group; remaining != 0; remaining &= ~resolved.units.back()) {
     const std::size_t index = std::countr_zero(remaining);
     const bool is_per_site = clause.quantifier == Quantifier::kAnySites;
-    resolved.units.push_back(is_per_site ? remaining & get_site_nodes(members, index) : make_node_set(index));
+    resolved.units.push_back(is_per_site ? remaining & get_site_nodes(members[index].site, members)
+                                         : make_node_set(index));
   }
   if (clause.quantifier == Quantifier::kAll)
     resolved.required_count = std::max<std::size_t>(resolved.units.size(), 1);

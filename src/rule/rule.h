@@ -36,6 +36,8 @@ inline constexpr std::size_t kMaxNameLength = 63;
 bool is_valid_name(std::string_view name);
 bool is_name_character(char character);
 
+NodeSet get_site_nodes(std::string_view site, std::span<const Member> members);
+std::vector<std::string> get_site_names(std::span<const Member> members);  // In order of first appearance.
 std::vector<std::string> get_node_names(NodeSet nodes, std::span<const Member> members);
 std::string format_node_set(NodeSet nodes, std::span<const Member> members);  // Such as "dr1, dr2".
 

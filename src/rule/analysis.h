@@ -1,0 +1,52 @@
+// Which failures a rule survives. Every answer comes from Rule's evaluator.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rule/rule.h"
+
+namespace sitelog::rule {
+
+// Any `count` of the interchangeable `nodes`.
+struct NodeChoice {
+  std::size_t count = 0;
+  NodeSet nodes = 0;
+};
+
+// A family of node sets: each set takes one selection from every choice. The choices are disjoint.
+using NodePattern = std::vector<NodeChoice>;
+
+std::size_t count_nodes(const NodePattern& pattern);
+
+// Partitions `nodes` into classes of interchangeable members.
+std::vector<NodeSet> find_node_classes(const Rule& rule, NodeSet nodes);
+
+// The next two functions enumerate node counts per class, not subsets. They return minimal sets, smallest
+// first, and fail if the rule distinguishes too many nodes for that.
+
+// The subsets of `standbys` whose failure leaves the rest of `standbys` unable to satisfy the rule.
+Result<std::vector<NodePattern>> find_write_blockers(const Rule& rule, std::size_t primary_index,
+                                                     NodeSet standbys);
+
+// The subsets of `voters` whose failure, together with the primary's, leaves no recovery quorum.
+Result<std::vector<NodePattern>> find_failover_blockers(const Rule& rule, std::size_t primary_index,
+                                                        NodeSet voters);
+
+// The members of `nodes` that, as primary, could satisfy the rule with the other members of `nodes`.
+NodeSet find_writable_primaries(const Rule& rule, NodeSet nodes);
+
+enum class SiteLossOutcome : std::uint8_t {
+  kWritesContinue,         // The primary survives and satisfies the rule.
+  kFailsOver,              // A survivor becomes primary and satisfies the rule.
+  kNeedsSiteLossRule,      // Only the site loss rule can be satisfied.
+  kWritesStop,             // Every confirmed write survives, but no rule can be satisfied.
+  kConfirmedWritesAtRisk,  // The site alone contains a commit set, so there is no recovery quorum.
+};
+
+// The outcome of losing every node in `site` while all others are healthy voters.
+SiteLossOutcome predict_site_loss(const Rule& rule, const std::optional<Rule>& site_loss_rule,
+                                  std::size_t primary_index, std::string_view site);
+
+}  // namespace sitelog::rule

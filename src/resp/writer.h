@@ -39,6 +39,9 @@ class Writer {
   void write_set_header(std::size_t element_count) { write_header(is_resp3() ? '~' : '*', element_count); }
   void write_push_header(std::size_t element_count) { write_header(is_resp3() ? '>' : '*', element_count); }
 
+  // Appends values that another Writer of the same version produced.
+  void write_serialized(std::string_view values) { output_ += values; }
+
   // Writes an array of bulk strings, which is also the form of a request.
   void write_string_array(std::initializer_list<std::string_view> elements);
 

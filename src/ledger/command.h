@@ -1,0 +1,88 @@
+// Data commands. The ledger module performs no I/O, starts no thread and reads no clock.
+//
+// A request passes through:
+//   I/O thread   find_command_spec, parse_command, Command::add_keys, then Database::prefetch or ::read
+//   core thread  execute_command for a write or inside EXEC (execute.h); other reads use execute_read
+//   I/O thread   write_reply, once the position is known and committed (reply.h)
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/result.h"
+#include "ledger/values.h"
+#include "resp/request_parser.h"
+#include "store/read_set.h"
+
+namespace sitelog::ledger {
+
+// With the longest ids, this many legs still fit in store::kMaxValueBytes.
+inline constexpr std::size_t kMaxLegCount = 7500;
+
+enum class CommandKind : std::uint8_t {
+  kTransfer,
+  kTransferBatch,
+  kTransferGet,
+  kTransferResolve,
+  kAccountCreate,
+  kAccountUpdate,
+  kAccountGet,
+  kGet,
+  kMultiGet,
+  kExists,
+  kSet,  // Also MSET.
+  kSetIfAbsent,
+  kSetIfPresent,
+  kDelete,
+  kIncrement,  // INCR, INCRBY, DECR and DECRBY.
+};
+
+// A validated request. It points into the request's bytes, which must stay valid until its transaction is
+// committed or aborted, but not into the argument array. A TRANSFER needs no heap memory.
+struct Command {
+  struct IndexedLeg {
+    std::uint32_t debit_key_index = 0;
+    std::uint32_t credit_key_index = 0;
+    std::int64_t amount = 0;
+  };
+
+  CommandKind kind = CommandKind::kGet;
+  bool is_write = false;
+  std::optional<PayloadHash> payload_hash;
+  absl::InlinedVector<std::string_view, 3> keys;  // For a transfer: its id, then each distinct account.
+  absl::InlinedVector<IndexedLeg, 1> legs;
+  store::Payload payload;
+  absl::InlinedVector<std::string_view, 1> values;  // One for each key of a SET or MSET.
+  std::int64_t amount = 0;                          // An opening balance or an increment.
+  std::int64_t overdraft = 0;
+
+  std::uint32_t get_key_count() const { return static_cast<std::uint32_t>(keys.size()); }
+  store::Key get_key(std::uint32_t index) const;
+  // Adds every key, in order, and returns the index of the first.
+  store::ReadSet::Index add_keys(store::ReadSet& read_set) const;
+};
+
+// `arity` and the key fields have the meanings of the Redis COMMAND reply.
+struct CommandSpec {
+  std::string_view name;  // Uppercase.
+  CommandKind kind;
+  bool is_write;
+  int arity;     // The argument count with the name; negative means "at least".
+  int last_key;  // The first key is argument 1.
+  int key_step;
+  Result<> (*parse_arguments)(resp::Arguments arguments, Command& command);
+};
+
+std::span<const CommandSpec> get_command_specs();
+
+// Ignores letter case. Returns nullptr for any other command, including the scans (scan.h).
+const CommandSpec* find_command_spec(std::string_view name);
+
+// Validates `arguments` and hashes the payload. An error's message is the whole error line ("ERR ...").
+Result<Command> parse_command(const CommandSpec& spec, resp::Arguments arguments);
+
+}  // namespace sitelog::ledger

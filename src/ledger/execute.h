@@ -1,0 +1,24 @@
+// Runs data commands. `first_index` is the result of Command::add_keys on `keys`.
+#pragma once
+
+#include <optional>
+
+#include "ledger/command.h"
+#include "ledger/reply.h"
+#include "store/read_set.h"
+#include "store/transaction.h"
+
+namespace sitelog::ledger {
+
+// Runs any command in `transaction`, after Database::prefetch. A failed command writes nothing, except that a
+// declined transfer records its outcome. The caller commits if the transaction has writes.
+// Returns nullopt if the prefetch is stale: abort, prefetch again and repeat the whole transaction.
+[[nodiscard]] std::optional<Reply> execute_command(const Command& command, const store::ReadSet& keys,
+                                                   store::ReadSet::Index first_index,
+                                                   store::Transaction& transaction);
+
+// Runs a command that is not a write on committed state, after Database::read loaded its keys. Any thread.
+[[nodiscard]] Reply execute_read(const Command& command, const store::ReadSet& keys,
+                                 store::ReadSet::Index first_index);
+
+}  // namespace sitelog::ledger

@@ -1,0 +1,146 @@
+#include "ledger/reply.h"
+
+#include "base/check.h"
+#include "resp/text.h"
+
+namespace sitelog::ledger {
+namespace {
+
+constexpr std::size_t kFramingBytes = 32;
+
+bool has_expired_payload(const Transfer& transfer, std::optional<std::string_view> payload) {
+  return transfer.payload_hash && !payload;
+}
+
+void write_optional_string(resp::Writer& writer, std::optional<std::string_view> bytes) {
+  if (!bytes) return writer.write_null();
+  writer.write_bulk_string(*bytes);
+}
+
+// A null `leg` writes null values.
+void write_leg_fields(resp::Writer& writer, const Leg* leg) {
+  writer.write_bulk_string("debit");
+  leg != nullptr ? writer.write_bulk_string(leg->debit_account) : writer.write_null();
+  writer.write_bulk_string("credit");
+  leg != nullptr ? writer.write_bulk_string(leg->credit_account) : writer.write_null();
+  writer.write_bulk_string("amount");
+  leg != nullptr ? writer.write_integer(leg->amount) : writer.write_null();
+}
+
+struct ReplyWriter {
+  resp::Writer& writer;
+  Position position;
+
+  void operator()(NullReply /*reply*/) const { writer.write_null(); }
+  void operator()(OkReply /*reply*/) const { writer.write_ok(); }
+  void operator()(PositionReply /*reply*/) const { writer.write_position(position); }
+  void operator()(std::int64_t number) const { writer.write_integer(number); }
+  void operator()(const std::string& bytes) const { writer.write_bulk_string(bytes); }
+  void operator()(const Error& error) const { writer.write_error(error.message); }
+
+  void operator()(const ValueList& values) const {
+    writer.write_array_header(values.size());
+    for (const auto& value : values) write_optional_string(writer, value);
+  }
+
+  void operator()(AccountReply account) const {
+    writer.write_map_header(kAccountFieldCount + 1);
+    write_account_fields(writer, account);
+    write_position_field();
+  }
+
+  void operator()(const std::unique_ptr<TransferReply>& reply) const {
+    const auto transfer = decode_transfer(reply->value);
+    SITELOG_CHECK(transfer && reply->reference.size == 0, "transfer at {} is not loaded", position.lsn);
+    writer.write_map_header(count_transfer_fields(*transfer, reply->payload) + 1);
+    write_transfer_fields(writer, *transfer, reply->payload);
+    write_position_field();
+  }
+
+  void write_position_field() const {
+    writer.write_bulk_string("position");
+    writer.write_position(position);
+  }
+};
+
+}  // namespace
+
+std::size_t Reply::get_byte_count() const {
+  std::size_t byte_count = kFramingBytes;
+  if (const auto* bytes = std::get_if<std::string>(&value)) {
+    byte_count += bytes->size();
+  } else if (const auto* values = std::get_if<ValueList>(&value)) {
+    for (const auto& element : *values) byte_count += kFramingBytes + (element ? element->size() : 0);
+  } else if (const auto* transfer = std::get_if<std::unique_ptr<TransferReply>>(&value)) {
+    const TransferReply& reply = **transfer;
+    byte_count += reply.value.size() + (reply.payload ? reply.payload->size() : reply.reference.size);
+  }
+  return byte_count;
+}
+
+std::optional<store::PayloadReference> Reply::get_missing_payload() const {
+  const auto* transfer = std::get_if<std::unique_ptr<TransferReply>>(&value);
+  if (transfer == nullptr || (*transfer)->reference.size == 0) return std::nullopt;
+  return (*transfer)->reference;
+}
+
+void Reply::set_payload(Result<std::optional<std::string>> payload) {
+  if (!payload) {
+    value = Error{fmt::format("ERR cannot read the payload: {}", payload.error().message)};
+    return;
+  }
+  TransferReply& transfer = *std::get<std::unique_ptr<TransferReply>>(value);
+  transfer.payload = std::move(*payload);
+  transfer.reference = {};
+}
+
+void write_reply(resp::Writer& writer, const Reply& reply, Position record_position) {
+  const bool is_pending = reply.position == store::kPendingPosition;
+  std::visit(ReplyWriter{writer, is_pending ? record_position : reply.position}, reply.value);
+}
+
+Error make_corruption_error(store::Key key) {
+  return {fmt::format("ERR the stored value of {} {} is corrupt or has an unsupported format version",
+                      key.space == store::KeySpace::kAccount ? "account" : "transfer",
+                      resp::quote_text(key.name))};
+}
+
+std::size_t count_transfer_fields(const Transfer& transfer, std::optional<std::string_view> payload) {
+  return 5 + (transfer.is_declined() ? 1 : 0) + (transfer.legs.size() > 1 ? 1 : 0) +
+         (has_expired_payload(transfer, payload) ? 1 : 0);
+}
+
+void write_transfer_fields(resp::Writer& writer, const Transfer& transfer,
+                           std::optional<std::string_view> payload) {
+  const bool has_several_legs = transfer.legs.size() > 1;
+  writer.write_bulk_string("status");
+  writer.write_bulk_string(format_status(transfer));
+  if (transfer.is_declined()) {
+    writer.write_bulk_string("reason");
+    writer.write_bulk_string(format_decline_reason(transfer, has_several_legs));
+  }
+  write_leg_fields(writer, transfer.legs.size() == 1 ? transfer.legs.data() : nullptr);
+  if (has_several_legs) {
+    writer.write_bulk_string("legs");
+    writer.write_array_header(transfer.legs.size());
+    for (const Leg& leg : transfer.legs) {
+      writer.write_map_header(3);
+      write_leg_fields(writer, &leg);
+    }
+  }
+  writer.write_bulk_string("payload");
+  write_optional_string(writer, payload);
+  if (has_expired_payload(transfer, payload)) {
+    writer.write_bulk_string("payload_expired");
+    writer.write_integer(1);
+  }
+}
+
+void write_account_fields(resp::Writer& writer, AccountReply account) {
+  writer.write_bulk_string("balance");
+  writer.write_integer(account.balance);
+  writer.write_bulk_string("overdraft");
+  writer.write_integer(account.overdraft);
+}
+
+}  // namespace sitelog::ledger

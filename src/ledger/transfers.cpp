@@ -1,0 +1,115 @@
+#include "ledger/execution.h"
+#include "resp/text.h"
+
+namespace sitelog::ledger {
+namespace {
+
+constexpr std::uint32_t kIdIndex = 0;
+constexpr std::uint32_t kFirstAccountIndex = 1;
+
+using Accounts = absl::InlinedVector<std::optional<Account>, 2>;
+
+// `debit` and `credit` may be the same object. After a decline, their balances are unspecified.
+Outcome apply_leg(std::optional<Account>& debit, std::optional<Account>& credit, std::int64_t amount) {
+  if (!debit) return Outcome::kUnknownDebitAccount;
+  if (!credit) return Outcome::kUnknownCreditAccount;
+  if (__builtin_sub_overflow(debit->balance, amount, &debit->balance) || debit->balance < -debit->overdraft) {
+    return Outcome::kInsufficientFunds;
+  }
+  if (__builtin_add_overflow(credit->balance, amount, &credit->balance)) return Outcome::kOverflow;
+  return Outcome::kCommitted;
+}
+
+// Applies the legs in order to `accounts`, stops at the first decline and sets the outcome in `transfer`.
+void apply_legs(const Command& command, Accounts& accounts, Transfer& transfer) {
+  for (std::uint32_t index = 0; index < command.legs.size(); ++index) {
+    const Command::IndexedLeg& leg = command.legs[index];
+    transfer.outcome = apply_leg(accounts[leg.debit_key_index - kFirstAccountIndex],
+                                 accounts[leg.credit_key_index - kFirstAccountIndex], leg.amount);
+    if (transfer.outcome != Outcome::kCommitted) {
+      transfer.declined_leg_index = index;
+      return;
+    }
+  }
+}
+
+Transfer make_transfer(const Command& command, const Execution& execution) {
+  Transfer transfer{.payload_hash = command.payload_hash};
+  for (const Command::IndexedLeg& leg : command.legs) {
+    transfer.legs.push_back({execution.get_key(leg.debit_key_index).name,
+                             execution.get_key(leg.credit_key_index).name, leg.amount});
+  }
+  return transfer;
+}
+
+void store_transfer(Execution& execution, const Transfer& transfer, store::Payload payload) {
+  ValueBuffer value;
+  encode_transfer(transfer, value);
+  execution.put_value(kIdIndex, get_view(value), payload);
+}
+
+Reply make_outcome_reply(const Command& command, const Transfer& transfer, Effect effect, Position position) {
+  if (transfer.outcome == Outcome::kCommitted) return {PositionReply{}, effect, position};
+  const bool is_batch = command.kind == CommandKind::kTransferBatch;
+  return {Error{"DECLINED " + format_decline_reason(transfer, is_batch)}, effect, position};
+}
+
+Reply answer_retry(const Command& command, const Transfer& retry, const store::Version& version) {
+  const std::optional<Transfer> first = decode_transfer(*version.value);
+  if (!first) return {make_corruption_error(command.get_key(kIdIndex))};
+  const bool has_equal_legs = first->legs == retry.legs;
+  if (first->outcome == Outcome::kVoided || (has_equal_legs && first->payload_hash == retry.payload_hash)) {
+    return make_outcome_reply(command, *first, Effect::kImmutable, version.position);
+  }
+  return {Error{fmt::format("CONFLICT id {} was used with {}", resp::quote_text(command.keys[kIdIndex]),
+                            has_equal_legs ? "a different payload" : "different accounts or amounts")},
+          Effect::kImmutable, version.position};
+}
+
+}  // namespace
+
+Reply execute_transfer(const Command& command, Execution& execution) {
+  Transfer transfer = make_transfer(command, execution);
+  if (const store::Version version = execution.get_version(kIdIndex); version.value) {
+    return answer_retry(command, transfer, version);
+  }
+  Accounts accounts;
+  for (std::uint32_t index = kFirstAccountIndex; index < command.get_key_count(); ++index) {
+    const auto account = load_account(execution, index);
+    if (!account) return {account.error()};
+    accounts.push_back(*account);
+  }
+  apply_legs(command, accounts, transfer);
+  store_transfer(execution, transfer, command.payload);
+  if (transfer.outcome == Outcome::kCommitted) {
+    for (std::uint32_t index = kFirstAccountIndex; index < command.get_key_count(); ++index) {
+      store_account(execution, index, *accounts[index - kFirstAccountIndex]);
+    }
+  }
+  return make_outcome_reply(command, transfer, Effect::kLogged, store::kPendingPosition);
+}
+
+Reply get_transfer(Execution& execution) {
+  const store::Version version = execution.get_version(kIdIndex);
+  if (!version.value) return {NullReply{}};
+  const std::optional<Transfer> transfer = decode_transfer(*version.value);
+  if (!transfer) return {make_corruption_error(execution.get_key(kIdIndex))};
+  auto reply = std::make_unique<TransferReply>();
+  reply->value = *version.value;
+  if (version.position != store::kPendingPosition) {
+    reply->reference = version.payload;
+  } else if (transfer->payload_hash) {
+    reply->payload = execution.get_pending_payload(kIdIndex).bytes;
+  }
+  return {std::move(reply), Effect::kImmutable, version.position};
+}
+
+Reply resolve_transfer(Execution& execution) {
+  const bool is_absent = !execution.get_version(kIdIndex).value;
+  if (is_absent) store_transfer(execution, {.outcome = Outcome::kVoided}, {});
+  Reply reply = get_transfer(execution);
+  if (is_absent) reply.effect = Effect::kLogged;
+  return reply;
+}
+
+}  // namespace sitelog::ledger

@@ -1,0 +1,45 @@
+// Creating the cluster record, and reading its history.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/types.h"
+#include "config/config.h"
+#include "protocol/messages.pb.h"
+
+namespace sitelog::protocol {
+
+inline constexpr std::uint32_t kRecordFormatVersion = 1;
+
+Member make_member(const config::NodeConfig& node);
+
+// Returns the record of a new cluster, at epoch 0. The monitors then activate the first primary.
+Result<ClusterRecord> make_initial_record(const config::Config& config, std::uint64_t cluster_id);
+
+// Returns the configuration that was in force in `epoch`, or null if the history lacks that epoch.
+const Configuration* find_configuration(const ClusterRecord& record, Epoch epoch);
+
+// Whether `newer` can have been derived from `older`: it has the same claims for the epochs of `older`.
+bool is_successor(const ClusterRecord& older, const ClusterRecord& newer);
+
+struct NodeState {
+  std::string name;
+  NodeStatus status;
+  ClusterRecord record;  // Empty on an empty node.
+};
+
+struct RebuiltStore {
+  ClusterRecord record;
+  Observations observations;
+};
+
+// Recreates etcd's contents from the nodes. Every member must be in `nodes` or in `destroyed_nodes`.
+// The result carries an abandoned claim, so the monitors run a recovery before anything else changes.
+Result<RebuiltStore> rebuild_store(const std::vector<NodeState>& nodes,
+                                   const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id);
+
+}  // namespace sitelog::protocol

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+#include "protocol/monitor_host.h"
+#include "protocol/peer_table.h"
+#include "protocol/store_view.h"
+
+namespace sitelog::protocol {
+
+// Registers starting nodes, and keeps the observations that reveal a node with an older disk.
+//
+// A node first gets the result of an etcd read that began after it started. It then saves a start count
+// above the registered one, and is registered once etcd holds that count.
+class Registrar {
+ public:
+  Registrar(MonitorHost& host, const PeerTable& peers, const StoreView& store)
+      : host_(host), peers_(peers), store_(store) {}
+
+  // Remembers the committed log that `status` proves.
+  void observe_node(const std::string& name, const NodeStatus& status);
+  Lsn get_known_commit_lsn() const;
+
+  // Whether an unregistered node awaits a read, or a write of its start count.
+  bool needs_read() const;
+  bool needs_write() const;
+
+  void handle_read_started();
+  void handle_read_succeeded() { verified_incarnations_ = reading_incarnations_; }
+
+  // Returns the stored observations merged with the newer ones in memory, or nothing if there are none.
+  std::optional<Observations> make_observations() const;
+
+  // Answers `name` if it is unregistered and its read has completed.
+  void send_registration(const std::string& name) const;
+
+ private:
+  const NodeStatus* find_unregistered_node(const std::string& name) const;
+  bool is_verified(const std::string& name, const NodeStatus& status) const;
+  // Returns the status of `name` if it has saved a start count that etcd does not hold yet.
+  const NodeStatus* find_unsaved_start(const std::string& name) const;
+  Observation get_stored_observation(const std::string& name) const;
+  Observation merge_observation(const std::string& name) const;
+
+  MonitorHost& host_;
+  const PeerTable& peers_;
+  const StoreView& store_;
+  std::map<std::string, std::uint64_t> reading_incarnations_;
+  std::map<std::string, std::uint64_t> verified_incarnations_;
+  std::uint64_t cluster_id_ = 0;  // Of the two fields below.
+  std::map<std::string, Position> durable_commit_positions_;
+  Position commit_position_;
+};
+
+}  // namespace sitelog::protocol

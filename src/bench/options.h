@@ -1,0 +1,53 @@
+// The parameters of a benchmark run. The defaults are the headline workload; docs/bench.md describes them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+namespace sitelog::bench {
+
+enum class WorkloadKind : std::uint8_t { kTransfer, kBatch, kMulti, kSet, kIncrement };
+enum class Skew : std::uint8_t { kZipf, kUniform, kHotAccount };
+enum class PayloadKind : std::uint8_t { kRandom, kXml };
+enum class ReadKind : std::uint8_t { kAfter, kTransferGet, kLinearizable };
+
+struct Options {
+  double rate = 40'000;  // Writes per second; 0 selects a closed loop.
+  double seconds = 20;
+  double warmup_seconds = 0;
+  double drain_seconds = 30;  // After the schedule ends, requests may take this long to be confirmed.
+  bool is_poisson = false;
+
+  WorkloadKind workload = WorkloadKind::kTransfer;
+  std::uint32_t leg_count = 4;  // Of a batch.
+  std::uint64_t account_count = 1'000;
+  Skew skew = Skew::kZipf;
+  double zipf_exponent = 0.99;
+  std::size_t payload_bytes = 1'850;  // Makes a transfer at least 2,000 bytes of log.
+  PayloadKind payload_kind = PayloadKind::kRandom;
+  double duplicate_percent = 0;
+  double read_rate = 0;
+  ReadKind read_kind = ReadKind::kAfter;
+
+  std::uint32_t connection_count = 64;
+  std::uint32_t max_in_flight = 0;  // Per connection; 0 selects a value from the other options.
+  std::uint32_t thread_count = 0;   // 0 selects a value from the rate and the machine.
+
+  std::optional<std::uint64_t> seed;  // Fixes accounts, amounts and payloads. Ids are new in every run.
+  std::string account_prefix;         // Empty selects a new one, so that runs share no account.
+  bool skip_account_creation = false;
+  std::string user_name;  // Empty selects the first configured user that may write.
+
+  bool is_closed_loop() const { return rate == 0; }
+  bool has_transfers() const {
+    return workload != WorkloadKind::kSet && workload != WorkloadKind::kIncrement;
+  }
+};
+
+// Validates `options` and fills in the values that are selected automatically.
+Result<Options> complete_options(Options options, std::uint64_t run_id, unsigned core_count);
+
+}  // namespace sitelog::bench

@@ -13,6 +13,8 @@
 
 namespace sitelog::net {
 
+enum class FrameKind : std::uint32_t;
+
 struct RpcTarget {
   std::string name;     // The process that must answer.
   std::string address;  // Its peer address, after ProcessConfig::resolve_route.
@@ -48,7 +50,7 @@ class RpcClient {
   explicit RpcClient(const RpcTarget& target);
   Result<> open_stream(const RpcTarget& target);
   Result<> exchange_hello(const RpcTarget& target);
-  Result<std::string> exchange_frames(std::uint32_t kind, std::string_view body);
+  Result<std::string> exchange_frames(FrameKind kind, std::string_view body, FrameKind expected_kind);
   Result<> read_exactly(asio::mutable_buffer buffer);
   Result<> write_all(asio::const_buffer first, asio::const_buffer second);
   Result<> wait_after_error(const asio::error_code& error, Stream::Socket::wait_type wait_type);
@@ -56,7 +58,8 @@ class RpcClient {
   const std::string description_;
   asio::io_context io_context_;
   std::optional<Stream> stream_;
-  TimePoint deadline_;  // Of the current connect() or call().
+  std::string failure_;  // Set by a failed call, after which the stream is unusable.
+  TimePoint deadline_;   // Of the current connect() or call().
 };
 
 }  // namespace sitelog::net

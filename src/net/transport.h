@@ -16,9 +16,9 @@
 
 namespace sitelog::net {
 
-inline constexpr std::size_t kMaxMessageBytes = 8 * kMiB;
+inline constexpr std::size_t kMaxMessageBytes = 8 * kMiB;  // Also limits an RPC request.
 inline constexpr std::size_t kMaxBulkBytes = 32 * kMiB;
-inline constexpr std::size_t kMaxRpcBytes = 64 * kMiB;
+inline constexpr std::size_t kMaxRpcBytes = 64 * kMiB;  // Limits an RPC response.
 
 struct PeerConfig {
   std::string name;

@@ -1,0 +1,54 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/command.h"
+#include "config/config.h"
+#include "net/certificates.h"
+#include "net/tls.h"
+
+namespace sitelog::cli {
+namespace {
+
+struct CertificateOptions {
+  std::filesystem::path config_path;
+  std::vector<std::string> names;
+  int day_count = net::kDefaultCertificateValidity.count();
+};
+
+void run_certificates(const CertificateOptions& options) {
+  const config::Config config = get_or_throw(config::load_config(options.config_path));
+  if (!config.tls) {
+    throw std::runtime_error(fmt::format("{} does not set tls.directory", options.config_path.string()));
+  }
+  const auto all_subjects = get_or_throw(net::list_certificate_subjects(config));
+  auto subjects = options.names.empty() ? all_subjects : decltype(all_subjects){};
+  for (const std::string& name : options.names) {
+    const auto subject = std::ranges::find(all_subjects, name, &net::CertificateSubject::name);
+    if (subject == all_subjects.end()) {
+      throw std::runtime_error(fmt::format("--name {:?} is not a node, a monitor, etcd or admin", name));
+    }
+    subjects.push_back(*subject);
+  }
+  get_or_throw(net::issue_certificates(*config.tls, subjects, std::chrono::days(options.day_count)));
+  for (const net::CertificateSubject& subject : subjects) {
+    fmt::print("Issued {}\n", net::get_certificate_path(*config.tls, subject.name).string());
+  }
+  fmt::print("Copy ca.crt and a process's own .crt and .key to its host. Keep ca.key off those hosts.\n");
+}
+
+void add_commands(CLI::App& application) {
+  const auto options = std::make_shared<CertificateOptions>();
+  CLI::App* command = application.add_subcommand("certificates", "Generate or renew the TLS certificates");
+  command->add_option("--config", options->config_path, "The cluster's TOML file")->required();
+  command->add_option("--name", options->names, "Issue only this certificate; repeatable");
+  command->add_option("--days", options->day_count, "Validity of the new certificates")
+      ->check(CLI::Range(1, 3650))
+      ->capture_default_str();
+  command->callback([options] { run_certificates(*options); });
+}
+
+const CommandRegistration kRegistration(35, add_commands);
+
+}  // namespace
+}  // namespace sitelog::cli

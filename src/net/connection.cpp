@@ -1,0 +1,188 @@
+#include "net/connection.h"
+
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <array>
+
+namespace sitelog::net {
+namespace {
+
+// The most that one handler reads or writes, so that a catch-up delays other handlers by about 0.1 ms.
+constexpr std::size_t kMaxBytesPerCall = 256 * kKiB;
+
+// The buffers of one gather write.
+class GatherList {
+ public:
+  // Adds as much of `bytes` as fits. Returns false once the list is full.
+  bool append(std::string_view bytes) {
+    if (is_full()) return false;
+    bytes = bytes.substr(0, kMaxBytesPerCall - byte_count_);
+    if (!bytes.empty()) buffers_[buffer_count_++] = asio::buffer(bytes);
+    byte_count_ += bytes.size();
+    return true;
+  }
+  std::span<const asio::const_buffer> get_buffers() const { return {buffers_.data(), buffer_count_}; }
+
+ private:
+  bool is_full() const { return buffer_count_ == buffers_.size() || byte_count_ == kMaxBytesPerCall; }
+
+  std::array<asio::const_buffer, 64> buffers_;  // Asio's limit for one call.
+  std::size_t buffer_count_ = 0;
+  std::size_t byte_count_ = 0;
+};
+
+}  // namespace
+
+Connection::Connection(Stream stream, ConnectionListener& listener)
+    : stream_(std::move(stream)), listener_(&listener) {}
+
+void Connection::start() {
+  stream_.async_handshake([this, self = shared_from_this()](const asio::error_code& error) {
+    if (error) return fail(error);
+    if (listener_ != nullptr) listener_->on_ready(*this);
+    start_read();
+  });
+}
+
+void Connection::set_listener(ConnectionListener& listener, const ConnectionLimits& limits) {
+  listener_ = &listener;
+  limits_ = limits;
+}
+
+void Connection::close() {
+  listener_ = nullptr;
+  stream_.close();
+  queue_.clear();
+  queued_bytes_ = 0;
+}
+
+Stream Connection::release_stream() {
+  listener_ = nullptr;
+  return std::move(stream_);
+}
+
+void Connection::fail(const asio::error_code& error) {
+  if (std::exchange(has_failed_, true) || listener_ == nullptr) return;
+  asio::post(stream_.get_executor(), [this, self = shared_from_this(), error] {
+    ConnectionListener* listener = listener_;
+    close();
+    if (listener != nullptr) listener->on_closed(*this, error);
+  });
+}
+
+void Connection::start_read() {
+  if (listener_ == nullptr || has_failed_) return;
+  reserve_receive_space();
+  const auto space = asio::buffer(buffer_.get() + received_size_,
+                                  std::min(buffer_capacity_ - received_size_, kMaxBytesPerCall));
+  stream_.async_read_some(
+      space, [this, self = shared_from_this()](const asio::error_code& error, std::size_t byte_count) {
+        if (error) return fail(error);
+        receive_idle_ticks_ = 0;
+        received_size_ += byte_count;
+        dispatch_frames();
+        start_read();
+      });
+}
+
+// Ensures that the incomplete frame will be contiguous. The allocator recycles the released buffers.
+void Connection::reserve_receive_space() {
+  const std::size_t pending_size = received_size_ - parsed_size_;
+  std::size_t required_size = limits_.receive_buffer_bytes / 16;
+  if (pending_size >= sizeof(FrameHeader)) {
+    required_size = sizeof(FrameHeader) + decode_header<FrameHeader>(buffer_.get() + parsed_size_).body_size;
+  }
+  if (parsed_size_ + required_size <= buffer_capacity_) return;
+
+  buffer_capacity_ = std::max(required_size, limits_.receive_buffer_bytes);
+  auto buffer = std::make_shared_for_overwrite<char[]>(buffer_capacity_);
+  std::copy_n(buffer_.get() + parsed_size_, pending_size, buffer.get());
+  buffer_ = std::move(buffer);
+  parsed_size_ = 0;
+  received_size_ = pending_size;
+}
+
+void Connection::dispatch_frames() {
+  while (listener_ != nullptr && received_size_ - parsed_size_ >= sizeof(FrameHeader)) {
+    const auto header = decode_header<FrameHeader>(buffer_.get() + parsed_size_);
+    if (header.body_size > limits_.max_frame_bytes) return fail(asio::error::message_size);
+    const std::size_t body_offset = parsed_size_ + sizeof(FrameHeader);
+    if (body_offset + header.body_size > received_size_) return;
+    parsed_size_ = body_offset + header.body_size;
+    listener_->on_frame(*this, header.kind,
+                        SharedBytes(buffer_, {buffer_.get() + body_offset, header.body_size}));
+  }
+}
+
+void Connection::send_frame(FrameKind kind, std::string_view prefix, std::span<const SharedBytes> parts) {
+  if (listener_ == nullptr || has_failed_) return;
+  std::size_t body_size = prefix.size();
+  for (const SharedBytes& part : parts) body_size += part.size();
+  if (queued_bytes_ + body_size > limits_.max_queued_bytes) return fail(asio::error::no_buffer_space);
+  const FrameHeader header{kind, static_cast<std::uint32_t>(body_size)};
+  send_idle_ticks_ = 0;
+
+  const bool was_idle = queue_.empty();
+  std::size_t written_count = 0;
+  if (was_idle) {
+    GatherList list;
+    list.append(encode_header(header));
+    list.append(prefix);
+    for (const SharedBytes& part : parts) list.append(part.get_view());
+    written_count = write_buffers(list.get_buffers());
+    if (written_count == sizeof(header) + body_size || has_failed_) return;
+  }
+
+  const auto enqueue_rest = [&](const SharedBytes& bytes) {
+    const std::size_t skipped_count = std::min(written_count, bytes.size());
+    written_count -= skipped_count;
+    if (skipped_count == bytes.size()) return;
+    queue_.push_back(bytes.make_slice(skipped_count));
+    queued_bytes_ += queue_.back().size();
+  };
+  enqueue_rest(SharedBytes(std::string(encode_header(header)).append(prefix)));
+  for (const SharedBytes& part : parts) enqueue_rest(part);
+  if (was_idle) wait_until_writable();
+}
+
+std::size_t Connection::write_buffers(std::span<const asio::const_buffer> buffers) {
+  asio::error_code error;
+  const std::size_t byte_count = stream_.write_some(buffers, error);
+  if (error && error != asio::error::would_block) fail(error);
+  return byte_count;
+}
+
+void Connection::wait_until_writable() {
+  stream_.get_socket().async_wait(Stream::Socket::wait_write,
+                                  [this, self = shared_from_this()](const asio::error_code& error) {
+                                    if (error) return fail(error);
+                                    write_queue();
+                                  });
+}
+
+void Connection::write_queue() {
+  if (listener_ == nullptr || has_failed_) return;
+  GatherList list;
+  for (const SharedBytes& bytes : queue_) {
+    if (!list.append(bytes.get_view())) break;
+  }
+  std::size_t written_count = write_buffers(list.get_buffers());
+  queued_bytes_ -= written_count;
+  while (!queue_.empty() && written_count >= queue_.front().size()) {
+    written_count -= queue_.front().size();
+    queue_.pop_front();
+  }
+  if (queue_.empty()) return;
+  queue_.front() = queue_.front().make_slice(written_count);
+  wait_until_writable();
+}
+
+std::size_t Connection::measure_backlog() {
+  int kernel_bytes = 0;
+  ioctl(stream_.get_socket().native_handle(), SIOCOUTQ, &kernel_bytes);
+  return queued_bytes_ + static_cast<std::size_t>(kernel_bytes);
+}
+
+}  // namespace sitelog::net

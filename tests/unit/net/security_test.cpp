@@ -1,0 +1,118 @@
+#include <fstream>
+
+#include "net/authenticator.h"
+#include "transport_fixture.h"
+
+namespace sitelog::net {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+std::string read_file(const fs::path& path) {
+  std::ifstream file(path);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+class SecurityTest : public TransportFixture {
+ protected:
+  SecurityTest() { enable_tls(); }
+
+  void replace_identity(std::string_view name, const config::TlsConfig& source,
+                        std::string_view source_name) {
+    for (const auto get_path : {get_certificate_path, get_key_path}) {
+      fs::copy_file(get_path(source, source_name), get_path(*config_.tls, name),
+                    fs::copy_options::overwrite_existing);
+    }
+  }
+
+  void expect_no_session() {
+    dialer_.start(config_, acceptor_);
+    acceptor_.start(config_, dialer_);
+    run_for(std::chrono::milliseconds(500));
+    EXPECT_THAT(dialer_.states, testing::Not(testing::Contains(PeerState::kConnected)));
+    EXPECT_THAT(acceptor_.states, testing::Not(testing::Contains(PeerState::kConnected)));
+  }
+};
+
+TEST_F(SecurityTest, DialerCannotUseAnotherName) {
+  replace_identity("a", *config_.tls, "c");
+  expect_no_session();
+}
+
+TEST_F(SecurityTest, AcceptorCannotUseAnotherName) {
+  replace_identity("b", *config_.tls, "c");
+  expect_no_session();
+}
+
+TEST_F(SecurityTest, NodeCannotCallAsAdmin) {
+  acceptor_.start(config_, dialer_);
+  RpcTarget target = make_rpc_target();
+  target.tls = get_or_throw(TlsContext::create(config_.tls, TlsMode::kMutual, "a"));
+  EXPECT_THAT(call_once(target), HasSubstr("the certificate is for"));
+}
+
+TEST_F(SecurityTest, RejectsCallerWithoutTrustedCertificate) {
+  acceptor_.start(config_, dialer_);
+  const config::TlsConfig foreign{directory_.get_path() / "foreign"};
+  get_or_throw(issue_certificates(foreign, {{"admin"}}));
+  replace_identity("admin", foreign, "admin");
+  RpcTarget target = make_rpc_target();
+  EXPECT_THAT(call_once(target), HasSubstr("cannot connect"));
+  target.tls = get_or_throw(TlsContext::create(config_.tls, TlsMode::kClient));
+  EXPECT_THAT(call_once(target), HasSubstr("cannot connect"));
+  target.tls = nullptr;
+  EXPECT_THAT(call_once(target), HasSubstr("cannot connect"));
+}
+
+TEST_F(SecurityTest, ReloadsRenewedCertificateAndIgnoresInvalidOne) {
+  get_or_throw(issue_certificates(*config_.tls, {{"b"}}, std::chrono::days(-1)));
+  const fs::path path = get_certificate_path(*config_.tls, "b");
+  fs::last_write_time(path, fs::last_write_time(path) - std::chrono::hours(48));
+  acceptor_.start(config_, dialer_);
+  EXPECT_THAT(call_once(make_rpc_target()), HasSubstr("certificate verify failed"));
+
+  const std::string authority = read_file(get_certificate_path(*config_.tls, kAuthorityName));
+  get_or_throw(issue_certificates(*config_.tls, {{"b"}}));
+  EXPECT_EQ(read_file(get_certificate_path(*config_.tls, kAuthorityName)), authority);
+  EXPECT_EQ(call_once(make_rpc_target()), "admin");
+
+  std::ofstream(path) << "truncated";
+  EXPECT_EQ(call_once(make_rpc_target()), "admin");
+}
+
+TEST_F(SecurityTest, KeysArePrivateAndMissingAuthorityKeyIsNotReplaced) {
+  const fs::path key_path = get_key_path(*config_.tls, kAuthorityName);
+  EXPECT_EQ(fs::status(key_path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  fs::remove(key_path);
+  const auto result = issue_certificates(*config_.tls, {{"a"}});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("ca.key: No such file"));
+  EXPECT_FALSE(fs::exists(key_path));
+}
+
+TEST(AuthenticatorTest, MatchesNameAndPasswordTogether) {
+  const test_support::TemporaryDirectory directory;
+  std::ofstream(directory.get_path() / "reader") << "secret\n";
+  std::ofstream(directory.get_path() / "writer") << "other";
+  const auto authenticator =
+      get_or_throw(Authenticator::load({{"reader", config::Role::kRead, directory.get_path() / "reader"},
+                                        {"writer", config::Role::kWrite, directory.get_path() / "writer"}}));
+  EXPECT_TRUE(authenticator.is_required());
+  EXPECT_EQ(authenticator.authenticate_user("reader", "secret"), config::Role::kRead);
+  EXPECT_EQ(authenticator.authenticate_user("writer", "other"), config::Role::kWrite);
+  EXPECT_FALSE(authenticator.authenticate_user("writer", "secret"));
+  EXPECT_FALSE(authenticator.authenticate_user("reader", "secre"));
+  EXPECT_FALSE(authenticator.authenticate_user("readers", "ecret"));
+}
+
+TEST(AuthenticatorTest, RejectsEmptyOrMissingPasswordFile) {
+  const test_support::TemporaryDirectory directory;
+  const config::UserConfig user{"reader", config::Role::kRead, directory.get_path() / "password"};
+  EXPECT_THAT(Authenticator::load({user}).error().message, HasSubstr("No such file"));
+  std::ofstream(user.password_file) << "\n";
+  EXPECT_THAT(Authenticator::load({user}).error().message, HasSubstr("no password"));
+}
+
+}  // namespace
+}  // namespace sitelog::net

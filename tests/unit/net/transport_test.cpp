@@ -1,0 +1,156 @@
+#include "transport_fixture.h"
+
+namespace sitelog::net {
+namespace {
+
+using enum PeerState;
+using testing::ElementsAre;
+
+class TransportTest : public DualTransportFixture {
+ protected:
+  // Sends seeded bulks of mixed size, part count and compressibility, and expects them back in order.
+  void check_bulk_delivery(TestProcess& sender, TestProcess& receiver) {
+    std::mt19937_64 random(1);
+    std::vector<std::string> expected_bulks;
+    for (std::uint64_t index = 0; index < 300; ++index) {
+      std::vector<SharedBytes> parts;
+      const std::size_t part_count = index % 50 == 7 ? 200 : random() % 4;
+      for (std::size_t part_index = 0; part_index < part_count; ++part_index) {
+        const std::size_t size = random() % (std::size_t{1} << (random() % (part_count > 4 ? 12 : 20)));
+        parts.emplace_back(index % 20 < 15 ? std::string(size, 'x') : make_random_bytes(random, size));
+      }
+      if (index == 100) parts.emplace_back(make_random_bytes(random, 24 * kMiB));
+      std::string& expected = expected_bulks.emplace_back();
+      for (const SharedBytes& part : parts) expected += part.get_view();
+      sender.transport->send_bulk(receiver.process.name, index, parts);
+    }
+    ASSERT_TRUE(run_until([&] { return receiver.bulks.size() == expected_bulks.size(); }));
+    for (std::size_t index = 0; index < expected_bulks.size(); ++index) {
+      ASSERT_EQ(receiver.bulks[index].first, index);
+      ASSERT_TRUE(receiver.bulks[index].second.get_view() == expected_bulks[index]) << "index=" << index;
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(PlainAndTls, TransportTest, testing::Bool());
+
+TEST_P(TransportTest, DeliversMessagesInOrderInBothDirections) {
+  connect_processes();
+  std::mt19937_64 random(1);
+  std::vector<std::string> expected{"", make_random_bytes(random, kMaxMessageBytes)};
+  for (int index = 0; index < 2000; ++index) expected.push_back(make_random_bytes(random, random() % 300));
+  for (const std::string& message : expected) {
+    dialer_.transport->send_message("b", message);
+    acceptor_.transport->send_message("a", message);
+  }
+  ASSERT_TRUE(
+      run_until([&] { return dialer_.messages.size() + acceptor_.messages.size() == 2 * expected.size(); }));
+  EXPECT_TRUE(dialer_.messages == expected);
+  EXPECT_TRUE(acceptor_.messages == expected);
+}
+
+TEST_P(TransportTest, DeliversBulksInOrder) {
+  connect_processes();
+  check_bulk_delivery(dialer_, acceptor_);
+}
+
+TEST_P(TransportTest, ReassemblesStripedAndCompressedBulks) {
+  config_.replication.cross_site_connection_count = 4;
+  config_.replication.compression = true;
+  config_.replication.congestion_control = "reno";
+  connect_processes();
+  check_bulk_delivery(acceptor_, dialer_);
+}
+
+TEST_P(TransportTest, MessageOvertakesQueuedBulks) {
+  connect_processes();
+  const SharedBytes bulk(std::string(kMaxBulkBytes, 'x'));
+  dialer_.transport->send_bulk("b", 1, {&bulk, 1});
+  dialer_.transport->send_message("b", "heartbeat");
+  ASSERT_TRUE(run_until([&] { return !acceptor_.messages.empty(); }));
+  EXPECT_TRUE(acceptor_.bulks.empty());
+}
+
+TEST_P(TransportTest, EitherSideReportsStoppedPeerAsRefusedAndReconnects) {
+  connect_processes();
+  for (const auto& [stopped, survivor] : {std::pair{&dialer_, &acceptor_}, std::pair{&acceptor_, &dialer_}}) {
+    survivor->states.clear();
+    stopped->transport.reset();
+    ASSERT_TRUE(run_until([&] { return survivor->states.size() == 2; }));
+    EXPECT_THAT(survivor->states, ElementsAre(kDisconnected, kRefused));
+    survivor->transport->send_message(stopped->process.name, "dropped");
+    stopped->states.clear();
+    stopped->start(config_, *survivor);
+    ASSERT_TRUE(run_until_connected());
+    EXPECT_TRUE(stopped->messages.empty());
+  }
+}
+
+TEST_P(TransportTest, ReportsSilentPeerAsDisconnectedAndNeverAsRefused) {
+  connect_processes();
+  acceptor_.is_paused = true;
+  ASSERT_TRUE(run_until([&] { return dialer_.get_state() == kDisconnected; }));
+  run_for(std::chrono::seconds(1));  // A dial attempt times out meanwhile.
+  acceptor_.is_paused = false;
+  ASSERT_TRUE(run_until([&] { return dialer_.states.size() >= 3 && acceptor_.states.size() >= 3; }));
+  EXPECT_THAT(dialer_.states, ElementsAre(kConnected, kDisconnected, kConnected));
+  EXPECT_THAT(acceptor_.states, ElementsAre(kConnected, kDisconnected, kConnected));
+}
+
+TEST_F(TransportFixture, IdleSessionSurvivesAndOwnPauseIsNotSilence) {
+  connect_processes();
+  std::this_thread::sleep_for(std::chrono::seconds(2));
+  run_for(std::chrono::seconds(2));
+  EXPECT_THAT(dialer_.states, ElementsAre(kConnected));
+  EXPECT_THAT(acceptor_.states, ElementsAre(kConnected));
+}
+
+TEST_F(TransportFixture, QueueOverflowDisconnectsBothSidesWithoutReentry) {
+  connect_processes();
+  const SharedBytes bulk(std::string(kMaxBulkBytes, 'x'));
+  for (int index = 0; index < 6; ++index) dialer_.transport->send_bulk("b", 1, {&bulk, 1});
+  EXPECT_THAT(dialer_.states, ElementsAre(kConnected));
+  ASSERT_TRUE(run_until([&] { return dialer_.states.size() >= 3 && acceptor_.states.size() >= 3; }));
+  EXPECT_THAT(dialer_.states, ElementsAre(kConnected, kDisconnected, kConnected));
+  EXPECT_THAT(acceptor_.states, ElementsAre(kConnected, kDisconnected, kConnected));
+  EXPECT_TRUE(acceptor_.bulks.empty());
+}
+
+TEST_F(TransportFixture, CallbackMayRemoveItsPeer) {
+  connect_processes();
+  acceptor_.message_hook = [&] { acceptor_.transport->set_peers({}); };
+  dialer_.transport->send_message("b", "first");
+  dialer_.transport->send_message("b", "second");
+  ASSERT_TRUE(run_until([&] { return dialer_.states.size() == 2 && acceptor_.states.size() == 2; }));
+  run_for(std::chrono::milliseconds(300));
+  EXPECT_THAT(acceptor_.messages, ElementsAre("first"));
+  EXPECT_THAT(dialer_.states, ElementsAre(kConnected, kDisconnected)) << "a rejection is not a refusal";
+  acceptor_.transport->set_peers({dialer_.make_peer_config()});
+  EXPECT_TRUE(run_until_connected());
+}
+
+TEST_F(TransportFixture, UnchangedPeerKeepsItsSession) {
+  connect_processes();
+  dialer_.transport->set_peers({dialer_.make_peer_config(), acceptor_.make_peer_config()});
+  dialer_.transport->send_message("b", "message");
+  ASSERT_TRUE(run_until([&] { return !acceptor_.messages.empty(); }));
+  EXPECT_THAT(dialer_.states, ElementsAre(kConnected));
+}
+
+TEST_F(TransportFixture, DialsThroughRoutes) {
+  const test_support::ReservedAddress advertised;
+  dialer_.process.routes[advertised.get_text()] = acceptor_.process.peer_address;
+  dialer_.start(config_, acceptor_);
+  dialer_.transport->set_peers({{.name = "b", .peer_address = advertised.get_text(), .needs_bulk = true}});
+  acceptor_.start(config_, dialer_);
+  EXPECT_TRUE(run_until_connected());
+}
+
+TEST_F(TransportFixture, RejectsUnknownCongestionControl) {
+  config_.replication.congestion_control = "absent";
+  const auto transport = Transport::create(dialer_.io_context, config_, dialer_.process, dialer_);
+  ASSERT_FALSE(transport);
+  EXPECT_THAT(transport.error().message, testing::HasSubstr("congestion_control \"absent\""));
+}
+
+}  // namespace
+}  // namespace sitelog::net

@@ -1,0 +1,119 @@
+// Tests the acceptor against hand-written frames.
+#include "net/wire.h"
+
+#include <asio/connect.hpp>
+#include <asio/write.hpp>
+
+#include "net/address.h"
+#include "transport_fixture.h"
+
+namespace sitelog::net {
+namespace {
+
+using Socket = Stream::Socket;
+
+std::string make_frame(FrameKind kind, std::string_view body = {}) {
+  return std::string(encode_header(FrameHeader{kind, static_cast<std::uint32_t>(body.size())})).append(body);
+}
+
+std::string make_bulk_frame(const BulkHeader& header, std::string_view bytes) {
+  return make_frame(FrameKind::kBulk, std::string(encode_header(header)).append(bytes));
+}
+
+class WireTest : public TransportFixture {
+ protected:
+  WireTest() { acceptor_.start(config_, dialer_); }
+
+  Socket connect_socket(std::string_view first_bytes) {
+    Socket socket(dialer_.io_context);
+    asio::connect(socket, get_or_throw(resolve_address(acceptor_.process.peer_address)));
+    asio::write(socket, asio::buffer(first_bytes));
+    return socket;
+  }
+
+  [[nodiscard]] bool run_until_closed(Socket& socket) {
+    socket.non_blocking(true);
+    return run_until([&] {
+      std::array<char, 1024> buffer{};
+      asio::error_code error;
+      socket.read_some(asio::buffer(buffer), error);
+      return error && error != asio::error::would_block;
+    });
+  }
+
+  // Returns one message connection and two bulk connections.
+  std::vector<Socket> open_session() {
+    std::vector<Socket> sockets;
+    Hello hello = make_hello(Hello::PURPOSE_SESSION, "a", "b");
+    hello.set_session_id(++session_count_);
+    hello.set_connection_count(3);
+    for (unsigned index = 0; index < hello.connection_count(); ++index) {
+      hello.set_connection_index(index);
+      sockets.push_back(connect_socket(make_frame(FrameKind::kHello, hello.SerializeAsString())));
+      EXPECT_TRUE(run_until([&] { return sockets.back().available() != 0; }));
+    }
+    EXPECT_NE(acceptor_.get_state(), PeerState::kConnected) << "the replies are not confirmed yet";
+    for (Socket& socket : sockets) asio::write(socket, asio::buffer(make_frame(FrameKind::kKeepalive)));
+    EXPECT_TRUE(run_until([&] { return acceptor_.get_state() == PeerState::kConnected; }));
+    return sockets;
+  }
+
+  std::uint64_t session_count_ = 0;
+};
+
+TEST_F(WireTest, HoldsBulkUntilEarlierOneArrives) {
+  auto sockets = open_session();
+  asio::write(sockets[1], asio::buffer(make_bulk_frame({.sequence = 1}, "second")));
+  run_for(std::chrono::milliseconds(50));
+  EXPECT_TRUE(acceptor_.bulks.empty());
+  asio::write(sockets[2], asio::buffer(make_bulk_frame({.sequence = 0}, "first")));
+  ASSERT_TRUE(run_until([&] { return acceptor_.bulks.size() == 2; }));
+  EXPECT_EQ(acceptor_.bulks[0].second.get_view(), "first");
+  EXPECT_EQ(acceptor_.bulks[1].second.get_view(), "second");
+}
+
+TEST_F(WireTest, MalformedFrameEndsWholeSessionBeforeNextFrame) {
+  const std::string early_bulk = make_bulk_frame({.sequence = 5}, "");
+  for (const std::string& bytes :
+       {make_frame(FrameKind::kBulk, "short"), make_frame(FrameKind::kRpcRequest), early_bulk + early_bulk,
+        make_bulk_frame({.uncompressed_size = 100}, "not LZ4"),
+        make_bulk_frame({.uncompressed_size = 1ULL << 40}, "x")}) {
+    auto sockets = open_session();
+    asio::write(sockets[1], asio::buffer(bytes + make_bulk_frame({}, "valid")));
+    ASSERT_TRUE(run_until_closed(sockets[0]));
+    EXPECT_NE(acceptor_.get_state(), PeerState::kConnected);
+    EXPECT_TRUE(acceptor_.bulks.empty());
+  }
+}
+
+TEST_F(WireTest, NamesBothVersionsInRejection) {
+  Hello hello = make_hello(Hello::PURPOSE_PROBE, "a", "b");
+  hello.set_protocol_version(999);
+  Socket socket = connect_socket(make_frame(FrameKind::kHello, hello.SerializeAsString()));
+  ASSERT_TRUE(run_until([&] { return socket.available() != 0; }));
+  std::string reply(socket.available(), '\0');
+  socket.read_some(asio::buffer(reply));
+  EXPECT_THAT(reply, testing::HasSubstr("protocol_version is 999, expected 1"));
+}
+
+TEST_F(WireTest, ClosesInvalidAndIdleConnectionsWithoutHarmingSession) {
+  dialer_.start(config_, acceptor_);
+  ASSERT_TRUE(run_until_connected());
+  acceptor_.states = {PeerState::kConnected};
+  std::mt19937_64 random(1);
+  std::vector<Socket> sockets;
+  for (const std::string& bytes :
+       {std::string(), std::string("GET / HTTP/1.1\r\n\r\n"), make_frame(FrameKind::kKeepalive),
+        make_frame(FrameKind::kMessage, "unauthenticated"), make_frame(FrameKind::kHello, "\xff\xff")}) {
+    sockets.push_back(connect_socket(bytes));
+  }
+  for (int index = 0; index < 300; ++index) {
+    sockets.push_back(connect_socket(make_frame(FrameKind::kHello, make_random_bytes(random, random() % 8))));
+  }
+  for (Socket& socket : sockets) ASSERT_TRUE(run_until_closed(socket));
+  EXPECT_THAT(acceptor_.states, testing::ElementsAre(PeerState::kConnected));
+  EXPECT_TRUE(acceptor_.messages.empty());
+}
+
+}  // namespace
+}  // namespace sitelog::net

@@ -29,7 +29,8 @@ class Log {
   // `scan_from_lsn`, drops everything after the first invalid frame, and makes the rest durable.
   //
   // `directory` may hold synced copies of a peer's segments under their original names, the last one cut
-  // at any frame boundary. `file_system` must outlive the log.
+  // at any frame boundary. `file_system` must outlive the log. A log that was trimmed beyond
+  // `scan_from_lsn` is clean: compare get_start_lsn().
   static Result<std::unique_ptr<Log>> open(FileSystem& file_system, const std::filesystem::path& directory,
                                            const LogOptions& options, Lsn scan_from_lsn);
   ~Log();  // Does not flush.
@@ -46,8 +47,8 @@ class Log {
   // Requires frame.get_lsn() == get_end_lsn(). Never waits for the disk.
   void append(Frame frame);
   // Durably discards the log from `lsn`, after waiting for a write in flight. Does nothing if `lsn` is at
-  // or beyond the end. Refuses an LSN that is below the start or inside a frame. After a disk error, every
-  // flush fails until a retry succeeds.
+  // or beyond the end. Refuses an LSN that is below the start or inside a frame. After a disk error, the
+  // truncation is not durable until a later truncate or flush succeeds.
   Result<> truncate(Lsn lsn);
 
   // Writes and syncs everything that was appended before the call. An error, such as a full disk, loses

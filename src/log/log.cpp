@@ -1,0 +1,295 @@
+#include "log/log.h"
+
+#include <shared_mutex>
+
+#include "base/check.h"
+#include "log/boundary_index.h"
+#include "log/encoding.h"
+#include "log/frame_cache.h"
+#include "log/propagate_error.h"
+#include "log/recovery.h"
+#include "log/segment_writer.h"
+
+namespace sitelog::log {
+namespace {
+
+constexpr std::size_t kBulkReadBytes = 4 * kMiB;
+
+Result<> validate_options(const LogOptions& options) {
+  if (options.segment_bytes == 0 || options.max_open_segment_count == 0 || options.max_write_bytes == 0 ||
+      options.max_write_bytes % kBlockBytes != 0) {
+    return make_error(
+        "segment_bytes={} and max_open_segment_count={} must be positive, and max_write_bytes={} a positive "
+        "multiple of {}",
+        options.segment_bytes, options.max_open_segment_count, options.max_write_bytes, kBlockBytes);
+  }
+  return {};
+}
+
+tl::unexpected<Error> make_no_frame_error(Lsn lsn, std::string_view failure) {
+  return make_error("the log has no valid frame at lsn={}: {}", lsn, failure);
+}
+
+}  // namespace
+
+struct Log::State {
+  State(FileSystem& file_system, const std::filesystem::path& directory, const LogOptions& log_options,
+        const std::vector<SegmentName>& names)
+      : options(log_options),
+        loss_record(file_system, directory),
+        segments(file_system, directory, names, options.max_open_segment_count),
+        spare(file_system, directory, options.segment_bytes),
+        writer(segments, spare, options) {}
+
+  Result<> recover(bool has_segments, Lsn scan_from_lsn);
+  Result<> complete_truncation();
+  // Opens the segment that holds `lsn`, limited to its flushed frames.
+  Result<SegmentFile> open_flushed_segment(Lsn lsn);
+
+  std::shared_lock<std::shared_mutex> lock_for_reading() {
+    const std::lock_guard gate_lock(reader_gate);
+    return std::shared_lock(read_mutex);
+  }
+
+  const LogOptions options;
+  LossRecord loss_record;
+  SegmentSet segments;
+  SpareSegment spare;
+  BoundaryIndex boundaries;
+  OpenReport open_report;
+  std::unique_ptr<FrameCache> cache;
+
+  std::mutex write_mutex;  // Guards writer, and changes to is_truncation_pending.
+  SegmentWriter writer;
+  std::atomic<bool> is_truncation_pending = false;  // The files still hold frames beyond the flushed LSN.
+  std::atomic<std::uint64_t> truncation_count = 0;
+
+  // Disk reads share read_mutex and a truncation excludes them. The truncation holds reader_gate while it
+  // waits, so that overlapping reads cannot starve it.
+  std::mutex reader_gate;
+  std::shared_mutex read_mutex;
+};
+
+Result<> Log::State::recover(bool has_segments, Lsn scan_from_lsn) {
+  if (has_segments) {
+    auto report = scan_log(segments, boundaries, options, scan_from_lsn);
+    SITELOG_RETURN_IF_ERROR(report);
+    open_report = std::move(*report);
+  }
+  Lsn& end_lsn = open_report.end_position.lsn;
+  if (end_lsn < scan_from_lsn) {
+    open_report.detail =
+        fmt::format("the log ends at lsn={}, below scan_from_lsn={}{}{}", end_lsn, scan_from_lsn,
+                    open_report.detail.empty() ? "" : "; ", open_report.detail);
+    open_report.condition = LogCondition::kEndsBelowScanStart;
+  }
+  if (open_report.has_lost_data()) {
+    SITELOG_RETURN_IF_ERROR(loss_record.save({open_report.condition, open_report.detail}));
+  }
+  const auto loss = loss_record.load();
+  SITELOG_RETURN_IF_ERROR(loss);
+  if (loss->condition != LogCondition::kClean) {
+    open_report.condition = loss->condition;
+    open_report.detail = loss->detail;
+  }
+
+  if (!has_segments) {
+    end_lsn = scan_from_lsn;
+    SITELOG_RETURN_IF_ERROR(spare.take().and_then(
+        [&](const SpareSegment::Spare& first) { return segments.add_segment(first.path, end_lsn); }));
+  }
+  cache = std::make_unique<FrameCache>(end_lsn, options.cache_bytes);
+  return writer.reset_end(end_lsn);
+}
+
+Result<> Log::State::complete_truncation() {
+  if (is_truncation_pending) SITELOG_RETURN_IF_ERROR(writer.reset_end(cache->get_flushed_lsn()));
+  is_truncation_pending = false;
+  return {};
+}
+
+Result<SegmentFile> Log::State::open_flushed_segment(Lsn lsn) {
+  const Lsn flushed_lsn = cache->get_flushed_lsn();
+  if (lsn >= flushed_lsn) {
+    return make_error("the log has no data at lsn={}: flushed_lsn={} end_lsn={}", lsn, flushed_lsn,
+                      cache->get_end_lsn());
+  }
+  auto segment = segments.open_segment(lsn);
+  if (segment) segment->end_lsn = std::min(segment->end_lsn, flushed_lsn);
+  return segment;
+}
+
+Result<std::unique_ptr<Log>> Log::open(FileSystem& file_system, const std::filesystem::path& directory,
+                                       const LogOptions& options, Lsn scan_from_lsn) {
+  SITELOG_RETURN_IF_ERROR(validate_options(options));
+  SITELOG_RETURN_IF_ERROR(file_system.create_directory(directory));
+  LossRecord loss_record(file_system, directory);
+  SITELOG_RETURN_IF_ERROR(recover_spares(file_system, directory, loss_record));
+  const auto names = list_segment_names(file_system, directory);
+  SITELOG_RETURN_IF_ERROR(names);
+  auto state = std::make_unique<State>(file_system, directory, options, *names);
+  SITELOG_RETURN_IF_ERROR(state->recover(!names->empty(), scan_from_lsn));
+  return std::unique_ptr<Log>(new Log(std::move(state)));
+}
+
+Log::Log(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+Log::~Log() = default;
+
+const OpenReport& Log::get_open_report() const { return state_->open_report; }
+
+Result<> Log::acknowledge_data_loss() { return state_->loss_record.remove(); }
+
+Lsn Log::get_start_lsn() const { return state_->segments.get_start_lsn(); }
+
+Lsn Log::get_end_lsn() const { return state_->cache->get_end_lsn(); }
+
+Lsn Log::get_flushed_lsn() const { return state_->cache->get_flushed_lsn(); }
+
+void Log::append(Frame frame) { state_->cache->append(std::move(frame)); }
+
+Result<> Log::truncate(Lsn lsn) {
+  if (lsn >= get_end_lsn() && !state_->is_truncation_pending) return {};
+  const std::lock_guard write_lock(state_->write_mutex);
+  if (lsn < get_start_lsn())
+    return make_error("cannot truncate at lsn={}, below start_lsn={}", lsn, get_start_lsn());
+  if (lsn < get_end_lsn()) {
+    // The frame before the cut stays, so damage after the cut is no obstacle.
+    if (lsn > get_start_lsn()) {
+      const auto last_frame = find_frame(Lsn{lsn - Lsn{1}});
+      SITELOG_RETURN_IF_ERROR(last_frame);
+      if (last_frame->get_end_lsn() != lsn) {
+        return make_error("cannot truncate at lsn={}, inside the frame at lsn={}", lsn,
+                          last_frame->get_lsn());
+      }
+    }
+    const std::lock_guard gate_lock(state_->reader_gate);
+    const std::lock_guard read_lock(state_->read_mutex);
+    ++state_->truncation_count;
+    state_->cache->truncate(lsn);
+    state_->boundaries.truncate(lsn);
+    state_->is_truncation_pending = true;
+  }
+  return state_->complete_truncation();
+}
+
+Result<FlushCompletion> Log::flush() {
+  const std::lock_guard write_lock(state_->write_mutex);
+  SITELOG_RETURN_IF_ERROR(state_->complete_truncation());
+  for (const Lsn target_lsn = get_end_lsn(); get_flushed_lsn() < target_lsn;) {
+    const std::vector<Frame> frames = read_cached_frames(get_flushed_lsn(), state_->options.max_write_bytes);
+    SITELOG_CHECK(!frames.empty(), "no cached frame at flushed_lsn={}", get_flushed_lsn());
+    SITELOG_RETURN_IF_ERROR(state_->writer.write_frames(frames));
+    state_->cache->mark_flushed(frames.back().get_end_lsn());
+    for (const Frame& frame : frames) state_->boundaries.add_frame(frame);
+  }
+  return FlushCompletion{get_flushed_lsn(), state_->truncation_count};
+}
+
+bool Log::is_current(const FlushCompletion& completion) const {
+  return completion.truncation_count == state_->truncation_count;
+}
+
+bool Log::wait_for_unflushed_frames(const std::stop_token& stop_token) {
+  return state_->cache->wait_for_unflushed_frames(stop_token);
+}
+
+Result<> Log::prepare_segment() { return state_->spare.prepare(); }
+
+bool Log::has_prepared_segment() const { return state_->spare.is_prepared(); }
+
+std::vector<Frame> Log::read_cached_frames(Lsn from_lsn, std::size_t max_bytes) const {
+  return state_->cache->read_frames(from_lsn, max_bytes);
+}
+
+Result<std::vector<Frame>> Log::read_frames(Lsn from_lsn, std::size_t max_bytes) const {
+  const auto read_lock = state_->lock_for_reading();
+  if (from_lsn == get_end_lsn()) return std::vector<Frame>{};
+  if (auto frames = read_cached_frames(from_lsn, max_bytes); !frames.empty()) return frames;
+  auto batch = state_->open_flushed_segment(from_lsn).and_then(
+      [&](const SegmentFile& segment) { return read_segment_frames(segment, from_lsn, max_bytes); });
+  SITELOG_RETURN_IF_ERROR(batch);
+  if (batch->frames.empty()) return make_no_frame_error(from_lsn, batch->failure);
+  return std::move(batch->frames);
+}
+
+Result<Frame> Log::find_frame(Lsn lsn) const {
+  std::optional<Frame> result = state_->cache->find_frame(lsn);
+  if (result) return *result;
+  const auto read_lock = state_->lock_for_reading();
+  const auto segment = state_->open_flushed_segment(lsn);
+  SITELOG_RETURN_IF_ERROR(segment);
+  const Lsn from_lsn = std::max(segment->start_lsn, state_->boundaries.find_boundary(lsn));
+  const std::size_t batch_bytes = std::min(lsn - from_lsn + BoundaryIndex::kStrideBytes / 2, kBulkReadBytes);
+  const auto scan = scan_segment(*segment, from_lsn, batch_bytes, [&](const Frame& frame) {
+    state_->boundaries.add_frame(frame);
+    if (frame.get_end_lsn() > lsn) result = frame;
+    return !result;
+  });
+  SITELOG_RETURN_IF_ERROR(scan);
+  if (!result) return make_no_frame_error(scan->end_lsn, scan->failure);
+  return *result;
+}
+
+Result<SharedBytes> Log::read_bytes(Lsn lsn, std::size_t byte_count) const {
+  if (byte_count == 0) return SharedBytes{};
+  Result<SharedBytes> bytes;
+  if (const std::optional<Frame> frame = state_->cache->find_frame(lsn)) {
+    bytes = frame->get_bytes().make_slice(lsn - frame->get_lsn(), byte_count);
+  } else {
+    const auto read_lock = state_->lock_for_reading();
+    bytes = state_->open_flushed_segment(lsn).and_then([&](const SegmentFile& segment) {
+      return segment.file->read(lsn - segment.start_lsn, std::min(byte_count, segment.end_lsn - lsn));
+    });
+  }
+  if (bytes && bytes->size() != byte_count) {
+    return make_error("the log has {} of byte_count={} bytes at lsn={}", bytes->size(), byte_count, lsn);
+  }
+  return bytes;
+}
+
+Result<std::uint64_t> Log::compute_digest(Lsn from_lsn, Lsn to_lsn) const {
+  if (from_lsn > to_lsn) return make_error("from_lsn={} exceeds to_lsn={}", from_lsn, to_lsn);
+  const std::uint64_t truncation_count = state_->truncation_count;
+  std::uint64_t digest = 0;
+  for (Lsn lsn = from_lsn; lsn < to_lsn;) {
+    const bool needs_search = lsn == from_lsn || lsn >= get_end_lsn();
+    const auto frames = needs_search
+                            ? find_frame(lsn).map([](const Frame& frame) { return std::vector{frame}; })
+                            : read_frames(lsn, kBulkReadBytes);
+    SITELOG_RETURN_IF_ERROR(frames);
+    for (const Frame& frame : *frames) {
+      if (lsn >= to_lsn) break;
+      digest =
+          compute_checksum(frame.get_bytes().get_view().substr(lsn - frame.get_lsn(), to_lsn - lsn), digest);
+      lsn = frame.get_end_lsn();
+    }
+  }
+  if (truncation_count != state_->truncation_count)
+    return make_error("the log was truncated during the digest");
+  return digest;
+}
+
+Result<> Log::trim(Lsn below_lsn, const KeepPredicate& should_keep) {
+  const Lsn flushed_lsn = get_flushed_lsn();
+  for (const SegmentRange& segment : state_->segments.list_ranges(flushed_lsn)) {
+    if (segment.end_lsn > below_lsn || segment.end_lsn == flushed_lsn) break;
+    if (should_keep && should_keep(segment.name.start_lsn, segment.end_lsn)) continue;
+    const auto is_removed = state_->segments.remove_segment(segment.name.start_lsn);
+    SITELOG_RETURN_IF_ERROR(is_removed);
+    if (!*is_removed) break;
+  }
+  return {};
+}
+
+Log::Pin Log::pin_segments() { return state_->segments.pin_segments(); }
+
+std::vector<SegmentInfo> Log::list_segments() const {
+  std::vector<SegmentInfo> segments;
+  for (const SegmentRange& range : state_->segments.list_ranges(get_flushed_lsn())) {
+    segments.push_back({range.name.start_lsn, range.end_lsn, state_->segments.get_path(range.name)});
+  }
+  return segments;
+}
+
+}  // namespace sitelog::log

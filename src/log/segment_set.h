@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "log/log_types.h"
+#include "log/segment_file.h"
+
+namespace sitelog::log {
+
+struct SegmentRange {
+  SegmentName name;
+  Lsn end_lsn;
+};
+
+// The segment files of one log: their ranges, a bounded set of open descriptors, and their removal.
+// Thread-safe, except that the caller serializes add_segment and make_last_segment.
+class SegmentSet {
+ public:
+  SegmentSet(FileSystem& file_system, std::filesystem::path directory, const std::vector<SegmentName>& names,
+             std::size_t max_open_count);
+
+  // The start of the contiguous run of segments that ends with the last one.
+  Lsn get_start_lsn() const { return start_lsn_; }
+  // The last segment ends at `flushed_lsn`. Omits empty segments.
+  std::vector<SegmentRange> list_ranges(Lsn flushed_lsn) const;
+  std::filesystem::path get_path(const SegmentName& name) const {
+    return directory_ / format_segment_name(name);
+  }
+  // Opens the segment that holds `lsn`.
+  Result<SegmentFile> open_segment(Lsn lsn);
+
+  // Renames the file at `path` to be the last segment. Does not sync the directory.
+  Result<> add_segment(const std::filesystem::path& path, Lsn start_lsn);
+  // Durably removes the segments that start after `lsn`, and opens the last one for writing.
+  Result<SegmentFile> make_last_segment(Lsn lsn);
+  // Durably removes a segment that is not the last. Returns false, and does nothing, while pinned.
+  Result<bool> remove_segment(Lsn start_lsn);
+  std::shared_ptr<const void> pin_segments();
+
+ private:
+  struct Entry {
+    std::optional<Lsn> named_end_lsn;
+    std::shared_ptr<File> file;  // Null unless open for reading.
+  };
+  using EntryMap = std::map<Lsn, Entry>;  // By start LSN.
+
+  // These require mutex_.
+  Lsn get_end_lsn(EntryMap::const_iterator entry) const;
+  static SegmentName get_name(EntryMap::const_iterator entry) {
+    return {entry->first, entry->second.named_end_lsn};
+  }
+  Result<EntryMap::iterator> find_entry(Lsn lsn);
+
+  // These require removal_mutex_.
+  Result<> rename_segment(const SegmentName& new_name);
+  Result<> remove_file(Lsn start_lsn);
+
+  FileSystem& file_system_;
+  const std::filesystem::path directory_;
+  const std::size_t max_open_count_;
+
+  // Locked in this order. Only mutex_ is taken by a flush, and it is never held during I/O.
+  std::mutex removal_mutex_;  // Serializes renames, removals and pinning.
+  std::mutex name_mutex_;     // Keeps a file's name stable while it is opened.
+  mutable std::mutex mutex_;  // Guards entries_ and open_order_.
+
+  EntryMap entries_;
+  std::deque<Lsn> open_order_;
+  std::weak_ptr<const void> pin_;
+  std::atomic<Lsn> start_lsn_;
+};
+
+}  // namespace sitelog::log

@@ -1,0 +1,93 @@
+#include "log/segment_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "log/buffer_pool.h"
+#include "log/propagate_error.h"
+#include "log/write_marker.h"
+
+namespace sitelog::log {
+
+SegmentWriter::SegmentWriter(SegmentSet& segments, SpareSegment& spare, const LogOptions& options)
+    : segments_(segments),
+      spare_(spare),
+      options_(options),
+      buffer_(allocate_aligned(options.max_write_bytes + 2 * kBlockBytes)) {}
+
+Result<> SegmentWriter::reset_end(Lsn end_lsn) {
+  const auto segment = segments_.make_last_segment(end_lsn);
+  SITELOG_RETURN_IF_ERROR(segment);
+  const std::uint64_t end_offset = end_lsn - segment->start_lsn;
+  const auto partial_block =
+      segment->file->read(align_down(end_offset, kBlockBytes), end_offset % kBlockBytes);
+  SITELOG_RETURN_IF_ERROR(partial_block);
+  SITELOG_RETURN_IF_ERROR(segment->file->truncate(end_offset));
+  segment->file->sync();
+
+  segment_ = *segment;
+  synced_lsn_ = end_lsn;
+  has_incomplete_write_ = false;
+  std::ranges::copy(partial_block->get_view(), buffer_.get());
+  // The log is correct without preallocation and a marker, so a full disk does not prevent recovery.
+  const auto result = segment_.file->allocate(options_.segment_bytes).and_then([&] {
+    return write_range({}, end_lsn, end_lsn);
+  });
+  if (!result) spdlog::warn("cannot preallocate the last log segment: {}", result.error().message);
+  return {};
+}
+
+Result<> SegmentWriter::write_frames(std::span<const Frame> frames) {
+  const Lsn end_lsn = frames.back().get_end_lsn();
+  // Changing segments only between writes keeps every flush at one sync.
+  const bool is_full = end_lsn - segment_.start_lsn + sizeof(WriteMarker) > options_.segment_bytes;
+  if (is_full && synced_lsn_ > segment_.start_lsn && !has_incomplete_write_) {
+    SITELOG_RETURN_IF_ERROR(start_next_segment());
+  }
+  has_incomplete_write_ = true;
+  while (synced_lsn_ < end_lsn) {
+    // A cut inside a frame is at a block boundary, so that the next write finds zeros in all its sectors.
+    const Lsn cut_lsn = segment_.start_lsn +
+                        align_down(synced_lsn_ - segment_.start_lsn + options_.max_write_bytes, kBlockBytes);
+    const bool fits_one_write = end_lsn - synced_lsn_ <= options_.max_write_bytes;
+    SITELOG_RETURN_IF_ERROR(
+        write_range(frames, frames.front().get_lsn(), fits_one_write ? end_lsn : cut_lsn));
+  }
+  has_incomplete_write_ = false;
+  return {};
+}
+
+Result<> SegmentWriter::start_next_segment() {
+  const auto spare = spare_.take();
+  SITELOG_RETURN_IF_ERROR(spare);
+  SITELOG_RETURN_IF_ERROR(segments_.add_segment(spare->path, synced_lsn_));
+  segment_ = {spare->file, synced_lsn_, Lsn::max()};
+  return {};
+}
+
+Result<> SegmentWriter::write_range(std::span<const Frame> frames, Lsn flushed_lsn, Lsn end_lsn) {
+  const std::uint64_t file_offset = align_down(synced_lsn_ - segment_.start_lsn, kBlockBytes);
+  const Lsn buffer_lsn = segment_.start_lsn + file_offset;
+  char* const buffer = buffer_.get();
+  for (const Frame& frame : frames) {
+    const Lsn from_lsn = std::max(frame.get_lsn(), synced_lsn_);
+    std::copy_n(frame.get_bytes().data() + (from_lsn - frame.get_lsn()),
+                std::min(frame.get_end_lsn(), end_lsn) - from_lsn, buffer + (from_lsn - buffer_lsn));
+  }
+  const std::size_t data_bytes = end_lsn - buffer_lsn;
+  const std::size_t write_bytes = align_up(data_bytes + sizeof(WriteMarker), kBlockBytes);
+  const std::size_t marker_offset = write_bytes - sizeof(WriteMarker);
+  WriteMarker marker{.flushed_lsn = flushed_lsn, .end_lsn = end_lsn};
+  marker.checksum = marker.compute_checksum_at(buffer_lsn + marker_offset);
+  std::fill(buffer + data_bytes, buffer + marker_offset, 0);
+  std::ranges::copy(view_bytes(marker), buffer + marker_offset);
+
+  SITELOG_RETURN_IF_ERROR(segment_.file->write(file_offset, {buffer, write_bytes}));
+  segment_.file->sync();
+  std::memmove(buffer, buffer + align_down(data_bytes, kBlockBytes), data_bytes % kBlockBytes);
+  synced_lsn_ = end_lsn;
+  return {};
+}
+
+}  // namespace sitelog::log

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <span>
+
+#include "log/log_types.h"
+#include "log/segment_set.h"
+#include "log/spare_segment.h"
+
+namespace sitelog::log {
+
+// Writes the end of the log. Not thread-safe.
+//
+// Recovery relies on three invariants:
+// - At most one write is unsynced, and it holds at most max_write_bytes of frames.
+// - Beyond that write, the last segment holds only zeros.
+// - A segment gets its name only after all earlier frames are synced.
+class SegmentWriter {
+ public:
+  SegmentWriter(SegmentSet& segments, SpareSegment& spare, const LogOptions& options);
+
+  // Durably erases everything from `end_lsn` and continues there. Must succeed before write_frames.
+  Result<> reset_end(Lsn end_lsn);
+  // Writes and syncs one frame of any size, or several within max_write_bytes, that start at the flushed
+  // LSN. After an error, the caller passes the same first frame again or calls reset_end.
+  Result<> write_frames(std::span<const Frame> frames);
+
+ private:
+  Result<> start_next_segment();
+  // Writes from synced_lsn_ to `end_lsn` and syncs.
+  Result<> write_range(std::span<const Frame> frames, Lsn flushed_lsn, Lsn end_lsn);
+
+  SegmentSet& segments_;
+  SpareSegment& spare_;
+  const LogOptions options_;
+
+  SegmentFile segment_;
+  Lsn synced_lsn_;  // Inside a frame only while one larger than max_write_bytes is being written.
+  bool has_incomplete_write_ = false;
+  // Starts with the synced part of the block that holds synced_lsn_, which the next write repeats.
+  std::shared_ptr<char> buffer_;
+};
+
+}  // namespace sitelog::log

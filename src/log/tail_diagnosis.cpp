@@ -1,0 +1,109 @@
+#include "log/tail_diagnosis.h"
+
+#include <algorithm>
+#include <array>
+
+#include "log/propagate_error.h"
+#include "log/write_marker.h"
+
+namespace sitelog::log {
+namespace {
+
+constexpr std::size_t kReadBytes = 1 * kMiB;
+
+// What the last segment holds after its valid frames.
+struct TailEvidence {
+  Lsn marked_flushed_lsn;  // The highest in any write marker.
+  Lsn marked_end_lsn;
+  Lsn nonzero_end_lsn;                   // The end of the last sector that holds data.
+  Lsn first_unwritten_lsn = Lsn::max();  // The start of the first sector that holds none.
+};
+
+// `bytes` runs from `lsn` to the end of a sector or of the file. A sector that a write did not reach holds
+// zeros there, and possibly the previous write's marker.
+void inspect_sector(std::string_view bytes, Lsn lsn, bool ends_block, TailEvidence& evidence) {
+  static constexpr std::array<char, kSectorBytes> kZeros{};
+  if (ends_block && bytes.size() >= sizeof(WriteMarker)) {
+    const std::size_t marker_offset = bytes.size() - sizeof(WriteMarker);
+    if (const auto marker = WriteMarker::parse(bytes.data() + marker_offset, lsn + marker_offset)) {
+      evidence.marked_flushed_lsn = std::max(evidence.marked_flushed_lsn, marker->flushed_lsn);
+      evidence.marked_end_lsn = std::max(evidence.marked_end_lsn, marker->end_lsn);
+      bytes.remove_suffix(sizeof(WriteMarker));
+    }
+  }
+  if (bytes == std::string_view(kZeros.data(), bytes.size())) {
+    evidence.first_unwritten_lsn = std::min(evidence.first_unwritten_lsn, lsn);
+  } else {
+    evidence.nonzero_end_lsn = lsn + bytes.size();
+  }
+}
+
+Result<TailEvidence> collect_evidence(const SegmentFile& segment, Lsn from_lsn) {
+  TailEvidence evidence;
+  const auto file_bytes = segment.file->get_size();
+  SITELOG_RETURN_IF_ERROR(file_bytes);
+  for (std::uint64_t offset = from_lsn - segment.start_lsn; offset < *file_bytes;) {
+    const auto bytes = segment.file->read(offset, kReadBytes - offset % kReadBytes);
+    SITELOG_RETURN_IF_ERROR(bytes);
+    if (bytes->empty()) break;
+    for (std::string_view rest = bytes->get_view(); !rest.empty();) {
+      const std::string_view sector = rest.substr(0, kSectorBytes - offset % kSectorBytes);
+      inspect_sector(sector, segment.start_lsn + offset, (offset + sector.size()) % kBlockBytes == 0,
+                     evidence);
+      offset += sector.size();
+      rest.remove_prefix(sector.size());
+    }
+  }
+  // A write extends a file by whole sectors. Any other size means that something else cut the file.
+  if (*file_bytes % kSectorBytes == 0) {
+    evidence.first_unwritten_lsn = std::min(evidence.first_unwritten_lsn, segment.start_lsn + *file_bytes);
+  }
+  return evidence;
+}
+
+// Returns the end of the invalid frame at `lsn`, or of its header if that is invalid too.
+Result<Lsn> find_invalid_frame_end(const SegmentFile& segment, Lsn lsn) {
+  return segment.file->read(lsn - segment.start_lsn, kFramePrefixBytes).map([&](const SharedBytes& bytes) {
+    const auto extent = parse_frame_extent(bytes.get_view());
+    return lsn + (extent && extent->lsn == lsn ? extent->byte_count : kFramePrefixBytes);
+  });
+}
+
+}  // namespace
+
+Result<Diagnosis> diagnose_segment_end(const SegmentFile& segment, const ScanResult& scan,
+                                       std::uint64_t max_write_bytes) {
+  const Lsn lsn = scan.end_lsn;
+  const auto report_damage = [&](std::string_view proof) {
+    return Diagnosis{LogCondition::kDamaged,
+                     fmt::format("the log is damaged at lsn={} ({}): {}", lsn, scan.failure, proof)};
+  };
+  if (lsn == segment.end_lsn) return Diagnosis{};
+  if (segment.end_lsn != Lsn::max())
+    return report_damage(fmt::format("a later segment starts at lsn={}", segment.end_lsn));
+
+  const auto evidence = collect_evidence(segment, lsn);
+  SITELOG_RETURN_IF_ERROR(evidence);
+  if (evidence->marked_flushed_lsn > lsn) {
+    return report_damage(fmt::format("it was flushed up to lsn={}", evidence->marked_flushed_lsn));
+  }
+  if (evidence->nonzero_end_lsn <= lsn && evidence->marked_end_lsn <= lsn) return Diagnosis{};
+
+  const auto frame_end_lsn = find_invalid_frame_end(segment, lsn);
+  SITELOG_RETURN_IF_ERROR(frame_end_lsn);
+  if (evidence->nonzero_end_lsn > *frame_end_lsn + max_write_bytes + kBlockBytes) {
+    return report_damage(
+        fmt::format("data continues to lsn={}, beyond one write", evidence->nonzero_end_lsn));
+  }
+  if (evidence->first_unwritten_lsn >= *frame_end_lsn)
+    return report_damage("no sector of the frame is unwritten");
+  return Diagnosis{LogCondition::kTornTail, fmt::format("an incomplete write follows lsn={}", lsn)};
+}
+
+std::string_view format_log_condition(LogCondition condition) {
+  constexpr std::array<std::string_view, 4> kNames = {"clean", "torn_tail", "damaged",
+                                                      "ends_below_scan_start"};
+  return kNames.at(static_cast<std::size_t>(condition));
+}
+
+}  // namespace sitelog::log

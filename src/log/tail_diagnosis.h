@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "log/log_types.h"
+#include "log/segment_file.h"
+
+namespace sitelog::log {
+
+struct Diagnosis {
+  LogCondition condition = LogCondition::kClean;
+  std::string detail;
+};
+
+// Decides why the valid frames of `segment` end at `scan.end_lsn`, by the decision table in
+// docs/log-format.md. Modifies nothing.
+Result<Diagnosis> diagnose_segment_end(const SegmentFile& segment, const ScanResult& scan,
+                                       std::uint64_t max_write_bytes);
+
+std::string_view format_log_condition(LogCondition condition);
+
+}  // namespace sitelog::log

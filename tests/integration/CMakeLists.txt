@@ -1,0 +1,3 @@
+# The tests preload this library into nodes; support/disk.py controls it.
+add_library(disk_faults MODULE support/disk_faults.cpp)
+target_link_libraries(disk_faults PRIVATE ${CMAKE_DL_LIBS})

@@ -1,0 +1,102 @@
+#include "log/frame.h"
+
+#include <set>
+
+#include "log/encoding.h"
+#include "log_fixture.h"
+
+namespace sitelog::log {
+namespace {
+
+Result<std::vector<Frame>> parse_string(std::string bytes) {
+  return parse_frames(SharedBytes(std::move(bytes)));
+}
+
+// Overwrites a header field and restores the header's checksum, as a faulty or newer writer would.
+template <class Value>
+std::string replace_field(const Frame& frame, std::size_t offset, Value value) {
+  std::string bytes(frame.get_bytes().get_view());
+  bytes.replace(offset, sizeof value, view_bytes(value));
+  const auto checksum = static_cast<std::uint32_t>(compute_checksum(bytes.substr(0, 52)));
+  return bytes.replace(52, sizeof checksum, view_bytes(checksum));
+}
+
+TEST(FrameTest, RoundTripsHeaderAndRecordAddresses) {
+  const FrameHeader header{Epoch{7}, Lsn{1000}, 1234567, Lsn{900}, {Lsn{1}, Lsn{2}, Lsn{3}}};
+  const std::vector<std::string> expected_records = {"first", "", std::string(5000, 'x'), "last"};
+  FrameBuilder builder(/*buffer_bytes=*/256);  // The frame moves to a larger buffer.
+  builder.start_frame(header.lsn, header.acked_lsns.size());
+  std::vector<Lsn> end_lsns;
+  for (const std::string& record : expected_records) end_lsns.push_back(builder.append_record(record));
+  const SharedBytes bytes = builder.seal(header).get_bytes();
+
+  const Frame frame = get_or_throw(parse_frames(bytes)).at(0);
+  EXPECT_EQ(frame.get_bytes().data(), bytes.data());
+  EXPECT_EQ(frame.get_header(), header);
+  EXPECT_EQ(frame.get_end_lsn(), end_lsns.back());
+  std::size_t index = 0;
+  for (const Record record : frame) {
+    EXPECT_EQ(record.bytes, expected_records.at(index));
+    EXPECT_EQ(record.end_lsn, end_lsns.at(index++));
+    EXPECT_EQ(bytes.get_view().substr(record.lsn - header.lsn, record.bytes.size()), record.bytes);
+  }
+  EXPECT_EQ(index, expected_records.size());
+}
+
+TEST(FrameTest, AcceptsFrameWithoutRecords) {
+  FrameBuilder builder;
+  builder.start_frame(Lsn{}, kMaxMemberCount);
+  const Frame frame = builder.seal({.acked_lsns = AckedLsns(kMaxMemberCount)});
+  EXPECT_EQ(frame.begin(), frame.end());
+  EXPECT_EQ(get_or_throw(parse_frames(frame.get_bytes())).size(), 1);
+}
+
+TEST(FrameTest, RejectsEveryFlippedBitAndEveryTruncation) {
+  const std::string bytes = join_frames({make_frame(Lsn{5}, 100)});
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    EXPECT_FALSE(parse_string(bytes.substr(0, index))) << "size=" << index;
+    for (unsigned bit_index = 0; bit_index < 8; ++bit_index) {
+      std::string damaged = bytes;
+      damaged[index] = static_cast<char>(damaged[index] ^ (1U << bit_index));
+      EXPECT_FALSE(parse_string(damaged)) << "index=" << index << " bit_index=" << bit_index;
+    }
+  }
+}
+
+TEST(FrameTest, RejectsInvalidFieldsThatHaveValidChecksum) {
+  const Frame frame = make_frame(Lsn{5}, 100);
+  const auto get_error = [&](std::size_t offset, auto value) {
+    return get_error_message(parse_string(replace_field(frame, offset, value)));
+  };
+  EXPECT_THAT(get_error(2, std::uint8_t{2}), HasSubstr("version=2"));
+  EXPECT_THAT(get_error(3, std::uint8_t{6}), HasSubstr("member_count=6"));
+  EXPECT_THAT(get_error(4, std::uint32_t{0}), HasSubstr("frame_bytes=0"));
+  EXPECT_THAT(get_error(4, std::uint32_t{kMaxFrameBytes + 1}), HasSubstr("out of range"));
+  EXPECT_THAT(get_error(16, ~std::uint64_t{0}), HasSubstr("out of range"));
+  EXPECT_THAT(get_error(48, std::uint32_t{0}), HasSubstr("record_count=0"));
+  EXPECT_THAT(get_error(48, std::uint32_t{2}), HasSubstr("record_count=2"));
+}
+
+TEST(FrameTest, RequiresContiguousLsns) {
+  const Frame first = make_frame(Lsn{}, 100);
+  EXPECT_EQ(get_or_throw(parse_string(join_frames({first, make_frame(Lsn{100}, 70)}))).size(), 2);
+  EXPECT_THAT(get_error_message(parse_string(join_frames({first, make_frame(Lsn{101}, 70)}))),
+              HasSubstr("lsn=101, expected 100"));
+}
+
+TEST(FrameBuilderTest, ReusesBuffersButNeverOneWithLiveFrame) {
+  FrameBuilder builder(/*buffer_bytes=*/1000);
+  const auto build_frame = [&](char fill) {
+    builder.start_frame(Lsn{}, 0);
+    std::ranges::fill(builder.allocate_record(440).bytes, fill);
+    return builder.seal({});
+  };
+  const Frame live_frame = build_frame('a');
+  std::set<const char*> addresses;
+  for (int index = 0; index < 100; ++index) addresses.insert(build_frame('b').get_bytes().data());
+  EXPECT_EQ(addresses.size(), 5);  // One beside live_frame, and two buffers that alternate.
+  EXPECT_EQ((*live_frame.begin()).bytes, std::string(440, 'a'));
+}
+
+}  // namespace
+}  // namespace sitelog::log

@@ -1,0 +1,132 @@
+// The log on the real file system, with real threads.
+#include <condition_variable>
+#include <cstdlib>
+#include <thread>
+
+#include "log/log_writer.h"
+#include "log_fixture.h"
+
+namespace sitelog::log {
+namespace {
+
+namespace filesystem = std::filesystem;
+
+class PosixTest : public ::testing::Test {
+ protected:
+  PosixTest() {
+    std::string pattern = filesystem::temp_directory_path() / "sitelog-log-XXXXXX";
+    directory_ = ::mkdtemp(pattern.data());
+  }
+  ~PosixTest() override { filesystem::remove_all(directory_); }
+
+  FileSystem& file_system_ = get_posix_file_system();
+  filesystem::path directory_;
+};
+
+// Collects a LogWriter's callbacks.
+class FlushObserver {
+ public:
+  LogWriter::FlushCallback make_callback() {
+    return [this](const Result<FlushCompletion>& completion) {
+      const std::lock_guard lock(mutex_);
+      latest_ = completion;
+      changed_.notify_all();
+    };
+  }
+  void wait_until_flushed(const Log& log) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] {
+      return latest_ && log.is_current(*latest_) && latest_->flushed_lsn == log.get_end_lsn();
+    });
+  }
+  void wait_for_error() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return !latest_; });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Result<FlushCompletion> latest_;
+};
+
+TEST_F(PosixTest, ChecksummedFileIsPrivateAndDetectsDamageAndVersion) {
+  const filesystem::path path = directory_ / "a" / "b" / "state";
+  get_or_throw(file_system_.create_directory(path.parent_path()));
+  EXPECT_EQ(get_or_throw(read_checksummed_file(file_system_, path, 3)), std::nullopt);
+  get_or_throw(write_checksummed_file(file_system_, path, 3, "content"));
+  EXPECT_EQ(get_or_throw(read_checksummed_file(file_system_, path, 3)), "content");
+  EXPECT_EQ(filesystem::status(path).permissions(), filesystem::perms{0600});
+  EXPECT_EQ(filesystem::status(directory_ / "a").permissions(), filesystem::perms{0700});
+  EXPECT_THAT(get_error_message(read_checksummed_file(file_system_, path, 4)), HasSubstr("format_version=3"));
+  for (const std::uintmax_t size : {20, 0}) {
+    filesystem::resize_file(path, size);
+    EXPECT_THAT(get_error_message(read_checksummed_file(file_system_, path, 3)), HasSubstr("damaged"));
+  }
+}
+
+TEST_F(PosixTest, DirectReadAcceptsUnalignedRangeAndEndOfFile) {
+  const filesystem::path path = directory_ / "file";
+  const std::string bytes = join_frames({make_frame(Lsn{}, 5000)});
+  get_or_throw(
+      get_or_throw(file_system_.open_file(path, OpenMode::kCreate, Caching::kBuffered))->write(0, bytes));
+  const auto file = get_or_throw(file_system_.open_file(path, OpenMode::kRead, Caching::kDirect));
+  EXPECT_EQ(get_or_throw(file->read(4000, 200)).get_view(), bytes.substr(4000, 200));
+  EXPECT_EQ(get_or_throw(file->read(4001, 20'000)).get_view(), bytes.substr(4001));
+  EXPECT_TRUE(get_or_throw(file->read(6000, 10)).empty());
+}
+
+// Whatever a concurrent reader gets must be a frame that was appended at that LSN.
+void read_until_stopped(const Log& log, const std::stop_token& stop_token) {
+  std::minstd_rand random(1);
+  while (!stop_token.stop_requested()) {
+    const Lsn lsn = log.get_start_lsn() + random() % (log.get_end_lsn() - log.get_start_lsn() + 1);
+    const auto frame = log.find_frame(lsn);
+    if (!frame) continue;  // It was trimmed or truncated meanwhile.
+    ASSERT_TRUE(frame->get_lsn() <= lsn && lsn < frame->get_end_lsn());
+    const Frame expected_frame =
+        make_frame(frame->get_lsn(), 1000 + get_number(frame->get_epoch()), frame->get_epoch());
+    ASSERT_TRUE(frame->get_bytes().get_view() == expected_frame.get_bytes().get_view());
+  }
+}
+
+TEST_F(PosixTest, WriterReadersTrimAndTruncateRunConcurrently) {
+  auto log = get_or_throw(Log::open(file_system_, directory_ / "log", kSmallOptions, Lsn{}));
+  std::vector<Frame> frames;
+  {
+    FlushObserver observer;
+    const LogWriter writer(*log, observer.make_callback());
+    const auto read_log = [&](const std::stop_token& stop_token) { read_until_stopped(*log, stop_token); };
+    const std::array readers = {std::jthread(read_log), std::jthread(read_log)};
+    for (std::uint64_t epoch = 1; epoch <= 30; ++epoch) {
+      const std::jthread trimmer([&, lsn = log->get_end_lsn()] { EXPECT_TRUE(log->trim(lsn)); });
+      for (int index = 0; index < 100; ++index) {
+        log->append(frames.emplace_back(make_frame(log->get_end_lsn(), 1000 + epoch, Epoch{epoch})));
+      }
+      if (epoch % 2 == 0) observer.wait_until_flushed(*log);
+      frames.erase(frames.end() - 40, frames.end());
+      get_or_throw(log->truncate(frames.back().get_end_lsn()));
+    }
+  }
+  log.reset();
+  log = get_or_throw(Log::open(file_system_, directory_ / "log", kSmallOptions, frames.back().get_lsn()));
+  EXPECT_EQ(log->get_open_report().condition, LogCondition::kClean);
+  EXPECT_GT(log->get_start_lsn(), Lsn{});
+  EXPECT_TRUE(read_whole_log(*log) == join_frames(frames).substr(log->get_start_lsn().get_offset()));
+}
+
+using LogWriterTest = LogFixture;
+
+TEST_F(LogWriterTest, ReportsFullDiskAndResumesByItself) {
+  file_system_.set_disk_full(true);
+  FlushObserver observer;
+  const LogWriter writer(*log_, observer.make_callback());
+  append_frame(100'000);
+  observer.wait_for_error();
+  file_system_.set_disk_full(false);
+  observer.wait_until_flushed(*log_);
+  expect_log_range(0, 100'000);
+}
+
+}  // namespace
+}  // namespace sitelog::log

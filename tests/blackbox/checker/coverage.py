@@ -1,0 +1,71 @@
+"""Rejects a run that exercised too little for its other checks to mean anything."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from ..history import History, Operation
+from ..replies import TRANSFER_COMMANDS, get_error_code, is_result, parse_position
+from .reference_log import ReferenceLog
+from .replay import Replay
+from .violation import Violation
+
+MINIMUM_COUNTS = {
+    "committed transfers": 200, "declined transfers": 20, "retries": 10, "conflicts": 1, "resolves": 5,
+    "transactions": 10, "key writes": 20, "linearizable reads": 100, "scans": 3,
+}
+MINIMUM_NODE_COUNTS = {"AFTER reads": 10, "READONLY reads": 3, "log reads": 1}
+
+
+def classify_operation(operation: Operation, replay: Replay) -> str:
+    name, error_code = operation.commands[0][0], get_error_code(operation.reply)
+    if not is_result(operation.reply):
+        return f"{error_code} errors"
+    if name == "ACCOUNT.SCAN":
+        return "scans"
+    if operation.after_position is not None or operation.is_readonly:
+        return f"{'READONLY' if operation.is_readonly else 'AFTER'} reads on {operation.node}"
+    if operation.is_transaction:
+        return "aborted transactions" if operation.reply is None else "transactions"
+    if error_code == "CONFLICT":
+        return "conflicts"
+    if name in TRANSFER_COMMANDS and replay.get_entry_index(operation) is None:
+        return "retries"
+    if name in TRANSFER_COMMANDS:
+        return "declined transfers" if error_code else "committed transfers"
+    if name in ("SET", "DEL", "INCRBY"):
+        return "key writes"
+    return {"TRANSFER.RESOLVE": "resolves", "ACCOUNT.CREATE": "account writes",
+            "ACCOUNT.UPDATE": "account writes"}.get(name, "linearizable reads")
+
+
+def count_events(history: History, log: ReferenceLog, replay: Replay) -> Counter[str]:
+    counts = Counter(classify_operation(operation, replay) for operation in history.operations)
+    counts.update(f"log reads on {read.node}" for read in history.log_reads if read.entries)
+    counts.update(f"{interval.expectation} intervals" for interval in history.intervals)
+    counts["operations"] = len(history.operations)
+    counts["faults"] = len(history.faults)
+    counts["log entries"] = log.last_index
+    counts["epochs"] = len({log.get_epoch(index) for index in replay.origins})
+    counts["unknown outcomes that landed"] = sum(
+        not is_result(origin.reply) for origin in replay.origins.values())
+    return counts
+
+
+def check_coverage(history: History, log: ReferenceLog, counts: Counter[str]) -> Iterator[Violation]:
+    run = history.run
+    minimums = {**MINIMUM_COUNTS, "faults": run.minimum_fault_count, "epochs": run.minimum_epoch_count}
+    for node in run.nodes:
+        minimums.update({f"{name} on {node}": count for name, count in MINIMUM_NODE_COUNTS.items()})
+    for name, minimum in minimums.items():
+        if counts[name] < minimum:
+            yield Violation("coverage", f"the run has {counts[name]} {name}, expected at least {minimum}")
+    probe_names = {probe.name for probe in history.probes}
+    for name in {"verify", "final_write", "recorder"} - probe_names:
+        yield Violation("coverage", f"the run has no {name} probe")
+    last_write_index = max((index for index, changes in enumerate(log.changes) if changes), default=0)
+    for node in run.nodes:
+        end_position = max((read.entries[-1][0] for read in history.log_reads
+                            if read.node == node and read.entries), key=parse_position, default="0-0")
+        if log.find_index(end_position) < last_write_index:
+            yield Violation("coverage", f"the log of {node} was read only to {end_position}, "
+                                        f"expected {log.positions[last_write_index]}")

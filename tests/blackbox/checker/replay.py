@@ -1,0 +1,110 @@
+"""Finds the request behind each log entry, and replays the log order on the ledger model."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from ..history import Operation
+from ..replies import is_indeterminate, is_result
+from .reference_log import ReferenceLog
+from .violation import Violation, describe_operation
+
+# What identifies a write, both in its request and in its log entry.
+Token = tuple[str, ...]
+
+
+def get_request_token(operation: Operation) -> Token | None:
+    match operation.commands[-1]:
+        case ["SET", _, value, *_]:
+            return ("value", value)
+        case ["TRANSFER" | "TRANSFER.BATCH" | "TRANSFER.RESOLVE", transfer_id, *_]:
+            return ("transfer", transfer_id)
+        case ["ACCOUNT.CREATE", account, *_]:
+            return ("account", account, "0")
+        case ["ACCOUNT.UPDATE", account, _, overdraft]:
+            return ("account", account, overdraft)
+        case ["INCRBY", _, increment]:
+            return ("increment", increment)
+        case ["DEL", key]:
+            return ("deletion", key)
+    return None
+
+
+def get_entry_token(log: ReferenceLog, index: int) -> Token:
+    changes = log.changes[index]
+    # The tag key identifies a MULTI. Otherwise a transfer takes precedence over its accounts.
+    key = max(changes, key=lambda key: (key[1].endswith(":tag"), key[0] == "transfer"))
+    (kind, name), value = key, changes[key]
+    if kind == "transfer":
+        return ("transfer", name)
+    if kind == "account":
+        return ("account", name, str(value.overdraft))
+    if value is None:
+        return ("deletion", name)
+    if value.isdigit():
+        return ("increment", str(int(value) - int(log.read_value(key, index - 1) or 0)))
+    return ("value", value)
+
+
+def may_have_written(operation: Operation) -> bool:
+    """A nil reply is a failed SET condition or an aborted EXEC."""
+    return is_indeterminate(operation.reply) or (is_result(operation.reply) and operation.reply is not None)
+
+
+class Replay:
+    """`origins` maps each entry's index to the earliest request that can have produced it."""
+
+    def __init__(self, log: ReferenceLog, operations: list[Operation]) -> None:
+        self._log = log
+        self._requests: dict[Token | None, list[Operation]] = defaultdict(list)
+        for operation in sorted(operations, key=lambda operation: operation.invoke_time):
+            self._requests[get_request_token(operation)].append(operation)
+        self.origins: dict[int, Operation] = {}
+        self._entry_indexes: dict[int, int] = {}
+        self.violations = [violation for index in range(1, log.last_index + 1) if log.changes[index]
+                           for violation in self._replay_entry(index)]
+
+    def get_entry_index(self, operation: Operation) -> int | None:
+        return self._entry_indexes.get(id(operation))
+
+    def get_attempts(self, operation: Operation) -> list[Operation]:
+        return self._requests[get_request_token(operation)]
+
+    def _replay_entry(self, index: int) -> Iterator[Violation]:
+        log = self._log
+        entry = f"entry {log.positions[index]} {str(log.changes[index])[:600]}"
+        for key in log.changes[index]:
+            if key[0] == "transfer" and log.get_versions(key)[0] != index:
+                yield Violation("exactly_once", f"{entry} repeats transfer {key[1]}")
+                return
+        token = get_entry_token(log, index)
+        requests = self._requests[token]
+        candidates = self._find_deletions(requests, index) if token[0] == "deletion" else [
+            request for request in requests if may_have_written(request)]
+        origin = next((request for request in candidates if self._produces_entry(request, index)), None)
+        if origin is None:
+            refused = [request for request in requests if token[0] != "deletion" and not may_have_written(
+                request) and self._produces_entry(request, index)]
+            attempts = [describe_operation(request) for request in (refused or candidates)[:4]]
+            if refused:
+                yield Violation("refusal_has_no_effect", f"{entry} comes only from refused {attempts}")
+            else:
+                yield Violation("ledger_model", f"{entry} is not the result of any request; see {attempts}")
+        elif id(origin) in self._entry_indexes:
+            yield Violation("exactly_once", f"{entry} repeats {describe_operation(origin)}")
+        else:
+            self.origins[index] = origin
+            self._entry_indexes[id(origin)] = index
+
+    def _find_deletions(self, requests: list[Operation], index: int) -> list[Operation]:
+        """A DEL carries no unique value, so its POSITION identifies it, if that arrived."""
+        position = self._log.positions[index]
+        confirmed = [request for request in requests
+                     if request.session_position == position and request.reply == 1]
+        return confirmed or [request for request in requests if id(request) not in self._entry_indexes and (
+            is_indeterminate(request.reply) or (request.reply == 1 and request.session_position is None))]
+
+    def _produces_entry(self, request: Operation, index: int) -> bool:
+        log = self._log
+        _, execution = log.execute_operation(request, index - 1, log.positions[index])
+        expected_changes = log.select_modified(execution.writes, index - 1)
+        return expected_changes == log.select_modified(log.changes[index], index - 1)

@@ -1,0 +1,88 @@
+"""Checks of the replicas' logs, of the primaries, and of the periods in which faults were in force."""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from itertools import accumulate, pairwise
+
+from ..history import History, Interval, Operation
+from ..replies import is_result, parse_position
+from .reference_log import ReferenceLog
+from .replay import Replay, may_have_written
+from .violation import Violation, describe_operation
+
+MAXIMUM_GAP_SECONDS = 30
+
+
+def check_prefix_logs(history: History, log: ReferenceLog) -> Iterator[Violation]:
+    for earlier, later in pairwise(map(parse_position, log.positions)):
+        if later[0] < earlier[0] or later[1] <= earlier[1]:
+            yield Violation("prefix_logs", f"position {later} follows {earlier} in the reference log")
+    entries = [[entry.position, entry.digest] for entry in history.log_entries]
+    for read in history.log_reads:
+        index = log.find_index(read.after_position)
+        # A consumer can read past the end of the reference log, which is written after the last request.
+        for entry, expected_entry in zip(read.entries, entries[index:index + len(read.entries)]):
+            if entry != expected_entry:
+                yield Violation("prefix_logs", f"{read.node} returned {entry} after {read.after_position} "
+                                               f"at {read.return_time:.4f}, expected {expected_entry}")
+                break
+
+
+def get_confirmations(replay: Replay) -> list[tuple[int, Operation]]:
+    """Returns (entry index, operation) for each entry whose earliest request got its outcome."""
+    return [(index, origin) for index, origin in replay.origins.items() if is_result(origin.reply)]
+
+
+def check_deposed_primaries(history: History, log: ReferenceLog, replay: Replay) -> Iterator[Violation]:
+    confirmations = get_confirmations(replay)
+    sightings = sorted([(0.0, 0)] + [(sample.return_time, sample.epoch) for sample in history.status_samples]
+                       + [(origin.return_time, log.get_epoch(index)) for index, origin in confirmations])
+    sighting_times = [time for time, _ in sightings]
+    known_epochs: list[int] = list(accumulate((epoch for _, epoch in sightings), max))
+    primaries: dict[int, str] = {}
+    for sample in history.status_samples:
+        if primaries.setdefault(sample.epoch, sample.primary) != sample.primary:
+            yield Violation("deposed_primary", f"{sample} contradicts primary {primaries[sample.epoch]}")
+    for index, origin in confirmations:
+        epoch = log.get_epoch(index)
+        known_epoch = known_epochs[bisect_left(sighting_times, origin.invoke_time) - 1]
+        if epoch < known_epoch:
+            yield Violation("deposed_primary", f"{describe_operation(origin)} succeeded in epoch {epoch}, "
+                                               f"but was sent after epoch {known_epoch} began")
+        # With several attempts, a node may repeat the outcome that another node logged.
+        attempt_count = len(replay.get_attempts(origin))
+        if attempt_count == 1 and primaries.setdefault(epoch, origin.node) != origin.node:
+            yield Violation("deposed_primary", f"{describe_operation(origin)} succeeded in epoch {epoch}, "
+                                               f"whose primary is {primaries[epoch]}")
+
+
+def check_rule_unmet(history: History, replay: Replay) -> Iterator[Violation]:
+    for interval in history.intervals:
+        if interval.expectation != "rule_unmet":
+            continue
+        for origin in replay.origins.values():
+            if not interval.start_time < origin.invoke_time < interval.end_time:
+                continue
+            is_transfer = origin.commands[-1][0].startswith("TRANSFER")
+            for attempt in replay.get_attempts(origin) if is_transfer else [origin]:
+                is_confirmed = is_result(attempt.reply) and may_have_written(attempt)
+                if is_confirmed and attempt.return_time < interval.end_time:
+                    yield Violation("rule_unmet", f"{describe_operation(attempt)} succeeded in {interval}")
+
+
+def measure_gaps(history: History, replay: Replay) -> list[tuple[Interval, float]]:
+    """Returns the longest time without a confirmed new write in each "available" interval."""
+    times = sorted(origin.return_time for _, origin in get_confirmations(replay))
+    gaps = []
+    for interval in history.intervals:
+        if interval.expectation == "available":
+            inner_times = times[bisect_left(times, interval.start_time):bisect_left(times, interval.end_time)]
+            bounds = [interval.start_time, *inner_times, interval.end_time]
+            gaps.append((interval, max(later - earlier for earlier, later in pairwise(bounds))))
+    return gaps
+
+
+def check_availability(history: History, replay: Replay) -> Iterator[Violation]:
+    for interval, gap_seconds in measure_gaps(history, replay):
+        if gap_seconds > MAXIMUM_GAP_SECONDS:
+            yield Violation("availability", f"no write was confirmed for {gap_seconds:.1f} s in {interval}")

@@ -1,0 +1,56 @@
+"""Runs all checks on a history."""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import islice
+
+from ..history import History
+from .coverage import check_coverage, count_events
+from .ledger_checks import check_conservation, check_error_codes, check_single_outcome
+from .reference_log import ReferenceLog
+from .replay import Replay
+from .replication_checks import (check_availability, check_deposed_primaries, check_prefix_logs,
+                                 check_rule_unmet, measure_gaps)
+from .serializability import SerializabilityCheck
+from .violation import Violation
+
+# Classifying a mismatch searches the whole log, so each group of checks stops early.
+MAXIMUM_VIOLATIONS_PER_GROUP = 200
+PRINTED_VIOLATIONS_PER_CHECK = 4
+
+
+@dataclass
+class Verdict:
+    violations: list[Violation]
+    counts: Counter[str]
+    longest_gap_seconds: dict[str, float]
+
+    def format_report(self) -> str:
+        gaps = ", ".join(f"{name} {gap:.2f}" for name, gap in sorted(self.longest_gap_seconds.items()))
+        lines = [", ".join(f"{count} {name}" for name, count in sorted(self.counts.items())),
+                 f"longest gap in seconds while writes were promised: {gaps}"]
+        for check, count in Counter(violation.check for violation in self.violations).items():
+            details = (violation.detail for violation in self.violations if violation.check == check)
+            lines.append(f"VIOLATION {check} ({count}):")
+            lines.extend(f"  {detail}" for detail in islice(details, PRINTED_VIOLATIONS_PER_CHECK))
+        return "\n".join([*lines, "FAILED" if self.violations else "PASSED"])
+
+
+def check_probes(history: History) -> Iterator[Violation]:
+    return (Violation(probe.name, probe.detail) for probe in history.probes if not probe.has_passed)
+
+
+def check_history(history: History) -> Verdict:
+    log = ReferenceLog(history)
+    replay = Replay(log, history.operations)
+    counts = count_events(history, log, replay)
+    groups = [
+        iter(replay.violations), SerializabilityCheck(log, replay).check_operations(history.operations),
+        check_conservation(history, log), check_single_outcome(history), check_error_codes(history),
+        check_prefix_logs(history, log), check_deposed_primaries(history, log, replay),
+        check_rule_unmet(history, replay), check_availability(history, replay), check_probes(history),
+        check_coverage(history, log, counts)]
+    violations = [violation for group in groups for violation in islice(group, MAXIMUM_VIOLATIONS_PER_GROUP)]
+    gaps = sorted(measure_gaps(history, replay), key=lambda item: item[1])
+    return Verdict(violations, counts, {interval.scenario: gap_seconds for interval, gap_seconds in gaps})

@@ -1,0 +1,35 @@
+"""Runs the `sitelog` binary against one cluster configuration."""
+
+import json
+import os
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+COMMAND_TIMEOUT_SECONDS = 120
+
+Status = dict[str, Any]
+
+
+def get_default_binary() -> Path:
+    return Path(os.environ.get("SITELOG_BINARY", Path(__file__).parents[2] / "build/sitelog")).resolve()
+
+
+@dataclass(frozen=True)
+class CommandLine:
+    binary: Path
+    config_file: Path
+
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([self.binary, *arguments], capture_output=True, text=True,
+                              timeout=COMMAND_TIMEOUT_SECONDS)
+
+    def run_with_config(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        return self.run_command(*arguments, "--config", str(self.config_file))
+
+    def get_status(self) -> Status | None:
+        """Returns None if `status` printed no report. Its exit code only says whether writes flow."""
+        output = self.run_with_config("status", "--json").stdout
+        status: Status = json.loads(output) if output.strip() else {}
+        return status if status.get("nodes") else None

@@ -1,0 +1,249 @@
+"""Edits that make a correct history look like that of a specific bug. Each names the check that must fail."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
+
+from .history import History, LogEntry, Operation, Probe, Reply, StatusSample
+from .replies import get_error_code, is_result, parse_map, parse_position
+
+Doctoring = Callable[[History], None]
+EXPECTED_CHECKS: dict[Doctoring, str] = {}
+
+
+def expect_check(check: str) -> Callable[[Doctoring], Doctoring]:
+    def register_doctoring(doctoring: Doctoring) -> Doctoring:
+        EXPECTED_CHECKS[doctoring] = check
+        return doctoring
+    return register_doctoring
+
+
+def find_results(history: History, name: str) -> list[Operation]:
+    """Returns the `name` commands outside MULTI that returned neither an error nor nil, oldest first."""
+    return sorted((operation for operation in history.operations
+                   if not operation.is_transaction and operation.commands[0][0] == name
+                   and operation.reply is not None and get_error_code(operation.reply) is None),
+                  key=lambda operation: operation.invoke_time)
+
+
+def find_single_transfers(history: History) -> list[Operation]:
+    """Returns the committed transfers whose id only one write names."""
+    attempt_counts = Counter(command[1] for operation in history.operations for command in operation.commands
+                             if command[0] in ("TRANSFER", "TRANSFER.RESOLVE"))
+    return [operation for operation in find_results(history, "TRANSFER")
+            if attempt_counts[operation.commands[0][1]] == 1]
+
+
+def find_entry(history: History, position: str) -> LogEntry:
+    return next(entry for entry in history.log_entries if entry.position == position)
+
+
+def append_entry(history: History, changes: list[Reply]) -> None:
+    epoch, lsn = parse_position(history.log_entries[-1].position)
+    history.log_entries.append(LogEntry(f"{epoch}-{lsn + 1000}", "doctored", changes))
+
+
+def set_field(flat_map: list[Reply], name: str, value: Reply) -> None:
+    flat_map[2 * flat_map[0::2].index(name) + 1] = value
+
+
+def add_to_balance(flat_map: list[Reply], amount: int) -> None:
+    set_field(flat_map, "balance", parse_map(flat_map)["balance"] + amount)
+
+
+def find_account_change(history: History) -> list[Reply]:
+    changes: list[list[Reply]] = find_entry(history, find_single_transfers(history)[-1].reply).changes
+    return next(change for change in changes if parse_map(change)["type"] == "account")
+
+
+def find_linearizable_reads(history: History, name: str) -> list[Operation]:
+    return [read for read in find_results(history, name) if not read.after_position and not read.is_readonly]
+
+
+def replay_old_reply(history: History, read: Operation) -> None:
+    read.reply = next(other.reply for other in find_results(history, read.commands[0][0])
+                      if other.commands == read.commands)
+
+
+@expect_check("no_lost_write")
+def lose_confirmed_transfer(history: History) -> None:
+    history.log_entries.remove(find_entry(history, find_single_transfers(history)[-1].reply))
+
+
+@expect_check("no_lost_write")
+def lose_confirmed_key_write(history: History) -> None:
+    history.log_entries.remove(find_entry(history, str(find_results(history, "SET")[-1].session_position)))
+
+
+@expect_check("exactly_once")
+def apply_transfer_twice(history: History) -> None:
+    append_entry(history, find_entry(history, find_single_transfers(history)[0].reply).changes)
+
+
+@expect_check("exactly_once")
+def apply_key_write_twice(history: History) -> None:
+    write = next(write for write in find_results(history, "SET") if len(write.commands[0]) == 3)
+    append_entry(history, find_entry(history, str(write.session_position)).changes)
+
+
+@expect_check("conserved_money")
+def create_money_in_log(history: History) -> None:
+    add_to_balance(find_account_change(history), -1)
+
+
+@expect_check("conserved_money")
+def tear_scan(history: History) -> None:
+    _, _, accounts = next(page for page in find_results(history, "ACCOUNT.SCAN")[-1].reply if page[2])
+    add_to_balance(accounts[0], -1)
+
+
+@expect_check("ledger_model")
+def move_wrong_amount(history: History) -> None:
+    find_single_transfers(history)[-1].commands[0][4] += "0"
+
+
+@expect_check("ledger_model")
+def return_wrong_sum(history: History) -> None:
+    find_results(history, "INCRBY")[-1].reply += 1
+
+
+@expect_check("ledger_model")
+def ignore_watched_key(history: History) -> None:
+    transaction = next(operation for operation in history.operations
+                       if operation.watched_values and isinstance(operation.reply, list))
+    transaction.watched_values = dict.fromkeys(transaction.watched_values, "overwritten")
+
+
+@expect_check("strict_serializability")
+def return_stale_read(history: History) -> None:
+    replay_old_reply(history, find_linearizable_reads(history, "ACCOUNT.GET")[-1])
+
+
+@expect_check("strict_serializability")
+def hide_confirmed_transfer_from_next_read(history: History) -> None:
+    transfer = find_single_transfers(history)[0]
+    history.operations.append(Operation(
+        [["TRANSFER.GET", transfer.commands[0][1]]], node=transfer.node, connection="doctored", reply=None,
+        invoke_time=transfer.return_time + 1e-6, return_time=transfer.return_time + 2e-6))
+
+
+@expect_check("strict_serializability")
+def order_write_before_earlier_write(history: History) -> None:
+    transfer = find_single_transfers(history)[0]
+    transfer.invoke_time += 1
+    transfer.return_time += 1
+
+
+@expect_check("fresh_reads")
+def return_stale_read_after_position(history: History) -> None:
+    reads = [read for read in find_results(history, "MGET") if read.after_position]
+    replay_old_reply(history, reads[-1])
+
+
+@expect_check("committed_reads")
+def read_vanished_write(history: History) -> None:
+    find_results(history, "GET")[-1].reply = "vanished"
+
+
+@expect_check("committed_reads")
+def read_write_before_it_was_sent(history: History) -> None:
+    reads = find_results(history, "MGET")
+    next(read for read in reads if read.is_readonly).reply = reads[-1].reply
+
+
+@expect_check("committed_reads")
+def report_void_position(history: History) -> None:
+    read = find_results(history, "GET")[0]
+    read.session_position = f"{parse_position(history.run.start_position)[0]}-{2**60}"
+
+
+@expect_check("reported_position")
+def report_old_session_position(history: History) -> None:
+    find_single_transfers(history)[-1].session_position = history.run.start_position
+
+
+@expect_check("reported_position")
+def report_wrong_account_position(history: History) -> None:
+    set_field(find_results(history, "ACCOUNT.GET")[-1].reply, "position", history.run.start_position)
+
+
+@expect_check("single_outcome")
+def void_committed_transfer(history: History) -> None:
+    error = {"error": "DECLINED voided: TRANSFER.RESOLVE voided this id"}
+    history.operations.append(replace(find_single_transfers(history)[0], reply=error))
+
+
+@expect_check("single_outcome")
+def leave_outcome_unknown(history: History) -> None:
+    transfer = find_single_transfers(history)[0]
+    command = ["TRANSFER", "unresolved", *transfer.commands[0][2:]]
+    history.operations.append(replace(transfer, commands=[command], reply={"error": "UNKNOWN"}))
+
+
+@expect_check("refusal_has_no_effect")
+def refuse_logged_transfer(history: History) -> None:
+    find_single_transfers(history)[0].reply = {"error": "NOQUORUM"}
+
+
+@expect_check("documented_errors")
+def reject_committed_position(history: History) -> None:
+    read = next(read for read in history.operations if read.after_position and is_result(read.reply))
+    read.reply = {"error": "BADPOSITION"}
+
+
+@expect_check("prefix_logs")
+def diverge_one_log(history: History) -> None:
+    next(read for read in history.log_reads if read.entries).entries[0][1] = "diverged"
+
+
+@expect_check("prefix_logs")
+def skip_log_entry(history: History) -> None:
+    del next(read for read in history.log_reads if len(read.entries) > 2).entries[1]
+
+
+@expect_check("deposed_primary")
+def confirm_on_old_primary(history: History) -> None:
+    transfers = find_single_transfers(history)
+    transfers[-1].node = next(transfer.node for transfer in transfers if transfer.node != transfers[-1].node)
+
+
+@expect_check("deposed_primary")
+def confirm_in_old_epoch(history: History) -> None:
+    transfer = find_single_transfers(history)[0]
+    newest = history.status_samples[-1]
+    history.status_samples.append(StatusSample(transfer.invoke_time - 1e-6, newest.epoch, newest.primary))
+
+
+@expect_check("rule_unmet")
+def confirm_without_remote_standby(history: History) -> None:
+    interval = next(interval for interval in history.intervals if interval.expectation == "rule_unmet")
+    transfer = next(transfer for transfer in find_single_transfers(history)
+                    if transfer.invoke_time > interval.end_time)
+    transfer.invoke_time, transfer.return_time = interval.start_time + 0.1, interval.start_time + 0.2
+
+
+@expect_check("availability")
+def stall_after_failover(history: History) -> None:
+    interval = [interval for interval in history.intervals if interval.expectation == "available"][-1]
+    interval.end_time = max(operation.return_time for operation in history.operations) + 30.1
+
+
+@expect_check("verify")
+def report_different_digests(history: History) -> None:
+    history.probes.append(Probe("verify", False, "doctored"))
+
+
+@expect_check("coverage")
+def remove_all_operations(history: History) -> None:
+    history.operations, history.log_entries, history.log_reads = [], [], []
+
+
+@expect_check("coverage")
+def remove_faults(history: History) -> None:
+    history.faults = []
+
+
+@expect_check("coverage")
+def remove_reads_of_one_node(history: History) -> None:
+    history.operations = [operation for operation in history.operations
+                          if not (operation.after_position and operation.node == history.run.nodes[-1])]

@@ -1,0 +1,1 @@
+"""Seeded fault injection through the documented `sitelog` commands."""

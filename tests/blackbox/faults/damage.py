@@ -1,0 +1,42 @@
+"""Damages the data directory of a stopped node."""
+
+import random
+import shutil
+import subprocess
+from pathlib import Path
+
+
+def copy_directory(source: Path, destination: Path) -> None:
+    """Files that exist in `destination` are overwritten in place and keep their inodes."""
+    subprocess.run(["cp", "--archive", "--sparse=always", "--no-target-directory", source, destination],
+                   check=True)
+
+
+def restore_as_copy(backup_directory: Path, data_directory: Path) -> None:
+    shutil.rmtree(data_directory)
+    backup_directory.rename(data_directory)
+
+
+def restore_in_place(backup_directory: Path, data_directory: Path) -> None:
+    """Imitates the rollback of a volume snapshot: old contents under unchanged inodes."""
+    for path in list(data_directory.rglob("*")):
+        if path.is_file() and not (backup_directory / path.relative_to(data_directory)).exists():
+            path.unlink()
+    copy_directory(backup_directory, data_directory)
+    shutil.rmtree(backup_directory)
+
+
+def flip_log_bit(data_directory: Path, generator: random.Random) -> str:
+    """Flips one bit in the written part of a log file and returns its location."""
+    written_sizes = {path: len(path.read_bytes().rstrip(b"\0"))
+                     for path in sorted((data_directory / "log").iterdir()) if path.is_file()}
+    path, = generator.choices(list(written_sizes), list(written_sizes.values()))
+    # Half of the flips are near the end, where recovery must distinguish damage from a torn write.
+    first_offset = generator.choice([0, max(0, written_sizes[path] - 20_000)])
+    offset = generator.randrange(first_offset, written_sizes[path])
+    with path.open("r+b") as file:
+        file.seek(offset)
+        byte = file.read(1)[0] ^ (1 << generator.randrange(8))
+        file.seek(offset)
+        file.write(bytes([byte]))
+    return f"{path} offset {offset} of {written_sizes[path]}"

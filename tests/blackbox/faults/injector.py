@@ -1,0 +1,139 @@
+"""Applies and reverts faults, and records what the promises imply meanwhile."""
+
+import random
+import time
+from collections.abc import Callable
+
+from ..command_line import Status
+from ..history import Fault, HistoryWriter, Interval, Probe, StatusSample
+from .local_cluster import LocalCluster
+from .rules import NODES
+
+# Longer than the 30 s of promise 5, so that a missed deadline shows in the history.
+WRITE_TIMEOUT_SECONDS = 35
+HEALTH_TIMEOUT_SECONDS = 90
+# `site_loss_rule` may replace the rule 10 s after the last contact with a site.
+SITE_LOSS_MARGIN_SECONDS = 9
+# A signal takes effect shortly after the command that sent it returns.
+SIGNAL_DELAY_SECONDS = 0.1
+
+
+class UnhealthyCluster(Exception):
+    """The cluster did not recover, so a further fault could exceed what the promises cover."""
+
+
+class Injector:
+    """`get_confirmed_time` returns the latest invoke time of a new write that was confirmed."""
+
+    def __init__(self, cluster: LocalCluster, generator: random.Random, writer: HistoryWriter,
+                 get_confirmed_time: Callable[[], float]) -> None:
+        self.cluster = cluster
+        self.layout = cluster.layout
+        self.generator = generator
+        self.scenario = "start"
+        self.primary = ""
+        self.epoch = 0
+        self._writer = writer
+        self._get_confirmed_time = get_confirmed_time
+        self._revert_commands: list[tuple[str, ...]] = []
+        self._healthy_time = time.monotonic()
+
+    def record_fault(self, description: str) -> None:
+        print(f"{time.strftime('%T')} {self.scenario}: {description}", flush=True)
+        self._writer.append_record(Fault(time.monotonic(), f"{self.scenario}: {description}"))
+
+    def record_probe(self, name: str, has_passed: bool, detail: str) -> None:
+        self._writer.append_record(Probe(name, has_passed, f"{self.scenario}: {detail}"))
+
+    def kill_targets(self, *targets: str) -> None:
+        for target in targets:
+            self._apply_fault(("kill", target), ("start", target))
+
+    def pause_targets(self, *targets: str) -> None:
+        for target in targets:
+            self._apply_fault(("pause", target), ("resume", target))
+
+    def wipe_targets(self, *targets: str) -> None:
+        for target in targets:
+            self._apply_fault(("wipe", target), None)
+
+    def degrade_link(self, source: str, destination: str, *options: str) -> None:
+        self._apply_fault(("link", source, destination, *options), ("link", source, destination, "--heal"))
+
+    def run_admin_command(self, *arguments: str) -> bool:
+        result = self.cluster.command_line.run_with_config(*arguments)
+        self.record_fault(f"{' '.join(arguments)}: exit code {result.returncode} {result.stderr.strip()}")
+        return result.returncode == 0
+
+    def revert_fault(self, *command: str) -> None:
+        self._revert_commands.remove(command)
+        print(f"{time.strftime('%T')} {self.scenario}: {' '.join(command)}", flush=True)
+        self.cluster.run_command(*command)
+
+    def revert_faults(self) -> None:
+        for command in self.generator.sample(self._revert_commands, len(self._revert_commands)):
+            self.revert_fault(*command)
+
+    def sleep_between(self, minimum_seconds: float, maximum_seconds: float) -> None:
+        time.sleep(self.generator.uniform(minimum_seconds, maximum_seconds))
+
+    def expect_available(self, hold_seconds: float = 1) -> None:
+        """Keeps the current faults until a new write is confirmed, and for `hold_seconds` more."""
+        start_time = time.monotonic()
+        deadline = start_time + WRITE_TIMEOUT_SECONDS
+        while self._get_confirmed_time() < start_time + SIGNAL_DELAY_SECONDS and time.monotonic() < deadline:
+            time.sleep(0.05)
+        if time.monotonic() >= deadline:
+            self.record_fault(f"writes did not resume; status: {self._sample_status()}")
+        time.sleep(hold_seconds)
+        self._writer.append_record(Interval("available", start_time, time.monotonic(), self.scenario))
+
+    def expect_rule_unmet(self, hold_seconds: float, may_look_like_site_loss: bool = True) -> None:
+        """Keeps the current faults, under which no primary can meet the rule, for `hold_seconds`."""
+        start_time = time.monotonic() + SIGNAL_DELAY_SECONDS
+        time.sleep(hold_seconds)
+        end_time = time.monotonic()
+        if self.layout.has_site_loss_rule and may_look_like_site_loss:
+            end_time = min(end_time, self._healthy_time + SITE_LOSS_MARGIN_SECONDS)
+        self._writer.append_record(Interval("rule_unmet", start_time, end_time, self.scenario))
+
+    def restore_health(self) -> None:
+        """Reverts all faults and waits until every node is a voter that has caught up."""
+        self.revert_faults()
+        self.expect_available(hold_seconds=0)
+        deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+        target_lsn = None
+        status = None
+        while time.monotonic() < deadline:
+            status = self._sample_status()
+            if status is None or not self._is_healthy(status):
+                target_lsn = None
+            elif target_lsn is None:
+                target_lsn = max(node["commit_lsn"] for node in status["nodes"])
+            elif all(node["replayed_lsn"] > target_lsn for node in status["nodes"]):
+                self._healthy_time = time.monotonic()
+                return
+            time.sleep(0.2)
+        self.record_probe("rejoin", False, f"not healthy after {HEALTH_TIMEOUT_SECONDS} s; status: {status}")
+        raise UnhealthyCluster
+
+    def choose_standby(self) -> str:
+        return self.generator.choice(sorted(NODES - {self.primary}))
+
+    def _apply_fault(self, command: tuple[str, ...], revert_command: tuple[str, ...] | None) -> None:
+        self.cluster.run_command(*command)
+        self.record_fault(" ".join(command))
+        if revert_command is not None and revert_command not in self._revert_commands:
+            self._revert_commands.append(revert_command)
+
+    def _sample_status(self) -> Status | None:
+        status = self.cluster.command_line.get_status()
+        if status is not None and status["primary"]:
+            self.primary, self.epoch = status["primary"], status["epoch"]
+            self._writer.append_record(StatusSample(time.monotonic(), self.epoch, self.primary))
+        return status
+
+    def _is_healthy(self, status: Status) -> bool:
+        return status["writable"] and status["rule"] == self.layout.rule.text and all(
+            (node["voter"] or node["name"] == status["primary"]) and not node["suspect"]
+            for node in status["nodes"])

@@ -1,0 +1,94 @@
+"""A local cluster, controlled through `sitelog cluster`."""
+
+import random
+import socket
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ..command_line import CommandLine
+from .rules import NODES, RULES, SITE_LOSS_RULE, Rule
+
+PORT_COUNT = 100
+CONTROL_PROCESSES = ["monitor1", "monitor2", "monitor3", "etcd1", "etcd2", "etcd3"]
+ACK_LEVELS = ["received", "flushed", "replayed"]
+
+# Groups of settings. A random layout uses each group with probability SETTING_PROBABILITY.
+SETTING_GROUPS = [
+    ['storage.segment_bytes="4MiB"', 'storage.min_log_bytes="32MiB"', 'storage.max_log_bytes="48MiB"',
+     'storage.memory_bytes="128MiB"'],
+    ['storage.payload_storage="log"'],
+    ['replication.max_voter_lag="1MiB"'],
+    ["replication.relay=true"],
+    ["replication.compression=true"],
+    ["replication.cross_site_connection_count=3"],
+]
+SETTING_PROBABILITY = 0.35
+
+
+@dataclass
+class Layout:
+    rule: Rule = RULES[0]
+    has_site_loss_rule: bool = False
+    has_witness: bool = True
+    ack_levels: dict[str, str] = field(default_factory=dict)
+    # KEY=VALUE arguments of `cluster up --set`.
+    settings: list[str] = field(default_factory=list)
+
+    def format_arguments(self) -> list[str]:
+        arguments = ["--rule", self.rule.text]
+        if self.has_site_loss_rule:
+            arguments += ["--site-loss-rule", SITE_LOSS_RULE]
+        if not self.has_witness:
+            arguments.append("--no-witness")
+        for node, level in self.ack_levels.items():
+            arguments += ["--ack", f"{node}={level}"]
+        for setting in self.settings:
+            arguments += ["--set", setting]
+        return arguments
+
+
+def choose_layout(generator: random.Random) -> Layout:
+    has_mixed_levels = generator.random() < 0.6
+    return Layout(
+        rule=RULES[0] if generator.random() < 0.6 else generator.choice(RULES),
+        has_site_loss_rule=generator.random() < 0.5,
+        has_witness=generator.random() < 0.7,
+        ack_levels={node: generator.choice(ACK_LEVELS) for node in sorted(NODES) if has_mixed_levels},
+        settings=[setting for group in SETTING_GROUPS if generator.random() < SETTING_PROBABILITY
+                  for setting in group])
+
+
+def find_free_base_port() -> int:
+    """Returns the start of PORT_COUNT free ports below the ephemeral range."""
+    candidates = list(range(24_000, 32_000, PORT_COUNT))
+    random.SystemRandom().shuffle(candidates)
+    for base_port in candidates:
+        with ExitStack() as sockets:
+            try:
+                for port in range(base_port, base_port + PORT_COUNT):
+                    sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            except OSError:
+                continue
+            return base_port
+    raise RuntimeError(f"found no {PORT_COUNT} consecutive free ports")
+
+
+class LocalCluster:
+    def __init__(self, binary: Path, directory: Path, layout: Layout) -> None:
+        self.directory = directory
+        self.layout = layout
+        self.command_line = CommandLine(binary, directory / "cluster.toml")
+
+    def run_command(self, verb: str, *arguments: str) -> None:
+        result = self.command_line.run_command("cluster", verb, "--dir", str(self.directory), *arguments)
+        if result.returncode != 0:
+            raise RuntimeError(f"cluster {verb} {arguments} exited with {result.returncode}: "
+                               f"{result.stdout}{result.stderr}")
+
+    def start_all(self) -> None:
+        self.run_command("up", "--base-port", str(find_free_base_port()), *self.layout.format_arguments())
+
+    def stop_all(self) -> None:
+        if self.command_line.config_file.exists():
+            self.run_command("down")

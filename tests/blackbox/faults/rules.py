@@ -1,0 +1,40 @@
+"""Commit rules as Python predicates, and what the promises imply when a set of nodes has failed."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+NODE_SITES = {"main1": "main", "main2": "main", "main3": "main", "main4": "main", "dr1": "dr", "dr2": "dr"}
+NODES = frozenset(NODE_SITES)
+
+
+def get_site_nodes(site: str) -> list[str]:
+    return [node for node, node_site in NODE_SITES.items() if node_site == site]
+
+
+@dataclass(frozen=True)
+class Rule:
+    text: str
+    # Takes the number of local standbys and the number of remote standbys.
+    predicate: Callable[[int, int], bool]
+
+    def is_satisfied(self, primary: str, nodes: frozenset[str]) -> bool:
+        standbys = nodes - {primary}
+        local_count = len(standbys.intersection(get_site_nodes(NODE_SITES[primary])))
+        return self.predicate(local_count, len(standbys) - local_count)
+
+    def has_commit_set(self, nodes: frozenset[str]) -> bool:
+        return any(self.is_satisfied(primary, nodes) for primary in nodes)
+
+    def has_recovery_quorum(self, primary: str, failed_nodes: frozenset[str]) -> bool:
+        return primary not in failed_nodes or not self.is_satisfied(primary, failed_nodes)
+
+
+# Each rule needs a remote standby, so promise 1 covers the destruction of either site under all of them.
+RULES = [
+    Rule("ANY 2 OF standbys AND ANY 1 OF remote", lambda local, remote: local + remote >= 2 and remote >= 1),
+    Rule("ANY 3 OF standbys AND ANY 1 OF remote", lambda local, remote: local + remote >= 3 and remote >= 1),
+    Rule("ANY 1 OF local AND ANY 1 OF remote AT replayed", lambda local, remote: local >= 1 and remote >= 1),
+    Rule("ANY 1 OF remote", lambda local, remote: remote >= 1),
+    Rule("ANY 2 OF remote", lambda local, remote: remote >= 2),
+]
+SITE_LOSS_RULE = "ANY 1 OF standbys"

@@ -1,0 +1,138 @@
+"""The history format: a directory of JSON Lines files, one for each recording process.
+
+All times are CLOCK_MONOTONIC seconds, so all recording processes must run on one machine.
+"""
+
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, get_args
+
+# A decoded RESP2 value: str, int, None, list, or {"error": text}.
+Reply = Any
+Command = list[str]
+
+# The recorder's error code for a request that was sent, after which the connection closed or timed out.
+NO_REPLY = "NOREPLY"
+
+
+@dataclass
+class Operation:
+    """One command, or the body of one MULTI/EXEC, and its reply."""
+
+    commands: list[Command]
+    is_transaction: bool = False
+    after_position: str | None = None
+    is_readonly: bool = False
+    # For each WATCHed key, the value that the connection read after WATCH.
+    watched_values: dict[str, str | None] = field(default_factory=dict)
+    node: str = ""
+    connection: str = ""
+    invoke_time: float = 0.0
+    return_time: float = 0.0
+    reply: Reply = None
+    # The reply to a POSITION that was pipelined directly behind the operation.
+    session_position: str | None = None
+
+
+@dataclass
+class LogRead:
+    """One LOG.READ reply, as [position, digest of the transaction] pairs."""
+
+    node: str
+    after_position: str
+    entries: list[list[str]]
+    return_time: float
+    error: str | None = None
+
+
+@dataclass
+class LogEntry:
+    """One transaction of the reference log. `changes` omits those of other workloads."""
+
+    position: str
+    digest: str
+    changes: list[Reply]
+
+
+@dataclass
+class Interval:
+    """A period for which the injected faults imply `expectation`: "available" or "rule_unmet"."""
+
+    expectation: str
+    start_time: float
+    end_time: float
+    scenario: str
+
+
+@dataclass
+class Fault:
+    time: float
+    description: str
+
+
+@dataclass
+class StatusSample:
+    return_time: float
+    epoch: int
+    primary: str
+
+
+@dataclass
+class Probe:
+    """The result of a check that runs during the recording, such as `sitelog verify`."""
+
+    name: str
+    has_passed: bool
+    detail: str
+
+
+@dataclass
+class Run:
+    """The parameters that the checker needs. The reference log starts after `start_position`."""
+
+    nodes: list[str]
+    start_position: str
+    minimum_fault_count: int
+    minimum_epoch_count: int
+
+
+Record = Operation | LogRead | LogEntry | Interval | Fault | StatusSample | Probe | Run
+RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
+
+
+@dataclass
+class History:
+    run: Run
+    operations: list[Operation]
+    log_reads: list[LogRead]
+    log_entries: list[LogEntry]
+    intervals: list[Interval]
+    faults: list[Fault]
+    status_samples: list[StatusSample]
+    probes: list[Probe]
+
+
+class HistoryWriter:
+    """Appends records to one file of a history directory."""
+
+    def __init__(self, history_directory: Path, name: str) -> None:
+        history_directory.mkdir(parents=True, exist_ok=True)
+        self._file = (history_directory / f"{name}.jsonl").open("a", buffering=1)
+
+    def append_record(self, record: Record) -> None:
+        self._file.write(json.dumps({"type": type(record).__name__, **vars(record)}) + "\n")
+
+
+def load_history(history_directory: Path) -> History:
+    records: dict[type, list[Any]] = {record_type: [] for record_type in RECORD_TYPES.values()}
+    for path in sorted(history_directory.glob("*.jsonl")):
+        with path.open() as lines:
+            for line in lines:
+                fields = json.loads(line)
+                record_type = RECORD_TYPES[fields.pop("type")]
+                records[record_type].append(record_type(**fields))
+    if len(records[Run]) != 1:
+        raise ValueError(f"{history_directory} has {len(records[Run])} Run records, expected 1")
+    return History(records[Run][0], records[Operation], records[LogRead], records[LogEntry],
+                   records[Interval], records[Fault], records[StatusSample], records[Probe])

@@ -1,0 +1,56 @@
+"""Records one run on a local cluster under injected faults."""
+
+import random
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from .faults.injector import Injector, UnhealthyCluster
+from .faults.local_cluster import Layout, LocalCluster
+from .faults.scenarios import SCENARIOS
+from .recorder.connection import Security
+from .recorder.recorder import Load, Recorder
+
+
+def generate_scenarios(names: list[str], seed: int, seconds: float) -> Iterator[str]:
+    """Yields shuffled rounds of `names` for `seconds`. It begins with a failover, which every run needs."""
+    generator = random.Random(f"{seed}/scenarios")
+    deadline = time.monotonic() + seconds
+    yield "restart_primary"
+    while True:
+        for name in generator.sample(names, len(names)):
+            if time.monotonic() > deadline:
+                return
+            yield name
+
+
+def inject_faults(injector: Injector, scenario_names: Iterable[str], seed: int) -> None:
+    injector.restore_health()
+    for index, name in enumerate(scenario_names):
+        # A generator for each scenario keeps later choices independent of the cluster's earlier timing.
+        injector.scenario, injector.generator = name, random.Random(f"{seed}/{index}")
+        injector.sleep_between(0.3, 1)
+        SCENARIOS[name](injector)
+        injector.scenario = f"after {name}"
+        injector.restore_health()
+
+
+def record_local_run(binary: Path, directory: Path, seed: int, layout: Layout, load: Load,
+                     scenario_names: Iterable[str]) -> Path:
+    """Returns the history directory. The cluster's data and logs stay in `directory`/cluster."""
+    cluster = LocalCluster(binary, directory / "cluster", layout)
+    history_directory = directory / "history"
+    try:
+        cluster.start_all()
+        recorder = Recorder(cluster.command_line, Security(), history_directory, seed, load)
+        recorder.start_recording()
+        injector = Injector(cluster, random.Random(seed), recorder.writer, recorder.get_confirmed_time)
+        try:
+            inject_faults(injector, scenario_names, seed)
+        except UnhealthyCluster:
+            pass  # The injector recorded a failed probe. The history so far is still checked.
+        finally:
+            recorder.stop_recording(minimum_fault_count=2, minimum_epoch_count=2)
+    finally:
+        cluster.stop_all()
+    return history_directory

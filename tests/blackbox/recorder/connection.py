@@ -1,0 +1,80 @@
+"""A minimal RESP2 client that shares no code with the product."""
+
+import asyncio
+import ssl
+from dataclasses import dataclass
+
+from ..history import Command, Reply
+
+CONNECTION_ERRORS = (OSError, EOFError, TimeoutError)
+
+
+@dataclass(frozen=True)
+class Security:
+    """TLS is used if `ca_file` is set, and AUTH if `password` is set."""
+
+    ca_file: str | None = None
+    certificate_file: str | None = None
+    key_file: str | None = None
+    user: str | None = None
+    password: str | None = None
+
+    def create_tls_context(self) -> ssl.SSLContext | None:
+        if self.ca_file is None:
+            return None
+        context = ssl.create_default_context(cafile=self.ca_file)
+        if self.certificate_file is not None:
+            context.load_cert_chain(self.certificate_file, self.key_file)
+        return context
+
+
+class Connection:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._reader = reader
+        self._writer = writer
+
+    def send_commands(self, commands: list[Command]) -> None:
+        lines = []
+        for command in commands:
+            lines.append(f"*{len(command)}\r\n")
+            lines.extend(f"${len(argument)}\r\n{argument}\r\n" for argument in command)
+        self._writer.write("".join(lines).encode("latin-1"))
+
+    async def read_reply(self) -> Reply:
+        line = (await self._reader.readuntil(b"\r\n")).decode("latin-1")
+        marker, text = line[0], line[1:-2]
+        match marker:
+            case "+":
+                return text
+            case "-":
+                return {"error": text}
+            case ":":
+                return int(text)
+            case "$" | "*" if text == "-1":
+                return None
+            case "$":
+                return (await self._reader.readexactly(int(text) + 2))[:-2].decode("latin-1")
+            case "*":
+                return [await self.read_reply() for _ in range(int(text))]
+        raise ValueError(f"invalid RESP2 line {line!r}")
+
+    async def execute_command(self, command: Command) -> Reply:
+        self.send_commands([command])
+        return await self.read_reply()
+
+    def is_closed(self) -> bool:
+        return self._reader.at_eof() or self._writer.is_closing()
+
+    def close(self) -> None:
+        self._writer.transport.abort()
+
+
+async def open_connection(address: str, security: Security) -> Connection:
+    host, port = address.rsplit(":", 1)
+    connection = Connection(*await asyncio.open_connection(host, port, ssl=security.create_tls_context()))
+    if security.password is not None:
+        user = [] if security.user is None else [security.user]
+        reply = await connection.execute_command(["AUTH", *user, security.password])
+        if reply != "OK":
+            raise ValueError(f"AUTH at {address} returned {reply}")
+    return connection

@@ -1,0 +1,119 @@
+"""Generates random operations. Every write carries a unique value, which identifies its log entry."""
+
+import itertools
+import random
+from collections.abc import Callable
+
+from ..history import Command, Operation
+
+ACCOUNT_COUNT = 8
+KEY_COUNT = 5
+COUNTER_COUNT = 2
+INITIAL_BALANCE = 1_000_000_000
+MAXIMUM_BALANCE = 2**63 - 1
+RECENT_TRANSFER_COUNT = 20
+
+
+class KeySpace:
+    """The names that one run uses. `prefix` separates them from the data of other workloads."""
+
+    def __init__(self, prefix: str) -> None:
+        self.prefix = prefix
+        self.initial_balances = {f"{prefix}a{index}": INITIAL_BALANCE for index in range(ACCOUNT_COUNT)}
+        self.initial_balances[f"{prefix}full"] = MAXIMUM_BALANCE - INITIAL_BALANCE // 10
+        self.accounts = list(self.initial_balances)
+        self.keys = [f"{prefix}k{index}" for index in range(KEY_COUNT)]
+        self.counters = [f"{prefix}c{index}" for index in range(COUNTER_COUNT)]
+
+
+class OperationGenerator:
+    def __init__(self, key_space: KeySpace, generator: random.Random, client_index: int,
+                 client_count: int) -> None:
+        self._key_space = key_space
+        self._generator = generator
+        self._serial_numbers = itertools.count(client_index + 1, client_count)
+        self._recent_transfers: list[Command] = []
+
+    def create_unique_name(self) -> str:
+        return f"{self._key_space.prefix}{next(self._serial_numbers)}"
+
+    def create_write(self) -> Operation:
+        create_command = self._generator.choices(
+            [self.create_transfer, self._create_retry, self._create_conflict, self._create_resolve,
+             self._create_key_write, self._create_account_update, None], [50, 12, 3, 5, 18, 2, 10])[0]
+        return self.create_transaction() if create_command is None else Operation([create_command()])
+
+    def create_read(self) -> Operation:
+        choose, key_space = self._generator.choice, self._key_space
+        return Operation([choose([
+            ["ACCOUNT.GET", choose(key_space.accounts)], ["ACCOUNT.GET", choose(key_space.accounts)],
+            ["TRANSFER.GET", self._choose_recent_transfer()[1]], ["GET", self.choose_key()],
+            ["MGET", *key_space.keys, *key_space.counters], ["EXISTS", *key_space.keys]])])
+
+    def create_read_of(self, write: Operation) -> Operation:
+        """Returns a read of something that `write` may have changed."""
+        name, subject, *arguments = write.commands[0]
+        if name in ("TRANSFER", "TRANSFER.BATCH") and self._generator.random() < 0.6:
+            return Operation([["ACCOUNT.GET", arguments[0]]])
+        family = name.split(".")[0]
+        return Operation([[f"{family}.GET" if family in ("TRANSFER", "ACCOUNT") else "GET", subject]])
+
+    def create_transaction(self) -> Operation:
+        """The SET of the tag key, which no other command writes, identifies the log entry."""
+        choices: list[Callable[[], Command]] = [
+            self.create_transfer, self._create_key_write, self._create_key_write, self._create_retry,
+            lambda: self.create_read().commands[0]]
+        commands = [create() for create in self._generator.choices(choices, k=self._generator.randint(1, 4))]
+        commands.append(["SET", f"{self._key_space.prefix}tag", self.create_unique_name()])
+        return Operation(commands, is_transaction=True)
+
+    def create_transfer(self) -> Command:
+        transfer_id = self.create_unique_name()
+        payload = self._generator.randbytes(self._generator.choice([1, 8, 8, 8, 40, 300])).hex()
+        if self._generator.random() < 0.8:
+            command = ["TRANSFER", transfer_id, *self._create_leg(), payload]
+        else:
+            legs = [field for _ in range(self._generator.randint(2, 4)) for field in self._create_leg()]
+            command = ["TRANSFER.BATCH", transfer_id, *legs, "PAYLOAD", payload]
+        self._recent_transfers = [*self._recent_transfers[-RECENT_TRANSFER_COUNT:], command]
+        return command
+
+    def choose_key(self) -> str:
+        return self._generator.choice(self._key_space.keys)
+
+    def _create_leg(self) -> list[str]:
+        accounts = self._generator.sample(self._key_space.accounts, 2)
+        if self._generator.random() < 0.02:
+            accounts[self._generator.randrange(2)] = f"{self._key_space.prefix}absent"
+        return [*accounts, str(self._generator.randint(1, INITIAL_BALANCE // 2))]
+
+    def _choose_recent_transfer(self) -> Command:
+        """Prefers the newest transfers, which are often still in flight."""
+        if not self._recent_transfers:
+            return self.create_transfer()
+        return self._generator.choice(self._recent_transfers[-self._generator.choice([2, 20]):])
+
+    def _create_retry(self) -> Command:
+        return self._choose_recent_transfer()
+
+    def _create_conflict(self) -> Command:
+        command = list(self._choose_recent_transfer())
+        # Index 4 is the first amount, and the last argument is the payload.
+        command[self._generator.choice([4, -1])] += "1"
+        return command
+
+    def _create_resolve(self) -> Command:
+        """Half of these name an id that was not sent yet, so that a later retry finds it voided."""
+        command = self._generator.choice([self.create_transfer, self._choose_recent_transfer])()
+        return ["TRANSFER.RESOLVE", command[1]]
+
+    def _create_key_write(self) -> Command:
+        key, value = self.choose_key(), self.create_unique_name()
+        counter = self._generator.choice(self._key_space.counters)
+        return self._generator.choice([
+            ["SET", key, value], ["SET", key, value, "NX"], ["SET", key, value, "XX"], ["DEL", key],
+            ["INCRBY", counter, str(next(self._serial_numbers))]])
+
+    def _create_account_update(self) -> Command:
+        account = self._generator.choice(self._key_space.accounts)
+        return ["ACCOUNT.UPDATE", account, "OVERDRAFT", str(next(self._serial_numbers) * 1000)]

@@ -1,0 +1,201 @@
+"""One client process: open-loop load on the primary, and load on every node whatever its role."""
+
+import asyncio
+import random
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from multiprocessing.sharedctypes import Synchronized
+from multiprocessing.synchronize import Event
+
+from ..history import Operation
+from ..replies import TRANSFER_COMMANDS, get_error_code, is_indeterminate, is_result, parse_position
+from .client import Client
+from .connection import CONNECTION_ERRORS
+from .generator import KeySpace, OperationGenerator
+
+# Short timeouts abandon requests that may still land. The long one outlasts `commit_timeout`.
+TIMEOUT_CHOICES_SECONDS = [0.3, 2, 15]
+# Outlasts every pause, so that a deposed primary answers the requests that it received while paused.
+ATTACHED_TIMEOUT_SECONDS = 45
+ATTACHED_RATE_PER_NODE = 8
+MAXIMUM_TASKS_PER_NODE = 120
+FINAL_TIMEOUT_SECONDS = 40
+FINAL_PIPELINE_LENGTH = 200
+
+Action = Callable[[str, float], Awaitable[None]]
+
+
+@dataclass
+class SharedState:
+    stop_event: Event
+    # The latest invoke time of a transfer that was confirmed on its first attempt.
+    confirmed_time: "Synchronized[float]"
+
+
+class Workload:
+    def __init__(self, client: Client, key_space: KeySpace, operations: OperationGenerator,
+                 generator: random.Random, shared_state: SharedState) -> None:
+        self._client = client
+        self._key_space = key_space
+        self._operations = operations
+        self._generator = generator
+        self._shared_state = shared_state
+        self._nodes = list(client.endpoints.node_addresses)
+        self._primary = self._nodes[0]
+        self._newest_position = "0-0"
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._task_counts: Counter[tuple[str, bool]] = Counter()
+        self._transfer_ids: dict[str, None] = {}
+        self._unresolved_transfers: dict[str, list[str]] = {}
+
+    async def run_workload(self, rate: float) -> None:
+        async with asyncio.TaskGroup() as group:
+            discovery = group.create_task(self._follow_primary())
+            await asyncio.gather(self._generate_load(group, rate, None), *(
+                self._generate_load(group, ATTACHED_RATE_PER_NODE, node) for node in self._nodes))
+            for task in self._tasks:
+                task.cancel()
+            try:
+                await asyncio.wait_for(self._read_final_state(), FINAL_TIMEOUT_SECONDS + len(
+                    self._transfer_ids) / 1000)
+            except TimeoutError:
+                pass  # The checker reports the unresolved ids and the missing reads.
+            discovery.cancel()
+
+    async def _follow_primary(self) -> None:
+        while True:
+            monitor_address = self._generator.choice(self._client.endpoints.monitor_addresses)
+            self._primary = await self._client.discover_primary(monitor_address) or self._primary
+            await asyncio.sleep(0.2)
+
+    async def _generate_load(self, group: asyncio.TaskGroup, rate: float, attached_node: str | None) -> None:
+        actions: list[Action] = [self._write_then_read, self._send_new_transfer, self._read,
+                                 self._send_pipeline, self._compare_and_set, self._retry_unresolved,
+                                 self._read_after, self._read_stale, self._scan]
+        weights = [15, 15, 25, 3, 2, 5, 15, 15, 5] if attached_node else [40, 10, 20, 5, 5, 5, 0, 0, 1]
+        while not self._shared_state.stop_event.is_set():
+            await asyncio.sleep(self._generator.expovariate(rate))
+            node, is_attached = attached_node or self._primary, attached_node is not None
+            timeout = ATTACHED_TIMEOUT_SECONDS if is_attached else self._generator.choice(
+                TIMEOUT_CHOICES_SECONDS)
+            if self._task_counts[node, is_attached] < MAXIMUM_TASKS_PER_NODE:
+                action = self._generator.choices(actions, weights)[0]
+                task = group.create_task(self._run_action(action, node, timeout, is_attached))
+                self._tasks.add(task)
+                task.add_done_callback(self._tasks.remove)
+
+    async def _run_action(self, action: Action, node: str, timeout: float, is_attached: bool) -> None:
+        self._task_counts[node, is_attached] += 1
+        try:
+            await action(node, timeout)
+        except CONNECTION_ERRORS:
+            pass
+        finally:
+            self._task_counts[node, is_attached] -= 1
+
+    async def _execute(self, node: str, operations: list[Operation], timeout: float,
+                       is_readonly: bool = False) -> None:
+        try:
+            await self._client.execute_operations(node, operations, timeout, is_readonly)
+        finally:
+            for operation in operations:
+                self._observe_operation(operation)
+
+    def _observe_operation(self, operation: Operation) -> None:
+        if operation.session_position is not None:
+            self._newest_position = max(self._newest_position, operation.session_position, key=parse_position)
+        for command in operation.commands:
+            if command[0] in TRANSFER_COMMANDS:
+                self._transfer_ids[command[1]] = None
+                if is_indeterminate(operation.reply):
+                    self._unresolved_transfers[command[1]] = command
+                elif is_result(operation.reply) and not operation.is_transaction:
+                    self._unresolved_transfers.pop(command[1], None)
+
+    async def _send_new_transfer(self, node: str, timeout: float) -> None:
+        operation = Operation([self._operations.create_transfer()])
+        await self._execute(node, [operation], timeout)
+        if get_error_code(operation.reply) is None:
+            confirmed_time = self._shared_state.confirmed_time
+            with confirmed_time.get_lock():
+                confirmed_time.value = max(confirmed_time.value, operation.invoke_time)
+
+    async def _write_then_read(self, node: str, timeout: float) -> None:
+        write = self._operations.create_write()
+        await self._execute(node, [write], timeout)
+        if is_result(write.reply) and write.session_position is not None and self._generator.random() < 0.3:
+            read = self._operations.create_read_of(write)
+            read.after_position = write.session_position
+            await self._execute(self._generator.choice(self._nodes), [read], 2)
+
+    async def _read(self, node: str, timeout: float) -> None:
+        await self._execute(node, [self._operations.create_read()], timeout)
+
+    async def _read_after(self, node: str, timeout: float) -> None:
+        read = self._operations.create_read()
+        read.after_position = self._newest_position
+        await self._execute(node, [read], timeout)
+
+    async def _read_stale(self, node: str, timeout: float) -> None:
+        await self._execute(node, [self._operations.create_read()], timeout, is_readonly=True)
+
+    async def _send_pipeline(self, node: str, timeout: float) -> None:
+        writes = [self._operations.create_write() for _ in range(self._generator.randint(1, 4))]
+        await self._execute(node, [operation for write in writes
+                                   for operation in (write, self._operations.create_read_of(write))], timeout)
+
+    async def _retry_unresolved(self, node: str, timeout: float) -> None:
+        if self._unresolved_transfers:
+            command = self._generator.choice(list(self._unresolved_transfers.values()))
+            command = self._generator.choice(
+                [command, command, ["TRANSFER.GET", command[1]], ["TRANSFER.RESOLVE", command[1]]])
+            await self._execute(node, [Operation([command])], timeout)
+
+    async def _compare_and_set(self, node: str, timeout: float) -> None:
+        key = self._operations.choose_key()
+        async with self._client.borrow_session(node, timeout) as session:
+            watch_reply = await session.connection.execute_command(["WATCH", key])
+            read = Operation([["GET", key]])
+            await session.execute_pipeline([read])
+            if watch_reply != "OK" or not is_result(read.reply):
+                await session.connection.execute_command(["UNWATCH"])
+                return
+            await asyncio.sleep(self._generator.choice([0, 0.05]))
+            transaction = self._operations.create_transaction()
+            transaction.watched_values = {key: read.reply}
+            try:
+                await session.execute_pipeline([transaction])
+            finally:
+                self._observe_operation(transaction)
+
+    async def _scan(self, node: str, timeout: float) -> None:
+        position = self._generator.choice([None, self._newest_position])
+        operation = Operation([["ACCOUNT.SCAN"]], after_position=position)
+        async with self._client.borrow_session(node, timeout) as session:
+            await session.scan_accounts(operation, self._key_space.prefix)
+
+    async def _execute_until_answered(self, node: str | None, operations: list[Operation]) -> None:
+        """`node` None means the primary."""
+        while operations:
+            await self._execute(node or self._primary, operations, 15)
+            operations = [Operation(operation.commands, after_position=operation.after_position)
+                          for operation in operations if not is_result(operation.reply)]
+            await asyncio.sleep(0.2 if operations else 0)
+
+    async def _read_final_state(self) -> None:
+        """Resolves each unknown outcome and reads it on every node, and every other id on one node."""
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        unresolved_ids = list(self._unresolved_transfers)
+        await self._execute_until_answered(None, [Operation([self._operations.create_transfer()])] + [
+            Operation([["TRANSFER.RESOLVE", transfer_id]]) for transfer_id in unresolved_ids])
+        transfer_ids = list(self._transfer_ids)
+        for node_index, node in enumerate(self._nodes):
+            commands = [["TRANSFER.GET", transfer_id]
+                        for transfer_id in unresolved_ids + transfer_ids[node_index::len(self._nodes)]]
+            commands += [["ACCOUNT.GET", account] for account in self._key_space.accounts]
+            commands.append(["MGET", *self._key_space.keys, *self._key_space.counters])
+            for offset in range(0, len(commands), FINAL_PIPELINE_LENGTH):
+                await self._execute_until_answered(node, [
+                    Operation([command], after_position=self._newest_position)
+                    for command in commands[offset:offset + FINAL_PIPELINE_LENGTH]])

@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/types.h"
@@ -28,6 +29,8 @@ struct Key {
 
 // Its value is an LSN: payloads at lower addresses have expired. See Transaction::expire_payloads.
 inline constexpr Key kPayloadExpiryKey{KeySpace::kMeta, "payload_expiry"};
+std::string encode_payload_expiry(Lsn lsn);
+Lsn decode_payload_expiry(std::optional<std::string_view> value);  // Lsn{} for an absent key.
 
 // An immutable attachment of a value. Empty bytes mean "no payload".
 struct Payload {

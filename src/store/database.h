@@ -19,7 +19,8 @@ class Replayer;
 class Tail;
 
 struct DatabaseOptions {
-  // Unapplied versions may take half of this; recently applied ones stay in the rest as a cache.
+  // Unapplied versions may take half of this; recently applied ones stay in the rest as a cache. The
+  // tail's index takes another fifth.
   std::uint64_t tail_bytes = 256 * kMiB;
   // apply_step waits for a batch of this much log, or of a quarter of tail_bytes, unless it is forced.
   std::uint64_t apply_batch_bytes = 16 * kMiB;

@@ -12,10 +12,18 @@ namespace sitelog::store {
 
 std::size_t compute_record_size(std::span<const Change> changes);
 
-// Writes compute_record_size(changes) bytes to `output`.
-void encode_record(std::span<const Change> changes, char* output);
+// Writes compute_record_size(changes) bytes to `output`, and points each payload at its copy there.
+void encode_record(std::span<Change> changes, char* output);
 
 // Replaces the contents of `changes` with views into `record`. Accepts arbitrary bytes.
 Result<> decode_record(std::string_view record, std::vector<Change>& changes);
+
+// `change.payload` must be a view into `record`, whose first byte is at `record_lsn` in the log.
+inline PayloadReference make_payload_reference(const Change& change, const char* record, Lsn record_lsn) {
+  const Payload& payload = change.payload;
+  if (payload.bytes.empty()) return {};
+  return {record_lsn + (payload.bytes.data() - record), static_cast<std::uint32_t>(payload.bytes.size()),
+          payload.checksum};
+}
 
 }  // namespace sitelog::store

@@ -34,7 +34,7 @@ class Transaction {
   std::optional<Version> get(const ReadSet& keys, ReadSet::Index index);
 
   // WATCH: returns whether another transaction wrote or deleted the key after `lsn`, or nullopt as `get`
-  // does. `lsn` is a visible or replayed LSN of this Database. Never misses a change. For an absent key and
+  // does. `lsn` is a visible LSN of this Database. Never misses a change. For an absent key and
   // an `lsn` that has left the tail, it may also report the deletion of another key with a similar hash.
   std::optional<bool> has_changed_since(const ReadSet& keys, ReadSet::Index index, Lsn lsn);
 

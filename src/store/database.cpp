@@ -1,0 +1,142 @@
+#include "store/database.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "store/applier.h"
+#include "store/loader.h"
+#include "store/replayer.h"
+#include "store/row_collector.h"
+#include "store/tail.h"
+
+namespace sitelog::store {
+namespace {
+
+// Requires Tail::lock_applied_mark and applied <= lsn <= visible.
+std::shared_ptr<const Snapshot> make_snapshot(const Tail& tail, Lsn lsn, std::optional<KeySpace> space) {
+  const FrameMark end = tail.get_frames().find_mark(lsn);
+  RowCollector collector;
+  collector.collect(tail.get_arena(), tail.get_applied_mark(), end, space);
+  std::shared_ptr<const StorageSnapshot> base = Tail::Reader(tail).get_base();
+  return std::make_shared<const Snapshot>(end.position, std::move(base), std::move(collector.get_rows()));
+}
+
+// The log has the payload unless it was trimmed, and then the Storage already had it, so the order matters.
+Result<std::string> read_payload_bytes(const PayloadReference& payload, const log::Log& log,
+                                       const Storage& storage) {
+  const auto logged = log.read_bytes(payload.address, payload.size);
+  if (logged && payload.matches(make_payload(logged->get_view()))) return std::string(logged->get_view());
+
+  auto stored = storage.read_payload(payload.address);
+  if (stored && *stored && payload.matches(make_payload(**stored))) return std::move(**stored);
+
+  const char* stored_problem = stored && *stored ? "checksum mismatch" : "absent";
+  return make_error("cannot read the payload of {} bytes at lsn={}: log: {}; store: {}", payload.size,
+                    payload.address, logged ? "checksum mismatch" : logged.error().message,
+                    stored ? stored_problem : stored.error().message);
+}
+
+Result<Lsn> read_payload_expiry(const Database& database) {
+  ReadSet keys;
+  const ReadSet::Index index = keys.add_key(kPayloadExpiryKey);
+  return database.read(keys, IoMode::kBlocking).map([&](LoadStatus) {
+    return decode_payload_expiry(keys.get_version(index).value);
+  });
+}
+
+}  // namespace
+
+Database::Database(const DatabaseOptions& options, Storage& storage, const log::Log& log)
+    : storage_(storage),
+      log_(log),
+      tail_(std::make_unique<Tail>(options.tail_bytes, storage.get_applied_state().position,
+                                   storage.create_snapshot())),
+      replayer_(std::make_unique<Replayer>(*tail_, log)),
+      applier_(std::make_unique<Applier>(options, *tail_, storage, log)) {}
+
+Database::~Database() = default;
+
+Result<LoadStatus> Database::read(ReadSet& keys, IoMode mode) const {
+  return Loader(*tail_, keys, mode).read();
+}
+
+Result<LoadStatus> Database::prefetch(ReadSet& keys, IoMode mode) const {
+  return Loader(*tail_, keys, mode).prefetch();
+}
+
+Result<std::optional<std::string>> Database::read_payload(const PayloadReference& payload) const {
+  if (payload.size == 0) return std::string();
+  Result<std::string> bytes = read_payload_bytes(payload, log_, storage_);
+  // Checked last: the payload may expire, and be deleted, during the read.
+  const Result<Lsn> expiry_lsn = read_payload_expiry(*this);
+  if (!expiry_lsn) return tl::unexpected(expiry_lsn.error());
+  if (payload.address < *expiry_lsn) return std::nullopt;
+  if (!bytes) return tl::unexpected(bytes.error());
+  return std::move(*bytes);
+}
+
+std::shared_ptr<const Snapshot> Database::create_snapshot(std::optional<KeySpace> space) const {
+  const auto lock = tail_->lock_applied_mark();
+  return make_snapshot(*tail_, get_visible_lsn(), space);
+}
+
+Result<std::shared_ptr<const Snapshot>> Database::create_snapshot_at(Lsn lsn) const {
+  const auto lock = tail_->lock_applied_mark();
+  const Lsn applied_lsn = get_applied_position().lsn;
+  const Lsn visible_lsn = get_visible_lsn();
+  if (lsn < applied_lsn || lsn > visible_lsn) {
+    return make_error("lsn={} is not between applied_lsn={} and visible_lsn={}", lsn, applied_lsn,
+                      visible_lsn);
+  }
+  return make_snapshot(*tail_, lsn, std::nullopt);
+}
+
+Position Database::hold_apply() { return applier_->hold(); }
+
+void Database::release_apply() { applier_->release(); }
+
+Lsn Database::get_replayed_lsn() const { return tail_->get_frames().get_replayed_lsn(); }
+
+Lsn Database::get_visible_lsn() const { return get_visible_position().lsn; }
+
+Position Database::get_visible_position() const { return tail_->get_frames().get_visible_position(); }
+
+Position Database::get_applied_position() const { return tail_->get_applied_mark().position; }
+
+Position Database::get_durable_position() const { return storage_.get_durable_state().position; }
+
+std::vector<LsnRange> Database::get_log_payload_ranges() const {
+  return storage_.get_durable_state().log_payload_ranges;
+}
+
+bool Database::is_tail_full() const { return tail_->is_full(); }
+
+std::uint64_t Database::get_unapplied_tail_bytes() const { return tail_->get_unapplied_bytes(); }
+
+Result<bool> Database::replay_step() { return replayer_->replay_step(); }
+
+Result<bool> Database::apply_step(bool force) { return applier_->apply_step(force); }
+
+void Database::set_commit_lsn(Lsn commit_lsn) { tail_->get_frames().set_commit_lsn(commit_lsn); }
+
+void Database::set_flushed_lsn(Lsn flushed_lsn) {
+  applier_->set_flushed_lsn(std::max(applier_->get_flushed_lsn(), flushed_lsn));
+}
+
+Result<> Database::truncate(Lsn lsn) {
+  return replayer_->truncate(lsn).map(
+      [&] { applier_->set_flushed_lsn(std::min(applier_->get_flushed_lsn(), lsn)); });
+}
+
+void Database::start_executing(Epoch epoch) { replayer_->start_executing(epoch); }
+
+void Database::finish_frame(const log::Frame& frame) {
+  SITELOG_CHECK(tail_->get_executing_epoch() == frame.get_epoch() && frame.get_lsn() == get_replayed_lsn(),
+                "frame epoch={} lsn={}; executing epoch={} replayed_lsn={}", frame.get_epoch(),
+                frame.get_lsn(), tail_->get_executing_epoch().value_or(Epoch{}), get_replayed_lsn());
+  tail_->finish_frame({frame.get_epoch(), frame.get_end_lsn()});
+}
+
+void Database::stop_executing() { replayer_->stop_executing(); }
+
+}  // namespace sitelog::store

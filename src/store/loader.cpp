@@ -1,0 +1,97 @@
+#include "store/loader.h"
+
+#include <array>
+
+namespace sitelog::store {
+namespace {
+
+constexpr ReadSet::Index kHintDistance = 8;
+// RocksDB's own batch size. It also bounds the memory of values that are not yet counted.
+constexpr std::size_t kStorageBatchKeyCount = 32;
+
+}  // namespace
+
+template <class EntryVisitor>
+void Loader::visit_newest_entries(const Tail::Reader& reader, EntryVisitor visit) {
+  keys_.values_.clear();
+  const ReadSet::Index key_count = keys_.get_key_count();
+  for (ReadSet::Index index = 0; index < key_count; ++index) {
+    if (index + kHintDistance < key_count) reader.hint(keys_.slots_[index + kHintDistance].hash);
+    ReadSet::Slot& slot = keys_.slots_[index];
+    slot.state = ReadSet::State::kUnloaded;
+    visit(slot, reader.find_newest(keys_.get_key(index), slot.hash));
+    if (slot.state == ReadSet::State::kUnloaded && !base_) base_ = reader.get_base();
+  }
+}
+
+Result<LoadStatus> Loader::read() {
+  {
+    const Tail::Reader reader(tail_);
+    keys_.position_ = tail_.get_frames().get_visible_position();
+    visit_newest_entries(reader, [&](ReadSet::Slot& slot, const TailEntry* newest) {
+      const TailEntry* visible = reader.find_at(newest, keys_.position_.lsn);
+      slot.uncommitted_lsn = newest == visible ? Lsn{} : newest->get_lsn();
+      if (visible != nullptr) set_version(slot, visible->get_version());
+    });
+  }
+  return load_missing_keys();
+}
+
+Result<LoadStatus> Loader::prefetch() {
+  {
+    const Tail::Reader reader(tail_);
+    keys_.position_ = reader.get_applied_mark().position;
+    visit_newest_entries(reader, [&](ReadSet::Slot& slot, const TailEntry* newest) {
+      if (newest == nullptr) return;
+      if (newest->get_lsn() > keys_.position_.lsn) {
+        slot.state = ReadSet::State::kInTail;
+      } else {
+        set_version(slot, newest->get_version());  // It is applied, so the next batch may evict it.
+      }
+    });
+  }
+  return load_missing_keys();
+}
+
+Result<LoadStatus> Loader::load_missing_keys() {
+  if (!base_) return LoadStatus::kLoaded;
+  std::array<Key, kStorageBatchKeyCount> batch_keys;
+  std::array<ReadSet::Slot*, kStorageBatchKeyCount> batch_slots{};
+  const StorageSnapshot::VersionVisitor visit = [&](std::size_t key_index, const Version& version) {
+    set_version(*batch_slots[key_index], version);
+  };
+  // Once a value did not fit, an unloaded key may have a newer version in the tail than in the base.
+  for (ReadSet::Index index = 0; index < keys_.get_key_count() && !is_too_large_;) {
+    std::size_t batch_size = 0;
+    for (; index < keys_.get_key_count() && batch_size < kStorageBatchKeyCount; ++index) {
+      if (keys_.is_loaded(index)) continue;
+      batch_keys[batch_size] = keys_.get_key(index);
+      batch_slots[batch_size++] = &keys_.slots_[index];
+    }
+    if (auto result = base_->get_versions({batch_keys.data(), batch_size}, mode_, visit); !result) {
+      return tl::unexpected(result.error());
+    }
+  }
+  if (is_too_large_) return LoadStatus::kTooLarge;
+  for (ReadSet::Index index = 0; index < keys_.get_key_count(); ++index) {
+    if (!keys_.is_loaded(index)) return LoadStatus::kWouldBlock;
+  }
+  return LoadStatus::kLoaded;
+}
+
+void Loader::set_version(ReadSet::Slot& slot, const Version& version) {
+  if (version.value) {
+    if (keys_.values_.size() + version.value->size() > ReadSet::kMaxValueByteCount) {
+      is_too_large_ = true;
+      return;
+    }
+    slot.value_offset = static_cast<std::uint32_t>(keys_.values_.size());
+    slot.value_size = static_cast<std::uint32_t>(version.value->size());
+    keys_.values_.append(*version.value);
+  }
+  slot.state = version.value ? ReadSet::State::kPresent : ReadSet::State::kAbsent;
+  slot.position = version.position;
+  slot.payload = version.payload;
+}
+
+}  // namespace sitelog::store

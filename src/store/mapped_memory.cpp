@@ -1,0 +1,18 @@
+#include "store/mapped_memory.h"
+
+#include <sys/mman.h>
+
+#include <new>
+
+namespace sitelog::store {
+
+void Unmapper::operator()(char* address) const { munmap(address, byte_count); }
+
+MappedMemory map_memory(std::size_t byte_count, bool use_huge_pages) {
+  void* address = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) throw std::bad_alloc();
+  if (use_huge_pages) madvise(address, byte_count, MADV_HUGEPAGE);
+  return {static_cast<char*>(address), Unmapper{byte_count}};
+}
+
+}  // namespace sitelog::store

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+namespace sitelog::store {
+
+struct Unmapper {
+  std::size_t byte_count = 0;
+  void operator()(char* address) const;
+};
+using MappedMemory = std::unique_ptr<char, Unmapper>;
+
+// Returns zeroed, page-aligned memory that occupies RAM only once it is touched. Huge pages save TLB misses
+// and page faults, but make the first touch cost 2 MiB.
+MappedMemory map_memory(std::size_t byte_count, bool use_huge_pages);
+
+}  // namespace sitelog::store

@@ -1,0 +1,82 @@
+#include "store/replayer.h"
+
+#include "base/check.h"
+#include "store/record.h"
+
+namespace sitelog::store {
+namespace {
+
+constexpr std::size_t kMaxStepBytes = 1 * kMiB;
+constexpr std::size_t kHintDistance = 12;
+
+}  // namespace
+
+Result<bool> Replayer::replay_step() {
+  const std::lock_guard lock(mutex_);
+  const Lsn replayed_lsn = tail_.get_frames().get_replayed_lsn();
+  if (tail_.get_executing_epoch() || tail_.is_full() || replayed_lsn >= log_.get_end_lsn()) return false;
+
+  const auto frames = log_.read_frames(replayed_lsn, kMaxStepBytes);
+  if (!frames) {
+    if (replayed_lsn >= log_.get_end_lsn()) return false;  // The log was truncated meanwhile.
+    return make_error("cannot replay the log from lsn={}: {}", replayed_lsn, frames.error().message);
+  }
+  for (const log::Frame& frame : *frames) {
+    if (auto result = replay_frame(frame); !result) return tl::unexpected(result.error());
+    if (tail_.is_full()) break;
+  }
+  return !frames->empty();
+}
+
+// Decodes the whole frame first, so that a malformed record leaves the tail unchanged.
+Result<> Replayer::replay_frame(const log::Frame& frame) {
+  const Epoch epoch = frame.get_epoch();
+  frame_changes_.clear();
+  for (const log::Record record : frame) {
+    if (auto result = decode_record(record.bytes, record_changes_); !result) {
+      return make_error("cannot replay the record at lsn={}: {}", record.lsn, result.error().message);
+    }
+    for (const Change& change : record_changes_) {
+      const Version version{change.value,
+                            {epoch, record.end_lsn},
+                            make_payload_reference(change, record.bytes.data(), record.lsn)};
+      frame_changes_.push_back({{change.key, version}, hash_key(change.key)});
+    }
+  }
+  for (std::size_t index = 0; index < frame_changes_.size(); ++index) {
+    if (index + kHintDistance < frame_changes_.size()) tail_.hint(frame_changes_[index + kHintDistance].hash);
+    const DecodedChange& change = frame_changes_[index];
+    tail_.insert(change.row.key, change.hash, change.row.version);
+  }
+  tail_.finish_frame({epoch, frame.get_end_lsn()});
+  return {};
+}
+
+Result<> Replayer::truncate(Lsn lsn) {
+  const std::lock_guard lock(mutex_);
+  SITELOG_CHECK(!tail_.get_executing_epoch(), "truncate(lsn={}) while executing", lsn);
+  if (const Lsn visible_lsn = tail_.get_frames().get_visible_position().lsn; lsn < visible_lsn) {
+    return make_error("cannot truncate the database to lsn={}: it is committed up to lsn={}", lsn,
+                      visible_lsn);
+  }
+  tail_.get_frames().limit_commit_lsn(lsn);
+  tail_.truncate(lsn);
+  return {};
+}
+
+void Replayer::start_executing(Epoch epoch) {
+  const std::lock_guard lock(mutex_);
+  const Lsn replayed_lsn = tail_.get_frames().get_replayed_lsn();
+  SITELOG_CHECK(replayed_lsn == log_.get_end_lsn(), "replayed_lsn={} end_lsn={}", replayed_lsn,
+                log_.get_end_lsn());
+  tail_.truncate(replayed_lsn);
+  tail_.set_executing_epoch(epoch);
+}
+
+void Replayer::stop_executing() {
+  const std::lock_guard lock(mutex_);
+  tail_.truncate(tail_.get_frames().get_replayed_lsn());
+  tail_.set_executing_epoch(std::nullopt);
+}
+
+}  // namespace sitelog::store

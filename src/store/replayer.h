@@ -1,0 +1,37 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "log/log.h"
+#include "store/tail.h"
+
+namespace sitelog::store {
+
+// Copies changes from the log to the tail, and hands the tail's writer role to and from the executor.
+// Database documents the functions. Thread-safe.
+class Replayer {
+ public:
+  Replayer(Tail& tail, const log::Log& log) : tail_(tail), log_(log) {}
+
+  Result<bool> replay_step();
+  Result<> truncate(Lsn lsn);
+  void start_executing(Epoch epoch);
+  void stop_executing();
+
+ private:
+  struct DecodedChange {
+    Row row;
+    std::uint64_t hash = 0;
+  };
+
+  Result<> replay_frame(const log::Frame& frame);
+
+  Tail& tail_;
+  const log::Log& log_;
+  std::mutex mutex_;  // Its holder is the tail's writer, unless the executor is.
+  std::vector<Change> record_changes_;
+  std::vector<DecodedChange> frame_changes_;
+};
+
+}  // namespace sitelog::store

@@ -1,0 +1,87 @@
+#include "store/rocksdb_schema.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+
+namespace sitelog::store {
+namespace {
+
+// A third of the memory is for write buffers and the rest for the block cache.
+std::uint64_t get_write_buffer_bytes(const RocksDbOptions& options) { return options.memory_bytes / 3; }
+
+// Indexes and filters are partitioned and live in the block cache, so memory does not grow with the data.
+rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& options) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(options.memory_bytes - get_write_buffer_bytes(options),
+                                           /*num_shard_bits=*/-1, /*strict_capacity_limit=*/false,
+                                           /*high_pri_pool_ratio=*/0.8);
+  table.checksum = rocksdb::kXXH3;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/14));
+  table.partition_filters = true;
+  table.optimize_filters_for_memory = true;
+  table.cache_index_and_filter_blocks = true;
+  table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
+  table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
+  return table;
+}
+
+rocksdb::ColumnFamilyOptions make_row_options(const RocksDbOptions& options) {
+  rocksdb::ColumnFamilyOptions family;
+  family.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(options)));
+  family.write_buffer_size = get_write_buffer_bytes(options) / 4;
+  family.max_write_buffer_number = 3;
+  family.memtable_whole_key_filtering = true;
+  family.memtable_prefix_bloom_size_ratio = 0.02;
+  family.compression = rocksdb::kNoCompression;
+  family.level_compaction_dynamic_level_bytes = true;
+  family.max_bytes_for_level_base = 4 * family.write_buffer_size;
+  family.target_file_size_base = 128 * kMiB;
+  return family;
+}
+
+// Keys ascend, so files never overlap and move down the levels without being rewritten.
+rocksdb::ColumnFamilyOptions make_payload_options(rocksdb::ColumnFamilyOptions family) {
+  family.enable_blob_files = true;
+  family.memtable_whole_key_filtering = false;
+  family.memtable_prefix_bloom_size_ratio = 0;
+  family.level0_file_num_compaction_trigger = 1;  // DeleteFilesInRange skips level 0.
+  family.ttl = 0;
+  return family;
+}
+
+}  // namespace
+
+rocksdb::DBOptions make_database_options(const RocksDbOptions& options) {
+  rocksdb::DBOptions database;
+  database.create_if_missing = true;
+  database.create_missing_column_families = true;
+  database.atomic_flush = true;  // There is no WAL: all column families must reach the same batch.
+  database.db_write_buffer_size = get_write_buffer_bytes(options);
+  database.max_background_jobs = 4;
+  // Small synchronous write-backs keep the device queue short for the log's flushes.
+  database.bytes_per_sync = 1 * kMiB;
+  database.strict_bytes_per_sync = true;
+  // Opening must not touch every file.
+  database.max_open_files = 2048;
+  database.skip_stats_update_on_db_open = true;
+  database.skip_checking_sst_file_sizes_on_db_open = true;
+  database.max_manifest_file_size = 64 * kMiB;
+  database.avoid_unnecessary_blocking_io = true;
+  database.max_log_file_size = 16 * kMiB;
+  database.keep_log_file_num = 4;
+  return database;
+}
+
+std::vector<rocksdb::ColumnFamilyDescriptor> make_column_families(const RocksDbOptions& options) {
+  const rocksdb::ColumnFamilyOptions rows = make_row_options(options);
+  return {{"meta", rows},
+          {"account", rows},
+          {"transfer", rows},
+          {"key_value", rows},
+          {"payload", make_payload_options(rows)},
+          {rocksdb::kDefaultColumnFamilyName, rows}};
+}
+
+}  // namespace sitelog::store

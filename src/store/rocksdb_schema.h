@@ -1,0 +1,26 @@
+// The column families of the store and their tuning. journal/rocksdb-tuning.md has the measurements.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "store/rocksdb_storage.h"
+
+namespace sitelog::store {
+
+// Indexes in the result of make_column_families. Key space N has index N.
+inline constexpr std::size_t kPayloadFamilyIndex = kKeySpaceCount;
+inline constexpr std::size_t kStateFamilyIndex = kKeySpaceCount + 1;
+
+rocksdb::DBOptions make_database_options(const RocksDbOptions& options);
+std::vector<rocksdb::ColumnFamilyDescriptor> make_column_families(const RocksDbOptions& options);
+
+inline Result<> convert_status(const rocksdb::Status& status, std::string_view operation) {
+  if (status.ok()) return {};
+  return make_error("RocksDB {} failed: {}", operation, status.ToString());
+}
+
+}  // namespace sitelog::store

@@ -1,0 +1,208 @@
+#include "store/rocksdb_storage.h"
+
+#include <rocksdb/convenience.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/utilities/checkpoint.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <mutex>
+#include <system_error>
+
+#include "store/rocksdb_schema.h"
+#include "store/rocksdb_snapshot.h"
+#include "store/stored_format.h"
+
+namespace sitelog::store {
+namespace {
+
+constexpr std::string_view kStateKey = "state";
+
+// Tracks the state that the flushed files hold.
+class DurabilityListener final : public rocksdb::EventListener {
+ public:
+  // With atomic_flush, RocksDB calls this after the manifest holds the files of all column families.
+  void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& info) override {
+    if (info.cf_name != rocksdb::kDefaultColumnFamilyName) return;
+    if (const Result<> result = refresh(*database); !result) spdlog::error("{}", result.error().message);
+  }
+
+  Result<> refresh(rocksdb::DB& database) {
+    rocksdb::ReadOptions options;
+    options.read_tier = rocksdb::kPersistedTier;
+    std::string bytes;
+    const rocksdb::Status status = database.Get(options, kStateKey, &bytes);
+    if (status.IsNotFound()) return {};
+    if (!status.ok()) return convert_status(status, "read of the state");
+    return decode_state(bytes).map([&](StorageState state) {
+      const std::lock_guard lock(mutex_);
+      if (state.position.lsn >= state_.position.lsn) state_ = std::move(state);
+    });
+  }
+
+  StorageState get_state() const {
+    const std::lock_guard lock(mutex_);
+    return state_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  StorageState state_;
+};
+
+class RocksDbStorage final : public Storage {
+ public:
+  explicit RocksDbStorage(RocksDbOptions options) : options_(std::move(options)) {}
+
+  ~RocksDbStorage() override {
+    if (!database_) return;
+    rocksdb::CancelAllBackgroundWork(database_.get(), /*wait=*/true);  // Flushes first.
+    for (rocksdb::ColumnFamilyHandle* family : families_) database_->DestroyColumnFamilyHandle(family);
+  }
+
+  Result<> open() {
+    if (mkdir(options_.directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+      return make_error("cannot create the directory: {}", std::generic_category().message(errno));
+    }
+    rocksdb::DBOptions database_options = make_database_options(options_);
+    database_options.listeners.push_back(durability_);
+    rocksdb::DB* database = nullptr;
+    const rocksdb::Status status = rocksdb::DB::Open(database_options, options_.directory,
+                                                     make_column_families(options_), &families_, &database);
+    if (!status.ok()) return convert_status(status, "open");
+    database_.reset(database);
+    return durability_->refresh(*database_).map([&] {
+      applied_state_ = durability_->get_state();
+      flush_request_lsn_ = applied_state_.position.lsn;
+    });
+  }
+
+  StorageState get_applied_state() const override {
+    const std::lock_guard lock(state_mutex_);
+    return applied_state_;
+  }
+
+  StorageState get_durable_state() const override { return durability_->get_state(); }
+
+  Result<> write(const StorageBatch& batch) override {
+    const std::lock_guard lock(write_mutex_);
+    if (auto result = flush_if_due(); !result) return result;
+    fill_write_batch(batch);
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    options.memtable_insert_hint_per_batch = true;
+    if (const rocksdb::Status status = database_->Write(options, &write_batch_); !status.ok()) {
+      database_->Resume();  // Clears a background error, such as a full disk, if its cause is gone.
+      return convert_status(status, "write");
+    }
+    if (batch.state.payload_expiry_lsn > Lsn{}) delete_payloads_below(batch.state.payload_expiry_lsn);
+    const std::lock_guard state_lock(state_mutex_);
+    applied_state_ = batch.state;
+    return {};
+  }
+
+  Result<> flush() override {
+    const std::lock_guard lock(write_mutex_);
+    return flush_locked();
+  }
+
+  std::shared_ptr<const StorageSnapshot> create_snapshot() const override {
+    return std::make_shared<const RocksDbSnapshot>(*database_, families_);
+  }
+
+  Result<std::optional<std::string>> read_payload(Lsn address) const override {
+    std::string bytes;
+    const rocksdb::Status status =
+        database_->Get({}, families_[kPayloadFamilyIndex], encode_payload_key(address), &bytes);
+    if (status.IsNotFound()) return std::nullopt;
+    return convert_status(status, "read of a payload").map([&] { return std::optional(std::move(bytes)); });
+  }
+
+  Result<StorageState> create_checkpoint(const std::filesystem::path& directory) override {
+    const std::lock_guard lock(write_mutex_);
+    if (auto result = flush_locked(); !result) return tl::unexpected(result.error());
+    rocksdb::Checkpoint* checkpoint = nullptr;
+    rocksdb::Status status = rocksdb::Checkpoint::Create(database_.get(), &checkpoint);
+    if (status.ok()) status = std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(directory);
+    if (!status.ok())
+      return make_error("cannot create the checkpoint {}: {}", directory.string(), status.ToString());
+    chmod(directory.c_str(), S_IRWXU);
+    return get_applied_state();
+  }
+
+ private:
+  void fill_write_batch(const StorageBatch& batch) {
+    write_batch_.Clear();
+    for (const Row& row : batch.rows) {
+      rocksdb::ColumnFamilyHandle* family = families_[static_cast<std::size_t>(row.key.space)];
+      if (row.version.value) {
+        encode_version(row.version, value_buffer_);
+        write_batch_.Put(family, row.key.name, value_buffer_);
+      } else {
+        write_batch_.Delete(family, row.key.name);
+      }
+    }
+    for (const StoredPayload& payload : batch.payloads) {
+      write_batch_.Put(families_[kPayloadFamilyIndex], encode_payload_key(payload.address), payload.bytes);
+    }
+    write_batch_.Put(families_[kStateFamilyIndex], kStateKey, encode_state(batch.state));
+  }
+
+  Result<> flush_if_due() {
+    const Lsn applied_lsn = get_applied_state().position.lsn;
+    if (applied_lsn - std::max(flush_request_lsn_, get_durable_state().position.lsn) <
+        options_.max_unflushed_log_bytes) {
+      return {};
+    }
+    flush_request_lsn_ = applied_lsn;
+    return request_flush(/*should_wait=*/false);
+  }
+
+  Result<> flush_locked() {
+    return request_flush(/*should_wait=*/true).and_then([&] { return durability_->refresh(*database_); });
+  }
+
+  Result<> request_flush(bool should_wait) {
+    rocksdb::FlushOptions options;
+    options.wait = should_wait;
+    options.allow_write_stall = true;
+    return convert_status(database_->Flush(options, families_), "flush");
+  }
+
+  // Drops whole files, and with them their blob files, without rewriting anything. A later call retries.
+  void delete_payloads_below(Lsn lsn) {
+    const std::string end_key = encode_payload_key(lsn);
+    const rocksdb::Slice end(end_key);
+    const rocksdb::Status status = rocksdb::DeleteFilesInRange(
+        database_.get(), families_[kPayloadFamilyIndex], nullptr, &end, /*include_end=*/false);
+    if (!status.ok()) spdlog::warn("cannot delete the payloads below lsn={}: {}", lsn, status.ToString());
+  }
+
+  const RocksDbOptions options_;
+  const std::shared_ptr<DurabilityListener> durability_ = std::make_shared<DurabilityListener>();
+  std::unique_ptr<rocksdb::DB> database_;
+  std::vector<rocksdb::ColumnFamilyHandle*> families_;
+
+  // Excludes writes from flushes and checkpoints: RocksDB 7.8 chooses the column families of a manual atomic
+  // flush before it stops writers, and so could omit one.
+  std::mutex write_mutex_;
+  rocksdb::WriteBatch write_batch_;
+  std::string value_buffer_;
+  Lsn flush_request_lsn_;
+
+  mutable std::mutex state_mutex_;
+  StorageState applied_state_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Storage>> open_rocksdb_storage(const RocksDbOptions& options) {
+  auto storage = std::make_unique<RocksDbStorage>(options);
+  if (const Result<> result = storage->open(); !result) {
+    return make_error("cannot open the store in {}: {}", options.directory.string(), result.error().message);
+  }
+  return storage;
+}
+
+}  // namespace sitelog::store

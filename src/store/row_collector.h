@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "store/frame_tracker.h"
+#include "store/storage.h"
+
+namespace sitelog::store {
+
+// Turns a range of frames in the tail into sorted rows, one for each key. Reuses its buffers.
+class RowCollector {
+ public:
+  // The caller keeps the entries from being evicted while it uses the rows.
+  void collect(const TailArena& arena, const FrameMark& begin, const FrameMark& end,
+               std::optional<KeySpace> space);
+
+  // Each key's last version in the range, deletions included, in ascending key order.
+  std::vector<Row>& get_rows() { return rows_; }
+  // Every payload in the range, in ascending address order.
+  const std::vector<PayloadReference>& get_payloads() const { return payloads_; }
+
+ private:
+  // Sorting compares `prefix` first, to avoid a cache miss on the entry for each comparison.
+  struct SortItem {
+    std::uint64_t prefix = 0;
+    const TailEntry* entry = nullptr;
+  };
+
+  void append_sorted_rows(std::vector<SortItem>& items);
+
+  std::array<std::vector<SortItem>, kKeySpaceCount> items_;
+  std::vector<Row> rows_;
+  std::vector<PayloadReference> payloads_;
+};
+
+}  // namespace sitelog::store

@@ -1,0 +1,105 @@
+// Maps a key to the address of its newest entry in the tail.
+#pragma once
+
+#include <absl/hash/hash.h>
+
+#include <atomic>
+#include <cstdint>
+
+#include "store/mapped_memory.h"
+#include "store/tail_arena.h"
+
+namespace sitelog::store {
+
+// Seeded for each process, so that clients cannot choose colliding keys. No behaviour depends on the seed.
+inline std::uint64_t hash_key(Key key) {
+  return absl::Hash<std::string_view>{}(key.name) +
+         static_cast<std::uint64_t>(key.space) * 0x9E3779B97F4A7C15;
+}
+
+// An open-addressing table of cache-line buckets. A slot whose address is below the tail's begin address is
+// free, so eviction never touches the index. One writer and any number of readers may run concurrently.
+class TailIndex {
+ public:
+  using Slot = std::atomic<std::uint64_t>;
+
+  struct Match {
+    TailAddress address = 0;  // 0 if the key has no entry.
+    Slot* slot = nullptr;
+  };
+
+  TailIndex(std::uint64_t bucket_count, bool use_huge_pages)
+      : memory_(map_memory(bucket_count * sizeof(Bucket), use_huge_pages)), bucket_count_(bucket_count) {}
+
+  std::uint64_t get_bucket_count() const { return bucket_count_; }
+  std::uint64_t get_max_key_count() const { return bucket_count_ * kSlotCount * 9 / 10; }
+
+  void hint(std::uint64_t hash) const { __builtin_prefetch(&get_bucket(get_home_index(hash))); }
+
+  Match find(Key key, std::uint64_t hash, const TailArena& arena, TailAddress begin_address) const {
+    std::uint64_t index = get_home_index(hash);
+    for (std::uint64_t probe_count = 0; probe_count < bucket_count_; ++probe_count) {
+      Bucket& bucket = get_bucket(index);
+      for (Slot& slot : bucket.slots) {
+        const std::uint64_t word = slot.load(std::memory_order_acquire);
+        if (((word ^ hash) & kTagMask) != 0) continue;
+        const TailAddress address = get_address(word);
+        if (address >= begin_address && arena.get_entry(address).get_key() == key) return {address, &slot};
+      }
+      if (bucket.overflow_address.load(std::memory_order_acquire) < begin_address) break;
+      index = get_next_index(index);
+    }
+    return {};
+  }
+
+  // Points the key's slot, or a free one if `match` has none, at `address`. Writer only.
+  void update(const Match& match, std::uint64_t hash, TailAddress address, TailAddress begin_address) {
+    for (std::uint64_t index = get_home_index(hash);; index = get_next_index(index)) {
+      Bucket& bucket = get_bucket(index);
+      if (Slot* slot =
+              match.slot != nullptr ? bucket.find_slot(match.slot) : bucket.find_free_slot(begin_address)) {
+        slot->store(address / 8 << kTagBits | (hash & kTagMask), std::memory_order_release);
+        return;
+      }
+      if (bucket.overflow_address.load(std::memory_order_relaxed) < address) {
+        bucket.overflow_address.store(address, std::memory_order_release);
+      }
+    }
+  }
+
+ private:
+  static constexpr unsigned kSlotCount = 7;
+  // The other 55 bits address 2^58 bytes: 30 years of one process at 1,000,000 transfers/s.
+  static constexpr unsigned kTagBits = 9;
+  static constexpr std::uint64_t kTagMask = (1U << kTagBits) - 1;
+
+  static TailAddress get_address(std::uint64_t word) { return (word >> kTagBits) * 8; }
+
+  struct alignas(64) Bucket {
+    Slot slots[kSlotCount];
+    // At least the address of every entry whose probe sequence passes this bucket.
+    std::atomic<TailAddress> overflow_address;
+
+    Slot* find_slot(Slot* slot) { return slot >= slots && slot < slots + kSlotCount ? slot : nullptr; }
+
+    Slot* find_free_slot(TailAddress begin_address) {
+      for (Slot& slot : slots) {
+        if (get_address(slot.load(std::memory_order_relaxed)) < begin_address) return &slot;
+      }
+      return nullptr;
+    }
+  };
+
+  std::uint64_t get_home_index(std::uint64_t hash) const {
+    return static_cast<std::uint64_t>(static_cast<__uint128_t>(hash) * bucket_count_ >> 64);
+  }
+  std::uint64_t get_next_index(std::uint64_t index) const {
+    return index + 1 == bucket_count_ ? 0 : index + 1;
+  }
+  Bucket& get_bucket(std::uint64_t index) const { return reinterpret_cast<Bucket*>(memory_.get())[index]; }
+
+  MappedMemory memory_;
+  std::uint64_t bucket_count_;
+};
+
+}  // namespace sitelog::store

@@ -1,0 +1,2 @@
+add_executable(log_write_benchmark log_write_benchmark.cpp write_path_prototype.cpp)
+target_link_libraries(log_write_benchmark PRIVATE sitelog_log CLI11::CLI11 PkgConfig::jemalloc)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -13,6 +14,12 @@ enum class WorkloadKind : std::uint8_t { kTransfer, kBatch, kMulti, kSet, kIncre
 enum class Skew : std::uint8_t { kZipf, kUniform, kHotAccount };
 enum class PayloadKind : std::uint8_t { kRandom, kXml };
 enum class ReadKind : std::uint8_t { kAfter, kTransferGet, kLinearizable };
+
+// The names on the command line and in reports.
+std::map<std::string, WorkloadKind> get_workload_names();
+std::map<std::string, Skew> get_skew_names();
+std::map<std::string, PayloadKind> get_payload_names();
+std::map<std::string, ReadKind> get_read_kind_names();
 
 struct Options {
   double rate = 40'000;  // Writes per second; 0 selects a closed loop.

@@ -3,7 +3,7 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
-#include <random>
+#include "base/system.h"
 
 namespace sitelog::net {
 
@@ -18,8 +18,7 @@ void Peer::start_dial() {
                            config_.name);
   const unsigned bulk_count = config_.is_cross_site ? local_.replication.cross_site_connection_count : 1;
   hello.set_connection_count(is_dialer() && config_.needs_bulk ? 1 + bulk_count : 1);
-  std::random_device random;
-  hello.set_session_id(std::uniform_int_distribution<std::uint64_t>()(random));
+  hello.set_session_id(make_random_id());
   attempt_ = std::make_shared<DialAttempt>(
       local_.io_context, local_.tls, std::move(hello),
       [this](DialAttempt::Outcome outcome) { handle_dial_outcome(std::move(outcome)); });

@@ -1,0 +1,27 @@
+#include "base/system.h"
+
+#include <sys/resource.h>
+
+#include <chrono>
+#include <random>
+
+namespace sitelog {
+
+std::uint64_t make_random_id() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>(1)(random);
+}
+
+std::int64_t get_unix_time_ms() {
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  return std::chrono::floor<std::chrono::milliseconds>(time).count();
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace sitelog

@@ -1,0 +1,16 @@
+// Operating-system services for the processes that host the state machines.
+#pragma once
+
+#include <cstdint>
+
+namespace sitelog {
+
+// Returns an unpredictable, nonzero number.
+std::uint64_t make_random_id();
+
+std::int64_t get_unix_time_ms();
+
+// Raises the soft limit on open descriptors to the hard limit.
+void raise_descriptor_limit();
+
+}  // namespace sitelog

@@ -1,0 +1,99 @@
+#include "monitor/cluster_store.h"
+
+#include <thread>
+
+#include "net/tls.h"
+
+namespace sitelog::monitor {
+namespace {
+
+constexpr std::chrono::seconds kAdminRetryDuration{5};  // Longer than an etcd leader election.
+constexpr std::chrono::milliseconds kRetryInterval{100};
+constexpr int kMaxCreateAttemptCount = 5;
+
+}  // namespace
+
+ClusterStore::ClusterStore(const config::Config& config, const config::ProcessConfig& monitor)
+    : client_(config, monitor),
+      record_{.key = config.etcd.key_prefix + "/record"},
+      observations_{.key = config.etcd.key_prefix + "/observations"} {}
+
+ClusterStore::ClusterStore(const config::Config& config)
+    : ClusterStore(config, {.name = std::string(net::kAdminName)}) {
+  retry_duration_ = kAdminRetryDuration;
+}
+
+Result<> ClusterStore::read_entries() {
+  const TimePoint deadline = std::chrono::steady_clock::now() + retry_duration_;
+  while (true) {
+    auto result = client_.read_keys({record_.key, observations_.key});
+    if (result) {
+      record_.expected = std::move(result->entries[0]);
+      observations_.expected = std::move(result->entries[1]);
+      return {};
+    }
+    if (std::chrono::steady_clock::now() >= deadline) return tl::unexpected(result.error());
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+Result<protocol::StoreSnapshot> ClusterStore::read_snapshot() {
+  if (const auto result = read_entries(); !result) return tl::unexpected(result.error());
+  protocol::StoreSnapshot snapshot{.record_revision = record_.expected.revision,
+                                   .observations_revision = observations_.expected.revision};
+  if (snapshot.record_revision != 0 && !snapshot.record.emplace().ParseFromString(record_.expected.value)) {
+    return make_error("etcd key {} is not a cluster record", record_.key);
+  }
+  if (!snapshot.observations.ParseFromString(observations_.expected.value)) {
+    return make_error("etcd key {} is malformed", observations_.key);
+  }
+  return snapshot;
+}
+
+ClusterStore::WriteResult ClusterStore::write_entry(EtcdCondition& entry, std::string value,
+                                                    std::int64_t expected_revision) {
+  if (expected_revision != entry.expected.revision) return std::optional<std::int64_t>();
+  WriteResult result = client_.compare_and_put(entry, {{entry.key, value}});
+  if (result && *result) entry.expected = {.value = std::move(value), .revision = **result};
+  return result;
+}
+
+ClusterStore::WriteResult ClusterStore::write_record(const protocol::ClusterRecord& record,
+                                                     std::int64_t expected_revision) {
+  return write_entry(record_, record.SerializeAsString(), expected_revision);
+}
+
+ClusterStore::WriteResult ClusterStore::write_observations(const protocol::Observations& observations,
+                                                           std::int64_t expected_revision) {
+  return write_entry(observations_, observations.SerializeAsString(), expected_revision);
+}
+
+ClusterStore::WriteResult ClusterStore::write_both(const protocol::ClusterRecord& record,
+                                                   const protocol::Observations& observations) {
+  return client_.compare_and_put(record_, {{record_.key, record.SerializeAsString()},
+                                           {observations_.key, observations.SerializeAsString()}});
+}
+
+// The random cluster id tells whether an attempt with an unknown outcome created the record.
+Result<bool> ClusterStore::create_record(const protocol::ClusterRecord& record) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    const auto snapshot = read_snapshot();
+    if (!snapshot) return tl::unexpected(snapshot.error());
+    if (snapshot->record) return snapshot->record->cluster_id() == record.cluster_id();
+    const WriteResult result = write_both(record, {});
+    if (result && *result) return true;
+    if (!result && attempt_count >= kMaxCreateAttemptCount) return tl::unexpected(result.error());
+  }
+}
+
+Result<> ClusterStore::begin_overwrite() { return read_entries(); }
+
+Result<> ClusterStore::overwrite_contents(const protocol::ClusterRecord& record,
+                                          const protocol::Observations& observations) {
+  const WriteResult result = write_both(record, observations);
+  if (!result) return make_error("the record may or may not have been written: {}", result.error().message);
+  if (!*result) return make_error("etcd key {} changed meanwhile, so nothing was written", record_.key);
+  return {};
+}
+
+}  // namespace sitelog::monitor

@@ -1,0 +1,46 @@
+// The cluster in the terms of Redis Sentinel.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "config/config.h"
+#include "protocol/operations.pb.h"
+
+namespace sitelog::monitor {
+
+inline constexpr std::string_view kServiceName = "sitelog";
+
+struct Instance {
+  std::string name;
+  std::string host;  // Of the client address.
+  std::uint16_t port = 0;
+  bool is_down = false;
+  bool operator==(const Instance&) const = default;
+};
+
+struct Discovery {
+  // The serving primary. While there is none, the previous one, which is marked as down.
+  std::optional<Instance> primary;
+  std::uint64_t epoch = 0;  // Of `primary`.
+  std::vector<Instance> standbys;
+  std::vector<Instance> other_monitors;
+  bool operator==(const Discovery&) const = default;
+};
+
+struct SentinelEvent {
+  std::string channel;
+  std::string message;
+  bool operator==(const SentinelEvent&) const = default;
+};
+
+Discovery make_discovery(const config::Config& config, std::string_view monitor_name,
+                         const protocol::ClusterView& view, const Discovery& previous);
+
+// Returns the Pub/Sub messages that announce the change from `previous` to `current`.
+std::vector<SentinelEvent> list_events(const Discovery& previous, const Discovery& current);
+
+}  // namespace sitelog::monitor

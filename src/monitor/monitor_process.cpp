@@ -1,0 +1,170 @@
+#include "monitor/monitor_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/post.hpp>
+#include <asio/signal_set.hpp>
+
+#include "base/system.h"
+#include "monitor/monitor_rpc.pb.h"
+
+namespace sitelog::monitor {
+namespace {
+
+using protocol::Monitor;
+using Clock = std::chrono::steady_clock;
+
+// A change of primary is published at once; this bounds the delay for the other changes.
+constexpr Duration kDiscoveryInterval = std::chrono::milliseconds(200);
+
+protocol::PeerState convert_peer_state(net::PeerState state) {
+  if (state == net::PeerState::kConnected) return protocol::PeerState::kConnected;
+  return state == net::PeerState::kRefused ? protocol::PeerState::kRefused
+                                           : protocol::PeerState::kDisconnected;
+}
+
+}  // namespace
+
+template <class Handler, class... Arguments>
+void MonitorProcess::dispatch_event(Handler handler, Arguments&&... arguments) {
+  (monitor_.*handler)(Clock::now(), std::forward<Arguments>(arguments)...);
+  update_discovery();
+}
+
+MonitorProcess::MonitorProcess(config::Config config, const std::string& name)
+    : config_(std::move(config)),
+      self_(*get_or_throw(config_.find_monitor(name))),
+      transport_(get_or_throw(net::Transport::create(io_context_, config_, self_, *this))),
+      sentinel_server_(get_or_throw(SentinelServer::create(config_, self_))),
+      monitor_(config_, name, *this, Clock::now()),
+      tick_timer_(io_context_, protocol::kTickInterval, [this] { dispatch_event(&Monitor::handle_tick); }),
+      store_(config_, self_),
+      election_(config_, self_, [this](bool is_holder) {
+        asio::post(io_context_, [this, is_holder] { dispatch_event(&Monitor::handle_lease, is_holder); });
+      }) {}
+
+void MonitorProcess::run() {
+  asio::signal_set signals(io_context_, SIGINT, SIGTERM);
+  signals.async_wait([this](const asio::error_code&, int) { io_context_.stop(); });
+  spdlog::info("monitor {} is listening: peer_address={} client_address={}", self_.name, self_.peer_address,
+               self_.client_address);
+  publish_record({});
+  io_context_.run();
+  spdlog::info("monitor {} is stopping", self_.name);
+  // The closed port tells the other monitors to take over, however long etcd takes to release the lease.
+  transport_.reset();
+  sentinel_server_.reset();
+}
+
+void MonitorProcess::send_message(const std::string& peer, const protocol::PeerMessage& message) {
+  transport_->send_message(peer, message.SerializeAsString());
+}
+
+void MonitorProcess::read_store() {
+  asio::post(store_thread_, [this] {
+    auto result = store_.read_snapshot();
+    log_store_health(result ? "" : result.error().message);
+    asio::post(io_context_,
+               [this, snapshot = result ? std::optional(std::move(*result)) : std::nullopt]() mutable {
+                 dispatch_event(&Monitor::handle_store_read, std::move(snapshot));
+               });
+  });
+}
+
+void MonitorProcess::write_record(const protocol::ClusterRecord& record, std::int64_t expected_revision) {
+  asio::post(store_thread_, [=, this] { complete_write(store_.write_record(record, expected_revision)); });
+}
+
+void MonitorProcess::write_observations(const protocol::Observations& observations,
+                                        std::int64_t expected_revision) {
+  asio::post(store_thread_,
+             [=, this] { complete_write(store_.write_observations(observations, expected_revision)); });
+}
+
+void MonitorProcess::complete_write(const ClusterStore::WriteResult& result) {
+  if (!result) spdlog::warn("the outcome of a write is unknown: {}", result.error().message);
+  asio::post(io_context_, [this, revision = result.value_or(std::nullopt)] {
+    dispatch_event(&Monitor::handle_store_write, revision);
+  });
+}
+
+void MonitorProcess::log_store_health(const std::string& error) {
+  if (std::exchange(is_store_failing_, !error.empty()) == !error.empty()) return;
+  is_store_failing_ ? spdlog::warn("{}", error) : spdlog::info("etcd is available again");
+}
+
+void MonitorProcess::set_campaigning(bool is_campaigning) { election_.set_campaigning(is_campaigning); }
+
+void MonitorProcess::publish_record(const protocol::ClusterRecord& record) {
+  std::vector<net::PeerConfig> peers;
+  const auto add_peer = [&](const std::string& name, const std::string& site, const std::string& address) {
+    if (std::ranges::count(peers, name, &net::PeerConfig::name) != 0) return;
+    peers.push_back({.name = name, .peer_address = address, .is_cross_site = site != self_.site});
+  };
+  for (const auto& member : record.configuration().members()) {
+    add_peer(member.name(), member.site(), member.peer_address());
+  }
+  for (const auto& node : config_.nodes) add_peer(node.name, node.site, node.peer_address);
+  for (const auto& monitor : config_.monitors) add_peer(monitor.name, monitor.site, monitor.peer_address);
+  transport_->set_peers(peers);
+}
+
+void MonitorProcess::complete_operation(std::uint64_t operation_id, const protocol::OperationResult& result) {
+  MonitorResponse response;
+  *response.mutable_operation_result() = result;
+  pending_operations_.at(operation_id)(SharedBytes(response.SerializeAsString()));
+  pending_operations_.erase(operation_id);
+}
+
+std::uint64_t MonitorProcess::make_random_id() { return sitelog::make_random_id(); }
+
+std::int64_t MonitorProcess::get_unix_time_ms() { return sitelog::get_unix_time_ms(); }
+
+void MonitorProcess::on_message(const std::string& peer, std::string_view bytes) {
+  protocol::PeerMessage message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return spdlog::warn("ignoring a malformed message from {}", peer);
+  }
+  dispatch_event(&Monitor::handle_message, peer, message);
+}
+
+void MonitorProcess::on_peer_state(const std::string& peer, net::PeerState state) {
+  if (config_.find_monitor(peer)) {
+    // Only a refusal that follows a session counts, or two monitors behind a rejecting firewall would
+    // keep taking the lease from each other.
+    if (state == net::PeerState::kConnected) connected_monitors_.insert(peer);
+    election_.set_crashed(peer, state == net::PeerState::kRefused && connected_monitors_.erase(peer) != 0);
+  }
+  dispatch_event(&Monitor::handle_peer_state, peer, convert_peer_state(state));
+}
+
+void MonitorProcess::on_rpc(const std::string& caller, SharedBytes request_bytes, net::RpcResponder respond) {
+  MonitorRequest request;
+  MonitorResponse response;
+  if (!request.ParseFromArray(request_bytes.data(), static_cast<int>(request_bytes.size()))) {
+    response.set_error("malformed MonitorRequest");
+  } else if (!request.has_operation()) {
+    *response.mutable_view() = monitor_.get_view();
+  } else if (caller != net::kAdminName) {
+    response.set_error(fmt::format("only \"{}\" may run an operation, not {:?}", net::kAdminName, caller));
+  } else {
+    const std::uint64_t operation_id = next_operation_id_++;
+    pending_operations_.emplace(operation_id, std::move(respond));
+    return dispatch_event(&Monitor::handle_operation, operation_id, request.operation());
+  }
+  respond(SharedBytes(response.SerializeAsString()));
+}
+
+void MonitorProcess::update_discovery() {
+  std::string serving_primary = monitor_.get_serving_primary();
+  const TimePoint now = Clock::now();
+  if (serving_primary == serving_primary_ && now < next_discovery_time_) return;
+  serving_primary_ = std::move(serving_primary);
+  next_discovery_time_ = now + kDiscoveryInterval;
+  Discovery discovery = make_discovery(config_, self_.name, monitor_.get_view(), discovery_);
+  if (discovery == discovery_) return;
+  discovery_ = discovery;
+  sentinel_server_->publish_discovery(std::move(discovery));
+}
+
+}  // namespace sitelog::monitor

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/thread_pool.hpp>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "config/config.h"
+#include "monitor/cluster_store.h"
+#include "monitor/discovery.h"
+#include "monitor/lease_election.h"
+#include "monitor/sentinel_server.h"
+#include "net/periodic_timer.h"
+#include "net/transport.h"
+#include "protocol/monitor.h"
+
+namespace sitelog::monitor {
+
+// Connects protocol::Monitor to the network, etcd and the clock. The state machine and the transport run on
+// the thread that calls run(); etcd calls, the election and Sentinel clients each have their own thread.
+class MonitorProcess final : private protocol::MonitorHost, private net::TransportHandler {
+ public:
+  // Opens the ports, and throws if that fails. Needs neither etcd nor a cluster record.
+  MonitorProcess(config::Config config, const std::string& name);
+  // Releases the lease.
+  ~MonitorProcess() override = default;
+
+  // Returns after SIGINT or SIGTERM.
+  void run();
+
+ private:
+  void send_message(const std::string& peer, const protocol::PeerMessage& message) override;
+  void read_store() override;
+  void write_record(const protocol::ClusterRecord& record, std::int64_t expected_revision) override;
+  void write_observations(const protocol::Observations& observations,
+                          std::int64_t expected_revision) override;
+  void set_campaigning(bool is_campaigning) override;
+  void publish_record(const protocol::ClusterRecord& record) override;
+  void complete_operation(std::uint64_t operation_id, const protocol::OperationResult& result) override;
+  std::uint64_t make_random_id() override;
+  std::int64_t get_unix_time_ms() override;
+
+  void on_message(const std::string& peer, std::string_view bytes) override;
+  void on_bulk(const std::string& /*peer*/, std::uint64_t /*stream_id*/, SharedBytes /*bytes*/) override {}
+  void on_peer_state(const std::string& peer, net::PeerState state) override;
+  void on_rpc(const std::string& caller, SharedBytes request_bytes, net::RpcResponder respond) override;
+
+  // Calls `handler` on the state machine with the current time, and then updates discovery.
+  template <class Handler, class... Arguments>
+  void dispatch_event(Handler handler, Arguments&&... arguments);
+  void complete_write(const ClusterStore::WriteResult& result);
+  void log_store_health(const std::string& error);
+  void update_discovery();
+
+  const config::Config config_;
+  const config::ProcessConfig& self_;
+  asio::io_context io_context_{1};
+  std::unique_ptr<net::Transport> transport_;
+  std::unique_ptr<SentinelServer> sentinel_server_;
+  protocol::Monitor monitor_;
+  net::PeriodicTimer tick_timer_;
+
+  std::map<std::uint64_t, net::RpcResponder> pending_operations_;
+  std::uint64_t next_operation_id_ = 1;
+  std::set<std::string> connected_monitors_;  // Those that have been connected since their last refusal.
+  Discovery discovery_;
+  std::string serving_primary_;  // When `discovery_` was made.
+  TimePoint next_discovery_time_;
+
+  // Used on `store_thread_` only.
+  ClusterStore store_;
+  bool is_store_failing_ = false;
+
+  // These threads post to `io_context_`, so they are destroyed first.
+  asio::thread_pool store_thread_{1};
+  LeaseElection election_;
+};
+
+}  // namespace sitelog::monitor

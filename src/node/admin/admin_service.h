@@ -1,0 +1,43 @@
+// Answers the administrative calls of node/node_rpc.proto.
+#pragma once
+
+#include <asio/thread_pool.hpp>
+#include <atomic>
+#include <functional>
+#include <string>
+
+#include "log/log.h"
+#include "net/transport.h"
+#include "node/admin/digest_worker.h"
+#include "node/node_rpc.pb.h"
+#include "store/database.h"
+
+namespace sitelog::node {
+
+// Use it on the core thread, which it never blocks: calls that read data run on its own threads.
+class AdminService {
+ public:
+  // Called from within handle_rpc.
+  struct Callbacks {
+    std::function<GetStateResponse()> get_state;
+    std::function<void(bool is_paused)> set_replay_paused;
+  };
+
+  // `database` and `log` must outlive the service, whose destructor cancels and joins its threads.
+  AdminService(store::Database& database, log::Log& log, Callbacks callbacks);
+
+  // Refuses every `caller` but net::kAdminName.
+  void handle_rpc(const std::string& caller, std::string_view request_bytes, net::RpcResponder respond);
+
+ private:
+  void start_audit(const std::string& transfer_id, Responder respond);
+
+  const store::Database& database_;
+  const log::Log& log_;
+  Callbacks callbacks_;
+  DigestWorker digest_worker_;
+  std::atomic<unsigned> pending_audit_count_ = 0;
+  asio::thread_pool audit_pool_{1};
+};
+
+}  // namespace sitelog::node

@@ -1,0 +1,123 @@
+#include "node/admin/digest_worker.h"
+
+#include <xxhash.h>
+
+#include <utility>
+
+#include "ledger/money_totals.h"
+#include "log/propagate_error.h"
+
+namespace sitelog::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The tail grows during a hold, and a full tail stalls writes, so a vanished caller must not prolong it.
+constexpr Duration kHoldTimeout = 2s;
+constexpr Duration kVisibilityPollInterval = 2ms;
+// Cancellation is checked between chunks.
+constexpr std::uint64_t kLogChunkBytes = 64 * kMiB;
+
+Result<std::uint64_t> compute_log_digest(const log::Log& log, Lsn from_lsn, Lsn to_lsn,
+                                         const std::stop_token& stop_token) {
+  std::uint64_t digest = 0;
+  for (Lsn lsn = from_lsn; lsn < to_lsn; lsn = lsn + kLogChunkBytes) {
+    if (stop_token.stop_requested()) return make_error("the node is closing its storage");
+    const Result<std::uint64_t> chunk_digest =
+        log.compute_digest(lsn, std::min(lsn + kLogChunkBytes, to_lsn));
+    SITELOG_RETURN_IF_ERROR(chunk_digest);
+    digest = XXH3_64bits_withSeed(&*chunk_digest, sizeof(*chunk_digest), digest);
+  }
+  return digest;
+}
+
+}  // namespace
+
+void DigestWorker::hold_state(const HoldStateRequest& request, const Responder& respond) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (phase_ != Phase::kIdle) return respond(make_error("another verification is running on this node"));
+    phase_ = Phase::kAwaitingRequest;
+  }
+  hold_id_ = request.hold_id();
+  thread_ = std::jthread(
+      [this, respond](const std::stop_token& stop_token) { run_verification(stop_token, respond); });
+}
+
+void DigestWorker::request_digest(const GetDigestRequest& request, const Responder& respond) {
+  const std::lock_guard lock(mutex_);
+  if (phase_ != Phase::kAwaitingRequest || request.hold_id() != hold_id_) {
+    return respond(make_error("the hold expired before the digest was requested"));
+  }
+  phase_ = Phase::kComputing;
+  request_ = request;
+  respond_to_request_ = respond;
+  phase_changed_.notify_one();
+}
+
+void DigestWorker::run_verification(const std::stop_token& stop_token, const Responder& respond_to_hold) {
+  const log::Log::Pin pin = log_.pin_segments();
+  database_.hold_apply();
+  NodeResponse response;
+  response.mutable_hold_state()->set_commit_lsn(database_.get_visible_lsn().get_offset());
+  response.mutable_hold_state()->set_log_start_lsn(log_.get_start_lsn().get_offset());
+  respond_to_hold(response);
+  auto pending_snapshot = wait_for_snapshot(stop_token);
+  database_.release_apply();
+
+  const Result<NodeResponse> result =
+      pending_snapshot.and_then([&](const auto& snapshot) { return compute_digests(*snapshot, stop_token); });
+  pending_snapshot = nullptr;  // The next hold_state joins this thread, so nothing slow may remain.
+  const std::lock_guard lock(mutex_);
+  phase_ = Phase::kIdle;
+  if (respond_to_request_) std::exchange(respond_to_request_, nullptr)(result);
+}
+
+Result<std::shared_ptr<const store::Snapshot>> DigestWorker::wait_for_snapshot(
+    const std::stop_token& stop_token) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kHoldTimeout;
+  {
+    std::unique_lock lock(mutex_);
+    if (!phase_changed_.wait_until(lock, stop_token, deadline,
+                                   [this] { return phase_ == Phase::kComputing; })) {
+      return make_error("the hold expired before the digest was requested");
+    }
+  }
+  const Lsn lsn{request_.lsn()};
+  while (database_.get_visible_lsn() < lsn) {
+    if (stop_token.stop_requested() || std::chrono::steady_clock::now() >= deadline) {
+      return make_error("the node is behind: its committed state ends at LSN {}, before LSN {}",
+                        database_.get_visible_lsn(), lsn);
+    }
+    std::this_thread::sleep_for(kVisibilityPollInterval);
+  }
+  return database_.create_snapshot_at(lsn);
+}
+
+Result<NodeResponse> DigestWorker::compute_digests(const store::Snapshot& snapshot,
+                                                   const std::stop_token& stop_token) const {
+  const Result<std::uint64_t> log_digest =
+      compute_log_digest(log_, Lsn{request_.log_start_lsn()}, Lsn{request_.lsn()}, stop_token);
+  SITELOG_RETURN_IF_ERROR(log_digest);
+  ledger::MoneyTotals totals;
+  const Result<store::StateDigest> state_digest = store::compute_digest(snapshot, [&](const store::Row& row) {
+    totals.add_row(row);
+    return !stop_token.stop_requested();
+  });
+  SITELOG_RETURN_IF_ERROR(state_digest);
+  if (totals.corrupt_row_count > 0)
+    return make_error("{} accounts or transfers are corrupt", totals.corrupt_row_count);
+
+  NodeResponse response;
+  GetDigestResponse& digest = *response.mutable_digest();
+  digest.set_position(format_position(state_digest->position));
+  digest.set_log_digest(fmt::format("{:016x}", *log_digest));
+  digest.set_state_digest(state_digest->hash);
+  digest.set_key_count(state_digest->row_count);
+  digest.set_account_count(totals.account_count);
+  digest.set_balance_sum(fmt::to_string(totals.balance_sum));
+  digest.set_opening_balance_sum(fmt::to_string(totals.opening_balance_sum));
+  return response;
+}
+
+}  // namespace sitelog::node

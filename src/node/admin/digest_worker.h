@@ -1,0 +1,50 @@
+// A node's part of `sitelog verify`. journal/online-verification.md explains the two steps.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "log/log.h"
+#include "node/node_rpc.pb.h"
+#include "store/database.h"
+
+namespace sitelog::node {
+
+// May be called on any thread.
+using Responder = std::function<void(const Result<NodeResponse>&)>;
+
+// Runs one verification at a time, on a thread of its own. Call the methods from one thread.
+class DigestWorker {
+ public:
+  DigestWorker(store::Database& database, log::Log& log) : database_(database), log_(log) {}
+
+  // Suspends applying until the digest has its snapshot, or until a timeout.
+  void hold_state(const HoldStateRequest& request, const Responder& respond);
+  void request_digest(const GetDigestRequest& request, const Responder& respond);
+
+ private:
+  enum class Phase : std::uint8_t { kIdle, kAwaitingRequest, kComputing };
+
+  void run_verification(const std::stop_token& stop_token, const Responder& respond_to_hold);
+  Result<std::shared_ptr<const store::Snapshot>> wait_for_snapshot(const std::stop_token& stop_token);
+  Result<NodeResponse> compute_digests(const store::Snapshot& snapshot,
+                                       const std::stop_token& stop_token) const;
+
+  store::Database& database_;
+  log::Log& log_;
+  std::uint64_t hold_id_ = 0;
+
+  std::mutex
+      mutex_;  // Guards the next three members. In kComputing, only the worker thread uses the last two.
+  Phase phase_ = Phase::kIdle;
+  GetDigestRequest request_;
+  Responder respond_to_request_;
+
+  std::condition_variable_any phase_changed_;
+  std::jthread thread_;
+};
+
+}  // namespace sitelog::node

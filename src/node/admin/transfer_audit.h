@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string_view>
+
+#include "log/log.h"
+#include "node/node_rpc.pb.h"
+#include "store/database.h"
+
+namespace sitelog::node {
+
+Result<> check_transfer_id(std::string_view transfer_id);
+
+// Finds a committed transfer, and the acknowledgements that the log records for it. Blocks.
+Result<AuditResponse> audit_transfer(const store::Database& database, const log::Log& log,
+                                     std::string_view transfer_id);
+
+}  // namespace sitelog::node

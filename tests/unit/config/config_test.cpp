@@ -170,6 +170,15 @@ TEST_F(ConfigTest, NonLoopbackAddressNeedsTlsAndUsersUnlessInsecure) {
   EXPECT_TRUE(load_text("insecure = true\n" + text));
 }
 
+TEST(ExampleConfigTest, ShippedExamplesLoad) {
+  for (const char* name : {"three-sites.toml", "two-sites.toml"}) {
+    const Config config =
+        get_or_throw(load_config(std::filesystem::path(SITELOG_SOURCE_DIRECTORY) / "examples/config" / name));
+    EXPECT_EQ(config.nodes.size(), 6);
+    EXPECT_FALSE(config.insecure);
+  }
+}
+
 TEST(AddressTest, ClassifiesAddresses) {
   for (const char* text : {"127.0.0.1:1", "127.9.9.9:65535", "[::1]:80", "LocalHost:80"}) {
     EXPECT_TRUE(get_or_throw(parse_address(text)).is_loopback()) << text;

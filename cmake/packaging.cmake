@@ -1,0 +1,24 @@
+# `cmake --install` and the Debian package (`make package`).
+include(GNUInstallDirs)
+
+install(TARGETS sitelog)
+install(FILES README.md CHANGELOG.md TYPE DOC)
+install(DIRECTORY docs examples TYPE DOC PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
+
+# systemd finds `sitelog` in /usr/local/bin or /usr/bin, so the units do not depend on the prefix.
+install(FILES packaging/sitelog-node@.service packaging/sitelog-monitor@.service DESTINATION lib/systemd/system)
+install(FILES packaging/sitelog.sysusers DESTINATION lib/sysusers.d RENAME sitelog.conf)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "sitelog maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Replicated database log with a site-aware commit rule")
+set(CPACK_PACKAGE_DESCRIPTION "sitelog confirms a payment only after standbys in the required sites hold it.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, etcd-client")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS redis-tools)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst)
+include(CPack)

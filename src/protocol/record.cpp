@@ -69,6 +69,16 @@ bool is_successor(const ClusterRecord& older, const ClusterRecord& newer) {
           newer.history(entry_count - 1).claim_id() == older.history(entry_count - 1).claim_id());
 }
 
+bool is_cut_by_force(const ClusterRecord& record, Position end) {
+  Lsn valid_lsn = end.lsn;
+  for (const EpochEntry& entry : record.history()) {
+    if (Epoch{entry.epoch()} <= end.epoch || Lsn{entry.start_lsn()} >= valid_lsn) continue;
+    if (entry.is_forced()) return true;
+    valid_lsn = Lsn{entry.start_lsn()};
+  }
+  return false;
+}
+
 Result<RebuiltStore> rebuild_store(const std::vector<NodeState>& nodes,
                                    const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id) {
   const auto newest =

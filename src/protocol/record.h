@@ -26,6 +26,9 @@ const Configuration* find_configuration(const ClusterRecord& record, Epoch epoch
 // Whether `newer` can have been derived from `older`: it has the same claims for the epochs of `older`.
 bool is_successor(const ClusterRecord& older, const ClusterRecord& newer);
 
+// Whether a forced promotion, rather than an ordinary recovery, voids part of the log that ends at `end`.
+bool is_cut_by_force(const ClusterRecord& record, Position end);
+
 struct NodeState {
   std::string name;
   NodeStatus status;

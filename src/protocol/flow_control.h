@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "config/config.h"
+#include "protocol/membership.h"
+#include "protocol/rate_meter.h"
+#include "protocol/standby_table.h"
+
+namespace sitelog::protocol {
+
+// Limits the log to `guaranteed_rate` while a burst has left behind the standby that would take over from
+// a failed one, or the replay of the standby that would take over from a lost site.
+class FlowControl {
+ public:
+  FlowControl(const config::ReplicationConfig& config, const Membership& membership,
+              std::size_t primary_index);
+
+  void update(const StandbyTable& standbys, Lsn commit_lsn);
+
+  std::uint64_t get_write_budget(TimePoint now);
+  void record_append(std::uint64_t byte_count);
+
+  bool is_limiting() const { return is_limiting_; }
+  // How long commits would wait for a spare after the worst failure of one standby that has a spare.
+  std::uint64_t get_expected_stall_ms() const { return expected_stall_ms_; }
+
+ private:
+  std::uint64_t compute_spare_lag(const StandbyTable& standbys, Lsn commit_lsn) const;
+  std::uint64_t compute_remote_replay_lag(const StandbyTable& standbys, Lsn commit_lsn) const;
+
+  const config::ReplicationConfig& config_;
+  const Membership& membership_;
+  std::size_t primary_index_;
+  TokenBucket bucket_;
+  bool is_limiting_ = false;
+  std::uint64_t expected_stall_ms_ = 0;
+};
+
+}  // namespace sitelog::protocol

@@ -1,0 +1,97 @@
+#include "protocol/log_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace sitelog::protocol {
+namespace {
+
+// Small enough that sending one does not delay the commit path, and large enough for efficient disk reads.
+constexpr std::uint64_t kMaxBatchBytes = 1 * kMiB;
+
+}  // namespace
+
+void LogServer::set_epoch(std::optional<Epoch> epoch) {
+  if (epoch == epoch_) return;
+  epoch_ = epoch;
+  send_new_frames();
+}
+
+void LogServer::handle_request(const std::string& peer, const LogRequest& request) {
+  Subscription& subscription = subscriptions_[peer];
+  if (request.incarnation() != subscription.incarnation || request.stream_id() > subscription.stream_id) {
+    subscription = {.incarnation = request.incarnation(),
+                    .stream_id = request.stream_id(),
+                    .epoch = Epoch{request.epoch()},
+                    .next_lsn = Lsn{request.start_lsn()},
+                    .is_cross_site = request.is_cross_site()};
+  }
+  if (request.stream_id() != subscription.stream_id) return;
+  if (subscription.has_failed) {
+    fail_subscription(peer, subscription);
+    return;
+  }
+  subscription.limit_lsn = std::max(subscription.limit_lsn, Lsn{request.limit_lsn()});
+  serve(peer, subscription);
+}
+
+void LogServer::handle_log_read(std::uint64_t read_id, const Result<std::vector<log::Frame>>& frames) {
+  const auto entry = std::ranges::find_if(
+      subscriptions_, [&](const auto& candidate) { return candidate.second.read_id == read_id; });
+  if (entry == subscriptions_.end()) return;
+  auto& [peer, subscription] = *entry;
+  subscription.read_id = 0;
+  if (subscription.epoch != epoch_) return;
+  if (!frames || frames->empty()) {
+    spdlog::warn("cannot read the log at lsn={} for {}: {}", subscription.next_lsn, peer,
+                 frames ? "no frame" : frames.error().message);
+    fail_subscription(peer, subscription);
+    return;
+  }
+  send_frames(peer, subscription, *frames);
+  serve(peer, subscription);
+}
+
+void LogServer::send_new_frames() {
+  // The other site's acknowledgement is the last to arrive, so its copies leave first.
+  for (const bool is_cross_site : {true, false}) {
+    for (auto& [peer, subscription] : subscriptions_) {
+      if (subscription.is_cross_site == is_cross_site) serve(peer, subscription);
+    }
+  }
+}
+
+void LogServer::serve(const std::string& peer, Subscription& subscription) {
+  if (subscription.epoch != epoch_ || subscription.read_id != 0 || subscription.has_failed) return;
+  while (subscription.next_lsn < std::min(subscription.limit_lsn, storage_.get_end_lsn())) {
+    if (subscription.next_lsn < storage_.get_start_lsn()) {
+      fail_subscription(peer, subscription);
+      return;
+    }
+    const std::uint64_t max_bytes = std::min(kMaxBatchBytes, subscription.limit_lsn - subscription.next_lsn);
+    const std::vector<log::Frame> frames = storage_.read_cached_frames(subscription.next_lsn, max_bytes);
+    if (frames.empty()) {
+      subscription.read_id = ++last_read_id_;
+      host_.start_log_read(subscription.read_id, subscription.next_lsn, max_bytes);
+      return;
+    }
+    send_frames(peer, subscription, frames);
+  }
+}
+
+void LogServer::send_frames(const std::string& peer, Subscription& subscription,
+                            std::span<const log::Frame> frames) {
+  subscription.next_lsn = frames.back().get_end_lsn();
+  host_.send_frames(peer, subscription.stream_id, frames);
+}
+
+void LogServer::fail_subscription(const std::string& peer, Subscription& subscription) {
+  subscription.has_failed = true;
+  PeerMessage message;
+  message.mutable_log_unavailable()->set_stream_id(subscription.stream_id);
+  message.mutable_log_unavailable()->set_is_trimmed(subscription.next_lsn < storage_.get_start_lsn());
+  host_.send_message(peer, message);
+}
+
+}  // namespace sitelog::protocol

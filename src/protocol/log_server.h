@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/replica_host.h"
+
+namespace sitelog::protocol {
+
+// Streams this node's log to the nodes that subscribe to it. The primary's live stream, a catch-up from a
+// peer, a relay and a recovery's copy are all such subscriptions.
+//
+// A subscriber grants a limit and the server keeps no queue for it, so a slow one costs no memory.
+class LogServer {
+ public:
+  LogServer(ReplicaHost& host, const ReplicaStorage& storage) : host_(host), storage_(storage) {}
+
+  // The log conforms to the history of `epoch`; unset while it may not.
+  void set_epoch(std::optional<Epoch> epoch);
+
+  void handle_request(const std::string& peer, const LogRequest& request);
+  void handle_disconnect(const std::string& peer) { subscriptions_.erase(peer); }
+  void handle_log_read(std::uint64_t read_id, const Result<std::vector<log::Frame>>& frames);
+
+  // Sends what was appended since the last call.
+  void send_new_frames();
+
+ private:
+  struct Subscription {
+    std::uint64_t incarnation = 0;
+    std::uint64_t stream_id = 0;
+    Epoch epoch{};
+    Lsn next_lsn;
+    Lsn limit_lsn;
+    bool is_cross_site = false;
+    bool has_failed = false;
+    std::uint64_t read_id = 0;  // Nonzero while a disk read is in flight.
+  };
+
+  void serve(const std::string& peer, Subscription& subscription);
+  void send_frames(const std::string& peer, Subscription& subscription, std::span<const log::Frame> frames);
+  void fail_subscription(const std::string& peer, Subscription& subscription);
+
+  ReplicaHost& host_;
+  const ReplicaStorage& storage_;
+  std::optional<Epoch> epoch_;
+  std::map<std::string, Subscription> subscriptions_;
+  std::uint64_t last_read_id_ = 0;
+};
+
+}  // namespace sitelog::protocol

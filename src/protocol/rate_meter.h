@@ -1,0 +1,59 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+#include "protocol/timing.h"
+
+namespace sitelog::protocol {
+
+// Estimates how fast a backlog shrinks, averaged over about a second.
+class DrainRateMeter {
+ public:
+  void update(std::uint64_t backlog_bytes, TimePoint now) {
+    if (sample_time_) {
+      const double interval_seconds = to_seconds(now - *sample_time_);
+      if (interval_seconds < kSampleSeconds) return;
+      const double drained_bytes = static_cast<double>(backlog_bytes_) - static_cast<double>(backlog_bytes);
+      const double rate = std::max(0.0, drained_bytes / interval_seconds);
+      bytes_per_second_ =
+          bytes_per_second_ == 0 ? rate : bytes_per_second_ + kSampleWeight * (rate - bytes_per_second_);
+    }
+    sample_time_ = now;
+    backlog_bytes_ = backlog_bytes;
+  }
+
+  std::uint64_t get_bytes_per_second() const { return static_cast<std::uint64_t>(bytes_per_second_); }
+
+ private:
+  static constexpr double kSampleSeconds = 0.25;
+  static constexpr double kSampleWeight = 0.3;
+
+  std::optional<TimePoint> sample_time_;
+  std::uint64_t backlog_bytes_ = 0;
+  double bytes_per_second_ = 0;
+};
+
+// Admits a byte rate with bounded bursts. One withdrawal may overdraw it.
+class TokenBucket {
+ public:
+  TokenBucket(std::uint64_t bytes_per_second, Duration burst_duration)
+      : bytes_per_second_(static_cast<double>(bytes_per_second)),
+        capacity_(bytes_per_second_ * to_seconds(burst_duration)) {}
+
+  std::uint64_t get_available_bytes(TimePoint now) {
+    tokens_ = std::min(capacity_, tokens_ + bytes_per_second_ * to_seconds(now - refill_time_));
+    refill_time_ = now;
+    return static_cast<std::uint64_t>(std::max(tokens_, 0.0));
+  }
+  void withdraw(std::uint64_t byte_count) { tokens_ -= static_cast<double>(byte_count); }
+
+ private:
+  double bytes_per_second_;
+  double capacity_;
+  double tokens_ = 0;
+  TimePoint refill_time_;
+};
+
+}  // namespace sitelog::protocol

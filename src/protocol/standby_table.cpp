@@ -1,0 +1,102 @@
+#include "protocol/standby_table.h"
+
+#include <algorithm>
+
+namespace sitelog::protocol {
+
+StandbyTable::StandbyTable(const config::Config& config, const Membership& membership,
+                           std::size_t primary_index, rule::NodeSet initial_voters, Lsn start_lsn,
+                           TimePoint now)
+    : config_(config),
+      membership_(membership),
+      primary_index_(primary_index),
+      standbys_(membership.size()),
+      acked_lsns_(membership.size()),
+      acked_barriers_(membership.size()) {
+  for (std::size_t index = 0; index < standbys_.size(); ++index) {
+    if (!rule::contains(initial_voters, index)) continue;
+    standbys_[index].heard_time = now;
+    standbys_[index].assumed_lsn = start_lsn;
+  }
+  classify(start_lsn, now);
+}
+
+bool StandbyTable::record_ack(std::size_t index, const Ack& ack, TimePoint now) {
+  Standby& standby = standbys_[index];
+  rule::AckedLsns& acked = acked_lsns_[index];
+  if (ack.incarnation() != standby.incarnation) {
+    if (ack.start_count() < standby.start_count) return false;
+    // A restarted standby can hold less than it acknowledged before.
+    standby = {.incarnation = ack.incarnation(),
+               .start_count = ack.start_count(),
+               .unhealthy_timer = standby.unhealthy_timer};
+    acked = {};
+    alive_ &= ~rule::make_node_set(index);
+  }
+  acked.received_lsn = std::max(acked.received_lsn, Lsn{ack.received_lsn()});
+  acked.flushed_lsn = std::max(acked.flushed_lsn, Lsn{ack.flushed_lsn()});
+  acked.replayed_lsn = std::max(acked.replayed_lsn, Lsn{ack.replayed_lsn()});
+  const Lsn barrier = std::max(acked_barriers_[index].received_lsn, Lsn{ack.barrier_sequence()});
+  acked_barriers_[index] = {barrier, barrier, barrier};
+  standby.log_start_lsn = Lsn{ack.log_start_lsn()};
+  standby.heard_time = now;
+  acknowledging_ |= rule::make_node_set(index);
+  return true;
+}
+
+void StandbyTable::restart_timers(TimePoint now) {
+  for (Standby& standby : standbys_) {
+    if (standby.is_heard) standby.heard_time = now;
+    standby.stall_detector.reset();
+    standby.unhealthy_timer.reset();
+  }
+}
+
+Lsn StandbyTable::get_lsn_at_own_level(std::size_t index) const {
+  const rule::AckedLsns& acked = acked_lsns_[index];
+  if (membership_[index].ack_level == AckLevel::kReceived) return acked.received_lsn;
+  return membership_[index].ack_level == AckLevel::kFlushed ? acked.flushed_lsn : acked.replayed_lsn;
+}
+
+void StandbyTable::classify(Lsn end_lsn, TimePoint now) {
+  const Duration silence_limit = config_.timeouts.heartbeat_interval * kMissedHeartbeatLimit;
+  alive_ = 0;
+  for (std::size_t index = 0; index < standbys_.size(); ++index) {
+    if (index == primary_index_) continue;
+    Standby& standby = standbys_[index];
+    const Lsn acked_lsn = std::max(get_lsn_at_own_level(index), standby.assumed_lsn);
+    standby.is_heard =
+        standby.heard_time && now - *standby.heard_time < silence_limit && !standby.is_refusing;
+    standby.lag_bytes = end_lsn - acked_lsn;
+    standby.stall_detector.update(acked_lsn, end_lsn, now);
+    standby.drain_rate.update(standby.lag_bytes, now);
+    const bool is_alive = standby.is_heard && !standby.stall_detector.is_stalled();
+    if (is_alive) alive_ |= rule::make_node_set(index);
+    standby.unhealthy_timer.update(!is_alive || standby.lag_bytes > config_.replication.max_voter_lag_bytes,
+                                   now);
+  }
+}
+
+rule::NodeSet StandbyTable::get_alive_within(std::uint64_t max_lag_bytes) const {
+  return alive_ & membership_.select_nodes(
+                      [&](std::size_t index) { return standbys_[index].lag_bytes <= max_lag_bytes; });
+}
+
+rule::NodeSet StandbyTable::get_unhealthy_for(Duration duration) const {
+  return membership_.select_nodes(
+      [&](std::size_t index) { return standbys_[index].unhealthy_timer.has_held_for(duration); });
+}
+
+std::string StandbyTable::describe_standby(std::size_t index) const {
+  const Standby& standby = standbys_[index];
+  const std::string& name = membership_[index].name;
+  if (!standby.is_heard) return fmt::format("{} is unreachable", name);
+  const std::uint64_t lag_mib = (standby.lag_bytes + kMiB - 1) / kMiB;
+  if (!rule::contains(alive_, index)) return fmt::format("{} is stalled {} MiB behind", name, lag_mib);
+  const std::uint64_t drain_rate = get_drain_rate(index);
+  if (drain_rate == 0) return fmt::format("{} is {} MiB behind", name, lag_mib);
+  return fmt::format("{} is {} MiB behind, about {} s left", name, lag_mib,
+                     standby.lag_bytes / drain_rate + 1);
+}
+
+}  // namespace sitelog::protocol

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "protocol/membership.h"
+#include "protocol/messages.pb.h"
+#include "protocol/rate_meter.h"
+#include "protocol/timing.h"
+
+namespace sitelog::protocol {
+
+// What the primary knows of each standby in one epoch, by member index.
+class StandbyTable {
+ public:
+  // `initial_voters` count as alive and current until they have had time to acknowledge.
+  StandbyTable(const config::Config& config, const Membership& membership, std::size_t primary_index,
+               rule::NodeSet initial_voters, Lsn start_lsn, TimePoint now);
+
+  // Returns false if `ack` comes from a process that a later start has replaced.
+  bool record_ack(std::size_t index, const Ack& ack, TimePoint now);
+  void set_refusing(std::size_t index, bool is_refusing) { standbys_[index].is_refusing = is_refusing; }
+  void restart_timers(TimePoint now);
+  // Recomputes the sets and the lags below.
+  void classify(Lsn end_lsn, TimePoint now);
+
+  std::span<const rule::AckedLsns> get_acked_lsns() const { return acked_lsns_; }
+  // The acknowledged read barriers, as LSNs, so that the rule evaluates them like the log.
+  std::span<const rule::AckedLsns> get_acked_barriers() const { return acked_barriers_; }
+  Lsn get_lsn_at_own_level(std::size_t index) const;
+  std::uint64_t get_incarnation(std::size_t index) const { return standbys_[index].incarnation; }
+  Lsn get_log_start_lsn(std::size_t index) const { return standbys_[index].log_start_lsn; }
+  std::uint64_t get_lag_bytes(std::size_t index) const { return standbys_[index].lag_bytes; }
+  std::uint64_t get_drain_rate(std::size_t index) const {
+    return standbys_[index].drain_rate.get_bytes_per_second();
+  }
+
+  // Have acknowledged in this epoch.
+  rule::NodeSet get_acknowledging() const { return acknowledging_; }
+  // Were heard recently and are not stalled.
+  rule::NodeSet get_alive() const { return alive_; }
+  // Are alive and lag by at most `max_lag_bytes`.
+  rule::NodeSet get_alive_within(std::uint64_t max_lag_bytes) const;
+  rule::NodeSet get_healthy() const { return get_alive_within(config_.replication.max_voter_lag_bytes); }
+  rule::NodeSet get_unhealthy_for(Duration duration) const;
+
+  // Says why a standby is not healthy.
+  std::string describe_standby(std::size_t index) const;
+
+ private:
+  struct Standby {
+    std::uint64_t incarnation = 0;
+    std::uint64_t start_count = 0;
+    Lsn log_start_lsn;
+    Lsn assumed_lsn;  // Stands in for the acknowledged LSN until the first Ack.
+    std::optional<TimePoint> heard_time;
+    bool is_refusing = false;
+    bool is_heard = false;
+    std::uint64_t lag_bytes = 0;
+    StallDetector stall_detector;
+    ConditionTimer unhealthy_timer;
+    DrainRateMeter drain_rate;
+  };
+
+  const config::Config& config_;
+  const Membership& membership_;
+  std::size_t primary_index_;
+  std::vector<Standby> standbys_;
+  std::vector<rule::AckedLsns> acked_lsns_;
+  std::vector<rule::AckedLsns> acked_barriers_;
+  rule::NodeSet acknowledging_ = 0;
+  rule::NodeSet alive_ = 0;
+};
+
+}  // namespace sitelog::protocol

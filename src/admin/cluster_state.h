@@ -1,0 +1,42 @@
+// Finds out the cluster's state from the monitors, or else from the nodes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/cluster_client.h"
+#include "protocol/membership.h"
+#include "protocol/record.h"
+
+namespace sitelog::admin {
+
+struct ClusterState {
+  // Returns the node's entry in `view`, or an unreachable one with an empty status.
+  const protocol::NodeView& get_node(std::string_view name) const;
+  // Empty unless a primary is in service.
+  const protocol::PrimaryStatus& get_primary_status() const;
+
+  // The following require `membership`.
+  Result<std::size_t> find_member_index(std::string_view name) const;
+  // The reachable voters whose acknowledgements the primary is counting.
+  rule::NodeSet get_healthy_voters() const;
+
+  protocol::ClusterView view;
+  std::string monitor_name;                        // The source of `view`; empty if no monitor answered.
+  std::optional<protocol::Membership> membership;  // Of `view.record`; unset if nobody has a record.
+};
+
+// Asks the configured nodes, and the members that their records add. Returns those that answered.
+std::vector<protocol::NodeState> fetch_node_states(const ClusterClient& client);
+
+// Builds the view that a monitor would give, as far as the nodes know it.
+protocol::ClusterView make_view_from_nodes(const std::vector<protocol::NodeState>& nodes);
+
+// Prefers the newest epoch, then the active monitor. Fails only if the record is invalid.
+Result<ClusterState> fetch_cluster_state(const ClusterClient& client);
+
+// Also fails if there is no record.
+Result<ClusterState> fetch_initialized_state(const ClusterClient& client);
+
+}  // namespace sitelog::admin

@@ -1,0 +1,37 @@
+// Turns an operator's request into a protocol::Operation. The active monitor decides whether it is safe.
+// Nothing here performs I/O, and everything requires `state.membership`.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "admin/cluster_state.h"
+#include "admin/report.h"
+
+namespace sitelog::admin {
+
+// In both structs, an unset field changes nothing.
+struct RuleChange {
+  std::optional<std::string> rule;
+  std::optional<std::string> site_loss_rule;  // Empty removes it.
+  std::optional<std::string> preferred_site;
+};
+
+struct MemberChange {
+  std::optional<AckLevel> ack_level;
+  std::optional<int> priority;
+  const config::NodeConfig* addresses = nullptr;
+};
+
+Result<protocol::Operation> make_rule_change(const ClusterState& state, const RuleChange& change);
+Result<protocol::Operation> make_member_addition(const ClusterState& state, const config::NodeConfig& node);
+Result<protocol::Operation> make_member_removal(const ClusterState& state, const std::string& name);
+Result<protocol::Operation> make_member_change(const ClusterState& state, const std::string& name,
+                                               const MemberChange& change);
+Result<protocol::Operation> make_switchover(const ClusterState& state, const std::string& name);
+Result<protocol::Operation> make_forced_promotion(const ClusterState& state, const std::string& name);
+
+// `result` is the monitor's successful answer to `operation`.
+Report report_operation(const protocol::Operation& operation, const protocol::OperationResult& result);
+
+}  // namespace sitelog::admin

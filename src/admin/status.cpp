@@ -1,0 +1,279 @@
+#include "admin/status.h"
+
+#include <algorithm>
+#include <regex>
+
+#include "admin/explain.h"
+#include "base/text.h"
+
+namespace sitelog::admin {
+namespace {
+
+using protocol::NodeStatus;
+using std::chrono::milliseconds;
+
+// Heartbeats are normally ten times as frequent.
+constexpr std::uint64_t kNotableSilenceMs = 1000;
+
+// Adds --config to each sitelog command in `text`.
+std::string add_config_option(const std::string& text, const std::filesystem::path& config_path) {
+  static const std::regex command_pattern(R"(sitelog (rule \w+|member [\w-]+|store \w+|\w+))");
+  static const std::regex plain_word_pattern(R"([\w./-]+)");
+  std::string path = config_path.string();
+  if (!std::regex_match(path, plain_word_pattern))
+    path = "'" + std::regex_replace(path, std::regex("'"), R"('\'')") + "'";
+  return std::regex_replace(text, command_pattern,
+                            "$& --config " + std::regex_replace(path, std::regex(R"(\$)"), "$$$$"));
+}
+
+std::vector<protocol::Member> list_members(const ClusterState& state, const config::Config& config) {
+  const auto& members = state.view.record().configuration().members();
+  std::vector<protocol::Member> result(members.begin(), members.end());
+  if (!state.membership)
+    std::ranges::transform(config.nodes, std::back_inserter(result), protocol::make_member);
+  return result;
+}
+
+Json report_catch_up(const protocol::CatchUpStatus& catch_up, std::vector<std::string>& notes) {
+  Json json{{"source", catch_up.log_source()},
+            {"rebuilding", catch_up.is_rebuilding()},
+            {"remaining_bytes", catch_up.remaining_bytes()},
+            {"bytes_per_second", catch_up.bytes_per_second()},
+            {"remaining_ms", nullptr}};
+  std::string estimate = "not gaining";
+  if (catch_up.bytes_per_second() > 0) {
+    const milliseconds remaining_time(catch_up.remaining_bytes() * 1000 / catch_up.bytes_per_second());
+    json["remaining_ms"] = remaining_time.count();
+    estimate = fmt::format("{}/s, {} left", format_rounded_byte_count(catch_up.bytes_per_second()),
+                           format_rounded_duration(remaining_time));
+  }
+  notes.push_back(fmt::format("{} from {}: {} to go, {}",
+                              catch_up.is_rebuilding() ? "rebuilding" : "catching up", catch_up.log_source(),
+                              format_rounded_byte_count(catch_up.remaining_bytes()), estimate));
+  return json;
+}
+
+std::vector<std::string> list_node_notes(const protocol::NodeView& node) {
+  const NodeStatus& status = node.status();
+  std::vector<std::string> notes;
+  if (node.has_status() && (!node.is_reachable() || node.silence_ms() >= kNotableSilenceMs)) {
+    notes.push_back("last heard " + format_rounded_duration(milliseconds(node.silence_ms())) + " ago");
+  }
+  if (node.is_reachable() && !status.is_registered()) notes.emplace_back("not registered with a monitor");
+  if (!status.suspect_reason().empty()) notes.push_back("suspect: " + status.suspect_reason());
+  if (!status.disk_fault().empty()) notes.push_back("disk: " + status.disk_fault());
+  if (status.is_replay_stalled()) notes.emplace_back("replay is paused or stalled");
+  return notes;
+}
+
+// Appends the node's table row to `rows`. Lags are relative to `end_lsn`.
+Json report_node(const ClusterState& state, const protocol::Member& member, Lsn end_lsn,
+                 std::vector<TableRow>& rows) {
+  const protocol::NodeView& node = state.get_node(member.name());
+  const NodeStatus& status = node.status();
+  const bool is_primary = member.name() == state.view.serving_primary();
+  const std::string role = is_primary ? "primary" : node.is_reachable() ? "standby" : "unreachable";
+  const bool is_voter = protocol::contains_name(state.view.record().voters(), member.name());
+  const std::uint64_t lag_bytes = end_lsn - Lsn{status.flushed_lsn()};
+  const std::uint64_t replay_lag_bytes = end_lsn - Lsn{status.replayed_lsn()};
+  std::vector<std::string> notes = list_node_notes(node);
+  Json json{
+      {"name", member.name()},
+      {"site", member.site()},
+      {"role", role},
+      {"ack", member.ack_level()},
+      {"client_address", member.client_address()},
+      {"received_lsn", status.received_lsn()},
+      {"flushed_lsn", status.flushed_lsn()},
+      {"replayed_lsn", status.replayed_lsn()},
+      {"commit_lsn", status.commit_lsn()},
+      {"voter", is_voter},
+      {"suspect", !status.suspect_reason().empty()},
+      {"suspect_reason", status.suspect_reason()},
+      {"reachable", node.is_reachable()},
+      {"epoch", status.epoch()},
+      {"priority", member.priority()},
+      {"log_start_lsn", status.log_start_lsn()},
+      {"lag_bytes", lag_bytes},
+      {"replay_lag_bytes", replay_lag_bytes},
+      {"disk_fault", status.disk_fault()},
+      {"catch_up",
+       node.is_reachable() && status.has_catch_up() ? report_catch_up(status.catch_up(), notes) : Json()}};
+  TableRow& row = rows.emplace_back(TableRow{member.name(), member.site(), role, member.ack_level(),
+                                             is_primary ? "-"
+                                             : is_voter ? "yes"
+                                                        : "no"});
+  if (node.has_status()) {
+    row.insert(row.end(), {fmt::to_string(status.flushed_lsn()), format_rounded_byte_count(lag_bytes),
+                           format_rounded_byte_count(replay_lag_bytes)});
+  }
+  row.resize(rows.front().size() - 2, "-");
+  row.insert(row.end(), {member.client_address(), fmt::to_string(fmt::join(notes, "; "))});
+  return json;
+}
+
+void add_nodes(const ClusterState& state, const config::Config& config, Report& report) {
+  // Without a primary, the longest log. A stale node's log can be longer than the primary's, but is void.
+  Lsn end_lsn;
+  for (const protocol::NodeView& node : state.view.nodes()) {
+    if (state.view.serving_primary().empty() || node.name() == state.view.serving_primary()) {
+      end_lsn = std::max(end_lsn, Lsn{node.status().received_lsn()});
+    }
+  }
+  std::vector<TableRow> rows{
+      {"NODE", "SITE", "ROLE", "ACK", "VOTER", "FLUSHED LSN", "LAG", "REPLAY LAG", "CLIENT ADDRESS", ""}};
+  for (const protocol::Member& member : list_members(state, config))
+    report.json["nodes"].push_back(report_node(state, member, end_lsn, rows));
+  report.text += '\n' + format_table(rows);
+}
+
+void add_monitors(const ClusterState& state, const config::Config& config, Report& report) {
+  std::vector<TableRow> rows{{"MONITOR", "SITE", "ROLE", "ETCD", "CLIENT ADDRESS"}};
+  for (const config::ProcessConfig& monitor : config.monitors) {
+    const auto entry = std::ranges::find(state.view.monitors(), monitor.name, &protocol::MonitorView::name);
+    const protocol::MonitorView& view =
+        entry == state.view.monitors().end() ? protocol::MonitorView::default_instance() : *entry;
+    report.json["monitors"].push_back({{"name", monitor.name},
+                                       {"site", monitor.site},
+                                       {"client_address", monitor.client_address},
+                                       {"reachable", view.is_reachable()},
+                                       {"active", view.status().is_active()},
+                                       {"etcd_reachable", view.status().is_store_reachable()}});
+    const char* const role = view.status().is_active() ? "active" : "standby";
+    const char* const etcd_state = view.status().is_store_reachable() ? "reachable" : "unreachable";
+    rows.push_back({monitor.name, monitor.site, view.is_reachable() ? role : "unreachable",
+                    view.is_reachable() ? etcd_state : "-", monitor.client_address});
+  }
+  report.text += '\n' + format_table(rows);
+}
+
+void add_rules(const protocol::Membership& membership, Json& json, std::vector<TableRow>& rows) {
+  const protocol::Configuration& configuration = membership.get_configuration();
+  json["rule"] = membership.get_rule().format();
+  json["configured_rule"] = membership.get_normal_rule().format();
+  json["site_loss_rule"] = make_optional_string(configuration.site_loss_rule());
+  json["site_loss_rule_active"] = configuration.is_site_loss_rule_active();
+  if (configuration.is_site_loss_rule_active()) {
+    rows.push_back({"Rule:", membership.get_rule().format() + "  (WEAKENED: site_loss_rule is in force)"});
+    rows.push_back({"Configured rule:", membership.get_normal_rule().format()});
+    return;
+  }
+  rows.push_back({"Rule:", membership.get_rule().format()});
+  if (!configuration.site_loss_rule().empty())
+    rows.push_back({"Site loss rule:", configuration.site_loss_rule()});
+}
+
+void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& rows) {
+  const auto primary_index = state.membership->find_index(state.view.serving_primary());
+  if (!state.view.is_writable() || !primary_index) return;
+  const rule::Rule& rule = state.membership->get_rule();
+  const auto blockers = rule::find_write_blockers(rule, *primary_index, state.get_healthy_voters());
+  if (!blockers) {
+    json["failures_until_writes_stop"] = nullptr;
+  } else if (const std::size_t count = rule::count_nodes(blockers->front()); count > 0) {
+    json["failures_until_writes_stop"] = count;
+    rows.push_back({"Writes stop after:",
+                    fmt::format("{} more standby failure{}, such as {}", count, count == 1 ? "" : "s",
+                                format_pattern(blockers->front(), rule.get_members()))});
+  }
+  const protocol::PrimaryStatus& primary = state.get_primary_status();
+  rows.push_back({"Expected stall:", format_rounded_duration(milliseconds(primary.expected_stall_ms())) +
+                                         " if the standby that commits depend on fails now"});
+  if (primary.is_flow_controlled())
+    rows.push_back({"Flow control:", "limiting writes to guaranteed_rate until the standbys catch up"});
+}
+
+}  // namespace
+
+Report report_status(const ClusterState& state, const config::Config& config,
+                     const std::filesystem::path& config_path) {
+  const protocol::ClusterView& view = state.view;
+  const std::string next_command = add_config_option(view.next_command(), config_path);
+  Report report{.json = {{"epoch", view.record().epoch()},
+                         {"primary", make_optional_string(view.serving_primary())},
+                         {"writable", view.is_writable()},
+                         {"reason", view.reason()},
+                         {"fence_epoch", view.record().fence_epoch()},
+                         {"next_command", next_command},
+                         {"failover_blocker", view.failover_blocker()},
+                         {"rule", config.rule},
+                         {"failures_until_writes_stop", 0},
+                         {"expected_stall_ms", state.get_primary_status().expected_stall_ms()},
+                         {"flow_controlled", state.get_primary_status().is_flow_controlled()},
+                         {"reported_by", make_optional_string(state.monitor_name)}},
+                .is_success = view.is_writable()};
+  std::vector<TableRow> rows{{"Writes:", view.is_writable() ? "accepted" : "STOPPED: " + view.reason()}};
+  if (!next_command.empty()) rows.push_back({"Next:", next_command});
+  rows.push_back({"Primary:", fmt::format("{}, epoch {}",
+                                          view.serving_primary().empty() ? "none" : view.serving_primary(),
+                                          view.record().epoch())});
+  if (state.membership) {
+    add_rules(*state.membership, report.json, rows);
+    add_margins(state, report.json, rows);
+  }
+  if (!view.serving_primary().empty()) {
+    rows.push_back({"Failover:", view.failover_blocker().empty()
+                                     ? "available"
+                                     : "UNAVAILABLE: " + view.failover_blocker()});
+  }
+  report.text = format_table(rows);
+  add_nodes(state, config, report);
+  add_monitors(state, config, report);
+  return report;
+}
+
+Result<Report> report_history(const ClusterState& state) {
+  const protocol::ClusterRecord& record = state.view.record();
+  Json epochs = Json::array();
+  std::vector<TableRow> rows{{"EPOCH", "TIME", "PRIMARY", "START LSN", "RULE", "CAUSE"}};
+  for (const protocol::EpochEntry& entry : record.history()) {
+    const protocol::Configuration* configuration = protocol::find_configuration(record, Epoch{entry.epoch()});
+    if (configuration == nullptr)
+      return make_error("the record has no configuration for epoch {}", entry.epoch());
+    const std::string& rule =
+        configuration->is_site_loss_rule_active() ? configuration->site_loss_rule() : configuration->rule();
+    Json members = Json::array();
+    for (const protocol::Member& member : configuration->members()) {
+      members.push_back({{"name", member.name()}, {"site", member.site()}, {"ack", member.ack_level()}});
+    }
+    const std::string time = format_unix_time(entry.unix_time_ms());
+    epochs.push_back({{"epoch", entry.epoch()},
+                      {"time", time},
+                      {"primary", entry.primary()},
+                      {"start_lsn", entry.start_lsn()},
+                      {"cause", entry.cause()},
+                      {"forced", entry.is_forced()},
+                      {"rule", rule},
+                      {"site_loss_rule_active", configuration->is_site_loss_rule_active()},
+                      {"members", members}});
+    rows.push_back({fmt::to_string(entry.epoch()), time, entry.primary(), fmt::to_string(entry.start_lsn()),
+                    rule, (entry.is_forced() ? "FORCED: " : "") + entry.cause()});
+  }
+  return Report{{{"epochs", epochs}}, format_table(rows)};
+}
+
+Result<Report> report_can_stop(const ClusterState& state, const std::vector<std::string>& names) {
+  rule::NodeSet stopped_nodes = 0;
+  for (const std::string& name : names) {
+    const Result<std::size_t> index = state.find_member_index(name);
+    if (!index) return tl::unexpected(index.error());
+    stopped_nodes |= rule::make_node_set(*index);
+  }
+  const auto primary_index = state.membership->find_index(state.view.serving_primary());
+  std::string reason;
+  if (!state.view.is_writable() || !primary_index) {
+    reason = "writes are already stopped: " + state.view.reason();
+  } else if (rule::contains(stopped_nodes, *primary_index)) {
+    reason = state.view.serving_primary() + " is the primary; run `sitelog switchover` first";
+  } else {
+    reason = state.membership->get_rule().describe_unmet_clauses(*primary_index,
+                                                                 state.get_healthy_voters() & ~stopped_nodes);
+    if (!reason.empty()) reason = "writes would stop: " + reason;
+  }
+  return Report{{{"nodes", names}, {"can_stop", reason.empty()}, {"reason", reason}},
+                reason.empty() ? fmt::format("Yes: writes continue without {}.\n", fmt::join(names, ", "))
+                               : fmt::format("No: {}.\n", reason),
+                reason.empty()};
+}
+
+}  // namespace sitelog::admin

@@ -1,0 +1,28 @@
+// sitelog init and store rebuild.
+#include "admin/record_setup.h"
+#include "cli/report_options.h"
+
+namespace sitelog::cli {
+namespace {
+
+const CommandRegistration kInitRegistration(36, [](CLI::App& application) {
+  add_report_command(
+      application, "init", "Create the cluster record in etcd, once",
+      [](const ReportOptions& options) { return admin::initialize_cluster(options.create_client()); });
+});
+
+const CommandRegistration kStoreRegistration(60, [](CLI::App& application) {
+  CLI::App& parent =
+      *application.add_subcommand("store", "Repair the cluster record in etcd")->require_subcommand(1);
+  const auto destroyed_nodes = std::make_shared<std::set<std::string>>();
+  add_report_command(parent, "rebuild", "Recreate the record from the nodes after etcd lost it",
+                     [destroyed_nodes](const ReportOptions& options) {
+                       return admin::rebuild_record(options.create_client(), *destroyed_nodes);
+                     })
+      .add_option("--destroyed", *destroyed_nodes, "Members that will never return with their data")
+      ->type_name("NODE")
+      ->delimiter(',');
+});
+
+}  // namespace
+}  // namespace sitelog::cli

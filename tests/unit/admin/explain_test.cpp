@@ -1,0 +1,39 @@
+#include "admin/explain.h"
+
+#include <gmock/gmock.h>
+
+#include "config/config.h"
+
+namespace sitelog::admin {
+namespace {
+
+using testing::HasSubstr;
+
+Report explain_text(std::string_view text) {
+  return get_or_throw(
+      explain_rule(get_or_throw(rule::Rule::parse(text, make_default_members())), std::nullopt));
+}
+
+TEST(ExplainTest, ListsTheMinimalFailuresOfTheDefaultRule) {
+  const Report report = explain_text(config::kDefaultRule);
+  EXPECT_THAT(report.text, HasSubstr("Primary main1 in site main (likewise main2, main3, main4)\n"
+                                     "  Writes stop if all nodes on one line fail:\n"
+                                     "    dr1 + dr2\n"
+                                     "    main2 + main3 + main4 + any 1 of (dr1, dr2)\n"
+                                     "  Failover waits if the primary and all nodes on one line fail:\n"
+                                     "    any 1 of (main2, main3, main4) + any 1 of (dr1, dr2)\n"
+                                     "    dr1 + dr2\n"));
+  EXPECT_EQ(report.json["primaries"][0]["tolerated_standby_failures"], 1);
+  EXPECT_EQ(report.json["primaries"][0]["site_loss"]["main"], "writes_stop");
+  EXPECT_EQ(report.json["primaries"][1]["tolerated_standby_failures"], 3);
+}
+
+TEST(ExplainTest, WarnsAboutAPrimaryThatCannotCommitAndAboutASingleSiteCommit) {
+  const Report report = explain_text("ANY 2 OF site(dr) OR ANY 3 OF local");
+  EXPECT_EQ(report.json["primaries"][0]["site_loss"]["main"], "confirmed_writes_at_risk");
+  EXPECT_EQ(report.json["primaries"][1]["satisfiable"], false);
+  EXPECT_THAT(report.text, HasSubstr("No write can be confirmed: 'ANY 2 OF site(dr)' has 1 of 2"));
+}
+
+}  // namespace
+}  // namespace sitelog::admin

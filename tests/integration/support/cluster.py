@@ -150,6 +150,15 @@ class Cluster:
 
         return self.wait_for_status(is_healthy, "every member is healthy", timeout=2 * RECOVERY_TIMEOUT)
 
+    def wait_for_voter_removal(self, name):
+        wait_until(lambda: not self.get_node_status(name)["voter"], f"{name} is no voter", interval=0.1)
+
+    def find_active_monitor(self):
+        def list_active_monitors(status):
+            return [monitor["name"] for monitor in status["monitors"] if monitor["active"]]
+
+        return list_active_monitors(self.wait_for_status(list_active_monitors, "a monitor is active"))[0]
+
     def verify_replicas(self):
         self.wait_until_healthy()
         self.run_admin_command("verify")

@@ -87,7 +87,7 @@ class Connection:
         return bool(self._buffer or poller.poll(timeout * 1000))
 
     def read_reply(self):
-        line = self._read_line()
+        line = self.read_line()
         kind, text = line[:1], line[1:]
         if kind == b"+":
             return text
@@ -110,7 +110,7 @@ class Connection:
             raise ConnectionError("the server closed the connection")
         self._buffer += data
 
-    def _read_line(self):
+    def read_line(self):
         while (index := self._buffer.find(b"\r\n")) < 0:
             self._receive_bytes()
         return self._read_bytes(index + 2)[:-2]

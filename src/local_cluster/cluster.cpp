@@ -74,26 +74,24 @@ Cluster::Processes Cluster::omit_unused_spares(Processes processes, const Target
 void Cluster::start_cluster() const {
   const Processes processes = omit_unused_spares(layout_.processes, {});
   const bool was_down = select_running(processes).empty();
-  const auto check_writable = [&] {
+  Result<std::string> status;
+  const auto is_writable = [&] {
     check_running(processes);
-    return run_admin_command("status", directory_.get_config_path());
+    status = run_admin_command({"status"});
+    return status.has_value();
   };
-  bool is_writable = false;
   try {
     signal_processes(processes, SIGCONT);
     reload_links();
     start_processes(processes);
     initialize_record(processes);
-    is_writable = wait_until(check_writable, kStartTimeout);
+    if (wait_until(is_writable, kStartTimeout)) return;
   } catch (const std::exception&) {
     if (was_down) kill_processes(processes);
     throw;
   }
-  if (!is_writable) {
-    throw make_log_error(
-        fmt::format("the cluster is running, but not writable after {} s", kStartTimeout.count()),
-        directory_.get_log_path("status"));
-  }
+  throw std::runtime_error(fmt::format("the cluster is running, but not writable after {} s; {}",
+                                       kStartTimeout.count(), status.error().message));
 }
 
 // Only the first start creates the record: after a loss of etcd, a new one would discard the history.
@@ -112,15 +110,22 @@ void Cluster::initialize_record(const Processes& processes) const {
                 [&](const auto& node) { return layout_.topology.spare_sites.contains(node.name); });
   const std::filesystem::path config_path = directory_.get_run_directory() / "init.toml";
   write_text_file(config_path, config::format_config(config));
-  if (!run_admin_command("init", config_path))
-    throw make_log_error("sitelog init failed", directory_.get_log_path("init"));
+  get_or_throw(run_admin_command({"init"}, config_path));
   write_text_file(marker_path, "");
 }
 
-bool Cluster::run_admin_command(const std::string& name, const std::filesystem::path& config_path) const {
-  remove(directory_.get_log_path(name));
-  return run_command(
-      {{executable_, name, "--config", config_path}, directory_.get_root(), directory_.get_log_path(name)});
+Result<std::string> Cluster::run_admin_command(std::vector<std::string> arguments,
+                                               const std::filesystem::path& config_path) const {
+  const std::string name = arguments.front();
+  const std::filesystem::path output_path =
+      directory_.get_run_directory() / fmt::format("{}.{}.output", name, getpid());
+  arguments.insert(arguments.begin(), executable_);
+  arguments.insert(arguments.end(), {"--config", config_path});
+  const bool has_succeeded = run_command({std::move(arguments), directory_.get_root(), output_path});
+  std::string output = read_text_file(output_path).value_or("");
+  remove(output_path);
+  if (!has_succeeded) return make_error("sitelog {} failed:\n{}", name, output);
+  return output;
 }
 
 // Monitors stop first, so that the shutdown starts no failover. etcd is durable at every moment, and on

@@ -45,6 +45,11 @@ class Cluster {
   // Returns when the emulator has applied `change`.
   void change_link(const LinkChange& change) const;
 
+  // Runs `sitelog <arguments> --config <this cluster>` and returns its output, or an error that holds it.
+  Result<std::string> run_admin_command(std::vector<std::string> arguments) const {
+    return run_admin_command(std::move(arguments), directory_.get_config_path());
+  }
+
  private:
   using Processes = std::vector<ProcessSpec>;
 
@@ -63,7 +68,8 @@ class Cluster {
   void terminate_processes(const Processes& processes) const;
   void reload_links() const;
   void initialize_record(const Processes& processes) const;
-  bool run_admin_command(const std::string& name, const std::filesystem::path& config_path) const;
+  Result<std::string> run_admin_command(std::vector<std::string> arguments,
+                                        const std::filesystem::path& config_path) const;
 
   Directory directory_;
   std::filesystem::path executable_;

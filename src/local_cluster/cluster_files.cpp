@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <ranges>
 #include <sstream>
 
 #include "local_cluster/link_emulator.h"
@@ -90,6 +91,14 @@ void create_private_directory(const std::filesystem::path& path) {
   if (create_directories(path)) permissions(path, std::filesystem::perms::owner_all);
 }
 
+std::error_code try_bind_port(int port) try {
+  asio::io_context io_context;
+  const asio::ip::tcp::acceptor acceptor(io_context, make_loopback_endpoint(port));
+  return {};
+} catch (const std::system_error& error) {
+  return error.code();
+}
+
 toml::table parse_setting_value(const std::string& text) {
   try {
     return toml::parse("value = " + text);
@@ -119,16 +128,22 @@ Result<std::string> apply_setting(const std::string& config_text, const std::str
   return text.str();
 }
 
+int find_free_base_port() {
+  for (Topology topology;;) {
+    const Layout layout = get_or_throw(make_layout(topology));
+    const auto ports = std::views::iota(topology.base_port, topology.base_port + layout.port_count);
+    if (std::ranges::none_of(ports, [](int port) { return static_cast<bool>(try_bind_port(port)); }))
+      return topology.base_port;
+    topology.base_port += layout.port_count;
+  }
+}
+
 void check_ports(const Layout& layout, const ProcessSpec& process) {
-  asio::io_context io_context;
   for (const int port : layout.list_ports(process)) {
-    try {
-      const asio::ip::tcp::acceptor acceptor(io_context, make_loopback_endpoint(port));
-    } catch (const std::system_error& error) {
-      throw std::runtime_error(
-          fmt::format("{} needs port {}: {}. The cluster uses ports {} to {}; see --base-port", process.name,
-                      port, error.code().message(), layout.topology.base_port,
-                      layout.topology.base_port + layout.port_count - 1));
+    if (const std::error_code error = try_bind_port(port)) {
+      throw std::runtime_error(fmt::format(
+          "{} needs port {}: {}. The cluster uses ports {} to {}; see --base-port", process.name, port,
+          error.message(), layout.topology.base_port, layout.topology.base_port + layout.port_count - 1));
     }
   }
 }

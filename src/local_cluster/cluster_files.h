@@ -33,6 +33,9 @@ Layout load_layout(const Directory& directory);
 // Returns `config_text` with `setting` applied. A value that is not valid TOML is taken as a string.
 Result<std::string> apply_setting(const std::string& config_text, const std::string& setting);
 
+// Returns the lowest base port, from the default up, at which the default topology's ports are free.
+int find_free_base_port();
+
 // Throws if a port of `process` is in use.
 void check_ports(const Layout& layout, const ProcessSpec& process);
 

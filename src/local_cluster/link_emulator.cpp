@@ -1,14 +1,14 @@
 #include "local_cluster/link_emulator.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
 #include <cstring>
 
+#include "base/system.h"
+#include "local_cluster/process.h"
 #include "local_cluster/text_file.h"
 
 namespace sitelog::local_cluster {
@@ -20,13 +20,6 @@ using std::chrono::milliseconds;
 constexpr milliseconds kSpinWindow{100};
 constexpr std::uint64_t kSpinThresholdBytes = 1'000'000;
 constexpr int kMinSpinCoreCount = 16;
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 }  // namespace
 
@@ -106,11 +99,6 @@ asio::ip::tcp::endpoint make_loopback_endpoint(int port) {
   return {asio::ip::address_v4::loopback(), static_cast<asio::ip::port_type>(port)};
 }
 
-bool has_spare_core() {
-  cpu_set_t cores{};
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 && CPU_COUNT(&cores) >= kMinSpinCoreCount;
-}
-
 void run_link_process(const Directory& directory, const Layout& layout) {
   raise_descriptor_limit();
   // Socket paths are relative, because an absolute one may exceed the 108 bytes of sun_path.
@@ -133,7 +121,7 @@ void run_link_process(const Directory& directory, const Layout& layout) {
                           load_links();
                           send(socket.native_handle(), "\n", 1, MSG_NOSIGNAL);
                         });
-  emulator.run(has_spare_core());
+  emulator.run(count_usable_cores() >= kMinSpinCoreCount);
 }
 
 bool request_link_reload(const Layout& layout) {

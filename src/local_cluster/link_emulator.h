@@ -58,9 +58,6 @@ class LinkEmulator {
 
 asio::ip::tcp::endpoint make_loopback_endpoint(int port);
 
-// Returns true if this process has enough cores to dedicate one to the emulator.
-bool has_spare_core();
-
 // The body of the link process. Each connection to its control port reloads the links file and is then
 // answered with one byte.
 void run_link_process(const Directory& directory, const Layout& layout);

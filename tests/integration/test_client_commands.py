@@ -6,6 +6,7 @@ import uuid
 import pytest
 
 from .support.cluster import NODES
+from .support.polling import wait_until
 from .support.resp import get_error_code, is_position, parse_map, parse_position
 
 
@@ -155,8 +156,8 @@ def test_uncommitted_write_is_invisible_on_every_node(cluster):
     _, position = writer.run_pipeline([("SET", "key", "old"), ("POSITION",)])
     cluster.change_link("main", "dr", "--cut")
     writer.send_command("SET", "key", "uncommitted")
-    cluster.wait_for_status(
-        lambda status: status["nodes"][1]["flushed_lsn"] > parse_position(position)[1], "main2 holds the write")
+    _, lsn = parse_position(position)
+    wait_until(lambda: cluster.get_node_status("main2")["flushed_lsn"] > lsn, "main2 holds the write")
     for name in ("main1", "main2"):
         assert cluster.open_connection(name).run_command("AFTER", position, "GET", "key") == b"old"
 

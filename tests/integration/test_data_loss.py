@@ -61,7 +61,8 @@ def stop_with_flipped_bit(cluster, load, name):
 
 
 each_damage = pytest.mark.parametrize(
-    "stop_with_damage", [stop_with_empty_disk, stop_with_old_copy, stop_with_rolled_back_disk, stop_with_flipped_bit],
+    "stop_with_damage",
+    [stop_with_empty_disk, stop_with_old_copy, stop_with_rolled_back_disk, stop_with_flipped_bit],
     ids=["empty", "old_copy", "rollback", "flipped_bit"])
 
 

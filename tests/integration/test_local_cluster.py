@@ -67,7 +67,8 @@ def test_sixteen_nodes_in_four_sites_survive_site_loss(make_cluster, start_load)
 def test_spare_node_is_no_member_until_added(make_cluster, start_load):
     cluster = make_cluster("--spare", "dr3=dr")
     load = start_load(cluster)
-    assert cluster.list_running("node") == [node["name"] for node in cluster.get_status()["nodes"]] == list(NODES)
+    members = [node["name"] for node in cluster.get_status()["nodes"]]
+    assert cluster.list_running("node") == members == list(NODES)
     cluster.start_processes("dr3")
     cluster.run_admin_command("member", "add", "dr3")
     load.finish_and_verify()

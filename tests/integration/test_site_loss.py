@@ -118,7 +118,7 @@ def test_dr_is_destroyed_without_witness(make_cluster, start_load):
     cluster.destroy_site("dr")
     cluster.change_link("dr", "all", "--heal")
     cluster.start_processes("etcd")  # Two of three members are gone, so etcd starts empty.
-    cluster.rebuild_store(destroyed_nodes=DR_NODES)
+    cluster.run_admin_command("store", "rebuild", "--destroyed", "dr1", "--destroyed", "dr2")
     scenario.resume_writes()
     scenario.restore_site("dr")
 
@@ -146,6 +146,6 @@ def test_write_during_cut_is_never_visible_and_has_one_outcome(cluster, load):
     assert outcome["status"] == b"voided" and is_position(outcome["position"])
     assert get_error_code(primary.run_command(*transfer)) == "DECLINED"
     for name in NODES:
-        reply = cluster.open_connection(name).run_command("AFTER", outcome["position"], "TRANSFER.GET", "in-doubt")
-        assert parse_map(reply) == outcome
+        read_command = ("AFTER", outcome["position"], "TRANSFER.GET", "in-doubt")
+        assert parse_map(cluster.open_connection(name).run_command(*read_command)) == outcome
     load.finish_and_verify()

@@ -19,8 +19,8 @@ def run_redis_cli(address, *arguments, input_bytes=b""):
 @pytest.mark.parametrize("protocol", ["-2", "-3"])
 def test_redis_cli_runs_transfer(shared_cluster, protocol):
     address = shared_cluster.get_address("main1")
-    script = "ACCOUNT.CREATE a{0} BALANCE 9\nACCOUNT.CREATE b{0}\nTRANSFER t{0} a{0} b{0} 4\n".format(protocol)
-    positions = run_redis_cli(address, protocol, input_bytes=script.encode())
+    script = "ACCOUNT.CREATE a{0} BALANCE 9\nACCOUNT.CREATE b{0}\nTRANSFER t{0} a{0} b{0} 4\n"
+    positions = run_redis_cli(address, protocol, input_bytes=script.format(protocol).encode())
     assert len(positions) == 3 and all(map(is_position, positions)), positions
     assert b"balance 5" in b" ".join(run_redis_cli(address, protocol, "ACCOUNT.GET", f"a{protocol}"))
 

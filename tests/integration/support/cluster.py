@@ -28,7 +28,7 @@ COMMAND_TIMEOUT = 180
 def run_sitelog(*arguments, check=True, environment=None):
     """Returns the CompletedProcess, with text output. With `check`, the exit status must be 0."""
     command = [str(argument) for argument in (BINARY, *arguments)]
-    result = subprocess.run(command, capture_output=True, text=True, errors="replace", stdin=subprocess.DEVNULL,
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace",
                             timeout=COMMAND_TIMEOUT, env={**os.environ, **(environment or {})})
     assert not check or result.returncode == 0, (
         f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
@@ -62,7 +62,8 @@ class Cluster:
         return json.loads(result.stdout)
 
     def start_cluster(self, *options, settings=None):
-        overrides = [f"--set={key}={value}" for key, value in {**DEFAULT_SETTINGS, **(settings or {})}.items()]
+        settings = DEFAULT_SETTINGS | (settings or {})
+        overrides = [f"--set={key}={value}" for key, value in settings.items()]
         self.run_cluster_command("up", "--base-port", self.base_port, *options, *overrides)
 
     def stop_cluster(self):
@@ -168,7 +169,7 @@ class Cluster:
         status = self.run_admin_command("status", check=False)
         sections.append(status.stdout + status.stderr)
         for path in sorted(self.directory.glob("logs/*.log")):
-            lines = path.read_text(errors="replace").splitlines()[-(3 if "etcd" in path.name else line_count):]
+            lines = self.read_log(path.stem).splitlines()[-(3 if "etcd" in path.name else line_count):]
             sections.append("\n".join([f"--- {path}", *(line[:300] for line in lines)]))
         return "\n".join(sections)
 

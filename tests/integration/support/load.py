@@ -61,8 +61,8 @@ class Load:
     def wait_for_confirmations(self, count=50, timeout=RECOVERY_TIMEOUT):
         """Waits until `count` transfers that are first sent from now on are confirmed."""
         start_time = time.monotonic()
-        wait_until(lambda: self.count_confirmations(start_time) >= count, f"{count} new transfers are confirmed",
-                   timeout)
+        wait_until(lambda: self.count_confirmations(start_time) >= count,
+                   f"{count} new transfers are confirmed", timeout)
 
     def assert_writes_flow(self, seconds):
         """Fails if confirmations stop for as long as the failure timeout during the next `seconds`."""
@@ -92,7 +92,7 @@ class Load:
         replies = self._cluster.open_connection(name).run_pipeline(
             [("AFTER", transfer.position, "TRANSFER.GET", transfer.id) for transfer in transfers])
         for transfer, reply in zip(transfers, replies):
-            assert isinstance(reply, list), f"{name} answered {reply!r} for {transfer.id} at {transfer.position}"
+            assert isinstance(reply, list), f"{name} answered {reply!r} for the confirmed {transfer.id}"
             expected_fields = {"status": b"committed", "debit": transfer.debit.encode(),
                                "credit": transfer.credit.encode(), "amount": transfer.amount,
                                "payload": transfer.payload, "position": transfer.position}
@@ -102,7 +102,8 @@ class Load:
         """Retries the open transfers until they are confirmed, then checks all data and all replicas."""
         self.wait_for_confirmations()
         self._is_draining = True
-        wait_until(lambda: not any(thread.is_alive() for thread in self._threads), "every transfer is confirmed")
+        wait_until(lambda: not any(thread.is_alive() for thread in self._threads),
+                   "every transfer is confirmed")
         assert not self._failures, self._failures
         primary = self._cluster.wait_until_healthy()["primary"]
         self.assert_readable(primary)
@@ -110,7 +111,8 @@ class Load:
         for transfer in self.confirmed_transfers:
             balances[transfer.debit] -= transfer.amount
             balances[transfer.credit] += transfer.amount
-        replies = self._cluster.open_connection(primary).run_pipeline([("ACCOUNT.GET", name) for name in ACCOUNTS])
+        connection = self._cluster.open_connection(primary)
+        replies = connection.run_pipeline([("ACCOUNT.GET", name) for name in ACCOUNTS])
         assert {name: parse_map(reply)["balance"] for name, reply in zip(ACCOUNTS, replies)} == balances
         self._cluster.verify_replicas()
 

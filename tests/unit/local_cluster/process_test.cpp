@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "local_cluster/text_file.h"
+#include "support/temporary_directory.h"
 
 namespace sitelog::local_cluster {
 namespace {
@@ -13,15 +14,12 @@ constexpr std::chrono::seconds kTimeout{30};
 
 class ProcessTest : public testing::Test {
  protected:
-  ProcessTest() { create_directories(directory_); }
-  ~ProcessTest() override { remove_all(directory_); }
-
   ProcessCommand make_command(std::vector<std::string> arguments) const {
     return {std::move(arguments), directory_, directory_ / "log"};
   }
 
-  std::filesystem::path directory_ =
-      std::filesystem::temp_directory_path() / fmt::format("process_test{}", getpid());
+  test_support::TemporaryDirectory temporary_directory_;
+  std::filesystem::path directory_ = temporary_directory_.get_path();
   std::filesystem::path pid_path_ = directory_ / "pid";
 };
 

@@ -1,0 +1,5 @@
+add_executable(store_benchmark store_benchmark.cpp)
+target_link_libraries(store_benchmark PRIVATE sitelog_store CLI11::CLI11)
+if(NOT SITELOG_SANITIZER)
+  target_link_libraries(store_benchmark PRIVATE PkgConfig::jemalloc)
+endif()

@@ -1,0 +1,53 @@
+#include "store/record.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+namespace sitelog::store {
+namespace {
+
+std::string encode_changes(std::vector<Change> changes) {
+  std::string record(compute_record_size(changes), '\0');
+  encode_record(changes, record.data());
+  return record;
+}
+
+TEST(RecordTest, MatchesTheDocumentedLayout) {
+  const std::string record = encode_changes({{{KeySpace::kTransfer, "id"}, "v", {"pay", 0x0807060504030201}},
+                                             {{KeySpace::kKeyValue, "k"}, std::nullopt, {}}});
+  EXPECT_EQ(record, "\x01\x32\x02id\x01v\x01\x02\x03\x04\x05\x06\x07\x08\x03pay\x03\x01k");
+}
+
+TEST(RecordTest, DecodesWhatItEncodes) {
+  using Fields = std::tuple<std::uint8_t, std::string, bool, std::string, std::string>;
+  EXPECT_TRUE(rc::check([](const std::vector<Fields>& rows) {
+    std::vector<Change> expected;
+    for (const auto& [space, name, is_deletion, value, payload] : rows) {
+      const Key key{static_cast<KeySpace>(space % kKeySpaceCount), name};
+      expected.push_back(is_deletion ? Change{key} : Change{key, value, make_payload(payload)});
+    }
+    const std::string record = encode_changes(expected);
+    std::vector<Change> actual;
+    RC_ASSERT(decode_record(record, actual).has_value());
+    RC_ASSERT(std::ranges::equal(actual, expected, [](const Change& left, const Change& right) {
+      return left.key == right.key && left.value == right.value &&
+             left.payload.bytes == right.payload.bytes && left.payload.checksum == right.payload.checksum;
+    }));
+  }));
+}
+
+TEST(RecordTest, RejectsTruncatedChangesUnknownTagsAndOtherVersions) {
+  const std::string record =
+      encode_changes({{{KeySpace::kTransfer, "id"}, "value", make_payload("payload")}});
+  std::vector<Change> changes;
+  for (std::size_t size = 2; size < record.size(); ++size) {
+    EXPECT_FALSE(decode_record(record.substr(0, size), changes)) << "size=" << size;
+  }
+  for (const char* malformed : {"", "\x02", "\x01\x04\x01k", "\x01\x43\x01k", "\x01\x23\x01k",
+                                "\x01\x03\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\x01"}) {
+    EXPECT_FALSE(decode_record(malformed, changes));
+  }
+}
+
+}  // namespace
+}  // namespace sitelog::store

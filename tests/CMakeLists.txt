@@ -6,7 +6,7 @@ find_package(benchmark CONFIG REQUIRED)
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
 add_library(test_support STATIC ${support_sources} ${PROJECT_SOURCE_DIR}/src/base/empty.cpp)
 target_include_directories(test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(test_support PUBLIC sitelog_store)
+target_link_libraries(test_support PUBLIC sitelog_ledger)
 target_compile_definitions(test_support INTERFACE SITELOG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 
 # unit/<module>/*.cpp becomes the executable <module>_test.

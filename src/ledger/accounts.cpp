@@ -15,9 +15,8 @@ Result<std::optional<Account>> load_account(Execution& execution, std::uint32_t 
 void store_account(Execution& execution, std::uint32_t index, const Account& account) {
   Account stored_account = account;
   if (account.creation_position == store::kPendingPosition) stored_account.creation_position = {};
-  ValueBuffer value;
-  encode_account(stored_account, value);
-  execution.put_value(index, get_view(value));
+  AccountBuffer buffer;
+  execution.put_value(index, encode_account(stored_account, buffer));
 }
 
 Reply create_account(const Command& command, Execution& execution) {

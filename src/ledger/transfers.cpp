@@ -43,9 +43,8 @@ Transfer make_transfer(const Command& command, const Execution& execution) {
 }
 
 void store_transfer(Execution& execution, const Transfer& transfer, store::Payload payload) {
-  ValueBuffer value;
-  encode_transfer(transfer, value);
-  execution.put_value(kIdIndex, get_view(value), payload);
+  const TransferBuffer value = encode_transfer(transfer);
+  execution.put_value(kIdIndex, {value.data(), value.size()}, payload);
 }
 
 Reply make_outcome_reply(const Command& command, const Transfer& transfer, Effect effect, Position position) {

@@ -15,10 +15,6 @@ namespace sitelog::ledger {
 
 inline constexpr std::size_t kMaxIdBytes = 128;
 
-// Holds the value of an account or of a one-leg transfer without allocating.
-using ValueBuffer = absl::InlinedVector<char, 320>;
-inline std::string_view get_view(const ValueBuffer& buffer) { return {buffer.data(), buffer.size()}; }
-
 struct Account {
   std::int64_t balance = 0;
   std::int64_t overdraft = 0;  // A debit must leave the balance at or above -overdraft.
@@ -29,8 +25,9 @@ struct Account {
   bool operator==(const Account&) const = default;
 };
 
-void encode_account(const Account& account, ValueBuffer& output);  // Replaces the contents of `output`.
-std::optional<Account> decode_account(std::string_view value);     // Accepts arbitrary bytes.
+using AccountBuffer = std::array<char, 64>;
+std::string_view encode_account(const Account& account, AccountBuffer& buffer);  // Points into `buffer`.
+std::optional<Account> decode_account(std::string_view value);                   // Accepts arbitrary bytes.
 
 // The numbers are part of the format.
 enum class Outcome : std::uint8_t {
@@ -63,7 +60,8 @@ struct Transfer {
   bool is_declined() const { return outcome != Outcome::kCommitted && outcome != Outcome::kVoided; }
 };
 
-void encode_transfer(const Transfer& transfer, ValueBuffer& output);  // Replaces the contents of `output`.
+using TransferBuffer = absl::InlinedVector<char, 320>;  // Holds any one-leg transfer without allocating.
+TransferBuffer encode_transfer(const Transfer& transfer);
 // Accepts arbitrary bytes. The account names point into `value`.
 std::optional<Transfer> decode_transfer(std::string_view value);
 

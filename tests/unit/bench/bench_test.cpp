@@ -1,0 +1,206 @@
+// Runs the whole load generator against a server that is correct, fails or lies.
+#include "bench/bench.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "fake_cluster.h"
+
+namespace sitelog::bench {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using Request = FakeCluster::Request;
+
+constexpr std::uint64_t kWriteCount = 400;
+
+Options make_options() {
+  return {
+      .rate = 2000, .seconds = 0.2, .account_count = 10, .connection_count = 4, .thread_count = 2, .seed = 1};
+}
+
+std::string answer_correctly(FakeCluster& cluster, const Request& request) {
+  return cluster.run_request(request);
+}
+
+// Uses `fault` for the 10th request that is named `command`.
+FakeCluster::Interceptor inject_fault(std::string command, FakeCluster::Interceptor fault) {
+  return [=, count = 0](FakeCluster& cluster, const Request& request) mutable {
+    return request[0] == command && ++count == 10 ? fault(cluster, request) : cluster.run_request(request);
+  };
+}
+
+FakeCluster::Interceptor inject_reply(std::string command, std::string reply) {
+  return inject_fault(std::move(command), [=](FakeCluster&, const Request&) { return reply; });
+}
+
+Report run_against(FakeCluster::Interceptor interceptor, const Options& options = make_options()) {
+  const FakeCluster cluster(std::move(interceptor));
+  return get_or_throw(run_bench(cluster.make_config(), options));
+}
+
+void expect_clean_run(const Report& report) {
+  EXPECT_THAT(report.problems, testing::IsEmpty());
+  EXPECT_EQ(report.confirmed_count, kWriteCount);
+  EXPECT_EQ(report.error_count, 0U);
+  EXPECT_EQ(report.wrong_count, 0U);
+  EXPECT_TRUE(report.is_verified);
+}
+
+void expect_wrong_answer(const Report& report, const std::string& expected_problem) {
+  EXPECT_GT(report.wrong_count, 0U);
+  EXPECT_THAT(report.problems, Contains(HasSubstr(expected_problem)));
+}
+
+TEST(BenchTest, DefaultTransferMakesAtLeast2000BytesOfLog) {
+  const Report report = run_against(answer_correctly);
+  expect_clean_run(report);
+  EXPECT_EQ(report.read_back_count, kWriteCount);
+  EXPECT_GE(report.log_bytes_per_second / report.confirmed_per_second, 2000);
+  const auto json = convert_to_json(report);
+  for (const char* key : {"confirmed_per_second", "log_bytes_per_second", "p50_ms", "p99_ms", "p999_ms",
+                          "max_ms", "max_gap_ms", "error_count", "wrong_count"}) {
+    EXPECT_TRUE(json.at(key).is_number()) << key;
+  }
+}
+
+TEST(BenchTest, RunsEveryWorkloadOnOneCluster) {
+  const FakeCluster cluster(answer_correctly);
+  for (const auto& [name, workload] : get_workload_names()) {
+    SCOPED_TRACE(name);
+    Options options = make_options();
+    options.workload = workload;
+    options.payload_kind = PayloadKind::kXml;
+    options.warmup_seconds = 0.05;
+    options.account_prefix = "shared";
+    options.duplicate_percent = options.has_transfers() ? 20 : 0;
+    expect_clean_run(get_or_throw(run_bench(cluster.make_config(), options)));
+  }
+}
+
+TEST(BenchTest, RetriesByIdAcrossAFailover) {
+  const Report report =
+      run_against(inject_fault("TRANSFER", [](FakeCluster& cluster, const Request& request) {
+        cluster.run_request(request);
+        cluster.fail_over();
+        return "";
+      }));
+  expect_clean_run(report);
+  EXPECT_EQ(report.failover_count, 1U);
+  EXPECT_GT(report.retry_counts.at("DISCONNECTED"), 0U);
+}
+
+TEST(BenchTest, RetriesErrorsThatAreNotFinal) {
+  for (const std::string code : {"BUSY", "NOQUORUM", "READONLY", "UNKNOWN"}) {
+    const Report report = run_against(inject_reply("TRANSFER", "-" + code + " reason\r\n"));
+    expect_clean_run(report);
+    EXPECT_EQ(report.retry_counts.at(code), 1U);
+  }
+}
+
+TEST(BenchTest, NeverRetriesAnIncrementWithAnUnknownOutcome) {
+  Options options = make_options();
+  options.workload = WorkloadKind::kIncrement;
+  const Report report = run_against(inject_fault("INCRBY",
+                                                 [](FakeCluster& cluster, const Request& request) {
+                                                   cluster.run_request(request);
+                                                   return "-UNKNOWN reason\r\n";
+                                                 }),
+                                    options);
+  EXPECT_EQ(report.error_count, 1U);
+  EXPECT_EQ(report.wrong_count, 0U);
+}
+
+TEST(BenchTest, CountsAndResolvesWritesThatAreNeverConfirmed) {
+  Options options = make_options();
+  options.drain_seconds = 0.1;
+  const Report report = run_against(
+      [](FakeCluster& cluster, const Request& request) {
+        const std::string reply = cluster.run_request(request);
+        return request[0] == "TRANSFER" ? "-UNKNOWN reason\r\n" : reply;
+      },
+      options);
+  EXPECT_EQ(report.error_count, kWriteCount);
+  EXPECT_GE(report.max_gap_ms, 300);
+  EXPECT_EQ(report.wrong_count, 0U);
+  EXPECT_TRUE(report.is_verified);
+}
+
+TEST(BenchTest, LatencyIncludesTheTimeBeforeARequestIsSent) {
+  Options options = make_options();
+  options.max_in_flight = 1;
+  const Report report =
+      run_against(inject_fault("TRANSFER",
+                               [](FakeCluster& cluster, const Request& request) {
+                                 std::this_thread::sleep_for(std::chrono::milliseconds(500));
+                                 return cluster.run_request(request);
+                               }),
+                  options);
+  EXPECT_GE(report.latency.p50_ms, 300);
+}
+
+TEST(BenchTest, DetectsALostTransfer) {
+  const Report report = run_against(inject_fault("TRANSFER", [](FakeCluster& cluster, const Request&) {
+    return cluster.run_request({"ACCOUNT.CREATE", "other"});
+  }));
+  expect_wrong_answer(report, "is absent");
+  expect_wrong_answer(report, "expected the balance");
+}
+
+TEST(BenchTest, DetectsATransferThatIsAppliedTwice) {
+  expect_wrong_answer(run_against(inject_fault(
+                          "TRANSFER",
+                          [](FakeCluster& cluster, const Request& request) {
+                            cluster.run_request({"TRANSFER", "other", request[2], request[3], request[4]});
+                            return cluster.run_request(request);
+                          })),
+                      "expected the balance");
+}
+
+TEST(BenchTest, DetectsAChangedPayload) {
+  expect_wrong_answer(run_against(inject_fault("TRANSFER",
+                                               [](FakeCluster& cluster, Request request) {
+                                                 request.back().back() ^= 1;
+                                                 return cluster.run_request(request);
+                                               })),
+                      "the payload differs");
+}
+
+TEST(BenchTest, DetectsWrongReplies) {
+  expect_wrong_answer(run_against(inject_reply("TRANSFER", "+1-1\r\n")), "position 1-1 is not after");
+  expect_wrong_answer(run_against(inject_reply("TRANSFER", "-DECLINED overflow\r\n")), "DECLINED");
+}
+
+TEST(BenchTest, DetectsADuplicateWithANewPosition) {
+  Options options = make_options();
+  options.duplicate_percent = 50;
+  options.max_in_flight = 1;
+  const auto interceptor = [ids = std::set<std::string>()](FakeCluster& cluster,
+                                                           const Request& request) mutable {
+    return request[0] == "TRANSFER" && !ids.insert(request[1]).second ? "+9-9\r\n"
+                                                                      : cluster.run_request(request);
+  };
+  expect_wrong_answer(run_against(interceptor, options), "expected the confirmed position");
+}
+
+TEST(BenchTest, DetectsAStaleRead) {
+  for (const ReadKind read_kind : {ReadKind::kAfter, ReadKind::kLinearizable}) {
+    Options options = make_options();
+    options.seconds = 1;
+    options.read_rate = 100;
+    options.read_kind = read_kind;
+    const Report report = run_against(answer_correctly, options);
+    EXPECT_GT(report.read_count, 0U);
+    EXPECT_EQ(report.wrong_count, 0U);
+    const auto interceptor = [cache = std::map<Request, std::string>()](FakeCluster& cluster,
+                                                                        const Request& request) mutable {
+      return cache.try_emplace(request, cluster.run_request(request)).first->second;
+    };
+    expect_wrong_answer(run_against(interceptor, options), "before the confirmed position");
+  }
+}
+
+}  // namespace
+}  // namespace sitelog::bench

@@ -1,0 +1,113 @@
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include "bench/confirmed_sample.h"
+#include "bench/schedule.h"
+#include "bench/statistics.h"
+#include "bench/workload.h"
+
+namespace sitelog::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(HistogramTest, PercentilesRoundUpByAtMostOneThousandth) {
+  EXPECT_TRUE(rc::check([](std::vector<std::uint32_t> samples) {
+    RC_PRE(!samples.empty());
+    std::array<Histogram, 2> halves;
+    for (const std::uint32_t sample : samples) halves.at(sample % 2).record_duration(sample * 1us);
+    halves[0].add_histogram(halves[1]);
+    std::ranges::sort(samples);
+    for (const double fraction : {0.5, 0.99, 1.0}) {
+      const double exact = samples[static_cast<std::size_t>(std::ceil(fraction * samples.size())) - 1];
+      const double reported = halves[0].compute_percentile(fraction) / 1.0us;
+      RC_ASSERT(reported >= exact);
+      RC_ASSERT(reported <= exact * 1.001);
+    }
+  }));
+}
+
+TEST(ZipfDistributionTest, MatchesTheExactProbabilities) {
+  constexpr int kDrawCount = 200'000;
+  for (const double exponent : {0.0, 0.5, 0.99, 1.0, 2.0}) {
+    std::array<double, 20> counts{};
+    const ZipfDistribution distribution(counts.size(), exponent);
+    for (int draw = 0; draw < kDrawCount; ++draw) {
+      Random random(1, draw);
+      ++counts.at(distribution.draw_index(random));
+    }
+    double weight_sum = 0;
+    for (std::size_t rank = 1; rank <= counts.size(); ++rank) weight_sum += std::pow(rank, -exponent);
+    for (std::size_t rank = 1; rank <= counts.size(); ++rank) {
+      const double expected_count = kDrawCount * std::pow(rank, -exponent) / weight_sum;
+      EXPECT_NEAR(counts[rank - 1], expected_count, 5 * std::sqrt(expected_count)) << exponent << " " << rank;
+    }
+  }
+}
+
+TEST(ScheduleTest, ThreadsInterleaveEvenly) {
+  const TimePoint start_time{1s};
+  std::vector<TimePoint> times;
+  for (unsigned thread_index = 0; thread_index < 3; ++thread_index) {
+    Schedule schedule(1000, thread_index, 3, start_time, start_time + 1s, std::nullopt);
+    const std::size_t expected_size = times.size() + schedule.count_remaining_requests();
+    for (; !schedule.is_finished(); schedule.advance_time()) times.push_back(schedule.get_next_time());
+    EXPECT_EQ(times.size(), expected_size);
+  }
+  std::ranges::sort(times);
+  ASSERT_EQ(times.size(), 1000U);
+  for (int index = 0; index < 1000; ++index) EXPECT_EQ(times[index], start_time + index * 1ms);
+}
+
+TEST(ScheduleTest, PoissonArrivalsHaveTheRequestedRate) {
+  int count = 0;
+  for (Schedule schedule(10'000, 0, 1, {}, TimePoint{1s}, Random(1)); !schedule.is_finished();
+       schedule.advance_time())
+    ++count;
+  EXPECT_NEAR(count, 10'000, 500);
+}
+
+TEST(GapTrackerTest, IgnoresTheWarmUpAndReorderedTimes) {
+  GapTracker tracker;
+  tracker.reset_start_time(TimePoint{100ms});
+  for (const auto time : {1ms, 90ms, 102ms, 109ms, 103ms, 112ms}) tracker.record_time(TimePoint{time});
+  EXPECT_EQ(tracker.get_max_gap(), 7ms);
+}
+
+TEST(ConfirmedSampleTest, IsBoundedAndRetainsTheWritesAroundAFailover) {
+  constexpr std::uint64_t kFailoverNumber = 100'000;
+  constexpr std::uint64_t kWindow = ConfirmedSample::kRecentCount;
+  ConfirmedSample sample(1);
+  for (std::uint64_t number = 0; number < 2 * kFailoverNumber; ++number) {
+    if (number == kFailoverNumber) sample.mark_failover();
+    sample.add_write({number});
+  }
+  const std::vector<ConfirmedWrite> writes = sample.get_distinct_writes();
+  EXPECT_LE(writes.size(), ConfirmedSample::kUniformCount + 3 * kWindow);
+  EXPECT_EQ(std::ranges::count_if(writes,
+                                  [&](ConfirmedWrite write) {
+                                    return write.number >= kFailoverNumber - kWindow &&
+                                           write.number < kFailoverNumber + kWindow;
+                                  }),
+            2 * kWindow);
+}
+
+TEST(WorkloadTest, SeedFixesEverythingExceptTheIds) {
+  const Options options = complete_options({.seed = 7}, 1, 1).value();
+  Workload first_run(options, 1);
+  Workload second_run(options, 2);
+  EXPECT_NE(first_run.make_id(5), second_run.make_id(5));
+  EXPECT_EQ(first_run.make_payload(5), second_run.make_payload(5));
+  EXPECT_NE(first_run.make_payload(5), second_run.make_payload(6));
+  EXPECT_EQ(first_run.make_legs(5)[0].amount, second_run.make_legs(5)[0].amount);
+}
+
+TEST(OptionsTest, ErrorNamesTheOption) {
+  EXPECT_EQ(complete_options({.account_count = 1}, 0, 1).error().message,
+            "--accounts must be from 2 to 1000000000000, got 1");
+  EXPECT_FALSE(complete_options({.rate = std::nan("")}, 0, 1));
+  EXPECT_FALSE(complete_options({.workload = WorkloadKind::kSet, .read_rate = 1}, 0, 1));
+}
+
+}  // namespace
+}  // namespace sitelog::bench

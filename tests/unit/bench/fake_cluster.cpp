@@ -12,7 +12,7 @@ struct FakeCluster::Session {
   std::array<char, 4096> chunk{};
   std::string input;
   std::string output;
-  resp::RequestParser parser;
+  resp::RequestParser parser{resp::RequestLimits{}};
   std::optional<std::vector<Request>> queued_requests;
 };
 

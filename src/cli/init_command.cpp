@@ -1,4 +1,5 @@
-// sitelog init and store rebuild.
+// sitelog init, doctor and store rebuild.
+#include "admin/doctor/doctor.h"
 #include "admin/record_setup.h"
 #include "cli/report_options.h"
 
@@ -9,6 +10,10 @@ const CommandRegistration kInitRegistration(36, [](CLI::App& application) {
   add_report_command(
       application, "init", "Create the cluster record in etcd, once",
       [](const ReportOptions& options) { return admin::initialize_cluster(options.create_client()); });
+  add_report_command(application, "doctor", "Check the layout, hosts, certificates, disks, links and etcd",
+                     [](const ReportOptions& options) {
+                       return config::load_config(options.config_path).map(admin::run_doctor);
+                     });
 });
 
 const CommandRegistration kStoreRegistration(60, [](CLI::App& application) {

@@ -1,0 +1,97 @@
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "admin/doctor/doctor.h"
+#include "net/certificates.h"
+#include "net/tls.h"
+
+namespace sitelog::admin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kRenewalDayCount = 30;
+
+using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
+
+Certificate read_certificate(const fs::path& path) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "r"), BIO_free);
+  return {file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free};
+}
+
+// Checks the signature and the validity periods.
+Result<> verify_chain(X509& certificate, const fs::path& authority_path) {
+  const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> store(X509_STORE_new(), X509_STORE_free);
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> context(X509_STORE_CTX_new(),
+                                                                                X509_STORE_CTX_free);
+  if (X509_STORE_load_file(store.get(), authority_path.c_str()) != 1 ||
+      X509_STORE_CTX_init(context.get(), store.get(), &certificate, nullptr) != 1) {
+    return make_error("cannot read {}: {}", authority_path.string(), net::take_tls_error());
+  }
+  if (X509_verify_cert(context.get()) == 1) return {};
+  return make_error("not valid under {}: {}", authority_path.string(),
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get())));
+}
+
+Finding check_certificate(const config::TlsConfig& tls, const net::CertificateSubject& subject) {
+  const auto make_failure = [&](const std::string& message) {
+    return Finding{Severity::kFailure, subject.name, message};
+  };
+  const fs::path path = net::get_certificate_path(tls, subject.name);
+  const Certificate certificate = read_certificate(path);
+  if (!certificate)
+    return make_failure(fmt::format("cannot read {}; `sitelog certificates` creates it", path.string()));
+  if (const Result<> result = verify_chain(*certificate, net::get_certificate_path(tls, net::kAuthorityName));
+      !result) {
+    return make_failure(result.error().message);
+  }
+  for (const std::string& host : subject.hosts) {
+    if (X509_check_ip_asc(certificate.get(), host.c_str(), 0) != 1 &&
+        X509_check_host(certificate.get(), host.c_str(), 0, 0, nullptr) != 1) {
+      return make_failure(fmt::format("{} does not name the host {}", path.string(), host));
+    }
+  }
+  if (subject.name != net::kAuthorityName) {
+    const auto context = net::TlsContext::create(tls, net::TlsMode::kMutual, subject.name);
+    if (!context) return make_failure(context.error().message);
+  }
+  std::error_code error;
+  const fs::path key_path = net::get_key_path(tls, subject.name);
+  if (const fs::file_status status = fs::status(key_path, error);
+      !error && (status.permissions() & fs::perms::others_read) != fs::perms::none) {
+    return {Severity::kWarning, subject.name, fmt::format("every user can read {}", key_path.string())};
+  }
+  int day_count = 0;
+  int second_count = 0;
+  ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(certificate.get()));
+  return {day_count < kRenewalDayCount ? Severity::kWarning : Severity::kOk, subject.name,
+          fmt::format("expires in {} days", day_count)};
+}
+
+bool is_needed_here(const config::Config& config, const std::string& name) {
+  if (const auto node = config.find_node(name)) return is_on_this_host(**node);
+  if (const auto monitor = config.find_monitor(name)) return is_on_this_host(**monitor);
+  return name == net::kAdminName;
+}
+
+}  // namespace
+
+Findings check_certificates(const config::Config& config) {
+  if (!config.tls) return {};
+  const auto subjects = net::list_certificate_subjects(config);
+  if (!subjects) return {{Severity::kFailure, "tls", subjects.error().message}};
+  Findings findings{check_certificate(*config.tls, {std::string(net::kAuthorityName)})};
+  for (const net::CertificateSubject& subject : *subjects) {
+    std::error_code error;
+    if (fs::exists(net::get_key_path(*config.tls, subject.name), error) ||
+        is_needed_here(config, subject.name)) {
+      findings.push_back(check_certificate(*config.tls, subject));
+    }
+  }
+  return findings;
+}
+
+}  // namespace sitelog::admin

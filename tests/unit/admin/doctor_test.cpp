@@ -1,0 +1,85 @@
+#include "admin/doctor/doctor.h"
+
+#include <gmock/gmock.h>
+
+#include "net/certificates.h"
+#include "support/temporary_directory.h"
+
+namespace sitelog::admin {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::vector<std::string> list_subjects(const Findings& findings, Severity severity) {
+  std::vector<std::string> subjects;
+  for (const Finding& finding : findings) {
+    if (finding.severity == severity) subjects.push_back(finding.subject);
+  }
+  return subjects;
+}
+
+class DoctorTest : public testing::Test {
+ protected:
+  DoctorTest() {
+    config.rule = "ANY 1 OF remote";
+    config.preferred_site = "main";
+    config.nodes = {{{"main1", "main", "127.0.0.1:1", "127.0.0.1:2"}, directory.get_path() / "new/main1"},
+                    {{"dr1", "dr", "127.0.0.1:3", "127.0.0.1:4"}, directory.get_path()}};
+    config.monitors = {{"monitor1", "main", "127.0.0.1:5", "127.0.0.1:6"}};
+    config.etcd.endpoints = {"127.0.0.1:7"};
+    config.tls = {directory.get_path() / "tls"};
+  }
+
+  void issue_certificates(const config::TlsConfig& tls,
+                          std::chrono::days validity = std::chrono::days{365}) const {
+    get_or_throw(
+        net::issue_certificates(tls, get_or_throw(net::list_certificate_subjects(config)), validity));
+  }
+
+  test_support::TemporaryDirectory directory;
+  config::Config config;
+};
+
+TEST_F(DoctorTest, WarnsAboutSinglePointsOfFailure) {
+  EXPECT_THAT(list_subjects(check_layout(config), Severity::kWarning), ElementsAre("monitors", "etcd"));
+  config.nodes[1].site = "main";
+  config.rule = "ANY 1 OF local";
+  EXPECT_THAT(list_subjects(check_layout(config), Severity::kWarning), testing::Contains("rule"));
+}
+
+TEST_F(DoctorTest, FindsEachKindOfBadCertificate) {
+  const fs::path& tls_directory = config.tls->directory;
+  issue_certificates(*config.tls);
+  EXPECT_THAT(list_subjects(check_certificates(config), Severity::kFailure), IsEmpty());
+  EXPECT_THAT(list_subjects(check_certificates(config), Severity::kWarning), IsEmpty());
+
+  const config::TlsConfig other_tls{directory.get_path() / "other"};
+  issue_certificates(other_tls);
+  for (const char* name : {"main1.crt", "main1.key", "dr1.key"})
+    fs::rename(other_tls.directory / name, tls_directory / name);
+  config.monitors[0].client_address = "127.0.0.2:6";
+  fs::remove(tls_directory / "admin.crt");
+  fs::permissions(tls_directory / "etcd.key", fs::perms::others_read, fs::perm_options::add);
+  const Findings findings = check_certificates(config);
+  EXPECT_THAT(list_subjects(findings, Severity::kFailure),
+              testing::UnorderedElementsAre("main1", "dr1", "monitor1", "admin"));
+  EXPECT_THAT(list_subjects(findings, Severity::kWarning), ElementsAre("etcd"));
+}
+
+TEST_F(DoctorTest, WarnsBeforeACertificateExpires) {
+  issue_certificates(*config.tls, std::chrono::days{5});
+  EXPECT_THAT(list_subjects(check_certificates(config), Severity::kWarning), testing::Contains("main1"));
+}
+
+TEST_F(DoctorTest, ChecksFreeSpaceAndLeavesNoFile) {
+  config.storage.min_free_bytes = 0;
+  EXPECT_THAT(list_subjects(check_disks(config), Severity::kFailure), IsEmpty());
+  config.storage.min_free_bytes = std::numeric_limits<std::uint64_t>::max();
+  EXPECT_THAT(list_subjects(check_disks(config), Severity::kFailure), ElementsAre("main1", "dr1"));
+  EXPECT_TRUE(fs::is_empty(directory.get_path()));
+}
+
+}  // namespace
+}  // namespace sitelog::admin

@@ -1,0 +1,200 @@
+// Reports and operations, on constructed cluster states.
+#include <gmock/gmock.h>
+
+#include "admin/audit.h"
+#include "admin/explain.h"
+#include "admin/operations.h"
+#include "admin/record_setup.h"
+#include "admin/status.h"
+#include "admin/verify.h"
+
+namespace sitelog::admin {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::uint64_t kEndLsn = 1000 * kMiB;
+
+// A healthy default cluster in epoch 1, with primary main1.
+class ReportTest : public testing::Test {
+ protected:
+  ReportTest() {
+    config.preferred_site = "main";
+    config.site_loss_rule = "ANY 1 OF standbys";
+    config.monitors.push_back({"monitor1", "main"});
+    for (const rule::Member& member : make_default_members())
+      config.nodes.push_back({{member.name, member.site, member.name + ":1"}});
+    record = get_or_throw(protocol::make_initial_record(config, 1));
+    add_epoch();
+    for (const config::NodeConfig& node : config.nodes) {
+      protocol::NodeStatus& status = nodes.emplace_back(protocol::NodeState{node.name}).status;
+      status.set_is_registered(true);
+      status.set_epoch(1);
+      status.set_received_lsn(kEndLsn);
+      status.set_flushed_lsn(kEndLsn);
+      if (node.name != "main1") record.add_voters(node.name);
+    }
+    get_primary_status().set_is_serving(true);
+    *get_primary_status().mutable_healthy_voters() = record.voters();
+  }
+
+  void add_epoch() {
+    record.set_epoch(record.epoch() + 1);
+    record.set_fence_epoch(record.epoch());
+    protocol::EpochEntry& entry = *record.add_history();
+    entry.set_epoch(record.epoch());
+    entry.set_primary("main1");
+    *entry.mutable_configuration() = record.configuration();
+  }
+
+  protocol::PrimaryStatus& get_primary_status() { return *nodes.front().status.mutable_primary(); }
+
+  ClusterState make_state() {
+    nodes.back().record = record;
+    return {make_view_from_nodes(nodes), "", protocol::Membership::load(record)};
+  }
+
+  Report make_audit_report(const std::vector<std::uint64_t>& acked_lsns) {
+    node::AuditResponse audit;
+    audit.set_is_found(true);
+    audit.set_epoch(1);
+    audit.set_lsn(100);
+    audit.mutable_acked_lsns()->Add(acked_lsns.begin(), acked_lsns.end());
+    return get_or_throw(report_audit(make_state(), "t1", audit));
+  }
+
+  config::Config config;
+  protocol::ClusterRecord record;
+  std::vector<protocol::NodeState> nodes;
+};
+
+TEST_F(ReportTest, StatusCountsTheFailuresThatStopWrites) {
+  EXPECT_EQ(report_status(make_state(), config, "f").json["failures_until_writes_stop"], 2);
+  nodes.pop_back();
+  const Report report = report_status(make_state(), config, "f");
+  EXPECT_TRUE(report.is_success);
+  EXPECT_EQ(report.json["nodes"][5]["role"], "unreachable");
+  EXPECT_THAT(report.text, HasSubstr("1 more standby failure, such as dr1\n"));
+}
+
+TEST_F(ReportTest, StatusEstimatesTheCatchUpTime) {
+  nodes.back().status.set_flushed_lsn(200 * kMiB);
+  protocol::CatchUpStatus& catch_up = *nodes.back().status.mutable_catch_up();
+  catch_up.set_log_source("dr1");
+  catch_up.set_remaining_bytes(800 * kMiB);
+  EXPECT_TRUE(
+      report_status(make_state(), config, "f").json["nodes"][5]["catch_up"]["remaining_ms"].is_null());
+  catch_up.set_bytes_per_second(400 * kMiB);
+  const Report report = report_status(make_state(), config, "f");
+  EXPECT_EQ(report.json["nodes"][5]["lag_bytes"], 800 * kMiB);
+  EXPECT_THAT(report.text, HasSubstr("catching up from dr1: 800.0 MiB to go, 400.0 MiB/s, 2.0 s left"));
+}
+
+TEST_F(ReportTest, StatusIgnoresAPrimaryThatAnotherNodeKnowsToBeFenced) {
+  record.set_fence_epoch(2);
+  const Report report = report_status(make_state(), config, "a $1 'b'.toml");
+  EXPECT_FALSE(report.is_success);
+  EXPECT_TRUE(report.json["primary"].is_null());
+  EXPECT_EQ(report.json["next_command"], R"(sitelog monitor --config 'a $1 '\''b'\''.toml' --name MONITOR)");
+}
+
+TEST_F(ReportTest, StatusAndHistoryShowAWeakenedRule) {
+  record.mutable_configuration()->set_is_site_loss_rule_active(true);
+  add_epoch();
+  const Report status = report_status(make_state(), config, "f");
+  EXPECT_EQ(status.json["rule"], config.site_loss_rule);
+  EXPECT_EQ(status.json["configured_rule"], config.rule);
+  EXPECT_THAT(status.text, HasSubstr("WEAKENED"));
+  const Json epochs = report_history(make_state())->json["epochs"];
+  EXPECT_EQ(epochs[0]["rule"], config.rule);
+  EXPECT_EQ(epochs[1]["rule"], config.site_loss_rule);
+}
+
+TEST_F(ReportTest, CanStopCountsOnlyHealthyVoters) {
+  EXPECT_TRUE(report_can_stop(make_state(), {"dr1", "main2", "main3"})->is_success);
+  EXPECT_FALSE(report_can_stop(make_state(), {"dr1", "dr2"})->is_success);
+  EXPECT_FALSE(report_can_stop(make_state(), {"main1"})->is_success);
+  EXPECT_FALSE(report_can_stop(make_state(), {"dr3"}));
+  get_primary_status().mutable_healthy_voters()->RemoveLast();
+  EXPECT_FALSE(report_can_stop(make_state(), {"dr1"})->is_success);
+}
+
+TEST_F(ReportTest, AuditChecksTheAcknowledgementsAgainstTheRuleOfTheTransfersEpoch) {
+  record.mutable_configuration()->set_rule("ANY 1 OF local");
+  add_epoch();
+  const Report report = make_audit_report({100, 100, 99, 0, 0, 200});
+  EXPECT_TRUE(report.is_success);
+  EXPECT_THAT(report.text, HasSubstr("main2 (main, flushed), dr2 (dr, flushed)\n"));
+  EXPECT_FALSE(make_audit_report({100, 100, 100, 100, 99, 99}).is_success);
+}
+
+TEST_F(ReportTest, AuditNamesTheRecoveryIfNoFrameRecordsTheAcknowledgements) {
+  EXPECT_EQ(make_audit_report({}).json["evidence"], "current_state");
+  add_epoch();
+  EXPECT_EQ(make_audit_report({}).json["recovery_epoch"], 2);
+}
+
+TEST_F(ReportTest, OnlyANewRuleOrItsRemovalEndsAnActiveSiteLossRule) {
+  record.mutable_configuration()->set_is_site_loss_rule_active(true);
+  const auto is_active_after = [&](const RuleChange& change) {
+    return get_or_throw(make_rule_change(make_state(), change)).configuration().is_site_loss_rule_active();
+  };
+  EXPECT_FALSE(is_active_after({.rule = "all of local"}));
+  EXPECT_FALSE(is_active_after({.site_loss_rule = ""}));
+  EXPECT_TRUE(is_active_after({.site_loss_rule = "all of local"}));
+  EXPECT_TRUE(is_active_after({.preferred_site = "dr"}));
+  EXPECT_FALSE(make_rule_change(make_state(), {.rule = ""}));
+}
+
+TEST_F(ReportTest, RefusesInvalidMemberChanges) {
+  record.mutable_configuration()->set_rule("ANY 1 OF (dr1, dr2)");
+  EXPECT_THAT(make_member_removal(make_state(), "dr1").error().message, HasSubstr("unknown node \"dr1\""));
+  EXPECT_THAT(make_member_removal(make_state(), "main1").error().message, HasSubstr("switchover"));
+  EXPECT_THAT(make_member_addition(make_state(), config.nodes[1]).error().message,
+              HasSubstr("already a member"));
+  EXPECT_THAT(make_member_addition(make_state(), {{"dr3", "dr", "dr2:1"}}).error().message,
+              HasSubstr("already has peer_address"));
+}
+
+TEST_F(ReportTest, FirstPrimaryMustBeAbleToMeetTheRule) {
+  config.rule = "ANY 3 OF remote";
+  EXPECT_THAT(check_first_primary(config).error().message, HasSubstr("with main1 as the first primary"));
+  config.preferred_site = "dr";
+  EXPECT_TRUE(check_first_primary(config));
+}
+
+std::vector<ReplicaDigest> make_equal_replicas() {
+  node::GetDigestResponse digest;
+  digest.set_position("1-100");
+  return {{"a", digest}, {"b", digest}, {"c", digest}};
+}
+
+TEST(VerifyTest, NamesTheReplicaThatDiffersInAnyField) {
+  EXPECT_TRUE(compare_digests(make_equal_replicas()).is_success);
+  using Digest = node::GetDigestResponse;
+  for (const auto get_field :
+       {&Digest::mutable_position, &Digest::mutable_log_digest, &Digest::mutable_state_digest}) {
+    std::vector<ReplicaDigest> replicas = make_equal_replicas();
+    *((*replicas.front().digest).*get_field)() = "other";
+    const Report report = compare_digests(replicas);
+    EXPECT_FALSE(report.is_success);
+    EXPECT_EQ(report.json["different_nodes"], Json::array({"a"}));
+  }
+}
+
+TEST(VerifyTest, FailsIfMoneyIsNotConservedOnEqualReplicas) {
+  std::vector<ReplicaDigest> replicas = make_equal_replicas();
+  for (ReplicaDigest& replica : replicas) replica.digest->set_balance_sum("1");
+  EXPECT_FALSE(compare_digests(replicas).is_success);
+}
+
+TEST(VerifyTest, FailsIfAnyReplicaDoesNotAnswer) {
+  std::vector<ReplicaDigest> replicas = make_equal_replicas();
+  for (ReplicaDigest& replica : replicas) {
+    replica.digest = make_error("connection refused");
+    EXPECT_FALSE(compare_digests(replicas).is_success);
+  }
+}
+
+}  // namespace
+}  // namespace sitelog::admin

@@ -30,6 +30,7 @@ Primary::Primary(const config::Config& config, const Membership& membership, con
       flow_control_(config.replication, membership, index_),
       routing_(config.replication, membership, index_),
       progress_{start_lsn_, std::nullopt},
+      commit_evidence_(membership.size()),
       confirmed_barrier_(last_barrier),
       sent_barrier_(last_barrier),
       requested_barrier_(last_barrier) {}
@@ -56,6 +57,7 @@ bool Primary::update_commit(TimePoint now) {
                                 : commit_lsn >= start_lsn_ && get_rule().is_satisfied(index_, voters);
   if (!has_advanced) return false;
   progress_ = {commit_lsn, commit_lsn};
+  record_commit_evidence();
   // Under load, the next frame carries the commit LSN.
   if (commit_lsn == storage_.get_end_lsn()) send_heartbeats(all_standbys_);
   resume_blocked_writes(now);
@@ -173,15 +175,16 @@ PrimaryStatus Primary::make_status() const {
   return status;
 }
 
-log::FrameHeader Primary::make_frame_header() const {
-  log::FrameHeader header{epoch_, storage_.get_end_lsn(), host_.get_unix_time_us(), progress_.commit_lsn,
-                          log::AckedLsns(membership_.size())};
+void Primary::record_commit_evidence() {
   for (std::size_t index = 0; index < membership_.size(); ++index) {
-    if (rule::contains(voters_.get_counted(), index))
-      header.acked_lsns[index] = standbys_.get_lsn_at_own_level(index);
+    commit_evidence_[index] =
+        rule::contains(voters_.get_counted(), index) ? standbys_.get_lsn_at_own_level(index) : Lsn{};
   }
-  header.acked_lsns[index_] = storage_.get_flushed_lsn();
-  return header;
+  commit_evidence_[index_] = storage_.get_flushed_lsn();
+}
+
+log::FrameHeader Primary::make_frame_header() const {
+  return {epoch_, storage_.get_end_lsn(), host_.get_unix_time_us(), progress_.commit_lsn, commit_evidence_};
 }
 
 void Primary::record_append(std::uint64_t byte_count, TimePoint now) {

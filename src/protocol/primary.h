@@ -51,6 +51,7 @@ class Primary {
 
  private:
   const rule::Rule& get_rule() const { return membership_.get_rule(); }
+  void record_commit_evidence();
   void send_heartbeats(rule::NodeSet recipients);
   void send_pending_barrier(TimePoint now);
   void confirm_barrier(std::uint64_t sequence);
@@ -71,6 +72,7 @@ class Primary {
   LogRouting routing_;
 
   CommitProgress progress_;
+  log::AckedLsns commit_evidence_;  // What the counted voters held when the commit LSN last advanced.
   StallDetector commit_stall_detector_;
   std::string write_refusal_;
   bool are_writes_blocked_ = false;

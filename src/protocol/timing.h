@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 
+#include "base/peer_state.h"
 #include "base/types.h"
 
 namespace sitelog::protocol {
@@ -20,8 +21,7 @@ inline constexpr int kMissedHeartbeatLimit = 10;
 // A disk, a replay, a standby or a recovery that has work but makes no progress for this long is stalled.
 inline constexpr Duration kStallTimeout = 2s;
 
-// The state of the transport's connection to a peer. kConnected means that both directions work.
-enum class PeerState : std::uint8_t { kDisconnected, kConnected, kRefused };
+using sitelog::PeerState;
 
 constexpr std::uint64_t to_milliseconds(Duration duration) {
   return static_cast<std::uint64_t>(std::chrono::duration_cast<std::chrono::milliseconds>(duration).count());

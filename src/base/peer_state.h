@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+namespace sitelog {
+
+// The state of the session with another process.
+enum class PeerState : std::uint8_t {
+  kDisconnected,  // The initial state, which is not reported.
+  kConnected,     // Both directions work.
+  kRefused,       // The host refused, reset or closed the last connection before the handshake finished.
+};
+
+}  // namespace sitelog

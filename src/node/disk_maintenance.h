@@ -1,0 +1,33 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "config/config.h"
+#include "node/data_directory.h"
+
+namespace sitelog::node {
+
+// The thread that watches free disk space and removes the log that nobody needs.
+class DiskMaintenance {
+ public:
+  // Both arguments must outlive this object.
+  DiskMaintenance(const config::StorageConfig& config, DataDirectory& directory);
+
+  // Any thread. Every member has flushed the log below `lsn`.
+  void set_retain_lsn(Lsn lsn) { retain_lsn_ = lsn; }
+  // Any thread. A flush that failed counts as a full disk until one succeeds.
+  void set_flush_failing(bool is_failing) { is_flush_failing_ = is_failing; }
+
+ private:
+  void run(const std::stop_token& stop_token);
+  void trim_log(bool is_space_low);
+
+  const config::StorageConfig& config_;
+  DataDirectory& directory_;
+  std::atomic<Lsn> retain_lsn_;
+  std::atomic<bool> is_flush_failing_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace sitelog::node

@@ -1,0 +1,44 @@
+#include "node/identity_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <string>
+#include <system_error>
+
+#include "log/file_system.h"
+
+namespace sitelog::node {
+namespace {
+
+std::string describe_inode(const std::filesystem::path& path) {
+  struct statx attributes {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &attributes) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot stat " + path.string());
+  }
+  return fmt::format("version=1 inode={} birth_time={}.{:09}\n", attributes.stx_ino,
+                     attributes.stx_btime.tv_sec, attributes.stx_btime.tv_nsec);
+}
+
+}  // namespace
+
+bool has_valid_identity(const std::filesystem::path& path) {
+  const auto file =
+      log::get_posix_file_system().open_file(path, log::OpenMode::kRead, log::Caching::kBuffered);
+  if (!file) return false;
+  const auto content = (*file)->read(0, log::kBlockBytes);
+  return content && content->get_view() == describe_inode(path);
+}
+
+void write_identity(const std::filesystem::path& path) {
+  log::FileSystem& file_system = log::get_posix_file_system();
+  // A new inode, so that a backup of the old file cannot match if it is restored in place.
+  std::filesystem::remove(path);
+  const auto file =
+      get_or_throw(file_system.open_file(path, log::OpenMode::kCreate, log::Caching::kBuffered));
+  get_or_throw(file->write(0, describe_inode(path)));
+  file->sync();
+  get_or_throw(file_system.sync_directory(path.parent_path()));
+}
+
+}  // namespace sitelog::node

@@ -1,0 +1,193 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/post.hpp>
+#include <chrono>
+#include <csignal>
+#include <utility>
+
+#include "base/system.h"
+
+namespace sitelog::node {
+namespace {
+
+constexpr std::size_t kReadThreadCount = 2;
+
+TimePoint get_time() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+Node::Node(const config::Config& config, const config::NodeConfig& node_config)
+    : config_(config),
+      node_config_(node_config),
+      directory_(config.storage, node_config.data_directory),
+      storage_(directory_.get_storage()),
+      replica_(config, node_config.name, make_random_id(), storage_.get_initial_state(), *this, storage_,
+               get_time()),
+      network_(io_context_, config, node_config, *this),
+      clients_(config, node_config, io_context_, storage_.get_database(), storage_.get_log(), *this),
+      database_driver_(storage_.get_database(), make_driver_callbacks()),
+      admin_(storage_.get_database(), storage_.get_log(), make_admin_callbacks()),
+      maintenance_(config.storage, directory_),
+      log_writer_(storage_.get_log(), [this](const auto& completion) { handle_flush(completion); }),
+      read_pool_(kReadThreadCount),
+      stop_signals_(io_context_, SIGTERM, SIGINT),
+      tick_timer_(io_context_, protocol::kTickInterval, [this] { handle_tick(); }) {}
+
+store::DatabaseDriver::Callbacks Node::make_driver_callbacks() {
+  return {.on_replayed =
+              [this] {
+                clients_.notify_visible_lsn();
+                if (needs_replay_progress_) post_storage_progress();
+              },
+          .on_applied = [this] { clients_.notify_visible_lsn(); },
+          .on_error =
+              [](const Error& error) { spdlog::error("cannot replay or apply the log: {}", error.message); }};
+}
+
+AdminService::Callbacks Node::make_admin_callbacks() {
+  return {.get_state =
+              [this] {
+                GetStateResponse response;
+                *response.mutable_status() = replica_.make_status();
+                *response.mutable_record() = replica_.get_record();
+                return response;
+              },
+          .set_replay_paused = [this](bool is_paused) { database_driver_.set_replay_paused(is_paused); }};
+}
+
+Node::Exit Node::run() {
+  spdlog::info("node {} started with the log from lsn={} to lsn={}", node_config_.name,
+               storage_.get_start_lsn(), storage_.get_end_lsn());
+  stop_signals_.async_wait([this](const asio::error_code& error, int /*signal*/) {
+    if (error) return;
+    exit_ = Exit::kStop;
+    io_context_.stop();
+  });
+  io_context_.run();
+
+  const auto shutdown =
+      storage_.get_log().flush().and_then([this](const auto&) { return replica_.prepare_shutdown(); });
+  if (!shutdown && exit_ == Exit::kStop)
+    spdlog::warn("the shutdown is not clean: {}", shutdown.error().message);
+  return exit_;
+}
+
+void Node::handle_tick() {
+  replica_.handle_tick(get_time());
+  needs_replay_progress_ = replica_.needs_replay_progress();
+  maintenance_.set_retain_lsn(replica_.get_retain_lsn());
+  log_commit_evidence();
+}
+
+// A frame's header is the evidence for the commits before it, so the last writes before a pause get an
+// empty frame.
+void Node::log_commit_evidence() {
+  if (!is_primary_ || last_record_lsn_ != storage_.get_end_lsn() || last_record_lsn_ == Lsn{}) return;
+  const log::FrameHeader header = replica_.make_frame_header();
+  if (header.commit_lsn < header.lsn) return;
+  log::FrameBuilder builder(log::kBlockBytes);
+  builder.start_frame(header.lsn, header.acked_lsns.size());
+  log::Frame frame = builder.seal(header);
+  storage_.get_database().finish_frame(frame);
+  replica_.append_frame(get_time(), std::move(frame));
+}
+
+void Node::handle_flush(const Result<log::FlushCompletion>& completion) {
+  maintenance_.set_flush_failing(!completion);
+  if (completion) {
+    post_storage_progress();
+  } else {
+    spdlog::error("cannot flush the log: {}", completion.error().message);
+  }
+}
+
+void Node::post_storage_progress() {
+  if (is_progress_posted_.exchange(true)) return;
+  asio::post(io_context_, [this] {
+    is_progress_posted_ = false;
+    storage_.update_flushed_lsn();
+    replica_.handle_storage_progress(get_time());
+  });
+}
+
+void Node::handle_message(const std::string& peer, const protocol::PeerMessage& message) {
+  replica_.handle_message(get_time(), peer, message);
+  if (message.has_record()) needs_replay_progress_ = replica_.needs_replay_progress();
+}
+
+void Node::handle_frames(std::uint64_t stream_id, const std::vector<log::Frame>& frames) {
+  replica_.handle_frames(get_time(), stream_id, frames);
+  database_driver_.notify_log_appended();
+}
+
+void Node::handle_peer_state(const std::string& peer, protocol::PeerState state) {
+  replica_.handle_peer_state(get_time(), peer, state);
+}
+
+void Node::handle_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) {
+  admin_.handle_rpc(caller, request.get_view(), std::move(respond));
+}
+
+void Node::send_message(const std::string& peer, const protocol::PeerMessage& message) {
+  network_.send_message(peer, message);
+}
+
+void Node::send_frames(const std::string& peer, std::uint64_t stream_id, std::span<const log::Frame> frames) {
+  network_.send_frames(peer, stream_id, frames);
+}
+
+void Node::start_log_read(std::uint64_t read_id, Lsn from_lsn, std::size_t max_bytes) {
+  asio::post(read_pool_, [this, read_id, from_lsn, max_bytes] {
+    asio::post(io_context_, [this, read_id, frames = storage_.get_log().read_frames(from_lsn, max_bytes)] {
+      replica_.handle_log_read(read_id, frames);
+    });
+  });
+}
+
+void Node::publish_members(const protocol::Configuration& configuration) {
+  network_.set_members(configuration);
+}
+
+void Node::publish_serving_state(std::shared_ptr<const protocol::ServingState> state) {
+  if (!state->is_primary) last_record_lsn_ = {};
+  is_primary_ = state->is_primary;
+  clients_.set_serving_state(std::move(state));
+}
+
+void Node::publish_commit_progress(protocol::CommitProgress progress) {
+  clients_.set_commit_progress(progress);
+}
+
+void Node::complete_barrier(std::uint64_t sequence) { clients_.complete_barrier(sequence); }
+
+void Node::resume_writes() { clients_.resume_writes(); }
+
+void Node::request_rebuild(const std::string& source) {
+  spdlog::error("the log that this node needs is no longer retained on {}", source);
+}
+
+void Node::request_restart() {
+  exit_ = Exit::kRestart;
+  io_context_.stop();
+}
+
+std::int64_t Node::get_unix_time_us() {
+  return std::chrono::duration_cast<std::chrono::microseconds>(
+             std::chrono::system_clock::now().time_since_epoch())
+      .count();
+}
+
+log::FrameHeader Node::make_frame_header() { return replica_.make_frame_header(); }
+
+void Node::append_frame(log::Frame frame) {
+  last_record_lsn_ = frame.get_end_lsn();
+  replica_.append_frame(get_time(), std::move(frame));
+}
+
+std::uint64_t Node::get_write_budget() { return replica_.get_write_budget(get_time()); }
+
+std::uint64_t Node::start_barrier() { return replica_.start_barrier(get_time()); }
+
+}  // namespace sitelog::node

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/signal_set.hpp>
+#include <asio/thread_pool.hpp>
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "config/config.h"
+#include "log/log_writer.h"
+#include "net/periodic_timer.h"
+#include "node/admin/admin_service.h"
+#include "node/client/client_service.h"
+#include "node/client/primary_port.h"
+#include "node/data_directory.h"
+#include "node/disk_maintenance.h"
+#include "node/peer_network.h"
+#include "protocol/replica.h"
+#include "store/database_driver.h"
+
+namespace sitelog::node {
+
+// One incarnation of `sitelog node`: connects the Replica to the sockets, the disk and the clients.
+// The thread that calls run() is the core thread.
+class Node final : private protocol::ReplicaHost, private PrimaryPort, private PeerNetwork::Handler {
+ public:
+  enum class Exit : std::uint8_t { kStop, kRestart };
+
+  // Opens the data directory and the ports; throws on failure. Both arguments must outlive the node.
+  Node(const config::Config& config, const config::NodeConfig& node_config);
+
+  // Returns after SIGTERM or SIGINT, or when the storage has to be reopened.
+  Exit run();
+
+ private:
+  // PeerNetwork::Handler.
+  void handle_message(const std::string& peer, const protocol::PeerMessage& message) override;
+  void handle_frames(std::uint64_t stream_id, const std::vector<log::Frame>& frames) override;
+  void handle_peer_state(const std::string& peer, protocol::PeerState state) override;
+  void handle_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) override;
+
+  // ReplicaHost.
+  void send_message(const std::string& peer, const protocol::PeerMessage& message) override;
+  void send_frames(const std::string& peer, std::uint64_t stream_id,
+                   std::span<const log::Frame> frames) override;
+  void start_log_read(std::uint64_t read_id, Lsn from_lsn, std::size_t max_bytes) override;
+  void publish_members(const protocol::Configuration& configuration) override;
+  void publish_serving_state(std::shared_ptr<const protocol::ServingState> state) override;
+  void publish_commit_progress(protocol::CommitProgress progress) override;
+  void complete_barrier(std::uint64_t sequence) override;
+  void resume_writes() override;
+  void request_rebuild(const std::string& source) override;
+  void request_restart() override;
+  std::int64_t get_unix_time_us() override;
+
+  // PrimaryPort.
+  log::FrameHeader make_frame_header() override;
+  void append_frame(log::Frame frame) override;
+  std::uint64_t get_write_budget() override;
+  std::uint64_t start_barrier() override;
+
+  void handle_tick();
+  void log_commit_evidence();
+  void handle_flush(const Result<log::FlushCompletion>& completion);  // On the flush thread.
+  void post_storage_progress();                                       // Any thread.
+  store::DatabaseDriver::Callbacks make_driver_callbacks();
+  AdminService::Callbacks make_admin_callbacks();
+
+  // Members are destroyed in reverse order, so each thread stops before what it uses.
+  const config::Config& config_;
+  const config::NodeConfig& node_config_;
+  DataDirectory directory_;
+  NodeStorage& storage_;
+  asio::io_context io_context_{1};
+  Exit exit_ = Exit::kStop;
+  bool is_primary_ = false;
+  Lsn last_record_lsn_;  // The end of the last frame with records that this node wrote as the primary.
+  std::atomic<bool> is_progress_posted_ = false;
+  std::atomic<bool> needs_replay_progress_ = true;
+
+  protocol::Replica replica_;
+  PeerNetwork network_;
+  ClientService clients_;
+  store::DatabaseDriver database_driver_;
+  AdminService admin_;
+  DiskMaintenance maintenance_;
+  log::LogWriter log_writer_;
+  asio::thread_pool read_pool_;
+  asio::signal_set stop_signals_;
+  net::PeriodicTimer tick_timer_;
+};
+
+}  // namespace sitelog::node

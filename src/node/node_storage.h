@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "log/log.h"
+#include "protocol/replica_host.h"
+#include "store/database.h"
+
+namespace sitelog::node {
+
+// The log, the database and the state file as the Replica sees them. Starts no threads.
+class NodeStorage final : public protocol::ReplicaStorage {
+ public:
+  struct Options {
+    std::filesystem::path directory;
+    log::LogOptions log;
+    store::DatabaseOptions database;
+    // Nonempty makes the node suspect, for a reason that the caller found, such as a copied directory.
+    std::string suspect_reason;
+  };
+
+  // The log and the store cannot be used. The node is durably suspect; move both aside and open again.
+  struct NeedsReset {
+    std::string reason;
+  };
+  using OpenResult = std::variant<std::unique_ptr<NodeStorage>, NeedsReset>;
+
+  // Recovers the log, decides whether the node is suspect, and truncates to the saved record's history.
+  // `file_system` and `storage` must outlive the result.
+  static Result<OpenResult> open(log::FileSystem& file_system, store::Storage& storage,
+                                 const Options& options);
+
+  const protocol::DurableState& get_initial_state() const { return initial_state_; }
+  log::Log& get_log() { return *log_; }
+  store::Database& get_database() { return *database_; }
+
+  // Call it on the core thread after a flush, before Replica::handle_storage_progress.
+  void update_flushed_lsn() { database_->set_flushed_lsn(log_->get_flushed_lsn()); }
+  void set_disk_full(bool is_full) { is_disk_full_ = is_full; }  // Any thread.
+
+  Lsn get_start_lsn() const override { return log_->get_start_lsn(); }
+  Lsn get_end_lsn() const override { return log_->get_end_lsn(); }
+  Lsn get_flushed_lsn() const override { return log_->get_flushed_lsn(); }
+  Lsn get_replayed_lsn() const override { return database_->get_replayed_lsn(); }
+  Lsn get_commit_lsn() const override { return commit_lsn_; }
+  bool is_disk_full() const override { return is_disk_full_; }
+
+  void append_frame(log::Frame frame) override;
+  std::vector<log::Frame> read_cached_frames(Lsn from_lsn, std::size_t max_bytes) const override;
+  void set_commit_lsn(Lsn commit_lsn) override;
+  void start_executing(Epoch epoch) override { database_->start_executing(epoch); }
+  void stop_executing() override { database_->stop_executing(); }
+  Result<> save_state(const protocol::DurableState& state) override;
+  Result<Truncation> truncate_to_history(const protocol::ClusterRecord& record) override;
+
+ private:
+  NodeStorage(log::FileSystem& file_system, std::filesystem::path state_path);
+
+  // Returns whether the directory had a state file.
+  Result<bool> load_state();
+  Result<> mark_suspect(const std::string& reason);
+  std::string find_reset_reason(bool has_state_file, Position applied_position) const;
+
+  log::FileSystem& file_system_;
+  std::filesystem::path state_path_;
+  protocol::DurableState initial_state_;
+  std::unique_ptr<log::Log> log_;
+  std::unique_ptr<store::Database> database_;
+  Position end_position_;
+  Lsn commit_lsn_;
+  std::atomic<bool> is_disk_full_ = false;
+};
+
+}  // namespace sitelog::node

@@ -1,0 +1,67 @@
+#include "node/peer_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace sitelog::node {
+
+PeerNetwork::PeerNetwork(asio::io_context& io_context, const config::Config& config,
+                         const config::NodeConfig& node, Handler& handler)
+    : config_(config),
+      node_(node),
+      handler_(handler),
+      transport_(get_or_throw(net::Transport::create(io_context, config, node, *this))) {
+  set_members({});
+}
+
+void PeerNetwork::set_members(const protocol::Configuration& configuration) {
+  std::vector<net::PeerConfig> peers;
+  for (const config::ProcessConfig& monitor : config_.monitors) {
+    peers.push_back({monitor.name, monitor.peer_address, monitor.site != node_.site, /*needs_bulk=*/false});
+  }
+  for (const protocol::Member& member : configuration.members()) {
+    peers.push_back({member.name(), member.peer_address(), member.site() != node_.site, /*needs_bulk=*/true});
+  }
+  transport_->set_peers(peers);
+}
+
+void PeerNetwork::send_message(const std::string& peer, const protocol::PeerMessage& message) {
+  message.SerializeToString(&send_buffer_);
+  transport_->send_message(peer, send_buffer_);
+}
+
+void PeerNetwork::send_frames(const std::string& peer, std::uint64_t stream_id,
+                              std::span<const log::Frame> frames) {
+  for (const log::Frame& frame : frames) bulk_parts_.push_back(frame.get_bytes());
+  transport_->send_bulk(peer, stream_id, bulk_parts_);
+  bulk_parts_.clear();
+}
+
+void PeerNetwork::on_message(const std::string& peer, std::string_view bytes) {
+  if (!received_message_.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    spdlog::warn("ignoring a malformed message of {} bytes from {}", bytes.size(), peer);
+    return;
+  }
+  handler_.handle_message(peer, received_message_);
+}
+
+void PeerNetwork::on_bulk(const std::string& peer, std::uint64_t stream_id, SharedBytes bytes) {
+  const auto frames = log::parse_frames(bytes);
+  if (!frames) {
+    // The gap that this leaves restarts the stream.
+    spdlog::warn("ignoring damaged frames from {}: {}", peer, frames.error().message);
+    return;
+  }
+  handler_.handle_frames(stream_id, *frames);
+}
+
+void PeerNetwork::on_peer_state(const std::string& peer, net::PeerState state) {
+  handler_.handle_peer_state(peer, static_cast<PeerState>(state));
+}
+
+void PeerNetwork::on_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) {
+  handler_.handle_rpc(caller, std::move(request), std::move(respond));
+}
+
+}  // namespace sitelog::node

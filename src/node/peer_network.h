@@ -1,0 +1,53 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "log/frame.h"
+#include "net/transport.h"
+#include "protocol/messages.pb.h"
+#include "protocol/timing.h"
+
+namespace sitelog::node {
+
+// Translates between the transport's bytes and the protocol's messages and frames. Core thread only.
+class PeerNetwork final : private net::TransportHandler {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual void handle_message(const std::string& peer, const protocol::PeerMessage& message) = 0;
+    virtual void handle_frames(std::uint64_t stream_id, const std::vector<log::Frame>& frames) = 0;
+    virtual void handle_peer_state(const std::string& peer, protocol::PeerState state) = 0;
+    virtual void handle_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) = 0;
+  };
+
+  // Listens, and connects to the monitors. Throws on failure. All arguments must outlive this object.
+  PeerNetwork(asio::io_context& io_context, const config::Config& config, const config::NodeConfig& node,
+              Handler& handler);
+
+  void set_members(const protocol::Configuration& configuration);
+  void send_message(const std::string& peer, const protocol::PeerMessage& message);
+  void send_frames(const std::string& peer, std::uint64_t stream_id, std::span<const log::Frame> frames);
+
+ private:
+  void on_message(const std::string& peer, std::string_view bytes) override;
+  void on_bulk(const std::string& peer, std::uint64_t stream_id, SharedBytes bytes) override;
+  void on_peer_state(const std::string& peer, net::PeerState state) override;
+  void on_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) override;
+
+  const config::Config& config_;
+  const config::NodeConfig& node_;
+  Handler& handler_;
+  std::unique_ptr<net::Transport> transport_;
+  // Reused, so that the commit path does not allocate.
+  protocol::PeerMessage received_message_;
+  std::string send_buffer_;
+  std::vector<SharedBytes> bulk_parts_;
+};
+
+}  // namespace sitelog::node

@@ -4,7 +4,7 @@
 #include <future>
 #include <random>
 
-#include "base/file_limit.h"
+#include "base/system.h"
 #include "bench/worker.h"
 #include "net/authenticator.h"
 
@@ -261,7 +261,7 @@ Result<Report> run_bench(const config::Config& config, const Options& options, c
   if (!completed_options) return tl::unexpected(completed_options.error());
   const auto credentials = load_credentials(config, options.user_name);
   if (!credentials) return tl::unexpected(credentials.error());
-  raise_open_file_limit();
+  raise_descriptor_limit();
 
   std::vector<std::string> monitor_addresses;
   for (const config::ProcessConfig& monitor : config.monitors)

@@ -27,10 +27,10 @@ std::string format_next_value(const resp::ReplyToken*& next_token) {
 
 }  // namespace
 
-InMemoryLedger::InMemoryLedger(resp::Version version, store::DatabaseOptions options)
+InMemoryLedger::InMemoryLedger(resp::Version version)
     : version_(version),
       log_(get_or_throw(log::Log::open(file_system_, "/log", {.segment_bytes = 1 * kMiB}, Lsn{}))),
-      database_(options, storage_, *log_) {
+      database_({.tail_bytes = 16 * kMiB}, storage_, *log_) {
   database_.start_executing(kEpoch);
 }
 
@@ -78,6 +78,15 @@ void InMemoryLedger::apply_log() {
   database_.set_flushed_lsn(log_->get_flushed_lsn());
   while (get_or_throw(database_.apply_step(/*force=*/true))) {
   }
+}
+
+ledger::MoneyTotals InMemoryLedger::compute_totals() const {
+  ledger::MoneyTotals totals;
+  get_or_throw(store::compute_digest(*database_.create_snapshot(), [&](const store::Row& row) {
+    totals.add_row(row);
+    return true;
+  }));
+  return totals;
 }
 
 void InMemoryLedger::commit_transaction() {

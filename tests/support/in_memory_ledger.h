@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "ledger/execute.h"
+#include "ledger/money_totals.h"
 #include "store/database.h"
 #include "support/memory_storage.h"
 #include "support/simulated_file_system.h"
@@ -21,7 +22,7 @@ class InMemoryLedger {
     ledger::Effect effect = ledger::Effect::kReadOnly;
   };
 
-  explicit InMemoryLedger(resp::Version version = resp::Version::kResp2, store::DatabaseOptions options = {});
+  explicit InMemoryLedger(resp::Version version = resp::Version::kResp2);
 
   // Runs the requests in one transaction, as EXEC does.
   std::vector<Answer> run_transaction(const std::vector<Request>& requests);
@@ -30,6 +31,8 @@ class InMemoryLedger {
 
   void expire_payloads();
   void apply_log();  // Moves the committed state from the tail to the storage.
+
+  ledger::MoneyTotals compute_totals() const;
 
   store::Database& get_database() { return database_; }
   const log::Log& get_log() const { return *log_; }

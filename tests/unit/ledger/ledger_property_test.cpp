@@ -70,15 +70,6 @@ InMemoryLedger::Request draw_batch() {
   return request;
 }
 
-MoneyTotals compute_totals(InMemoryLedger& ledger) {
-  MoneyTotals totals;
-  get_or_throw(store::compute_digest(*ledger.get_database().create_snapshot(), [&](const store::Row& row) {
-    totals.add_row(row);
-    return true;
-  }));
-  return totals;
-}
-
 TEST(LedgerPropertyTest, AgreesWithTheModelAndConservesMoney) {
   EXPECT_TRUE(rc::check([] {
     InMemoryLedger ledger;
@@ -105,7 +96,7 @@ TEST(LedgerPropertyTest, AgreesWithTheModelAndConservesMoney) {
       const std::string reply = format_reply(ledger.run_request({"ACCOUNT.GET", name}).bytes);
       RC_ASSERT(split_request(reply)[1] == fmt::format("{}", account.balance));
     }
-    const MoneyTotals totals = compute_totals(ledger);
+    const MoneyTotals totals = ledger.compute_totals();
     RC_ASSERT(totals.is_conserved());
     RC_ASSERT(totals.account_count == 4U);
     RC_ASSERT(totals.transfer_count == model.get_transfer_count());

@@ -4,45 +4,19 @@
 #include <rapidcheck.h>
 
 #include "resp/writer.h"
+#include "support/parsed_stream.h"
 
 namespace sitelog::resp {
 namespace {
 
+using test_support::parse_stream;
+using test_support::ParsedStream;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using Request = std::vector<std::string>;
 
 constexpr RequestLimits kSmallLimits{
     .max_argument_bytes = 16, .max_request_bytes = 64, .max_argument_count = 6, .max_inline_bytes = 32};
-
-struct ParsedStream {
-  std::vector<Request> events;  // An error is {"refused" or "malformed", message}.
-  std::size_t max_buffered_bytes = 0;
-};
-
-ParsedStream parse_stream(std::string_view stream, RequestLimits limits = {},
-                          std::size_t chunk_bytes = std::string_view::npos) {
-  RequestParser parser(limits);
-  ParsedStream parsed;
-  std::string buffer;
-  while (true) {
-    const ParseResult result = parser.parse_request(buffer);
-    if (result.status == ParseStatus::kRequest) {
-      parsed.events.emplace_back(parser.get_arguments().begin(), parser.get_arguments().end());
-    } else if (result.status == ParseStatus::kRefused) {
-      parsed.events.push_back({"refused", parser.get_error()});
-    } else if (result.status == ParseStatus::kMalformed) {
-      parsed.events.push_back({"malformed", parser.get_error()});
-      return parsed;
-    }
-    buffer = buffer.substr(result.consumed_bytes);
-    if (result.status != ParseStatus::kIncomplete) continue;
-    parsed.max_buffered_bytes = std::max(parsed.max_buffered_bytes, buffer.size());
-    if (stream.empty()) return parsed;
-    buffer += stream.substr(0, chunk_bytes);
-    stream.remove_prefix(std::min(chunk_bytes, stream.size()));
-  }
-}
 
 std::string encode_request(const Request& request) {
   std::string bytes;

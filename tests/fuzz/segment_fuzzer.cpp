@@ -1,0 +1,108 @@
+// The input is a list of edits to the files of a valid log. Recovery must then yield a prefix of that log,
+// must report a loss that reaches back before the last write, and must leave a log that accepts appends.
+#include "fuzz_target.h"
+#include "log/log.h"
+#include "support/simulated_file_system.h"
+
+namespace sitelog::fuzz {
+namespace {
+
+using test_support::SimulatedFileSystem;
+
+constexpr log::LogOptions kOptions{.segment_bytes = 16 * kKiB, .max_write_bytes = 8 * kKiB};
+constexpr const char* kDirectory = "/log";
+constexpr std::size_t kFrameCount = 24;
+
+enum class Edit : std::uint8_t { kOverwrite, kZeroSector, kCopySector, kTruncate, kRemove, kCount };
+
+std::unique_ptr<log::Log> open_log(SimulatedFileSystem& disk) {
+  return get_or_throw(log::Log::open(disk, kDirectory, kOptions, Lsn{}));
+}
+
+std::string append_frame(log::Log& log, std::size_t record_bytes) {
+  log::FrameBuilder builder(16 * kKiB);
+  builder.start_frame(log.get_end_lsn(), 0);
+  builder.append_record(std::string(record_bytes, 'r'));
+  const log::Frame frame = builder.seal({.epoch = Epoch{1}, .lsn = log.get_end_lsn()});
+  log.append(frame);
+  get_or_throw(log.flush());
+  return std::string(frame.get_bytes().get_view());
+}
+
+struct OriginalLog {
+  SimulatedFileSystem disk;
+  std::string bytes;
+  std::vector<log::SegmentInfo> segments;
+
+  OriginalLog() {
+    const auto log = open_log(disk);
+    for (std::size_t index = 0; index < kFrameCount; ++index)
+      bytes += append_frame(*log, 1 + index * index * 6);
+    segments = log->list_segments();
+  }
+};
+
+void apply_edit(SimulatedFileSystem& disk, const std::filesystem::path& path, ByteReader& reader) {
+  const auto edit = static_cast<Edit>(reader.read_byte() % static_cast<int>(Edit::kCount));
+  const std::uint64_t offset = reader.read_varint() % (kOptions.segment_bytes + log::kBlockBytes);
+  const std::uint64_t sector_offset = offset / log::kSectorBytes * log::kSectorBytes;
+  const auto file =
+      disk.open_file(path, log::OpenMode::kReadWrite, log::Caching::kBuffered).value_or(nullptr);
+  if (!file) return;
+  if (edit == Edit::kOverwrite) {
+    get_or_throw(file->write(offset, read_short_string(reader)));
+  } else if (edit == Edit::kZeroSector) {
+    get_or_throw(file->write(sector_offset, std::string(log::kSectorBytes, '\0')));
+  } else if (edit == Edit::kCopySector) {
+    const SharedBytes sector =
+        get_or_throw(file->read(reader.read_byte() * log::kSectorBytes, log::kSectorBytes));
+    get_or_throw(file->write(sector_offset, sector.get_view()));
+  } else {
+    get_or_throw(edit == Edit::kTruncate ? file->truncate(offset) : disk.remove_file(path));
+  }
+}
+
+std::string read_log(const log::Log& log) {
+  std::string bytes;
+  for (Lsn lsn = log.get_start_lsn(); lsn < log.get_end_lsn(); lsn = log.get_start_lsn() + bytes.size()) {
+    for (const log::Frame& frame : get_or_throw(log.read_frames(lsn, kMiB)))
+      bytes += frame.get_bytes().get_view();
+  }
+  return bytes;
+}
+
+}  // namespace
+
+void run_input(std::string_view input) {
+  static const OriginalLog original;
+  SimulatedFileSystem disk = original.disk;
+  // docs/log-format.md lists the losses at the end of the log that a node cannot detect by itself.
+  bool is_last_segment_edited = false;
+  for (ByteReader reader(input); !reader.get_remainder().empty();) {
+    const std::size_t index = reader.read_byte() % original.segments.size();
+    is_last_segment_edited |= index == original.segments.size() - 1;
+    apply_edit(disk, original.segments[index].path, reader);
+  }
+
+  auto log = open_log(disk);
+  const std::uint64_t start_offset = log->get_start_lsn().get_offset();
+  std::string bytes = read_log(*log);
+  SITELOG_CHECK(original.bytes.substr(start_offset).starts_with(bytes), "end_lsn={}", log->get_end_lsn());
+  SITELOG_CHECK(log->get_end_lsn() == Lsn{original.bytes.size()} || is_last_segment_edited ||
+                    log->get_open_report().has_lost_data(),
+                "the loss after end_lsn={} is not reported", log->get_end_lsn());
+
+  get_or_throw(log->acknowledge_data_loss());
+  bytes += append_frame(*log, 100);
+  log.reset();
+  log = open_log(disk);
+  SITELOG_CHECK(read_log(*log) == bytes && !log->get_open_report().has_lost_data(), "after the repair: {}",
+                log->get_open_report().detail);
+}
+
+std::vector<std::string> make_seed_inputs() {
+  using namespace std::string_literals;
+  return {"\0\0\x90\x20\3abc"s, "\1\1\x80\x10\2\2\x80\x08\1"s, "\2\3\xff\x30"s, "\1\4\0"s};
+}
+
+}  // namespace sitelog::fuzz

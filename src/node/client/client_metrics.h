@@ -3,6 +3,8 @@
 #include <array>
 #include <cstdint>
 
+#include "base/types.h"
+
 namespace sitelog::node {
 
 // Counters since the ClientService started, summed over its threads.
@@ -30,6 +32,9 @@ struct ClientMetrics {
   // Time from reading a write's request to releasing its confirmation. Buckets are not cumulative.
   std::array<std::uint64_t, kLatencyBoundsUs.size() + 1> commit_latency_counts{};
   std::uint64_t commit_latency_sum_us = 0;
+
+  void add_confirmed_write(Duration latency);
+  ClientMetrics& operator+=(const ClientMetrics& other);
 };
 
 }  // namespace sitelog::node

@@ -2,7 +2,6 @@
 
 #include <asio/io_context.hpp>
 #include <cstdint>
-#include <functional>
 #include <memory>
 
 #include "config/config.h"
@@ -15,8 +14,7 @@ class Log;
 
 namespace sitelog::store {
 class Database;
-class Transaction;
-}  // namespace sitelog::store
+}
 
 namespace sitelog::node {
 
@@ -56,9 +54,9 @@ class ClientService {
   // It costs a few atomic loads unless a request waits.
   void notify_visible_lsn();
 
-  // Queues `body` as one transaction that no client waits for. It is dropped if this node is not the primary
-  // or refuses writes when its turn comes.
-  void submit_internal_transaction(std::function<void(store::Transaction&)> body);
+  // Logs that the payloads below `lsn` have expired. Best effort: nothing is logged unless this node is the
+  // primary and accepts writes when the transaction's turn comes, so call it periodically.
+  void expire_payloads(Lsn lsn);
 
   // Any thread.
   ClientMetrics get_metrics() const;

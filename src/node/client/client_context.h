@@ -1,0 +1,29 @@
+#pragma once
+
+#include <asio/thread_pool.hpp>
+
+#include "config/config.h"
+#include "net/authenticator.h"
+#include "node/client/connection_registry.h"
+#include "node/client/published_state.h"
+#include "node/client/reader.h"
+#include "store/database.h"
+
+namespace sitelog::node {
+
+// What all I/O threads share. Every member is immutable or thread-safe.
+struct ClientContext {
+  const config::Config& config;
+  const config::NodeConfig& node;
+  const net::Authenticator& authenticator;
+  const store::Database& database;
+  const PublishedState& published_state;
+  const Reader& reader;
+  ConnectionRegistry& connections;
+  // Separate pools, so that scans and log reads cannot delay writes.
+  asio::thread_pool& prefetch_pool;
+  asio::thread_pool& read_pool;
+  TimePoint start_time;
+};
+
+}  // namespace sitelog::node

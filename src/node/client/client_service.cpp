@@ -1,0 +1,120 @@
+#include "node/client/client_service.h"
+
+#include <pthread.h>
+
+#include "node/client/executor.h"
+#include "node/client/io_thread.h"
+#include "node/client/listener.h"
+
+namespace sitelog::node {
+namespace {
+
+// Workers mostly wait for the disk, so these are queue depths rather than core counts.
+constexpr std::size_t kPrefetchThreadCount = 32;
+constexpr std::size_t kReadThreadCount = 16;
+constexpr Duration kScanExpiryInterval = std::chrono::seconds(5);
+
+std::vector<std::unique_ptr<IoThread>> start_io_threads(const ClientContext& context, Executor& executor) {
+  std::vector<std::unique_ptr<IoThread>> io_threads;
+  for (std::uint32_t index = 0; index < context.config.clients.io_thread_count; ++index) {
+    io_threads.push_back(std::make_unique<IoThread>(index, context, executor));
+  }
+  return io_threads;
+}
+
+}  // namespace
+
+struct ClientService::Components {
+  Components(const config::Config& config, const config::NodeConfig& node, asio::io_context& core_context,
+             store::Database& database, log::Log& log, PrimaryPort& primary_port)
+      : authenticator(get_or_throw(net::Authenticator::load(config.users))),
+        reader(database, log, published_state, scan_cursors),
+        context{config, node,        authenticator, database,  published_state,
+                reader, connections, prefetch_pool, read_pool, std::chrono::steady_clock::now()},
+        executor(std::make_shared<Executor>(
+            Executor::Dependencies{core_context, prefetch_pool, database, primary_port, published_state,
+                                   config.timeouts.commit_timeout, config.clients.io_thread_count,
+                                   [this](std::size_t index, std::vector<Request*>& requests) {
+                                     io_threads[index]->return_requests(requests);
+                                   },
+                                   [this] {
+                                     for (const auto& io_thread : io_threads)
+                                       io_thread->notify_barrier_completed();
+                                   }})),
+        io_threads(start_io_threads(context, *executor)),
+        listener(listener_context, context, io_threads),
+        listener_thread([this] {
+          pthread_setname_np(pthread_self(), "client-accept");
+          while (!listener_context.stopped()) {
+            listener_context.run_for(kScanExpiryInterval);
+            scan_cursors.expire_scans(std::chrono::steady_clock::now());
+          }
+        }) {}
+
+  // Every thread stops before anything is destroyed, because each refers to requests that the sessions own.
+  ~Components() {
+    listener_context.stop();
+    listener_thread.join();
+    for (const auto& io_thread : io_threads) io_thread->stop();
+    for (asio::thread_pool* pool : {&prefetch_pool, &read_pool}) {
+      pool->stop();
+      pool->join();
+    }
+  }
+
+  const net::Authenticator authenticator;
+  PublishedState published_state;
+  ScanCursors scan_cursors;
+  ConnectionRegistry connections;
+  const Reader reader;
+  asio::thread_pool prefetch_pool{kPrefetchThreadCount};
+  asio::thread_pool read_pool{kReadThreadCount};
+  const ClientContext context;
+  const std::shared_ptr<Executor> executor;
+  const std::vector<std::unique_ptr<IoThread>> io_threads;
+  asio::io_context listener_context;
+  Listener listener;
+  std::thread listener_thread;
+};
+
+ClientService::ClientService(const config::Config& config, const config::NodeConfig& node,
+                             asio::io_context& core_context, store::Database& database, log::Log& log,
+                             PrimaryPort& primary_port)
+    : components_(std::make_unique<Components>(config, node, core_context, database, log, primary_port)) {}
+
+ClientService::~ClientService() = default;
+
+void ClientService::set_serving_state(std::shared_ptr<const protocol::ServingState> state) {
+  components_->executor->set_serving_state(std::move(state));
+  for (const auto& io_thread : components_->io_threads) io_thread->notify_state_changed();
+}
+
+void ClientService::set_commit_progress(protocol::CommitProgress progress) {
+  components_->executor->set_confirmed_lsn(progress.confirmed_lsn);
+  notify_visible_lsn();
+}
+
+void ClientService::complete_barrier(std::uint64_t sequence) {
+  components_->executor->complete_barrier(sequence);
+}
+
+void ClientService::resume_writes() { components_->executor->schedule_run(); }
+
+void ClientService::notify_visible_lsn() {
+  // Either a waiter that has just registered sees the caller's progress, or this call sees the waiter.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  const Lsn visible_lsn = components_->context.database.get_visible_lsn();
+  for (const auto& io_thread : components_->io_threads) io_thread->notify_visible_lsn(visible_lsn);
+  components_->executor->notify_tail_space();
+}
+
+void ClientService::expire_payloads(Lsn lsn) { components_->executor->expire_payloads(lsn); }
+
+ClientMetrics ClientService::get_metrics() const {
+  ClientMetrics metrics;
+  components_->listener.add_metrics(metrics);
+  for (const auto& io_thread : components_->io_threads) io_thread->add_metrics(metrics);
+  return metrics;
+}
+
+}  // namespace sitelog::node

@@ -1,0 +1,91 @@
+#include "node/client/connection.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+
+namespace sitelog::node {
+namespace {
+
+constexpr std::size_t kMaxIdleBufferBytes = 2 * kKiB;
+
+void clear_buffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kMaxIdleBufferBytes) buffer.shrink_to_fit();
+}
+
+}  // namespace
+
+std::span<char> Connection::receive_input(std::span<char, kScratchBytes> scratch, bool should_read) {
+  if (!should_read) return input_;
+  if (input_.size() + kReadBytes > scratch.size()) {
+    input_.append(scratch.data(), read_socket(scratch));
+    return input_;
+  }
+  const std::size_t old_byte_count = input_.size();
+  std::ranges::copy(input_, scratch.begin());
+  input_.clear();
+  return scratch.first(old_byte_count + read_socket(scratch.subspan(old_byte_count, kReadBytes)));
+}
+
+void Connection::keep_input(std::span<char> rest) {
+  if (rest.empty()) {
+    clear_buffer(input_);
+  } else if (rest.size() != input_.size()) {  // Otherwise it is all of input_, which is empty after a copy.
+    std::string(rest.data(), rest.size()).swap(input_);
+  }
+}
+
+std::size_t Connection::read_socket(std::span<char> buffer) {
+  asio::error_code error;
+  if (!is_handshake_done_) {
+    stream_.continue_handshake(error);
+    is_handshake_done_ = !error;
+  }
+  const std::size_t byte_count =
+      error ? 0 : stream_.read_some(asio::buffer(buffer.data(), buffer.size()), error);
+  can_read_buffered_input_ = byte_count > 0 && stream_.has_buffered_input();
+  if (error == asio::error::eof) {
+    is_input_ended_ = true;
+  } else if (error && error != asio::error::would_block) {
+    is_broken_ = true;
+  }
+  return byte_count;
+}
+
+void Connection::send_output() {
+  if (get_unsent_bytes() == 0 || is_broken_) return;
+  asio::error_code error;
+  sent_byte_count_ += stream_.write_some(asio::const_buffer(asio::buffer(output_) + sent_byte_count_), error);
+  is_broken_ = error && error != asio::error::would_block;
+  if (get_unsent_bytes() == 0) {
+    clear_buffer(output_);
+    sent_byte_count_ = 0;
+  } else if (sent_byte_count_ > output_.size() / 2) {
+    output_.erase(0, std::exchange(sent_byte_count_, 0));
+  }
+}
+
+void Connection::shut_down_output() {
+  asio::error_code error;
+  stream_.get_socket().shutdown(net::Stream::Socket::shutdown_send, error);
+  is_broken_ |= static_cast<bool>(error);
+}
+
+void Connection::close() {
+  stream_.close();
+  is_broken_ = true;
+  clear_buffer(input_);
+  clear_buffer(output_);
+  sent_byte_count_ = 0;
+}
+
+std::uint32_t Connection::get_awaited_events(bool should_read) const {
+  std::uint32_t events = 0;
+  if (get_unsent_bytes() > 0) events |= EPOLLOUT;
+  if (should_read)
+    events |= stream_.get_read_wait_type() == net::Stream::Socket::wait_read ? EPOLLIN : EPOLLOUT;
+  return events;
+}
+
+}  // namespace sitelog::node

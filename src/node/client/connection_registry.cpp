@@ -1,0 +1,35 @@
+#include "node/client/connection_registry.h"
+
+namespace sitelog::node {
+
+std::string format_connection_info(const ConnectionInfo& info) {
+  const auto age =
+      std::chrono::floor<std::chrono::seconds>(std::chrono::steady_clock::now() - info.accept_time);
+  return fmt::format("id={} addr={} name={} age={} db=0 user={} lib-name={} lib-ver={}\n", info.id,
+                     info.address, info.name, age.count(), info.user, info.library_name,
+                     info.library_version);
+}
+
+void ConnectionRegistry::put_connection(const ConnectionInfo& info) {
+  const std::scoped_lock lock(mutex_);
+  connections_[info.id] = info;
+}
+
+void ConnectionRegistry::remove_connection(std::uint64_t id) {
+  const std::scoped_lock lock(mutex_);
+  connections_.erase(id);
+}
+
+std::size_t ConnectionRegistry::get_connection_count() const {
+  const std::scoped_lock lock(mutex_);
+  return connections_.size();
+}
+
+std::string ConnectionRegistry::format_connections() const {
+  const std::scoped_lock lock(mutex_);
+  std::string lines;
+  for (const auto& [id, info] : connections_) lines += format_connection_info(info);
+  return lines;
+}
+
+}  // namespace sitelog::node

@@ -1,0 +1,23 @@
+#include "node/client/error_lines.h"
+
+#include "node/client/limits.h"
+
+namespace sitelog::node {
+
+std::string format_read_only_error(const protocol::ServingState& state) {
+  if (state.primary_client_address.empty()) return "READONLY this node is not the primary";
+  return "READONLY this node is not the primary; the primary is " + state.primary_client_address;
+}
+
+std::string format_load_error(const Result<store::LoadStatus>& status) {
+  if (!status) return "ERR cannot read the database: " + status.error().message;
+  return fmt::format("ERR the values of the request's keys exceed the limit of {} bytes",
+                     store::ReadSet::kMaxValueByteCount);
+}
+
+std::string format_reply_limit_error() {
+  return fmt::format("ERR the reply exceeds the limit of {} bytes; the request had no effect",
+                     kMaxReplyBytes);
+}
+
+}  // namespace sitelog::node

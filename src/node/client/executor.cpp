@@ -1,0 +1,330 @@
+#include "node/client/executor.h"
+
+#include <asio/post.hpp>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "node/client/error_lines.h"
+#include "node/client/limits.h"
+
+namespace sitelog::node {
+namespace {
+
+using Outcome = Request::Outcome;
+
+// One handler seals at most one frame, so that acknowledgements are processed between frames.
+constexpr std::uint64_t kFullFrameBytes = 256 * kKiB;
+constexpr std::size_t kMaxBatchRequestCount = 2048;
+// Further reads share the barrier that starts when one of these completes.
+constexpr std::size_t kMaxStartedBarrierCount = 16;
+constexpr Duration kTimeoutCheckInterval = std::chrono::milliseconds(50);
+// Another core wrote the queued requests, so they are loaded into this core's cache in two stages.
+constexpr std::size_t kRequestPrefetchDistance = 8;
+constexpr std::size_t kKeyPrefetchDistance = 4;
+
+void prefetch_memory(const Request& request) {
+  constexpr std::size_t kCacheLineBytes = 64;
+  for (std::size_t offset = 0; offset < sizeof(Request); offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&request) + offset);
+  }
+}
+
+}  // namespace
+
+Executor::Executor(Dependencies dependencies)
+    : dependencies_(std::move(dependencies)),
+      transaction_(dependencies_.database),
+      returned_requests_(dependencies_.io_thread_count),
+      timeout_timer_(dependencies_.core_context) {}
+
+void Executor::submit_requests(std::vector<Request*>& requests) {
+  if (inbox_.push_items(requests)) schedule_run();
+}
+
+void Executor::request_barrier(std::uint64_t ticket) {
+  std::uint64_t requested_ticket = requested_ticket_;
+  while (requested_ticket < ticket) {
+    if (requested_ticket_.compare_exchange_weak(requested_ticket, ticket)) return schedule_run();
+  }
+}
+
+void Executor::notify_tail_space() {
+  if (is_waiting_for_tail_ && is_waiting_for_tail_.exchange(false)) schedule_run();
+}
+
+void Executor::schedule_run() {
+  if (is_run_scheduled_.exchange(true)) return;
+  asio::post(dependencies_.core_context, [weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock()) self->run();
+  });
+}
+
+void Executor::set_serving_state(std::shared_ptr<const protocol::ServingState> state) {
+  const bool is_demotion = state_->is_primary && (!state->is_primary || state->history.get_last_epoch() !=
+                                                                            state_->history.get_last_epoch());
+  state_ = std::move(state);
+  dependencies_.published_state.publish_state(state_, is_demotion);
+  if (is_demotion) {
+    reply_gate_.end_epoch([this](Request* request) {
+      refuse_request(*request, Outcome::kUnknown,
+                     "UNKNOWN this node stopped being the primary before the write was confirmed");
+    });
+    refuse_queued_requests(TimePoint::max(), Outcome::kReadOnly, format_read_only_error(*state_));
+    flush_returned_requests();
+    payload_expiry_.reset();
+    started_barriers_.clear();
+    completed_sequence_ = 0;
+    started_ticket_ = dependencies_.published_state.get_completed_ticket();
+  }
+  schedule_run();
+}
+
+void Executor::set_confirmed_lsn(std::optional<Lsn> confirmed_lsn) {
+  if (!state_->is_primary) return;
+  reply_gate_.set_confirmed_lsn(confirmed_lsn);
+  release_replies();
+}
+
+void Executor::complete_barrier(std::uint64_t sequence) {
+  if (!state_->is_primary) return;
+  completed_sequence_ = std::max(completed_sequence_, sequence);
+  while (!started_barriers_.empty() && started_barriers_.front().sequence <= sequence) {
+    dependencies_.published_state.complete_ticket(started_barriers_.front().ticket);
+    reply_gate_.complete_barrier(started_barriers_.front().ticket);
+    started_barriers_.pop_front();
+  }
+  dependencies_.on_barrier_completed();
+  release_replies();
+  if (requested_ticket_ > started_ticket_) schedule_run();
+}
+
+void Executor::expire_payloads(Lsn lsn) {
+  auto keys = std::make_shared<store::ReadSet>();
+  keys->add_key(store::kPayloadExpiryKey);
+  prefetch_on_worker(std::move(keys), [lsn](Executor& self, auto loaded_keys, const auto& status) {
+    if (status && self.state_->is_primary) self.payload_expiry_ = {std::move(loaded_keys), lsn};
+  });
+}
+
+void Executor::run() {
+  is_run_scheduled_ = false;
+  now_ = std::chrono::steady_clock::now();
+  inbox_.take_items(received_requests_);
+  queue_.insert(queue_.end(), received_requests_.begin(), received_requests_.end());
+  if (!state_->is_primary && !queue_.empty()) {
+    refuse_queued_requests(TimePoint::max(), Outcome::kReadOnly, format_read_only_error(*state_));
+  }
+  refuse_queued_requests(now_ - kMaxQueueDelay, Outcome::kBusy, kQueueDelayError);
+  if (!queue_.empty() || payload_expiry_) execute_batch();
+  start_requested_barrier();
+  release_replies();
+  start_timeout_timer();
+}
+
+void Executor::start_requested_barrier() {
+  if (!state_->is_primary || requested_ticket_ <= started_ticket_) return;
+  if (started_barriers_.size() >= kMaxStartedBarrierCount) return;
+  const std::uint64_t ticket = started_ticket_ = dependencies_.published_state.claim_ticket();
+  const std::uint64_t sequence = dependencies_.port.start_barrier();
+  // The port may have ended the epoch, which resets started_ticket_, or completed the barrier already.
+  if (started_ticket_ != ticket) return;
+  started_barriers_.push_back({sequence, ticket});
+  if (sequence <= completed_sequence_) complete_barrier(sequence);
+}
+
+// Returns 0 if the queue must wait; whatever it waits for then schedules a run.
+std::uint64_t Executor::get_batch_budget() {
+  if (pending_prefetch_id_ != 0) return 0;
+  if (!state_->write_refusal.empty()) return kFullFrameBytes;  // Nothing will be logged.
+  if (dependencies_.database.is_tail_full()) {
+    is_waiting_for_tail_ = true;
+    std::atomic_thread_fence(std::memory_order_seq_cst);  // Pairs with ClientService::notify_visible_lsn.
+    if (dependencies_.database.is_tail_full()) return 0;
+  }
+  return std::min(kFullFrameBytes, dependencies_.port.get_write_budget());
+}
+
+void Executor::execute_batch() {
+  const std::uint64_t budget = get_batch_budget();
+  if (budget == 0) return;
+  if (payload_expiry_) execute_payload_expiry();
+  for (std::size_t count = 0; count < kMaxBatchRequestCount && !queue_.empty(); ++count) {
+    if (frame_builder_.is_open() && frame_builder_.get_byte_count() >= budget) break;
+    if (queue_.size() > kRequestPrefetchDistance) prefetch_memory(*queue_[kRequestPrefetchDistance]);
+    if (queue_.size() > kKeyPrefetchDistance) {
+      const Request& next = *queue_[kKeyPrefetchDistance];
+      transaction_.hint_keys(*next.keys, next.first_key_index, next.key_count);
+    }
+    if (!execute_request(*queue_.front())) break;
+    queue_.pop_front();
+  }
+  if (frame_builder_.is_open()) seal_frame();
+  if (!queue_.empty()) schedule_run();
+}
+
+void Executor::execute_payload_expiry() {
+  const PayloadExpiry expiry = *std::exchange(payload_expiry_, std::nullopt);
+  if (state_->write_refusal.empty() && transaction_.expire_payloads(*expiry.keys, 0, expiry.lsn) &&
+      transaction_.has_writes()) {
+    const Result<Position> position = commit_transaction();
+    SITELOG_CHECK(position.has_value(), "payload expiry failed: {}", position.error().message);
+  }
+  transaction_.abort();
+}
+
+bool Executor::execute_request(Request& request) {
+  if (held_reply_bytes_ > kMaxHeldReplyBytes) {
+    refuse_request(request, Outcome::kBusy, "BUSY too many reply bytes are waiting for a commit");
+    return true;
+  }
+  std::optional<RunSummary> summary = run_request(request, transaction_);
+  while (!summary) {
+    transaction_.abort();
+    if (!repeat_prefetch(request)) return false;
+    summary = run_request(request, transaction_);
+  }
+
+  if (summary->reply_bytes > kMaxReplyBytes) {
+    refuse_request(request, Outcome::kFailed, format_reply_limit_error());
+  } else if (!transaction_.has_writes() || !state_->write_refusal.empty()) {
+    finish_without_record(request, *summary);
+  } else if (const Result<Position> position = commit_transaction()) {
+    request.position = *position;
+    request.is_logged = true;
+    hold_reply(request, {.lsn = position->lsn}, summary->reply_bytes);
+    return true;
+  } else {
+    refuse_request(request, Outcome::kFailed, "ERR " + position.error().message);
+  }
+  transaction_.abort();
+  return true;
+}
+
+void Executor::finish_without_record(Request& request, const RunSummary& summary) {
+  request.position = transaction_.get_dependency();
+  ReleaseCondition condition{.lsn = request.position.lsn};
+  if (state_->write_refusal.empty()) {
+    if (summary.has_mutable_reply) {
+      condition.barrier_sequence = dependencies_.published_state.get_next_ticket();
+      request_barrier(condition.barrier_sequence);
+    }
+  } else if (transaction_.has_writes() || summary.has_mutable_reply || !reply_gate_.is_met(condition)) {
+    // NOQUORUM would suggest that the id is unused, although its record may still be confirmed.
+    if (summary.has_retry) {
+      return refuse_request(
+          request, Outcome::kUnknown,
+          "UNKNOWN the id is in the log, but the commit rule cannot be met: " + state_->write_refusal);
+    }
+    return refuse_request(request, Outcome::kNoQuorum, "NOQUORUM " + state_->write_refusal);
+  }
+  hold_reply(request, condition, summary.reply_bytes);
+}
+
+// Returns false if a worker has to do it.
+bool Executor::repeat_prefetch(Request& request) {
+  auto keys = std::make_shared<store::ReadSet>();
+  request.add_keys(*keys);
+  request.keys = keys;
+  if (dependencies_.database.prefetch(*keys, store::IoMode::kNonBlocking) == store::LoadStatus::kLoaded) {
+    return true;
+  }
+  // The worker gets a copy, because the request may be refused and destroyed before the worker finishes.
+  const std::uint64_t prefetch_id = pending_prefetch_id_ = ++last_prefetch_id_;
+  prefetch_on_worker(std::make_shared<store::ReadSet>(*keys),
+                     [prefetch_id](Executor& self, auto loaded_keys, const auto& status) {
+                       if (self.pending_prefetch_id_ != prefetch_id) return;
+                       self.pending_prefetch_id_ = 0;
+                       Request& head = *self.queue_.front();
+                       head.keys = std::move(loaded_keys);
+                       if (status == store::LoadStatus::kLoaded) return;
+                       self.refuse_request(head, Outcome::kFailed, format_load_error(status));
+                       self.queue_.pop_front();
+                     });
+  return false;
+}
+
+void Executor::prefetch_on_worker(std::shared_ptr<store::ReadSet> keys, PrefetchHandler on_loaded) {
+  // ClientService joins the pool before it destroys the executor.
+  asio::post(dependencies_.prefetch_pool, [this, keys, on_loaded, weak_self = weak_from_this()] {
+    auto status = dependencies_.database.prefetch(*keys, store::IoMode::kBlocking);
+    asio::post(dependencies_.core_context, [weak_self, keys, on_loaded, status] {
+      const auto self = weak_self.lock();
+      if (!self) return;
+      on_loaded(*self, keys, status);
+      self->run();
+    });
+  });
+}
+
+Result<Position> Executor::commit_transaction() {
+  if (!frame_builder_.is_open()) {
+    frame_header_ = dependencies_.port.make_frame_header();
+    frame_builder_.start_frame(frame_header_.lsn, frame_header_.acked_lsns.size());
+  }
+  return transaction_.commit(frame_builder_);
+}
+
+void Executor::seal_frame() {
+  const bool has_records = frame_builder_.get_record_count() > 0;
+  log::Frame frame = frame_builder_.seal(frame_header_);
+  if (!has_records) return;  // Its only transaction exceeded a limit.
+  dependencies_.database.finish_frame(frame);
+  dependencies_.port.append_frame(std::move(frame));
+}
+
+void Executor::hold_reply(Request& request, ReleaseCondition condition, std::size_t reply_bytes) {
+  request.held_reply_bytes = reply_bytes;
+  held_reply_bytes_ += reply_bytes;
+  reply_gate_.hold_reply(&request, condition, now_ + dependencies_.commit_timeout);
+}
+
+void Executor::release_replies() {
+  reply_gate_.release_replies([this](Request* request) { return_request(*request); });
+  flush_returned_requests();
+}
+
+void Executor::refuse_request(Request& request, Outcome outcome, std::string_view error_line) {
+  request.refuse(outcome, error_line);
+  return_request(request);
+}
+
+void Executor::refuse_queued_requests(TimePoint max_queue_time, Outcome outcome,
+                                      std::string_view error_line) {
+  while (!queue_.empty() && queue_.front()->queue_time <= max_queue_time) {
+    refuse_request(*queue_.front(), outcome, error_line);
+    queue_.pop_front();
+    pending_prefetch_id_ = 0;
+  }
+}
+
+void Executor::return_request(Request& request) {
+  held_reply_bytes_ -= request.held_reply_bytes;
+  returned_requests_[request.thread_index].push_back(&request);
+}
+
+void Executor::flush_returned_requests() {
+  for (std::size_t thread_index = 0; thread_index < returned_requests_.size(); ++thread_index) {
+    std::vector<Request*>& requests = returned_requests_[thread_index];
+    if (!requests.empty()) dependencies_.return_requests(thread_index, requests);
+  }
+}
+
+// The timer only produces errors, and runs only while a request waits.
+void Executor::start_timeout_timer() {
+  if (is_timer_running_ || (queue_.empty() && reply_gate_.is_empty())) return;
+  is_timer_running_ = true;
+  timeout_timer_.expires_after(kTimeoutCheckInterval);
+  timeout_timer_.async_wait([weak_self = weak_from_this()](const asio::error_code&) {
+    const auto self = weak_self.lock();
+    if (!self) return;
+    self->is_timer_running_ = false;
+    self->reply_gate_.expire_replies(std::chrono::steady_clock::now(), [&](Request* request) {
+      self->refuse_request(*request, Outcome::kUnknown,
+                           fmt::format("UNKNOWN the write was not confirmed within commit_timeout ({})",
+                                       format_duration(self->dependencies_.commit_timeout)));
+    });
+    self->run();
+  });
+}
+
+}  // namespace sitelog::node

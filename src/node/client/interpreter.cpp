@@ -1,0 +1,320 @@
+#include "node/client/interpreter.h"
+
+#include <algorithm>
+
+#include "node/client/error_lines.h"
+#include "node/client/limits.h"
+#include "resp/text.h"
+
+namespace sitelog::node {
+namespace {
+
+using CommandKind = SessionCommand::Kind;
+using Outcome = Request::Outcome;
+using Output = Interpreter::Output;
+
+constexpr std::size_t kDefaultLogReadCount = 100;
+constexpr std::int64_t kMaxBlockMs = 365LL * 24 * 3600 * 1000;  // Also the meaning of BLOCK 0.
+// The memory of a key beyond its name: its view in the command and its slot in a ReadSet.
+constexpr std::size_t kKeyOverheadBytes = 128;
+
+Output answer_error(std::string& reply, std::string_view error_line, Outcome outcome = Outcome::kFailed) {
+  resp::Writer(reply).write_error(error_line);
+  return {.outcome = outcome};
+}
+
+Output answer_status(std::string& reply, std::string_view status) {
+  resp::Writer(reply).write_simple_string(status);
+  return {};
+}
+
+Output answer_malformed_position(std::string& reply, std::string_view text) {
+  return answer_error(reply, fmt::format("BADPOSITION {} is not <epoch>-<lsn>", resp::quote_text(text)));
+}
+
+std::size_t count_step_bytes(const Step& step) {
+  return sizeof(Step) + step.byte_count + step.command.get_key_count() * kKeyOverheadBytes;
+}
+
+// Copies the arguments out of the input buffer, which the next read overwrites.
+Result<> parse_step(const ledger::CommandSpec& spec, resp::Arguments arguments, Step& step) {
+  for (const std::string_view argument : arguments) step.byte_count += argument.size();
+  step.bytes = std::make_unique_for_overwrite<char[]>(step.byte_count);
+  absl::InlinedVector<std::string_view, 8> copies;
+  char* next_byte = step.bytes.get();
+  for (const std::string_view argument : arguments) {
+    copies.emplace_back(next_byte, argument.size());
+    next_byte = std::ranges::copy(argument, next_byte).out;
+  }
+  Result<ledger::Command> command = ledger::parse_command(spec, copies);
+  if (!command) return tl::unexpected(std::move(command.error()));
+  step.command = std::move(*command);
+  return {};
+}
+
+Step make_constant_step(std::string_view reply) {
+  Step step{Step::Kind::kConstant, reply.size(), std::make_unique_for_overwrite<char[]>(reply.size())};
+  std::ranges::copy(reply, step.bytes.get());
+  return step;
+}
+
+Result<> parse_log_read_options(resp::Arguments options, ReadState::LogRead& log_read) {
+  for (; !options.empty(); options = options.subspan(2)) {
+    const bool is_count = resp::matches_keyword(options[0], "COUNT");
+    if (options.size() < 2 || (!is_count && !resp::matches_keyword(options[0], "BLOCK"))) {
+      return make_error("ERR expected LOG.READ position [COUNT n] [BLOCK ms], got {}",
+                        resp::quote_text(options[0]));
+    }
+    const std::int64_t minimum = is_count ? 1 : 0;
+    const std::optional<std::int64_t> number = resp::parse_integer(options[1]);
+    if (!number || *number < minimum) {
+      return make_error("ERR {} must be an integer of at least {}, got {}", is_count ? "COUNT" : "BLOCK",
+                        minimum, resp::quote_text(options[1]));
+    }
+    if (is_count) {
+      log_read.record_count = static_cast<std::size_t>(*number);
+    } else {
+      log_read.block_timeout =
+          std::chrono::milliseconds(*number == 0 ? kMaxBlockMs : std::min(*number, kMaxBlockMs));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Interpreter::Interpreter(const ClientContext& context, ConnectionInfo info)
+    : context_(context), settings_{std::move(info)} {
+  reset_settings(settings_, context_);
+}
+
+Interpreter::~Interpreter() { context_.connections.remove_connection(settings_.info.id); }
+
+Output Interpreter::interpret_command(const Input& input) {
+  const std::string_view name = input.arguments.front();
+  const ledger::CommandSpec* spec = ledger::find_command_spec(name);
+  if (spec != nullptr && settings_.role) return interpret_data_command(*spec, input);
+
+  const SessionCommand* command = find_session_command(name);
+  const bool is_public =
+      command != nullptr && (command->kind == CommandKind::kHandshake ||
+                             command->kind == CommandKind::kQuit || command->kind == CommandKind::kReset);
+  if (!settings_.role && !is_public) return reject_command(input.reply, "NOAUTH Authentication required.");
+  if (command == nullptr) return reject_command(input.reply, "ERR unknown command " + resp::quote_text(name));
+  if (!command->matches_arity(input.arguments.size())) {
+    return reject_command(
+        input.reply, fmt::format("ERR wrong number of arguments for {} command", resp::quote_text(name)));
+  }
+  return multi_ ? interpret_in_multi(*command, input) : interpret_session_command(*command, input);
+}
+
+Output Interpreter::reject_command(std::string& reply, std::string_view error_line) {
+  if (multi_) *multi_ = {.has_error = true};
+  return answer_error(reply, error_line);
+}
+
+Output Interpreter::interpret_data_command(const ledger::CommandSpec& spec, const Input& input) {
+  if (spec.is_write && settings_.role < config::Role::kWrite) {
+    return reject_command(
+        input.reply, fmt::format("NOPERM {} needs the write role, which user {} does not have", spec.name,
+                                 resp::quote_text(settings_.info.user)));
+  }
+  if (multi_) {
+    Step step;
+    const Result<> parsed = parse_step(spec, input.arguments, step);
+    return parsed ? queue_step(std::move(step), input) : reject_command(input.reply, parsed.error().message);
+  }
+  if (auto refusal = refuse_admission(spec.is_write, input)) return std::move(*refusal);
+  auto request = make_request(spec.is_write ? Request::Kind::kWrite : Request::Kind::kRead);
+  Step& step = request->steps.emplace_back();
+  if (const Result<> parsed = parse_step(spec, input.arguments, step); !parsed) {
+    return answer_error(input.reply, parsed.error().message);
+  }
+  request->byte_count += count_step_bytes(step) - sizeof(Step);
+  return {std::move(request)};
+}
+
+Output Interpreter::interpret_session_command(const SessionCommand& command, const Input& input) {
+  switch (command.kind) {
+    case CommandKind::kMulti:
+      multi_ = std::make_unique<Multi>();
+      return answer_status(input.reply, "OK");
+    case CommandKind::kExec:
+    case CommandKind::kDiscard:
+      return answer_error(input.reply, fmt::format("ERR {} without MULTI", command.name));
+    case CommandKind::kWatch:
+      return interpret_watch(input);
+    case CommandKind::kUnwatch:
+      take_watches();
+      return answer_status(input.reply, "OK");
+    case CommandKind::kReset:
+      multi_.reset();
+      take_watches();
+      reset_settings(settings_, context_);
+      return answer_status(input.reply, "RESET");
+    case CommandKind::kPosition:
+      return {make_request(Request::Kind::kPosition)};
+    case CommandKind::kAfter:
+      return interpret_after(input);
+    case CommandKind::kAccountScan:
+      return interpret_scan(store::KeySpace::kAccount, input);
+    case CommandKind::kScan:
+      return interpret_scan(store::KeySpace::kKeyValue, input);
+    case CommandKind::kLogRead:
+      return interpret_log_read(input);
+    default:
+      return run_connection_command(command, input);
+  }
+}
+
+Output Interpreter::interpret_in_multi(const SessionCommand& command, const Input& input) {
+  switch (command.kind) {
+    case CommandKind::kExec:
+      return interpret_exec(input);
+    case CommandKind::kDiscard:
+      multi_.reset();
+      take_watches();
+      return answer_status(input.reply, "OK");
+    case CommandKind::kMulti:
+      return answer_error(input.reply, "ERR MULTI calls can not be nested");
+    case CommandKind::kWatch:
+      return answer_error(input.reply, "ERR WATCH inside MULTI is not allowed");
+    case CommandKind::kQuit:
+    case CommandKind::kReset:
+      return interpret_session_command(command, input);
+    case CommandKind::kPosition:
+      return queue_step({Step::Kind::kPosition}, input);
+    case CommandKind::kUnwatch:
+      return queue_step(make_constant_step("+OK\r\n"), input);
+    case CommandKind::kQuery: {
+      std::string reply;
+      command.run({input.arguments, settings_, context_, input.state, reply});
+      return queue_step(make_constant_step(reply), input);
+    }
+    default:
+      return reject_command(input.reply, fmt::format("ERR {} is not allowed inside MULTI", command.name));
+  }
+}
+
+Output Interpreter::interpret_after(const Input& input) {
+  const std::optional<Position> position = parse_position(input.arguments[1]);
+  if (!position) return answer_malformed_position(input.reply, input.arguments[1]);
+  const Input inner{input.arguments.subspan(2), input.state, input.is_overloaded, input.reply};
+  const std::string_view name = inner.arguments.front();
+  const ledger::CommandSpec* spec = ledger::find_command_spec(name);
+  const SessionCommand* command = spec == nullptr ? find_session_command(name) : nullptr;
+  const bool is_read =
+      spec != nullptr ? !spec->is_write : command != nullptr && command->kind > CommandKind::kAfter;
+  if (!is_read)
+    return answer_error(input.reply, "ERR AFTER needs a read command, got " + resp::quote_text(name));
+  Output output = interpret_command(inner);
+  if (output.request) output.request->read->after_position = position;
+  return output;
+}
+
+Output Interpreter::interpret_scan(store::KeySpace space, const Input& input) {
+  if (auto refusal = refuse_admission(/*is_write=*/false, input)) return std::move(*refusal);
+  Result<ledger::ScanRequest> scan = ledger::parse_scan(space, input.arguments);
+  if (!scan) return answer_error(input.reply, scan.error().message);
+  auto request = make_request(Request::Kind::kScan);
+  request->byte_count += scan->pattern ? scan->pattern->size() : 0;
+  request->read->scan = std::move(*scan);
+  return {std::move(request)};
+}
+
+Output Interpreter::interpret_log_read(const Input& input) {
+  if (auto refusal = refuse_admission(/*is_write=*/false, input)) return std::move(*refusal);
+  const std::optional<Position> position = parse_position(input.arguments[1]);
+  if (!position) return answer_malformed_position(input.reply, input.arguments[1]);
+  ReadState::LogRead log_read{*position, kDefaultLogReadCount};
+  if (const Result<> parsed = parse_log_read_options(input.arguments.subspan(2), log_read); !parsed) {
+    return answer_error(input.reply, parsed.error().message);
+  }
+  auto request = make_request(Request::Kind::kLogRead);
+  request->read->log_read = log_read;
+  return {std::move(request)};
+}
+
+// Never refused for overload: a pipelined EXEC would then run without its guard.
+Output Interpreter::interpret_watch(const Input& input) {
+  const resp::Arguments keys = input.arguments.subspan(1);
+  std::size_t byte_count = 0;
+  for (const std::string_view key : keys) byte_count += key.size() + kKeyOverheadBytes;
+  const bool has_long_key =
+      std::ranges::any_of(keys, [](auto key) { return key.size() > store::kMaxKeyBytes; });
+  if (has_long_key || watched_bytes_ + byte_count > kMaxWatchedKeyBytes) {
+    return answer_error(input.reply, fmt::format("ERR WATCH is limited to {} bytes for a key and {} in all",
+                                                 store::kMaxKeyBytes, kMaxWatchedKeyBytes));
+  }
+  watches_.push_back(std::make_shared<Watch>(Watch{{keys.begin(), keys.end()}}));
+  watched_bytes_ += byte_count;
+  auto request = make_request(Request::Kind::kWatch);
+  request->watches = {watches_.back()};
+  request->byte_count += byte_count;
+  return {std::move(request)};
+}
+
+Output Interpreter::interpret_exec(const Input& input) {
+  const std::size_t byte_count = get_buffered_bytes();
+  const std::unique_ptr<Multi> multi = std::move(multi_);
+  auto watches = take_watches();
+  if (multi->has_error) {
+    return answer_error(input.reply, "EXECABORT Transaction discarded because of previous errors.");
+  }
+  const bool needs_executor = multi->has_write || !watches.empty();
+  if (auto refusal = refuse_admission(needs_executor, input)) return std::move(*refusal);
+  auto request = make_request(needs_executor ? Request::Kind::kWrite : Request::Kind::kRead);
+  request->is_exec = true;
+  request->steps = std::move(multi->steps);
+  request->watches = std::move(watches);
+  request->byte_count += byte_count;
+  return {std::move(request)};
+}
+
+Output Interpreter::run_connection_command(const SessionCommand& command, const Input& input) {
+  command.run({input.arguments, settings_, context_, input.state, input.reply});
+  return {};
+}
+
+Output Interpreter::queue_step(Step step, const Input& input) {
+  if (multi_->has_error) return answer_status(input.reply, "QUEUED");
+  multi_->byte_count += count_step_bytes(step);
+  if (multi_->byte_count > kMaxQueuedCommandBytes) {
+    return reject_command(
+        input.reply,
+        fmt::format("ERR the transaction exceeds the limit of {} bytes of memory", kMaxQueuedCommandBytes));
+  }
+  multi_->has_write |= step.command.is_write;
+  multi_->steps.push_back(std::move(step));
+  return answer_status(input.reply, "QUEUED");
+}
+
+std::optional<Output> Interpreter::refuse_admission(bool is_write, const Input& input) const {
+  if (is_write && !input.state.is_primary) {
+    return answer_error(input.reply, format_read_only_error(input.state), Outcome::kReadOnly);
+  }
+  if (input.is_overloaded) return answer_error(input.reply, kRequestMemoryError, Outcome::kBusy);
+  return std::nullopt;
+}
+
+std::unique_ptr<Request> Interpreter::make_request(Request::Kind kind) const {
+  auto request = std::make_unique_for_overwrite<Request>();
+  request->kind = kind;
+  request->stage = kind == Request::Kind::kPosition ? Request::Stage::kDone : Request::Stage::kQueued;
+  request->version = settings_.version;
+  request->byte_count = sizeof(Request);
+  if (kind == Request::Kind::kRead || kind == Request::Kind::kScan || kind == Request::Kind::kLogRead) {
+    request->read = std::make_unique<ReadState>();
+    request->read->allows_standby = settings_.allows_standby_reads;
+    request->read->barrier_ticket = context_.published_state.get_next_ticket();
+    request->byte_count += sizeof(ReadState);
+  }
+  return request;
+}
+
+std::vector<std::shared_ptr<Watch>> Interpreter::take_watches() {
+  watched_bytes_ = 0;
+  return std::exchange(watches_, {});
+}
+
+}  // namespace sitelog::node

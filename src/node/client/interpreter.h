@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "node/client/command_table.h"
+#include "node/client/request.h"
+
+namespace sitelog::node {
+
+// Turns one connection's commands into Requests, and keeps its settings, its MULTI queue and its watches.
+// Performs no I/O. Not thread-safe.
+class Interpreter {
+ public:
+  // The request may instead be answered at once: then `reply` has been extended and the result is null.
+  struct Input {
+    resp::Arguments arguments;
+    const protocol::ServingState& state;
+    bool is_overloaded = false;  // Refuses every request that needs memory.
+    std::string& reply;
+  };
+  struct Output {
+    std::unique_ptr<Request> request;
+    Request::Outcome outcome = Request::Outcome::kSucceeded;  // Of an immediate reply.
+  };
+
+  // Registers the connection until the interpreter is destroyed.
+  Interpreter(const ClientContext& context, ConnectionInfo info);
+  ~Interpreter();
+  Interpreter(const Interpreter&) = delete;
+  Interpreter& operator=(const Interpreter&) = delete;
+
+  Output interpret_command(const Input& input);
+
+  // Writes the error of a command that was not accepted. Inside MULTI, the EXEC will then fail.
+  Output reject_command(std::string& reply, std::string_view error_line);
+
+  const ConnectionSettings& get_settings() const { return settings_; }
+  std::size_t get_buffered_bytes() const { return (multi_ ? multi_->byte_count : 0) + watched_bytes_; }
+
+ private:
+  struct Multi {
+    absl::InlinedVector<Step, 1> steps;
+    std::size_t byte_count = 0;
+    bool has_write = false;
+    bool has_error = false;
+  };
+
+  Output interpret_data_command(const ledger::CommandSpec& spec, const Input& input);
+  Output interpret_session_command(const SessionCommand& command, const Input& input);
+  Output interpret_in_multi(const SessionCommand& command, const Input& input);
+  Output interpret_after(const Input& input);
+  Output interpret_scan(store::KeySpace space, const Input& input);
+  Output interpret_log_read(const Input& input);
+  Output interpret_watch(const Input& input);
+  Output interpret_exec(const Input& input);
+  Output run_connection_command(const SessionCommand& command, const Input& input);
+  Output queue_step(Step step, const Input& input);
+  // Returns the refusal, if a request of this kind cannot be admitted now.
+  std::optional<Output> refuse_admission(bool is_write, const Input& input) const;
+  std::unique_ptr<Request> make_request(Request::Kind kind) const;
+  std::vector<std::shared_ptr<Watch>> take_watches();
+
+  const ClientContext& context_;
+  ConnectionSettings settings_;
+  std::unique_ptr<Multi> multi_;
+  std::vector<std::shared_ptr<Watch>> watches_;
+  std::size_t watched_bytes_ = 0;
+};
+
+}  // namespace sitelog::node

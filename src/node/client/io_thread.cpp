@@ -1,0 +1,319 @@
+#include "node/client/io_thread.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/post.hpp>
+
+#include "node/client/executor.h"
+#include "node/client/limits.h"
+
+namespace sitelog::node {
+namespace {
+
+using Outcome = Request::Outcome;
+using Stage = Request::Stage;
+
+// A long pass prefetches and submits early, so that the executor works in parallel with it.
+constexpr std::size_t kFullBatchRequestCount = 128;
+constexpr std::size_t kMaxWorkerReplyBytes = 1 * kMiB;
+constexpr Duration kExpiryCheckInterval = std::chrono::milliseconds(500);
+
+// Runs `requests` in order until one is not done. Returns how many are.
+std::size_t run_blocking_reads(const Reader& reader, const std::vector<Request*>& requests,
+                               const StateSnapshot& state) {
+  std::size_t done_count = 0;
+  std::size_t reply_bytes = 0;
+  for (Request* request : requests) {
+    if (reader.attempt_read(*request, state, store::IoMode::kBlocking) != ReadStatus::kDone) break;
+    ++done_count;
+    for (const Step& step : request->steps) reply_bytes += step.reply.get_byte_count();
+    if (reply_bytes > kMaxWorkerReplyBytes) break;
+  }
+  return done_count;
+}
+
+}  // namespace
+
+IoThread::IoThread(std::uint32_t index, const ClientContext& context, Executor& executor)
+    : index_(index),
+      context_(context),
+      executor_(executor),
+      max_request_bytes_(kMaxTotalRequestBytes / context.config.clients.io_thread_count),
+      max_buffer_bytes_(std::max(kMaxTotalBufferBytes / context.config.clients.io_thread_count,
+                                 kMaxConnectionOutputBytes + 2 * kMaxReplyBytes)),
+      prefetcher_(context, {.on_prefetched =
+                                [this](Request& request) {
+                                  request.stage = request.keys ? Stage::kQueued : Stage::kDone;
+                                  schedule_session(*request.session);
+                                },
+                            .post_task = [this](std::function<void()> task) { post_task(std::move(task)); }}),
+      thread_([this](const std::stop_token& stop_token) {
+        pthread_setname_np(pthread_self(), "client-io");
+        const std::stop_callback wake_on_stop(stop_token, [this] { poller_.wake(); });
+        while (!stop_token.stop_requested()) run_pass();
+      }) {}
+
+void IoThread::stop() {
+  thread_.request_stop();
+  thread_.join();
+}
+
+void IoThread::add_connection(net::Stream stream, ConnectionInfo info) {
+  StateSnapshot state;
+  context_.published_state.refresh_snapshot(state);
+  post_task([this, shared_stream = std::make_shared<net::Stream>(std::move(stream)),
+             connection_info = std::move(info), demotion_count = state.demotion_count] {
+    auto owner = std::make_unique<Session>(*this, std::move(*shared_stream), connection_info, demotion_count);
+    Session& session = *owner;
+    session.bookkeeping.awaited_events = EPOLLIN;
+    if (!poller_.add_descriptor(session.get_descriptor(), EPOLLIN, &session)) return;
+    sessions_.emplace(&session, std::move(owner));
+    schedule_session(session);
+  });
+}
+
+void IoThread::return_requests(std::vector<Request*>& requests) {
+  if (returned_requests_.push_items(requests)) poller_.wake();
+}
+
+void IoThread::post_task(std::function<void()> task) {
+  std::vector<std::function<void()>> tasks;
+  tasks.push_back(std::move(task));
+  if (tasks_.push_items(tasks)) poller_.wake();
+}
+
+void IoThread::notify_barrier_completed() {
+  if (is_awaiting_barrier_) poller_.wake();
+}
+
+void IoThread::notify_visible_lsn(Lsn visible_lsn) {
+  if (visible_lsn.get_offset() >= awaited_offset_) poller_.wake();
+}
+
+void IoThread::add_metrics(ClientMetrics& total) const {
+  const std::scoped_lock lock(metrics_mutex_);
+  total += published_counters_;
+}
+
+void IoThread::prefetch_write(Request& request) {
+  request.stage = Stage::kPrefetching;
+  prefetcher_.add_request(request);
+}
+
+void IoThread::execute_write(Request& request) {
+  request.stage = Stage::kExecuting;
+  request.queue_time = now_;
+  write_batch_.push_back(&request);
+}
+
+void IoThread::read_on_worker(std::vector<Request*> requests) {
+  for (Request* request : requests) request->stage = Stage::kOnWorker;
+  asio::post(context_.read_pool, [this, reads = std::move(requests)]() mutable {
+    StateSnapshot state;
+    context_.published_state.refresh_snapshot(state);
+    const std::size_t done_count = run_blocking_reads(context_.reader, reads, state);
+    post_task([this, attempted_reads = std::move(reads), done_count] {
+      for (std::size_t index = 0; index < attempted_reads.size(); ++index) {
+        attempted_reads[index]->stage = index < done_count ? Stage::kDone : Stage::kQueued;
+      }
+      schedule_session(*attempted_reads.front()->session);
+    });
+  });
+}
+
+void IoThread::count_outcome(Outcome outcome) {
+  counters_.busy_count += outcome == Outcome::kBusy ? 1 : 0;
+  counters_.no_quorum_count += outcome == Outcome::kNoQuorum ? 1 : 0;
+  counters_.read_only_count += outcome == Outcome::kReadOnly ? 1 : 0;
+  counters_.unknown_count += outcome == Outcome::kUnknown ? 1 : 0;
+  counters_.redirect_count += outcome == Outcome::kRedirected ? 1 : 0;
+}
+
+void IoThread::count_reply(const Request& request) {
+  if (request.outcome != Outcome::kSucceeded) return count_outcome(request.outcome);
+  if (request.read) {
+    ++counters_.read_count;
+  } else if (request.kind == Request::Kind::kWrite || request.kind == Request::Kind::kLoadPayloads) {
+    counters_.add_confirmed_write(now_ - request.arrival_time);
+  }
+}
+
+void IoThread::run_pass() {
+  const std::span<const epoll_event> events = poller_.wait_for_events(publish_waits());
+  now_ = std::chrono::steady_clock::now();
+  receive_messages();
+  refresh_state();
+  if (state_.demotion_count != handled_demotion_count_) close_demoted_sessions();
+  for (const epoll_event& event : events) {
+    if (event.data.ptr != nullptr) handle_socket_event(*static_cast<Session*>(event.data.ptr), event.events);
+  }
+  prefetcher_.flush_batch(now_);
+  if (is_any_wait_over()) schedule_ready_reads();
+  close_expired_sessions();
+  process_scheduled_sessions();
+
+  counters_.cold_prefetch_count = prefetcher_.get_cold_request_count();
+  const std::scoped_lock lock(metrics_mutex_);
+  published_counters_ = counters_;
+}
+
+void IoThread::receive_messages() {
+  returned_requests_.take_items(received_requests_);
+  for (Request* request : received_requests_) {
+    request->stage = Stage::kDone;
+    if (request->has_missing_payload()) {
+      request->kind = Request::Kind::kLoadPayloads;
+      request->stage = Stage::kQueued;
+    }
+    schedule_session(*request->session);
+  }
+  tasks_.take_items(received_tasks_);
+  for (const auto& task : received_tasks_) task();
+  received_tasks_.clear();
+}
+
+void IoThread::handle_socket_event(Session& session, std::uint32_t events) {
+  // Both directions have ended, so no reply can be delivered.
+  if ((events & (EPOLLERR | EPOLLHUP)) != 0) session.close();
+  session.process_input();
+  update_memory_usage(session);
+  schedule_session(session);
+  if (prefetcher_.get_batch_size() >= kFullBatchRequestCount) {
+    prefetcher_.flush_batch(now_);
+    dispatch_scheduled_writes();
+  }
+}
+
+void IoThread::close_demoted_sessions() {
+  handled_demotion_count_ = state_.demotion_count;
+  for (const auto& [session, owner] : sessions_) {
+    if (session->get_demotion_count() >= handled_demotion_count_) continue;
+    session->start_closing();
+    schedule_session(*session);
+  }
+}
+
+void IoThread::schedule_session(Session& session) {
+  if (!std::exchange(session.bookkeeping.is_scheduled, true)) scheduled_sessions_.push_back(&session);
+}
+
+void IoThread::WaitSummary::add_read(const ReadState& read) {
+  deadline = std::min(deadline, read.wait->deadline);
+  visible_lsn = std::min(visible_lsn, read.wait->visible_lsn);
+  state_version = std::min(state_version, read.wait->state_version);
+  if (read.wait->is_for_barrier) barrier_ticket = std::min(barrier_ticket, read.barrier_ticket);
+}
+
+bool IoThread::is_any_wait_over() const {
+  return !waiting_sessions_.empty() &&
+         (now_ >= wait_summary_.deadline || state_.version > wait_summary_.state_version ||
+          context_.published_state.get_completed_ticket() >= wait_summary_.barrier_ticket ||
+          context_.database.get_visible_lsn() >= wait_summary_.visible_lsn);
+}
+
+void IoThread::schedule_ready_reads() {
+  wait_summary_ = {};
+  for (Session* session : waiting_sessions_) {
+    const ReadState& read = *session->get_waiting_read();
+    if (now_ >= read.wait->deadline || context_.reader.is_wait_over(read, state_)) {
+      schedule_session(*session);
+    } else {
+      wait_summary_.add_read(read);
+    }
+  }
+}
+
+TimePoint IoThread::publish_waits() {
+  if (waiting_sessions_.empty()) wait_summary_ = {};
+  const std::uint64_t awaited_offset = wait_summary_.visible_lsn.get_offset();
+  const bool is_awaiting_barrier = wait_summary_.barrier_ticket != WaitSummary{}.barrier_ticket;
+  if (awaited_offset != awaited_offset_ || is_awaiting_barrier != is_awaiting_barrier_) {
+    awaited_offset_ = awaited_offset;
+    is_awaiting_barrier_ = is_awaiting_barrier;
+    std::atomic_thread_fence(std::memory_order_seq_cst);  // Either the notifier or the check below sees it.
+  }
+  if (!scheduled_sessions_.empty() || is_any_wait_over()) return now_;
+  return std::min(wait_summary_.deadline,
+                  sessions_with_deadline_.empty() ? TimePoint::max() : next_expiry_check_time_);
+}
+
+void IoThread::close_expired_sessions() {
+  if (now_ < next_expiry_check_time_) return;
+  next_expiry_check_time_ = now_ + kExpiryCheckInterval;
+  for (Session* session : sessions_with_deadline_) {
+    if (now_ < session->get_deadline().value_or(TimePoint::max())) continue;
+    session->close();
+    schedule_session(*session);
+  }
+}
+
+void IoThread::dispatch_scheduled_writes() {
+  for (Session* session : scheduled_sessions_) session->dispatch_writes();
+  submit_batch();
+}
+
+void IoThread::process_scheduled_sessions() {
+  // The executor starts on the writes before this thread spends time on sending replies.
+  dispatch_scheduled_writes();
+  current_sessions_.swap(scheduled_sessions_);
+  for (Session* session : current_sessions_) {
+    session->process_output();
+    const bool has_pending_work = session->has_pending_work();
+    if (has_pending_work) session->process_input();
+    session->bookkeeping.is_scheduled = false;
+    if (has_pending_work) schedule_session(*session);
+    update_bookkeeping(*session);
+  }
+  current_sessions_.clear();
+  submit_batch();
+}
+
+// Destroys `session` if it is finished.
+void IoThread::update_bookkeeping(Session& session) {
+  Session::Bookkeeping& recorded = session.bookkeeping;
+  const auto update_membership = [&](absl::flat_hash_set<Session*>& set, bool& is_member,
+                                     bool should_be_member) {
+    if (std::exchange(is_member, should_be_member) == should_be_member) return;
+    should_be_member ? static_cast<void>(set.insert(&session)) : static_cast<void>(set.erase(&session));
+  };
+  const ReadState* waiting_read = session.get_waiting_read();
+  if (waiting_read != nullptr) wait_summary_.add_read(*waiting_read);
+  update_membership(waiting_sessions_, recorded.is_waiting, waiting_read != nullptr);
+  update_membership(sessions_with_deadline_, recorded.has_deadline, session.get_deadline().has_value());
+  update_memory_usage(session);
+
+  if (session.is_finished() && !recorded.is_scheduled) {
+    sessions_.erase(&session);
+  } else if (!session.is_closed() && session.get_awaited_events() != recorded.awaited_events) {
+    recorded.awaited_events = session.get_awaited_events();
+    poller_.set_events(session.get_descriptor(), recorded.awaited_events, &session);
+  }
+}
+
+void IoThread::update_memory_usage(Session& session) {
+  Session::Bookkeeping& recorded = session.bookkeeping;
+  request_bytes_ +=
+      session.get_request_bytes() - std::exchange(recorded.request_bytes, session.get_request_bytes());
+  buffer_bytes_ +=
+      session.get_buffer_bytes() - std::exchange(recorded.buffer_bytes, session.get_buffer_bytes());
+  if (buffer_bytes_ > max_buffer_bytes_) close_largest_session();
+}
+
+void IoThread::close_largest_session() {
+  Session& largest = *std::ranges::max_element(sessions_, {}, [](const auto& entry) {
+                        return entry.first->bookkeeping.buffer_bytes;
+                      })->first;
+  spdlog::warn("closing client {}: it holds {} bytes of buffers, and its thread's limit of {} is exceeded",
+               largest.get_info().address, largest.bookkeeping.buffer_bytes, max_buffer_bytes_);
+  largest.close();
+  schedule_session(largest);
+  update_memory_usage(largest);
+}
+
+void IoThread::submit_batch() {
+  if (!write_batch_.empty()) executor_.submit_requests(write_batch_);
+  if (barrier_ticket_ != 0) executor_.request_barrier(std::exchange(barrier_ticket_, 0));
+}
+
+}  // namespace sitelog::node

@@ -1,0 +1,46 @@
+// The bounds of the client path, and what happens at each. docs/clients.md lists them for users.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "base/types.h"
+#include "resp/request_parser.h"
+
+namespace sitelog::node {
+
+// A connection is not read while it has this much in requests without a reply, or in unsent replies. The
+// output limit is large because many clients send a whole pipeline before they read.
+inline constexpr std::size_t kMaxConnectionRequestBytes = 4 * kMiB;
+inline constexpr std::size_t kMaxConnectionOutputBytes = 64 * kMiB;
+
+// Requests without a reply, over all connections. Beyond this, data commands get BUSY.
+inline constexpr std::size_t kMaxTotalRequestBytes = 128 * kMiB;
+// Partial requests, queued MULTI commands, watched keys and unsent replies, over all connections. Beyond
+// this, the connection that holds the most is closed.
+inline constexpr std::size_t kMaxTotalBufferBytes = 512 * kMiB;
+// Old values that one I/O thread has prefetched for writes without a reply. Beyond this, writes get BUSY.
+inline constexpr std::size_t kMaxPrefetchedBytes = 128 * kMiB;
+// Replies that wait for a commit. Beyond this, writes get BUSY.
+inline constexpr std::size_t kMaxHeldReplyBytes = 128 * kMiB;
+// A write that has waited this long for its prefetch or for the executor gets BUSY.
+inline constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(500);
+
+// The memory of a MULTI's queued commands, which is several hundred bytes more than each command's text.
+inline constexpr std::size_t kMaxQueuedCommandBytes = 32 * kMiB;
+inline constexpr std::size_t kMaxWatchedKeyBytes = 4 * kMiB;
+inline constexpr std::size_t kMaxReplyBytes = 64 * kMiB;
+
+// Before authentication.
+inline constexpr resp::RequestLimits kUnauthenticatedLimits{.max_argument_bytes = 1 * kKiB,
+                                                            .max_request_bytes = 4 * kKiB,
+                                                            .max_argument_count = 16,
+                                                            .max_inline_bytes = 4 * kKiB};
+inline constexpr std::size_t kMaxUnauthenticatedOutputBytes = 16 * kKiB;
+inline constexpr unsigned kMaxAuthenticationFailureCount = 5;
+inline constexpr Duration kAuthenticationTimeout = std::chrono::seconds(10);
+
+// How long a closing connection may take to accept its last replies.
+inline constexpr Duration kCloseTimeout = std::chrono::seconds(10);
+
+}  // namespace sitelog::node

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
+#include <atomic>
+#include <memory>
+#include <span>
+
+#include "net/tls.h"
+#include "node/client/io_thread.h"
+
+namespace sitelog::node {
+
+// Accepts client connections on the thread that runs `io_context`, and gives them to the I/O threads in turn.
+// Destroy it only while `io_context` is not running.
+class Listener {
+ public:
+  // Throws if the address cannot be bound or the certificate cannot be loaded.
+  Listener(asio::io_context& io_context, const ClientContext& context,
+           std::span<const std::unique_ptr<IoThread>> io_threads);
+
+  void add_metrics(ClientMetrics& total) const;  // Any thread.
+
+ private:
+  void accept_connection();
+  void admit_connection(asio::ip::tcp::socket socket, IoThread& io_thread);
+
+  const ClientContext& context_;
+  const std::span<const std::unique_ptr<IoThread>> io_threads_;
+  const std::shared_ptr<net::TlsContext> tls_;
+  asio::ip::tcp::acceptor acceptor_;
+  asio::steady_timer retry_timer_;
+  std::atomic<std::uint64_t> accepted_count_ = 0;
+  std::atomic<std::uint64_t> rejected_count_ = 0;
+};
+
+}  // namespace sitelog::node

@@ -1,0 +1,73 @@
+#include "node/client/log_page.h"
+
+#include <algorithm>
+
+#include "ledger/change_feed.h"
+
+namespace sitelog::node {
+namespace {
+
+// A page ends with the first transaction that reaches this size.
+constexpr std::size_t kFullPageBytes = 4 * kMiB;
+constexpr std::size_t kReadChunkBytes = 256 * kKiB;
+
+tl::unexpected<Error> make_trimmed_error(const log::Log& log, Position start) {
+  return make_error("TRIMMED the log after position {} is gone; this node's log starts at LSN {}",
+                    format_position(start), log.get_start_lsn());
+}
+
+// The segment may have been trimmed during the read.
+tl::unexpected<Error> make_read_error(const log::Log& log, Position start, const Error& cause) {
+  if (start.lsn < log.get_start_lsn()) return make_trimmed_error(log, start);
+  return make_error("ERR cannot read the log: {}", cause.message);
+}
+
+bool is_transaction_boundary(const log::Frame& frame, Lsn lsn) {
+  return lsn == frame.get_lsn() || std::any_of(frame.begin(), frame.end(), [&](const log::Record& record) {
+           return record.end_lsn == lsn;
+         });
+}
+
+}  // namespace
+
+Result<LogPage> read_log_page(const log::Log& log, Position start, Lsn commit_lsn,
+                              std::size_t max_record_count, resp::Version version) {
+  LogPage page{.last_position = start};
+  if (start.lsn < log.get_start_lsn()) return make_trimmed_error(log, start);
+  if (start.lsn >= commit_lsn) return page;
+
+  // A consumer that keeps up resumes at a cached frame.
+  std::vector<log::Frame> frames = log.read_cached_frames(start.lsn, kReadChunkBytes);
+  if (frames.empty()) {
+    const Result<log::Frame> frame = log.find_frame(start.lsn);
+    if (!frame) return make_read_error(log, start, frame.error());
+    if (!is_transaction_boundary(*frame, start.lsn)) {
+      return make_error("BADPOSITION no transaction ends at position {}", format_position(start));
+    }
+    frames = {*frame};
+  }
+
+  resp::Writer writer(page.records, version);
+  while (true) {
+    for (const log::Frame& frame : frames) {
+      const log::FrameHeader header = frame.get_header();
+      for (const log::Record record : frame) {
+        if (record.end_lsn <= start.lsn) continue;
+        page.last_position = {header.epoch, record.end_lsn};
+        const Result<> written =
+            ledger::write_log_transaction(writer, record.bytes, page.last_position, header.unix_time_us);
+        if (!written) return tl::unexpected(written.error());
+        if (++page.record_count == max_record_count || page.records.size() >= kFullPageBytes) return page;
+      }
+      if (frame.get_end_lsn() >= commit_lsn) return page;
+    }
+    const Lsn next_lsn = frames.back().get_end_lsn();
+    auto next_frames =
+        log.read_frames(next_lsn, std::min<std::size_t>(kReadChunkBytes, commit_lsn - next_lsn));
+    if (!next_frames) return make_read_error(log, start, next_frames.error());
+    if (next_frames->empty()) return make_error("ERR the log ends at LSN {}, below {}", next_lsn, commit_lsn);
+    frames = std::move(*next_frames);
+  }
+}
+
+}  // namespace sitelog::node

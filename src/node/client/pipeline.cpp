@@ -1,0 +1,126 @@
+#include "node/client/pipeline.h"
+
+#include "node/client/io_thread.h"
+
+namespace sitelog::node {
+namespace {
+
+using Kind = Request::Kind;
+using Stage = Request::Stage;
+
+constexpr std::size_t kMaxWorkerReadCount = 64;
+
+}  // namespace
+
+void Pipeline::add_request(std::unique_ptr<Request> request, Session& session) {
+  request->session = &session;
+  request->thread_index = thread_.get_index();
+  request->arrival_time = thread_.get_time();
+  byte_count_ += request->byte_count;
+  Request& added = *requests_.emplace_back(std::move(request));
+  if (added.kind == Kind::kWrite) {
+    thread_.prefetch_write(added);
+  } else if (added.read && Reader::needs_barrier(added, *thread_.get_state().serving)) {
+    thread_.request_barrier(added.read->barrier_ticket);
+  }
+}
+
+void Pipeline::add_reply(std::string_view reply) {
+  if (requests_.empty() || requests_.back()->kind != Kind::kReply) {
+    requests_.emplace_back(std::make_unique<Request>())->byte_count = sizeof(Request);
+    byte_count_ += sizeof(Request);
+  }
+  requests_.back()->reply += reply;
+  requests_.back()->byte_count += reply.size();
+  byte_count_ += reply.size();
+}
+
+void Pipeline::advance(std::string& output, std::size_t max_output_size) {
+  while (!requests_.empty()) {
+    Request& request = *requests_.front();
+    if (request.stage != Stage::kDone) {
+      const bool is_runnable_read = request.stage == Stage::kQueued && request.kind != Kind::kWrite;
+      if (!is_runnable_read || output.size() > max_output_size || !run_first_read()) break;
+    }
+    position_ = std::max(position_, request.position);
+    request.write_reply(output, position_);
+    thread_.count_reply(request);
+    pop_request();
+  }
+  dispatch_writes();
+}
+
+void Pipeline::discard_requests() {
+  const auto is_unreferenced = [](Stage stage) { return stage == Stage::kQueued || stage == Stage::kDone; };
+  while (!requests_.empty() && is_unreferenced(requests_.front()->stage)) pop_request();
+}
+
+const ReadState* Pipeline::get_waiting_read() const {
+  if (requests_.empty() || requests_.front()->stage != Stage::kQueued) return nullptr;
+  const ReadState* read = requests_.front()->read.get();
+  return read != nullptr && read->wait ? read : nullptr;
+}
+
+bool Pipeline::run_first_read() {
+  Request& request = *requests_.front();
+  const Reader& reader = thread_.get_context().reader;
+  const StateSnapshot& state = thread_.get_state();
+  if (get_waiting_read() == nullptr || reader.is_wait_over(*request.read, state)) {
+    const ReadStatus status = reader.attempt_read(request, state, store::IoMode::kNonBlocking);
+    if (status == ReadStatus::kDone) return true;
+    if (status == ReadStatus::kWouldBlock) {
+      start_worker_reads();
+      return false;
+    }
+  }
+
+  ReadState& read = *request.read;
+  if (!read.first_wait_time) read.first_wait_time = thread_.get_time();
+  read.wait->deadline = compute_deadline(request);
+  if (thread_.get_time() < read.wait->deadline) {
+    if (read.wait->is_for_barrier) thread_.request_barrier(read.barrier_ticket);
+    return false;
+  }
+  if (!read.wait->is_for_new_records) last_timeout_time_ = thread_.get_time();
+  reader.expire_read(request, state);
+  return true;
+}
+
+// The time that a read spent behind earlier requests does not count, unless one of them timed out: otherwise
+// n pipelined reads on a stalled node would take n timeouts.
+TimePoint Pipeline::compute_deadline(const Request& request) const {
+  const ReadState& read = *request.read;
+  if (read.wait->is_for_new_records) {
+    return *read.first_wait_time + (can_block_ ? *read.log_read->block_timeout : Duration::zero());
+  }
+  const bool follows_timeout = request.arrival_time < last_timeout_time_;
+  return (follows_timeout ? request.arrival_time : *read.first_wait_time) +
+         thread_.get_context().config.timeouts.read_timeout;
+}
+
+// The reads that follow the first go along, so that a cold pipeline does not cost two wake-ups for each.
+void Pipeline::start_worker_reads() {
+  std::vector<Request*> reads{requests_.front().get()};
+  while (reads.size() < std::min(kMaxWorkerReadCount, requests_.size()) &&
+         requests_[reads.size()]->kind == Kind::kRead) {
+    reads.push_back(requests_[reads.size()].get());
+  }
+  thread_.read_on_worker(std::move(reads));
+}
+
+void Pipeline::dispatch_writes() {
+  for (; dispatched_count_ < requests_.size(); ++dispatched_count_) {
+    Request& request = *requests_[dispatched_count_];
+    if (request.stage == Stage::kDone) continue;
+    if (request.stage != Stage::kQueued || request.kind != Kind::kWrite) return;
+    thread_.execute_write(request);
+  }
+}
+
+void Pipeline::pop_request() {
+  byte_count_ -= requests_.front()->byte_count;
+  requests_.pop_front();
+  if (dispatched_count_ > 0) --dispatched_count_;
+}
+
+}  // namespace sitelog::node

@@ -1,0 +1,116 @@
+#include "node/client/prefetcher.h"
+
+#include <algorithm>
+#include <asio/post.hpp>
+
+#include "node/client/error_lines.h"
+#include "node/client/limits.h"
+
+namespace sitelog::node {
+namespace {
+
+// A job reads its keys one after another, so jobs stay small until all of them are running.
+constexpr std::size_t kMaxRunningJobCount = 16;
+constexpr std::size_t kMaxJobRequestCount = 32;
+// Smaller sets are covered by the bytes that each request is charged for its keys.
+constexpr std::size_t kMinTrackedBytes = 16 * kKiB;
+
+std::shared_ptr<store::ReadSet> collect_keys(const std::vector<Request*>& requests) {
+  auto keys = std::make_shared<store::ReadSet>();
+  for (Request* request : requests) request->add_keys(*keys);
+  return keys;
+}
+
+}  // namespace
+
+void Prefetcher::flush_batch(TimePoint now) {
+  if (batch_.empty()) return;
+  if (is_over_memory_limit()) {
+    for (Request* request : batch_) refuse_request(*request, Request::Outcome::kBusy, kRequestMemoryError);
+    return batch_.clear();
+  }
+  const std::shared_ptr<store::ReadSet> keys = collect_keys(batch_);
+  // After an error, a worker repeats the load and reports it.
+  const Result<store::LoadStatus> status = context_.database.prefetch(*keys, store::IoMode::kNonBlocking);
+  const std::shared_ptr<const store::ReadSet> loaded_keys = track_memory(keys);
+  for (Request* request : batch_) {
+    if (status == store::LoadStatus::kLoaded || (status && request->is_loaded(*keys))) {
+      request->keys = loaded_keys;
+      callbacks_.on_prefetched(*request);
+    } else {
+      request->queue_time = now;
+      cold_requests_.push_back(request);
+      ++cold_request_count_;
+    }
+  }
+  batch_.clear();
+  start_cold_jobs(now);
+}
+
+void Prefetcher::start_cold_jobs(TimePoint now) {
+  while (!cold_requests_.empty() &&
+         (now - cold_requests_.front()->queue_time > kMaxQueueDelay || is_over_memory_limit())) {
+    refuse_request(*cold_requests_.front(), Request::Outcome::kBusy, kQueueDelayError);
+    cold_requests_.pop_front();
+  }
+  while (!cold_requests_.empty() && running_job_count_ < kMaxRunningJobCount) {
+    std::size_t request_count =
+        std::clamp<std::size_t>(cold_requests_.size() / kMaxRunningJobCount, 1, kMaxJobRequestCount);
+    if (single_request_job_count_ > 0) {
+      --single_request_job_count_;
+      request_count = 1;
+    }
+    const auto end = cold_requests_.begin() + static_cast<std::ptrdiff_t>(request_count);
+    start_job({cold_requests_.begin(), end});
+    cold_requests_.erase(cold_requests_.begin(), end);
+  }
+}
+
+void Prefetcher::start_job(std::vector<Request*> requests) {
+  ++running_job_count_;
+  std::shared_ptr<store::ReadSet> keys = collect_keys(requests);
+  asio::post(context_.prefetch_pool, [this, job_requests = std::move(requests), keys]() mutable {
+    const Result<store::LoadStatus> status = context_.database.prefetch(*keys, store::IoMode::kBlocking);
+    callbacks_.post_task([this, loaded_requests = std::move(job_requests), keys, status] {
+      finish_job(loaded_requests, keys, status);
+    });
+  });
+}
+
+void Prefetcher::finish_job(const std::vector<Request*>& requests,
+                            const std::shared_ptr<store::ReadSet>& keys,
+                            const Result<store::LoadStatus>& status) {
+  --running_job_count_;
+  const std::shared_ptr<const store::ReadSet> loaded_keys = track_memory(keys);
+  for (Request* request : requests) {
+    if (status && request->is_loaded(*keys)) {
+      request->keys = loaded_keys;
+      callbacks_.on_prefetched(*request);
+    } else if (requests.size() > 1) {  // The failure may be another request's.
+      cold_requests_.push_front(request);
+      ++single_request_job_count_;
+    } else {
+      refuse_request(*request, Request::Outcome::kFailed, format_load_error(status));
+    }
+  }
+  start_cold_jobs(std::chrono::steady_clock::now());
+}
+
+std::shared_ptr<const store::ReadSet> Prefetcher::track_memory(std::shared_ptr<store::ReadSet> keys) {
+  const std::size_t byte_count = keys->get_byte_count();
+  if (byte_count < kMinTrackedBytes) return keys;
+  *loaded_bytes_ += byte_count;
+  const store::ReadSet* pointer = keys.get();
+  return {pointer, [owner = std::move(keys), total = loaded_bytes_, byte_count](const store::ReadSet*) {
+            *total -= byte_count;
+          }};
+}
+
+bool Prefetcher::is_over_memory_limit() const { return *loaded_bytes_ > kMaxPrefetchedBytes; }
+
+void Prefetcher::refuse_request(Request& request, Request::Outcome outcome, std::string_view error_line) {
+  request.refuse(outcome, error_line);
+  callbacks_.on_prefetched(request);
+}
+
+}  // namespace sitelog::node

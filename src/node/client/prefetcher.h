@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "node/client/client_context.h"
+#include "node/client/request.h"
+
+namespace sitelog::node {
+
+// Loads the keys of one I/O thread's writes in batches: on that thread if they are in memory, otherwise on
+// the prefetch pool. Requests finish in any order; their Session restores it. Not thread-safe.
+class Prefetcher {
+ public:
+  struct Callbacks {
+    // On the I/O thread: the request has its keys, or it has been refused.
+    std::function<void(Request&)> on_prefetched;
+    // On a worker thread: must run the task on the I/O thread.
+    std::function<void(std::function<void()>)> post_task;
+  };
+
+  Prefetcher(const ClientContext& context, Callbacks callbacks)
+      : context_(context), callbacks_(std::move(callbacks)) {}
+
+  void add_request(Request& request) { batch_.push_back(&request); }
+  // Prefetches the requests that were added since the last call.
+  void flush_batch(TimePoint now);
+
+  std::size_t get_batch_size() const { return batch_.size(); }
+  std::uint64_t get_cold_request_count() const { return cold_request_count_; }
+
+ private:
+  void start_cold_jobs(TimePoint now);
+  void start_job(std::vector<Request*> requests);
+  void finish_job(const std::vector<Request*>& requests, const std::shared_ptr<store::ReadSet>& keys,
+                  const Result<store::LoadStatus>& status);
+  // Returns `keys`, counted in loaded_bytes_ for as long as a copy of the result exists.
+  std::shared_ptr<const store::ReadSet> track_memory(std::shared_ptr<store::ReadSet> keys);
+  bool is_over_memory_limit() const;
+  void refuse_request(Request& request, Request::Outcome outcome, std::string_view error_line);
+
+  const ClientContext& context_;
+  const Callbacks callbacks_;
+  std::vector<Request*> batch_;
+  std::deque<Request*> cold_requests_;
+  std::size_t running_job_count_ = 0;
+  std::size_t single_request_job_count_ = 0;  // How many of the next jobs must not share their ReadSet.
+  std::uint64_t cold_request_count_ = 0;
+  // The memory of the ReadSets that requests still refer to, which far exceeds that of the requests when they
+  // overwrite large values. The core thread may drop the last reference.
+  std::shared_ptr<std::atomic<std::size_t>> loaded_bytes_ = std::make_shared<std::atomic<std::size_t>>(0);
+};
+
+}  // namespace sitelog::node

@@ -1,0 +1,53 @@
+// What the core thread publishes to the I/O threads and the workers.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+#include "protocol/serving_state.h"
+
+namespace sitelog::node {
+
+struct StateSnapshot {
+  std::shared_ptr<const protocol::ServingState> serving = std::make_shared<protocol::ServingState>();
+  std::uint64_t version = 0;
+  std::uint64_t demotion_count = 0;  // How many primacies of this process have ended.
+};
+
+// Thread-safe; only the core thread modifies it.
+//
+// Read barriers are numbered by tickets. A request takes the ticket of the next barrier that will start, so a
+// completed ticket proves that the epoch was current at some time after the request arrived.
+class PublishedState {
+ public:
+  void publish_state(std::shared_ptr<const protocol::ServingState> serving, bool is_demotion) {
+    const std::scoped_lock lock(mutex_);
+    snapshot_.serving = std::move(serving);
+    snapshot_.demotion_count += is_demotion ? 1 : 0;
+    version_ = ++snapshot_.version;
+  }
+
+  // Takes the lock only if `snapshot` is out of date.
+  void refresh_snapshot(StateSnapshot& snapshot) const {
+    if (snapshot.version == version_) return;
+    const std::scoped_lock lock(mutex_);
+    snapshot = snapshot_;
+  }
+
+  std::uint64_t get_next_ticket() const { return next_ticket_; }
+  // Call it before the barrier starts. Returns the barrier's ticket.
+  std::uint64_t claim_ticket() { return next_ticket_++; }
+  void complete_ticket(std::uint64_t ticket) { completed_ticket_ = ticket; }
+  std::uint64_t get_completed_ticket() const { return completed_ticket_; }
+
+ private:
+  mutable std::mutex mutex_;
+  StateSnapshot snapshot_;  // Guarded by mutex_.
+  std::atomic<std::uint64_t> version_ = 0;
+  std::atomic<std::uint64_t> next_ticket_ = 1;
+  std::atomic<std::uint64_t> completed_ticket_ = 0;
+};
+
+}  // namespace sitelog::node

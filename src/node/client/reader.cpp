@@ -1,0 +1,265 @@
+#include "node/client/reader.h"
+
+#include "ledger/execute.h"
+#include "node/client/error_lines.h"
+#include "node/client/limits.h"
+#include "node/client/log_page.h"
+
+namespace sitelog::node {
+namespace {
+
+using Outcome = Request::Outcome;
+
+constexpr std::size_t kMaxRetainedReadSetBytes = 1 * kMiB;
+
+ReadStatus fail_read(Request& request, std::string_view error_line) {
+  request.refuse(Outcome::kFailed, error_line);
+  return ReadStatus::kDone;
+}
+
+// `reason` is sent if there is no other node to name.
+ReadStatus redirect_read(Request& request, const protocol::ServingState& state, std::string_view reason) {
+  const bool has_target = !state.is_primary && !state.primary_client_address.empty();
+  request.refuse(Outcome::kRedirected, has_target ? "REDIRECT " + state.primary_client_address
+                                                  : fmt::format("TRYAGAIN {}", reason));
+  return ReadStatus::kDone;
+}
+
+ReadStatus start_wait(Request& request, const StateSnapshot& state, ReadState::Wait wait) {
+  wait.state_version = state.version;
+  request.read->wait = wait;
+  return ReadStatus::kWaiting;
+}
+
+// A transfer that is found can never change, so any committed state is fresh enough to report it.
+bool is_transfer_lookup(const Request& request) {
+  return !request.is_exec && request.kind == Request::Kind::kRead &&
+         request.steps.front().command.kind == ledger::CommandKind::kTransferGet;
+}
+
+bool is_scan_continuation(const ReadState& read) { return read.scan && read.scan->cursor != 0; }
+
+// Returns false if the replies exceed kMaxReplyBytes.
+bool execute_steps(Request& request, const store::ReadSet& keys) {
+  store::ReadSet::Index key_index = 0;
+  std::size_t reply_bytes = 0;
+  for (Step& step : request.steps) {
+    if (step.kind != Step::Kind::kCommand) continue;
+    step.reply = ledger::execute_read(step.command, keys, key_index);
+    key_index += step.command.get_key_count();
+    reply_bytes += step.reply.get_byte_count();
+    if (reply_bytes > kMaxReplyBytes) return false;
+  }
+  request.position = keys.get_position();
+  return true;
+}
+
+Lsn find_uncommitted_lsn(const store::ReadSet& keys) {
+  Lsn lsn;
+  for (store::ReadSet::Index index = 0; index < keys.get_key_count(); ++index) {
+    lsn = std::max(lsn, keys.get_uncommitted_lsn(index));
+  }
+  return lsn;
+}
+
+// Returns this thread's empty ReadSet.
+store::ReadSet& get_scratch_keys() {
+  thread_local store::ReadSet keys;
+  if (keys.get_byte_count() > kMaxRetainedReadSetBytes) std::exchange(keys, {});
+  keys.clear();
+  return keys;
+}
+
+}  // namespace
+
+ReadStatus Reader::attempt_read(Request& request, const StateSnapshot& state, store::IoMode mode) const {
+  if (request.kind == Request::Kind::kLoadPayloads) return load_payloads(request, mode);
+  if (request.kind == Request::Kind::kWatch) {
+    // Later reads see at least this LSN, so any write that they miss aborts the EXEC.
+    request.watches.front()->lsn = database_.get_visible_lsn();
+    resp::Writer(request.reply).write_ok();
+    return ReadStatus::kDone;
+  }
+
+  ReadState& read = *request.read;
+  read.wait.reset();
+  if (!state.serving->is_readable) {
+    return redirect_read(request, *state.serving, "this node is starting or catching up and serves no reads");
+  }
+  if (read.after_position) {
+    if (const auto status = await_position(request, state, *read.after_position)) return *status;
+  }
+  if (read.log_read) return read_log(request, state, mode);
+  return read.scan ? read_scan(request, state, mode) : read_keys(request, state, mode);
+}
+
+bool Reader::is_wait_over(const ReadState& read, const StateSnapshot& state) const {
+  const ReadState::Wait& wait = *read.wait;
+  return wait.state_version != state.version || database_.get_visible_lsn() >= wait.visible_lsn ||
+         (wait.is_for_barrier && published_state_.get_completed_ticket() >= read.barrier_ticket);
+}
+
+void Reader::expire_read(Request& request, const StateSnapshot& state) const {
+  const ReadState::Wait& wait = *request.read->wait;
+  if (wait.is_for_new_records) {
+    resp::Writer(request.reply).write_array_header(0);
+  } else {
+    redirect_read(request, *state.serving,
+                  wait.is_for_barrier
+                      ? "this node could not confirm within read_timeout that it is the primary"
+                      : "this node's committed state was not fresh enough within read_timeout");
+  }
+}
+
+bool Reader::needs_barrier(const Request& request, const protocol::ServingState& state) {
+  const ReadState& read = *request.read;
+  return state.is_primary && !read.after_position && !read.log_read && !is_scan_continuation(read) &&
+         !is_transfer_lookup(request);
+}
+
+std::optional<ReadStatus> Reader::await_position(Request& request, const StateSnapshot& state,
+                                                 Position position) const {
+  using Validity = protocol::History::Validity;
+  const protocol::History& history = state.serving->history;
+  const Validity validity = history.check_position(position);
+  const bool is_beyond_primary_log = state.serving->is_primary && validity == Validity::kValid &&
+                                     position.lsn > database_.get_replayed_lsn();
+  if (validity == Validity::kVoid || is_beyond_primary_log) {
+    return fail_read(request, fmt::format("BADPOSITION position {} is not in this cluster's history",
+                                          format_position(position)));
+  }
+  // An epoch that `history` does not know yet may have voided `position` and reused its LSN.
+  const Position visible = database_.get_visible_position();
+  if (validity == Validity::kFuture || visible.epoch > history.get_last_epoch()) {
+    return start_wait(request, state, {});
+  }
+  if (visible.lsn < position.lsn) return start_wait(request, state, {.visible_lsn = position.lsn});
+  return std::nullopt;
+}
+
+// If this returns true, the state that is read afterwards is as fresh as the client asked.
+bool Reader::has_latest_state(const ReadState& read, const protocol::ServingState& state) const {
+  if (read.after_position) return true;
+  if (!state.is_primary) return read.allows_standby;
+  return published_state_.get_completed_ticket() >= read.barrier_ticket &&
+         database_.get_visible_lsn() >= state.history.get_last_start_lsn();
+}
+
+ReadStatus Reader::await_latest_state(Request& request, const StateSnapshot& state) const {
+  const protocol::ServingState& serving = *state.serving;
+  if (!serving.is_primary) {
+    return redirect_read(request, serving, "this node is not the primary, and no primary is known");
+  }
+  const Lsn start_lsn = serving.history.get_last_start_lsn();
+  if (database_.get_visible_lsn() < start_lsn) return start_wait(request, state, {.visible_lsn = start_lsn});
+  return start_wait(request, state, {.is_for_barrier = true});
+}
+
+// This standby's acknowledgement may already have confirmed a write that it does not know to be committed.
+// Only the write that the first attempt met is awaited, or a hot key could never be read. A new epoch may
+// void that write, so it starts over.
+std::optional<ReadStatus> Reader::await_replayed_write(Request& request, const StateSnapshot& state,
+                                                       Lsn lsn) const {
+  ReadState& read = *request.read;
+  const protocol::ServingState& serving = *state.serving;
+  if (serving.is_primary || serving.ack_level != AckLevel::kReplayed || read.after_position) {
+    return std::nullopt;
+  }
+  const Epoch epoch = serving.history.get_last_epoch();
+  if (!read.replayed_write || read.replayed_write->epoch != epoch) read.replayed_write = {epoch, lsn};
+  const Lsn awaited_lsn = std::min(lsn, read.replayed_write->lsn);
+  if (request.position.lsn >= awaited_lsn) return std::nullopt;
+  return start_wait(request, state, {.visible_lsn = awaited_lsn});
+}
+
+ReadStatus Reader::read_keys(Request& request, const StateSnapshot& state, store::IoMode mode) const {
+  const bool is_latest = has_latest_state(*request.read, *state.serving);
+  if (!is_latest && !is_transfer_lookup(request)) return await_latest_state(request, state);
+
+  store::ReadSet& keys = get_scratch_keys();
+  request.add_keys(keys);
+  const Result<store::LoadStatus> status = database_.read(keys, mode);
+  if (status == store::LoadStatus::kWouldBlock) return ReadStatus::kWouldBlock;
+  if (status != store::LoadStatus::kLoaded) return fail_read(request, format_load_error(status));
+  if (!is_latest && !keys.get_version(0).value) return await_latest_state(request, state);
+  if (!execute_steps(request, keys)) return fail_read(request, format_reply_limit_error());
+  if (const auto wait = await_replayed_write(request, state, find_uncommitted_lsn(keys))) return *wait;
+  return load_payloads(request, mode);
+}
+
+ReadStatus Reader::load_payloads(Request& request, store::IoMode mode) const {
+  for (Step& step : request.steps) {
+    const std::optional<store::PayloadReference> payload = step.reply.get_missing_payload();
+    if (!payload) continue;
+    if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
+    step.reply.set_payload(database_.read_payload(*payload));
+  }
+  return ReadStatus::kDone;
+}
+
+ReadStatus Reader::read_scan(Request& request, const StateSnapshot& state, store::IoMode mode) const {
+  if (!is_scan_continuation(*request.read)) {
+    if (!has_latest_state(*request.read, *state.serving)) return await_latest_state(request, state);
+    const Lsn replayed_lsn = database_.get_replayed_lsn();
+    request.position = database_.get_visible_position();
+    if (const auto status = await_replayed_write(request, state, replayed_lsn)) return *status;
+  }
+  if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
+  write_scan_page(request);
+  return ReadStatus::kDone;
+}
+
+void Reader::write_scan_page(Request& request) const {
+  const ledger::ScanRequest& scan = *request.read->scan;
+  const TimePoint now = std::chrono::steady_clock::now();
+  const std::optional<ScanCursors::Continuation> start =
+      scan.cursor == 0 ? ScanCursors::Continuation{scan.space, database_.create_snapshot(scan.space)}
+                       : scan_cursors_.find_cursor(scan.cursor, now);
+  if (!start || start->space != scan.space) {
+    return request.refuse(
+        Outcome::kFailed,
+        fmt::format("ERR cursor {} has expired or is not from this node; start again at 0", scan.cursor));
+  }
+  const store::Snapshot& snapshot = *start->snapshot;
+  if (request.read->after_position.value_or(Position{}).lsn > snapshot.get_position().lsn) {
+    return request.refuse(
+        Outcome::kFailed,
+        fmt::format("ERR cursor {} reads the snapshot at {}, which is older than AFTER asks", scan.cursor,
+                    format_position(snapshot.get_position())));
+  }
+
+  const auto page = ledger::read_scan_page(snapshot, scan, start->start_name, request.version);
+  if (!page) return request.refuse(Outcome::kFailed, page.error().message);
+  std::optional<std::uint64_t> next_cursor = 0;
+  if (page->next_name) {
+    next_cursor = scan_cursors_.add_cursor(scan.cursor, {scan.space, start->snapshot, *page->next_name}, now);
+  } else {
+    scan_cursors_.finish_scan(snapshot);
+  }
+  if (!next_cursor) return request.refuse(Outcome::kBusy, "BUSY too many scans are open");
+  resp::Writer writer(request.reply, request.version);
+  ledger::write_scan_page(writer, *page, *next_cursor);
+  request.position = page->position;
+}
+
+ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const {
+  const ReadState::LogRead& log_read = *request.read->log_read;
+  if (const auto status = await_position(request, state, log_read.position)) return *status;
+  const Lsn visible_lsn = database_.get_visible_lsn();
+  LogPage page;
+  if (visible_lsn > log_read.position.lsn) {
+    if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
+    auto result = read_log_page(log_, log_read.position, visible_lsn, log_read.record_count, request.version);
+    if (!result) return fail_read(request, result.error().message);
+    page = std::move(*result);
+  }
+  if (page.record_count == 0 && log_read.block_timeout) {
+    return start_wait(request, state, {.visible_lsn = visible_lsn + 1, .is_for_new_records = true});
+  }
+  resp::Writer(request.reply).write_array_header(page.record_count);
+  request.reply += page.records;
+  request.position = page.last_position;
+  return ReadStatus::kDone;
+}
+
+}  // namespace sitelog::node

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "log/log.h"
+#include "node/client/published_state.h"
+#include "node/client/request.h"
+#include "node/client/scan_cursors.h"
+#include "store/database.h"
+
+namespace sitelog::node {
+
+enum class ReadStatus : std::uint8_t {
+  kDone,        // The request has its reply or its error.
+  kWouldBlock,  // Repeat the attempt on a worker thread with IoMode::kBlocking.
+  kWaiting,     // Repeat the attempt when is_wait_over, or call expire_read.
+};
+
+// Answers requests from committed state, and decides when that state is fresh enough. Thread-safe.
+class Reader {
+ public:
+  Reader(const store::Database& database, const log::Log& log, const PublishedState& published_state,
+         ScanCursors& scan_cursors)
+      : database_(database), log_(log), published_state_(published_state), scan_cursors_(scan_cursors) {}
+
+  // For every kind of request from kWatch on, except kWrite.
+  ReadStatus attempt_read(Request& request, const StateSnapshot& state, store::IoMode mode) const;
+
+  bool is_wait_over(const ReadState& read, const StateSnapshot& state) const;
+
+  // Answers a request whose wait has timed out.
+  void expire_read(Request& request, const StateSnapshot& state) const;
+
+  // Returns whether `request` is certain to wait for a barrier, which may then start before its turn.
+  static bool needs_barrier(const Request& request, const protocol::ServingState& state);
+
+ private:
+  bool has_latest_state(const ReadState& read, const protocol::ServingState& state) const;
+  ReadStatus await_latest_state(Request& request, const StateSnapshot& state) const;
+
+  // These return nullopt if the read may proceed.
+  std::optional<ReadStatus> await_position(Request& request, const StateSnapshot& state,
+                                           Position position) const;
+  std::optional<ReadStatus> await_replayed_write(Request& request, const StateSnapshot& state, Lsn lsn) const;
+
+  ReadStatus read_keys(Request& request, const StateSnapshot& state, store::IoMode mode) const;
+  ReadStatus load_payloads(Request& request, store::IoMode mode) const;
+  ReadStatus read_scan(Request& request, const StateSnapshot& state, store::IoMode mode) const;
+  void write_scan_page(Request& request) const;
+  ReadStatus read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const;
+
+  const store::Database& database_;
+  const log::Log& log_;
+  const PublishedState& published_state_;
+  ScanCursors& scan_cursors_;
+};
+
+}  // namespace sitelog::node

@@ -1,0 +1,62 @@
+#include "node/client/request.h"
+
+#include <algorithm>
+
+namespace sitelog::node {
+
+void Request::add_keys(store::ReadSet& read_set) {
+  first_key_index = read_set.get_key_count();
+  for (const auto& watch : watches) {
+    for (const std::string& name : watch->keys) read_set.add_key({store::KeySpace::kKeyValue, name});
+  }
+  for (const Step& step : steps) {
+    if (step.kind == Step::Kind::kCommand) step.command.add_keys(read_set);
+  }
+  key_count = read_set.get_key_count() - first_key_index;
+}
+
+bool Request::is_loaded(const store::ReadSet& read_set) const {
+  for (store::ReadSet::Index offset = 0; offset < key_count; ++offset) {
+    if (!read_set.is_loaded(first_key_index + offset)) return false;
+  }
+  return true;
+}
+
+bool Request::has_missing_payload() const {
+  return outcome == Outcome::kSucceeded && std::ranges::any_of(steps, [](const Step& step) {
+           return step.reply.get_missing_payload().has_value();
+         });
+}
+
+void Request::refuse(Outcome refusal, std::string_view error_line) {
+  outcome = refusal;
+  position = {};
+  reply.clear();
+  resp::Writer(reply).write_error(error_line);
+}
+
+void Request::write_reply(std::string& output, Position session_position) const {
+  if (!reply.empty()) {
+    output += reply;
+    return;
+  }
+  resp::Writer writer(output, version);
+  if (kind == Kind::kPosition) return writer.write_position(session_position);
+  if (outcome == Outcome::kAborted) return writer.write_null_array();
+  if (is_exec) writer.write_array_header(steps.size());
+  for (const Step& step : steps) {
+    switch (step.kind) {
+      case Step::Kind::kCommand:
+        ledger::write_reply(writer, step.reply, position);
+        break;
+      case Step::Kind::kPosition:
+        writer.write_position(is_logged ? position : session_position);
+        break;
+      case Step::Kind::kConstant:
+        output.append(step.bytes.get(), step.byte_count);
+        break;
+    }
+  }
+}
+
+}  // namespace sitelog::node

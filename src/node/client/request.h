@@ -1,0 +1,126 @@
+// One client request, from its parsing to its reply.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ledger/command.h"
+#include "ledger/reply.h"
+#include "ledger/scan.h"
+#include "store/read_set.h"
+
+namespace sitelog::node {
+
+class Session;
+
+// One command of a request. Only an EXEC has more or fewer than one.
+struct Step {
+  enum class Kind : std::uint8_t {
+    kCommand,   // `command` runs and sets `reply`.
+    kPosition,  // POSITION inside MULTI.
+    kConstant,  // `bytes` is the serialized reply, which was known when the command was queued.
+  };
+
+  Kind kind = Kind::kCommand;
+  std::size_t byte_count = 0;
+  std::unique_ptr<char[]> bytes;  // For kCommand: the arguments that `command` points into.
+  ledger::Command command;
+  ledger::Reply reply;
+};
+
+// One WATCH command. `lsn` is set when the command's turn comes, before a later EXEC is dispatched.
+struct Watch {
+  std::vector<std::string> keys;
+  Lsn lsn;
+};
+
+// The arguments and progress of a request that the Reader answers.
+struct ReadState {
+  struct LogRead {
+    Position position;
+    std::size_t record_count = 0;
+    std::optional<Duration> block_timeout;
+  };
+
+  // The read is attempted again when one of these is met, or when the ServingState changes.
+  struct Wait {
+    std::uint64_t state_version = 0;
+    Lsn visible_lsn = Lsn::max();
+    bool is_for_barrier = false;
+    bool is_for_new_records = false;  // LOG.READ BLOCK: the timeout yields an empty reply, not an error.
+    TimePoint deadline;
+  };
+
+  std::optional<Position> after_position;
+  bool allows_standby = false;  // The connection sent READONLY.
+  std::uint64_t barrier_ticket = 0;
+  std::optional<ledger::ScanRequest> scan;
+  std::optional<LogRead> log_read;
+  // On a `replayed` standby: the uncommitted write that the first attempt met, and the epoch of that attempt.
+  std::optional<Position> replayed_write;
+  std::optional<Wait> wait;
+  std::optional<TimePoint> first_wait_time;
+};
+
+// Owned by its Session. While `stage` is kExecuting the core thread, and while it is kOnWorker a worker
+// thread, has exclusive use of every member but `stage`, `session` and `byte_count`.
+struct Request {
+  enum class Kind : std::uint8_t {
+    kReply,     // Answered when it was parsed.
+    kPosition,  // Answered when every earlier request is.
+    kWatch,
+    kWrite,         // Runs on the executor.
+    kRead,          // Steps that run on committed state.
+    kScan,          // ReadState::scan.
+    kLogRead,       // ReadState::log_read.
+    kLoadPayloads,  // A confirmed kWrite whose replies still lack stored payloads.
+  };
+  enum class Stage : std::uint8_t { kPrefetching, kQueued, kExecuting, kOnWorker, kDone };
+  // Every outcome but kSucceeded and kAborted has its serialized error in `reply`.
+  enum class Outcome : std::uint8_t {
+    kSucceeded,
+    kAborted,  // An EXEC whose watched keys changed.
+    kFailed,
+    kBusy,
+    kNoQuorum,
+    kReadOnly,
+    kUnknown,
+    kRedirected,
+  };
+
+  // Adds the watched keys and then each step's keys, and sets `first_key_index` and `key_count`.
+  void add_keys(store::ReadSet& read_set);
+  bool is_loaded(const store::ReadSet& read_set) const;
+  bool has_missing_payload() const;
+  void refuse(Outcome refusal, std::string_view error_line);
+  // `session_position` is the newest position that the connection has written or read, this request included.
+  void write_reply(std::string& output, Position session_position) const;
+
+  Kind kind = Kind::kReply;
+  Stage stage = Stage::kDone;
+  Outcome outcome = Outcome::kSucceeded;
+  resp::Version version = resp::Version::kResp2;
+  bool is_exec = false;
+  bool is_logged = false;  // `position` is that of this request's own record.
+  std::uint32_t thread_index = 0;
+  store::ReadSet::Index first_key_index = 0;
+  store::ReadSet::Index key_count = 0;
+  std::shared_ptr<const store::ReadSet> keys;  // Prefetched, and shared with the rest of its batch.
+  TimePoint queue_time;                        // When it entered the prefetch queue, then the executor's.
+  Position position;                           // The newest that the request wrote or read.
+  std::size_t held_reply_bytes = 0;
+  std::vector<std::shared_ptr<Watch>> watches;
+  absl::InlinedVector<Step, 1> steps;
+
+  Session* session = nullptr;
+  std::size_t byte_count = 0;  // Charged to the session while the request exists.
+  TimePoint arrival_time;
+  std::string reply;  // Serialized. If it is empty, the steps' replies are the answer.
+  std::unique_ptr<ReadState> read;
+};
+
+}  // namespace sitelog::node

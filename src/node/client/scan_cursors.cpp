@@ -1,0 +1,60 @@
+#include "node/client/scan_cursors.h"
+
+#include <algorithm>
+
+namespace sitelog::node {
+namespace {
+
+constexpr std::uint64_t kMaxCursor = (std::uint64_t{1} << 53) - 1;  // JavaScript clients use a double.
+
+}  // namespace
+
+std::optional<ScanCursors::Continuation> ScanCursors::find_cursor(std::uint64_t cursor, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  for (Scan& scan : scans_) {
+    for (const Page* page : {&scan.next_page, &scan.previous_page}) {
+      if (page->cursor != cursor) continue;
+      scan.use_time = now;
+      return Continuation{scan.space, scan.snapshot, page->start_name};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::uint64_t> ScanCursors::add_cursor(std::uint64_t used_cursor, Continuation next,
+                                                     TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  auto scan = std::ranges::find(scans_, next.snapshot, &Scan::snapshot);
+  if (scan == scans_.end()) {
+    if (!make_space(now)) return std::nullopt;
+    scan = scans_.insert(scans_.end(), Scan{next.space, std::move(next.snapshot)});
+  }
+  if (scan->next_page.cursor == used_cursor) scan->previous_page = std::move(scan->next_page);
+  scan->next_page = {std::uniform_int_distribution<std::uint64_t>(1, kMaxCursor)(random_),
+                     std::move(next.start_name)};
+  scan->use_time = now;
+  return scan->next_page.cursor;
+}
+
+void ScanCursors::finish_scan(const store::Snapshot& snapshot) {
+  const std::scoped_lock lock(mutex_);
+  scans_.remove_if([&](const Scan& scan) { return scan.snapshot.get() == &snapshot; });
+}
+
+void ScanCursors::expire_scans(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  scans_.remove_if([&](const Scan& scan) { return now - scan.use_time >= kIdleTimeout; });
+}
+
+bool ScanCursors::make_space(TimePoint now) {
+  while (true) {
+    std::size_t snapshot_bytes = 0;
+    for (const Scan& scan : scans_) snapshot_bytes += scan.snapshot->get_memory_bytes();
+    if (scans_.size() < kMaxScanCount && snapshot_bytes < kMaxSnapshotBytes) return true;
+    const auto oldest = std::ranges::min_element(scans_, {}, &Scan::use_time);
+    if (now - oldest->use_time < kEvictionTimeout) return false;
+    scans_.erase(oldest);
+  }
+}
+
+}  // namespace sitelog::node

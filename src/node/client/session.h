@@ -1,0 +1,89 @@
+#pragma once
+
+#include <optional>
+
+#include "node/client/connection.h"
+#include "node/client/interpreter.h"
+#include "node/client/pipeline.h"
+
+namespace sitelog::node {
+
+// One client, from accept to close: joins its Connection, Interpreter and Pipeline, and applies the
+// per-connection limits. Belongs to one IoThread. It outlives its socket until no other thread refers to one
+// of its requests.
+class Session {
+ public:
+  // What the IoThread has recorded about this session.
+  struct Bookkeeping {
+    bool is_scheduled = false;
+    bool is_waiting = false;
+    bool has_deadline = false;
+    std::uint32_t awaited_events = 0;
+    std::size_t request_bytes = 0;
+    std::size_t buffer_bytes = 0;
+  };
+
+  Session(IoThread& thread, net::Stream stream, ConnectionInfo info, std::uint64_t demotion_count);
+
+  // Reads once, unless a limit forbids it, and parses the input.
+  void process_input();
+  void dispatch_writes() {
+    if (!is_closed()) pipeline_.dispatch_writes();
+  }
+  // Advances the pipeline and sends replies.
+  void process_output();
+  // True if the session has work that no event will announce.
+  bool has_pending_work() const;
+
+  // Parses no more input, and closes after the last reply.
+  void start_closing();
+  void close() { connection_.close(); }
+
+  bool is_closed() const { return connection_.is_broken(); }
+  bool is_finished() const { return is_closed() && pipeline_.is_empty(); }
+  std::uint32_t get_awaited_events() const { return connection_.get_awaited_events(can_read()); }
+  int get_descriptor() { return connection_.get_descriptor(); }
+  std::uint64_t get_demotion_count() const { return demotion_count_; }
+  // When the connection is closed for not authenticating or for not accepting its last replies.
+  std::optional<TimePoint> get_deadline() const { return is_closed() ? std::nullopt : deadline_; }
+  const ReadState* get_waiting_read() const {
+    return has_paused_reads_ ? nullptr : pipeline_.get_waiting_read();
+  }
+  const ConnectionInfo& get_info() const { return interpreter_.get_settings().info; }
+  std::size_t get_request_bytes() const { return pipeline_.get_byte_count(); }
+  std::size_t get_buffer_bytes() const {
+    return is_closed() ? 0 : connection_.get_buffered_bytes() + interpreter_.get_buffered_bytes();
+  }
+
+  Bookkeeping bookkeeping;
+
+ private:
+  enum class Phase : std::uint8_t {
+    kOpen,
+    kDraining,   // Finishes its requests and sends their replies.
+    kLingering,  // Waits for the client to close.
+  };
+
+  bool can_read() const;
+  bool is_throttled() const;
+  std::size_t get_max_output_bytes() const;
+  // Returns the unconsumed input.
+  std::span<char> parse_requests(std::span<char> input);
+  void handle_command(resp::Arguments arguments, std::string& reply);
+  void apply_authentication_state();
+  void continue_closing();
+
+  IoThread& thread_;
+  Connection connection_;
+  resp::RequestParser parser_;
+  Interpreter interpreter_;
+  Pipeline pipeline_;
+  const std::uint64_t demotion_count_;  // When the connection was accepted.
+  Phase phase_ = Phase::kOpen;
+  bool is_authenticated_ = true;
+  bool has_unparsed_requests_ = false;  // Parsing stopped at a limit.
+  bool has_paused_reads_ = false;       // The pipeline stopped at the output limit.
+  std::optional<TimePoint> deadline_;
+};
+
+}  // namespace sitelog::node

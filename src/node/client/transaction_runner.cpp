@@ -1,0 +1,49 @@
+#include "node/client/transaction_runner.h"
+
+#include "ledger/execute.h"
+#include "node/client/limits.h"
+
+namespace sitelog::node {
+namespace {
+
+// Advances `key_index` past the watched keys. Returns nullopt if the prefetch is stale.
+std::optional<bool> has_watched_key_changed(const Request& request, store::Transaction& transaction,
+                                            store::ReadSet::Index& key_index) {
+  for (const auto& watch : request.watches) {
+    for (std::size_t count = 0; count < watch->keys.size(); ++count) {
+      const auto has_changed = transaction.has_changed_since(*request.keys, key_index++, watch->lsn);
+      if (has_changed != false) return has_changed;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<RunSummary> run_request(Request& request, store::Transaction& transaction) {
+  RunSummary summary{.has_mutable_reply = !request.watches.empty()};
+  store::ReadSet::Index key_index = request.first_key_index;
+  const std::optional<bool> has_changed = has_watched_key_changed(request, transaction, key_index);
+  if (!has_changed) return std::nullopt;
+  if (*has_changed) {
+    request.outcome = Request::Outcome::kAborted;
+    return summary;
+  }
+
+  for (Step& step : request.steps) {
+    if (step.kind != Step::Kind::kCommand) continue;
+    std::optional<ledger::Reply> reply =
+        ledger::execute_command(step.command, *request.keys, key_index, transaction);
+    if (!reply) return std::nullopt;
+    key_index += step.command.get_key_count();
+    summary.has_mutable_reply |= reply->effect == ledger::Effect::kReadOnly;
+    summary.has_retry |= reply->effect == ledger::Effect::kImmutable && step.command.is_write &&
+                         reply->position != store::kPendingPosition;
+    summary.reply_bytes += reply->get_byte_count();
+    step.reply = std::move(*reply);
+    if (summary.reply_bytes > kMaxReplyBytes) break;
+  }
+  return summary;
+}
+
+}  // namespace sitelog::node

@@ -1,0 +1,23 @@
+// Runs one request in a store::Transaction. No I/O, no clock.
+#pragma once
+
+#include <optional>
+
+#include "node/client/request.h"
+#include "store/transaction.h"
+
+namespace sitelog::node {
+
+struct RunSummary {
+  // A reply depends on state that a newer epoch could have changed.
+  bool has_mutable_reply = false;
+  // A write command found its id in the log.
+  bool has_retry = false;
+  std::size_t reply_bytes = 0;  // Above kMaxReplyBytes, the remaining steps did not run.
+};
+
+// Checks the watched keys, runs the steps and stores their replies, or sets Outcome::kAborted. The caller
+// then commits or aborts `transaction`. Returns nullopt if the prefetch in `request.keys` is stale.
+std::optional<RunSummary> run_request(Request& request, store::Transaction& transaction);
+
+}  // namespace sitelog::node

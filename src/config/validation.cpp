@@ -86,7 +86,10 @@ Finding check_site_names(const Config& config) {
     }
   }
   if (std::ranges::count(config.nodes, config.preferred_site, &NodeConfig::site) > 0) return std::nullopt;
-  return KeyError{"preferred_site", fmt::format(R"(no node is in site "{}")", config.preferred_site)};
+  return KeyError{
+      "preferred_site",
+      fmt::format(R"(no node is in site "{}"{})", config.preferred_site,
+                  format_suggestion(config.preferred_site, rule::get_site_names(config.get_rule_members())))};
 }
 
 Finding check_addresses(const Config& config) { return find_duplicate(list_addresses(config)); }

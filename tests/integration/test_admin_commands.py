@@ -95,7 +95,8 @@ def test_dry_run_changes_nothing(shared_cluster):
 def test_status_and_doctor_explain_failures(cluster):
     wait_until(lambda: not list_failures(cluster), "doctor finds no failure")
     cluster.change_link("main2", "dr1", "--cut")
-    wait_until(lambda: list_failures(cluster).get("main2") == "has no connection to dr1", "doctor finds the cut")
+    wait_until(lambda: list_failures(cluster).get("main2") == "has no connection to dr1",
+               "doctor finds the cut")
     cluster.change_link("main2", "dr1", "--heal")
 
     cluster.kill_processes("dr2")
@@ -129,7 +130,8 @@ def test_history_and_audit_show_the_rule_in_force(cluster):
     assert [entry["rule"] for entry in epochs] == [DEFAULT_RULE, "ALL OF standbys"]
     assert epochs[1]["cause"] == "rule set"
     audit = cluster.run_json_command("audit", "first")
-    assert (audit["status"], audit["position"], audit["rule"]) == ("committed", position.decode(), DEFAULT_RULE)
+    assert (audit["status"], audit["position"]) == ("committed", position.decode())
+    assert audit["rule"] == DEFAULT_RULE
     assert len(audit["standbys"]) >= 2 and "dr" in {standby["site"] for standby in audit["standbys"]}
     audit = cluster.run_json_command("audit", "second")
     assert (audit["rule"], audit["evidence"]) == ("ALL OF standbys", "acknowledgements")

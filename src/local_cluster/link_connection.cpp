@@ -43,19 +43,21 @@ Reception receive_with_timestamp(StreamSocket& socket, char* buffer, std::size_t
   return reception;
 }
 
-void configure_socket(StreamSocket& socket) {
-  const int enabled = 1;
-  setsockopt(socket.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof enabled);
-  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, &enabled,
-             sizeof enabled);  // Not on Unix sockets.
-}
-
 bool has_peer_closed(StreamSocket& socket) {
   pollfd request{.fd = socket.native_handle(), .events = POLLRDHUP};
   return poll(&request, 1, 0) > 0;
 }
 
 }  // namespace
+
+void configure_socket(int descriptor) {
+  const int enabled = 1;
+  setsockopt(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof enabled);
+  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
+  // Reno is always available and does not pace. BBR, the default on some hosts, would add its own delay.
+  constexpr std::string_view kCongestionControl = "reno";
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+}
 
 LinkConnection::Stream::Stream(StreamSocket& from, StreamSocket& to, LinkModel& link_model)
     : sender(from),
@@ -86,7 +88,7 @@ void LinkConnection::run_at(asio::steady_timer& timer, TimePoint time, Action ac
 }
 
 void LinkConnection::start(const asio::ip::tcp::endpoint& target) {
-  configure_socket(source_socket_);
+  configure_socket(source_socket_.native_handle());
   wait_for_handshake(target, /*was_cut=*/false);
 }
 
@@ -108,7 +110,7 @@ void LinkConnection::connect_target(const asio::ip::tcp::endpoint& target) {
       end_receiving(reverse_, ChunkKind::kReset);
       return;
     }
-    configure_socket(target_socket_);
+    configure_socket(target_socket_.native_handle());
     receive_chunk(reverse_);
     run_at(forward_.receive_timer, Clock::now() + reverse_.model.get_delay(),
            [this] { receive_chunk(forward_); });

@@ -18,6 +18,9 @@ using StreamSocket = asio::generic::stream_protocol::socket;
 // The bytes that one direction of a connection holds. At this bound the sender gets backpressure.
 inline constexpr std::size_t kMaxQueuedBytes = 16 * kMiB;
 
+// Enables receive timestamps and sending without delay. A Unix socket ignores the TCP options.
+void configure_socket(int descriptor);
+
 // State that all connections of one emulator share.
 struct ProxyState {
   std::array<char, kMaxChunkBytes> receive_buffer;

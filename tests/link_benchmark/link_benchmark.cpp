@@ -1,6 +1,7 @@
 // Measures the one-way delay that the link emulator adds beyond the configured one, open-loop.
 // The senders and receivers spin, so that their own wake-ups are not part of the result.
 #include <fmt/format.h>
+#include <poll.h>
 #include <pthread.h>
 
 #include <CLI/CLI.hpp>
@@ -49,13 +50,12 @@ void send_messages(const Options& options, tcp::socket& socket) {
 }
 
 void receive_messages(const Options& options, tcp::socket& socket, std::span<double> delays_ms) {
-  socket.non_blocking(true);
+  // Unlike a read, poll does not take the socket's lock, which would hold up the emulator's writes.
+  pollfd request{.fd = socket.native_handle(), .events = POLLIN};
   std::string message(options.message_bytes, '\0');
   for (double& delay_ms : delays_ms) {
     for (std::size_t offset = 0; offset < message.size();) {
-      asio::error_code error;
-      offset += socket.read_some(asio::buffer(message) + offset, error);
-      if (error && error != asio::error::would_block) throw std::system_error(error);
+      if (poll(&request, 1, 0) > 0) offset += socket.read_some(asio::buffer(message) + offset);
     }
     TimePoint send_time;
     std::memcpy(&send_time, message.data(), sizeof send_time);
@@ -98,7 +98,7 @@ void run_benchmark(const Options& options) {
   for (int index = 0; index < options.connection_count; ++index) {
     tcp::socket source(io_context);
     source.connect(make_loopback_endpoint(options.is_direct ? target_port : listen_port));
-    source.set_option(tcp::no_delay(true));
+    configure_socket(source.native_handle());
     connections.emplace_back(std::move(source), acceptor.accept());
   }
   std::vector<double> delays_ms(options.get_message_count() * connections.size());

@@ -5,9 +5,7 @@
 
 #include <algorithm>
 #include <asio/post.hpp>
-#include <asio/write.hpp>
-#include <cstring>
-#include <vector>
+#include <utility>
 
 namespace sitelog::local_cluster {
 namespace {
@@ -17,30 +15,9 @@ using Clock = std::chrono::steady_clock;
 // How often a connection tests whether a cut has ended.
 constexpr std::chrono::milliseconds kRetransmissionInterval{20};
 
-// The bytes of one write, so that a bulk transfer does not hold up other connections for long.
-constexpr std::size_t kMaxWriteBytes = 256 * kKiB;
-
-struct Reception {
-  ssize_t byte_count;  // As recv(2) returns it.
-  int error;
-  Duration age;  // The time that the last byte spent in the socket's receive queue.
-};
-
-Reception receive_with_timestamp(StreamSocket& socket, char* buffer, std::size_t capacity) {
-  iovec vector{buffer, capacity};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
-  msghdr message{
-      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
-  const ssize_t byte_count = recvmsg(socket.native_handle(), &message, MSG_DONTWAIT);
-  Reception reception{byte_count, byte_count < 0 ? errno : 0, Duration::zero()};
-  const cmsghdr* header = byte_count > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
-  if (header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS) {
-    timespec timestamp{};
-    std::memcpy(&timestamp, CMSG_DATA(header), sizeof timestamp);
-    reception.age = std::chrono::system_clock::now().time_since_epoch() -
-                    std::chrono::seconds(timestamp.tv_sec) - std::chrono::nanoseconds(timestamp.tv_nsec);
-  }
-  return reception;
+void prepare_socket(StreamSocket& socket) {
+  configure_socket(socket.native_handle());
+  socket.non_blocking(true);
 }
 
 bool has_peer_closed(StreamSocket& socket) {
@@ -50,15 +27,6 @@ bool has_peer_closed(StreamSocket& socket) {
 
 }  // namespace
 
-void configure_socket(int descriptor) {
-  const int enabled = 1;
-  setsockopt(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof enabled);
-  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
-  // Reno is always available and does not pace. BBR, the default on some hosts, would add its own delay.
-  constexpr std::string_view kCongestionControl = "reno";
-  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
-}
-
 LinkConnection::Stream::Stream(StreamSocket& from, StreamSocket& to, LinkModel& link_model)
     : sender(from),
       receiver(to),
@@ -67,8 +35,8 @@ LinkConnection::Stream::Stream(StreamSocket& from, StreamSocket& to, LinkModel& 
       delivery_timer(from.get_executor()) {}
 
 LinkConnection::LinkConnection(StreamSocket source_socket, LinkModel& forward_model, LinkModel& reverse_model,
-                               ProxyState& state)
-    : state_(state),
+                               SocketReader& reader)
+    : reader_(reader),
       source_socket_(std::move(source_socket)),
       target_socket_(source_socket_.get_executor()),
       forward_(source_socket_, target_socket_, forward_model),
@@ -87,8 +55,15 @@ void LinkConnection::run_at(asio::steady_timer& timer, TimePoint time, Action ac
   timer.async_wait(std::move(handler));
 }
 
+template <class Action>
+void LinkConnection::run_when_ready(StreamSocket& socket, StreamSocket::wait_type readiness, Action action) {
+  socket.async_wait(readiness, [self = shared_from_this(), action = std::move(action)](asio::error_code) {
+    if (!self->is_reset_) action();
+  });
+}
+
 void LinkConnection::start(const asio::ip::tcp::endpoint& target) {
-  configure_socket(source_socket_.native_handle());
+  prepare_socket(source_socket_);
   wait_for_handshake(target, /*was_cut=*/false);
 }
 
@@ -110,7 +85,7 @@ void LinkConnection::connect_target(const asio::ip::tcp::endpoint& target) {
       end_receiving(reverse_, ChunkKind::kReset);
       return;
     }
-    configure_socket(target_socket_.native_handle());
+    prepare_socket(target_socket_);
     receive_chunk(reverse_);
     run_at(forward_.receive_timer, Clock::now() + reverse_.model.get_delay(),
            [this] { receive_chunk(forward_); });
@@ -125,15 +100,13 @@ void LinkConnection::receive_chunk(Stream& stream) {
     run_at(stream.receive_timer, Clock::now() + kRetransmissionInterval, receive_next_chunk);
     return;
   }
-  const Reception reception =
-      receive_with_timestamp(stream.sender, state_.receive_buffer.data(), stream.model.get_max_chunk_bytes());
+  Reception reception =
+      reader_.receive_from(stream.sender.native_handle(), stream.model.get_max_chunk_bytes());
   if (reception.error == EAGAIN) {
-    stream.sender.async_wait(StreamSocket::wait_read, [self = shared_from_this(), &stream](asio::error_code) {
-      if (!self->is_reset_) self->receive_chunk(stream);
-    });
+    run_when_ready(stream.sender, StreamSocket::wait_read, receive_next_chunk);
     return;
   }
-  if (reception.byte_count <= 0) {
+  if (reception.bytes.get_size() == 0) {
     end_receiving(stream,
                   reception.error == 0 && !stream.is_sender_broken ? ChunkKind::kEnd : ChunkKind::kReset);
     return;
@@ -142,11 +115,8 @@ void LinkConnection::receive_chunk(Stream& stream) {
   // read is part of the delay instead of an addition to it.
   const TimePoint send_time =
       Clock::now() - std::clamp(reception.age, Duration::zero(), stream.model.get_delay());
-  const auto byte_count = static_cast<std::size_t>(reception.byte_count);
-  const Transmission transmission = stream.model.schedule_chunk(send_time, byte_count);
-  state_.received_bytes += byte_count;
-  enqueue_chunk(stream,
-                {ChunkKind::kData, transmission.delivery_time, {state_.receive_buffer.data(), byte_count}});
+  const Transmission transmission = stream.model.schedule_chunk(send_time, reception.bytes.get_size());
+  enqueue_chunk(stream, {ChunkKind::kData, transmission.delivery_time, std::move(reception.bytes)});
   run_at(stream.receive_timer, transmission.departure_time, receive_next_chunk);
 }
 
@@ -156,7 +126,7 @@ void LinkConnection::end_receiving(Stream& stream, ChunkKind kind) {
 }
 
 void LinkConnection::enqueue_chunk(Stream& stream, Chunk chunk) {
-  stream.queued_bytes += sizeof chunk + chunk.data.size();
+  stream.queued_bytes += sizeof chunk + chunk.bytes.get_size();
   stream.chunks.push_back(std::move(chunk));
   if (!stream.is_delivering) schedule_delivery(stream);
 }
@@ -165,40 +135,35 @@ void LinkConnection::schedule_delivery(Stream& stream) {
   stream.is_delivering = !stream.chunks.empty();
   if (!stream.is_delivering) return;
   run_at(stream.delivery_timer, stream.chunks.front().delivery_time,
-         [this, &stream] { deliver_chunks(stream); });
+         [this, &stream] { deliver_chunk(stream); });
 }
 
-void LinkConnection::deliver_chunks(Stream& stream) {
-  const TimePoint now = Clock::now();
-  Chunk& first_chunk = stream.chunks.front();
+void LinkConnection::deliver_chunk(Stream& stream) {
+  Chunk& chunk = stream.chunks.front();
   if (stream.model.is_cut()) {
-    first_chunk.delivery_time = now + kRetransmissionInterval;
+    chunk.delivery_time = Clock::now() + kRetransmissionInterval;
     schedule_delivery(stream);
-  } else if (first_chunk.kind == ChunkKind::kReset) {
+  } else if (chunk.kind == ChunkKind::kReset) {
     reset_sockets();
-  } else if (first_chunk.kind == ChunkKind::kEnd) {
+  } else if (chunk.kind == ChunkKind::kEnd) {
     shutdown(stream.receiver.native_handle(), SHUT_WR);
-    finish_delivery(stream, 1);
+    finish_delivery(stream);
   } else {
-    std::vector<asio::const_buffer> buffers;
-    std::size_t byte_count = 0;
-    for (const Chunk& chunk : stream.chunks) {
-      if (chunk.kind != ChunkKind::kData || chunk.delivery_time > now || byte_count >= kMaxWriteBytes) break;
-      buffers.emplace_back(asio::buffer(chunk.data));
-      byte_count += chunk.data.size();
-    }
-    // Without this condition, async_write splits the data into system calls of 64 KiB.
-    const auto get_write_limit = [byte_count](asio::error_code error, std::size_t) {
-      return error ? 0 : byte_count;
-    };
-    asio::async_write(stream.receiver, buffers, get_write_limit,
-                      [this, self = shared_from_this(), &stream, chunk_count = buffers.size()](
-                          asio::error_code error, std::size_t) {
-                        if (is_reset_) return;
-                        if (error) handle_broken_receiver(stream);
-                        finish_delivery(stream, chunk_count);
-                      });
+    send_chunk(stream);
   }
+}
+
+void LinkConnection::send_chunk(Stream& stream) {
+  SocketBytes& bytes = stream.chunks.front().bytes;
+  stream.queued_bytes -= bytes.get_size();
+  const int error = bytes.send_to(stream.receiver.native_handle());
+  if (error == EAGAIN) {
+    stream.queued_bytes += bytes.get_size();
+    run_when_ready(stream.receiver, StreamSocket::wait_write, [this, &stream] { deliver_chunk(stream); });
+    return;
+  }
+  if (error != 0) handle_broken_receiver(stream);
+  finish_delivery(stream);
 }
 
 // The receiver's kernel answered with a reset, which travels back behind the data that it already sent.
@@ -208,11 +173,9 @@ void LinkConnection::handle_broken_receiver(const Stream& stream) {
   if (opposite.is_receive_ended) end_receiving(opposite, ChunkKind::kReset);
 }
 
-void LinkConnection::finish_delivery(Stream& stream, std::size_t chunk_count) {
-  for (; chunk_count > 0; --chunk_count) {
-    stream.queued_bytes -= sizeof(Chunk) + stream.chunks.front().data.size();
-    stream.chunks.pop_front();
-  }
+void LinkConnection::finish_delivery(Stream& stream) {
+  stream.queued_bytes -= sizeof(Chunk);
+  stream.chunks.pop_front();
   schedule_delivery(stream);
   if (stream.is_receive_blocked) receive_chunk(stream);
 }

@@ -1,15 +1,14 @@
 // One proxied connection of the link emulator. Runs on the emulator's thread only.
 #pragma once
 
-#include <array>
 #include <asio/generic/stream_protocol.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
 #include <deque>
 #include <memory>
-#include <string>
 
 #include "local_cluster/link_model.h"
+#include "local_cluster/socket_bytes.h"
 
 namespace sitelog::local_cluster {
 
@@ -18,20 +17,11 @@ using StreamSocket = asio::generic::stream_protocol::socket;
 // The bytes that one direction of a connection holds. At this bound the sender gets backpressure.
 inline constexpr std::size_t kMaxQueuedBytes = 16 * kMiB;
 
-// Enables receive timestamps and sending without delay. A Unix socket ignores the TCP options.
-void configure_socket(int descriptor);
-
-// State that all connections of one emulator share.
-struct ProxyState {
-  std::array<char, kMaxChunkBytes> receive_buffer;
-  std::uint64_t received_bytes = 0;
-};
-
-// Pending handlers own the connection. The models and `state` must outlive those handlers.
+// Pending handlers own the connection. The models and `reader` must outlive those handlers.
 class LinkConnection : public std::enable_shared_from_this<LinkConnection> {
  public:
   LinkConnection(StreamSocket source_socket, LinkModel& forward_model, LinkModel& reverse_model,
-                 ProxyState& state);
+                 SocketReader& reader);
 
   // Connects to `target` once a handshake could have crossed the link, then forwards in both directions.
   void start(const asio::ip::tcp::endpoint& target);
@@ -42,7 +32,7 @@ class LinkConnection : public std::enable_shared_from_this<LinkConnection> {
   struct Chunk {
     ChunkKind kind;
     TimePoint delivery_time;
-    std::string data;
+    SocketBytes bytes;
   };
 
   struct Stream {
@@ -64,18 +54,22 @@ class LinkConnection : public std::enable_shared_from_this<LinkConnection> {
   template <class Action>
   void run_at(asio::steady_timer& timer, TimePoint time, Action action);
 
+  template <class Action>
+  void run_when_ready(StreamSocket& socket, StreamSocket::wait_type readiness, Action action);
+
   void wait_for_handshake(const asio::ip::tcp::endpoint& target, bool was_cut);
   void connect_target(const asio::ip::tcp::endpoint& target);
   void receive_chunk(Stream& stream);
   void end_receiving(Stream& stream, ChunkKind kind);
   void enqueue_chunk(Stream& stream, Chunk chunk);
   void schedule_delivery(Stream& stream);
-  void deliver_chunks(Stream& stream);
+  void deliver_chunk(Stream& stream);
+  void send_chunk(Stream& stream);
   void handle_broken_receiver(const Stream& stream);
-  void finish_delivery(Stream& stream, std::size_t chunk_count);
+  void finish_delivery(Stream& stream);
   void reset_sockets();
 
-  ProxyState& state_;
+  SocketReader& reader_;
   StreamSocket source_socket_;
   StreamSocket target_socket_;
   Stream forward_;

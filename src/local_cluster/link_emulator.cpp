@@ -5,6 +5,7 @@
 #include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
+#include <csignal>
 #include <cstring>
 
 #include "base/system.h"
@@ -39,7 +40,7 @@ LinkEmulator::Endpoint LinkEmulator::add_route(const Route& route, const Endpoin
   LinkModel& forward_model = models_[{route.source, route.target}];
   LinkModel& reverse_model = models_[{route.target, route.source}];
   return add_listener(endpoint, [&, target_port = route.target_port](StreamSocket socket) {
-    std::make_shared<LinkConnection>(std::move(socket), forward_model, reverse_model, *state_)
+    std::make_shared<LinkConnection>(std::move(socket), forward_model, reverse_model, reader_)
         ->start(make_loopback_endpoint(target_port));
   });
 }
@@ -80,7 +81,9 @@ void LinkEmulator::apply_links(const LinkTable& table) {
 }
 
 void LinkEmulator::run(bool may_spin) {
+  std::signal(SIGPIPE, SIG_IGN);  // splice has no MSG_NOSIGNAL.
   bool is_spinning = false;
+  std::uint64_t window_start_bytes = 0;
   TimePoint window_end;
   while (!io_context_.stopped()) {
     if (is_spinning) {
@@ -89,7 +92,8 @@ void LinkEmulator::run(bool may_spin) {
       io_context_.run_one();
     }
     if (const TimePoint now = std::chrono::steady_clock::now(); now >= window_end) {
-      is_spinning = std::exchange(state_->received_bytes, 0) >= kSpinThresholdBytes && may_spin;
+      is_spinning = may_spin && reader_.get_received_bytes() - window_start_bytes >= kSpinThresholdBytes;
+      window_start_bytes = reader_.get_received_bytes();
       window_end = now + kSpinWindow;
     }
   }

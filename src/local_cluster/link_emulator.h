@@ -50,7 +50,7 @@ class LinkEmulator {
   void accept_connection(Listener& listener);
 
   // Declared before io_context_, whose handlers own the connections that refer to them.
-  std::unique_ptr<ProxyState> state_ = std::make_unique<ProxyState>();
+  SocketReader reader_;
   std::map<std::pair<std::string, std::string>, LinkModel> models_;  // By sender and receiver.
   asio::io_context io_context_{1};
   std::list<Listener> listeners_;

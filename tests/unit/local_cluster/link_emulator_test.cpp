@@ -174,6 +174,17 @@ TEST_F(LinkEmulatorTest, FailsWritesToClosedTarget) {
   EXPECT_THROW(for (;;) send_text(source_, "more"), std::system_error);
 }
 
+TEST_F(LinkEmulatorTest, LeaksNoBytesOfBrokenConnectionIntoNextOne) {
+  set_conditions({.delay_ms = 20}, {});
+  connect_sockets();
+  target_.close();
+  EXPECT_THROW(for (;;) send_text(source_, std::string(kMiB, 'x')), std::system_error);
+  connect_sockets();
+  const std::string text = make_random_text(kMaxQueuedBytes);
+  const std::jthread sender([&] { send_text(source_, text); });
+  EXPECT_TRUE(receive_text(target_, text.size()) == text);
+}
+
 TEST_F(LinkEmulatorTest, AppliesBackpressureWhenTargetDoesNotRead) {
   connect_sockets();
   source_.non_blocking(true);

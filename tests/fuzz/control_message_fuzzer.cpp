@@ -50,14 +50,14 @@ class Harness final : public MonitorHost {
     } else if (event == Event::kPeerState) {
       monitor_.handle_peer_state(now_, peer, static_cast<PeerState>(reader.read_byte() % 3));
     }
-    for (int tick = 0; event == Event::kTicks && tick < argument; ++tick) {
-      monitor_.handle_tick(now_ += kTickInterval);
+    for (int tick = 0; event == Event::kTicks && tick <= argument % 4; ++tick) {
+      monitor_.handle_tick(now_ += config_.timeouts.heartbeat_interval);
       complete_store_calls();
     }
     complete_store_calls();
-    if (event == Event::kTicks) monitor_.get_view();
   }
 
+  ClusterView get_view() const { return monitor_.get_view(); }
   const ClusterRecord& get_record() const { return *store_.record; }
 
  private:
@@ -106,7 +106,7 @@ std::string encode_event(Event event, std::size_t peer_index, const std::string&
          bytes;
 }
 
-// Returns a status from each node that follows the monitor's current record, and then some ticks.
+// Returns a status from each node that follows the monitor's current record, and then a tick.
 std::string encode_round(const ClusterRecord& record, int round) {
   std::string events;
   for (std::size_t index = 0; index < kNodeCount; ++index) {
@@ -124,7 +124,7 @@ std::string encode_round(const ClusterRecord& record, int round) {
     }
     events += encode_event<PeerMessage>(Event::kMessage, index, "node_status { " + text + " }");
   }
-  return events + std::string{static_cast<char>(Event::kTicks), 5};
+  return events + std::string{static_cast<char>(Event::kTicks), 0};
 }
 
 void run_events(Harness& harness, std::string_view events) {
@@ -137,6 +137,8 @@ void run_input(std::string_view input) {
   const google::protobuf::LogSilencer silencer;
   Harness harness;
   run_events(harness, input);
+  SITELOG_CHECK(harness.get_view().record().version() <= harness.get_record().version(),
+                "the view is ahead of the store");
 }
 
 // Each seed activates the first primary and then runs one operation.

@@ -11,8 +11,7 @@
 namespace sitelog::bench {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 constexpr std::chrono::seconds kDiscoveryTimeout = 10s;
 constexpr Duration kThreadStartDelay = 20ms;

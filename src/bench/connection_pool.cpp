@@ -5,8 +5,7 @@
 namespace sitelog::bench {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""us;
+using namespace std::chrono_literals;
 
 constexpr Duration kProbeDelay = 1ms;
 constexpr Duration kMinReconnectDelay = 2ms;

@@ -8,7 +8,7 @@
 namespace sitelog::bench {
 namespace {
 
-using std::chrono_literals::operator""ms;
+using namespace std::chrono_literals;
 
 constexpr Duration kFastPollInterval = 2ms;
 constexpr Duration kSlowPollInterval = 100ms;

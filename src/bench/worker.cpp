@@ -5,8 +5,7 @@
 namespace sitelog::bench {
 namespace {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 constexpr Duration kMaxSleep = 1ms;
 constexpr Duration kSilenceBeforePolling = 20ms;

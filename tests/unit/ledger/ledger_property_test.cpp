@@ -45,8 +45,11 @@ class ModelLedger {
         return decline("unknown account");
       ModelAccount& debit = changed[request[index]];
       const MoneySum amount = std::stoll(request[index + 2]);
-      if ((debit.balance -= amount) < -debit.overdraft) return decline("insufficient funds");
-      if ((changed[request[index + 1]].balance += amount) > kMaxAmount) return decline("overflow");
+      debit.balance -= amount;
+      if (debit.balance < -debit.overdraft) return decline("insufficient funds");
+      ModelAccount& credit = changed[request[index + 1]];
+      credit.balance += amount;
+      if (credit.balance > kMaxAmount) return decline("overflow");
     }
     accounts = changed;
     return std::nullopt;

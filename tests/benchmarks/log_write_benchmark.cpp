@@ -1,12 +1,11 @@
 // Measures append-to-flushed latency for several logs on one disk, from each frame's scheduled time.
 #include <sys/prctl.h>
-#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <atomic>
+#include <ctime>
 #include <deque>
-#include <fstream>
 #include <random>
 #include <thread>
 
@@ -118,14 +117,8 @@ class LoadGenerator {
   std::unique_ptr<FrameSink> sink_;
 };
 
-// The whole machine's, because kernel threads do part of the work.
-double read_busy_cpu_seconds() {
-  std::ifstream statistics("/proc/stat");
-  std::string label;
-  double user = 0, nice = 0, system = 0, idle = 0, io_wait = 0, interrupt = 0, soft_interrupt = 0;
-  statistics >> label >> user >> nice >> system >> idle >> io_wait >> interrupt >> soft_interrupt;
-  return (user + nice + system + interrupt + soft_interrupt) / static_cast<double>(::sysconf(_SC_CLK_TCK));
-}
+// Includes the load generators.
+double read_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 Duration convert_seconds(double seconds) { return std::chrono::nanoseconds(std::llround(seconds * 1e9)); }
 
@@ -139,9 +132,9 @@ void run_benchmark(const BenchmarkOptions& options) {
   for (LoadGenerator& generator : generators)
     threads.emplace_back(&LoadGenerator::generate_load, &generator, start_time, end_time);
   std::this_thread::sleep_until(measure_time);
-  const double start_cpu_seconds = read_busy_cpu_seconds();
+  const double start_cpu_seconds = read_cpu_seconds();
   threads.clear();
-  const double cpu_seconds = read_busy_cpu_seconds() - start_cpu_seconds;
+  const double cpu_seconds = read_cpu_seconds() - start_cpu_seconds;
   const double seconds = std::chrono::duration<double>(Clock::now() - measure_time).count();
 
   std::vector<float> latencies_ms;

@@ -32,7 +32,7 @@ class PrototypeSink final : public FrameSink {
     std::filesystem::create_directories(directory_);
     std::memset(zeros_.get(), 0, 4 * kMiB);
     slots_.resize(has("depth4") ? 4 : has("depth2") ? 2 : 1);
-    for (Slot& slot : slots_) slot.buffer = allocate_aligned(kMaxWriteBytes + 2 * kBlock);
+    for (Slot& slot : slots_) slot.buffer = allocate_aligned(2 * kMaxWriteBytes + 2 * kBlock);
     for (int index = 0; index < 2; ++index) descriptors_.push_back(create_segment(index, false));
     threads_.emplace_back([this] { run_preparer(); });
     if (is_uring_) {
@@ -81,6 +81,13 @@ class PrototypeSink final : public FrameSink {
 
   bool has(const char* name) const { return switches_.contains(name); }
 
+  // Parses a switch such as "z256", in KiB.
+  std::size_t get_size_switch(const std::string& prefix, std::size_t default_bytes) const {
+    const auto entry = switches_.lower_bound(prefix);
+    if (entry == switches_.end() || !entry->starts_with(prefix)) return default_bytes;
+    return std::stoul(entry->substr(prefix.size())) * kKiB;
+  }
+
   int create_segment(std::size_t index, bool is_paced) {
     const std::string path = fmt::format("{}/{}", directory_, index);
     const int flags = O_RDWR | O_CREAT | (has("buffered") ? 0 : O_DIRECT);
@@ -91,7 +98,7 @@ class PrototypeSink final : public FrameSink {
       SITELOG_CHECK(::fallocate(descriptor, 0, 0, kSegmentBytes) == 0, "fallocate");
     }
     if (has("prewritten") || has("recycled")) {
-      const std::size_t chunk_bytes = has("z256") ? 256 * kKiB : has("z4096") ? 4 * kMiB : kMiB;
+      const std::size_t chunk_bytes = get_size_switch("z", kMiB);
       for (std::size_t offset = 0; offset < kSegmentBytes; offset += chunk_bytes) {
         if (is_paced) {
           std::unique_lock lock(mutex_);
@@ -136,6 +143,7 @@ class PrototypeSink final : public FrameSink {
     if (offset_ + kMaxWriteBytes + kBlock > kSegmentBytes) {
       ++segment_index_;
       offset_ = 0;
+      written_offset_ = 0;
     }
     slot.descriptor = descriptors_[segment_index_];
     slot.offset = align_down(offset_, kBlock);
@@ -147,6 +155,11 @@ class PrototypeSink final : public FrameSink {
     }
     slot.byte_count = align_up(offset_ + 32, kBlock) - slot.offset;
     if (slots_.size() > 1) offset_ = slot.offset + slot.byte_count;
+    if (ahead_bytes_ > 0 && slot.offset + slot.byte_count > written_offset_) {
+      std::memset(slot.buffer.get() + slot.byte_count, 0, ahead_bytes_);
+      slot.byte_count += ahead_bytes_;
+      written_offset_ = slot.offset + slot.byte_count;
+    }
     slot.is_busy = true;
     in_flight_.push_back({slot.frames.back().get_end_lsn(), false});
     if (get_position() >= zero_position_) progressed_.notify_one();
@@ -222,6 +235,8 @@ class PrototypeSink final : public FrameSink {
   const Callback on_flush_;
   const bool is_uring_ = has("uring");
   const bool is_dsync_ = has("dsync");
+  const std::size_t ahead_bytes_ =
+      get_size_switch("ahead", 0);  // Zeros that extend a write into fresh space.
   const std::shared_ptr<char> zeros_ = allocate_aligned(4 * kMiB);
 
   std::mutex mutex_;
@@ -233,6 +248,7 @@ class PrototypeSink final : public FrameSink {
   std::deque<int> descriptors_;
   std::size_t segment_index_ = 0;
   std::size_t offset_ = 0;
+  std::size_t written_offset_ = 0;
   std::size_t zero_position_ = 0;
   bool is_stopping_ = false;
   io_uring ring_{};

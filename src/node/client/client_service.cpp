@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "net/periodic_timer.h"
 #include "node/client/executor.h"
 #include "node/client/io_thread.h"
 #include "node/client/listener.h"
@@ -43,12 +44,11 @@ struct ClientService::Components {
                                    }})),
         io_threads(start_io_threads(context, *executor)),
         listener(listener_context, context, io_threads),
+        scan_expiry_timer(listener_context, kScanExpiryInterval,
+                          [this] { scan_cursors.expire_scans(std::chrono::steady_clock::now()); }),
         listener_thread([this] {
           pthread_setname_np(pthread_self(), "client-accept");
-          while (!listener_context.stopped()) {
-            listener_context.run_for(kScanExpiryInterval);
-            scan_cursors.expire_scans(std::chrono::steady_clock::now());
-          }
+          listener_context.run();
         }) {}
 
   // Every thread stops before anything is destroyed, because each refers to requests that the sessions own.
@@ -74,6 +74,7 @@ struct ClientService::Components {
   const std::vector<std::unique_ptr<IoThread>> io_threads;
   asio::io_context listener_context;
   Listener listener;
+  net::PeriodicTimer scan_expiry_timer;
   std::thread listener_thread;
 };
 

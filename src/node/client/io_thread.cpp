@@ -60,6 +60,7 @@ void IoThread::stop() {
 }
 
 void IoThread::add_connection(net::Stream stream, ConnectionInfo info) {
+  stream.move_to_context(socket_context_);
   StateSnapshot state;
   context_.published_state.refresh_snapshot(state);
   post_task([this, shared_stream = std::make_shared<net::Stream>(std::move(stream)),
@@ -69,6 +70,7 @@ void IoThread::add_connection(net::Stream stream, ConnectionInfo info) {
     session.bookkeeping.awaited_events = EPOLLIN;
     if (!poller_.add_descriptor(session.get_descriptor(), EPOLLIN, &session)) return;
     sessions_.emplace(&session, std::move(owner));
+    if (demotion_count < handled_demotion_count_) session.start_closing();
     schedule_session(session);
   });
 }

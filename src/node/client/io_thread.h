@@ -30,8 +30,6 @@ class IoThread {
 
   // ---- Any thread ----
 
-  // Accept sockets into this context. It is never run; it only owns their descriptors.
-  asio::io_context& get_socket_context() { return socket_context_; }
   void add_connection(net::Stream stream, ConnectionInfo info);
   // Takes back requests from the executor. Empties `requests`.
   void return_requests(std::vector<Request*>& requests);
@@ -88,7 +86,7 @@ class IoThread {
   Executor& executor_;
   const std::size_t max_request_bytes_;
   const std::size_t max_buffer_bytes_;
-  asio::io_context socket_context_;
+  asio::io_context socket_context_;  // Owns the sockets, and is never run: poller_ waits for them.
   Poller poller_;
 
   // Shared with other threads.

@@ -1,15 +1,22 @@
 #include "node/client/listener.h"
 
 #include <netinet/tcp.h>
-#include <spdlog/spdlog.h>
 
 #include "net/address.h"
 
 namespace sitelog::node {
 namespace {
 
-constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(500);
 constexpr int kKeepAliveIdleSeconds = 300;
+
+// Accepted sockets inherit the keep-alive, which eventually closes the connection of a client whose host
+// died.
+asio::ip::tcp::acceptor open_acceptor(asio::io_context& io_context, std::string_view address) {
+  asio::ip::tcp::acceptor acceptor = get_or_throw(net::open_listener(io_context, address));
+  acceptor.set_option(asio::socket_base::keep_alive(true));
+  setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, &kKeepAliveIdleSeconds, sizeof(int));
+  return acceptor;
+}
 
 }  // namespace
 
@@ -19,13 +26,8 @@ Listener::Listener(asio::io_context& io_context, const ClientContext& context,
       io_threads_(io_threads),
       tls_(get_or_throw(
           net::TlsContext::create(context.config.tls, net::TlsMode::kServer, context.node.name))),
-      acceptor_(get_or_throw(net::open_listener(io_context, context.node.client_address))),
-      retry_timer_(io_context) {
-  // Accepted sockets inherit these, so the connection of a client whose host died is eventually closed.
-  acceptor_.set_option(asio::socket_base::keep_alive(true));
-  setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, &kKeepAliveIdleSeconds, sizeof(int));
-  accept_connection();
-}
+      accept_loop_(open_acceptor(io_context, context.node.client_address),
+                   [this](asio::ip::tcp::socket socket) { admit_connection(std::move(socket)); }) {}
 
 void Listener::add_metrics(ClientMetrics& total) const {
   total.open_connection_count += context_.connections.get_connection_count();
@@ -33,21 +35,7 @@ void Listener::add_metrics(ClientMetrics& total) const {
   total.rejected_connection_count += rejected_count_;
 }
 
-void Listener::accept_connection() {
-  IoThread& io_thread = *io_threads_[accepted_count_ % io_threads_.size()];
-  acceptor_.async_accept(io_thread.get_socket_context(),
-                         [this, &io_thread](const asio::error_code& error, asio::ip::tcp::socket socket) {
-                           if (!error) {
-                             admit_connection(std::move(socket), io_thread);
-                             return accept_connection();
-                           }
-                           spdlog::warn("cannot accept a client connection: {}", error.message());
-                           retry_timer_.expires_after(kAcceptRetryDelay);
-                           retry_timer_.async_wait([this](const asio::error_code&) { accept_connection(); });
-                         });
-}
-
-void Listener::admit_connection(asio::ip::tcp::socket socket, IoThread& io_thread) {
+void Listener::admit_connection(asio::ip::tcp::socket socket) {
   asio::error_code ignored;  // These calls fail only if the client has gone.
   if (context_.connections.get_connection_count() >= context_.config.clients.max_connection_count) {
     ++rejected_count_;
@@ -60,7 +48,8 @@ void Listener::admit_connection(asio::ip::tcp::socket socket, IoThread& io_threa
                             .address = fmt::format("{}:{}", peer.address().to_string(), peer.port()),
                             .accept_time = std::chrono::steady_clock::now()};
   context_.connections.put_connection(info);
-  io_thread.add_connection(net::Stream(std::move(socket), tls_.get(), net::Stream::Side::kServer), info);
+  io_threads_[info.id % io_threads_.size()]->add_connection(
+      net::Stream(std::move(socket), tls_.get(), net::Stream::Side::kServer), info);
 }
 
 }  // namespace sitelog::node

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <asio/ip/tcp.hpp>
-#include <asio/steady_timer.hpp>
 #include <atomic>
 #include <memory>
 #include <span>
 
+#include "net/accept_loop.h"
 #include "net/tls.h"
 #include "node/client/io_thread.h"
 
@@ -22,16 +22,14 @@ class Listener {
   void add_metrics(ClientMetrics& total) const;  // Any thread.
 
  private:
-  void accept_connection();
-  void admit_connection(asio::ip::tcp::socket socket, IoThread& io_thread);
+  void admit_connection(asio::ip::tcp::socket socket);
 
   const ClientContext& context_;
   const std::span<const std::unique_ptr<IoThread>> io_threads_;
   const std::shared_ptr<net::TlsContext> tls_;
-  asio::ip::tcp::acceptor acceptor_;
-  asio::steady_timer retry_timer_;
   std::atomic<std::uint64_t> accepted_count_ = 0;
   std::atomic<std::uint64_t> rejected_count_ = 0;
+  net::AcceptLoop accept_loop_;
 };
 
 }  // namespace sitelog::node

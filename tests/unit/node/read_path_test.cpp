@@ -1,0 +1,231 @@
+#include "fake_node.h"
+#include "node/client/scan_cursors.h"
+
+namespace sitelog::node {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+const std::string kRedirect = fmt::format("-REDIRECT {}", FakeNode::kOtherPrimary);
+
+// Logs `line` without committing it, and returns its position.
+std::string log_uncommitted_write(FakeNode& node, const std::string& line) {
+  node.hold_commits();
+  const std::size_t record_count = node.get_record_count();
+  node.connect().send_lines({line});
+  node.wait_for_records(record_count + 1);
+  return format_position({Epoch{1}, node.get_log().get_end_lsn()});
+}
+
+std::string get_cursor(const std::string& page) { return page.substr(1, page.find(' ') - 1); }
+
+std::string format_set_record(const std::string& position, const std::string& key) {
+  return fmt::format("[position {} time 1234 changes [[type set key {} value 1]]]", position, key);
+}
+
+class ReadPathTest : public testing::Test {
+ protected:
+  std::string write_key(const std::string& key) {
+    return client_.call_pipeline({fmt::format("SET {} 1", key), "POSITION"}).back();
+  }
+
+  FakeNode node_;
+  TestClient client_ = node_.connect();
+};
+
+TEST_F(ReadPathTest, ReadsCommittedStateAfterItsOwnBarrier) {
+  node_.hold_barriers();
+  client_.send_lines({"GET key"});
+  node_.wait_for_barriers(1);
+  node_.connect().call("SET key committed");
+  log_uncommitted_write(node_, "SET key uncommitted");
+  EXPECT_FALSE(client_.has_reply());
+  node_.complete_barriers();
+  EXPECT_EQ(client_.receive_reply(), "committed");
+
+  client_.send_lines({"GET key"});
+  EXPECT_FALSE(client_.has_reply()) << "a barrier that started before the read proves nothing";
+}
+
+TEST_F(ReadPathTest, PipelinedReadsShareOneBarrier) {
+  EXPECT_THAT(client_.call_pipeline(std::vector<std::string>(200, "GET key")), Each("nil"));
+  EXPECT_EQ(node_.get_barrier_count(), 1U);
+}
+
+TEST_F(ReadPathTest, OnlyAbsentTransferNeedsBarrier) {
+  client_.call("TRANSFER t1 a b 1");
+  node_.hold_barriers();
+  EXPECT_THAT(client_.call("TRANSFER.GET t1"), HasSubstr("status declined"));
+  client_.send_lines({"TRANSFER.GET t2"});
+  node_.wait_for_barriers(1);
+  EXPECT_FALSE(client_.has_reply());
+  node_.complete_barriers();
+  EXPECT_EQ(client_.receive_reply(), "nil");
+}
+
+TEST_F(ReadPathTest, StandbyRedirectsUnlessReadIsImmutableOrReadOnly) {
+  client_.call_pipeline({"SET key 1", "TRANSFER t1 a b 1"});
+  log_uncommitted_write(node_, "TRANSFER t2 a b 1");
+  node_.become_standby();
+  EXPECT_THAT(
+      node_.connect().call_pipeline({"GET key", "SCAN 0", "TRANSFER.GET t1", "TRANSFER.GET t2", "READONLY",
+                                     "GET key", "TRANSFER.GET t2", "READWRITE", "GET key"}),
+      ElementsAre(kRedirect, kRedirect, HasSubstr("status"), kRedirect, "OK", "1", "nil", "OK", kRedirect));
+}
+
+TEST_F(ReadPathTest, UnreadableNodeServesNothing) {
+  client_.call("TRANSFER t1 a b 1");
+  node_.become_standby();
+  node_.update_state([](auto& state) { state.is_readable = false; });
+  TestClient client = node_.connect();
+  client.call("READONLY");
+  EXPECT_THAT(
+      client.call_pipeline({"GET key", "TRANSFER.GET t1", "AFTER 0-0 GET key", "LOG.READ 0-0", "SCAN 0"}),
+      Each(kRedirect));
+  node_.update_state([](auto& state) { state.primary_client_address.clear(); });
+  EXPECT_THAT(client.call("GET key"), StartsWith("-TRYAGAIN"));
+}
+
+TEST_F(ReadPathTest, AfterWaitsForItsPosition) {
+  const std::string position = log_uncommitted_write(node_, "SET key 1");
+  node_.become_standby();
+  TestClient client = node_.connect();
+  client.send_lines({fmt::format("AFTER {} GET key", position), "POSITION"});
+  EXPECT_FALSE(client.has_reply());
+  node_.commit_log();
+  EXPECT_THAT(client.receive_replies(2), ElementsAre("1", position));
+}
+
+TEST_F(ReadPathTest, AfterIsCheckedAgainWhenHistoryChanges) {
+  const Lsn start_lsn = parse_position(write_key("key"))->lsn;
+  const std::string void_position = log_uncommitted_write(node_, "SET key 2");
+  node_.become_standby();
+  TestClient void_client = node_.connect();
+  TestClient future_client = node_.connect();
+  void_client.send_lines({fmt::format("AFTER {} GET key", void_position)});
+  future_client.send_lines({fmt::format("AFTER 2-{} GET key", start_lsn)});
+  EXPECT_FALSE(void_client.has_reply());
+  EXPECT_FALSE(future_client.has_reply());
+  node_.start_epoch(start_lsn, /*is_primary=*/false);
+  EXPECT_THAT(void_client.receive_reply(), StartsWith("-BADPOSITION"));
+  EXPECT_EQ(future_client.receive_reply(), "1");
+}
+
+TEST_F(ReadPathTest, RejectsBadAfterArguments) {
+  EXPECT_THAT(client_.call_pipeline({"AFTER x GET key", "AFTER 1-999999 GET key", "LOG.READ 1"}),
+              Each(StartsWith("-BADPOSITION")));
+  EXPECT_THAT(client_.call_pipeline({"AFTER 0-0 SET key 1", "AFTER 0-0 PING", "AFTER 0-0 AFTER 0-0 GET key",
+                                     "AFTER 0-0 GET", "LOG.READ 0-0 COUNT 0", "LOG.READ 0-0 BLOCK"}),
+              Each(StartsWith("-ERR")));
+}
+
+TEST_F(ReadPathTest, ReplayedStandbyWaitsForOutcomeOfReplayedWrite) {
+  for (const bool is_committed : {true, false}) {
+    FakeNode node;
+    log_uncommitted_write(node, "SET key 1");
+    node.become_standby();
+    node.update_state([](auto& state) { state.ack_level = AckLevel::kReplayed; });
+    TestClient client = node.connect();
+    EXPECT_THAT(client.call_pipeline({"READONLY", "GET other"}), ElementsAre("OK", "nil"));
+    client.send_lines({"GET key"});
+    EXPECT_FALSE(client.has_reply());
+    is_committed ? node.commit_log() : node.start_epoch(Lsn{}, /*is_primary=*/false);
+    EXPECT_EQ(client.receive_reply(), is_committed ? "1" : "nil");
+  }
+}
+
+TEST(ReadTimeoutTest, WaitingReadsEndWithAnError) {
+  config::Config config = FakeNode::make_config();
+  config.timeouts.read_timeout = 100ms;
+  FakeNode node(config);
+  node.hold_barriers();
+  // One timeout for each would exceed the client's.
+  EXPECT_THAT(node.connect().call_pipeline(std::vector<std::string>(2000, "GET key")),
+              Each(StartsWith("-TRYAGAIN")));
+  node.become_standby();
+  EXPECT_THAT(node.connect().call_pipeline({"AFTER 1-500 GET key", "AFTER 9-0 GET key", "LOG.READ 1-500"}),
+              Each(kRedirect));
+}
+
+TEST_F(ReadPathTest, ScanKeepsOneSnapshotAcrossPagesAndConnections) {
+  client_.call("MSET a 1 b 1 c 1");
+  const std::string first_page = client_.call("SCAN 0 COUNT 1");
+  EXPECT_THAT(first_page, testing::EndsWith(" [a]]"));
+  client_.call_pipeline({"DEL c", "SET bb 1"});
+  node_.apply_log();
+
+  TestClient other_client = node_.connect();
+  const std::string second_request = fmt::format("SCAN {} COUNT 1", get_cursor(first_page));
+  EXPECT_THAT(other_client.call(second_request), testing::EndsWith(" [b]]"));
+  const std::string repeated_page = other_client.call(second_request);
+  EXPECT_THAT(repeated_page, testing::EndsWith(" [b]]"));
+  EXPECT_THAT(client_.call("ACCOUNT.SCAN " + get_cursor(repeated_page)), StartsWith("-ERR cursor"));
+  EXPECT_EQ(client_.call("SCAN " + get_cursor(repeated_page)), "[0 [c]]");
+  EXPECT_THAT(client_.call("SCAN " + get_cursor(repeated_page)), StartsWith("-ERR cursor"));
+}
+
+TEST(ScanCursorsTest, BoundsScanCountAndExpiresIdleScans) {
+  test_support::MemoryStorage storage;
+  ScanCursors cursors;
+  const auto add_scan = [&](TimePoint now) {
+    auto snapshot =
+        std::make_shared<store::Snapshot>(Position{}, storage.create_snapshot(), std::vector<store::Row>{});
+    return cursors.add_cursor(0, {store::KeySpace::kAccount, snapshot, "next"}, now);
+  };
+  const TimePoint start;
+  const std::uint64_t oldest_cursor = add_scan(start).value();
+  for (std::size_t count = 1; count < ScanCursors::kMaxScanCount; ++count) ASSERT_TRUE(add_scan(start + 1ms));
+  EXPECT_FALSE(add_scan(start + 1ms));
+
+  const TimePoint later = start + ScanCursors::kEvictionTimeout;
+  const std::uint64_t newest_cursor = add_scan(later).value();
+  EXPECT_FALSE(cursors.find_cursor(oldest_cursor, later));
+  cursors.expire_scans(later + ScanCursors::kIdleTimeout - 1ms);
+  EXPECT_TRUE(cursors.find_cursor(newest_cursor, later));
+  cursors.expire_scans(later + ScanCursors::kIdleTimeout);
+  EXPECT_FALSE(cursors.find_cursor(newest_cursor, later));
+}
+
+TEST_F(ReadPathTest, LogReadReturnsOnlyCommittedTransactionsAndResumesInsideFrame) {
+  const auto replies = client_.call_pipeline({"SET a 1", "POSITION", "SET b 1", "POSITION"});
+  const std::string first = format_set_record(replies[1], "a");
+  const std::string second = format_set_record(replies[3], "b");
+  log_uncommitted_write(node_, "SET c 1");
+  EXPECT_EQ(client_.call("LOG.READ 0-0"), fmt::format("[{} {}]", first, second));
+  EXPECT_EQ(client_.call("LOG.READ 0-0 COUNT 1"), fmt::format("[{}]", first));
+  EXPECT_EQ(client_.call("LOG.READ " + replies[1]), fmt::format("[{}]", second));
+  EXPECT_EQ(client_.call("LOG.READ " + replies[3]), "[]");
+  EXPECT_EQ(client_.call(fmt::format("LOG.READ {} BLOCK 10", replies[3])), "[]");
+  EXPECT_THAT(client_.call("LOG.READ 1-7"), StartsWith("-BADPOSITION"));
+}
+
+TEST_F(ReadPathTest, LogReadBlocksUntilCommitOrDisconnect) {
+  client_.send_lines({"LOG.READ 0-0 BLOCK 0"});
+  node_.connect().send_lines({"LOG.READ 0-0 BLOCK 0"});
+  node_.wait_for_commands(2);
+  wait_until([&] { return node_.get_metrics().open_connection_count == 1; });
+  const std::string position = log_uncommitted_write(node_, "SET a 1");
+  EXPECT_FALSE(client_.has_reply());
+  node_.commit_log();
+  EXPECT_EQ(client_.receive_reply(), fmt::format("[{}]", format_set_record(position, "a")));
+}
+
+TEST_F(ReadPathTest, LogReadBoundsItsReplyAndReportsTrimmedLog) {
+  for (int index = 0; index < 8; ++index) {
+    client_.send_command({"SET", "large", std::string(kMiB, 'v')});
+    ASSERT_EQ(client_.receive_reply(), "OK");
+  }
+  const std::string position = write_key("a");
+  EXPECT_EQ(client_.call("LOG.READ 0-0").size() / kMiB, 4U);
+  node_.apply_log();
+  get_or_throw(node_.get_log().trim(Lsn{4 * kMiB}));
+  EXPECT_THAT(client_.call("LOG.READ 0-0"), StartsWith("-TRIMMED"));
+  EXPECT_EQ(client_.call("LOG.READ " + position), "[]");
+}
+
+}  // namespace
+}  // namespace sitelog::node

@@ -44,10 +44,13 @@ Result<std::size_t> ClusterState::find_member_index(std::string_view name) const
       format_suggestion(name, rule::get_node_names(~rule::NodeSet{0}, membership->get_rule().get_members())));
 }
 
+rule::NodeSet ClusterState::get_reachable_nodes() const {
+  return membership->select_nodes(
+      [&](std::size_t index) { return get_node((*membership)[index].name).is_reachable(); });
+}
+
 rule::NodeSet ClusterState::get_healthy_voters() const {
-  return membership->find_nodes(get_primary_status().healthy_voters()) &
-         membership->select_nodes(
-             [&](std::size_t index) { return get_node((*membership)[index].name).is_reachable(); });
+  return membership->find_nodes(get_primary_status().healthy_voters()) & get_reachable_nodes();
 }
 
 std::vector<NodeState> fetch_node_states(const ClusterClient& client) {

@@ -19,6 +19,7 @@ struct ClusterState {
 
   // The following require `membership`.
   Result<std::size_t> find_member_index(std::string_view name) const;
+  rule::NodeSet get_reachable_nodes() const;
   // The reachable voters whose acknowledgements the primary is counting.
   rule::NodeSet get_healthy_voters() const;
 

@@ -66,16 +66,33 @@ std::vector<std::string> list_node_notes(const protocol::NodeView& node) {
   return notes;
 }
 
-// Appends the node's table row to `rows`. Lags are relative to `end_lsn`.
-Json report_node(const ClusterState& state, const protocol::Member& member, Lsn end_lsn,
-                 std::vector<TableRow>& rows) {
+// Returns the LSN that the node's lag is measured from. Heartbeats of different nodes are up to an interval
+// apart, which under load is megabytes of log, so a healthy voter is compared with what it knew itself.
+Lsn get_target_lsn(const ClusterState& state, const protocol::NodeView& node) {
+  const protocol::ClusterView& view = state.view;
+  if (view.is_writable() && node.is_reachable() && node.silence_ms() < kNotableSilenceMs &&
+      protocol::contains_name(state.get_primary_status().healthy_voters(), node.name())) {
+    return Lsn{std::max(node.status().commit_lsn(), node.status().received_lsn())};
+  }
+  // A stale node's log can be longer than the primary's, but is void.
+  if (!view.serving_primary().empty())
+    return Lsn{state.get_node(view.serving_primary()).status().received_lsn()};
+  Lsn longest_lsn;
+  for (const protocol::NodeView& other : view.nodes())
+    longest_lsn = std::max(longest_lsn, Lsn{other.status().received_lsn()});
+  return longest_lsn;
+}
+
+// Appends the node's table row to `rows`.
+Json report_node(const ClusterState& state, const protocol::Member& member, std::vector<TableRow>& rows) {
   const protocol::NodeView& node = state.get_node(member.name());
   const NodeStatus& status = node.status();
   const bool is_primary = member.name() == state.view.serving_primary();
   const std::string role = is_primary ? "primary" : node.is_reachable() ? "standby" : "unreachable";
   const bool is_voter = protocol::contains_name(state.view.record().voters(), member.name());
-  const std::uint64_t lag_bytes = end_lsn - Lsn{status.flushed_lsn()};
-  const std::uint64_t replay_lag_bytes = end_lsn - Lsn{status.replayed_lsn()};
+  const Lsn target_lsn = get_target_lsn(state, node);
+  const std::uint64_t lag_bytes = target_lsn - Lsn{status.flushed_lsn()};
+  const std::uint64_t replay_lag_bytes = target_lsn - Lsn{status.replayed_lsn()};
   std::vector<std::string> notes = list_node_notes(node);
   Json json{
       {"name", member.name()},
@@ -113,17 +130,10 @@ Json report_node(const ClusterState& state, const protocol::Member& member, Lsn 
 }
 
 void add_nodes(const ClusterState& state, const config::Config& config, Report& report) {
-  // Without a primary, the longest log. A stale node's log can be longer than the primary's, but is void.
-  Lsn end_lsn;
-  for (const protocol::NodeView& node : state.view.nodes()) {
-    if (state.view.serving_primary().empty() || node.name() == state.view.serving_primary()) {
-      end_lsn = std::max(end_lsn, Lsn{node.status().received_lsn()});
-    }
-  }
   std::vector<TableRow> rows{
       {"NODE", "SITE", "ROLE", "ACK", "VOTER", "FLUSHED LSN", "LAG", "REPLAY LAG", "CLIENT ADDRESS", ""}};
   for (const protocol::Member& member : list_members(state, config))
-    report.json["nodes"].push_back(report_node(state, member, end_lsn, rows));
+    report.json["nodes"].push_back(report_node(state, member, rows));
   report.text += '\n' + format_table(rows);
 }
 
@@ -177,8 +187,19 @@ void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& r
                                 format_pattern(blockers->front(), rule.get_members()))});
   }
   const protocol::PrimaryStatus& primary = state.get_primary_status();
-  rows.push_back({"Expected stall:", format_rounded_duration(milliseconds(primary.expected_stall_ms())) +
-                                         " if the standby that commits depend on fails now"});
+  const rule::NodeSet reachable_nodes = state.get_reachable_nodes();
+  const rule::NodeSet irreplaceable_nodes = state.membership->select_nodes([&](std::size_t index) {
+    return index != *primary_index &&
+           !rule.is_satisfied(*primary_index, reachable_nodes & ~rule::make_node_set(index));
+  });
+  if (irreplaceable_nodes == 0) {
+    json["expected_stall_ms"] = primary.expected_stall_ms();
+    rows.push_back({"Expected stall:", format_rounded_duration(milliseconds(primary.expected_stall_ms())) +
+                                           " if the standby that commits depend on fails now"});
+  } else {
+    rows.push_back({"Expected stall:", "UNBOUNDED: there is no spare for " +
+                                           rule::format_node_set(irreplaceable_nodes, rule.get_members())});
+  }
   if (primary.is_flow_controlled())
     rows.push_back({"Flow control:", "limiting writes to guaranteed_rate until the standbys catch up"});
 }
@@ -198,7 +219,7 @@ Report report_status(const ClusterState& state, const config::Config& config,
                          {"failover_blocker", view.failover_blocker()},
                          {"rule", config.rule},
                          {"failures_until_writes_stop", 0},
-                         {"expected_stall_ms", state.get_primary_status().expected_stall_ms()},
+                         {"expected_stall_ms", nullptr},
                          {"flow_controlled", state.get_primary_status().is_flow_controlled()},
                          {"reported_by", make_optional_string(state.monitor_name)}},
                 .is_success = view.is_writable()};

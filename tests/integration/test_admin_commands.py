@@ -120,7 +120,6 @@ def test_status_and_doctor_explain_failures(cluster):
 
 def test_history_and_audit_show_the_rule_in_force(cluster):
     position = confirm_transfer(cluster, "first")
-    confirm_transfer(cluster, "last of epoch 1")
     cluster.run_admin_command("rule", "set", "all of standbys")
     cluster.wait_until_healthy()
     confirm_transfer(cluster, "second")
@@ -136,8 +135,26 @@ def test_history_and_audit_show_the_rule_in_force(cluster):
     audit = cluster.run_json_command("audit", "second")
     assert (audit["rule"], audit["evidence"]) == ("ALL OF standbys", "acknowledgements")
     assert [standby["name"] for standby in audit["standbys"]] == list(STANDBYS)
-    assert cluster.run_json_command("audit", "last of epoch 1")["recovery_epoch"] == epochs[1]["epoch"]
     assert cluster.run_json_command("audit", "absent", check=False) == {"id": "absent", "found": False}
+
+
+def test_audit_names_the_recovery_that_decided_an_unconfirmed_transfer(make_cluster):
+    cluster = make_cluster("--rule", f"{DEFAULT_RULE} AND ALL OF (dr1) AT replayed")
+    _, confirmed_lsn = parse_position(confirm_transfer(cluster, "first"))
+    cluster.run_admin_command("replay", "pause", "--node", "dr1")
+    payload = b"x" * 10_000
+    cluster.connect_primary().send_command("TRANSFER", "unconfirmed", "payer", "payee", 1, payload)
+    cluster.wait_for_status(
+        lambda status: all(node["flushed_lsn"] > confirmed_lsn + len(payload) for node in status["nodes"]),
+        "every node has flushed the transfer")
+    assert not cluster.run_json_command("audit", "unconfirmed", check=False)["found"]
+    cluster.kill_processes("main1")
+    cluster.wait_for_new_epoch(1)
+    cluster.run_admin_command("replay", "resume", "--node", "dr1")
+
+    audit = cluster.run_json_command("audit", "unconfirmed")
+    assert (audit["status"], audit["epoch"], audit["evidence"]) == ("committed", 1, "recovery")
+    assert audit["recovery_epoch"] == cluster.run_json_command("history")["epochs"][1]["epoch"]
 
 
 def test_audit_evidence_outlives_the_standbys_that_acknowledged(make_cluster):

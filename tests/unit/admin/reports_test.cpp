@@ -75,9 +75,18 @@ TEST_F(ReportTest, StatusCountsTheFailuresThatStopWrites) {
   EXPECT_TRUE(report.is_success);
   EXPECT_EQ(report.json["nodes"][5]["role"], "unreachable");
   EXPECT_THAT(report.text, HasSubstr("1 more standby failure, such as dr1\n"));
+  EXPECT_THAT(report.text, HasSubstr("there is no spare for dr1\n"));
+  EXPECT_TRUE(report.json["expected_stall_ms"].is_null());
+}
+
+TEST_F(ReportTest, StatusDoesNotShowAnOlderHeartbeatAsLag) {
+  nodes.front().status.set_received_lsn(kEndLsn + 8 * kMiB);
+  nodes.back().status.set_commit_lsn(kEndLsn + 100);
+  EXPECT_EQ(report_status(make_state(), config, "f").json["nodes"][5]["lag_bytes"], 100);
 }
 
 TEST_F(ReportTest, StatusEstimatesTheCatchUpTime) {
+  get_primary_status().mutable_healthy_voters()->RemoveLast();
   nodes.back().status.set_flushed_lsn(200 * kMiB);
   protocol::CatchUpStatus& catch_up = *nodes.back().status.mutable_catch_up();
   catch_up.set_log_source("dr1");

@@ -133,8 +133,10 @@ bool ConnectionPool::can_send_request() {
 
 void ConnectionPool::send_request(const Request& request) {
   Slot& slot = *available_slots_.front();
-  available_slots_.pop_front();
-  available_slots_.push_back(&slot);
+  if (++sent_count_ % pipeline_depth_ == 0) {
+    available_slots_.pop_front();
+    available_slots_.push_back(&slot);
+  }
   std::string& output = slot.connection->get_output();
   if (output.empty()) unflushed_slots_.push_back(&slot);
   slot.attempts.push_back({request, handler_.encode_request(request, output)});

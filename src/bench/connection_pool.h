@@ -35,6 +35,8 @@ class ConnectionPool {
   ~ConnectionPool();
 
   void set_max_in_flight(std::size_t max_in_flight);  // Per connection.
+  // Moves to the next connection only after this many requests.
+  void set_pipeline_depth(std::size_t pipeline_depth) { pipeline_depth_ = pipeline_depth; }
   // Spreads the connections over the nonempty `addresses`. Retries the requests of those that move.
   void set_addresses(const std::vector<std::string>& addresses);
 
@@ -65,6 +67,8 @@ class ConnectionPool {
   const Credentials& credentials_;
   Handler& handler_;
   std::size_t max_in_flight_ = 1;
+  std::size_t pipeline_depth_ = 1;
+  std::size_t sent_count_ = 0;
   std::vector<std::unique_ptr<Slot>> slots_;
   std::deque<Slot*> available_slots_;  // Includes every slot that has capacity.
   std::deque<Slot*> closed_slots_;

@@ -12,6 +12,10 @@ namespace {
 constexpr double kMaxRate = 1e8;
 constexpr double kMaxSeconds = 1e7;
 constexpr double kRequestsPerSecondPerThread = 20'000;
+// Above kMaxUnpipelinedRate, one system call per request would take CPU from a cluster on the same machine.
+// See journal/load-generator.md.
+constexpr double kMaxUnpipelinedRate = 200'000;
+constexpr double kPipelinedSendsPerSecond = 40'000;
 constexpr unsigned kMaxAutomaticThreadCount = 8;
 constexpr std::uint32_t kOpenLoopTotalInFlight = 65'536;
 constexpr std::uint32_t kClosedLoopMaxInFlight = 64;
@@ -29,6 +33,7 @@ Result<> check_ranges(const Options& options) {
       {"--payload-bytes", options.payload_bytes, 0, kMiB},
       {"--duplicate-percent", options.duplicate_percent, 0, 100},
       {"--connections", options.connection_count, 1, 1e6},
+      {"--pipeline", options.pipeline_depth, 0, 10'000},
       {"--threads", options.thread_count, 0, 256},
       {"the length of --account-prefix", options.account_prefix.size(), 0, 64},
   };
@@ -85,6 +90,11 @@ Result<Options> complete_options(Options options, std::uint64_t run_id, unsigned
     options.max_in_flight = options.is_closed_loop()
                                 ? kClosedLoopMaxInFlight
                                 : std::max(8U, kOpenLoopTotalInFlight / options.connection_count);
+  }
+  if (options.pipeline_depth == 0) {
+    const bool is_pipelined = options.rate > kMaxUnpipelinedRate;
+    options.pipeline_depth =
+        is_pipelined ? static_cast<std::uint32_t>(options.rate / kPipelinedSendsPerSecond) : 1;
   }
   if (options.workload == WorkloadKind::kIncrement) options.payload_bytes = 0;
   if (!options.seed) options.seed = run_id >> 32;

@@ -40,8 +40,9 @@ struct Options {
   ReadKind read_kind = ReadKind::kAfter;
 
   std::uint32_t connection_count = 64;
-  std::uint32_t max_in_flight = 0;  // Per connection; 0 selects a value from the other options.
-  std::uint32_t thread_count = 0;   // 0 selects a value from the rate and the machine.
+  std::uint32_t max_in_flight = 0;   // Per connection; 0 selects a value from the other options.
+  std::uint32_t pipeline_depth = 0;  // Consecutive writes that are sent together; 0 selects it from the rate.
+  std::uint32_t thread_count = 0;    // 0 selects a value from the rate and the machine.
 
   std::optional<std::uint64_t> seed;  // Fixes accounts, amounts and payloads. Ids are new in every run.
   std::string account_prefix;         // Empty selects a new one, so that runs share no account.

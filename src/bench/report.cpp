@@ -46,6 +46,7 @@ Json convert_options(const Options& options) {
           {"read_kind", find_name(get_read_kind_names(), options.read_kind)},
           {"connections", options.connection_count},
           {"max_in_flight", options.max_in_flight},
+          {"pipeline", options.pipeline_depth},
           {"threads", options.thread_count},
           {"seed", options.seed.value_or(0)},
           {"account_prefix", options.account_prefix}};

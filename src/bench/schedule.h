@@ -26,6 +26,11 @@ class Schedule {
 
   // Returns TimePoint::max() after the last request.
   TimePoint get_next_time() const { return next_time_; }
+  // Returns about when `request_count` requests will be due, but no later than the end of the schedule.
+  TimePoint estimate_due_time(unsigned request_count) const {
+    if (is_finished()) return next_time_;
+    return std::min(end_time_, next_time_ + convert_to_duration((request_count - 1) * period_seconds_));
+  }
   bool is_finished() const { return next_time_ == TimePoint::max(); }
 
   void advance_time() {

@@ -114,6 +114,7 @@ void Worker::run_load(const LoadTimes& times) {
   times_ = times;
   write_schedule_ = make_schedule(options_.rate, times.start);
   write_pool_.set_max_in_flight(options_.max_in_flight);
+  write_pool_.set_pipeline_depth(options_.pipeline_depth);
   read_pool_.set_max_in_flight(options_.max_in_flight);
   while (!context_.stop_token.stop_requested()) {
     const TimePoint now = begin_step();
@@ -130,11 +131,19 @@ void Worker::run_load(const LoadTimes& times) {
 TimePoint Worker::send_due_writes(TimePoint now) {
   const bool is_closed_loop = options_.is_closed_loop() && now < times_.end;
   for (unsigned count = 0; write_pool_.can_send_request(); ++count) {
-    const TimePoint scheduled_time =
-        is_closed_loop ? std::max(now, times_.start) : write_schedule_.get_next_time();
-    if (scheduled_time > now || count == kMaxRequestsPerStep) return scheduled_time;
-    if (!is_closed_loop) write_schedule_.advance_time();
-    send_write(scheduled_time, now);
+    if (count == kMaxRequestsPerStep) return now;
+    if (is_closed_loop) {
+      if (now < times_.start) return times_.start;
+      send_write(now, now);
+      continue;
+    }
+    const bool is_within_pipeline = count % options_.pipeline_depth != 0;
+    if (!is_within_pipeline || write_schedule_.get_next_time() > now) {
+      const TimePoint due_time = write_schedule_.estimate_due_time(options_.pipeline_depth);
+      if (due_time > now) return due_time;
+    }
+    send_write(write_schedule_.get_next_time(), now);
+    write_schedule_.advance_time();
   }
   return TimePoint::max();
 }

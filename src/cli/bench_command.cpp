@@ -44,6 +44,8 @@ void add_load_options(CLI::App& command, bench::Options& options) {
   command.add_flag("--poisson", options.is_poisson, "Random arrival times instead of even spacing");
   command.add_option("--connections", options.connection_count, "Connections for writes; reads get as many");
   command.add_option("--max-in-flight", options.max_in_flight, "Requests per connection; 0 is automatic");
+  command.add_option("--pipeline", options.pipeline_depth,
+                     "Consecutive writes sent together; 0 is automatic");
   command.add_option("--threads", options.thread_count, "Generator threads; 0 is automatic");
 }
 

@@ -74,6 +74,7 @@ TEST(BenchTest, RunsEveryWorkloadOnOneCluster) {
     options.workload = workload;
     options.payload_kind = PayloadKind::kXml;
     options.warmup_seconds = 0.05;
+    options.pipeline_depth = 7;
     options.account_prefix = "shared";
     options.duplicate_percent = options.has_transfers() ? 20 : 0;
     expect_clean_run(get_or_throw(run_bench(cluster.make_config(), options)));

@@ -1,0 +1,2 @@
+add_executable(ledger_benchmark ledger_benchmark.cpp)
+target_link_libraries(ledger_benchmark PRIVATE sitelog_bench test_support benchmark::benchmark_main)

@@ -1,0 +1,44 @@
+# The load generator
+
+## Problem
+
+The headline figure is a p99 about 1 ms above a 4 ms link, through failovers, with every answer checked. The
+generator shares a machine with the cluster, and must also reach 1,000,000/s, 10,000 connections and 100 million
+accounts in bounded memory.
+
+## Decisions
+
+- **A write is a pure function of its number.** Its id, accounts, amount and payload come from a generator
+  seeded by that number. A request in flight is 48 bytes, a retry or a read-back regenerates the 2 KB, and a
+  backlog is only the part of the schedule that lies in the past. Generating a request takes 395-431 ns without
+  a payload and 781-823 ns with one (`ledger_benchmark`, loaded machine). A shared pool of random bytes would be
+  cheaper, but repeated slices compress, which would flatter link compression.
+- **Zipf by rejection-inversion.** It needs no table, where a cumulative table for 100 million accounts would
+  take 800 MB. Abseil's distribution requires an exponent above 1, so it cannot produce 0.99.
+- **Its own reply parser.** hiredis allocates for each reply. This was not measured.
+- **Polling instead of `+switch-master`.** A subscription to a paused or isolated monitor is silent, so polling
+  is needed anyway. Every monitor is asked, and the highest epoch wins.
+- **One probe after a refusal.** Otherwise a primary that answers `NOQUORUM` would receive up to 65,536 requests
+  of 2 KB again and again.
+- **`error_count` counts requests, not attempts.** A retry is the documented way through a failover and shows
+  in the latency and in `retry_counts`.
+- **The checks are tested against a server that lies**: a lost transfer, a double application, a changed payload
+  byte, a duplicate with a new position, and a stale read.
+
+## System calls at 1,000,000/s
+
+Measured against a throwaway server that answers each request with a counter, for 3 s, with 8 threads and 64
+connections, alternately. The load average was near 80 on 32 vCPUs, so latencies meant nothing (the p99 send lag
+was 90-405 ms in both variants) and only CPU time is compared.
+
+| Variant | Confirmed per second | User CPU, s | System CPU, s |
+|---|---|---|---|
+| Each request on the next connection, when due | 918k, 989k, 988k | 3.0, 2.8, 3.2 | 3.6, 6.9, 7.1 |
+| 25 requests together on one connection | 969k, 972k, 988k | 3.2, 3.2, 3.3 | 2.1, 1.8, 2.4 |
+
+The first design assumed that batches would form by themselves when a thread falls behind. They do, but only
+once the thread is saturated, so the generator takes all the CPU that it can get: in an earlier run at a load
+average near 50, its system time was 9.7 s. `--pipeline` now groups requests above 200,000/s. The first request
+of a group waits up to 0.2 ms, which counts as latency. Lower rates are unchanged.
+
+Not yet measured: the send lag on an idle machine, which bounds the generator's share of the headline latency.

@@ -2,9 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <condition_variable>
 #include <mutex>
+
+#include "node/log_retention.h"
 
 namespace sitelog::node {
 namespace {
@@ -27,28 +28,14 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const std::uint64_t free_bytes = std::filesystem::space(directory_.get_path()).available;
     directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_flush_failing_);
-    trim_log(free_bytes < kLowSpaceFactor * config_.min_free_bytes);
+    const bool is_space_low = free_bytes < kLowSpaceFactor * config_.min_free_bytes;
+    const auto limits =
+        is_space_low ? RetentionLimits{} : RetentionLimits{config_.min_log_bytes, config_.max_log_bytes};
+    if (const auto trimmed = trim_log(directory_.get_storage(), retain_lsn_, limits); !trimmed) {
+      spdlog::warn("cannot trim the log: {}", trimmed.error().message);
+    }
     stopped.wait_for(lock, stop_token, kMaintenanceInterval, [] { return false; });
   }
-}
-
-void DiskMaintenance::trim_log(bool is_space_low) {
-  log::Log& log = directory_.get_storage().get_log();
-  const store::Database& database = directory_.get_storage().get_database();
-  Lsn trim_lsn = database.get_durable_position().lsn;
-  if (!is_space_low) {
-    const std::uint64_t unreplicated_bytes = log.get_end_lsn() - retain_lsn_.load();
-    const std::uint64_t retained_bytes =
-        std::max(config_.min_log_bytes, std::min(unreplicated_bytes, config_.max_log_bytes));
-    trim_lsn = std::min(trim_lsn, Lsn{log.get_end_lsn() - Lsn{retained_bytes}});
-  }
-  const std::vector<store::LsnRange> payload_ranges = database.get_log_payload_ranges();
-  const auto trimmed = log.trim(trim_lsn, [&](Lsn start_lsn, Lsn end_lsn) {
-    return std::ranges::any_of(payload_ranges, [&](store::LsnRange range) {
-      return range.begin < end_lsn && start_lsn < range.end;
-    });
-  });
-  if (!trimmed) spdlog::warn("cannot trim the log below lsn={}: {}", trim_lsn, trimmed.error().message);
 }
 
 }  // namespace sitelog::node

@@ -21,7 +21,6 @@ class DiskMaintenance {
 
  private:
   void run(const std::stop_token& stop_token);
-  void trim_log(bool is_space_low);
 
   const config::StorageConfig& config_;
   DataDirectory& directory_;

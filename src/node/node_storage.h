@@ -35,6 +35,7 @@ class NodeStorage final : public protocol::ReplicaStorage {
                                  const Options& options);
 
   const protocol::DurableState& get_initial_state() const { return initial_state_; }
+  Position get_end_position() const { return end_position_; }
   log::Log& get_log() { return *log_; }
   store::Database& get_database() { return *database_; }
 

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+#include "node/node_storage.h"
+
+namespace sitelog::node {
+
+struct RetentionLimits {
+  std::uint64_t min_bytes = 0;  // Kept even if every member has it.
+  std::uint64_t max_bytes = 0;  // The most that is kept for a member that lacks it.
+};
+
+// Removes the segments that the store has flushed past, that hold no live payload, and that `limits` do not
+// keep. Every member has the log below `retain_lsn`. Blocks; any thread.
+Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits);
+
+}  // namespace sitelog::node

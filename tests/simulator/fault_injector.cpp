@@ -1,0 +1,312 @@
+#include "simulator/fault_injector.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/record.h"
+#include "simulator/trace.h"
+
+namespace sitelog::simulator {
+
+FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {
+  std::vector<NamedFault> faults{{"kill", &FaultInjector::kill_processes},
+                                 {"shut down", &FaultInjector::shut_down_nodes},
+                                 {"power loss", &FaultInjector::cut_power},
+                                 {"crash in a disk call", &FaultInjector::schedule_disk_crash},
+                                 {"pause", &FaultInjector::pause_processes},
+                                 {"cut", &FaultInjector::cut_network},
+                                 {"slow network", &FaultInjector::slow_network},
+                                 {"stall", &FaultInjector::stall_storage},
+                                 {"full disk", &FaultInjector::fill_disks},
+                                 {"etcd outage", &FaultInjector::stop_etcd},
+                                 {"switchover", &FaultInjector::switch_over},
+                                 {"configuration change", &FaultInjector::change_configuration}};
+  if (world.scenario.hazard == Scenario::Hazard::kDiskLoss) {
+    faults.insert(faults.end(), {{"wipe", &FaultInjector::wipe_disks},
+                                 {"old disk", &FaultInjector::restore_old_disks},
+                                 {"flipped bit", &FaultInjector::flip_log_bits}});
+  }
+  if (world.scenario.hazard == Scenario::Hazard::kForcedPromotion)
+    faults.push_back({"forced promotion", &FaultInjector::force_promotion});
+  if (world.scenario.hazard == Scenario::Hazard::kStoreLoss)
+    faults.push_back({"store loss", &FaultInjector::lose_store});
+  weighted_faults_.push_back(faults.front());
+  for (const NamedFault& fault : faults) {
+    weighted_faults_.insert(weighted_faults_.end(), (1U << world.random.draw_index(4)) / 2, fault);
+  }
+
+  world.network.set_message_fault_percent(world.scenario.message_fault_percent);
+  world.on_protocol_step = [this](Process& process) {
+    if (!world_.random.draw_percent(world_.scenario.trigger_percent)) return;
+    world_.scheduler.schedule(world_.random.draw_skewed_duration(100ms), [this, &process] {
+      inject_fault(world_.random.draw_percent(40) ? Targets{&process} : choose_targets());
+    });
+  };
+  world.scheduler.schedule(world.random.draw_duration(0ms, 2s), [this] { schedule_next_fault(); });
+}
+
+void FaultInjector::schedule_next_fault() {
+  if (!world_.are_faults_enabled) return;
+  // Writes just before a fault leave the logs with different tails.
+  for (int count = 0; count < 3; ++count) {
+    world_.scheduler.schedule(world_.random.draw_duration(0ms, 10ms), [this] { cluster_.send_requests(); });
+  }
+  world_.scheduler.schedule(10ms, [this] { inject_fault(choose_targets()); });
+  world_.scheduler.schedule(world_.random.draw_duration(0ms, 2 * world_.scenario.mean_fault_interval),
+                            [this] { schedule_next_fault(); });
+}
+
+void FaultInjector::inject_fault(const Targets& targets) {
+  if (!world_.are_faults_enabled) return;
+  const NamedFault& fault = world_.random.pick(weighted_faults_);
+  std::vector<std::string> names;
+  for (const Process* process : targets) names.push_back(process->get_name());
+  set_trace_context(world_.scheduler.get_time(), "FAULT");
+  spdlog::info("{}: {}", fault.name, fmt::join(names, ", "));
+  ++world_.statistics.fault_count;
+  (this->*fault.inject)(targets);
+}
+
+FaultInjector::Targets FaultInjector::choose_targets() {
+  Random& random = world_.random;
+  const std::vector<Process*>& processes = cluster_.get_processes();
+  Process* chosen = random.pick(processes);
+  const std::string& primary = world_.log_oracle.get_record().primary();
+  if (random.draw_percent(35) && !primary.empty()) chosen = &cluster_.get_node(primary);
+
+  Targets targets{chosen};
+  const std::size_t extent = random.draw_index(100);
+  for (Process* process : processes) {
+    const bool is_included = extent < 3 || (extent < 15 && process->get_site() == chosen->get_site()) ||
+                             (extent >= 15 && extent < 40 && random.draw_percent(25));
+    if (is_included && process != chosen) targets.push_back(process);
+  }
+  return targets;
+}
+
+void FaultInjector::schedule_undo(std::function<void()> undo) {
+  const std::uint64_t id = ++last_undo_id_;
+  pending_undos_[id] = std::move(undo);
+  Random& random = world_.random;
+  const Duration duration =
+      random.draw_percent(50)
+          ? random.draw_skewed_duration(2s)
+          : random.draw_duration(0ms, 3 * world_.scenario.config.timeouts.failure_timeout);
+  world_.scheduler.schedule(duration, [this, id] {
+    if (auto entry = pending_undos_.extract(id)) entry.mapped()();
+  });
+}
+
+void FaultInjector::stop_faults() {
+  world_.are_faults_enabled = false;
+  world_.network.set_message_fault_percent(0);
+  for (const auto& node : cluster_.get_nodes()) node->get_disk().file_system.cancel_scheduled_faults();
+  for (const auto& [id, undo] : std::exchange(pending_undos_, {})) undo();
+}
+
+void FaultInjector::for_each_node(const Targets& targets, const std::function<void(SimulatedNode&)>& action) {
+  for (Process* process : targets) {
+    if (auto* node = dynamic_cast<SimulatedNode*>(process)) action(*node);
+  }
+}
+
+void FaultInjector::restart_later(Process& process) {
+  schedule_undo([&process] { process.start(); });
+}
+
+void FaultInjector::kill_processes(const Targets& targets) {
+  for (Process* process : targets) {
+    process->kill();
+    restart_later(*process);
+  }
+}
+
+void FaultInjector::shut_down_nodes(const Targets& targets) {
+  for_each_node(targets, [this](SimulatedNode& node) {
+    node.shut_down();
+    restart_later(node);
+  });
+}
+
+void FaultInjector::cut_power(const Targets& targets) {
+  kill_processes(targets);
+  for_each_node(targets, [](SimulatedNode& node) { node.get_disk().file_system.lose_power(); });
+}
+
+void FaultInjector::schedule_disk_crash(const Targets& targets) {
+  for_each_node(targets, [this](SimulatedNode& node) {
+    test_support::SimulatedFileSystem& file_system = node.get_disk().file_system;
+    const std::uint64_t operation_count = world_.random.draw_index(20);
+    if (world_.random.draw_percent(60)) {
+      file_system.schedule_power_loss(operation_count);
+    } else if (world_.random.draw_percent(50)) {
+      file_system.schedule_process_crash(operation_count);
+    } else {
+      file_system.fail_next_sync();
+    }
+  });
+}
+
+void FaultInjector::pause_processes(const Targets& targets) {
+  for (Process* process : targets) {
+    process->pause();
+    schedule_undo([process] { process->resume(); });
+  }
+}
+
+void FaultInjector::cut_network(const Targets& targets) {
+  const std::size_t direction =
+      world_.random.draw_index(4);  // 0 cuts only the way out, and 1 only the way in.
+  const unsigned link_percent = world_.random.draw_percent(70) ? 100 : 60;
+  std::vector<std::pair<Process*, Process*>> links;
+  for (Process* outside : cluster_.get_processes()) {
+    if (std::ranges::count(targets, outside) != 0 || !world_.random.draw_percent(link_percent)) continue;
+    for (Process* inside : targets) {
+      if (direction != 1) links.emplace_back(inside, outside);
+      if (direction != 0) links.emplace_back(outside, inside);
+    }
+  }
+  const auto add_cuts = [this, links](int count) {
+    for (const auto& [sender, receiver] : links) world_.network.add_cut(*sender, *receiver, count);
+  };
+  add_cuts(1);
+  schedule_undo([add_cuts] { add_cuts(-1); });
+}
+
+void FaultInjector::slow_network(const Targets& targets) {
+  const bool is_inbound = world_.random.draw_percent(60);
+  const auto set_delays = [this, targets, is_inbound](Duration delay) {
+    for (Process* target : targets) {
+      for (Process* peer : cluster_.get_processes())
+        world_.network.set_extra_delay(is_inbound ? *peer : *target, is_inbound ? *target : *peer, delay);
+    }
+  };
+  set_delays(world_.random.draw_duration(0ms, 900ms));
+  schedule_undo([set_delays] { set_delays(0ms); });
+}
+
+void FaultInjector::stall_storage(const Targets& targets) {
+  const auto add_stall =
+      world_.random.draw_percent(70) ? &SimulatedNode::add_flush_stall : &SimulatedNode::add_replay_stall;
+  for_each_node(targets, [&](SimulatedNode& node) {
+    (node.*add_stall)(1);
+    schedule_undo([&node, add_stall] { (node.*add_stall)(-1); });
+  });
+}
+
+void FaultInjector::fill_disks(const Targets& targets) {
+  for_each_node(targets, [this](SimulatedNode& node) {
+    node.add_full_disk(1);
+    schedule_undo([&node] { node.add_full_disk(-1); });
+  });
+}
+
+void FaultInjector::stop_etcd(const Targets& /*targets*/) {
+  if (world_.random.draw_percent(30)) {
+    ++world_.etcd.outage_count;
+    schedule_undo([this] { --world_.etcd.outage_count; });
+    return;
+  }
+  SimulatedMonitor& monitor = *world_.random.pick(cluster_.get_monitors());
+  monitor.add_etcd_cut(1);
+  schedule_undo([&monitor] { monitor.add_etcd_cut(-1); });
+}
+
+void FaultInjector::switch_over(const Targets& /*targets*/) {
+  protocol::Operation operation;
+  operation.set_cause("switchover");
+  operation.set_primary(world_.random.pick(cluster_.get_nodes())->get_name());
+  cluster_.submit_operation(operation);
+}
+
+void FaultInjector::change_configuration(const Targets& /*targets*/) {
+  Random& random = world_.random;
+  protocol::Operation operation;
+  operation.set_cause("configuration change");
+  operation.set_base_epoch(world_.log_oracle.get_record().epoch());
+  protocol::Configuration& configuration = *operation.mutable_configuration() =
+      world_.log_oracle.get_record().configuration();
+  auto& members = *configuration.mutable_members();
+  const config::NodeConfig& node = random.pick(world_.scenario.config.nodes);
+  const auto member = std::find_if(members.begin(), members.end(),
+                                   [&](const auto& entry) { return entry.name() == node.name; });
+  if (member == members.end()) {
+    *members.Add() = protocol::make_member(node);
+  } else if (random.draw_percent(25) && members.size() > 2) {
+    members.erase(member);
+  } else if (random.draw_percent(40)) {
+    member->set_ack_level(std::string(format_ack_level(make_random_ack_level(random))));
+  } else {
+    configuration.set_rule(make_random_rule(
+        random, protocol::Membership::load(world_.log_oracle.get_record()).get_rule().get_members()));
+  }
+  cluster_.submit_operation(operation);
+}
+
+void FaultInjector::wipe_disks(const Targets& targets) {
+  for_each_node(targets.size() > 3 ? Targets{targets.front()} : targets, [this](SimulatedNode& node) {
+    has_destroyed_data_ = true;
+    node.replace_disk(std::make_unique<SimulatedDisk>(world_.random));
+    restart_later(node);
+  });
+}
+
+// The promises exclude a block-level rollback to a state that is as new as all that etcd has recorded.
+bool FaultInjector::is_rollback_detectable(const std::string& name, const Backup& backup) const {
+  const auto& observations = world_.etcd.contents.observations.nodes();
+  const auto entry = observations.find(name);
+  if (entry == observations.end()) return false;
+  const protocol::Observation& observation = entry->second;
+  return backup.start_count < observation.start_count() ||
+         backup.end_lsn < Lsn{observation.durable_commit_lsn()};
+}
+
+void FaultInjector::restore_old_disks(const Targets& targets) {
+  for_each_node(targets, [this](SimulatedNode& node) {
+    if (auto entry = backups_.extract(node.get_name())) {
+      Backup& backup = entry.mapped();
+      has_destroyed_data_ = true;
+      backup.disk->is_file_copy |=
+          !is_rollback_detectable(node.get_name(), backup) || world_.random.draw_percent(20);
+      node.replace_disk(std::move(backup.disk));
+      restart_later(node);
+    } else if (node.is_open() && node.get_replica().make_status().is_registered()) {
+      backups_[node.get_name()] = {node.get_disk().make_copy(world_.random), node.get_storage().get_end_lsn(),
+                                   node.get_replica().make_status().start_count()};
+    }
+  });
+}
+
+// Damage to the last write looks like a torn write, which the promises also exclude. Damage below the
+// store's durable position is found by the scrubber, which is not simulated.
+void FaultInjector::flip_log_bits(const Targets& targets) {
+  for_each_node({targets.front()}, [this](SimulatedNode& node) {
+    if (!node.is_open()) return;
+    const Lsn start_lsn = node.get_storage().get_database().get_durable_position().lsn;
+    const std::uint64_t byte_count =
+        node.get_storage().get_flushed_lsn() - (start_lsn + world_.scenario.storage.log.max_write_bytes);
+    if (byte_count == 0) return;
+    has_destroyed_data_ = true;
+    node.get_disk().flip_log_bit(node.get_storage().get_log(),
+                                 start_lsn + world_.random.draw_index(byte_count));
+    kill_processes({&node});
+  });
+}
+
+void FaultInjector::force_promotion(const Targets& /*targets*/) {
+  protocol::Operation operation;
+  operation.set_cause("forced promotion");
+  operation.set_primary(world_.random.pick(cluster_.get_nodes())->get_name());
+  operation.set_accept_data_loss(true);
+  has_destroyed_data_ = true;
+  cluster_.submit_operation(operation);
+}
+
+void FaultInjector::lose_store(const Targets& /*targets*/) {
+  world_.etcd.contents = {.record_revision = ++world_.etcd.revision,
+                          .observations_revision = world_.etcd.revision};
+}
+
+}  // namespace sitelog::simulator

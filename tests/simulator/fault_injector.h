@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "simulator/cluster.h"
+
+namespace sitelog::simulator {
+
+// Injects faults, and plays an operator who changes the cluster at bad moments. Each seed weights the
+// kinds of fault differently, and leaves some out.
+class FaultInjector {
+ public:
+  FaultInjector(World& world, Cluster& cluster);
+
+  // Undoes every fault that is in force, and injects no more.
+  void stop_faults();
+
+  // Whether a fault has given some node a reason to be suspect, or has destroyed log.
+  bool has_destroyed_data() const { return has_destroyed_data_; }
+
+ private:
+  using Targets = std::vector<Process*>;
+  using Fault = void (FaultInjector::*)(const Targets& targets);
+  struct NamedFault {
+    std::string_view name;
+    Fault inject;
+  };
+  struct Backup {
+    std::unique_ptr<SimulatedDisk> disk;
+    Lsn end_lsn;
+    std::uint64_t start_count = 0;
+  };
+
+  void schedule_next_fault();
+  void inject_fault(const Targets& targets);
+  Targets choose_targets();
+  void schedule_undo(std::function<void()> undo);
+  void for_each_node(const Targets& targets, const std::function<void(SimulatedNode&)>& action);
+  void restart_later(Process& process);
+  bool is_rollback_detectable(const std::string& name, const Backup& backup) const;
+
+  void kill_processes(const Targets& targets);
+  void shut_down_nodes(const Targets& targets);
+  void cut_power(const Targets& targets);
+  void schedule_disk_crash(const Targets& targets);
+  void pause_processes(const Targets& targets);
+  void cut_network(const Targets& targets);
+  void slow_network(const Targets& targets);
+  void stall_storage(const Targets& targets);
+  void fill_disks(const Targets& targets);
+  void stop_etcd(const Targets& targets);
+  void switch_over(const Targets& targets);
+  void change_configuration(const Targets& targets);
+  void wipe_disks(const Targets& targets);
+  void restore_old_disks(const Targets& targets);
+  void flip_log_bits(const Targets& targets);
+  void force_promotion(const Targets& targets);
+  void lose_store(const Targets& targets);
+
+  World& world_;
+  Cluster& cluster_;
+  std::vector<NamedFault> weighted_faults_;
+  std::map<std::uint64_t, std::function<void()>> pending_undos_;
+  std::uint64_t last_undo_id_ = 0;
+  std::map<std::string, Backup> backups_;
+  bool has_destroyed_data_ = false;
+};
+
+}  // namespace sitelog::simulator

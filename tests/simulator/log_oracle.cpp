@@ -1,0 +1,113 @@
+#include "simulator/log_oracle.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace sitelog::simulator {
+
+void LogOracle::observe_record(const protocol::ClusterRecord& record) {
+  SITELOG_CHECK(record.fence_epoch() >= record_.fence_epoch(), "etcd's fence_epoch fell from {} to {}",
+                record_.fence_epoch(), record.fence_epoch());
+  const Epoch epoch{record.epoch()};
+  if (epoch != Epoch{} && !epochs_.contains(epoch)) check_activation(record);
+  record_ = record;
+  history_ = protocol::History(record);
+  if (epoch == Epoch{}) return;
+  EpochFacts& facts = epochs_.at(epoch);
+  facts.voters = facts.membership.find_nodes(record.voters());
+  check_commit_set(epoch);
+}
+
+void LogOracle::check_activation(const protocol::ClusterRecord& record) {
+  const protocol::EpochEntry& entry = *record.history().rbegin();
+  const Lsn start_lsn{entry.start_lsn()};
+  if (entry.is_forced()) {
+    last_forced_epoch_ = Epoch{entry.epoch()};
+    final_lsn_ = std::min(final_lsn_, start_lsn);
+  } else {
+    const Lsn required_lsn = std::max(final_lsn_, history_.get_last_start_lsn());
+    SITELOG_CHECK(start_lsn >= required_lsn, "epoch {} starts at LSN {} and loses the final log up to LSN {}",
+                  entry.epoch(), start_lsn, required_lsn);
+  }
+  protocol::Membership membership = protocol::Membership::load(record);
+  const std::size_t member_count = membership.size();
+  const std::size_t primary_index = membership.find_index(record.primary()).value();
+  epochs_.emplace(Epoch{entry.epoch()}, EpochFacts{std::move(membership), primary_index, 0,
+                                                   std::vector<rule::AckedLsns>(member_count)});
+}
+
+void LogOracle::check_commit_set(Epoch epoch) const {
+  const EpochFacts& facts = epochs_.at(epoch);
+  if (!facts.confirmed_lsn) return;
+  const Lsn quorum_lsn =
+      facts.membership.get_rule().compute_quorum_lsn(facts.primary_index, facts.voters, facts.held_lsns);
+  const Lsn primary_lsn = facts.held_lsns[facts.primary_index].flushed_lsn;
+  SITELOG_CHECK(
+      std::min(quorum_lsn, primary_lsn) >= *facts.confirmed_lsn,
+      "epoch {} confirmed LSN {}, but etcd's voters have held only LSN {} and the primary has flushed LSN {}",
+      epoch, *facts.confirmed_lsn, quorum_lsn, primary_lsn);
+}
+
+void LogOracle::observe_append(const std::string& node, Position previous_end, const log::Frame& frame) {
+  const FrameFacts facts{previous_end, std::hash<std::string_view>{}(frame.get_bytes().get_view())};
+  const FrameFacts& first = frames_.try_emplace({frame.get_epoch(), frame.get_lsn()}, facts).first->second;
+  SITELOG_CHECK(first.hash == facts.hash && first.previous_end == previous_end,
+                "{} holds another frame, or another prefix, than its peers at epoch {} and LSN {}", node,
+                frame.get_epoch(), frame.get_lsn());
+}
+
+void LogOracle::observe_message(const std::string& node, const protocol::PeerMessage& message) {
+  if (message.node_status().has_fence_report()) {
+    Epoch& fence_epoch = promises_[node].fence_epoch;
+    fence_epoch = std::max(fence_epoch, Epoch{message.node_status().fence_report().fence_epoch()});
+  }
+  if (!message.has_ack()) return;
+  const protocol::Ack& ack = message.ack();
+  const Epoch epoch{ack.epoch()};
+  NodePromises& promises = promises_[node];
+  SITELOG_CHECK(epoch >= promises.fence_epoch,
+                "{} acknowledged epoch {} after it reported to the fence of epoch {}", node, epoch,
+                promises.fence_epoch);
+  const protocol::Membership& membership = epochs_.at(epoch).membership;
+  const bool is_received = membership[membership.find_index(node).value()].ack_level == AckLevel::kReceived;
+  Lsn& acked_lsn = promises.acked_lsns[epoch];
+  acked_lsn = std::max(acked_lsn, Lsn{is_received ? ack.received_lsn() : ack.flushed_lsn()});
+}
+
+void LogOracle::observe_node(const std::string& node, const NodeFacts& facts,
+                             const protocol::History& history) {
+  if (const auto epoch = epochs_.find(facts.epoch); epoch != epochs_.end()) {
+    if (const auto index = epoch->second.membership.find_index(node)) {
+      rule::AckedLsns& held = epoch->second.held_lsns[*index];
+      held.received_lsn = std::max(held.received_lsn, facts.lsns.received_lsn);
+      held.flushed_lsn = std::max(held.flushed_lsn, facts.lsns.flushed_lsn);
+      held.replayed_lsn =
+          std::max(held.replayed_lsn, std::min(facts.lsns.replayed_lsn, facts.lsns.flushed_lsn));
+    }
+  }
+  if (!facts.is_trusted) return;
+  for (const auto& [epoch, acked_lsn] : promises_[node].acked_lsns) {
+    const Lsn owed_lsn = std::min(acked_lsn, history.get_cut_lsn(epoch));
+    SITELOG_CHECK(facts.lsns.received_lsn >= owed_lsn,
+                  "{} is not suspect, but its log ends at LSN {} and it acknowledged LSN {} in epoch {}",
+                  node, facts.lsns.received_lsn, owed_lsn, epoch);
+  }
+}
+
+void LogOracle::observe_visible(const std::string& node, Position position) {
+  const bool is_valid = history_.check_position(position) == protocol::History::Validity::kValid;
+  if (!is_valid && is_forfeited(position.epoch)) return;
+  SITELOG_CHECK(is_valid, "{} shows position {}, which is not in etcd's history", node,
+                format_position(position));
+  final_lsn_ = std::max(final_lsn_, position.lsn);
+}
+
+void LogOracle::observe_confirmation(Epoch epoch, Lsn lsn) {
+  epochs_.at(epoch).confirmed_lsn = lsn;
+  check_commit_set(epoch);
+  SITELOG_CHECK(is_forfeited(epoch) || lsn <= history_.get_cut_lsn(epoch),
+                "the deposed primary of epoch {} confirmed LSN {}", epoch, lsn);
+}
+
+}  // namespace sitelog::simulator

@@ -1,0 +1,105 @@
+// Runs each seed in a child process, so that a failed check in the product names its seed.
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <cstdio>
+#include <map>
+#include <thread>
+
+#include "base/check.h"
+#include "simulator/simulation.h"
+#include "simulator/trace.h"
+
+namespace sitelog::simulator {
+namespace {
+
+struct Options {
+  std::uint64_t first_seed = 0;
+  std::uint64_t seed_count = 1;
+  unsigned job_count = std::thread::hardware_concurrency();
+  unsigned max_failure_count = 1;
+  bool is_verbose = false;
+  bool should_repeat = false;
+};
+
+struct Counter {
+  std::string_view name;
+  std::uint64_t Statistics::*field;
+};
+constexpr std::array kCounters{
+    Counter{"steps", &Statistics::step_count},
+    Counter{"faults", &Statistics::fault_count},
+    Counter{"answered writes", &Statistics::answer_count},
+    Counter{"reads", &Statistics::read_count},
+    Counter{"activations", &Statistics::activation_count},
+    Counter{"voter changes", &Statistics::voter_change_count},
+    Counter{"operator changes", &Statistics::operation_count},
+    Counter{"rebuilds", &Statistics::rebuild_count},
+    Counter{"runs rightly blocked by data loss", &Statistics::rightly_blocked_count}};
+
+[[noreturn]] void run_child(const Options& options, std::uint64_t seed, Statistics& totals) {
+  const Statistics statistics = run_simulation(seed);
+  SITELOG_CHECK(!options.should_repeat || run_simulation(seed) == statistics,
+                "seed {} did not replay exactly", seed);
+  for (const Counter& counter : kCounters)
+    std::atomic_ref(totals.*counter.field) += statistics.*counter.field;
+  std::fflush(stdout);
+  _exit(0);
+}
+
+int run_seeds(const Options& options) {
+  auto& totals = *static_cast<Statistics*>(
+      mmap(nullptr, sizeof(Statistics), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  std::map<pid_t, std::uint64_t> running_seeds;
+  std::uint64_t started_count = 0;
+  unsigned failure_count = 0;
+  while (true) {
+    while (running_seeds.size() < options.job_count && started_count < options.seed_count &&
+           failure_count < options.max_failure_count) {
+      const std::uint64_t seed = options.first_seed + started_count++;
+      std::fflush(stdout);
+      const pid_t child = fork();
+      SITELOG_CHECK(child >= 0, "fork failed with errno={}", errno);
+      if (child == 0) run_child(options, seed, totals);
+      running_seeds[child] = seed;
+    }
+    if (running_seeds.empty()) break;
+    int status = 0;
+    const std::uint64_t seed = running_seeds.extract(wait(&status)).mapped();
+    if (status == 0) continue;
+    ++failure_count;
+    fmt::print("seed {0} failed; replay it with --first-seed {0} --verbose\n", seed);
+  }
+  for (const Counter& counter : kCounters) fmt::print("{} {}\n", totals.*counter.field, counter.name);
+  fmt::print("{} passed, {} failed\n", started_count - failure_count, failure_count);
+  return failure_count == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace sitelog::simulator
+
+int main(int argument_count, char** arguments) try {
+  sitelog::simulator::Options options;
+  CLI::App application{"Runs sitelog's protocol, log, store and ledger under seeded faults."};
+  application.add_option("--first-seed", options.first_seed, "The first seed");
+  application.add_option("--seeds", options.seed_count, "How many consecutive seeds to run");
+  application.add_option("--jobs", options.job_count, "Seeds that run at once")->check(CLI::PositiveNumber);
+  application.add_option("--max-failures", options.max_failure_count,
+                         "Start no seed after this many have failed");
+  application.add_flag("--verbose", options.is_verbose, "Print every fault and log line");
+  application.add_flag("--repeat", options.should_repeat, "Run each seed twice and compare the runs");
+  CLI11_PARSE(application, argument_count, arguments);
+
+  const rlimit no_core_dumps{};
+  setrlimit(RLIMIT_CORE, &no_core_dumps);
+  sitelog::simulator::start_tracing(options.is_verbose);
+  return sitelog::simulator::run_seeds(options);
+} catch (const std::exception& exception) {
+  std::printf("exception: %s\n", exception.what());
+  return 1;
+}

@@ -1,0 +1,104 @@
+#include "simulator/network.h"
+
+#include <memory>
+
+namespace sitelog::simulator {
+namespace {
+
+constexpr Duration kSessionTimeout = 1500ms;
+constexpr Duration kMaxLateness = 4s;
+
+}  // namespace
+
+void Network::connect_processes(std::vector<Process*> processes) {
+  for (Process* sender : processes) {
+    indexes_[sender->get_name()] = links_.size();
+    std::vector<Link>& links = links_.emplace_back();
+    for (Process* receiver : processes) links.push_back({.sender = sender, .receiver = receiver});
+  }
+  update_sessions();
+}
+
+Network::Link& Network::get_link(const Process& sender, const Process& receiver) {
+  return links_[indexes_.at(sender.get_name())][indexes_.at(receiver.get_name())];
+}
+
+bool Network::can_exchange(const Process& left, const Process& right) {
+  return get_link(left, right).cut_count == 0 && get_link(right, left).cut_count == 0;
+}
+
+Network::Link* Network::find_open_link(const Process& sender, const std::string& peer) {
+  Link& link = links_[indexes_.at(sender.get_name())][indexes_.at(peer)];
+  const bool is_open =
+      link.state == PeerState::kConnected && link.sender_generation == sender.get_generation();
+  return is_open && link.cut_count == 0 ? &link : nullptr;
+}
+
+Duration Network::draw_delay(const Link& link, TimePoint& last_arrival_time) {
+  const Duration base_delay = link.sender->get_site() == link.receiver->get_site() ? 100us : 2000us;
+  const TimePoint now = scheduler_.get_time();
+  last_arrival_time =
+      std::max(last_arrival_time, now + base_delay + link.extra_delay + random_.draw_skewed_duration(4ms));
+  return last_arrival_time - now;
+}
+
+void Network::send_message(const Process& sender, const std::string& peer,
+                           const protocol::PeerMessage& message) {
+  Link* link = find_open_link(sender, peer);
+  if (link == nullptr) return;
+  const Scheduler::Action deliver = [link, message = std::make_shared<protocol::PeerMessage>(message)] {
+    link->receiver->run_step(
+        [link, message] { link->receiver->handle_message(link->sender->get_name(), *message); });
+  };
+  if (random_.draw_percent(message_fault_percent_))
+    scheduler_.schedule(random_.draw_skewed_duration(kMaxLateness), deliver);
+  if (!random_.draw_percent(message_fault_percent_))
+    scheduler_.schedule(draw_delay(*link, link->last_arrival_time), deliver);
+}
+
+void Network::send_frames(const Process& sender, const std::string& peer, std::uint64_t stream_id,
+                          std::span<const log::Frame> frames) {
+  Link* link = find_open_link(sender, peer);
+  if (link == nullptr || link->receiver_generation != link->receiver->get_generation()) return;
+  link->receiver->schedule_step(draw_delay(*link, link->last_bulk_arrival_time),
+                                [link, stream_id, frames = std::vector(frames.begin(), frames.end())] {
+                                  if (link->cut_count == 0) link->receiver->handle_frames(stream_id, frames);
+                                });
+}
+
+void Network::update_sessions() {
+  for (std::size_t sender = 0; sender < links_.size(); ++sender) {
+    for (std::size_t receiver = 0; receiver < links_.size(); ++receiver) {
+      if (sender != receiver) update_session(links_[sender][receiver], links_[receiver][sender]);
+    }
+  }
+  scheduler_.schedule(random_.draw_duration(1ms, 60ms), [this] { update_sessions(); });
+}
+
+void Network::update_session(Link& link, const Link& reverse_link) {
+  if (!link.sender->is_running() || link.sender->is_paused()) return;
+  if (link.sender_generation != link.sender->get_generation()) {
+    link.sender_generation = link.sender->get_generation();
+    link.state = PeerState::kDisconnected;
+  }
+  const TimePoint now = scheduler_.get_time();
+  if (link.cut_count != 0 || reverse_link.cut_count != 0 || link.receiver->is_paused()) {
+    const bool has_timed_out =
+        link.state == PeerState::kRefused || now - link.last_working_time > kSessionTimeout;
+    if (has_timed_out) report_state(link, PeerState::kDisconnected);
+    return;
+  }
+  if (link.receiver_generation != link.receiver->get_generation())
+    report_state(link, PeerState::kDisconnected);
+  link.receiver_generation = link.receiver->get_generation();
+  link.last_working_time = now;
+  report_state(link, link.receiver->is_running() ? PeerState::kConnected : PeerState::kRefused);
+}
+
+void Network::report_state(Link& link, PeerState state) {
+  if (std::exchange(link.state, state) == state) return;
+  link.sender->schedule_step(
+      0ms, [&link, state] { link.sender->handle_peer_state(link.receiver->get_name(), state); });
+}
+
+}  // namespace sitelog::simulator

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "simulator/process.h"
+
+namespace sitelog::simulator {
+
+// Sessions like those of net::Transport. Control messages get worse treatment than TCP gives them: they
+// can be lost, duplicated, and delivered seconds late to a later incarnation.
+class Network {
+ public:
+  Network(Scheduler& scheduler, Random& random) : scheduler_(scheduler), random_(random) {}
+
+  // Call once, before any other function.
+  void connect_processes(std::vector<Process*> processes);
+
+  void send_message(const Process& sender, const std::string& peer, const protocol::PeerMessage& message);
+  void send_frames(const Process& sender, const std::string& peer, std::uint64_t stream_id,
+                   std::span<const log::Frame> frames);
+
+  // Faults apply to one direction, and overlapping cuts are counted.
+  void add_cut(const Process& sender, const Process& receiver, int count) {
+    get_link(sender, receiver).cut_count += count;
+  }
+  void set_extra_delay(const Process& sender, const Process& receiver, Duration delay) {
+    get_link(sender, receiver).extra_delay = delay;
+  }
+  void set_message_fault_percent(unsigned percent) { message_fault_percent_ = percent; }
+  bool can_exchange(const Process& left, const Process& right);
+
+ private:
+  struct Link {
+    Process* sender = nullptr;
+    Process* receiver = nullptr;
+    int cut_count = 0;
+    Duration extra_delay{};
+    TimePoint last_arrival_time;
+    TimePoint last_bulk_arrival_time;
+    // The sender's view of its session with the receiver.
+    PeerState state = PeerState::kDisconnected;
+    std::uint64_t sender_generation = 0;
+    std::uint64_t receiver_generation = 0;
+    TimePoint last_working_time;
+  };
+
+  Link& get_link(const Process& sender, const Process& receiver);
+  Link* find_open_link(const Process& sender, const std::string& peer);
+  Duration draw_delay(const Link& link, TimePoint& last_arrival_time);
+  void update_sessions();
+  void update_session(Link& link, const Link& reverse_link);
+  void report_state(Link& link, PeerState state);
+
+  Scheduler& scheduler_;
+  Random& random_;
+  std::map<std::string, std::size_t, std::less<>> indexes_;
+  std::vector<std::vector<Link>> links_;
+  unsigned message_fault_percent_ = 0;
+};
+
+}  // namespace sitelog::simulator

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "node/node_storage.h"
+#include "simulator/scheduler.h"
+
+namespace sitelog::simulator {
+
+// One seed's cluster, and the kinds of fault that it may meet. Sizes are tiny, so that a few hundred
+// transfers exercise windows, lag limits, segment changes, retention and rebuilds.
+struct Scenario {
+  config::Config config;  // Lists every node, including those that are not members at first.
+  std::size_t initial_member_count = 0;
+  node::NodeStorage::Options storage;
+  std::uint64_t retained_log_bytes = 0;
+  Duration fault_duration{};
+  Duration mean_fault_interval{};
+  Duration mean_request_interval{};
+  unsigned message_fault_percent = 0;  // Lost, duplicated or late control messages and etcd calls.
+  unsigned trigger_percent = 0;        // Chance of a fault right after a step of recovery.
+  bool has_competing_monitors = false;
+
+  // Losing data, forcing a promotion and losing etcd each void an assumption that another relies on.
+  enum class Hazard : std::uint8_t { kNone, kDiskLoss, kForcedPromotion, kStoreLoss } hazard = Hazard::kNone;
+};
+
+Scenario make_scenario(Random& random);
+
+// Returns a rule that some primary among `members` can satisfy.
+std::string make_random_rule(Random& random, const std::vector<rule::Member>& members);
+AckLevel make_random_ack_level(Random& random);
+
+}  // namespace sitelog::simulator

@@ -1,0 +1,51 @@
+#include "simulator/simulated_disk.h"
+
+namespace sitelog::simulator {
+namespace {
+
+void copy_file(log::FileSystem& source, log::FileSystem& target, const std::filesystem::path& path,
+               std::size_t max_bytes) {
+  const auto bytes =
+      get_or_throw(get_or_throw(source.open_file(path, log::OpenMode::kRead, log::Caching::kBuffered))
+                       ->read(0, max_bytes));
+  get_or_throw(target.create_directory(path.parent_path()));
+  const auto file = get_or_throw(target.open_file(path, log::OpenMode::kCreate, log::Caching::kBuffered));
+  get_or_throw(file->write(0, bytes.get_view()));
+  file->sync();
+  get_or_throw(target.sync_directory(path.parent_path()));
+}
+
+}  // namespace
+
+std::unique_ptr<SimulatedDisk> SimulatedDisk::make_copy(Random& random) const {
+  auto copy = std::make_unique<SimulatedDisk>(random);
+  copy->file_system = file_system;
+  copy->file_system.cancel_scheduled_faults();
+  copy->file_system.set_disk_full(false);
+  copy->store.copy_from(store);
+  copy->is_file_copy = is_file_copy;
+  return copy;
+}
+
+std::unique_ptr<SimulatedDisk> SimulatedDisk::make_reset_copy(Random& random) {
+  auto copy = std::make_unique<SimulatedDisk>(random);
+  if (get_or_throw(file_system.has_file("/data/state")))
+    copy_file(file_system, copy->file_system, "/data/state", kMiB);
+  return copy;
+}
+
+void SimulatedDisk::copy_checkpoint(SimulatedDisk& source, const log::Log& source_log) {
+  store.copy_from(source.store);
+  for (const log::SegmentInfo& segment : source_log.list_segments()) {
+    copy_file(source.file_system, file_system, segment.path, segment.end_lsn - segment.start_lsn);
+  }
+}
+
+void SimulatedDisk::flip_log_bit(const log::Log& log, Lsn lsn) {
+  for (const log::SegmentInfo& segment : log.list_segments()) {
+    if (segment.start_lsn <= lsn && lsn < segment.end_lsn)
+      file_system.flip_bit(segment.path, lsn - segment.start_lsn);
+  }
+}
+
+}  // namespace sitelog::simulator

@@ -1,0 +1,118 @@
+#include "simulator/simulated_monitor.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+namespace sitelog::simulator {
+namespace {
+
+constexpr Duration kCallTimeout = 500ms;
+constexpr Duration kLeaseDuration = 1500ms;
+
+}  // namespace
+
+void SimulatedMonitor::open() {
+  is_campaigning_ = true;
+  monitor_.emplace(world_.scenario.config, get_name(), static_cast<MonitorHost&>(*this), get_time());
+  renew_lease();
+}
+
+void SimulatedMonitor::renew_lease() {
+  Etcd& etcd = world_.etcd;
+  if (can_reach_etcd() && (etcd.lease_holder == this || get_time() >= etcd.lease_deadline)) {
+    etcd.lease_holder = is_campaigning_ ? this : nullptr;
+    etcd.lease_deadline = get_time() + (is_campaigning_ ? kLeaseDuration : 0ms);
+  }
+  const bool is_holder = etcd.lease_holder == this && get_time() < etcd.lease_deadline;
+  monitor_.value().handle_lease(
+      get_time(), is_holder || (world_.are_faults_enabled && world_.scenario.has_competing_monitors));
+  schedule_step(world_.random.draw_duration(100ms, 400ms), [this] { renew_lease(); });
+}
+
+void SimulatedMonitor::submit_operation(const protocol::Operation& operation) {
+  run_step([this, operation] { monitor_.value().handle_operation(get_time(), 0, operation); });
+}
+
+void SimulatedMonitor::complete_operation(std::uint64_t /*operation_id*/,
+                                          const protocol::OperationResult& result) {
+  if (result.is_monitor_inactive()) return;
+  spdlog::info("operation result: {}", result.ShortDebugString());
+  if (result.error().empty()) ++world_.statistics.operation_count;
+}
+
+void SimulatedMonitor::handle_message(const std::string& peer, const protocol::PeerMessage& message) {
+  monitor_.value().handle_message(get_time(), peer, message);
+}
+
+void SimulatedMonitor::handle_peer_state(const std::string& peer, PeerState state) {
+  monitor_.value().handle_peer_state(get_time(), peer, state);
+}
+
+void SimulatedMonitor::send_message(const std::string& peer, const protocol::PeerMessage& message) {
+  world_.network.send_message(*this, peer, message);
+}
+
+bool SimulatedMonitor::draw_call_fault() {
+  return world_.are_faults_enabled && world_.random.draw_percent(world_.scenario.message_fault_percent);
+}
+
+void SimulatedMonitor::read_store() {
+  if (!can_reach_etcd() || draw_call_fault()) {
+    schedule_step(kCallTimeout, [this] { monitor_.value().handle_store_read(get_time(), std::nullopt); });
+    return;
+  }
+  const Duration reply_delay = draw_call_fault() ? world_.random.draw_duration(0ms, kCallTimeout)
+                                                 : world_.random.draw_duration(1ms, 6ms);
+  schedule_step(reply_delay, [this, snapshot = world_.etcd.contents] {
+    monitor_.value().handle_store_read(get_time(), snapshot);
+  });
+}
+
+void SimulatedMonitor::start_write(std::function<bool()> compare_and_swap) {
+  Random& random = world_.random;
+  if (!can_reach_etcd() || draw_call_fault()) {
+    if (can_reach_etcd() && random.draw_percent(70))
+      world_.scheduler.schedule(random.draw_duration(0ms, 4s), compare_and_swap);
+    schedule_step(kCallTimeout, [this] { monitor_.value().handle_store_write(get_time(), std::nullopt); });
+    return;
+  }
+  world_.scheduler.schedule(
+      random.draw_duration(1ms, 8ms), [this, compare_and_swap, generation = get_generation()] {
+        const auto revision = compare_and_swap() ? std::optional(world_.etcd.revision) : std::nullopt;
+        if (generation != get_generation()) return;
+        schedule_step(world_.random.draw_duration(1ms, 4ms),
+                      [this, revision] { monitor_.value().handle_store_write(get_time(), revision); });
+      });
+}
+
+void SimulatedMonitor::write_record(const protocol::ClusterRecord& record, std::int64_t expected_revision) {
+  start_write([this, record, expected_revision] {
+    protocol::StoreSnapshot& contents = world_.etcd.contents;
+    if (contents.record_revision != expected_revision) return false;
+    spdlog::info("etcd: version={} fence_epoch={} epoch={} primary={} voters={}", record.version(),
+                 record.fence_epoch(), record.epoch(), record.primary(), fmt::join(record.voters(), ","));
+    if (record.epoch() != contents.record.value().epoch()) {
+      ++world_.statistics.activation_count;
+    } else if (record.fence_epoch() == record.epoch()) {
+      ++world_.statistics.voter_change_count;
+    }
+    contents.record = record;
+    contents.record_revision = ++world_.etcd.revision;
+    world_.log_oracle.observe_record(record);
+    world_.on_protocol_step(*this);
+    return true;
+  });
+}
+
+void SimulatedMonitor::write_observations(const protocol::Observations& observations,
+                                          std::int64_t expected_revision) {
+  start_write([this, observations, expected_revision] {
+    protocol::StoreSnapshot& contents = world_.etcd.contents;
+    if (contents.observations_revision != expected_revision) return false;
+    contents.observations = observations;
+    contents.observations_revision = ++world_.etcd.revision;
+    return true;
+  });
+}
+
+}  // namespace sitelog::simulator

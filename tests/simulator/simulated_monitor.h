@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/monitor.h"
+#include "simulator/process.h"
+#include "simulator/world.h"
+
+namespace sitelog::simulator {
+
+// The real protocol::Monitor, with simulated etcd calls and leases.
+class SimulatedMonitor final : public Process, private protocol::MonitorHost {
+ public:
+  SimulatedMonitor(World& world, const config::ProcessConfig& config)
+      : Process(world.scheduler, config), world_(world) {}
+
+  void submit_operation(const protocol::Operation& operation);
+  protocol::ClusterView get_view() const { return monitor_.value().get_view(); }
+  // Overlapping cuts between this monitor and etcd are counted.
+  void add_etcd_cut(int count) { etcd_cut_count_ += count; }
+
+  void handle_message(const std::string& peer, const protocol::PeerMessage& message) override;
+  void handle_peer_state(const std::string& peer, PeerState state) override;
+
+ private:
+  void open() override;
+  void close() override { monitor_.reset(); }
+  void handle_tick() override { monitor_.value().handle_tick(get_time()); }
+
+  void send_message(const std::string& peer, const protocol::PeerMessage& message) override;
+  void read_store() override;
+  void write_record(const protocol::ClusterRecord& record, std::int64_t expected_revision) override;
+  void write_observations(const protocol::Observations& observations,
+                          std::int64_t expected_revision) override;
+  void set_campaigning(bool is_campaigning) override { is_campaigning_ = is_campaigning; }
+  void publish_record(const protocol::ClusterRecord& /*record*/) override {}
+  void complete_operation(std::uint64_t operation_id, const protocol::OperationResult& result) override;
+  std::uint64_t make_random_id() override { return world_.random.draw_id(); }
+  std::int64_t get_unix_time_ms() override { return 0; }
+
+  bool can_reach_etcd() const { return etcd_cut_count_ == 0 && world_.etcd.outage_count == 0; }
+  bool draw_call_fault();
+  // `compare_and_swap` runs at the moment the write takes effect, which can be long after it timed out.
+  void start_write(std::function<bool()> compare_and_swap);
+  void renew_lease();
+
+  World& world_;
+  std::optional<protocol::Monitor> monitor_;
+  bool is_campaigning_ = true;
+  int etcd_cut_count_ = 0;
+};
+
+}  // namespace sitelog::simulator

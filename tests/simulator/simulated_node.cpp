@@ -1,0 +1,214 @@
+#include "simulator/simulated_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "node/log_retention.h"
+
+namespace sitelog::simulator {
+
+void SimulatedNode::open() {
+  node::NodeStorage::Options options = world_.scenario.storage;
+  if (disk_->is_file_copy) options.suspect_reason = "its data directory is a copy";
+  auto result = node::NodeStorage::open(disk_->file_system, disk_->store, options);
+  if (!result) {
+    SITELOG_CHECK(full_disk_count_ != 0, "cannot open the storage: {}", result.error().message);
+    throw test_support::SimulatedCrash(result.error().message);
+  }
+  disk_->is_file_copy = false;
+  if (const auto* reset = std::get_if<node::NodeStorage::NeedsReset>(&*result)) {
+    disk_ = disk_->make_reset_copy(world_.random);
+    throw test_support::SimulatedCrash(reset->reason);
+  }
+  storage_ = std::move(std::get<std::unique_ptr<node::NodeStorage>>(*result));
+  progress_ = {.reported_end = storage_->get_end_position()};
+  clients_.emplace(world_, *storage_);
+  replica_.emplace(world_.scenario.config, get_name(), world_.random.draw_id(), storage_->get_initial_state(),
+                   static_cast<ReplicaHost&>(*this), *storage_, get_time());
+  spdlog::info("started with the log ending at {}", format_position(storage_->get_end_position()));
+}
+
+void SimulatedNode::close() {
+  replica_.reset();
+  clients_.reset();
+  storage_.reset();
+  disk_->store.crash();
+}
+
+void SimulatedNode::shut_down() {
+  if (is_paused()) return;
+  run_step([this] {
+    if (storage_->get_log().flush()) std::ignore = replica_.value().prepare_shutdown();
+    kill();
+  });
+}
+
+void SimulatedNode::replace_disk(std::unique_ptr<SimulatedDisk> disk) {
+  kill();
+  disk_ = std::move(disk);
+}
+
+void SimulatedNode::add_full_disk(int count) {
+  full_disk_count_ += count;
+  disk_->file_system.set_disk_full(full_disk_count_ != 0);
+  disk_->store.set_write_failure(full_disk_count_ != 0);
+}
+
+void SimulatedNode::submit_writes(std::vector<Write> writes) {
+  run_step([this, writes = std::move(writes)] { clients_.value().execute_writes(replica_.value(), writes); });
+}
+
+void SimulatedNode::submit_read() {
+  run_step([this] { clients_.value().start_read(replica_.value()); });
+}
+
+void SimulatedNode::handle_tick() {
+  storage_->set_disk_full(full_disk_count_ != 0);
+  replica_.value().handle_tick(get_time());
+  if (world_.random.draw_percent(20)) maintain_store();
+}
+
+void SimulatedNode::maintain_store() {
+  std::ignore = storage_->get_database().apply_step(/*force=*/world_.random.draw_percent(20));
+  if (!world_.random.draw_percent(15) || !disk_->store.flush()) return;
+  const std::uint64_t retained_bytes = world_.scenario.retained_log_bytes;
+  std::ignore = node::trim_log(*storage_, replica_.value().get_retain_lsn(),
+                               {.min_bytes = retained_bytes / 4, .max_bytes = retained_bytes});
+}
+
+void SimulatedNode::handle_message(const std::string& peer, const protocol::PeerMessage& message) {
+  replica_.value().handle_message(get_time(), peer, message);
+}
+
+void SimulatedNode::handle_frames(std::uint64_t stream_id, const std::vector<log::Frame>& frames) {
+  replica_.value().handle_frames(get_time(), stream_id, frames);
+}
+
+void SimulatedNode::handle_peer_state(const std::string& peer, PeerState state) {
+  replica_.value().handle_peer_state(get_time(), peer, state);
+}
+
+void SimulatedNode::finish_step() {
+  report_to_oracle();
+  clients_.value().release_replies();
+  schedule_disk_work();
+}
+
+void SimulatedNode::report_appended_frames() {
+  Position& reported_end = progress_.reported_end;
+  if (storage_->get_end_lsn() <= reported_end.lsn) reported_end = storage_->get_end_position();
+  while (reported_end.lsn < storage_->get_end_lsn()) {
+    for (const log::Frame& frame : get_or_throw(storage_->get_log().read_frames(reported_end.lsn, kMiB))) {
+      world_.log_oracle.observe_append(get_name(), reported_end, frame);
+      reported_end = {frame.get_epoch(), frame.get_end_lsn()};
+    }
+  }
+}
+
+void SimulatedNode::report_to_oracle() {
+  report_appended_frames();
+  const protocol::ServingState& state = clients_.value().get_serving_state();
+  const bool is_conforming =
+      state.history.check_position(storage_->get_end_position()) == protocol::History::Validity::kValid;
+  if (is_conforming) {
+    world_.log_oracle.observe_node(
+        get_name(),
+        {.epoch = state.history.get_last_epoch(),
+         .lsns = {storage_->get_end_lsn(), storage_->get_flushed_lsn(), storage_->get_replayed_lsn()},
+         .is_trusted = state.is_readable},
+        state.history);
+  }
+  if (const auto confirmed = std::exchange(progress_.confirmed_position, std::nullopt)) {
+    world_.log_oracle.observe_confirmation(confirmed->epoch, confirmed->lsn);
+  }
+  world_.log_oracle.observe_visible(get_name(), storage_->get_database().get_visible_position());
+}
+
+void SimulatedNode::schedule_disk_work() {
+  if (!progress_.is_flushing && flush_stall_count_ == 0 &&
+      storage_->get_flushed_lsn() < storage_->get_end_lsn()) {
+    progress_.is_flushing = true;
+    schedule_step(200us + world_.random.draw_skewed_duration(30ms), [this] {
+      std::ignore = storage_->get_log().flush();
+      // The completion reaches the core thread later, possibly after a truncation.
+      schedule_step(world_.random.draw_skewed_duration(2ms), [this] {
+        progress_.is_flushing = false;
+        storage_->update_flushed_lsn();
+        replica_.value().handle_storage_progress(get_time());
+      });
+    });
+  }
+  if (!progress_.is_replaying && replay_stall_count_ == 0 &&
+      storage_->get_replayed_lsn() < storage_->get_end_lsn()) {
+    progress_.is_replaying = true;
+    schedule_step(100us + world_.random.draw_skewed_duration(30ms), [this] {
+      progress_.is_replaying = false;
+      get_or_throw(storage_->get_database().replay_step());
+      if (replica_.value().needs_replay_progress()) replica_.value().handle_storage_progress(get_time());
+    });
+  }
+}
+
+void SimulatedNode::send_message(const std::string& peer, const protocol::PeerMessage& message) {
+  world_.log_oracle.observe_message(get_name(), message);
+  world_.network.send_message(*this, peer, message);
+  const protocol::NodeStatus& status = message.node_status();
+  const bool is_protocol_step = status.has_fence_report() || status.primary().has_voter_request();
+  if (is_protocol_step && world_.random.draw_percent(3)) world_.on_protocol_step(*this);
+}
+
+void SimulatedNode::send_frames(const std::string& peer, std::uint64_t stream_id,
+                                std::span<const log::Frame> frames) {
+  world_.network.send_frames(*this, peer, stream_id, frames);
+}
+
+void SimulatedNode::start_log_read(std::uint64_t read_id, Lsn from_lsn, std::size_t max_bytes) {
+  schedule_step(world_.random.draw_skewed_duration(20ms), [this, read_id, from_lsn, max_bytes] {
+    schedule_step(world_.random.draw_skewed_duration(20ms),
+                  [this, read_id, frames = storage_->get_log().read_frames(from_lsn, max_bytes)] {
+                    replica_.value().handle_log_read(read_id, frames);
+                  });
+  });
+}
+
+void SimulatedNode::publish_serving_state(std::shared_ptr<const protocol::ServingState> state) {
+  clients_.value().set_serving_state(std::move(state));
+}
+
+void SimulatedNode::publish_commit_progress(protocol::CommitProgress progress) {
+  clients_.value().set_commit_progress(progress);
+  if (!progress.confirmed_lsn) return;
+  progress_.confirmed_position = {clients_.value().get_serving_state().history.get_last_epoch(),
+                                  *progress.confirmed_lsn};
+}
+
+void SimulatedNode::request_rebuild(const std::string& source) {
+  if (std::exchange(progress_.is_rebuilding, true)) return;
+  SimulatedNode& source_node =
+      **std::ranges::find_if(nodes_, [&](const auto& node) { return node->get_name() == source; });
+  schedule_step(world_.random.draw_skewed_duration(1s), [this, &source_node] {
+    progress_.is_rebuilding = false;
+    if (source_node.is_open() && world_.network.can_exchange(*this, source_node))
+      install_checkpoint(source_node);
+  });
+}
+
+void SimulatedNode::install_checkpoint(SimulatedNode& source) {
+  if (!source.disk_->store.flush() ||
+      source.disk_->store.get_durable_state().position.lsn < storage_->get_end_lsn())
+    return;
+  spdlog::info("rebuilt from {}", source.get_name());
+  ++world_.statistics.rebuild_count;
+  auto disk = disk_->make_reset_copy(world_.random);
+  disk->copy_checkpoint(*source.disk_, source.storage_->get_log());
+  replace_disk(std::move(disk));
+  world_.scheduler.schedule(1ms, [this] { start(); });
+}
+
+void SimulatedNode::request_restart() {
+  schedule_step(0ms, [] { throw test_support::SimulatedCrash("restart requested"); });
+}
+
+}  // namespace sitelog::simulator

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "simulator/process.h"
+#include "simulator/simulated_clients.h"
+#include "simulator/simulated_disk.h"
+#include "simulator/world.h"
+
+namespace sitelog::simulator {
+
+// The real Replica, NodeStorage, Log and Database. Scheduled steps do the work of the node's threads.
+class SimulatedNode final : public Process, private protocol::ReplicaHost {
+ public:
+  using NodeList = std::vector<std::unique_ptr<SimulatedNode>>;
+
+  SimulatedNode(World& world, const config::NodeConfig& config, const NodeList& nodes)
+      : Process(world.scheduler, config),
+        world_(world),
+        nodes_(nodes),
+        disk_(std::make_unique<SimulatedDisk>(world.random)) {}
+
+  void submit_writes(std::vector<Write> writes);
+  void submit_read();
+  void shut_down();
+
+  SimulatedDisk& get_disk() { return *disk_; }
+  void replace_disk(std::unique_ptr<SimulatedDisk> disk);  // Kills the process.
+  // Overlapping faults are counted.
+  void add_flush_stall(int count) { flush_stall_count_ += count; }
+  void add_replay_stall(int count) { replay_stall_count_ += count; }
+  void add_full_disk(int count);
+
+  // These require is_open().
+  bool is_open() const { return replica_.has_value(); }
+  const protocol::Replica& get_replica() const { return replica_.value(); }
+  node::NodeStorage& get_storage() { return *storage_; }
+  SimulatedClients& get_clients() { return clients_.value(); }
+
+  void handle_message(const std::string& peer, const protocol::PeerMessage& message) override;
+  void handle_frames(std::uint64_t stream_id, const std::vector<log::Frame>& frames) override;
+  void handle_peer_state(const std::string& peer, PeerState state) override;
+
+ private:
+  void open() override;
+  void close() override;
+  void handle_tick() override;
+  void finish_step() override;
+
+  void send_message(const std::string& peer, const protocol::PeerMessage& message) override;
+  void send_frames(const std::string& peer, std::uint64_t stream_id,
+                   std::span<const log::Frame> frames) override;
+  void start_log_read(std::uint64_t read_id, Lsn from_lsn, std::size_t max_bytes) override;
+  void publish_members(const protocol::Configuration& /*configuration*/) override {}
+  void publish_serving_state(std::shared_ptr<const protocol::ServingState> state) override;
+  void publish_commit_progress(protocol::CommitProgress progress) override;
+  void complete_barrier(std::uint64_t sequence) override { clients_.value().complete_barrier(sequence); }
+  void resume_writes() override {}
+  void request_rebuild(const std::string& source) override;
+  void request_restart() override;
+  std::int64_t get_unix_time_us() override { return get_time().time_since_epoch().count(); }
+
+  void report_to_oracle();
+  void report_appended_frames();
+  void schedule_disk_work();
+  void maintain_store();
+  void install_checkpoint(SimulatedNode& source);
+
+  World& world_;
+  const NodeList& nodes_;
+  std::unique_ptr<SimulatedDisk> disk_;
+  int flush_stall_count_ = 0;
+  int replay_stall_count_ = 0;
+  int full_disk_count_ = 0;
+
+  std::unique_ptr<node::NodeStorage> storage_;
+  std::optional<SimulatedClients> clients_;
+  std::optional<protocol::Replica> replica_;
+  struct Progress {
+    bool is_flushing = false;
+    bool is_replaying = false;
+    bool is_rebuilding = false;
+    Position reported_end;
+    std::optional<Position> confirmed_position;
+  } progress_;
+};
+
+}  // namespace sitelog::simulator

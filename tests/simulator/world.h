@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "protocol/monitor_host.h"
+#include "simulator/ledger_oracle.h"
+#include "simulator/log_oracle.h"
+#include "simulator/network.h"
+#include "simulator/scenario.h"
+#include "simulator/scheduler.h"
+
+namespace sitelog::simulator {
+
+// Shows that the runs were not vacuous.
+struct Statistics {
+  std::uint64_t step_count = 0;
+  std::uint64_t fault_count = 0;
+  std::uint64_t answer_count = 0;
+  std::uint64_t read_count = 0;
+  std::uint64_t activation_count = 0;
+  std::uint64_t voter_change_count = 0;
+  std::uint64_t operation_count = 0;
+  std::uint64_t rebuild_count = 0;
+  std::uint64_t rightly_blocked_count = 0;  // Runs in which the faults destroyed a whole commit set.
+  bool operator==(const Statistics&) const = default;
+};
+
+struct Etcd {
+  protocol::StoreSnapshot contents;
+  std::int64_t revision = 0;
+  int outage_count = 0;
+  const Process* lease_holder = nullptr;
+  TimePoint lease_deadline;
+};
+
+// What the simulated processes share.
+struct World {
+  explicit World(std::uint64_t seed) : random(seed), scenario(make_scenario(random)) {}
+
+  Random random;
+  Scenario scenario;
+  Scheduler scheduler;
+  Network network{scheduler, random};
+  Etcd etcd;
+  LogOracle log_oracle;
+  LedgerOracle ledger_oracle{log_oracle};
+  Statistics statistics;
+  bool are_faults_enabled = true;
+  // Called at the steps of a recovery or voter change, so that faults can aim at them.
+  std::function<void(Process& process)> on_protocol_step = [](Process&) {};
+};
+
+}  // namespace sitelog::simulator

@@ -7,6 +7,8 @@ namespace {
 
 // After a refused connection, this much silence on a standby confirms the crash.
 constexpr int kCrashConfirmationHeartbeatCount = 3;
+// When a cut heals, the nodes reconnect one by one, and another node briefly looks better than the primary.
+constexpr Duration kImprovementDelay = 1500ms;
 
 Operation make_operation(std::string cause) {
   Operation operation;
@@ -80,6 +82,7 @@ void FailureDetector::update_timers(const RecoveryContext& context) {
   fence_epoch_ = record.fence_epoch();
   claim_timer_.update(record.fence_epoch() > record.epoch(), context.peers.get_time());
   unwritable_timer_.update(!context.is_writable(), context.peers.get_time());
+  improvement_timer_.update(!context.is_writable() && find_improvement(context), context.peers.get_time());
 }
 
 std::optional<Operation> FailureDetector::find_needed_recovery(const RecoveryContext& context) const {
@@ -93,7 +96,8 @@ std::optional<Operation> FailureDetector::find_needed_recovery(const RecoveryCon
   }
   if (context.is_writable()) return find_rule_restoration(context);
   std::string cause = find_primary_failure(context);
-  if (cause.empty()) return find_improvement(context);
+  if (cause.empty())
+    return improvement_timer_.has_held_for(kImprovementDelay) ? find_improvement(context) : std::nullopt;
   Operation operation = make_operation(std::move(cause));
   if (!probe_recovery(context, operation)) return std::nullopt;
   return operation;
@@ -113,16 +117,17 @@ std::optional<Operation> FailureDetector::find_bootstrap(const RecoveryContext& 
 // A live primary that cannot commit is replaced, or gets the site-loss rule, only if writes would resume.
 std::optional<Operation> FailureDetector::find_improvement(const RecoveryContext& context) const {
   const std::string& primary = context.record.primary();
-  const bool has_timed_out = unwritable_timer_.has_held_for(context.config.timeouts.failure_timeout);
   const bool is_site_lost = context.peers.is_site_lost(context.membership);
-  if (context.peers.find_node(primary) == nullptr || (!has_timed_out && !is_site_lost)) return std::nullopt;
+  const bool may_act = is_site_lost || unwritable_timer_.has_held_for(
+                                           context.config.timeouts.failure_timeout - kImprovementDelay);
+  if (!may_act || context.peers.find_node(primary) == nullptr) return std::nullopt;
 
   const auto plan = probe_recovery(context, {});
   if (!plan || !plan->can_meet_rule) return std::nullopt;
   const bool is_weak = plan->membership.get_configuration().is_site_loss_rule_active();
   const bool was_weak = context.record.configuration().is_site_loss_rule_active();
   if (is_weak && !was_weak) return make_operation("a site was lost; site_loss_rule applies");
-  if (!has_timed_out || (plan->get_primary() == primary && is_weak == was_weak)) return std::nullopt;
+  if (plan->get_primary() == primary && is_weak == was_weak) return std::nullopt;
   return make_operation(fmt::format("primary {} could not commit", primary));
 }
 

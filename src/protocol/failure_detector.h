@@ -24,6 +24,7 @@ class FailureDetector {
   std::uint64_t fence_epoch_ = 0;
   ConditionTimer claim_timer_;
   ConditionTimer unwritable_timer_;
+  ConditionTimer improvement_timer_;
 };
 
 }  // namespace sitelog::protocol

@@ -182,8 +182,7 @@ void run_demo(const DemoOptions& options) {
              steady.confirmed_per_second, steady.log_bytes_per_second / 1e6, steady.latency.p50_ms,
              steady.latency.p99_ms);
   print_line("The crash stopped confirmations for {:.0f} ms.", failover.max_gap_ms);
-  print_line("No confirmed transfer was lost: every balance matches the {} measured transfers.",
-             steady.confirmed_count + failover.confirmed_count);
+  print_line("No confirmed transfer was lost or applied twice.");
 }
 
 void add_demo_command(CLI::App& application) {

@@ -1,6 +1,7 @@
 #include "local_cluster/link_emulator.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <asio/local/stream_protocol.hpp>
 #include <asio/post.hpp>
@@ -21,6 +22,7 @@ using std::chrono::milliseconds;
 constexpr milliseconds kSpinWindow{100};
 constexpr std::uint64_t kSpinThresholdBytes = 1'000'000;
 constexpr int kMinSpinCoreCount = 16;
+constexpr int kLinkNiceValue = -10;
 
 }  // namespace
 
@@ -105,6 +107,8 @@ asio::ip::tcp::endpoint make_loopback_endpoint(int port) {
 
 void run_link_process(const Directory& directory, const Layout& layout) {
   raise_descriptor_limit();
+  // A real link does not wait for a CPU. This takes effect only with CAP_SYS_NICE.
+  setpriority(PRIO_PROCESS, 0, kLinkNiceValue);
   // Socket paths are relative, because an absolute one may exceed the 108 bytes of sun_path.
   std::filesystem::current_path(directory.get_run_directory());
   LinkEmulator emulator;

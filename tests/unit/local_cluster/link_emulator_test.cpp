@@ -14,7 +14,7 @@ namespace {
 
 using asio::ip::tcp;
 using Clock = std::chrono::steady_clock;
-using std::chrono_literals::operator""ms;
+using namespace std::chrono_literals;
 
 // Returns true if `descriptor` has no event for long enough that a forwarded one would have arrived.
 bool is_silent(int descriptor, short events = POLLIN) {

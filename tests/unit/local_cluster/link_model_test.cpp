@@ -5,7 +5,7 @@
 namespace sitelog::local_cluster {
 namespace {
 
-using std::chrono_literals::operator""ms;
+using namespace std::chrono_literals;
 
 constexpr TimePoint kStart{1000ms};
 

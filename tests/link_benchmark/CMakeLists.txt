@@ -1,5 +1,0 @@
-add_executable(link_benchmark link_benchmark.cpp)
-target_link_libraries(link_benchmark PRIVATE sitelog_local_cluster CLI11::CLI11)
-if(NOT SITELOG_SANITIZER)
-  target_link_libraries(link_benchmark PRIVATE PkgConfig::jemalloc)
-endif()

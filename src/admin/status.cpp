@@ -178,9 +178,9 @@ void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& r
   if (!state.view.is_writable() || !primary_index) return;
   const rule::Rule& rule = state.membership->get_rule();
   const auto blockers = rule::find_write_blockers(rule, *primary_index, state.get_healthy_voters());
-  if (!blockers) {
-    json["failures_until_writes_stop"] = nullptr;
-  } else if (const std::size_t count = rule::count_nodes(blockers->front()); count > 0) {
+  // The count is 0 in the first heartbeat of an epoch, which can precede the standbys' acknowledgements.
+  json["failures_until_writes_stop"] = nullptr;
+  if (const std::size_t count = blockers ? rule::count_nodes(blockers->front()) : 0; count > 0) {
     json["failures_until_writes_stop"] = count;
     rows.push_back({"Writes stop after:",
                     fmt::format("{} more standby failure{}, such as {}", count, count == 1 ? "" : "s",

@@ -239,6 +239,11 @@ def remove_all_operations(history: History) -> None:
 
 
 @expect_check("coverage")
+def truncate_reference_log(history: History) -> None:
+    del history.log_entries[-100:]
+
+
+@expect_check("coverage")
 def remove_faults(history: History) -> None:
     history.faults = []
 

@@ -89,10 +89,11 @@ class Probe:
 
 @dataclass
 class Run:
-    """The parameters that the checker needs. The reference log starts after `start_position`."""
+    """The parameters that the checker needs. The two positions delimit the reference log."""
 
     nodes: list[str]
     start_position: str
+    end_position: str
     minimum_fault_count: int
     minimum_epoch_count: int
 

@@ -1,6 +1,7 @@
 """Records one run on a local cluster under injected faults."""
 
 import random
+import subprocess
 import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -49,8 +50,10 @@ def record_local_run(binary: Path, directory: Path, seed: int, layout: Layout, l
             inject_faults(injector, scenario_names, seed)
         except UnhealthyCluster:
             pass  # The injector recorded a failed probe. The history so far is still checked.
-        finally:
-            recorder.stop_recording(minimum_fault_count=2, minimum_epoch_count=2)
+        except (RuntimeError, subprocess.TimeoutExpired) as error:
+            injector.record_probe("cluster_command", False, str(error))
+            injector.revert_faults()
+        recorder.stop_recording(minimum_fault_count=2, minimum_epoch_count=2)
     finally:
         cluster.stop_all()
     return history_directory

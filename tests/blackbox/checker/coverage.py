@@ -51,6 +51,10 @@ def count_events(history: History, log: ReferenceLog, replay: Replay) -> Counter
     return counts
 
 
+def has_complete_log(history: History, log: ReferenceLog) -> bool:
+    return parse_position(log.positions[-1]) >= parse_position(history.run.end_position)
+
+
 def check_coverage(history: History, log: ReferenceLog, counts: Counter[str]) -> Iterator[Violation]:
     run = history.run
     minimums = {**MINIMUM_COUNTS, "faults": run.minimum_fault_count, "epochs": run.minimum_epoch_count}
@@ -62,6 +66,9 @@ def check_coverage(history: History, log: ReferenceLog, counts: Counter[str]) ->
     probe_names = {probe.name for probe in history.probes}
     for name in {"verify", "final_write", "recorder"} - probe_names:
         yield Violation("coverage", f"the run has no {name} probe")
+    if not has_complete_log(history, log):
+        yield Violation("coverage", f"the reference log ends at {log.positions[-1]}, expected "
+                                    f"{run.end_position}, so replies were not compared with it")
     last_write_index = max((index for index, changes in enumerate(log.changes) if changes), default=0)
     for node in run.nodes:
         end_position = max((read.entries[-1][0] for read in history.log_reads

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from itertools import islice
 
 from ..history import History
-from .coverage import check_coverage, count_events
+from .coverage import check_coverage, count_events, has_complete_log
 from .ledger_checks import check_conservation, check_error_codes, check_single_outcome
 from .reference_log import ReferenceLog
 from .replay import Replay
@@ -45,8 +45,9 @@ def check_history(history: History) -> Verdict:
     log = ReferenceLog(history)
     replay = Replay(log, history.operations)
     counts = count_events(history, log, replay)
+    comparable = history.operations if has_complete_log(history, log) else []
     groups = [
-        iter(replay.violations), SerializabilityCheck(log, replay).check_operations(history.operations),
+        iter(replay.violations), SerializabilityCheck(log, replay).check_operations(comparable),
         check_conservation(history, log), check_single_outcome(history), check_error_codes(history),
         check_prefix_logs(history, log), check_deposed_primaries(history, log, replay),
         check_rule_unmet(history, replay), check_availability(history, replay), check_probes(history),

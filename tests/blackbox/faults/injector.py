@@ -62,7 +62,8 @@ class Injector:
 
     def run_admin_command(self, *arguments: str) -> bool:
         result = self.cluster.command_line.run_with_config(*arguments)
-        self.record_fault(f"{' '.join(arguments)}: exit code {result.returncode} {result.stderr.strip()}")
+        error = result.stderr.strip() if result.returncode != 0 else ""
+        self.record_fault(f"{' '.join(arguments)}: exit code {result.returncode} {error}")
         return result.returncode == 0
 
     def revert_fault(self, *command: str) -> None:

@@ -94,9 +94,12 @@ def isolate_site(injector: Injector, site: str) -> None:
         injector.degrade_link(site, "witness", "--cut")
 
 
+def has_etcd_majority_without(injector: Injector, site: str) -> bool:
+    return injector.layout.has_witness or site == "main"
+
+
 def hold_site_loss(injector: Injector, site: str) -> None:
-    # Without a witness, the loss of dr also removes the etcd majority.
-    if injector.layout.has_site_loss_rule and (injector.layout.has_witness or site == "main"):
+    if injector.layout.has_site_loss_rule and has_etcd_majority_without(injector, site):
         injector.expect_available(hold_seconds=3)
     else:
         injector.expect_rule_unmet(injector.generator.uniform(8, 14))
@@ -117,10 +120,15 @@ def isolate_primary(injector: Injector) -> None:
     injector.expect_available(hold_seconds=3)
 
 
+def wipe_site(injector: Injector, site: str) -> None:
+    """Also wipes the site's etcd members, unless they are the majority."""
+    injector.kill_targets(site)
+    injector.wipe_targets(*([site] if has_etcd_majority_without(injector, site) else get_site_nodes(site)))
+
+
 def destroy_site(injector: Injector) -> None:
     site = injector.generator.choice(["main", "main", "dr"])
-    injector.kill_targets(site)
-    injector.wipe_targets(*get_site_nodes(site))
+    wipe_site(injector, site)
     hold_site_loss(injector, site)
 
 
@@ -129,9 +137,10 @@ def destroy_site_after_cut(injector: Injector) -> None:
     site = NODE_SITES[injector.primary]
     injector.degrade_link("main", "dr", "--cut")
     injector.expect_rule_unmet(injector.generator.uniform(1, 4))
-    injector.kill_targets(site)
-    injector.wipe_targets(*get_site_nodes(site))
+    wipe_site(injector, site)
     injector.sleep_between(1, 10)
+    # A wiped etcd member can join only while it reaches the other members.
+    injector.revert_fault("link", "main", "dr", "--heal")
 
 
 def destroy_site_with_stale_survivor(injector: Injector) -> None:
@@ -142,8 +151,7 @@ def destroy_site_with_stale_survivor(injector: Injector) -> None:
     injector.pause_targets(stale_node)
     injector.sleep_between(0.5, 8)
     injector.pause_targets(*current_nodes)
-    injector.kill_targets(site)
-    injector.wipe_targets(*get_site_nodes(site))
+    wipe_site(injector, site)
     injector.revert_fault("resume", stale_node)
     injector.expect_rule_unmet(injector.generator.uniform(3, 13), may_look_like_site_loss=False)
     for node in current_nodes:

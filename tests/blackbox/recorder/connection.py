@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from ..history import Command, Reply
 
 CONNECTION_ERRORS = (OSError, EOFError, TimeoutError)
+READ_BUFFER_BYTES = 8 << 20
 
 
 @dataclass(frozen=True)
@@ -71,7 +72,8 @@ class Connection:
 
 async def open_connection(address: str, security: Security) -> Connection:
     host, port = address.rsplit(":", 1)
-    connection = Connection(*await asyncio.open_connection(host, port, ssl=security.create_tls_context()))
+    connection = Connection(*await asyncio.open_connection(
+        host, port, ssl=security.create_tls_context(), limit=READ_BUFFER_BYTES))
     if security.password is not None:
         user = [] if security.user is None else [security.user]
         reply = await connection.execute_command(["AUTH", *user, security.password])

@@ -2,9 +2,11 @@
 
 import asyncio
 import hashlib
-import random
+import itertools
+import marshal
+import multiprocessing
 import time
-from collections.abc import Callable
+from typing import Any
 
 from ..history import HistoryWriter, LogEntry, LogRead, Reply
 from ..replies import decode_change, get_error_code, parse_map, parse_position
@@ -12,50 +14,69 @@ from .client import Client
 from .connection import CONNECTION_ERRORS
 
 STALL_TIMEOUT_SECONDS = 20
+MAXIMUM_POSITION_LENGTH = 64
+READ_COUNT = 200
 
 
 def compute_digest(transaction: Reply) -> str:
-    return hashlib.blake2b(repr(transaction).encode(), digest_size=6).hexdigest()
+    # Version 2 is the last whose output does not depend on object identity.
+    return hashlib.sha1(marshal.dumps(transaction, 2)).hexdigest()[:12]
 
 
-class LogConsumers:
-    """`get_end_position` returns None until the run has ended."""
+class SharedPosition:
+    """A position that forked processes share. It is None until it is set."""
 
-    def __init__(self, client: Client, writer: HistoryWriter, prefix: str, start_position: str,
-                 get_end_position: Callable[[], str | None]) -> None:
+    def __init__(self) -> None:
+        self._text: Any = multiprocessing.Array("c", MAXIMUM_POSITION_LENGTH)
+
+    def get_position(self) -> str | None:
+        return str(self._text.value.decode()) or None
+
+    def set_position(self, position: str) -> None:
+        self._text.value = position.encode()
+
+
+class LogRange:
+    """`end` is set when the run has ended. `reference` is the end of the reference log so far."""
+
+    def __init__(self) -> None:
+        self.start = ""
+        self.reference = SharedPosition()
+        self.end = SharedPosition()
+
+
+class LogConsumer:
+    def __init__(self, client: Client, writer: HistoryWriter, log_range: LogRange) -> None:
         self._client = client
         self._writer = writer
-        self._prefix = prefix
-        self._start_position = start_position
-        self._reference_position = start_position
-        self._get_end_position = get_end_position
-        self._nodes = list(client.endpoints.node_addresses)
+        self._range = log_range
 
-    async def run_consumers(self) -> None:
-        await asyncio.gather(self._record_reference_log(), *map(self._follow_node, self._nodes))
-
-    async def _record_reference_log(self) -> None:
-        generator = random.Random(0)
-        progress = Progress(self._get_end_position)
-        while not progress.has_finished(self._reference_position):
-            node = generator.choice(self._nodes)
-            transactions = await self._read_log(node, self._reference_position, timeout_seconds=1)
-            for transaction in transactions or []:
+    async def record_reference_log(self, prefix: str) -> None:
+        """Moves to the next node whenever a reply is not full, which includes every failure."""
+        nodes = itertools.cycle(self._client.endpoints.node_addresses)
+        node, position = next(nodes), self._range.start
+        progress = Progress(self._range.end)
+        while not progress.has_finished(position):
+            transactions = await self._read_log(node, position, timeout_seconds=2) or []
+            for transaction in transactions:
                 fields = parse_map(transaction)
                 changes = [change for change in fields["changes"]
-                           if decode_change(change)[0][1].startswith(self._prefix)]
-                self._reference_position = fields["position"]
-                self._writer.append_record(LogEntry(fields["position"], compute_digest(transaction), changes))
+                           if decode_change(change)[0][1].startswith(prefix)]
+                position = fields["position"]
+                self._writer.append_record(LogEntry(position, compute_digest(transaction), changes))
+            self._range.reference.set_position(position)
+            node = node if len(transactions) == READ_COUNT else next(nodes)
 
-    async def _follow_node(self, node: str) -> None:
+    async def follow_node(self, node: str) -> None:
         """Follows the node during the run, and then reads again what is on its disk."""
         for _ in range(2):
-            position = self._start_position
-            progress = Progress(self._get_end_position)
+            position = self._range.start
+            progress = Progress(self._range.end)
             while not progress.has_finished(position):
                 transactions = await self._read_log(node, position, timeout_seconds=10)
                 if transactions is None:
-                    position = max(position, self._reference_position, key=parse_position)
+                    reference_position = self._range.reference.get_position() or position
+                    position = max(position, reference_position, key=parse_position)
                 elif transactions:
                     position = parse_map(transactions[-1])["position"]
 
@@ -64,7 +85,7 @@ class LogConsumers:
         try:
             async with self._client.borrow_session(node, timeout_seconds) as session:
                 reply = await session.connection.execute_command(
-                    ["LOG.READ", position, "COUNT", "500", "BLOCK", "200"])
+                    ["LOG.READ", position, "COUNT", str(READ_COUNT), "BLOCK", "200"])
         except CONNECTION_ERRORS:
             reply = []
         error_code = get_error_code(reply)
@@ -73,7 +94,7 @@ class LogConsumers:
             entries = [[parse_map(entry)["position"], compute_digest(entry)] for entry in transactions]
             error = reply["error"] if error_code else None
             self._writer.append_record(LogRead(node, position, entries, time.monotonic(), error))
-        if len(transactions) < 100:
+        if len(transactions) < READ_COUNT:
             await asyncio.sleep(0.1 if error_code else 0.02)
         return None if error_code == "TRIMMED" else transactions
 
@@ -81,13 +102,13 @@ class LogConsumers:
 class Progress:
     """Ends a consumer at the end position, or once it has stalled after the end of the run."""
 
-    def __init__(self, get_end_position: Callable[[], str | None]) -> None:
-        self._get_end_position = get_end_position
+    def __init__(self, end: SharedPosition) -> None:
+        self._end = end
         self._position = ""
         self._progress_time = time.monotonic()
 
     def has_finished(self, position: str) -> bool:
-        end_position = self._get_end_position()
+        end_position = self._end.get_position()
         if end_position is None or position != self._position:
             self._position, self._progress_time = position, time.monotonic()
         if end_position is None:

@@ -18,12 +18,11 @@ from ..replies import get_error_code
 from .client import Client, Endpoints
 from .connection import CONNECTION_ERRORS, Security
 from .generator import KeySpace, OperationGenerator
-from .log_consumer import LogConsumers
+from .log_consumer import LogConsumer, LogRange
 from .workload import SharedState, Workload
 
 WRITE_TIMEOUT_SECONDS = 35
 BENCH_ROUND_SECONDS = 10
-MAXIMUM_POSITION_LENGTH = 64
 
 
 @dataclass(frozen=True)
@@ -56,10 +55,10 @@ class Recorder:
         self._key_space = KeySpace(f"!check{int(time.time())}:")
         confirmed_time: Any = multiprocessing.Value("d", 0.0)
         self._shared_state = SharedState(multiprocessing.Event(), confirmed_time)
-        self._end_position: Any = multiprocessing.Array("c", MAXIMUM_POSITION_LENGTH)
-        self._start_position = ""
+        self._log_range = LogRange()
         self._clients = [self._create_process(self._run_client, index) for index in range(load.client_count)]
-        self._consumers = self._create_process(self._run_consumers)
+        self._consumers = [self._create_process(self._run_consumer, node)
+                           for node in [None, *self._endpoints.node_addresses]]
         self._bench = threading.Thread(target=self._run_bench, daemon=True)
 
     def get_confirmed_time(self) -> float:
@@ -69,9 +68,9 @@ class Recorder:
         start_position = asyncio.run(self._write_marker())
         if start_position is None:
             raise RuntimeError(f"no node accepted a write within {WRITE_TIMEOUT_SECONDS} s")
-        self._start_position = start_position
+        self._log_range.start = start_position
         asyncio.run(self._create_accounts())
-        for process in [*self._clients, self._consumers]:
+        for process in self._clients + self._consumers:
             process.start()
         self._bench.start()
 
@@ -83,17 +82,19 @@ class Recorder:
             process.join()
         end_position = asyncio.run(self._write_marker())
         self.writer.append_record(Probe("final_write", end_position is not None, f"position {end_position}"))
-        self._end_position.value = (end_position or self._start_position).encode()
-        self._consumers.join()
-        exit_codes = [process.exitcode for process in [*self._clients, self._consumers]]
+        end_position = end_position or self._log_range.reference.get_position() or self._log_range.start
+        self._log_range.end.set_position(end_position)
+        for process in self._consumers:
+            process.join()
+        exit_codes = [process.exitcode for process in self._clients + self._consumers]
         self.writer.append_record(Probe("recorder", not any(exit_codes), f"exit codes {exit_codes}"))
         result = self._command_line.run_with_config("verify")
         self.writer.append_record(Probe("verify", result.returncode == 0, result.stdout + result.stderr))
-        self.writer.append_record(Run(list(self._endpoints.node_addresses), self._start_position,
-                                      minimum_fault_count, minimum_epoch_count))
+        self.writer.append_record(Run(list(self._endpoints.node_addresses), self._log_range.start,
+                                      end_position, minimum_fault_count, minimum_epoch_count))
 
     @staticmethod
-    def _create_process(target: Callable[..., None], *arguments: int) -> multiprocessing.Process:
+    def _create_process(target: Callable[..., None], *arguments: object) -> multiprocessing.Process:
         return multiprocessing.Process(target=target, args=arguments, daemon=True)
 
     def _create_client(self, name: str) -> Client:
@@ -131,11 +132,13 @@ class Recorder:
                             generator, self._shared_state)
         asyncio.run(workload.run_workload(self._load.client_rate))
 
-    def _run_consumers(self) -> None:
-        consumers = LogConsumers(self._create_client("log"), HistoryWriter(self._history_directory, "log"),
-                                 self._key_space.prefix, self._start_position,
-                                 lambda: self._end_position.value.decode() or None)
-        asyncio.run(consumers.run_consumers())
+    def _run_consumer(self, node: str | None) -> None:
+        """`node` None records the reference log."""
+        name = f"log-{node or 'reference'}"
+        consumer = LogConsumer(self._create_client(name), HistoryWriter(self._history_directory, name),
+                               self._log_range)
+        asyncio.run(consumer.follow_node(node) if node else
+                    consumer.record_reference_log(self._key_space.prefix))
 
     def _run_bench(self) -> None:
         """A round that starts during an outage prints no report. Only a wrong answer fails the probe."""

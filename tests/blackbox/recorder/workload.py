@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from multiprocessing.sharedctypes import Synchronized
 from multiprocessing.synchronize import Event
 
-from ..history import Operation
+from ..history import Command, Operation
 from ..replies import TRANSFER_COMMANDS, get_error_code, is_indeterminate, is_result, parse_position
 from .client import Client
 from .connection import CONNECTION_ERRORS
@@ -46,7 +46,8 @@ class Workload:
         self._newest_position = "0-0"
         self._tasks: set[asyncio.Task[None]] = set()
         self._task_counts: Counter[tuple[str, bool]] = Counter()
-        self._transfer_ids: dict[str, None] = {}
+        self._transfer_ids: set[str] = set()
+        self._indeterminate_ids: set[str] = set()
         self._unresolved_transfers: dict[str, list[str]] = {}
 
     async def run_workload(self, rate: float) -> None:
@@ -56,11 +57,9 @@ class Workload:
                 self._generate_load(group, ATTACHED_RATE_PER_NODE, node) for node in self._nodes))
             for task in self._tasks:
                 task.cancel()
-            try:
-                await asyncio.wait_for(self._read_final_state(), FINAL_TIMEOUT_SECONDS + len(
-                    self._transfer_ids) / 1000)
-            except TimeoutError:
-                pass  # The checker reports the unresolved ids and the missing reads.
+            # A timeout ends the process with an error, which fails the "recorder" probe.
+            async with asyncio.timeout(FINAL_TIMEOUT_SECONDS + len(self._transfer_ids) / 500):
+                await self._read_final_state()
             discovery.cancel()
 
     async def _follow_primary(self) -> None:
@@ -107,8 +106,9 @@ class Workload:
             self._newest_position = max(self._newest_position, operation.session_position, key=parse_position)
         for command in operation.commands:
             if command[0] in TRANSFER_COMMANDS:
-                self._transfer_ids[command[1]] = None
+                self._transfer_ids.add(command[1])
                 if is_indeterminate(operation.reply):
+                    self._indeterminate_ids.add(command[1])
                     self._unresolved_transfers[command[1]] = command
                 elif is_result(operation.reply) and not operation.is_transaction:
                     self._unresolved_transfers.pop(command[1], None)
@@ -175,27 +175,27 @@ class Workload:
         async with self._client.borrow_session(node, timeout) as session:
             await session.scan_accounts(operation, self._key_space.prefix)
 
-    async def _execute_until_answered(self, node: str | None, operations: list[Operation]) -> None:
+    async def _execute_until_answered(self, node: str | None, commands: list[Command],
+                                      after_position: str | None) -> None:
         """`node` None means the primary."""
-        while operations:
+        while commands:
+            operations = [Operation([command], after_position=after_position)
+                          for command in commands[:FINAL_PIPELINE_LENGTH]]
             await self._execute(node or self._primary, operations, 15)
-            operations = [Operation(operation.commands, after_position=operation.after_position)
-                          for operation in operations if not is_result(operation.reply)]
-            await asyncio.sleep(0.2 if operations else 0)
+            failed = [operation.commands[0] for operation in operations if not is_result(operation.reply)]
+            commands = failed + commands[FINAL_PIPELINE_LENGTH:]
+            await asyncio.sleep(0.2 if failed else 0)
 
     async def _read_final_state(self) -> None:
         """Resolves each unknown outcome and reads it on every node, and every other id on one node."""
         await asyncio.gather(*self._tasks, return_exceptions=True)
-        unresolved_ids = list(self._unresolved_transfers)
-        await self._execute_until_answered(None, [Operation([self._operations.create_transfer()])] + [
-            Operation([["TRANSFER.RESOLVE", transfer_id]]) for transfer_id in unresolved_ids])
+        indeterminate_ids = list(self._indeterminate_ids)
+        resolves = [["TRANSFER.RESOLVE", transfer_id] for transfer_id in indeterminate_ids]
+        await self._execute_until_answered(None, [*resolves, self._operations.create_transfer()], None)
         transfer_ids = list(self._transfer_ids)
         for node_index, node in enumerate(self._nodes):
             commands = [["TRANSFER.GET", transfer_id]
-                        for transfer_id in unresolved_ids + transfer_ids[node_index::len(self._nodes)]]
+                        for transfer_id in indeterminate_ids + transfer_ids[node_index::len(self._nodes)]]
             commands += [["ACCOUNT.GET", account] for account in self._key_space.accounts]
             commands.append(["MGET", *self._key_space.keys, *self._key_space.counters])
-            for offset in range(0, len(commands), FINAL_PIPELINE_LENGTH):
-                await self._execute_until_answered(node, [
-                    Operation([command], after_position=self._newest_position)
-                    for command in commands[offset:offset + FINAL_PIPELINE_LENGTH]])
+            await self._execute_until_answered(node, commands, self._newest_position)

@@ -18,6 +18,9 @@ struct LogOptions {
   // Flushed frames that stay in memory. Unflushed frames always do; the caller bounds those.
   std::uint64_t cache_bytes = 64 * kMiB;
   std::size_t max_open_segment_count = 128;
+  // While writes are small, one that enters fresh space also writes this many zeros (at most
+  // max_write_bytes), so that the next few syncs change no metadata. See journal/log-write-path.md.
+  std::uint64_t prewrite_bytes = 256 * kKiB;
 };
 
 enum class LogCondition : std::uint8_t {

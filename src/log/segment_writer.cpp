@@ -9,12 +9,24 @@
 #include "log/write_marker.h"
 
 namespace sitelog::log {
+namespace {
+
+// A write holds what arrived during the previous one, so its size measures the load on the disk without a
+// clock. Prewriting doubles the bandwidth, and stops paying above this average.
+constexpr std::uint64_t kMaxAverageBytesForPrewrite = 32 * kKiB;
+
+std::uint64_t get_max_prewrite_bytes(const LogOptions& options) {
+  return align_down(std::min(options.prewrite_bytes, options.max_write_bytes), kBlockBytes);
+}
+
+}  // namespace
 
 SegmentWriter::SegmentWriter(SegmentSet& segments, SpareSegment& spare, const LogOptions& options)
     : segments_(segments),
       spare_(spare),
       options_(options),
-      buffer_(allocate_aligned(options.max_write_bytes + 2 * kBlockBytes)) {}
+      buffer_(allocate_aligned(options.max_write_bytes + 2 * kBlockBytes + get_max_prewrite_bytes(options))) {
+}
 
 Result<> SegmentWriter::reset_end(Lsn end_lsn) {
   const auto segment = segments_.make_last_segment(end_lsn);
@@ -28,6 +40,7 @@ Result<> SegmentWriter::reset_end(Lsn end_lsn) {
 
   segment_ = *segment;
   synced_lsn_ = end_lsn;
+  written_offset_ = 0;
   has_incomplete_write_ = false;
   std::ranges::copy(partial_block->get_view(), buffer_.get());
   // The log is correct without preallocation and a marker, so a full disk does not prevent recovery.
@@ -63,6 +76,7 @@ Result<> SegmentWriter::start_next_segment() {
   SITELOG_RETURN_IF_ERROR(spare);
   SITELOG_RETURN_IF_ERROR(segments_.add_segment(spare->path, synced_lsn_));
   segment_ = {spare->file, synced_lsn_, Lsn::max()};
+  written_offset_ = 0;
   return {};
 }
 
@@ -82,12 +96,25 @@ Result<> SegmentWriter::write_range(std::span<const Frame> frames, Lsn flushed_l
   marker.checksum = marker.compute_checksum_at(buffer_lsn + marker_offset);
   std::fill(buffer + data_bytes, buffer + marker_offset, 0);
   std::ranges::copy(view_bytes(marker), buffer + marker_offset);
+  const std::size_t zero_bytes = choose_prewrite_bytes(file_offset + write_bytes);
+  std::fill_n(buffer + write_bytes, zero_bytes, 0);
 
-  SITELOG_RETURN_IF_ERROR(segment_.file->write(file_offset, {buffer, write_bytes}));
+  SITELOG_RETURN_IF_ERROR(segment_.file->write(file_offset, {buffer, write_bytes + zero_bytes}));
   segment_.file->sync();
+  written_offset_ = std::max(written_offset_, file_offset + write_bytes + zero_bytes);
+  average_write_bytes_ = (7 * average_write_bytes_ + write_bytes) / 8;
   std::memmove(buffer, buffer + align_down(data_bytes, kBlockBytes), data_bytes % kBlockBytes);
   synced_lsn_ = end_lsn;
   return {};
+}
+
+std::size_t SegmentWriter::choose_prewrite_bytes(std::uint64_t end_offset) const {
+  const std::uint64_t allocated_bytes = align_down(options_.segment_bytes, kBlockBytes);
+  if (end_offset <= written_offset_ || end_offset >= allocated_bytes ||
+      average_write_bytes_ > kMaxAverageBytesForPrewrite) {
+    return 0;
+  }
+  return std::min(get_max_prewrite_bytes(options_), allocated_bytes - end_offset);
 }
 
 }  // namespace sitelog::log

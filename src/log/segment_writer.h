@@ -28,6 +28,8 @@ class SegmentWriter {
   Result<> start_next_segment();
   // Writes from synced_lsn_ to `end_lsn` and syncs.
   Result<> write_range(std::span<const Frame> frames, Lsn flushed_lsn, Lsn end_lsn);
+  // Returns how many zeros to append to a write that ends at the file offset `end_offset`.
+  std::size_t choose_prewrite_bytes(std::uint64_t end_offset) const;
 
   SegmentSet& segments_;
   SpareSegment& spare_;
@@ -36,6 +38,8 @@ class SegmentWriter {
   SegmentFile segment_;
   Lsn synced_lsn_;  // Inside a frame only while one larger than max_write_bytes is being written.
   bool has_incomplete_write_ = false;
+  std::uint64_t written_offset_ = 0;       // The file's blocks below it have been written.
+  std::uint64_t average_write_bytes_ = 0;  // An exponential moving average, without zeros.
   // Starts with the synced part of the block that holds synced_lsn_, which the next write repeats.
   std::shared_ptr<char> buffer_;
 };

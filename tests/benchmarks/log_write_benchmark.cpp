@@ -9,7 +9,6 @@
 #include <random>
 #include <thread>
 
-#include "frame_sink.h"
 #include "log/log_writer.h"
 
 namespace sitelog::log {
@@ -23,26 +22,22 @@ constexpr std::uint64_t kMaxUnflushedBytes = 32 * kMiB;
 
 struct BenchmarkOptions {
   std::filesystem::path directory;
-  std::string variant = "log";
+  LogOptions log_options;
   unsigned writer_count = 6;
   double megabytes_per_second = 80;
   double seconds = 5;
   double warmup_seconds = 1;
 };
 
-class LogSink final : public FrameSink {
- public:
-  LogSink(const std::filesystem::path& directory, const Callback& on_flush)
-      : log_(get_or_throw(Log::open(get_posix_file_system(), directory, {}, Lsn{}))),
-        writer_(*log_, [on_flush](const Result<FlushCompletion>& completion) {
-          on_flush(get_or_throw(completion).flushed_lsn);
-        }) {}
-  void append(Frame frame) override { log_->append(std::move(frame)); }
+double read_cpu_seconds(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
 
- private:
-  std::unique_ptr<Log> log_;
-  LogWriter writer_;
-};
+double get_seconds_since(TimePoint time) {
+  return std::chrono::duration<double>(Clock::now() - time).count();
+}
 
 struct Flush {
   std::uint64_t frame_count;  // Cumulative.
@@ -51,21 +46,18 @@ struct Flush {
 
 class LoadGenerator {
  public:
-  LoadGenerator(const BenchmarkOptions& options, unsigned index) : options_(options) {
-    const auto on_flush = [this](Lsn lsn) {
-      flushes_.push_back({lsn.get_offset() / kFrameBytes, Clock::now()});
-      flushed_offset_ = lsn.get_offset();
-      flushed_offset_.notify_one();
-    };
-    const std::filesystem::path directory = options.directory / std::to_string(index);
-    sink_ = options.variant == "log" ? std::make_unique<LogSink>(directory, on_flush)
-                                     : make_prototype_sink(options.variant, directory, on_flush);
+  LoadGenerator(const BenchmarkOptions& options, unsigned index)
+      : options_(options),
+        log_(get_or_throw(Log::open(get_posix_file_system(), options.directory / std::to_string(index),
+                                    options.log_options, Lsn{}))) {
     std::ranges::generate(payloads_, std::minstd_rand(index + 1));
   }
 
   void generate_load(TimePoint start_time, TimePoint end_time) {
     ::prctl(PR_SET_TIMERSLACK, 1);
     start_time_ = start_time;
+    const LogWriter writer(
+        *log_, [this](const auto& completion) { record_flush(get_or_throw(completion).flushed_lsn); });
     FrameBuilder builder;
     Lsn lsn;
     for (std::uint64_t index = 0; index % kFramesPerTick != 0 || Clock::now() < end_time; ++index) {
@@ -74,11 +66,22 @@ class LoadGenerator {
       builder.start_frame(lsn, /*member_count=*/0);
       builder.append_record(std::string_view(payloads_).substr(
           index * 61 % kMiB, kFrameBytes - kFramePrefixBytes - kRecordPrefixBytes));
-      sink_->append(builder.seal({.epoch = Epoch{1}, .lsn = lsn}));
+      log_->append(builder.seal({.epoch = Epoch{1}, .lsn = lsn}));
       lsn = lsn + kFrameBytes;
     }
     wait_until_flushed(lsn.get_offset());
-    sink_.reset();
+    generator_cpu_seconds_ = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
+  }
+
+  double get_generator_cpu_seconds() const { return generator_cpu_seconds_; }
+
+  // Reads the log as a catch-up does, and returns the rate in MB/s.
+  double measure_read_rate() const {
+    const TimePoint start_time = Clock::now();
+    const Lsn end_lsn{log_->get_end_lsn() - Lsn{options_.log_options.cache_bytes}};
+    Lsn lsn;
+    while (lsn < end_lsn) lsn = get_or_throw(log_->read_frames(lsn, kMiB)).back().get_end_lsn();
+    return static_cast<double>(lsn.get_offset()) / get_seconds_since(start_time) / 1e6;
   }
 
   // Adds the latency of each frame flushed after `from_time`, and returns the number of those flushes.
@@ -97,6 +100,12 @@ class LoadGenerator {
   }
 
  private:
+  void record_flush(Lsn lsn) {
+    flushes_.push_back({lsn.get_offset() / kFrameBytes, Clock::now()});
+    flushed_offset_ = lsn.get_offset();
+    flushed_offset_.notify_one();
+  }
+
   TimePoint get_scheduled_time(std::uint64_t index) const {
     if (options_.megabytes_per_second == 0) return start_time_;
     const auto byte_count = static_cast<double>(index / kFramesPerTick * kFramesPerTick * kFrameBytes);
@@ -110,15 +119,13 @@ class LoadGenerator {
   }
 
   const BenchmarkOptions& options_;
+  const std::unique_ptr<Log> log_;
   std::string payloads_ = std::string(kMiB + kFrameBytes, '\0');
   TimePoint start_time_;
   std::deque<Flush> flushes_;
   std::atomic<std::uint64_t> flushed_offset_ = 0;
-  std::unique_ptr<FrameSink> sink_;
+  double generator_cpu_seconds_ = 0;
 };
-
-// Includes the load generators.
-double read_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 Duration convert_seconds(double seconds) { return std::chrono::nanoseconds(std::llround(seconds * 1e9)); }
 
@@ -131,11 +138,10 @@ void run_benchmark(const BenchmarkOptions& options) {
   std::vector<std::jthread> threads;
   for (LoadGenerator& generator : generators)
     threads.emplace_back(&LoadGenerator::generate_load, &generator, start_time, end_time);
-  std::this_thread::sleep_until(measure_time);
-  const double start_cpu_seconds = read_cpu_seconds();
   threads.clear();
-  const double cpu_seconds = read_cpu_seconds() - start_cpu_seconds;
-  const double seconds = std::chrono::duration<double>(Clock::now() - measure_time).count();
+  double cpu_seconds = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
+  for (const LoadGenerator& generator : generators) cpu_seconds -= generator.get_generator_cpu_seconds();
+  const double seconds = get_seconds_since(measure_time);
 
   std::vector<float> latencies_ms;
   std::size_t flush_count = 0;
@@ -146,14 +152,14 @@ void run_benchmark(const BenchmarkOptions& options) {
   const auto get_percentile = [&](double fraction) {
     return latencies_ms.at(static_cast<std::size_t>(fraction * frame_count));
   };
-  fmt::print("{} {:.0f} MB/s {:.0f} flushes/s {:.2f} cores", options.variant,
+  fmt::print("{:.0f} MB/s, {:.0f} flushes/s, {:.2f} cores per writer,",
              frame_count * kFrameBytes / seconds / 1e6, static_cast<double>(flush_count) / seconds,
-             cpu_seconds / seconds);
+             cpu_seconds / (options.warmup_seconds + seconds) / options.writer_count);
   if (options.megabytes_per_second > 0) {
-    fmt::print(" p50/p99/p99.9 {:.2f} {:.2f} {:.2f} ms", get_percentile(0.5), get_percentile(0.99),
+    fmt::print(" p50/p99/p99.9 {:.2f} {:.2f} {:.2f} ms,", get_percentile(0.5), get_percentile(0.99),
                get_percentile(0.999));
   }
-  fmt::print("\n");
+  fmt::print(" read {:.0f} MB/s\n", generators.front().measure_read_rate());
 }
 
 }  // namespace
@@ -166,7 +172,7 @@ int main(int argument_count, char** arguments) {
   application.add_option("--dir", options.directory, "Created, and removed at the end")
       ->required()
       ->check(CLI::NonexistentPath);
-  application.add_option("--variant", options.variant, "'log', or the switches of a prototype");
+  application.add_option("--prewrite-bytes", options.log_options.prewrite_bytes, "0 disables prewriting");
   application.add_option("--writers", options.writer_count, "Number of logs")->check(CLI::PositiveNumber);
   application.add_option("--rate", options.megabytes_per_second, "MB/s for each log; 0 is unthrottled")
       ->check(CLI::NonNegativeNumber);

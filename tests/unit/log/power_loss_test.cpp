@@ -12,6 +12,7 @@ class Schedule {
     options_.segment_bytes = 1000 + draw_below(40'000);
     options_.max_write_bytes = kBlockBytes * (1 + draw_below(3));
     options_.cache_bytes = draw_below(20'000);
+    options_.prewrite_bytes = seed % 3 * kBlockBytes;
   }
 
   // Opens the log and runs operations until a scheduled fault or the end, then destroys the log.

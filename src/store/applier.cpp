@@ -84,8 +84,11 @@ std::optional<FrameMark> Applier::choose_batch_end(const FrameMark& begin, bool 
   const FrameMark last = frames.find_mark(std::min(visible_lsn, flushed_lsn_.load()));
   if (last.position == begin.position) return std::nullopt;
 
-  const Lsn max_lsn = std::min(last.position.lsn, begin.position.lsn + options_.apply_batch_bytes);
-  const FrameMark end = frames.find_mark(max_lsn, begin.address + options_.tail_bytes / 4);
+  const std::uint64_t max_payload_bytes = options_.keep_payloads_in_log
+                                              ? FrameTracker::kNoLimit
+                                              : begin.payload_bytes + options_.apply_batch_bytes;
+  const FrameMark end =
+      frames.find_mark(last.position.lsn, begin.address + options_.tail_bytes / 4, max_payload_bytes);
   if (end.position == begin.position) return frames.find_next_mark(begin.position.lsn);  // One large frame.
   const bool is_batch_full = end.position != last.position;
   return force || is_batch_full || tail_.is_full() ? std::optional(end) : std::nullopt;

@@ -22,7 +22,7 @@ struct DatabaseOptions {
   // Unapplied versions may take half of this; recently applied ones stay in the rest as a cache. The
   // tail's index takes another fifth.
   std::uint64_t tail_bytes = 256 * kMiB;
-  // apply_step waits for a batch of this much log, or of a quarter of tail_bytes, unless it is forced.
+  // A batch is full at a quarter of tail_bytes, or when it has this many payload bytes to copy.
   std::uint64_t apply_batch_bytes = 16 * kMiB;
   // True leaves new payloads in the log (config::PayloadStorage::kLog); false copies them to the Storage.
   bool keep_payloads_in_log = false;
@@ -99,10 +99,10 @@ class Database {
   void set_commit_lsn(Lsn commit_lsn);
   void set_flushed_lsn(Lsn flushed_lsn);
 
-  // Discards every version above `lsn`, a frame end, and lowers the flushed LSN to it. Call it right AFTER
-  // Log::truncate(lsn), before any append or set_commit_lsn. Waits for a running replay_step. Requires
-  // replaying. Fails, changing nothing, if `lsn` is below the visible LSN (a forced promotion): reopen the
-  // Database if `lsn` is at least the applied position, else rebuild the Storage.
+  // Discards every version above `lsn`, a frame end, and lowers the flushed and commit LSNs to it. Call it
+  // right AFTER Log::truncate(lsn), before any append or set_commit_lsn. Waits for a running replay_step.
+  // Requires replaying. Fails, changing nothing, if `lsn` is below the visible LSN (a forced promotion):
+  // reopen the Database if `lsn` is at least the applied position, else rebuild the Storage.
   Result<> truncate(Lsn lsn);
 
   // Lets Transaction write to the tail in `epoch`. Requires that the replayed LSN is the end of the log.

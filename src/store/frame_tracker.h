@@ -12,13 +12,16 @@ namespace sitelog::store {
 struct FrameMark {
   Position position;
   TailAddress address = TailArena::kFirstAddress;
-  std::uint64_t entry_count = 0;  // Entries ever appended below `address`.
+  std::uint64_t entry_count = 0;    // Entries ever appended below `address`.
+  std::uint64_t payload_bytes = 0;  // The total size of their payloads.
 };
 
 // Holds the marks from the applied frame to the last replayed one, and derives the visible position.
 // Thread-safe; the two getters take no lock.
 class FrameTracker {
  public:
+  static constexpr std::uint64_t kNoLimit = ~std::uint64_t{};
+
   explicit FrameTracker(const FrameMark& applied_mark);
 
   Lsn get_replayed_lsn() const { return replayed_lsn_.load(std::memory_order_acquire); }
@@ -27,8 +30,9 @@ class FrameTracker {
   void add_frame(const FrameMark& mark);
   void set_commit_lsn(Lsn commit_lsn);
 
-  // Returns the last mark at or below both limits, or else the applied mark.
-  FrameMark find_mark(Lsn max_lsn, TailAddress max_address = ~TailAddress{}) const;
+  // Returns the last mark within all three limits, or else the applied mark.
+  FrameMark find_mark(Lsn max_lsn, TailAddress max_address = kNoLimit,
+                      std::uint64_t max_payload_bytes = kNoLimit) const;
   // Returns the first mark above `lsn`, which must exist.
   FrameMark find_next_mark(Lsn lsn) const;
 
@@ -39,7 +43,8 @@ class FrameTracker {
   void limit_commit_lsn(Lsn lsn);
 
  private:
-  const FrameMark& find_mark_locked(Lsn max_lsn, TailAddress max_address) const;
+  const FrameMark& find_mark_locked(Lsn max_lsn, TailAddress max_address,
+                                    std::uint64_t max_payload_bytes) const;
   void publish_visible_position();
 
   mutable std::mutex mutex_;

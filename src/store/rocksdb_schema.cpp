@@ -3,9 +3,30 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdio>
 
 namespace sitelog::store {
 namespace {
+
+// Sends RocksDB's warnings and errors to the process log. Its own file logger fails an assertion, which
+// Debian's build keeps, on the first message after the disk was full.
+class ProcessLogger final : public rocksdb::Logger {
+ public:
+  ProcessLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(const char* format, va_list arguments) override { Logv(rocksdb::INFO_LEVEL, format, arguments); }
+
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level < GetInfoLogLevel() || level == rocksdb::HEADER_LEVEL) return;
+    char message[1024];
+    std::vsnprintf(message, sizeof(message), format, arguments);
+    spdlog::log(level == rocksdb::WARN_LEVEL ? spdlog::level::warn : spdlog::level::err, "RocksDB: {}",
+                message);
+  }
+};
 
 // A third of the memory is for write buffers and the rest for the block cache.
 std::uint64_t get_write_buffer_bytes(const RocksDbOptions& options) { return options.memory_bytes / 3; }
@@ -41,6 +62,24 @@ rocksdb::ColumnFamilyOptions make_row_options(const RocksDbOptions& options) {
   return family;
 }
 
+// Random keys overlap every file, so leveled compaction would rewrite a whole level for each small batch.
+// Tiered compaction merges runs of similar size instead.
+rocksdb::ColumnFamilyOptions make_tiered_options(rocksdb::ColumnFamilyOptions family,
+                                                 unsigned max_space_amplification_percent) {
+  family.compaction_style = rocksdb::kCompactionStyleUniversal;
+  family.level_compaction_dynamic_level_bytes = false;
+  family.level0_file_num_compaction_trigger = 8;
+  family.level0_slowdown_writes_trigger = 40;
+  family.level0_stop_writes_trigger = 48;
+  family.compaction_options_universal.size_ratio = 20;
+  family.compaction_options_universal.min_merge_width = 4;
+  family.compaction_options_universal.max_size_amplification_percent = max_space_amplification_percent;
+
+  family.ttl = 0;
+  family.periodic_compaction_seconds = 0;
+  return family;
+}
+
 // Keys ascend, so files never overlap and move down the levels without being rewritten.
 rocksdb::ColumnFamilyOptions make_payload_options(rocksdb::ColumnFamilyOptions family) {
   family.enable_blob_files = true;
@@ -67,18 +106,21 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& options) {
   database.max_open_files = 2048;
   database.skip_stats_update_on_db_open = true;
   database.skip_checking_sst_file_sizes_on_db_open = true;
+  database.verify_sst_unique_id_in_manifest = false;  // Ingested files have no id, which logs a warning.
   database.max_manifest_file_size = 64 * kMiB;
   database.avoid_unnecessary_blocking_io = true;
-  database.max_log_file_size = 16 * kMiB;
-  database.keep_log_file_num = 4;
+  database.info_log = std::make_shared<ProcessLogger>();
+  database.stats_dump_period_sec = 0;
+  database.stats_persist_period_sec = 0;
   return database;
 }
 
 std::vector<rocksdb::ColumnFamilyDescriptor> make_column_families(const RocksDbOptions& options) {
   const rocksdb::ColumnFamilyOptions rows = make_row_options(options);
   return {{"meta", rows},
-          {"account", rows},
-          {"transfer", rows},
+          {"account", make_tiered_options(rows, 200)},
+          // A transfer is written once, so merging its runs frees no space.
+          {"transfer", make_tiered_options(rows, 100000)},
           {"key_value", rows},
           {"payload", make_payload_options(rows)},
           {rocksdb::kDefaultColumnFamilyName, rows}};

@@ -14,6 +14,7 @@ namespace sitelog::store {
 // Indexes in the result of make_column_families. Key space N has index N.
 inline constexpr std::size_t kPayloadFamilyIndex = kKeySpaceCount;
 inline constexpr std::size_t kStateFamilyIndex = kKeySpaceCount + 1;
+inline constexpr std::string_view kStateKey = "state";
 
 rocksdb::DBOptions make_database_options(const RocksDbOptions& options);
 std::vector<rocksdb::ColumnFamilyDescriptor> make_column_families(const RocksDbOptions& options);

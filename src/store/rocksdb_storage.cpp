@@ -9,7 +9,9 @@
 #include <cerrno>
 #include <mutex>
 #include <system_error>
+#include <thread>
 
+#include "store/rocksdb_ingestion.h"
 #include "store/rocksdb_schema.h"
 #include "store/rocksdb_snapshot.h"
 #include "store/stored_format.h"
@@ -17,7 +19,8 @@
 namespace sitelog::store {
 namespace {
 
-constexpr std::string_view kStateKey = "state";
+constexpr int kMaxFlushAttemptCount = 500;
+constexpr std::chrono::milliseconds kFlushAttemptInterval{20};
 
 // Tracks the state that the flushed files hold.
 class DurabilityListener final : public rocksdb::EventListener {
@@ -35,10 +38,12 @@ class DurabilityListener final : public rocksdb::EventListener {
     const rocksdb::Status status = database.Get(options, kStateKey, &bytes);
     if (status.IsNotFound()) return {};
     if (!status.ok()) return convert_status(status, "read of the state");
-    return decode_state(bytes).map([&](StorageState state) {
-      const std::lock_guard lock(mutex_);
-      if (state.position.lsn >= state_.position.lsn) state_ = std::move(state);
-    });
+    return decode_state(bytes).map([&](const StorageState& state) { advance(state); });
+  }
+
+  void advance(const StorageState& state) {
+    const std::lock_guard lock(mutex_);
+    if (state.position.lsn >= state_.position.lsn) state_ = state;
   }
 
   StorageState get_state() const {
@@ -87,14 +92,9 @@ class RocksDbStorage final : public Storage {
 
   Result<> write(const StorageBatch& batch) override {
     const std::lock_guard lock(write_mutex_);
-    if (auto result = flush_if_due(); !result) return result;
-    fill_write_batch(batch);
-    rocksdb::WriteOptions options;
-    options.disableWAL = true;
-    options.memtable_insert_hint_per_batch = true;
-    if (const rocksdb::Status status = database_->Write(options, &write_batch_); !status.ok()) {
+    if (Result<> result = should_ingest(batch) ? ingest(batch) : write_to_memtables(batch); !result) {
       database_->Resume();  // Clears a background error, such as a full disk, if its cause is gone.
-      return convert_status(status, "write");
+      return result;
     }
     if (batch.state.payload_expiry_lsn > Lsn{}) delete_payloads_below(batch.state.payload_expiry_lsn);
     const std::lock_guard state_lock(state_mutex_);
@@ -132,6 +132,29 @@ class RocksDbStorage final : public Storage {
   }
 
  private:
+  // Ingestion ignores write stalls, so a batch takes the other path, and waits, when compaction is behind.
+  bool should_ingest(const StorageBatch& batch) const {
+    std::uint64_t is_write_stopped = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kIsWriteStopped, &is_write_stopped);
+    return batch.rows.size() >= options_.min_ingested_row_count && batch.payloads.empty() &&
+           is_write_stopped == 0;
+  }
+
+  Result<> ingest(const StorageBatch& batch) {
+    // The ingested state becomes durable at once, so every earlier batch must be durable before it.
+    const Result<> flushed = get_durable_state() == get_applied_state() ? Result<>{} : flush_locked();
+    return flushed.and_then([&] { return ingest_batch(*database_, families_, options_.directory, batch); })
+        .map([&] { durability_->advance(batch.state); });
+  }
+
+  Result<> write_to_memtables(const StorageBatch& batch) {
+    if (auto result = flush_if_due(); !result) return result;
+    fill_write_batch(batch);
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    return convert_status(database_->Write(options, &write_batch_), "write");
+  }
+
   void fill_write_batch(const StorageBatch& batch) {
     write_batch_.Clear();
     for (const Row& row : batch.rows) {
@@ -159,8 +182,17 @@ class RocksDbStorage final : public Storage {
     return request_flush(/*should_wait=*/false);
   }
 
+  // After it has recovered from a full disk, RocksDB 7.8 may report success without waiting for the flush, so
+  // the durable state decides.
   Result<> flush_locked() {
-    return request_flush(/*should_wait=*/true).and_then([&] { return durability_->refresh(*database_); });
+    for (int attempt = 0; attempt < kMaxFlushAttemptCount; ++attempt) {
+      const Result<> result =
+          request_flush(/*should_wait=*/true).and_then([&] { return durability_->refresh(*database_); });
+      if (!result || get_durable_state() == get_applied_state()) return result;
+      std::this_thread::sleep_for(kFlushAttemptInterval);
+    }
+    return make_error("RocksDB did not flush: durable_lsn={} applied_lsn={}",
+                      get_durable_state().position.lsn, get_applied_state().position.lsn);
   }
 
   Result<> request_flush(bool should_wait) {

@@ -14,6 +14,8 @@ struct RocksDbOptions {
   std::uint64_t memory_bytes = 1536 * kMiB;
   // A flush starts when this much log has been applied since the last one, which bounds replay at restart.
   std::uint64_t max_unflushed_log_bytes = 512 * kMiB;
+  // A batch with this many rows and no payloads becomes sorted files directly, without the memtables.
+  std::size_t min_ingested_row_count = 20000;
 };
 
 Result<std::unique_ptr<Storage>> open_rocksdb_storage(const RocksDbOptions& options);

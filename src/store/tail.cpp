@@ -61,6 +61,7 @@ void Tail::insert(Key key, std::uint64_t hash, const Version& version) {
   }
   index_.update(match, hash, arena_.append(key, version, match.address, begin_address), begin_address);
   ++entry_count_;
+  payload_bytes_ += version.payload.size;
 }
 
 // Only frame ends become visible, so a hot key needs one entry per frame. No reader looks at the value of an
@@ -88,7 +89,7 @@ void Tail::grow_index() {
 
 void Tail::finish_frame(Position end_position) {
   frame_address_ = arena_.get_end_address();
-  frames_.add_frame({end_position, frame_address_, entry_count_});
+  frames_.add_frame({end_position, frame_address_, entry_count_, payload_bytes_});
 }
 
 void Tail::truncate(Lsn lsn) {
@@ -109,6 +110,7 @@ void Tail::truncate(Lsn lsn) {
   arena_.truncate(mark.address);
   frame_address_ = mark.address;
   entry_count_ = mark.entry_count;
+  payload_bytes_ = mark.payload_bytes;
   for (Lsn& deletion_lsn : deletion_lsns_) deletion_lsn = std::min(deletion_lsn, mark.position.lsn);
 }
 

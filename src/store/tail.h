@@ -103,6 +103,7 @@ class Tail {
 
   // The writer's.
   alignas(64) std::uint64_t entry_count_ = 0;
+  std::uint64_t payload_bytes_ = 0;
   TailAddress frame_address_ = TailArena::kFirstAddress;  // Where the unfinished frame starts.
   std::optional<Epoch> executing_epoch_;
   std::vector<Lsn> deletion_lsns_;  // By key hash.

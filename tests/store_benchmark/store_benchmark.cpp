@@ -25,7 +25,8 @@ struct Settings {
   std::uint64_t transfer_count = 10'000'000;
   ReadSet::Index frame_transfer_count = 200;
   std::size_t payload_bytes = 0;
-  bool keep_payloads_in_log = false;
+  DatabaseOptions database;
+  RocksDbOptions storage;
 };
 
 double read_clock_seconds(clockid_t clock) {
@@ -49,6 +50,7 @@ class PhaseTimer {
     }
     fmt::print("ns/transfer on one replica; {:.1f} s elapsed\n",
                read_clock_seconds(CLOCK_MONOTONIC) - wall_seconds_);
+    std::fflush(stdout);
   }
 
  private:
@@ -65,8 +67,10 @@ class PhaseTimer {
 // Both replicas read one log.
 struct Replica {
   Replica(const Settings& settings, std::string_view name, const log::Log& log)
-      : storage(get_or_throw(open_rocksdb_storage({.directory = settings.directory / name}))),
-        database({.keep_payloads_in_log = settings.keep_payloads_in_log}, *storage, log) {}
+      : storage(get_or_throw(
+            open_rocksdb_storage({.directory = settings.directory / name,
+                                  .min_ingested_row_count = settings.storage.min_ingested_row_count}))),
+        database(settings.database, *storage, log) {}
 
   void apply(Lsn commit_lsn, Lsn flushed_lsn) {
     database.set_commit_lsn(commit_lsn);
@@ -206,7 +210,10 @@ int main(int argc, char** argv) {
   app.add_option("--transfers", settings.transfer_count)->check(CLI::PositiveNumber);
   app.add_option("--frame-transfers", settings.frame_transfer_count)->check(CLI::Range(1, 1000));
   app.add_option("--payload-bytes", settings.payload_bytes)->check(CLI::Range(0, 16384));
-  app.add_flag("--keep-payloads-in-log", settings.keep_payloads_in_log);
+  app.add_flag("--keep-payloads-in-log", settings.database.keep_payloads_in_log);
+  app.add_option("--tail-bytes", settings.database.tail_bytes);
+  app.add_option("--apply-batch-bytes", settings.database.apply_batch_bytes);
+  app.add_option("--min-ingested-rows", settings.storage.min_ingested_row_count);
   CLI11_PARSE(app, argc, argv);
   {
     sitelog::store::Benchmark benchmark(settings);

@@ -16,7 +16,8 @@ namespace sitelog::store {
 inline Key make_key(std::string_view name) { return {KeySpace::kKeyValue, name}; }
 
 inline std::unique_ptr<Storage> open_small_rocksdb(const std::filesystem::path& directory) {
-  return get_or_throw(open_rocksdb_storage({.directory = directory, .memory_bytes = 24 * kMiB}));
+  return get_or_throw(open_rocksdb_storage(
+      {.directory = directory, .memory_bytes = 24 * kMiB, .min_ingested_row_count = 60}));
 }
 
 struct TestReplica {

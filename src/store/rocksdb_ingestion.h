@@ -1,0 +1,19 @@
+// Writes a large batch as one sorted file for each column family, bypassing the memtables and their flush.
+// journal/rocksdb-tuning.md compares the two paths.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <filesystem>
+#include <span>
+
+#include "store/storage.h"
+
+namespace sitelog::store {
+
+// Atomic and durable. Requires empty memtables and a batch without payloads. `families` are those of
+// make_column_families. The files are staged in `directory`, on the file system of the database.
+Result<> ingest_batch(rocksdb::DB& database, std::span<rocksdb::ColumnFamilyHandle* const> families,
+                      const std::filesystem::path& directory, const StorageBatch& batch);
+
+}  // namespace sitelog::store

@@ -1,0 +1,172 @@
+// Compares the RocksDB storage, with both of its write paths, against the one in memory.
+#include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <deque>
+#include <fstream>
+#include <map>
+#include <random>
+#include <thread>
+
+#include "base/check.h"
+#include "store/rocksdb_storage.h"
+#include "store/snapshot.h"
+#include "support/memory_storage.h"
+#include "support/temporary_directory.h"
+
+namespace sitelog::store {
+namespace {
+
+constexpr std::size_t kMinIngestedRowCount = 30;
+
+// Writes the same random batches to both storages.
+class StoragePair {
+ public:
+  using SnapshotPair =
+      std::pair<std::shared_ptr<const StorageSnapshot>, std::shared_ptr<const StorageSnapshot>>;
+
+  explicit StoragePair(std::filesystem::path directory) : directory_(std::move(directory)) { reopen(); }
+
+  void reopen() {
+    actual_.reset();
+    actual_ = get_or_throw(open_rocksdb_storage({.directory = directory_,
+                                                 .memory_bytes = 24 * kMiB,
+                                                 .min_ingested_row_count = kMinIngestedRowCount}));
+  }
+
+  Storage& get_actual() { return *actual_; }
+  SnapshotPair create_snapshots() const { return {actual_->create_snapshot(), expected_.create_snapshot()}; }
+
+  // Transfer keys ascend, so that their files do not overlap; the other keys repeat.
+  Result<> write_batch(std::size_t change_count, std::size_t value_size) {
+    const Position position{Epoch{1}, expected_.get_applied_state().position.lsn + 1};
+    std::map<std::pair<KeySpace, std::string>, std::optional<std::string>> changes;
+    for (std::size_t index = 0; index < change_count; ++index) {
+      const auto space = static_cast<KeySpace>(random_() % kKeySpaceCount);
+      const std::uint64_t number = space == KeySpace::kTransfer ? ++transfer_count_ : random_() % 100;
+      changes[{space, fmt::format("{:08}", number)}] =
+          random_() % 4 == 0 ? std::nullopt
+                             : std::optional(std::string(value_size, static_cast<char>(random_())));
+    }
+    std::vector<Row> rows;
+    for (const auto& [key, value] : changes) rows.push_back({{key.first, key.second}, {value, position, {}}});
+    const StorageBatch batch{.rows = rows, .state = {position}};
+    return actual_->write(batch).and_then([&] { return expected_.write(batch); });
+  }
+
+  bool has_equal_state() const {
+    return actual_->get_applied_state() == expected_.get_applied_state() && is_equal(create_snapshots());
+  }
+
+  static bool is_equal(const SnapshotPair& snapshots) {
+    const auto visit = [](const Row&) { return true; };
+    return get_or_throw(compute_digest(Snapshot({}, snapshots.first, {}), visit)) ==
+           get_or_throw(compute_digest(Snapshot({}, snapshots.second, {}), visit));
+  }
+
+ private:
+  const std::filesystem::path directory_;
+  std::unique_ptr<Storage> actual_;
+  test_support::MemoryStorage expected_;
+  std::mt19937_64 random_{1};
+  std::uint64_t transfer_count_ = 0;
+};
+
+TEST(StorageModelTest, OldSnapshotsAndReopenedStoresAgreeWithTheModel) {
+  const test_support::TemporaryDirectory directory;
+  StoragePair storages(directory.get_path() / "store");
+  std::deque<StoragePair::SnapshotPair> snapshots;
+  std::mt19937_64 random(2);
+  for (int step = 1; step <= 240; ++step) {
+    ASSERT_TRUE(storages.write_batch(random() % (3 * kMinIngestedRowCount), random() % 50));
+    snapshots.push_back(storages.create_snapshots());
+    if (snapshots.size() > 10) snapshots.pop_front();
+    ASSERT_TRUE(StoragePair::is_equal(snapshots[random() % snapshots.size()])) << "step=" << step;
+    if (step % 80 != 0) continue;
+    snapshots.clear();
+    storages.reopen();
+    ASSERT_TRUE(storages.has_equal_state()) << "step=" << step;
+  }
+}
+
+TEST(StorageModelTest, IngestionMakesEarlierBatchesDurableToo) {
+  const test_support::TemporaryDirectory directory;
+  const auto storage = get_or_throw(
+      open_rocksdb_storage({.directory = directory.get_path() / "store", .min_ingested_row_count = 2}));
+  const Row rows[] = {{{KeySpace::kAccount, "a"}, {"1"}},
+                      {{KeySpace::kTransfer, "b"}, {"2"}},
+                      {{KeySpace::kTransfer, "c"}, {"3"}}};
+  ASSERT_TRUE(storage->write({.rows = std::span(rows).first(1), .state = {{Epoch{1}, Lsn{1}}}}));
+  EXPECT_EQ(storage->get_durable_state().position.lsn, Lsn{});
+  ASSERT_TRUE(storage->write({.rows = std::span(rows).last(2), .state = {{Epoch{1}, Lsn{2}}}}));
+  EXPECT_EQ(storage->get_durable_state().position.lsn, Lsn{2});
+
+  std::filesystem::copy(directory.get_path() / "store", directory.get_path() / "image");
+  const auto image = get_or_throw(open_rocksdb_storage({.directory = directory.get_path() / "image"}));
+  EXPECT_EQ(image->get_applied_state().position.lsn, Lsn{2});
+  EXPECT_EQ(
+      compute_digest(Snapshot({}, image->create_snapshot(), {}), [](const Row&) { return true; })->row_count,
+      3U);
+}
+
+// Mounts a small tmpfs that only this process sees. The process must have one thread.
+bool mount_private_disk(const std::filesystem::path& directory) {
+  const std::string user_map = fmt::format("0 {} 1", getuid());
+  const std::string group_map = fmt::format("0 {} 1", getgid());
+  if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) return false;
+  std::ofstream("/proc/self/setgroups") << "deny";
+  std::ofstream("/proc/self/uid_map") << user_map;
+  std::ofstream("/proc/self/gid_map") << group_map;
+  return mount("tmpfs", directory.c_str(), "tmpfs", 0, "size=128m") == 0;
+}
+
+void fill_disk_and_recover(const std::filesystem::path& directory, std::size_t change_count) {
+  StoragePair storages(directory / "store");
+  for (int round = 0; round < 2; ++round) {
+    for (int index = 0; index < 5; ++index) get_or_throw(storages.write_batch(change_count, 10000));
+    const std::string block(kMiB, 'x');
+    for (std::ofstream filler(directory / "filler"); filler;) filler << block;
+    for (int index = 0; storages.write_batch(change_count, 10000); ++index) {
+      SITELOG_CHECK(index < 10000, "writes succeed on a full disk");
+    }
+    SITELOG_CHECK(storages.has_equal_state(), "a failed write changed the state");
+    std::filesystem::remove(directory / "filler");
+    while (!storages.write_batch(change_count, 10000))
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    get_or_throw(storages.get_actual().flush());
+  }
+  const Lsn applied_lsn = storages.get_actual().get_applied_state().position.lsn;
+  const Lsn durable_lsn = storages.get_actual().get_durable_state().position.lsn;
+  storages.reopen();
+  SITELOG_CHECK(storages.has_equal_state(),
+                "the state differs after recovery: applied_lsn={} durable_lsn={} reopened_lsn={}",
+                applied_lsn, durable_lsn, storages.get_actual().get_applied_state().position.lsn);
+}
+
+class FullDiskDeathTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(FullDiskDeathTest, WritesFailCleanlyAndResumeWhenSpaceReturns) {
+  constexpr int kNoNamespaceExitCode = 77;
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // A new process, without RocksDB's threads.
+  bool has_namespace = true;
+  const auto check_exit = [&](int status) {
+    has_namespace = !testing::ExitedWithCode(kNoNamespaceExitCode)(status);
+    return !has_namespace || testing::ExitedWithCode(0)(status);
+  };
+  const auto run_child = [] {
+    const std::filesystem::path directory = std::filesystem::temp_directory_path();
+    if (!mount_private_disk(directory)) _exit(kNoNamespaceExitCode);
+    fill_disk_and_recover(directory, GetParam());
+    _exit(0);
+  };
+  EXPECT_EXIT(run_child(), check_exit, "");
+  if (!has_namespace) GTEST_SKIP() << "this host does not allow a private mount namespace";
+}
+
+INSTANTIATE_TEST_SUITE_P(WritePaths, FullDiskDeathTest,
+                         testing::Values(kMinIngestedRowCount / 2, kMinIngestedRowCount * 2));
+
+}  // namespace
+}  // namespace sitelog::store

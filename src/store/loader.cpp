@@ -5,7 +5,6 @@
 namespace sitelog::store {
 namespace {
 
-constexpr ReadSet::Index kHintDistance = 8;
 // RocksDB's own batch size. It also bounds the memory of values that are not yet counted.
 constexpr std::size_t kStorageBatchKeyCount = 32;
 
@@ -16,7 +15,10 @@ void Loader::visit_newest_entries(const Tail::Reader& reader, EntryVisitor visit
   keys_.values_.clear();
   const ReadSet::Index key_count = keys_.get_key_count();
   for (ReadSet::Index index = 0; index < key_count; ++index) {
-    if (index + kHintDistance < key_count) reader.hint(keys_.slots_[index + kHintDistance].hash);
+    if (index % kHintBatchSize == 0) {
+      const std::size_t count = std::min<std::size_t>(key_count - index, kHintBatchSize);
+      for (const ReadSet::Slot& slot : std::span(keys_.slots_).subspan(index, count)) reader.hint(slot.hash);
+    }
     ReadSet::Slot& slot = keys_.slots_[index];
     slot.state = ReadSet::State::kUnloaded;
     visit(slot, reader.find_newest(keys_.get_key(index), slot.hash));

@@ -7,7 +7,6 @@ namespace sitelog::store {
 namespace {
 
 constexpr std::size_t kMaxStepBytes = 1 * kMiB;
-constexpr std::size_t kHintDistance = 12;
 
 }  // namespace
 
@@ -43,10 +42,11 @@ Result<> Replayer::replay_frame(const log::Frame& frame) {
       frame_changes_.push_back({{change.key, version}, hash_key(change.key)});
     }
   }
-  for (std::size_t index = 0; index < frame_changes_.size(); ++index) {
-    if (index + kHintDistance < frame_changes_.size()) tail_.hint(frame_changes_[index + kHintDistance].hash);
-    const DecodedChange& change = frame_changes_[index];
-    tail_.insert(change.row.key, change.hash, change.row.version);
+  for (std::span<const DecodedChange> remainder = frame_changes_; !remainder.empty();) {
+    const std::span<const DecodedChange> batch = remainder.first(std::min(remainder.size(), kHintBatchSize));
+    for (const DecodedChange& change : batch) tail_.hint(change.hash);
+    for (const DecodedChange& change : batch) tail_.insert(change.row.key, change.hash, change.row.version);
+    remainder = remainder.subspan(batch.size());
   }
   tail_.finish_frame({epoch, frame.get_end_lsn()});
   return {};

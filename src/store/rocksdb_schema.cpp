@@ -68,11 +68,11 @@ rocksdb::ColumnFamilyOptions make_tiered_options(rocksdb::ColumnFamilyOptions fa
                                                  unsigned max_space_amplification_percent) {
   family.compaction_style = rocksdb::kCompactionStyleUniversal;
   family.level_compaction_dynamic_level_bytes = false;
-  family.level0_file_num_compaction_trigger = 8;
+  family.level0_file_num_compaction_trigger = 12;
   family.level0_slowdown_writes_trigger = 40;
   family.level0_stop_writes_trigger = 48;
   family.compaction_options_universal.size_ratio = 20;
-  family.compaction_options_universal.min_merge_width = 4;
+  family.compaction_options_universal.min_merge_width = 6;
   family.compaction_options_universal.max_size_amplification_percent = max_space_amplification_percent;
 
   family.ttl = 0;

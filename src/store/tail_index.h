@@ -1,8 +1,6 @@
 // Maps a key to the address of its newest entry in the tail.
 #pragma once
 
-#include <absl/hash/hash.h>
-
 #include <atomic>
 #include <cstdint>
 
@@ -12,10 +10,11 @@
 namespace sitelog::store {
 
 // Seeded for each process, so that clients cannot choose colliding keys. No behaviour depends on the seed.
-inline std::uint64_t hash_key(Key key) {
-  return absl::Hash<std::string_view>{}(key.name) +
-         static_cast<std::uint64_t>(key.space) * 0x9E3779B97F4A7C15;
-}
+std::uint64_t hash_key(Key key);
+
+// A hint that misses the TLB stalls until its page walk ends, and only adjacent hints overlap their walks. So
+// give this many at once rather than one for each lookup (journal/tail.md).
+inline constexpr std::size_t kHintBatchSize = 64;
 
 // An open-addressing table of cache-line buckets. A slot whose address is below the tail's begin address is
 // free, so eviction never touches the index. One writer and any number of readers may run concurrently.

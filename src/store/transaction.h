@@ -23,8 +23,8 @@ class Transaction {
  public:
   explicit Transaction(Database& database);
 
-  // Starts loading the tail's index entries for these keys into the CPU cache. Optional; call it a few
-  // transactions ahead.
+  // Starts loading the tail's index entries for these keys into the CPU cache. Optional. It pays most for
+  // about 64 keys at a time, just before their transactions.
   void hint_keys(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) const;
 
   // Returns the newest version of a prefetched key, including this transaction's own writes (those have

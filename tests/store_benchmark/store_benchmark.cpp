@@ -17,7 +17,7 @@ namespace {
 
 constexpr Epoch kEpoch{1};
 constexpr ReadSet::Index kKeysPerTransfer = 3;
-constexpr ReadSet::Index kHintTransferCount = 4;
+constexpr ReadSet::Index kHintKeyCount = 21 * kKeysPerTransfer;
 
 struct Settings {
   std::filesystem::path directory;
@@ -152,9 +152,8 @@ class Benchmark {
   }
 
   void execute_transfer(ReadSet::Index index) {
-    if (const auto next_index = index + kHintTransferCount * kKeysPerTransfer;
-        next_index < keys_.get_key_count()) {
-      transaction_.hint_keys(keys_, next_index, kKeysPerTransfer);
+    if (index % kHintKeyCount == 0) {
+      transaction_.hint_keys(keys_, index, std::min(kHintKeyCount, keys_.get_key_count() - index));
     }
     SITELOG_CHECK(!transaction_.get(keys_, index).value().value, "a new id is present");
     put_balance(keys_.get_key(index + 1), decode_balance(transaction_.get(keys_, index + 1).value()) - 1);

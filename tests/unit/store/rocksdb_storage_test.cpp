@@ -66,7 +66,7 @@ TEST_F(RocksDbStorageTest, CrashImageOpensAtTheDurablePositionAndReplaysToTheSam
   EXPECT_EQ(replica_.database->get_durable_position(), durable_position);
   const StateDigest expected = replica_.compute_visible_digest();
 
-  std::filesystem::copy(path_, directory_.get_path() / "image");
+  copy_crash_image(path_, directory_.get_path() / "image");
   reopen(directory_.get_path() / "image");
   EXPECT_EQ(replica_.database->get_applied_position(), durable_position);
   EXPECT_EQ(replica_.read_value("a"), "1");

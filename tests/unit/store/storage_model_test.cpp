@@ -15,6 +15,7 @@
 #include "store/snapshot.h"
 #include "support/memory_storage.h"
 #include "support/temporary_directory.h"
+#include "test_replica.h"
 
 namespace sitelog::store {
 namespace {
@@ -103,7 +104,7 @@ TEST(StorageModelTest, IngestionMakesEarlierBatchesDurableToo) {
   ASSERT_TRUE(storage->write({.rows = std::span(rows).last(2), .state = {{Epoch{1}, Lsn{2}}}}));
   EXPECT_EQ(storage->get_durable_state().position.lsn, Lsn{2});
 
-  std::filesystem::copy(directory.get_path() / "store", directory.get_path() / "image");
+  copy_crash_image(directory.get_path() / "store", directory.get_path() / "image");
   const auto image = get_or_throw(open_rocksdb_storage({.directory = directory.get_path() / "image"}));
   EXPECT_EQ(image->get_applied_state().position.lsn, Lsn{2});
   EXPECT_EQ(

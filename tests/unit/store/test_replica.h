@@ -1,6 +1,7 @@
 // A Database with its log and storage, driven step by step.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,6 +19,23 @@ inline Key make_key(std::string_view name) { return {KeySpace::kKeyValue, name};
 inline std::unique_ptr<Storage> open_small_rocksdb(const std::filesystem::path& directory) {
   return get_or_throw(open_rocksdb_storage(
       {.directory = directory, .memory_bytes = 24 * kMiB, .min_ingested_row_count = 60}));
+}
+
+// Copies an open store as it was at one instant, which is what a killed process leaves. RocksDB only appends
+// to, creates and removes files, so equal listings show that no background job ran during the copy.
+inline void copy_crash_image(const std::filesystem::path& source, const std::filesystem::path& target) {
+  std::error_code error;
+  const auto list_files = [&](const std::filesystem::path& directory) {
+    std::map<std::filesystem::path, std::uintmax_t> sizes;
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      sizes[entry.path().filename()] = entry.file_size(error);
+    }
+    return sizes;
+  };
+  do {
+    std::filesystem::remove_all(target);
+    std::filesystem::copy(source, target, error);
+  } while (list_files(target) != list_files(source));
 }
 
 struct TestReplica {

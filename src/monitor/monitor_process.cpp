@@ -17,12 +17,6 @@ using Clock = std::chrono::steady_clock;
 // A change of primary is published at once; this bounds the delay for the other changes.
 constexpr Duration kDiscoveryInterval = std::chrono::milliseconds(200);
 
-protocol::PeerState convert_peer_state(net::PeerState state) {
-  if (state == net::PeerState::kConnected) return protocol::PeerState::kConnected;
-  return state == net::PeerState::kRefused ? protocol::PeerState::kRefused
-                                           : protocol::PeerState::kDisconnected;
-}
-
 }  // namespace
 
 template <class Handler, class... Arguments>
@@ -128,14 +122,14 @@ void MonitorProcess::on_message(const std::string& peer, std::string_view bytes)
   dispatch_event(&Monitor::handle_message, peer, message);
 }
 
-void MonitorProcess::on_peer_state(const std::string& peer, net::PeerState state) {
+void MonitorProcess::on_peer_state(const std::string& peer, PeerState state) {
   if (config_.find_monitor(peer)) {
     // Only a refusal that follows a session counts, or two monitors behind a rejecting firewall would
     // keep taking the lease from each other.
-    if (state == net::PeerState::kConnected) connected_monitors_.insert(peer);
-    election_.set_crashed(peer, state == net::PeerState::kRefused && connected_monitors_.erase(peer) != 0);
+    if (state == PeerState::kConnected) connected_monitors_.insert(peer);
+    election_.set_crashed(peer, state == PeerState::kRefused && connected_monitors_.erase(peer) != 0);
   }
-  dispatch_event(&Monitor::handle_peer_state, peer, convert_peer_state(state));
+  dispatch_event(&Monitor::handle_peer_state, peer, state);
 }
 
 void MonitorProcess::on_rpc(const std::string& caller, SharedBytes request_bytes, net::RpcResponder respond) {

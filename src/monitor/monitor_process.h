@@ -44,7 +44,7 @@ class MonitorProcess final : private protocol::MonitorHost, private net::Transpo
 
   void on_message(const std::string& peer, std::string_view bytes) override;
   void on_bulk(const std::string& /*peer*/, std::uint64_t /*stream_id*/, SharedBytes /*bytes*/) override {}
-  void on_peer_state(const std::string& peer, net::PeerState state) override;
+  void on_peer_state(const std::string& peer, PeerState state) override;
   void on_rpc(const std::string& caller, SharedBytes request_bytes, net::RpcResponder respond) override;
 
   // Calls `handler` on the state machine with the current time, and then updates discovery.

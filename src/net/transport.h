@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/peer_state.h"
 #include "base/result.h"
 #include "base/shared_bytes.h"
 #include "config/config.h"
@@ -26,12 +27,6 @@ struct PeerConfig {
   bool is_cross_site = false;
   bool needs_bulk = false;
   bool operator==(const PeerConfig&) const = default;
-};
-
-enum class PeerState : std::uint8_t {
-  kDisconnected,  // The initial state, which is not reported.
-  kConnected,     // Both directions work.
-  kRefused,       // The host refused, reset or closed the last connection before the handshake finished.
 };
 
 // Sends the response to one call. Call it at most once, from any thread, even after the transport is gone.

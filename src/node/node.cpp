@@ -122,7 +122,7 @@ void Node::handle_frames(std::uint64_t stream_id, const std::vector<log::Frame>&
   database_driver_.notify_log_appended();
 }
 
-void Node::handle_peer_state(const std::string& peer, protocol::PeerState state) {
+void Node::handle_peer_state(const std::string& peer, PeerState state) {
   replica_.handle_peer_state(get_time(), peer, state);
 }
 

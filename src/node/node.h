@@ -38,7 +38,7 @@ class Node final : private protocol::ReplicaHost, private PrimaryPort, private P
   // PeerNetwork::Handler.
   void handle_message(const std::string& peer, const protocol::PeerMessage& message) override;
   void handle_frames(std::uint64_t stream_id, const std::vector<log::Frame>& frames) override;
-  void handle_peer_state(const std::string& peer, protocol::PeerState state) override;
+  void handle_peer_state(const std::string& peer, PeerState state) override;
   void handle_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) override;
 
   // ReplicaHost.

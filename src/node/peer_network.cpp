@@ -56,8 +56,8 @@ void PeerNetwork::on_bulk(const std::string& peer, std::uint64_t stream_id, Shar
   handler_.handle_frames(stream_id, *frames);
 }
 
-void PeerNetwork::on_peer_state(const std::string& peer, net::PeerState state) {
-  handler_.handle_peer_state(peer, static_cast<PeerState>(state));
+void PeerNetwork::on_peer_state(const std::string& peer, PeerState state) {
+  handler_.handle_peer_state(peer, state);
 }
 
 void PeerNetwork::on_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) {

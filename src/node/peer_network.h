@@ -22,7 +22,7 @@ class PeerNetwork final : private net::TransportHandler {
     virtual ~Handler() = default;
     virtual void handle_message(const std::string& peer, const protocol::PeerMessage& message) = 0;
     virtual void handle_frames(std::uint64_t stream_id, const std::vector<log::Frame>& frames) = 0;
-    virtual void handle_peer_state(const std::string& peer, protocol::PeerState state) = 0;
+    virtual void handle_peer_state(const std::string& peer, PeerState state) = 0;
     virtual void handle_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) = 0;
   };
 
@@ -37,7 +37,7 @@ class PeerNetwork final : private net::TransportHandler {
  private:
   void on_message(const std::string& peer, std::string_view bytes) override;
   void on_bulk(const std::string& peer, std::uint64_t stream_id, SharedBytes bytes) override;
-  void on_peer_state(const std::string& peer, net::PeerState state) override;
+  void on_peer_state(const std::string& peer, PeerState state) override;
   void on_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) override;
 
   const config::Config& config_;

@@ -21,8 +21,6 @@ inline constexpr int kMissedHeartbeatLimit = 10;
 // A disk, a replay, a standby or a recovery that has work but makes no progress for this long is stalled.
 inline constexpr Duration kStallTimeout = 2s;
 
-using sitelog::PeerState;
-
 constexpr std::uint64_t to_milliseconds(Duration duration) {
   return static_cast<std::uint64_t>(std::chrono::duration_cast<std::chrono::milliseconds>(duration).count());
 }

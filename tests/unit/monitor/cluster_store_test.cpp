@@ -1,0 +1,136 @@
+#include "monitor/cluster_store.h"
+
+#include "etcd_fixture.h"
+#include "net/address.h"
+
+namespace sitelog::monitor {
+namespace {
+
+using testing::HasSubstr;
+
+protocol::ClusterRecord make_record(std::uint64_t cluster_id, std::uint64_t version) {
+  protocol::ClusterRecord record;
+  record.set_cluster_id(cluster_id);
+  record.set_version(version);
+  return record;
+}
+
+class ClusterStoreTest : public EtcdFixture {
+ protected:
+  // Returns the record's revision.
+  static std::int64_t create_cluster(ClusterStore& store, std::uint64_t cluster_id) {
+    EXPECT_TRUE(get_or_throw(store.create_record(make_record(cluster_id, 1))));
+    return get_or_throw(store.read_snapshot()).record_revision;
+  }
+
+  std::uint64_t read_version() {
+    return get_or_throw(ClusterStore(config_).read_snapshot()).record->version();
+  }
+};
+
+TEST_F(ClusterStoreTest, CreatesRecordOnlyOnce) {
+  start_etcd();
+  ClusterStore store(config_);
+  EXPECT_FALSE(get_or_throw(store.read_snapshot()).record);
+  create_cluster(store, 7);
+  EXPECT_FALSE(get_or_throw(store.create_record(make_record(8, 1))));
+  EXPECT_EQ(get_or_throw(store.read_snapshot()).record->cluster_id(), 7U);
+}
+
+TEST_F(ClusterStoreTest, OnlyOneOfTwoWritersSucceeds) {
+  start_etcd();
+  ClusterStore first(config_);
+  ClusterStore second(config_);
+  const std::int64_t revision = create_cluster(first, 7);
+  const auto snapshot = get_or_throw(second.read_snapshot());
+
+  const auto new_revision = get_or_throw(first.write_record(make_record(7, 2), revision));
+  ASSERT_TRUE(new_revision);
+  EXPECT_FALSE(get_or_throw(second.write_record(make_record(7, 9), revision)));
+  EXPECT_TRUE(get_or_throw(first.write_record(make_record(7, 3), *new_revision)));
+  EXPECT_FALSE(get_or_throw(first.write_record(make_record(7, 9), revision)));
+  EXPECT_EQ(read_version(), 3U);
+
+  protocol::Observations observations;
+  (*observations.mutable_nodes())["main1"].set_start_count(5);
+  EXPECT_TRUE(get_or_throw(second.write_observations(observations, snapshot.observations_revision)));
+  EXPECT_FALSE(get_or_throw(first.write_observations({}, snapshot.observations_revision)));
+  EXPECT_EQ(get_or_throw(first.read_snapshot()).observations.nodes().at("main1").start_count(), 5U);
+}
+
+TEST_F(ClusterStoreTest, StaleWriteFailsAlthoughRebuiltEtcdReusesItsRevision) {
+  start_etcd();
+  ClusterStore stale(config_);
+  const std::int64_t revision = create_cluster(stale, 7);
+  restart_empty_etcd();
+  ClusterStore rebuilder(config_);
+  get_or_throw(rebuilder.begin_overwrite());
+  get_or_throw(rebuilder.overwrite_contents(make_record(7, 50), {}));
+  ASSERT_EQ(get_or_throw(rebuilder.read_snapshot()).record_revision, revision);
+
+  EXPECT_FALSE(get_or_throw(stale.write_record(make_record(7, 2), revision)));
+  EXPECT_EQ(read_version(), 50U);
+}
+
+TEST_F(ClusterStoreTest, OverwritesMalformedRecordUnlessItChanged) {
+  start_etcd();
+  ClusterStore store(config_);
+  get_or_throw(store.begin_overwrite());
+  get_or_throw(make_client().compare_and_put({"/sitelog/record"}, {{"/sitelog/record", "\xff"}}));
+  EXPECT_THAT(store.overwrite_contents(make_record(7, 1), {}).error().message,
+              HasSubstr("changed meanwhile"));
+  EXPECT_THAT(store.read_snapshot().error().message, HasSubstr("not a cluster record"));
+  get_or_throw(store.begin_overwrite());
+  get_or_throw(store.overwrite_contents(make_record(7, 2), {}));
+  EXPECT_EQ(read_version(), 2U);
+}
+
+TEST_F(ClusterStoreTest, TimedOutWriteIsUnknownAndIsNotSentAgain) {
+  start_etcd();
+  asio::io_context io_context;
+  const test_support::ReservedAddress address;
+  auto silent_listener = get_or_throw(net::open_listener(io_context, address.get_text()));
+  config_.etcd.endpoints.insert(config_.etcd.endpoints.begin(), address.get_text());
+  EtcdClient client = make_client();
+  EXPECT_FALSE(client.compare_and_put({"key"}, {{"key", "value"}}));
+  EXPECT_EQ(get_or_throw(client.read_keys({"key"})).entries[0].revision, 0);
+}
+
+TEST_F(ClusterStoreTest, SkipsRefusingAndSilentEndpointsAndKeepsTheWorkingOne) {
+  start_etcd();
+  asio::io_context io_context;
+  const test_support::ReservedAddress refusing;
+  const test_support::ReservedAddress silent;
+  auto listener = get_or_throw(net::open_listener(io_context, silent.get_text()));
+  config_.etcd.endpoints = {refusing.get_text(), client_address_.get_text()};
+  EXPECT_TRUE(get_or_throw(make_client().compare_and_put({"key"}, {{"key", "value"}})));
+
+  config_.etcd.endpoints = {silent.get_text(), refusing.get_text(), "advertised.invalid:1"};
+  EtcdClient client(config_, {.routes = {{"advertised.invalid:1", client_address_.get_text()}}});
+  for (int index = 0; index < 3; ++index)
+    EXPECT_EQ(get_or_throw(client.read_keys({"key"})).entries[0].value, "value");
+  listener.non_blocking(true);
+  asio::error_code error;
+  listener.accept(error);
+  EXPECT_FALSE(error);
+  listener.accept(error);
+  EXPECT_EQ(error, asio::error::would_block) << "the silent endpoint was tried again";
+}
+
+TEST_F(ClusterStoreTest, UsesMutualTls) {
+  enable_tls();
+  start_etcd();
+  ClusterStore store(config_);
+  create_cluster(store, 7);
+
+  const config::TlsConfig trusted = *config_.tls;
+  config_.tls->directory = directory_.get_path() / "foreign";
+  get_or_throw(net::issue_certificates(*config_.tls, {{"admin"}}));
+  EXPECT_THAT(make_client().read_keys({"key"}).error().message, HasSubstr("certificate is not valid"));
+  copy_file(net::get_certificate_path(trusted, "ca"), net::get_certificate_path(*config_.tls, "ca"),
+            std::filesystem::copy_options::overwrite_existing);
+  EXPECT_FALSE(make_client().read_keys({"key"})) << "etcd accepted a client of another CA";
+}
+
+}  // namespace
+}  // namespace sitelog::monitor

@@ -47,6 +47,9 @@ void add_topology_options(CLI::App& command, UpOptions& options) {
   command.add_flag_callback(
       "--no-witness", [&] { options.has_witness = false; },
       "Run the third monitor and etcd member in a data site");
+  command.add_flag_callback(
+      "--tls", [&] { options.has_tls = true; },
+      "Require TLS and passwords; DIR/tls gets the certificates and the users admin, writer and reader");
   add_pair_option(command, "--sites", "SITE=COUNT", "Data sites and their node counts (default main=4,dr=2)",
                   [&](const std::string& site, const std::string& text) {
                     int node_count = 0;

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <sstream>
 
+#include "local_cluster/credentials.h"
 #include "local_cluster/link_emulator.h"
 #include "local_cluster/link_table.h"
 #include "local_cluster/text_file.h"
@@ -51,6 +52,7 @@ void apply_topology_options(bool is_new, const UpOptions& options, Topology& top
   apply_fixed_option(is_new, "--sites", options.sites, topology.sites);
   apply_fixed_option(is_new, "--spare", options.spare_sites, topology.spare_sites);
   apply_fixed_option(is_new, "--no-witness: witness", options.has_witness, topology.has_witness);
+  apply_fixed_option(is_new, "--tls", options.has_tls, topology.has_tls);
 }
 
 void apply_rule_options(bool is_new, const UpOptions& options, config::Config& config) {
@@ -70,6 +72,7 @@ void apply_rule_options(bool is_new, const UpOptions& options, config::Config& c
 // `wipe` deletes data directories, so a new cluster must not adopt files that it did not create.
 void check_no_foreign_files(const Directory& directory, const Layout& layout) {
   std::vector paths{directory.get_config_path()};
+  if (layout.topology.has_tls) paths.push_back(directory.get_tls_directory());
   for (const ProcessSpec& process : layout.processes)
     paths.push_back(directory.get_data_directory(process.name));
   for (const std::filesystem::path& path : paths) {
@@ -171,12 +174,15 @@ void prepare_cluster_files(const Directory& directory, const UpOptions& options)
 
   config::Config config = is_new ? make_config(layout, directory.get_root())
                                  : get_or_throw(config::load_config(directory.get_config_path()));
+  if (is_new && topology.has_tls) add_security_settings(directory, config);
   apply_rule_options(is_new, options, config);
   std::string config_text = config::format_config(config);
   for (const std::string& setting : options.settings)
     config_text = get_or_throw(apply_setting(config_text, setting));
   create_private_directory(directory.get_root());
   if (is_new || !options.settings.empty()) install_config(directory, config_text);
+
+  if (is_new && topology.has_tls) create_credentials(config);
 
   create_private_directory(directory.get_run_directory());
   create_private_directory(directory.get_log_directory());

@@ -18,6 +18,7 @@ struct UpOptions {
   std::optional<std::vector<SiteSize>> sites;
   std::optional<std::map<std::string, std::string>> spare_sites;
   std::optional<bool> has_witness;
+  std::optional<bool> has_tls;
   std::optional<std::string> rule;
   std::optional<std::string> site_loss_rule;
   std::map<std::string, AckLevel> ack_levels;

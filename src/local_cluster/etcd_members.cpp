@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "local_cluster/text_file.h"
+#include "monitor/etcd_http.h"
+#include "net/tls.h"
 
 namespace sitelog::local_cluster {
 namespace {
@@ -15,24 +17,29 @@ using nlohmann::json;
 constexpr std::chrono::seconds kRequestTimeout{2};
 constexpr std::chrono::seconds kReplaceTimeout{20};
 
-Result<json> call_member(const ProcessSpec& member, const std::string& path, const json& request) {
-  httplib::Client client(std::string(kLoopbackHost), member.client_port);
-  client.set_connection_timeout(kRequestTimeout);
-  client.set_read_timeout(kRequestTimeout);
-  const httplib::Result response = client.Post(path, request.dump(), "application/json");
+}  // namespace
+
+EtcdMembers::EtcdMembers(Directory directory, const Layout& layout)
+    : directory_(std::move(directory)), members_(layout.select_kind(ProcessKind::kEtcd)) {
+  if (layout.topology.has_tls) tls_ = {directory_.get_tls_directory()};
+}
+
+Result<json> EtcdMembers::call_member(const ProcessSpec& member, const std::string& path,
+                                      const json& request) const {
+  const config::Address address{std::string(kLoopbackHost), static_cast<std::uint16_t>(member.client_port)};
+  const auto client =
+      get_or_throw(monitor::make_etcd_http_client(address, tls_, std::string(net::kAdminName)));
+  client->set_connection_timeout(kRequestTimeout);
+  client->set_read_timeout(kRequestTimeout);
+  const auto response = monitor::post_to_etcd(*client, path, request.dump());
   if (!response) return make_error("{} did not answer {}", member.name, path);
   if (response->status != 200) return make_error("{} answered {} with {}", member.name, path, response->body);
   return json::parse(response->body);
 }
 
-Result<json> read_linearizably(const ProcessSpec& member) {
+Result<json> EtcdMembers::read_linearizably(const ProcessSpec& member) const {
   return call_member(member, "/v3/kv/range", {{"key", "AA=="}});
 }
-
-}  // namespace
-
-EtcdMembers::EtcdMembers(Directory directory, const Layout& layout)
-    : directory_(std::move(directory)), members_(layout.select_kind(ProcessKind::kEtcd)) {}
 
 std::filesystem::path EtcdMembers::get_start_marker_path(const ProcessSpec& member) const {
   return directory_.get_run_directory() / (member.name + ".started");
@@ -107,20 +114,23 @@ ProcessCommand EtcdMembers::make_command(const ProcessSpec& member) const {
   std::ranges::transform(members_, initial_members.begin(), [](const ProcessSpec& other) {
     return other.name + "=" + format_etcd_peer_url(other);
   });
-  const std::string client_url = "http://" + format_address(member.client_port);
-  return {.arguments = {"etcd", "--name=" + member.name,
-                        "--data-dir=" + directory_.get_data_directory(member.name).string(),
-                        "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-                        "--listen-peer-urls=http://" + format_address(member.peer_port),
-                        "--initial-advertise-peer-urls=" + format_etcd_peer_url(member),
-                        fmt::format("--initial-cluster={}", fmt::join(initial_members, ",")),
-                        fmt::format("--initial-cluster-token=sitelog-{}", read_generation()),
-                        fmt::format("--initial-cluster-state={}", is_wiped(member) ? "existing" : "new"),
-                        // The check refuses a replacement for 5 s after any member connects.
-                        "--strict-reconfig-check=false", "--pre-vote", "--auto-compaction-mode=revision",
-                        "--auto-compaction-retention=10000", "--logger=zap", "--log-level=warn"},
-          .working_directory = directory_.get_run_directory() / member.name,
-          .log_path = directory_.get_log_path(member.name)};
+  const std::string client_url = (tls_ ? "https://" : "http://") + format_address(member.client_port);
+  ProcessCommand command{
+      .arguments = {"etcd", "--name=" + member.name,
+                    "--data-dir=" + directory_.get_data_directory(member.name).string(),
+                    "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
+                    "--listen-peer-urls=http://" + format_address(member.peer_port),
+                    "--initial-advertise-peer-urls=" + format_etcd_peer_url(member),
+                    fmt::format("--initial-cluster={}", fmt::join(initial_members, ",")),
+                    fmt::format("--initial-cluster-token=sitelog-{}", read_generation()),
+                    fmt::format("--initial-cluster-state={}", is_wiped(member) ? "existing" : "new"),
+                    // The check refuses a replacement for 5 s after any member connects.
+                    "--strict-reconfig-check=false", "--pre-vote", "--auto-compaction-mode=revision",
+                    "--auto-compaction-retention=10000", "--logger=zap", "--log-level=warn"},
+      .working_directory = directory_.get_run_directory() / member.name,
+      .log_path = directory_.get_log_path(member.name)};
+  if (tls_) std::ranges::copy(monitor::make_etcd_tls_arguments(*tls_), std::back_inserter(command.arguments));
+  return command;
 }
 
 void EtcdMembers::record_start(const ProcessSpec& member) const {
@@ -129,7 +139,7 @@ void EtcdMembers::record_start(const ProcessSpec& member) const {
 
 bool EtcdMembers::has_quorum() const {
   return std::ranges::any_of(members_,
-                             [](const auto& member) { return read_linearizably(member).has_value(); });
+                             [this](const auto& member) { return read_linearizably(member).has_value(); });
 }
 
 }  // namespace sitelog::local_cluster

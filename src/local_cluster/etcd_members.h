@@ -43,10 +43,14 @@ class EtcdMembers {
   std::filesystem::path get_start_marker_path(const ProcessSpec& member) const;
   std::filesystem::path get_generation_path() const;
   int read_generation() const;
+  Result<nlohmann::json> call_member(const ProcessSpec& member, const std::string& path,
+                                     const nlohmann::json& request) const;
+  Result<nlohmann::json> read_linearizably(const ProcessSpec& member) const;
   Result<> replace_member_through(const ProcessSpec& peer, const ProcessSpec& member) const;
 
   Directory directory_;
   std::vector<ProcessSpec> members_;
+  std::optional<config::TlsConfig> tls_;  // For clients. The members talk over private Unix sockets.
 };
 
 }  // namespace sitelog::local_cluster

@@ -47,7 +47,7 @@ Result<> check_names(const Layout& layout) {
   for (const ProcessSpec& process : layout.processes) names.push_back(process.name);
 
   const std::regex pattern("[a-z][a-z0-9_]{0,31}");
-  std::set<std::string> used_names{"all", "nodes", "monitors", "etcd", "logs", "run"};
+  std::set<std::string> used_names{"all", "nodes", "monitors", "etcd", "logs", "run", "tls"};
   for (const std::string& name : names) {
     if (!std::regex_match(name, pattern))
       return make_error("site or node name {:?} does not match [a-z][a-z0-9_]{{0,31}}", name);

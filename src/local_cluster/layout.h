@@ -29,9 +29,10 @@ struct Topology {
   std::vector<SiteSize> sites{{"main", 4}, {"dr", 2}};  // The first site has the first primary.
   std::map<std::string, std::string> spare_sites;       // The site of each node that is no initial member.
   bool has_witness = true;
+  bool has_tls = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SiteSize, name, node_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topology, base_port, sites, spare_sites, has_witness)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Topology, base_port, sites, spare_sites, has_witness, has_tls)
 
 // In start order.
 enum class ProcessKind : std::uint8_t { kLink, kEtcd, kNode, kMonitor };

@@ -89,7 +89,7 @@ tl::expected<json, EtcdClient::Failure> EtcdClient::call_endpoint(const std::str
   http_client_->set_connection_timeout(timeout_);
   http_client_->set_write_timeout(timeout);
   http_client_->set_read_timeout(timeout);
-  const httplib::Result response = http_client_->Post(path, body, "application/json");
+  const auto response = post_to_etcd(*http_client_, path, body);
   if (!response) {
     const char* reason = describe_connection_error(response.error());
     return tl::unexpected(
@@ -130,7 +130,7 @@ auto EtcdClient::call(const std::string& path, const json& request, Retry retry,
   }
   if (reasons.size() == endpoints_.size()) timeout_ = std::min(2 * timeout_, kMaxTimeout);
   std::ranges::sort(reasons);
-  return make_error("etcd is unavailable ({})", fmt::join(reasons, "; "));
+  return make_error("the call to etcd failed ({})", fmt::join(reasons, "; "));
 }
 
 // A transaction of ranges is served as a linearizable read, without a write to etcd's log.

@@ -25,4 +25,33 @@ Result<std::unique_ptr<httplib::ClientImpl>> make_etcd_http_client(
   return client;
 }
 
+// The gateway ends an error response with an HTTP trailer, which cpp-httplib 0.11 reports as a read error
+// after the whole body. The callbacks keep the status and etcd's message.
+tl::expected<EtcdResponse, httplib::Error> post_to_etcd(httplib::ClientImpl& client, const std::string& path,
+                                                        std::string body) {
+  EtcdResponse response;
+  httplib::Request request;
+  request.method = "POST";
+  request.path = path;
+  request.body = std::move(body);
+  request.set_header("Content-Type", "application/json");
+  request.response_handler = [&](const httplib::Response& header) {
+    response.status = header.status;
+    return true;
+  };
+  request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
+    response.body.append(data, size);
+    return true;
+  };
+  const httplib::Result result = client.send(request);
+  if (!result && response.status < 400) return tl::unexpected(result.error());
+  return response;
+}
+
+std::vector<std::string> make_etcd_tls_arguments(const config::TlsConfig& tls) {
+  return {"--client-cert-auth", "--cert-file=" + net::get_certificate_path(tls, net::kEtcdName).string(),
+          "--key-file=" + net::get_key_path(tls, net::kEtcdName).string(),
+          "--trusted-ca-file=" + net::get_certificate_path(tls, net::kAuthorityName).string()};
+}
+
 }  // namespace sitelog::monitor

@@ -19,10 +19,11 @@ constexpr std::chrono::seconds kMaxUnconfirmedDuration{6};
 }  // namespace
 
 LeaseElection::LeaseElection(const config::Config& config, const config::ProcessConfig& self,
-                             std::function<void(bool)> on_change)
+                             std::function<void(bool)> on_change, std::int64_t retained_revision_count)
     : name_(self.name),
       key_(config.etcd.key_prefix + "/active-monitor"),
       on_change_(std::move(on_change)),
+      retained_revision_count_(retained_revision_count),
       client_(config, self),
       thread_([this](const std::stop_token& stop_token) { run_rounds(stop_token); }) {}
 
@@ -110,12 +111,12 @@ bool LeaseElection::consume_takeover_permit(const std::string& holder) {
 
 // etcd keeps every revision unless told otherwise, and refuses writes once they fill its quota.
 void LeaseElection::compact_history(std::int64_t store_revision) {
-  const std::int64_t interval_index = store_revision / kRetainedRevisionCount;
+  const std::int64_t interval_index = store_revision / retained_revision_count_;
   if (std::exchange(compaction_interval_index_, interval_index) == interval_index ||
-      store_revision <= kRetainedRevisionCount) {
+      store_revision <= retained_revision_count_) {
     return;
   }
-  if (const auto result = client_.compact_history(store_revision - kRetainedRevisionCount); !result) {
+  if (const auto result = client_.compact_history(store_revision - retained_revision_count_); !result) {
     spdlog::debug("compaction: {}", result.error().message);  // The next interval tries again.
   }
 }

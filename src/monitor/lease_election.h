@@ -17,12 +17,10 @@ namespace sitelog::monitor {
 // history. Thread-safe.
 class LeaseElection {
  public:
-  // Revisions that compaction keeps: about 17 minutes of observations.
-  static constexpr std::int64_t kRetainedRevisionCount = 1000;
-
-  // `on_change(is_holder)` runs on the election's thread.
+  // `on_change(is_holder)` runs on the election's thread. Compaction keeps `retained_revision_count`
+  // revisions; the default is about 17 minutes of observations.
   LeaseElection(const config::Config& config, const config::ProcessConfig& self,
-                std::function<void(bool)> on_change);
+                std::function<void(bool)> on_change, std::int64_t retained_revision_count = 1000);
   // Releases the lease.
   ~LeaseElection();
 
@@ -45,6 +43,7 @@ class LeaseElection {
   const std::string name_;
   const std::string key_;
   const std::function<void(bool)> on_change_;
+  const std::int64_t retained_revision_count_;
 
   std::mutex mutex_;  // Guards the next four members.
   std::condition_variable_any condition_;

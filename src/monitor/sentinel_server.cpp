@@ -1,8 +1,6 @@
 #include "monitor/sentinel_server.h"
 
-#include <fcntl.h>
 #include <pthread.h>
-#include <sys/select.h>
 
 #include <array>
 #include <asio/write.hpp>
@@ -19,16 +17,6 @@ using asio::ip::tcp;
 constexpr std::chrono::seconds kAuthenticationTimeout{10};
 // A subscriber with more unsent output is disconnected.
 constexpr std::size_t kMaxOutputBytes = 256 * kKiB;
-
-// The etcd client uses select(), so the descriptors below FD_SETSIZE must stay free for it.
-void move_to_high_descriptor(tcp::socket& socket) {
-  asio::error_code error;
-  const auto protocol = socket.local_endpoint(error).protocol();
-  const int descriptor = error ? -1 : fcntl(socket.native_handle(), F_DUPFD_CLOEXEC, FD_SETSIZE);
-  if (descriptor < 0 && errno == EINVAL) return;  // RLIMIT_NOFILE allows no descriptor that high.
-  socket.close(error);
-  if (descriptor >= 0) socket.assign(protocol, descriptor, error);
-}
 
 }  // namespace
 
@@ -87,7 +75,6 @@ void SentinelServer::publish_discovery(Discovery discovery) {
 
 void SentinelServer::accept_client(tcp::socket socket) {
   if (clients_.size() >= max_client_count_) return;
-  move_to_high_descriptor(socket);
   asio::error_code error;
   socket.set_option(asio::socket_base::keep_alive(true), error);
   if (error) return;

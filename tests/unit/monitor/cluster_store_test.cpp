@@ -117,6 +117,17 @@ TEST_F(ClusterStoreTest, SkipsRefusingAndSilentEndpointsAndKeepsTheWorkingOne) {
   EXPECT_EQ(error, asio::error::would_block) << "the silent endpoint was tried again";
 }
 
+TEST_F(ClusterStoreTest, ReportsLeaseStateAndEtcdErrorMessages) {
+  start_etcd();
+  EtcdClient client = make_client();
+  const std::int64_t lease_id = get_or_throw(client.grant_lease(std::chrono::hours(1)));
+  for (int index = 0; index < 50; ++index) ASSERT_TRUE(get_or_throw(client.renew_lease(lease_id)));
+  get_or_throw(client.revoke_lease(lease_id));
+  EXPECT_FALSE(get_or_throw(client.renew_lease(lease_id)));
+  EXPECT_THAT(client.compare_and_put({"key"}, {{"key", "value", lease_id}}).error().message,
+              HasSubstr("requested lease not found"));
+}
+
 TEST_F(ClusterStoreTest, UsesMutualTls) {
   enable_tls();
   start_etcd();

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "monitor/etcd_client.h"
+#include "monitor/etcd_http.h"
 #include "net/certificates.h"
 #include "net/tls.h"
 #include "support/reserved_address.h"
@@ -87,14 +88,7 @@ class EtcdFixture : public testing::Test {
                                        "--unsafe-no-fsync",  // A busy disk must not time out a write.
                                        "--logger=zap",
                                        "--log-outputs=" + (directory_.get_path() / "etcd.log").string()};
-    if (config_.tls) {
-      arguments.insert(
-          arguments.end(),
-          {"--client-cert-auth",
-           "--cert-file=" + net::get_certificate_path(*config_.tls, net::kEtcdName).string(),
-           "--key-file=" + net::get_key_path(*config_.tls, net::kEtcdName).string(),
-           "--trusted-ca-file=" + net::get_certificate_path(*config_.tls, net::kAuthorityName).string()});
-    }
+    if (config_.tls) std::ranges::copy(make_etcd_tls_arguments(*config_.tls), std::back_inserter(arguments));
     return arguments;
   }
 

@@ -10,13 +10,17 @@ namespace sitelog::monitor {
 namespace {
 
 const std::string kKey = "/sitelog/active-monitor";
+constexpr std::int64_t kRetainedRevisionCount = 10;
 
 struct Candidate {
   Candidate(const config::Config& config, const std::string& name)
-      : election(config, {.name = name}, [this](bool is_new_holder) {
-          ++change_count;
-          is_holder = is_new_holder;
-        }) {}
+      : election(
+            config, {.name = name},
+            [this](bool is_new_holder) {
+              ++change_count;
+              is_holder = is_new_holder;
+            },
+            kRetainedRevisionCount) {}
 
   [[nodiscard]] bool wait_until_holder(bool is_expected = true) const {
     return wait_until([&] { return is_holder == is_expected; });
@@ -96,12 +100,12 @@ TEST_F(LeaseElectionTest, StaysActiveThroughEtcdElectionButNotThroughOutage) {
 
 TEST_F(LeaseElectionTest, HolderCompactsHistory) {
   EtcdClient client = make_client();
-  for (std::int64_t index = 0; index < LeaseElection::kRetainedRevisionCount + 10; ++index) {
+  for (std::int64_t index = 0; index < 2 * kRetainedRevisionCount; ++index) {
     get_or_throw(client.compare_and_put({"absent"}, {{"key", "value"}}));
   }
-  httplib::Client http_client("127.0.0.1", client_address_.get_port());
+  httplib::ClientImpl http_client("127.0.0.1", client_address_.get_port());
   const auto read_old_revision = [&] {
-    return http_client.Post("/v3/kv/range", R"({"key": "a2V5", "revision": "3"})", "application/json")->body;
+    return post_to_etcd(http_client, "/v3/kv/range", R"({"key": "a2V5", "revision": "3"})").value().body;
   };
   EXPECT_THAT(read_old_revision(), testing::HasSubstr("kvs"));
   const Candidate candidate(config_, "first");

@@ -1,0 +1,148 @@
+"""TLS, passwords and roles on a cluster that `cluster up --tls` created."""
+
+import contextlib
+import shutil
+import socket
+import ssl
+import stat
+
+import pytest
+import redis
+import redis.sentinel
+
+from .support.polling import wait_until
+from .support.resp import Connection, parse_address
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster("--tls")
+
+
+def make_client_options(cluster, user=None):
+    options = {"ssl": True, "ssl_ca_certs": str(cluster.directory / "tls/ca.crt"), "ssl_check_hostname": True,
+               "socket_timeout": 30}
+    if user:
+        options.update(username=user, password=read_password(cluster, user))
+    return options
+
+
+def read_password(cluster, user):
+    return (cluster.directory / f"tls/{user}.password").read_text().strip()
+
+
+def connect_client(cluster, name, user=None, **overrides):
+    options = {**make_client_options(cluster, user), **overrides}
+    return redis.Redis(*parse_address(cluster.get_address(name)), **options)
+
+
+def fetch_certificate(cluster, name, kind):
+    """Returns the DER certificate that a new connection to that port of the process `name` is shown."""
+    directory = cluster.directory / "tls"
+    context = ssl.create_default_context(cafile=directory / "ca.crt")
+    context.load_cert_chain(directory / "admin.crt", directory / "admin.key")
+    host, port = parse_address(cluster.get_address(name, kind))
+    with context.wrap_socket(socket.create_connection((host, port), 30), server_hostname=host) as connection:
+        return connection.getpeercert(binary_form=True)
+
+
+def copy_identity(directory, source, target):
+    for suffix in ("crt", "key"):
+        shutil.copyfile(directory / f"{source}.{suffix}", directory / f"{target}.{suffix}")
+
+
+def test_nodes_and_monitors_require_tls_and_a_password(cluster):
+    for name in ("main1", "monitor1"):
+        with Connection(cluster.get_address(name)) as connection, contextlib.suppress(ConnectionError):
+            connection.send_command("PING")
+            pytest.fail(f"{name} answered {connection.read_reply()!r} without TLS")
+        with pytest.raises(redis.AuthenticationError):
+            connect_client(cluster, name).info()
+        with pytest.raises(redis.ResponseError, match="WRONGPASS"):
+            connect_client(cluster, name, "reader", password="wrong").info()
+        assert connect_client(cluster, name, "reader").ping()
+
+
+def test_roles_limit_commands_and_secrets_stay_private(cluster):
+    primary = cluster.get_status()["primary"]
+    reader, writer, admin = (connect_client(cluster, primary, user) for user in ("reader", "writer", "admin"))
+    assert writer.set("key", "value")
+    for command in (("SET", "key", "other"), ("DEL", "key"), ("TRANSFER.RESOLVE", "id")):
+        with pytest.raises(redis.exceptions.NoPermissionError):
+            reader.execute_command(*command)
+    assert reader.get("key") == b"value"
+    with pytest.raises(redis.exceptions.NoPermissionError):
+        writer.client_list()
+    assert admin.client_list()
+
+    public_text = cluster.config_path.read_text() + "".join(map(cluster.read_log, cluster.list_processes()))
+    assert not any(read_password(cluster, user) in public_text for user in ("reader", "writer", "admin"))
+    secret_paths = [*cluster.directory.glob("tls/*.key"), *cluster.directory.glob("tls/*.password")]
+    assert {stat.S_IMODE(path.stat().st_mode) for path in secret_paths} == {0o600}
+
+
+def test_stock_client_follows_a_failover_over_tls(cluster):
+    options = make_client_options(cluster, "writer")
+    monitors = [parse_address(cluster.get_address(name)) for name in cluster.list_running("monitor")]
+    client = redis.sentinel.Sentinel(monitors, sentinel_kwargs=options, **options).master_for("sitelog")
+    assert client.set("key", "before")
+    status = cluster.get_status()
+    cluster.kill_processes(status["primary"])
+
+    def write_value():
+        with contextlib.suppress(redis.RedisError):
+            return client.set("other", "after")
+
+    wait_until(write_value, "the new primary confirms a write")
+    assert client.mget("key", "other") == [b"before", b"after"]
+    cluster.start_processes(status["primary"])
+    report = cluster.run_json_command("bench", "--rate", 1000, "--seconds", 2)
+    assert report["confirmed_per_second"] > 0 and report["wrong_count"] == 0
+    cluster.verify_replicas()
+
+
+def test_node_cannot_acknowledge_under_another_name(cluster):
+    cluster.kill_processes("dr1", "dr2")
+    copy_identity(cluster.directory / "tls", "main4", "dr1")
+    cluster.start_processes("dr1")
+    wait_until(lambda: 'the certificate is for "main4", not "dr1"' in cluster.read_log("main1"),
+               "main1 rejects dr1's certificate")
+    writer = connect_client(cluster, "main1", "writer")
+    with pytest.raises(redis.ResponseError, match="NOQUORUM|UNKNOWN"):
+        writer.set("key", "value")
+
+    # dr1 picks up its own certificate without a restart.
+    (cluster.directory / "tls/dr1.key").unlink()
+    cluster.run_admin_command("certificates", "--name", "dr1")
+    primary = cluster.wait_until_writable()["primary"]
+    assert connect_client(cluster, primary, "writer").set("key", "value")
+
+
+def test_node_certificate_cannot_administer_the_cluster(cluster):
+    epoch = cluster.get_status()["epoch"]
+    copy_identity(cluster.directory / "tls", "main4", "admin")
+    result = cluster.run_admin_command("switchover", "--to", "main2", check=False)
+    assert result.returncode != 0
+    cluster.run_admin_command("certificates", "--name", "admin")
+    assert cluster.get_status()["epoch"] == epoch
+
+
+def test_renewed_certificates_are_used_without_a_restart(cluster):
+    directory = cluster.directory / "tls"
+    authority = (directory / "ca.crt").read_text()
+    epoch = cluster.get_status()["epoch"]
+    writer = connect_client(cluster, "main1", "writer")
+    client_id = writer.client_id()
+    ports = [(name, kind) for name in ("main1", "dr1", "monitor1") for kind in ("client", "peer")]
+    old_certificates = {fetch_certificate(cluster, *port) for port in ports}
+
+    cluster.run_admin_command("certificates")
+
+    assert (directory / "ca.crt").read_text() == authority
+    for name, kind in ports:
+        expected_certificate = ssl.PEM_cert_to_DER_cert((directory / f"{name}.crt").read_text())
+        assert fetch_certificate(cluster, name, kind) == expected_certificate not in old_certificates
+    assert fetch_certificate(cluster, "etcd1", "client") == ssl.PEM_cert_to_DER_cert(
+        (directory / "etcd.crt").read_text())
+    assert writer.set("key", "value") and writer.client_id() == client_id
+    assert cluster.get_status()["epoch"] == epoch

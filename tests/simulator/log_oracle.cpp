@@ -5,6 +5,15 @@
 #include "base/check.h"
 
 namespace sitelog::simulator {
+namespace {
+
+void raise_lsns(rule::AckedLsns& lsns, const rule::AckedLsns& new_lsns) {
+  lsns.received_lsn = std::max(lsns.received_lsn, new_lsns.received_lsn);
+  lsns.flushed_lsn = std::max(lsns.flushed_lsn, new_lsns.flushed_lsn);
+  lsns.replayed_lsn = std::max(lsns.replayed_lsn, std::min(new_lsns.replayed_lsn, new_lsns.flushed_lsn));
+}
+
+}  // namespace
 
 void LogOracle::observe_record(const protocol::ClusterRecord& record) {
   SITELOG_CHECK(record.fence_epoch() >= record_.fence_epoch(), "etcd's fence_epoch fell from {} to {}",
@@ -26,15 +35,26 @@ void LogOracle::check_activation(const protocol::ClusterRecord& record) {
     last_forced_epoch_ = Epoch{entry.epoch()};
     final_lsn_ = std::min(final_lsn_, start_lsn);
   } else {
-    const Lsn required_lsn = std::max(final_lsn_, history_.get_last_start_lsn());
-    SITELOG_CHECK(start_lsn >= required_lsn, "epoch {} starts at LSN {} and loses the final log up to LSN {}",
+    const Lsn required_lsn = std::max({final_lsn_, history_.get_last_start_lsn(), find_confirmable_lsn()});
+    SITELOG_CHECK(start_lsn >= required_lsn,
+                  "epoch {} starts at LSN {} and loses log that is or can be confirmed, up to LSN {}",
                   entry.epoch(), start_lsn, required_lsn);
   }
   protocol::Membership membership = protocol::Membership::load(record);
   const std::size_t member_count = membership.size();
   const std::size_t primary_index = membership.find_index(record.primary()).value();
   epochs_.emplace(Epoch{entry.epoch()}, EpochFacts{std::move(membership), primary_index, 0,
+                                                   std::vector<rule::AckedLsns>(member_count),
                                                    std::vector<rule::AckedLsns>(member_count)});
+}
+
+Lsn LogOracle::find_confirmable_lsn() const {
+  const auto epoch = epochs_.find(Epoch{record_.epoch()});
+  if (epoch == epochs_.end() || epoch->second.is_primary_fenced) return {};
+  const EpochFacts& facts = epoch->second;
+  return std::min(
+      facts.held_lsns[facts.primary_index].flushed_lsn,
+      facts.membership.get_rule().compute_quorum_lsn(facts.primary_index, facts.voters, facts.acked_lsns));
 }
 
 void LogOracle::check_commit_set(Epoch epoch) const {
@@ -61,6 +81,10 @@ void LogOracle::observe_message(const std::string& node, const protocol::PeerMes
   if (message.node_status().has_fence_report()) {
     Epoch& fence_epoch = promises_[node].fence_epoch;
     fence_epoch = std::max(fence_epoch, Epoch{message.node_status().fence_report().fence_epoch()});
+    if (message.node_status().incarnation() == record_.primary_incarnation() &&
+        fence_epoch > Epoch{record_.epoch()}) {
+      epochs_.at(Epoch{record_.epoch()}).is_primary_fenced = true;
+    }
   }
   if (!message.has_ack()) return;
   const protocol::Ack& ack = message.ack();
@@ -69,8 +93,11 @@ void LogOracle::observe_message(const std::string& node, const protocol::PeerMes
   SITELOG_CHECK(epoch >= promises.fence_epoch,
                 "{} acknowledged epoch {} after it reported to the fence of epoch {}", node, epoch,
                 promises.fence_epoch);
-  const protocol::Membership& membership = epochs_.at(epoch).membership;
-  const bool is_received = membership[membership.find_index(node).value()].ack_level == AckLevel::kReceived;
+  EpochFacts& facts = epochs_.at(epoch);
+  const std::size_t index = facts.membership.find_index(node).value();
+  raise_lsns(facts.acked_lsns[index],
+             {Lsn{ack.received_lsn()}, Lsn{ack.flushed_lsn()}, Lsn{ack.replayed_lsn()}});
+  const bool is_received = facts.membership[index].ack_level == AckLevel::kReceived;
   Lsn& acked_lsn = promises.acked_lsns[epoch];
   acked_lsn = std::max(acked_lsn, Lsn{is_received ? ack.received_lsn() : ack.flushed_lsn()});
 }
@@ -79,11 +106,7 @@ void LogOracle::observe_node(const std::string& node, const NodeFacts& facts,
                              const protocol::History& history) {
   if (const auto epoch = epochs_.find(facts.epoch); epoch != epochs_.end()) {
     if (const auto index = epoch->second.membership.find_index(node)) {
-      rule::AckedLsns& held = epoch->second.held_lsns[*index];
-      held.received_lsn = std::max(held.received_lsn, facts.lsns.received_lsn);
-      held.flushed_lsn = std::max(held.flushed_lsn, facts.lsns.flushed_lsn);
-      held.replayed_lsn =
-          std::max(held.replayed_lsn, std::min(facts.lsns.replayed_lsn, facts.lsns.flushed_lsn));
+      raise_lsns(epoch->second.held_lsns[*index], facts.lsns);
     }
   }
   if (!facts.is_trusted) return;

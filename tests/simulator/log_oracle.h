@@ -44,6 +44,8 @@ class LogOracle {
     std::size_t primary_index = 0;
     rule::NodeSet voters = 0;                // Of the newest record of the epoch.
     std::vector<rule::AckedLsns> held_lsns;  // The most that each member ever held in the epoch.
+    std::vector<rule::AckedLsns> acked_lsns;
+    bool is_primary_fenced = false;  // The primary's own process has reported to a later fence.
     std::optional<Lsn> confirmed_lsn;
   };
   struct FrameFacts {
@@ -56,6 +58,8 @@ class LogOracle {
   };
 
   void check_activation(const protocol::ClusterRecord& record);
+  // Returns what the current epoch's primary may still confirm, given the acknowledgements that were sent.
+  Lsn find_confirmable_lsn() const;
   void check_commit_set(Epoch epoch) const;
 
   protocol::ClusterRecord record_;

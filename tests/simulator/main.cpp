@@ -25,6 +25,7 @@ struct Options {
   unsigned max_failure_count = 1;
   bool is_verbose = false;
   bool should_repeat = false;
+  bool expects_failure = false;
 };
 
 struct Counter {
@@ -43,8 +44,8 @@ constexpr std::array kCounters{
     Counter{"runs rightly blocked by data loss", &Statistics::rightly_blocked_count}};
 
 [[noreturn]] void run_child(const Options& options, std::uint64_t seed, Statistics& totals) {
-  const Statistics statistics = run_simulation(seed);
-  SITELOG_CHECK(!options.should_repeat || run_simulation(seed) == statistics,
+  const Statistics statistics = run_simulation(seed, !options.expects_failure);
+  SITELOG_CHECK(!options.should_repeat || run_simulation(seed, !options.expects_failure) == statistics,
                 "seed {} did not replay exactly", seed);
   for (const Counter& counter : kCounters)
     std::atomic_ref(totals.*counter.field) += statistics.*counter.field;
@@ -75,6 +76,11 @@ int run_seeds(const Options& options) {
     ++failure_count;
     fmt::print("seed {0} failed; replay it with --first-seed {0} --verbose\n", seed);
   }
+  if (options.expects_failure) {
+    fmt::print("the mutation was {} within {} seeds\n", failure_count == 0 ? "NOT caught" : "caught",
+               started_count);
+    return failure_count == 0 ? 1 : 0;
+  }
   for (const Counter& counter : kCounters) fmt::print("{} {}\n", totals.*counter.field, counter.name);
   fmt::print("{} passed, {} failed\n", started_count - failure_count, failure_count);
   return failure_count == 0 ? 0 : 1;
@@ -93,6 +99,7 @@ int main(int argument_count, char** arguments) try {
                          "Start no seed after this many have failed");
   application.add_flag("--verbose", options.is_verbose, "Print every fault and log line");
   application.add_flag("--repeat", options.should_repeat, "Run each seed twice and compare the runs");
+  application.add_flag("--expect-failure", options.expects_failure, "Succeed only if a seed violates safety");
   CLI11_PARSE(application, argument_count, arguments);
 
   const rlimit no_core_dumps{};

@@ -20,7 +20,7 @@ class Simulation {
  public:
   explicit Simulation(std::uint64_t seed) : world_(seed) {}
 
-  Statistics run() {
+  Statistics run(bool checks_progress) {
     set_trace_context(world_.scheduler.get_time(), "SETUP");
     spdlog::info("{}", world_.log_oracle.get_record().configuration().ShortDebugString());
     world_.scheduler.run_for(world_.scenario.fault_duration);
@@ -28,6 +28,10 @@ class Simulation {
     spdlog::info("all faults end");
     faults_.stop_faults();
     if (!world_.etcd.contents.record && !rebuild_store()) return world_.statistics;
+    if (!checks_progress) {
+      world_.scheduler.run_for(4s);
+      return world_.statistics;
+    }
     check_writes_resume();
     cluster_.stop_load();
     SITELOG_CHECK(wait_until([this] { return have_replicas_converged(); }),
@@ -166,6 +170,8 @@ class Simulation {
 
 }  // namespace
 
-Statistics run_simulation(std::uint64_t seed) { return Simulation(seed).run(); }
+Statistics run_simulation(std::uint64_t seed, bool checks_progress) {
+  return Simulation(seed).run(checks_progress);
+}
 
 }  // namespace sitelog::simulator

@@ -7,6 +7,7 @@
 namespace sitelog::simulator {
 
 // Runs one seed: faults under load, then recovery without them. A violation aborts the process.
-Statistics run_simulation(std::uint64_t seed);
+// Without `checks_progress`, only a violation of safety counts.
+Statistics run_simulation(std::uint64_t seed, bool checks_progress);
 
 }  // namespace sitelog::simulator

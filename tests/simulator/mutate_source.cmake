@@ -1,0 +1,13 @@
+# Copies SOURCE_PATH to MUTATED_PATH. The arguments after "--" are pairs of an original text and its replacement.
+file(READ ${SOURCE_PATH} source)
+math(EXPR last_index "${CMAKE_ARGC} - 2")
+foreach(index RANGE 6 ${last_index} 2)
+  math(EXPR replacement_index "${index} + 1")
+  string(FIND "${source}" "${CMAKE_ARGV${index}}" offset)
+  if(offset EQUAL -1)
+    message(FATAL_ERROR "${SOURCE_PATH} no longer contains: ${CMAKE_ARGV${index}}")
+  endif()
+  string(REPLACE "SEMICOLON" ";" replacement "${CMAKE_ARGV${replacement_index}}")
+  string(REPLACE "${CMAKE_ARGV${index}}" "${replacement}" source "${source}")
+endforeach()
+file(WRITE ${MUTATED_PATH} "${source}")

@@ -1,0 +1,63 @@
+# The target `check_mutations` shows that the simulator can fail. Each mutation removes one safety guard from
+# a copy of one source file, which is linked into a separate simulator in place of the original.
+add_custom_target(check_mutations)
+
+# Usage: add_mutation(name file original replacement [original replacement]). SEMICOLON stands for ";".
+function(add_mutation name file)
+  set(source_path ${PROJECT_SOURCE_DIR}/${file})
+  set(mutated_path ${CMAKE_CURRENT_BINARY_DIR}/mutations/${name}.cpp)
+  string(REPLACE "\n" "" edits "${ARGN}")
+  add_custom_command(
+    OUTPUT ${mutated_path}
+    COMMAND ${CMAKE_COMMAND} -DSOURCE_PATH=${source_path} -DMUTATED_PATH=${mutated_path}
+            -P ${CMAKE_CURRENT_SOURCE_DIR}/mutate_source.cmake -- ${edits}
+    DEPENDS ${source_path}
+    VERBATIM)
+  add_executable(simulator_${name} EXCLUDE_FROM_ALL ${mutated_path})
+  set_target_properties(simulator_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+  target_compile_options(simulator_${name} PRIVATE -w)
+  target_link_libraries(simulator_${name} PRIVATE simulator_library)
+  add_custom_target(check_mutation_${name} COMMAND simulator_${name} --seeds 50000 --expect-failure USES_TERMINAL)
+  add_dependencies(check_mutations check_mutation_${name})
+endfunction()
+
+add_mutation(majority_gate src/protocol/recovery_plan.cpp
+  "membership.get_rule().has_recovery_quorum(*primary_index, voters, reporters)"
+  "2 * __builtin_popcountl(reporters) >= membership.size()")
+add_mutation(trust_suspect src/protocol/recovery_plan.cpp " && !report->second.is_suspect" " ")
+add_mutation(skip_start_check src/protocol/recovery_plan.cpp "longest_lsn < context.known_commit_lsn" "false")
+add_mutation(skip_registration src/protocol/standing.cpp
+  "membership_ = Membership::load(get_record())"
+  "membership_ = Membership::load(get_record()), is_registered_ = true, saved_start_count_ = state_.start_count()")
+add_mutation(rank_by_raw_length src/protocol/standing.cpp "needs_truncation_ = true" "needs_truncation_ = !is_fenced()")
+add_mutation(late_fence src/protocol/standing.cpp
+  "if (record.version() <= get_record().version() ||"
+  "if (record.fence_epoch() > record.epoch() && record.version() != get_record().version()) { return true SEMICOLON }
+   if (record.version() <= get_record().version() ||")
+add_mutation(trust_received src/protocol/standing.cpp "if (state_.may_ack_unflushed())" "if (false)")
+add_mutation(trust_old_disk src/protocol/standing.cpp "storage_.get_end_lsn() < observed_lsn" "false")
+add_mutation(clear_suspect_early src/protocol/standby.cpp
+  "catch_up_lsn_ = Lsn{heartbeat.end_lsn()}" "catch_up_lsn_ = Lsn{}")
+add_mutation(count_before_add src/protocol/voter_set.cpp
+  "counted_ &= ~removed" "counted_ = (counted_ & ~removed) | added")
+add_mutation(remove_without_drain src/protocol/voter_set.cpp "is_drained ? unhealthy : 0" "unhealthy")
+add_mutation(unversioned_voter_change src/protocol/monitor.cpp
+  "primary->voter_request().base_version() != context.record.version()" "!primary->has_voter_request()")
+add_mutation(unchecked_barrier_grant src/protocol/monitor.cpp
+  " && store_.get_record()->fence_epoch() == barrier->grant.epoch()" " ")
+add_mutation(reuse_epoch src/protocol/replica.cpp
+  "record.primary_incarnation() != incarnation_" "false"
+  "storage_.get_end_lsn() == start_lsn" "true")
+add_mutation(skip_primary_flush src/protocol/primary.cpp
+  "std::min(quorum_lsn, storage_.get_flushed_lsn())" "quorum_lsn")
+add_mutation(skip_read_barrier src/protocol/primary.cpp
+  "barrier_send_time_ = now" "confirm_barrier(sent_barrier_)")
+add_mutation(keep_stale_intact_flag src/protocol/peer_table.cpp
+  "peer.node_status = status"
+  "static std::map<std::pair<std::string, std::uint64_t>, bool> was_intact SEMICOLON
+   peer.node_status = status SEMICOLON
+   if (status.has_fence_report() && (was_intact[{name, status.fence_epoch()}] |= !status.fence_report().is_suspect()))
+     peer.node_status->mutable_fence_report()->set_is_suspect(false)")
+add_mutation(activate_without_cas tests/simulator/simulated_monitor.cpp
+  "contents.record_revision != expected_revision"
+  "!contents.record || (contents.record_revision != expected_revision && record.epoch() <= contents.record->epoch())")

@@ -49,8 +49,7 @@ def run_local(arguments: argparse.Namespace) -> bool:
 def record_external(arguments: argparse.Namespace) -> bool:
     if arguments.history.exists():
         sys.exit(f"--history {arguments.history} already exists")
-    security = Security(arguments.ca_file, arguments.certificate_file, arguments.key_file, arguments.user,
-                        os.environ.get("SITELOG_PASSWORD"))
+    security = Security(arguments.ca_file, arguments.user, os.environ.get("SITELOG_PASSWORD"))
     recorder = Recorder(CommandLine(arguments.binary, arguments.config), security, arguments.history,
                         arguments.seed, create_load(arguments))
     recorder.start_recording()
@@ -83,8 +82,8 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--config", type=Path, required=True)
     record.add_argument("--history", type=Path, required=True, help="output directory")
     record.add_argument("--minimum-epochs", type=int, default=2, help="fail if fewer epochs have writes")
-    for option in ("--ca-file", "--certificate-file", "--key-file", "--user"):
-        record.add_argument(option)
+    record.add_argument("--ca-file", help="enables TLS")
+    record.add_argument("--user", help="name for AUTH")
     record.set_defaults(handler=record_external)
 
     check = commands.add_parser("check", help="check a recorded history")

@@ -3,28 +3,30 @@
 from collections.abc import Iterator
 
 from ..history import History, Operation
-from ..replies import (REFUSAL_CODES, TRANSFER_COMMANDS, Transfer, get_error_code, is_indeterminate,
-                       is_result, normalize_reply)
+from ..replies import (REFUSAL_CODES, TRANSFER_COMMANDS, Transfer, get_error_code, get_read_positions,
+                       is_indeterminate, is_result, normalize_reply)
 from .ledger_model import VOIDED_ERROR
 from .reference_log import ReferenceLog
 from .violation import Violation, describe_operation
 
 
 def check_conservation(history: History, log: ReferenceLog) -> Iterator[Violation]:
-    opening_total = 0
+    # The total balance of the accounts that exist in each state.
+    opening_totals = [0] * len(log.changes)
     for index, changes in enumerate(log.changes):
-        difference = 0
+        difference, opening_totals[index] = 0, opening_totals[index - 1]
         for key, account in changes.items():
             previous = log.read_value(key, index - 1) if key[0] == "account" else None
             if previous is not None:
                 difference += account.balance - previous.balance
             elif key[0] == "account":
-                opening_total += account.balance
+                opening_totals[index] += account.balance
         if difference != 0:
             yield Violation("conserved_money", f"{log.positions[index]} changes the total by {difference}")
     for operation in history.operations:
         if operation.commands == [["ACCOUNT.SCAN"]] and is_result(operation.reply):
             total = sum(account.balance for _, account in normalize_reply(operation))
+            opening_total = opening_totals[log.find_index(get_read_positions(operation)[0])]
             if total != opening_total:
                 yield Violation("conserved_money", f"{describe_operation(operation)}: the total is {total}, "
                                                    f"expected {opening_total}")

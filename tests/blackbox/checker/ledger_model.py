@@ -61,7 +61,8 @@ class Execution:
             case ["ACCOUNT.GET", account]:
                 return self._read(("account", account))
             case ["ACCOUNT.SCAN"]:
-                return [(account, self._read(("account", account))) for account in sorted(self._accounts)]
+                accounts = [(name, self._read(("account", name))) for name in sorted(self._accounts)]
+                return [(name, account) for name, account in accounts if account is not None]
         return self._execute_key_command(command)
 
     def _execute_key_command(self, command: Command) -> Reply:

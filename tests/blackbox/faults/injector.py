@@ -7,7 +7,7 @@ from collections.abc import Callable
 from ..command_line import Status
 from ..history import Fault, HistoryWriter, Interval, Probe, StatusSample
 from .local_cluster import LocalCluster
-from .rules import NODES
+from .rules import NODES, RULES
 
 # Longer than the 30 s of promise 5, so that a missed deadline shows in the history.
 WRITE_TIMEOUT_SECONDS = 35
@@ -16,6 +16,7 @@ HEALTH_TIMEOUT_SECONDS = 90
 SITE_LOSS_MARGIN_SECONDS = 9
 # A signal takes effect shortly after the command that sent it returns.
 SIGNAL_DELAY_SECONDS = 0.1
+RULES_BY_TEXT = {rule.text: rule for rule in RULES}
 
 
 class UnhealthyCluster(Exception):
@@ -71,9 +72,16 @@ class Injector:
         print(f"{time.strftime('%T')} {self.scenario}: {' '.join(command)}", flush=True)
         self.cluster.run_command(*command)
 
+    def is_faulted(self, process: str) -> bool:
+        return any(command[1:] == (process,) for command in self._revert_commands)
+
+    def revert_random_fault(self) -> None:
+        if self._revert_commands:
+            self.revert_fault(*self.generator.choice(self._revert_commands))
+
     def revert_faults(self) -> None:
-        for command in self.generator.sample(self._revert_commands, len(self._revert_commands)):
-            self.revert_fault(*command)
+        while self._revert_commands:
+            self.revert_random_fault()
 
     def sleep_between(self, minimum_seconds: float, maximum_seconds: float) -> None:
         time.sleep(self.generator.uniform(minimum_seconds, maximum_seconds))
@@ -113,6 +121,8 @@ class Injector:
                 target_lsn = max(node["commit_lsn"] for node in status["nodes"])
             elif all(node["replayed_lsn"] > target_lsn for node in status["nodes"]):
                 self._healthy_time = time.monotonic()
+                # An interrupted `rule set` may or may not have taken effect.
+                self.layout.rule = RULES_BY_TEXT[status["rule"]]
                 return
             time.sleep(0.2)
         self.record_probe("rejoin", False, f"not healthy after {HEALTH_TIMEOUT_SECONDS} s; status: {status}")
@@ -135,6 +145,6 @@ class Injector:
         return status
 
     def _is_healthy(self, status: Status) -> bool:
-        return status["writable"] and status["rule"] == self.layout.rule.text and all(
+        return status["writable"] and status["rule"] in RULES_BY_TEXT and all(
             (node["voter"] or node["name"] == status["primary"]) and not node["suspect"]
             for node in status["nodes"])

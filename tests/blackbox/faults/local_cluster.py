@@ -35,6 +35,9 @@ class Layout:
     # KEY=VALUE arguments of `cluster up --set`.
     settings: list[str] = field(default_factory=list)
 
+    def get_sites(self) -> list[str]:
+        return ["main", "dr", "witness"] if self.has_witness else ["main", "dr"]
+
     def format_arguments(self) -> list[str]:
         arguments = ["--rule", self.rule.text]
         if self.has_site_loss_rule:

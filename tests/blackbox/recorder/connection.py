@@ -15,18 +15,11 @@ class Security:
     """TLS is used if `ca_file` is set, and AUTH if `password` is set."""
 
     ca_file: str | None = None
-    certificate_file: str | None = None
-    key_file: str | None = None
     user: str | None = None
     password: str | None = None
 
     def create_tls_context(self) -> ssl.SSLContext | None:
-        if self.ca_file is None:
-            return None
-        context = ssl.create_default_context(cafile=self.ca_file)
-        if self.certificate_file is not None:
-            context.load_cert_chain(self.certificate_file, self.key_file)
-        return context
+        return None if self.ca_file is None else ssl.create_default_context(cafile=self.ca_file)
 
 
 class Connection:

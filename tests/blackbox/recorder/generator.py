@@ -50,6 +50,12 @@ class OperationGenerator:
             ["TRANSFER.GET", self._choose_recent_transfer()[1]], ["GET", self.choose_key()],
             ["MGET", *key_space.keys, *key_space.counters], ["EXISTS", *key_space.keys]])])
 
+    def create_read_or_snapshot(self) -> Operation:
+        """A MULTI that has only reads must see one snapshot."""
+        if self._generator.random() < 0.8:
+            return self.create_read()
+        return Operation([self.create_read().commands[0] for _ in range(4)], is_transaction=True)
+
     def create_read_of(self, write: Operation) -> Operation:
         """Returns a read of something that `write` may have changed."""
         name, subject, *arguments = write.commands[0]

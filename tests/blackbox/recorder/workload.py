@@ -130,7 +130,7 @@ class Workload:
             await self._execute(self._generator.choice(self._nodes), [read], 2)
 
     async def _read(self, node: str, timeout: float) -> None:
-        await self._execute(node, [self._operations.create_read()], timeout)
+        await self._execute(node, [self._operations.create_read_or_snapshot()], timeout)
 
     async def _read_after(self, node: str, timeout: float) -> None:
         read = self._operations.create_read()
@@ -138,7 +138,7 @@ class Workload:
         await self._execute(node, [read], timeout)
 
     async def _read_stale(self, node: str, timeout: float) -> None:
-        await self._execute(node, [self._operations.create_read()], timeout, is_readonly=True)
+        await self._execute(node, [self._operations.create_read_or_snapshot()], timeout, is_readonly=True)
 
     async def _send_pipeline(self, node: str, timeout: float) -> None:
         writes = [self._operations.create_write() for _ in range(self._generator.randint(1, 4))]

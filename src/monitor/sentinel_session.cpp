@@ -13,6 +13,7 @@ using resp::matches_keyword;
 
 constexpr std::size_t kMaxArgumentCount = 64;
 constexpr std::size_t kMaxSubscriptionCount = 64;
+constexpr unsigned kMaxFailedLoginCount = 5;
 constexpr resp::RequestLimits kRequestLimits{.max_argument_bytes = 1 * kKiB,
                                              .max_request_bytes = 8 * kKiB,
                                              .max_argument_count = kMaxArgumentCount,
@@ -127,6 +128,7 @@ bool SentinelSession::authenticate_user(std::string_view name, std::string_view 
   }
   if (!authenticator_.authenticate_user(name, password)) {
     make_writer().write_error("WRONGPASS invalid username-password pair or user is disabled.");
+    is_finished_ = ++failed_login_count_ >= kMaxFailedLoginCount;
     return false;
   }
   is_authenticated_ = true;

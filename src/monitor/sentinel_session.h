@@ -25,7 +25,7 @@ class SentinelSession {
   std::string take_output() { return std::exchange(output_, {}); }
   std::size_t get_output_size() const { return output_.size(); }
   bool is_authenticated() const { return is_authenticated_; }
-  // True after QUIT or malformed input: close the connection once the output is sent.
+  // True after QUIT, malformed input or repeated wrong passwords: close once the output is sent.
   bool is_finished() const { return is_finished_; }
 
  private:
@@ -56,6 +56,7 @@ class SentinelSession {
   resp::Version version_ = resp::Version::kResp2;
   bool is_authenticated_;
   bool is_finished_ = false;
+  unsigned failed_login_count_ = 0;
   std::string client_name_;
   Names channels_;
   Names patterns_;

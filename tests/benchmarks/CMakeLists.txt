@@ -3,3 +3,6 @@ target_link_libraries(log_write_benchmark PRIVATE sitelog_log CLI11::CLI11 PkgCo
 
 add_executable(link_benchmark link_benchmark.cpp)
 target_link_libraries(link_benchmark PRIVATE sitelog_local_cluster CLI11::CLI11 PkgConfig::jemalloc)
+
+add_executable(transport_benchmark transport_benchmark.cpp)
+target_link_libraries(transport_benchmark PRIVATE sitelog_net test_support benchmark::benchmark_main PkgConfig::jemalloc)

@@ -5,6 +5,7 @@ import shutil
 import socket
 import ssl
 import stat
+import struct
 
 import pytest
 import redis
@@ -36,14 +37,36 @@ def connect_client(cluster, name, user=None, **overrides):
     return redis.Redis(*parse_address(cluster.get_address(name)), **options)
 
 
-def fetch_certificate(cluster, name, kind):
-    """Returns the DER certificate that a new connection to that port of the process `name` is shown."""
+def open_tls_socket(cluster, name, kind, identity="admin"):
     directory = cluster.directory / "tls"
     context = ssl.create_default_context(cafile=directory / "ca.crt")
-    context.load_cert_chain(directory / "admin.crt", directory / "admin.key")
+    context.load_cert_chain(directory / f"{identity}.crt", directory / f"{identity}.key")
     host, port = parse_address(cluster.get_address(name, kind))
-    with context.wrap_socket(socket.create_connection((host, port), 30), server_hostname=host) as connection:
+    return context.wrap_socket(socket.create_connection((host, port), 30), server_hostname=host)
+
+
+def fetch_certificate(cluster, name, kind):
+    """Returns the DER certificate that a new connection to that port of the process `name` is shown."""
+    with open_tls_socket(cluster, name, kind) as connection:
         return connection.getpeercert(binary_form=True)
+
+
+def encode_field(number, value):
+    """Returns a length-delimited protobuf field of less than 128 bytes."""
+    return bytes([number << 3 | 2, len(value)]) + value
+
+
+def call_as(cluster, caller, name, request):
+    """Makes one RPC as described in docs/peer-protocol.md, and returns the encoded response."""
+    with open_tls_socket(cluster, name, "peer", caller) as connection, connection.makefile("rb") as reader:
+        def exchange_frames(kind, body):
+            connection.sendall(kind + struct.pack("<I", len(body)) + body)
+            return reader.read(struct.unpack("<4xI", reader.read(8))[0])
+
+        version_and_purpose = b"\x08\x01\x10\x03"
+        hello = version_and_purpose + encode_field(3, caller.encode()) + encode_field(4, name.encode())
+        assert exchange_frames(b"SLOG", hello) == b""
+        return exchange_frames(struct.pack("<I", 5), request)
 
 
 def copy_identity(directory, source, target):
@@ -120,6 +143,11 @@ def test_node_cannot_acknowledge_under_another_name(cluster):
 
 def test_node_certificate_cannot_administer_the_cluster(cluster):
     epoch = cluster.get_status()["epoch"]
+    switchover_request = encode_field(1, encode_field(2, b"main2"))
+    for monitor in cluster.list_running("monitor"):
+        assert b'only "admin" may' in call_as(cluster, "main4", monitor, switchover_request)
+    assert b"admin" in call_as(cluster, "main4", "main1", encode_field(1, b""))
+
     copy_identity(cluster.directory / "tls", "main4", "admin")
     result = cluster.run_admin_command("switchover", "--to", "main2", check=False)
     assert result.returncode != 0

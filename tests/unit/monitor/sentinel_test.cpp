@@ -126,6 +126,9 @@ TEST_F(SentinelTest, RequiresPasswordWhenUsersExist) {
     run_command(login);
     EXPECT_EQ(run_command("SENTINEL MASTERS"), "*0\r\n");
   }
+  session_.emplace(discovery_, authenticator_, 1);
+  for (int index = 0; index < 5; ++index) run_command("AUTH wrong");
+  EXPECT_TRUE(session_->is_finished());
 }
 
 TEST_F(SentinelTest, RefusesBadInput) {

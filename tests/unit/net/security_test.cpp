@@ -81,6 +81,17 @@ TEST_F(SecurityTest, ReloadsRenewedCertificateAndIgnoresInvalidOne) {
   EXPECT_EQ(call_once(make_rpc_target()), "admin");
 }
 
+TEST_F(SecurityTest, TrustsBothAuthoritiesDuringReplacement) {
+  acceptor_.start(config_, dialer_);
+  const config::TlsConfig next{directory_.get_path() / "next"};
+  get_or_throw(issue_certificates(next, {{"admin"}}));
+  replace_identity("admin", next, "admin");
+  const fs::path path = get_certificate_path(*config_.tls, kAuthorityName);
+  std::ofstream(path, std::ios::app) << read_file(get_certificate_path(next, kAuthorityName));
+  fs::last_write_time(path, fs::last_write_time(path) + std::chrono::seconds(1));
+  EXPECT_EQ(call_once(make_rpc_target()), "admin");
+}
+
 TEST_F(SecurityTest, KeysArePrivateAndMissingAuthorityKeyIsNotReplaced) {
   const fs::path key_path = get_key_path(*config_.tls, kAuthorityName);
   EXPECT_EQ(fs::status(key_path).permissions(), fs::perms::owner_read | fs::perms::owner_write);

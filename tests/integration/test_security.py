@@ -146,7 +146,7 @@ def test_node_certificate_cannot_administer_the_cluster(cluster):
     switchover_request = encode_field(1, encode_field(2, b"main2"))
     for monitor in cluster.list_running("monitor"):
         assert b'only "admin" may' in call_as(cluster, "main4", monitor, switchover_request)
-    assert b"admin" in call_as(cluster, "main4", "main1", encode_field(1, b""))
+    assert b"caller main4 is not admin" in call_as(cluster, "main4", "main1", encode_field(1, b""))
 
     copy_identity(cluster.directory / "tls", "main4", "admin")
     result = cluster.run_admin_command("switchover", "--to", "main2", check=False)

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/system.h"
+#include "node/checkpoint/rebuild.h"
 #include "node/identity_file.h"
 #include "store/rocksdb_storage.h"
 
@@ -31,6 +32,7 @@ DataDirectory::Lock::~Lock() { close(descriptor_); }
 
 DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesystem::path path)
     : path_(std::move(path)), lock_(path_) {
+  install_rebuilt_data(path_);
   const std::filesystem::path identity_path = path_ / "identity";
   const bool is_original = has_valid_identity(identity_path);
   const bool is_copy = !is_original && std::filesystem::exists(path_ / "state");

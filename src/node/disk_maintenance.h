@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <thread>
 
 #include "config/config.h"
@@ -8,7 +9,7 @@
 
 namespace sitelog::node {
 
-// The thread that watches free disk space and removes the log that nobody needs.
+// The thread that watches free disk space, removes the log that nobody needs, and ages payloads.
 class DiskMaintenance {
  public:
   // Both arguments must outlive this object.
@@ -18,6 +19,8 @@ class DiskMaintenance {
   void set_retain_lsn(Lsn lsn) { retain_lsn_ = lsn; }
   // Any thread. A flush that failed counts as a full disk until one succeeds.
   void set_flush_failing(bool is_failing) { is_flush_failing_ = is_failing; }
+  // Any thread. Returns, about once a second, the LSN below which payloads are past `payload_retention`.
+  std::optional<Lsn> take_payload_expiry();
 
  private:
   void run(const std::stop_token& stop_token);
@@ -26,6 +29,7 @@ class DiskMaintenance {
   DataDirectory& directory_;
   std::atomic<Lsn> retain_lsn_;
   std::atomic<bool> is_flush_failing_ = false;
+  std::atomic<Lsn> payload_expiry_lsn_;
   std::jthread thread_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <chrono>
 #include <csignal>
@@ -28,7 +29,8 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
       network_(io_context_, config, node_config, *this),
       clients_(config, node_config, io_context_, storage_.get_database(), storage_.get_log(), *this),
       database_driver_(storage_.get_database(), make_driver_callbacks()),
-      admin_(storage_.get_database(), storage_.get_log(), make_admin_callbacks()),
+      checkpoint_server_(directory_),
+      admin_(storage_.get_database(), storage_.get_log(), checkpoint_server_, make_admin_callbacks()),
       maintenance_(config.storage, directory_),
       log_writer_(storage_.get_log(), [this](const auto& completion) { handle_flush(completion); }),
       read_pool_(kReadThreadCount),
@@ -54,7 +56,12 @@ AdminService::Callbacks Node::make_admin_callbacks() {
                 *response.mutable_record() = replica_.get_record();
                 return response;
               },
-          .set_replay_paused = [this](bool is_paused) { database_driver_.set_replay_paused(is_paused); }};
+          .set_replay_paused = [this](bool is_paused) { database_driver_.set_replay_paused(is_paused); },
+          .is_member =
+              [this](const std::string& name) {
+                return std::ranges::count(replica_.get_record().configuration().members(), name,
+                                          &protocol::Member::name) != 0;
+              }};
 }
 
 Node::Exit Node::run() {
@@ -79,6 +86,9 @@ void Node::handle_tick() {
   needs_replay_progress_ = replica_.needs_replay_progress();
   maintenance_.set_retain_lsn(replica_.get_retain_lsn());
   log_commit_evidence();
+  supervise_rebuild();
+  if (const auto expiry_lsn = maintenance_.take_payload_expiry(); expiry_lsn && is_primary_)
+    clients_.expire_payloads(*expiry_lsn);
 }
 
 // A frame's header is the evidence for the commits before it, so the last writes before a pause get an
@@ -164,8 +174,24 @@ void Node::complete_barrier(std::uint64_t sequence) { clients_.complete_barrier(
 
 void Node::resume_writes() { clients_.resume_writes(); }
 
-void Node::request_rebuild(const std::string& source) {
-  spdlog::error("the log that this node needs is no longer retained on {}", source);
+void Node::request_rebuild(const std::string& source, bool is_paced) {
+  if (!rebuild_) rebuild_.emplace(config_, node_config_, storage_.get_end_lsn());
+  const auto& members = replica_.get_record().configuration().members();
+  const auto member =
+      std::find_if(members.begin(), members.end(), [&](const auto& entry) { return entry.name() == source; });
+  if (member != members.end()) rebuild_->set_source(*member, is_paced);
+}
+
+void Node::supervise_rebuild() {
+  if (!rebuild_) return;
+  // If the log has grown, another node had it after all, and the checkpoint might lack what is acknowledged.
+  if (storage_.get_end_lsn() > rebuild_->get_stranded_lsn()) {
+    rebuild_->discard();
+    rebuild_.reset();
+  } else if (rebuild_->try_commit()) {
+    request_restart();
+  }
+  replica_.set_rebuild_status(rebuild_ ? std::optional(rebuild_->get_status()) : std::nullopt);
 }
 
 void Node::request_restart() {

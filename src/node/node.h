@@ -12,6 +12,7 @@
 #include "log/log_writer.h"
 #include "net/periodic_timer.h"
 #include "node/admin/admin_service.h"
+#include "node/checkpoint/rebuild.h"
 #include "node/client/client_service.h"
 #include "node/client/primary_port.h"
 #include "node/data_directory.h"
@@ -51,7 +52,7 @@ class Node final : private protocol::ReplicaHost, private PrimaryPort, private P
   void publish_commit_progress(protocol::CommitProgress progress) override;
   void complete_barrier(std::uint64_t sequence) override;
   void resume_writes() override;
-  void request_rebuild(const std::string& source) override;
+  void request_rebuild(const std::string& source, bool is_paced) override;
   void request_restart() override;
   std::int64_t get_unix_time_us() override;
 
@@ -63,6 +64,7 @@ class Node final : private protocol::ReplicaHost, private PrimaryPort, private P
 
   void handle_tick();
   void log_commit_evidence();
+  void supervise_rebuild();
   void handle_flush(const Result<log::FlushCompletion>& completion);  // On the flush thread.
   void post_storage_progress();                                       // Any thread.
   store::DatabaseDriver::Callbacks make_driver_callbacks();
@@ -84,8 +86,10 @@ class Node final : private protocol::ReplicaHost, private PrimaryPort, private P
   PeerNetwork network_;
   ClientService clients_;
   store::DatabaseDriver database_driver_;
+  CheckpointServer checkpoint_server_;
   AdminService admin_;
   DiskMaintenance maintenance_;
+  std::optional<Rebuild> rebuild_;
   log::LogWriter log_writer_;
   asio::thread_pool read_pool_;
   asio::signal_set stop_signals_;

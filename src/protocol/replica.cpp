@@ -283,14 +283,15 @@ void Replica::update_fetch_goal() {
       standby_->avoid_assigned_source(now_);
     }
     goal = standby_->make_fetch_goal(now_);
-    if (log_fetcher_.is_log_trimmed() && standby_->is_known_to_primary()) host_.request_rebuild(goal->source);
+    if (log_fetcher_.is_log_trimmed() && standby_->is_known_to_primary())
+      host_.request_rebuild(goal->source, goal->is_paced);
   } else if (fetch_order_ && is_active()) {
     const Lsn end_lsn{fetch_order_->end_lsn()};
     goal = {.source = fetch_order_->log_source(),
             .epoch = Epoch{get_record().epoch()},
             .target_lsn = end_lsn,
             .max_lsn = end_lsn};
-    if (log_fetcher_.is_log_trimmed()) host_.request_rebuild(goal->source);
+    if (log_fetcher_.is_log_trimmed()) host_.request_rebuild(goal->source, goal->is_paced);
   }
   log_fetcher_.set_goal(std::move(goal), now_);
 }

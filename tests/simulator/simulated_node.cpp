@@ -184,7 +184,7 @@ void SimulatedNode::publish_commit_progress(protocol::CommitProgress progress) {
                                   *progress.confirmed_lsn};
 }
 
-void SimulatedNode::request_rebuild(const std::string& source) {
+void SimulatedNode::request_rebuild(const std::string& source, bool /*is_paced*/) {
   if (std::exchange(progress_.is_rebuilding, true)) return;
   SimulatedNode& source_node =
       **std::ranges::find_if(nodes_, [&](const auto& node) { return node->get_name() == source; });

@@ -21,17 +21,24 @@ Responder make_responder(net::RpcResponder respond) {
 
 }  // namespace
 
-AdminService::AdminService(store::Database& database, log::Log& log, Callbacks callbacks)
-    : database_(database), log_(log), callbacks_(std::move(callbacks)), digest_worker_(database, log) {}
+AdminService::AdminService(store::Database& database, log::Log& log, CheckpointServer& checkpoints,
+                           Callbacks callbacks)
+    : database_(database),
+      log_(log),
+      checkpoints_(checkpoints),
+      callbacks_(std::move(callbacks)),
+      digest_worker_(database, log) {}
 
 void AdminService::handle_rpc(const std::string& caller, std::string_view request_bytes,
                               net::RpcResponder respond) {
   const Responder send_result = make_responder(std::move(respond));
-  if (caller != net::kAdminName)
-    return send_result(make_error("caller {} is not {}", caller, net::kAdminName));
   NodeRequest request;
   if (!request.ParseFromArray(request_bytes.data(), static_cast<int>(request_bytes.size()))) {
     return send_result(make_error("the request is malformed"));
+  }
+  const bool is_checkpoint_request = request.has_open_checkpoint() || request.has_read_checkpoint();
+  if (caller != net::kAdminName && !(is_checkpoint_request && callbacks_.is_member(caller))) {
+    return send_result(make_error("caller {} is not {}", caller, net::kAdminName));
   }
   NodeResponse response;
   switch (request.body_case()) {
@@ -50,6 +57,14 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
       return digest_worker_.request_digest(request.get_digest(), send_result);
     case NodeRequest::kAudit:
       return start_audit(request.audit().transfer_id(), send_result);
+    case NodeRequest::kOpenCheckpoint:
+      if (const auto status = callbacks_.get_state().status();
+          !status.is_registered() || !status.suspect_reason().empty()) {
+        return send_result(make_error("this node is unregistered or suspect, so it offers no checkpoint"));
+      }
+      return checkpoints_.open_checkpoint(caller, send_result);
+    case NodeRequest::kReadCheckpoint:
+      return checkpoints_.read_checkpoint(request.read_checkpoint(), send_result);
     default:
       return send_result(make_error("this node does not support the request"));
   }

@@ -9,6 +9,7 @@
 #include "log/log.h"
 #include "net/transport.h"
 #include "node/admin/digest_worker.h"
+#include "node/checkpoint/checkpoint_server.h"
 #include "node/node_rpc.pb.h"
 #include "store/database.h"
 
@@ -21,12 +22,13 @@ class AdminService {
   struct Callbacks {
     std::function<GetStateResponse()> get_state;
     std::function<void(bool is_paused)> set_replay_paused;
+    std::function<bool(const std::string& name)> is_member;
   };
 
-  // `database` and `log` must outlive the service, whose destructor cancels and joins its threads.
-  AdminService(store::Database& database, log::Log& log, Callbacks callbacks);
+  // The references must outlive the service, whose destructor cancels and joins its threads.
+  AdminService(store::Database& database, log::Log& log, CheckpointServer& checkpoints, Callbacks callbacks);
 
-  // Refuses every `caller` but net::kAdminName.
+  // Refuses every `caller` but net::kAdminName, except that members may copy checkpoints.
   void handle_rpc(const std::string& caller, std::string_view request_bytes, net::RpcResponder respond);
 
  private:
@@ -34,6 +36,7 @@ class AdminService {
 
   const store::Database& database_;
   const log::Log& log_;
+  CheckpointServer& checkpoints_;
   Callbacks callbacks_;
   DigestWorker digest_worker_;
   std::atomic<unsigned> pending_audit_count_ = 0;

@@ -1,0 +1,108 @@
+#include "node/checkpoint/rebuild.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+
+#include "log/file_system.h"
+#include "log/propagate_error.h"
+
+namespace sitelog::node {
+namespace {
+
+constexpr std::string_view kCopyName = "rebuild";
+constexpr std::string_view kCommittedName = "rebuilt";
+constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+// The log grows during a copy, so the copy is repeated until little is left for the stream to deliver.
+constexpr std::uint64_t kFinalPassBytes = 4 * kGiB;
+constexpr int kMaxPassCount = 10;
+
+}  // namespace
+
+Rebuild::Rebuild(const config::Config& config, const config::NodeConfig& node, Lsn stranded_lsn)
+    : config_(config),
+      node_(node),
+      stranded_lsn_(stranded_lsn),
+      path_(node.data_directory / kCopyName),
+      copier_(path_) {}
+
+void Rebuild::set_source(const protocol::Member& source, bool is_paced) {
+  copier_.set_rate_limit(is_paced ? config_.replication.catch_up_rate : 0);
+  const std::lock_guard lock(mutex_);
+  next_source_ = source;
+  if (!thread_.joinable())
+    thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
+}
+
+void Rebuild::run(const std::stop_token& stop_token) {
+  std::condition_variable_any stopped;
+  while (!stop_token.stop_requested()) {
+    const auto copied = copy_until_current(stop_token);
+    is_complete_ = copied.has_value();
+    if (copied) return;
+    spdlog::warn("the rebuild will be retried: {}", copied.error().message);
+    std::unique_lock lock(mutex_);
+    stopped.wait_for(lock, stop_token, kRetryDelay, [] { return false; });
+  }
+}
+
+Result<> Rebuild::copy_until_current(const std::stop_token& stop_token) {
+  const auto tls = net::TlsContext::create(config_.tls, net::TlsMode::kMutual, node_.name);
+  SITELOG_RETURN_IF_ERROR(tls);
+  std::unique_lock lock(mutex_);
+  const net::RpcTarget source{next_source_.name(), node_.resolve_route(next_source_.peer_address()),
+                              node_.name, *tls};
+  current_source_name_ = source.name;
+  lock.unlock();
+
+  spdlog::info("rebuilding from {}, because the log at lsn={} is no longer retained", source.name,
+               stranded_lsn_);
+  for (int pass_count = 1;; ++pass_count) {
+    const auto copy = copier_.copy_checkpoint(source, stop_token);
+    SITELOG_RETURN_IF_ERROR(copy);
+    spdlog::info("copied {} bytes of the checkpoint at {}", copy->transferred_bytes,
+                 format_position(copy->position));
+    if (copy->position.lsn < stranded_lsn_) return make_error("the checkpoint is older than this node's log");
+    if (copy->transferred_bytes <= kFinalPassBytes || pass_count == kMaxPassCount) return {};
+  }
+}
+
+protocol::CatchUpStatus Rebuild::get_status() {
+  drain_rate_.update(copier_.get_remaining_bytes(), std::chrono::steady_clock::now());
+  protocol::CatchUpStatus status;
+  status.set_is_rebuilding(true);
+  status.set_remaining_bytes(copier_.get_remaining_bytes());
+  status.set_bytes_per_second(drain_rate_.get_bytes_per_second());
+  const std::lock_guard lock(mutex_);
+  status.set_log_source(current_source_name_);
+  return status;
+}
+
+bool Rebuild::try_commit() {
+  log::FileSystem& file_system = log::get_posix_file_system();
+  if (!is_complete_ || !file_system.rename_file(path_, node_.data_directory / kCommittedName)) return false;
+  get_or_throw(file_system.sync_directory(node_.data_directory));
+  return true;
+}
+
+void Rebuild::discard() {
+  thread_ = {};
+  std::filesystem::remove_all(path_);
+}
+
+void install_rebuilt_data(const std::filesystem::path& data_directory) {
+  log::FileSystem& file_system = log::get_posix_file_system();
+  const std::filesystem::path committed_path = data_directory / kCommittedName;
+  if (!std::filesystem::exists(committed_path)) return;
+  for (const char* name : {"store", "log"}) {
+    if (!std::filesystem::exists(committed_path / name)) continue;
+    std::filesystem::remove_all(data_directory / name);
+    std::filesystem::rename(committed_path / name, data_directory / name);
+    get_or_throw(file_system.sync_directory(data_directory));
+    get_or_throw(file_system.sync_directory(committed_path));
+  }
+  std::filesystem::remove_all(committed_path);
+  get_or_throw(file_system.sync_directory(data_directory));
+}
+
+}  // namespace sitelog::node

@@ -94,6 +94,10 @@ struct StorageConfig {
 struct ClientConfig {
   unsigned io_thread_count = 2;
   unsigned max_connection_count = 16384;
+  // The least time between two frames that are not full. It bounds the sends, flushes and acknowledgements
+  // per second, and adds half its length to the mean latency. Off until measured on an idle machine; try
+  // 200us if the primary's core thread is saturated at a moderate rate. See journal/client-path.md.
+  Duration frame_interval{};
 };
 
 // Certificates are `<directory>/<process name>.crt` and `.key`, signed by `<directory>/ca.crt`.

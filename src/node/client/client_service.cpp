@@ -32,16 +32,14 @@ struct ClientService::Components {
         reader(database, log, published_state, scan_cursors),
         context{config, node,        authenticator, database,  published_state,
                 reader, connections, prefetch_pool, read_pool, std::chrono::steady_clock::now()},
-        executor(std::make_shared<Executor>(
-            Executor::Dependencies{core_context, prefetch_pool, database, primary_port, published_state,
-                                   config.timeouts.commit_timeout, config.clients.io_thread_count,
-                                   [this](std::size_t index, std::vector<Request*>& requests) {
-                                     io_threads[index]->return_requests(requests);
-                                   },
-                                   [this] {
-                                     for (const auto& io_thread : io_threads)
-                                       io_thread->notify_barrier_completed();
-                                   }})),
+        executor(std::make_shared<Executor>(Executor::Dependencies{
+            core_context, prefetch_pool, database, primary_port, published_state, config,
+            [this](std::size_t index, std::vector<Request*>& requests) {
+              io_threads[index]->return_requests(requests);
+            },
+            [this] {
+              for (const auto& io_thread : io_threads) io_thread->notify_barrier_completed();
+            }})),
         io_threads(start_io_threads(context, *executor)),
         listener(listener_context, context, io_threads),
         scan_expiry_timer(listener_context, kScanExpiryInterval,

@@ -18,9 +18,7 @@ constexpr std::size_t kMaxBatchRequestCount = 2048;
 // Further reads share the barrier that starts when one of these completes.
 constexpr std::size_t kMaxStartedBarrierCount = 16;
 constexpr Duration kTimeoutCheckInterval = std::chrono::milliseconds(50);
-// Another core wrote the queued requests, so they are loaded into this core's cache in two stages.
-constexpr std::size_t kRequestPrefetchDistance = 8;
-constexpr std::size_t kKeyPrefetchDistance = 4;
+constexpr std::size_t kHintRequestCount = 16;
 
 void prefetch_memory(const Request& request) {
   constexpr std::size_t kCacheLineBytes = 64;
@@ -34,7 +32,8 @@ void prefetch_memory(const Request& request) {
 Executor::Executor(Dependencies dependencies)
     : dependencies_(std::move(dependencies)),
       transaction_(dependencies_.database),
-      returned_requests_(dependencies_.io_thread_count),
+      returned_requests_(dependencies_.config.clients.io_thread_count),
+      frame_timer_(dependencies_.core_context),
       timeout_timer_(dependencies_.core_context) {}
 
 void Executor::submit_requests(std::vector<Request*>& requests) {
@@ -55,7 +54,16 @@ void Executor::notify_tail_space() {
 void Executor::schedule_run() {
   if (is_run_scheduled_.exchange(true)) return;
   asio::post(dependencies_.core_context, [weak_self = weak_from_this()] {
-    if (const auto self = weak_self.lock()) self->run();
+    if (const auto self = weak_self.lock()) self->run_when_due();
+  });
+}
+
+// is_run_scheduled_ stays set during the wait, so further requests do not wake the core thread.
+void Executor::run_when_due() {
+  if (std::chrono::steady_clock::now() >= next_frame_time_) return run();
+  frame_timer_.expires_at(next_frame_time_);
+  frame_timer_.async_wait([weak_self = weak_from_this()](const asio::error_code& error) {
+    if (const auto self = weak_self.lock(); self && !error) self->run();
   });
 }
 
@@ -150,16 +158,25 @@ void Executor::execute_batch() {
   if (payload_expiry_) execute_payload_expiry();
   for (std::size_t count = 0; count < kMaxBatchRequestCount && !queue_.empty(); ++count) {
     if (frame_builder_.is_open() && frame_builder_.get_byte_count() >= budget) break;
-    if (queue_.size() > kRequestPrefetchDistance) prefetch_memory(*queue_[kRequestPrefetchDistance]);
-    if (queue_.size() > kKeyPrefetchDistance) {
-      const Request& next = *queue_[kKeyPrefetchDistance];
-      transaction_.hint_keys(*next.keys, next.first_key_index, next.key_count);
-    }
+    if (count % kHintRequestCount == 0) hint_next_requests();
     if (!execute_request(*queue_.front())) break;
     queue_.pop_front();
   }
   if (frame_builder_.is_open()) seal_frame();
   if (!queue_.empty()) schedule_run();
+}
+
+// Another core wrote the queued requests. Loading them and their index entries in bursts overlaps the cache
+// misses: this group's keys, and the next group's requests.
+void Executor::hint_next_requests() const {
+  for (std::size_t index = 0; index < std::min(queue_.size(), 2 * kHintRequestCount); ++index) {
+    const Request& request = *queue_[index];
+    if (index < kHintRequestCount) {
+      transaction_.hint_keys(*request.keys, request.first_key_index, request.key_count);
+    } else {
+      prefetch_memory(request);
+    }
+  }
 }
 
 void Executor::execute_payload_expiry() {
@@ -268,6 +285,7 @@ void Executor::seal_frame() {
   const bool has_records = frame_builder_.get_record_count() > 0;
   log::Frame frame = frame_builder_.seal(frame_header_);
   if (!has_records) return;  // Its only transaction exceeded a limit.
+  if (queue_.empty()) next_frame_time_ = now_ + dependencies_.config.clients.frame_interval;
   dependencies_.database.finish_frame(frame);
   dependencies_.port.append_frame(std::move(frame));
 }
@@ -275,7 +293,7 @@ void Executor::seal_frame() {
 void Executor::hold_reply(Request& request, ReleaseCondition condition, std::size_t reply_bytes) {
   request.held_reply_bytes = reply_bytes;
   held_reply_bytes_ += reply_bytes;
-  reply_gate_.hold_reply(&request, condition, now_ + dependencies_.commit_timeout);
+  reply_gate_.hold_reply(&request, condition, now_ + dependencies_.config.timeouts.commit_timeout);
 }
 
 void Executor::release_replies() {
@@ -321,7 +339,7 @@ void Executor::start_timeout_timer() {
     self->reply_gate_.expire_replies(std::chrono::steady_clock::now(), [&](Request* request) {
       self->refuse_request(*request, Outcome::kUnknown,
                            fmt::format("UNKNOWN the write was not confirmed within commit_timeout ({})",
-                                       format_duration(self->dependencies_.commit_timeout)));
+                                       format_duration(self->dependencies_.config.timeouts.commit_timeout)));
     });
     self->run();
   });

@@ -9,6 +9,7 @@
 #include <memory>
 #include <vector>
 
+#include "config/config.h"
 #include "node/client/mailbox.h"
 #include "node/client/primary_port.h"
 #include "node/client/published_state.h"
@@ -31,8 +32,7 @@ class Executor : public std::enable_shared_from_this<Executor> {
     store::Database& database;
     PrimaryPort& port;
     PublishedState& published_state;
-    Duration commit_timeout;
-    std::size_t io_thread_count = 0;
+    const config::Config& config;
     // Takes the requests out of the vector and gives them to the I/O thread with that index.
     std::function<void(std::size_t thread_index, std::vector<Request*>&)> return_requests;
     std::function<void()> on_barrier_completed;
@@ -68,10 +68,12 @@ class Executor : public std::enable_shared_from_this<Executor> {
   using PrefetchHandler =
       std::function<void(Executor&, std::shared_ptr<const store::ReadSet>, const Result<store::LoadStatus>&)>;
 
+  void run_when_due();
   void run();
   void start_requested_barrier();
   std::uint64_t get_batch_budget();
   void execute_batch();
+  void hint_next_requests() const;
   void execute_payload_expiry();
   // Returns false if `request`, the head of the queue, must wait for a worker to repeat its prefetch.
   bool execute_request(Request& request);
@@ -114,6 +116,8 @@ class Executor : public std::enable_shared_from_this<Executor> {
   std::uint64_t completed_sequence_ = 0;
   std::uint64_t started_ticket_ = 0;  // The newest in this epoch, or one that completed in an earlier epoch.
   std::vector<std::vector<Request*>> returned_requests_;  // By I/O thread.
+  TimePoint next_frame_time_;                             // See config::ClientConfig::frame_interval.
+  asio::steady_timer frame_timer_;
   asio::steady_timer timeout_timer_;
   bool is_timer_running_ = false;
 };

@@ -1,13 +1,14 @@
 #include "fake_node.h"
 
+#include <spdlog/spdlog.h>
+
 #include <asio/packaged_task.hpp>
 #include <asio/post.hpp>
 #include <future>
 
 namespace sitelog::node {
 
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 
 void wait_until(const std::function<bool()>& condition) {
   const TimePoint deadline = std::chrono::steady_clock::now() + 60s;
@@ -29,6 +30,8 @@ FakeNode::FakeNode(config::Config config, store::DatabaseOptions options)
       service_(std::make_unique<ClientService>(config_, node_config_, core_context_, database_, *log_,
                                                static_cast<PrimaryPort&>(*this))),
       core_thread_([this] { core_context_.run(); }) {
+  // As in main(). ThreadSanitizer cannot see the guard of this lazy initialization inside the shared library.
+  spdlog::default_logger();
   start_epoch(Lsn{}, /*is_primary=*/true);
   commit_log();
 }

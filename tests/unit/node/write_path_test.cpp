@@ -4,7 +4,7 @@
 namespace sitelog::node {
 namespace {
 
-using std::chrono_literals::operator""ms;
+using namespace std::chrono_literals;
 using testing::_;
 using testing::Each;
 using testing::ElementsAre;
@@ -194,6 +194,18 @@ TEST(WriteTimeoutTest, UnconfirmedWriteGetsUnknownAndMayStillCommit) {
   EXPECT_EQ(client.call("GET key"), "nil");
   node.commit_log();
   EXPECT_EQ(client.call("GET key"), "1");
+}
+
+TEST(WriteFrameTest, FrameIntervalSeparatesFramesAndLosesNoWrite) {
+  constexpr int kWriteCount = 10;
+  config::Config config = FakeNode::make_config();
+  config.clients.frame_interval = 10ms;
+  FakeNode node(config);
+  TestClient client = node.connect();
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  for (int count = 1; count <= kWriteCount; ++count)
+    EXPECT_EQ(client.call("INCR counter"), std::to_string(count));
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, (kWriteCount - 1) * config.clients.frame_interval);
 }
 
 TEST(WriteTailTest, FullTailStopsExecutionUntilItIsApplied) {

@@ -7,13 +7,13 @@
 namespace sitelog::store {
 namespace {
 
-using std::chrono_literals::operator""ms;
+using std::chrono::milliseconds;
 
 // The apply thread polls, so that the commit path never pays for waking it.
-constexpr Duration kApplyPollInterval = 20ms;
+constexpr Duration kApplyPollInterval = milliseconds(20);
 // A batch that does not fill up is applied after this long.
-constexpr Duration kMaxApplyDelay = 1000ms;
-constexpr Duration kRetryInterval = 1000ms;
+constexpr Duration kMaxApplyDelay = milliseconds(1000);
+constexpr Duration kRetryInterval = milliseconds(1000);
 
 }  // namespace
 

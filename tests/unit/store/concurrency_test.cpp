@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "store/database_driver.h"
+#include "support/memory_storage.h"
 #include "support/temporary_directory.h"
 #include "test_replica.h"
 
@@ -28,8 +29,10 @@ ReadSet make_account_keys(std::initializer_list<std::uint64_t> numbers) {
 
 class ConcurrentReplica {
  public:
-  ConcurrentReplica()
-      : reader_([this](const std::stop_token& stop_token) { check_until_stopped(stop_token); }) {}
+  explicit ConcurrentReplica(bool use_rocksdb)
+      : storage_(use_rocksdb ? open_small_rocksdb(directory_.get_path() / "store")
+                             : std::make_unique<test_support::MemoryStorage>()),
+        reader_([this](const std::stop_token& stop_token) { check_until_stopped(stop_token); }) {}
 
   TestReplica& get_replica() { return replica_; }
   DatabaseDriver& get_driver() { return driver_; }
@@ -67,7 +70,7 @@ class ConcurrentReplica {
   }
 
   test_support::TemporaryDirectory directory_;
-  std::unique_ptr<Storage> storage_ = open_small_rocksdb(directory_.get_path() / "store");
+  std::unique_ptr<Storage> storage_;
   TestReplica replica_{*storage_, {.tail_bytes = 128 * kKiB}};
   DatabaseDriver driver_{*replica_.database,
                          {[] {}, [] {}, [](const Error& error) { ADD_FAILURE() << error.message; }}};
@@ -107,9 +110,14 @@ void append_and_truncate_frame(ConcurrentReplica& primary, ConcurrentReplica& st
   replica.start_executing();
 }
 
-TEST(ConcurrencyTest, EveryReadOnAPrimaryAndAStandbyConservesMoney) {
-  ConcurrentReplica primary;
-  ConcurrentReplica standby;
+// ThreadSanitizer cannot see the atomics inside the RocksDB library, so only the other variant suits it.
+class ConcurrencyTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Storages, ConcurrencyTest, testing::Bool(),
+                         [](const auto& test) { return test.param ? "RocksDb" : "Memory"; });
+
+TEST_P(ConcurrencyTest, EveryReadOnAPrimaryAndAStandbyConservesMoney) {
+  ConcurrentReplica primary(GetParam());
+  ConcurrentReplica standby(GetParam());
   TestReplica& replica = primary.get_replica();
   replica.start_executing();
   std::mt19937_64 random(1);
@@ -133,9 +141,9 @@ TEST(ConcurrencyTest, EveryReadOnAPrimaryAndAStandbyConservesMoney) {
   EXPECT_EQ(standby.get_replica().compute_visible_digest(), replica.compute_visible_digest());
 }
 
-TEST(ConcurrencyTest, PausedReplayResumes) {
-  ConcurrentReplica primary;
-  ConcurrentReplica standby;
+TEST_P(ConcurrencyTest, PausedReplayResumes) {
+  ConcurrentReplica primary(GetParam());
+  ConcurrentReplica standby(GetParam());
   primary.get_replica().start_executing();
   standby.get_driver().set_replay_paused(true);
   primary.get_replica().put("key", "0");

@@ -59,18 +59,22 @@ std::string find_primary_failure(const RecoveryContext& context) {
                      to_milliseconds(timeouts.failure_timeout));
 }
 
-// The site-loss rule is withdrawn once the voters that the primary already counts meet the normal rule.
+// The site-loss rule is withdrawn once the primary and its healthy voters can meet the normal rule. That
+// moves the primary only if the normal rule cannot be met from where it is.
 std::optional<Operation> find_rule_restoration(const RecoveryContext& context) {
-  const Membership& membership = context.membership;
-  if (!membership.get_configuration().is_site_loss_rule_active()) return std::nullopt;
-  const rule::NodeSet healthy_voters = membership.find_nodes(context.find_primary_status()->healthy_voters());
-  if (!membership.get_normal_rule().is_satisfied(membership.find_index(context.record.primary()).value(),
-                                                 healthy_voters)) {
-    return std::nullopt;
-  }
+  if (!context.record.configuration().is_site_loss_rule_active()) return std::nullopt;
   Operation operation = make_operation("the normal rule can be met again");
   const auto plan = probe_recovery(context, operation);
   if (!plan || plan->membership.get_configuration().is_site_loss_rule_active()) return std::nullopt;
+
+  const Membership& membership = context.membership;
+  const rule::Rule& rule = membership.get_normal_rule();
+  const std::size_t primary_index = membership.find_index(context.record.primary()).value();
+  const rule::NodeSet current_nodes = membership.find_nodes(context.find_primary_status()->healthy_voters()) |
+                                      rule::make_node_set(primary_index);
+  const bool is_needless_move =
+      plan->primary_index != primary_index && rule.is_satisfied(primary_index, membership.get_all_nodes());
+  if (is_needless_move || !rule.is_satisfied(plan->primary_index, current_nodes)) return std::nullopt;
   return operation;
 }
 
@@ -107,8 +111,7 @@ std::optional<Operation> FailureDetector::find_bootstrap(const RecoveryContext& 
   Operation operation = make_operation("cluster initialized");
   const auto plan = probe_recovery(context, operation);
   if (!plan || !plan->can_meet_rule) return std::nullopt;
-  const bool is_complete =
-      plan->ready_nodes == context.membership.select_nodes([](std::size_t) { return true; });
+  const bool is_complete = plan->ready_nodes == context.membership.get_all_nodes();
   if (!is_complete && !unwritable_timer_.has_held_for(context.config.timeouts.failure_timeout))
     return std::nullopt;
   return operation;

@@ -40,6 +40,7 @@ class Membership {
     }
     return nodes;
   }
+  rule::NodeSet get_all_nodes() const { return rule::make_full_node_set(size()); }
   rule::NodeSet get_site_nodes(std::string_view site) const;
   rule::NodeSet find_nodes(const NameList& names) const;  // Ignores names that are not members.
   NameList get_names(rule::NodeSet nodes) const;

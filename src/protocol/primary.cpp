@@ -24,7 +24,7 @@ Primary::Primary(const config::Config& config, const Membership& membership, con
       epoch_(Epoch{record.epoch()}),
       start_lsn_(record.history().rbegin()->start_lsn()),
       index_(membership.find_index(record.primary()).value()),
-      all_standbys_(membership.select_nodes([&](std::size_t index) { return index != index_; })),
+      all_standbys_(membership.get_all_nodes() & ~rule::make_node_set(index_)),
       voters_(membership, index_, record),
       standbys_(config, membership, index_, voters_.get_counted(), start_lsn_, now),
       flow_control_(config.replication, membership, index_),

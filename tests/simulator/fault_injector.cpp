@@ -44,6 +44,14 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
       inject_fault(world_.random.draw_percent(40) ? Targets{&process} : choose_targets());
     });
   };
+  world.on_fence_report = [this](Process& node) {
+    if (!world_.scenario.wipes_reporters || world_.log_oracle.get_record().epoch() == 0 ||
+        !world_.random.draw_percent(20))
+      return;
+    world_.scheduler.schedule(0ms, [this, &node] {
+      if (world_.are_faults_enabled) wipe_disks({&node});
+    });
+  };
   world.scheduler.schedule(world.random.draw_duration(0ms, 2s), [this] { schedule_next_fault(); });
 }
 

@@ -105,7 +105,9 @@ void LogOracle::observe_message(const std::string& node, const protocol::PeerMes
 void LogOracle::observe_node(const std::string& node, const NodeFacts& facts,
                              const protocol::History& history) {
   if (const auto epoch = epochs_.find(facts.epoch); epoch != epochs_.end()) {
-    if (const auto index = epoch->second.membership.find_index(node)) {
+    // What the primary's node fetches after a restart was never flushed by the epoch's primary.
+    const auto index = epoch->second.membership.find_index(node);
+    if (index && (facts.is_primary || index != epoch->second.primary_index)) {
       raise_lsns(epoch->second.held_lsns[*index], facts.lsns);
     }
   }

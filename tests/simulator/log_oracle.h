@@ -19,6 +19,7 @@ class LogOracle {
   struct NodeFacts {
     Epoch epoch{};  // Of the history that its log conforms to.
     rule::AckedLsns lsns;
+    bool is_primary = false;
     bool is_trusted = false;  // Registered and not suspect.
   };
 

@@ -113,6 +113,7 @@ Scenario make_scenario(Random& random) {
   const std::array hazards{kNone,     kNone,     kNone,     kDiskLoss,        kDiskLoss,
                            kDiskLoss, kDiskLoss, kDiskLoss, kForcedPromotion, kStoreLoss};
   scenario.hazard = random.pick(hazards);
+  scenario.wipes_reporters = scenario.hazard == kDiskLoss && random.draw_percent(25);
   return scenario;
 }
 

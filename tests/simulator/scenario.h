@@ -22,6 +22,7 @@ struct Scenario {
   unsigned message_fault_percent = 0;  // Lost, duplicated or late control messages and etcd calls.
   unsigned trigger_percent = 0;        // Chance of a fault right after a step of recovery.
   bool has_competing_monitors = false;
+  bool wipes_reporters = false;  // Nodes can lose their disk just after they answer a fence.
 
   // Losing data, forcing a promotion and losing etcd each void an assumption that another relies on.
   enum class Hazard : std::uint8_t { kNone, kDiskLoss, kForcedPromotion, kStoreLoss } hazard = Hazard::kNone;

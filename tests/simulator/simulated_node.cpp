@@ -117,6 +117,7 @@ void SimulatedNode::report_to_oracle() {
         get_name(),
         {.epoch = state.history.get_last_epoch(),
          .lsns = {storage_->get_end_lsn(), storage_->get_flushed_lsn(), storage_->get_replayed_lsn()},
+         .is_primary = state.is_primary,
          .is_trusted = state.is_readable},
         state.history);
   }
@@ -155,6 +156,11 @@ void SimulatedNode::send_message(const std::string& peer, const protocol::PeerMe
   world_.log_oracle.observe_message(get_name(), message);
   world_.network.send_message(*this, peer, message);
   const protocol::NodeStatus& status = message.node_status();
+  const Epoch fence_epoch{status.fence_report().fence_epoch()};
+  if (fence_epoch > progress_.reported_fence_epoch) {
+    progress_.reported_fence_epoch = fence_epoch;
+    world_.on_fence_report(*this);
+  }
   const bool is_protocol_step = status.has_fence_report() || status.primary().has_voter_request();
   if (is_protocol_step && world_.random.draw_percent(3)) world_.on_protocol_step(*this);
 }

@@ -83,6 +83,7 @@ class SimulatedNode final : public Process, private protocol::ReplicaHost {
     bool is_replaying = false;
     bool is_rebuilding = false;
     Position reported_end;
+    Epoch reported_fence_epoch{};
     std::optional<Position> confirmed_position;
   } progress_;
 };

@@ -49,6 +49,7 @@ struct World {
   bool are_faults_enabled = true;
   // Called at the steps of a recovery or voter change, so that faults can aim at them.
   std::function<void(Process& process)> on_protocol_step = [](Process&) {};
+  std::function<void(Process& node)> on_fence_report = [](Process&) {};
 };
 
 }  // namespace sitelog::simulator

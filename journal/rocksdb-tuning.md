@@ -62,6 +62,12 @@ Blob files cost about 17 µs per transfer against under 1 µs in the log (a run 
 payload twice. They cannot use ingestion, because `SstFileWriter` writes no blob files. What they buy is that a
 checkpoint alone holds the payloads.
 
+## Pacing
+
+Every RocksDB file is written back in pieces of 256 KiB, each waiting for the one before (`strict_bytes_per_sync`).
+The size comes from the log's write benchmark, where the p99 of a log flush was 20 ms beside background bursts of
+64 MiB, 6 ms beside paced writes of 1 MiB and 4 ms beside 256 KiB. It was not repeated with RocksDB as the writer.
+
 ## Faults that the tests found
 
 - **A full disk aborted the process.** RocksDB 7.8's file logger fails an assertion on the first message after a

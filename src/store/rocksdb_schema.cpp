@@ -100,7 +100,8 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& options) {
   database.db_write_buffer_size = get_write_buffer_bytes(options);
   database.max_background_jobs = 4;
   // Small synchronous write-backs keep the device queue short for the log's flushes.
-  database.bytes_per_sync = 1 * kMiB;
+  database.bytes_per_sync = 256 * kKiB;
+  database.writable_file_max_buffer_size = database.bytes_per_sync;
   database.strict_bytes_per_sync = true;
   // Opening must not touch every file.
   database.max_open_files = 2048;

@@ -75,7 +75,7 @@ class LoadGenerator {
 
   double get_generator_cpu_seconds() const { return generator_cpu_seconds_; }
 
-  // Reads the log as a catch-up does, and returns the rate in MB/s.
+  // Reads the log as a catch-up does, and returns the rate in MB/s, or 0 if the cache holds all of it.
   double measure_read_rate() const {
     const TimePoint start_time = Clock::now();
     const Lsn end_lsn{log_->get_end_lsn() - Lsn{options_.log_options.cache_bytes}};
@@ -159,7 +159,8 @@ void run_benchmark(const BenchmarkOptions& options) {
     fmt::print(" p50/p99/p99.9 {:.2f} {:.2f} {:.2f} ms,", get_percentile(0.5), get_percentile(0.99),
                get_percentile(0.999));
   }
-  fmt::print(" read {:.0f} MB/s\n", generators.front().measure_read_rate());
+  const double read_rate = generators.front().measure_read_rate();
+  fmt::print(" {}\n", read_rate > 0 ? fmt::format("read {:.0f} MB/s", read_rate) : "no disk read");
 }
 
 }  // namespace

@@ -122,6 +122,7 @@ struct DiskState {
 
   std::uint64_t operation_count = 0;
   std::uint64_t read_byte_count = 0;
+  std::uint64_t written_byte_count = 0;
   std::optional<std::uint64_t> crash_operation_index;
   bool crash_loses_power = false;
   bool fails_next_sync = false;
@@ -196,6 +197,7 @@ class SimulatedFileSystem::SimulatedFile final : public log::File {
     if (is_cut)
       bytes = bytes.substr(0, size > offset ? (size - offset) / log::kBlockBytes * log::kBlockBytes : 0);
     if (!bytes.empty()) inode_->add_change({Change::Kind::kWrite, offset, std::string(bytes)});
+    disk_->written_byte_count += bytes.size();
     if (is_cut) return make_full_error();
     return {};
   }
@@ -312,6 +314,11 @@ std::uint64_t SimulatedFileSystem::get_operation_count() const {
 std::uint64_t SimulatedFileSystem::get_read_byte_count() const {
   const std::lock_guard lock(disk_->mutex);
   return disk_->read_byte_count;
+}
+
+std::uint64_t SimulatedFileSystem::get_written_byte_count() const {
+  const std::lock_guard lock(disk_->mutex);
+  return disk_->written_byte_count;
 }
 
 // Each open file holds one reference to the disk.

@@ -42,6 +42,7 @@ class SimulatedFileSystem final : public log::FileSystem {
 
   std::uint64_t get_operation_count() const;  // Modifying operations so far.
   std::uint64_t get_read_byte_count() const;
+  std::uint64_t get_written_byte_count() const;
   std::size_t get_open_file_count() const;
 
   Result<std::shared_ptr<log::File>> open_file(const std::filesystem::path& path, log::OpenMode mode,

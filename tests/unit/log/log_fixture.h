@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <random>
 
@@ -56,7 +57,11 @@ std::string get_error_message(const Result<Value>& result) {
 // A log on a simulated disk, and the bytes that were appended to it from LSN 0.
 class LogFixture : public ::testing::Test {
  protected:
-  LogFixture() { reopen_log(); }
+  LogFixture() {
+    // ThreadSanitizer cannot see spdlog's own synchronization if two threads race to initialize it.
+    spdlog::default_logger();
+    reopen_log();
+  }
 
   const OpenReport& reopen_log(Lsn scan_from_lsn = {}) {
     log_.reset();

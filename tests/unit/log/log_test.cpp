@@ -47,6 +47,22 @@ TEST_F(LogTest, SegmentChangeWithPreparedSegmentAddsOnlyRename) {
   EXPECT_EQ(file_system_.get_operation_count() - operation_count, 3);  // Rename, write and sync.
 }
 
+TEST_F(LogTest, PrewritesZerosOnlyWhileWritesAreSmall) {
+  options_ = {.segment_bytes = 16 * kMiB};
+  reopen_log();
+  const auto measure_write_amplification = [&](std::size_t frame_bytes) {
+    write_frames(20, frame_bytes);  // Lets the moving average settle.
+    const std::uint64_t byte_count = file_system_.get_written_byte_count();
+    write_frames(64, frame_bytes);
+    return static_cast<double>(file_system_.get_written_byte_count() - byte_count) /
+           (64.0 * static_cast<double>(frame_bytes));
+  };
+  EXPECT_LT(measure_write_amplification(64 * kKiB), 1.1);
+  EXPECT_NEAR(measure_write_amplification(16 * kKiB), 2.2, 0.3);
+  EXPECT_EQ(reopen_log().condition, LogCondition::kClean);
+  expect_log_range(0, appended_bytes_.size());
+}
+
 TEST_F(LogTest, FindsFrameAroundAnyLsn) {
   options_.segment_bytes = kMiB;
   reopen_log();

@@ -108,7 +108,7 @@ class LoadGenerator {
 
   TimePoint get_scheduled_time(std::uint64_t index) const {
     if (options_.megabytes_per_second == 0) return start_time_;
-    const auto byte_count = static_cast<double>(index / kFramesPerTick * kFramesPerTick * kFrameBytes);
+    const auto byte_count = static_cast<double>((index - index % kFramesPerTick) * kFrameBytes);
     return start_time_ +
            std::chrono::nanoseconds(std::llround(byte_count * 1000 / options_.megabytes_per_second));
   }

@@ -7,7 +7,8 @@ from .support.cluster import run_sitelog
 
 def test_dump_lists_positions_and_reports_damage(make_cluster):
     cluster = make_cluster()
-    position = cluster.connect_primary().execute("ACCOUNT.CREATE", "dumped-account")
+    with cluster.connect_primary() as client:
+        position = client.run_command("ACCOUNT.CREATE", "dumped-account").decode()
     cluster.stop_cluster()
     directory = cluster.directory / "main1"
 

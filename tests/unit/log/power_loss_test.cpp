@@ -37,6 +37,7 @@ class Schedule {
   // A flipped bit in a frame that a later write followed must be reported.
   void check_flipped_bit_is_damage() {
     open_and_check();
+    if (::testing::Test::HasFailure()) return;
     const Lsn lsn = std::max(log_->get_start_lsn(), scan_from_lsn_);
     append_frame();
     get_or_throw(log_->flush());

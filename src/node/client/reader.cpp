@@ -1,5 +1,7 @@
 #include "node/client/reader.h"
 
+#include <spdlog/spdlog.h>
+
 #include "ledger/execute.h"
 #include "node/client/error_lines.h"
 #include "node/client/limits.h"
@@ -17,11 +19,14 @@ ReadStatus fail_read(Request& request, std::string_view error_line) {
   return ReadStatus::kDone;
 }
 
+bool can_redirect(const protocol::ServingState& state) {
+  return !state.is_primary && !state.primary_client_address.empty();
+}
+
 // `reason` is sent if there is no other node to name.
 ReadStatus redirect_read(Request& request, const protocol::ServingState& state, std::string_view reason) {
-  const bool has_target = !state.is_primary && !state.primary_client_address.empty();
-  request.refuse(Outcome::kRedirected, has_target ? "REDIRECT " + state.primary_client_address
-                                                  : fmt::format("TRYAGAIN {}", reason));
+  request.refuse(Outcome::kRedirected, can_redirect(state) ? "REDIRECT " + state.primary_client_address
+                                                           : fmt::format("TRYAGAIN {}", reason));
   return ReadStatus::kDone;
 }
 
@@ -242,6 +247,18 @@ void Reader::write_scan_page(Request& request) const {
   request.position = page->position;
 }
 
+// Another node may have an intact copy of the log that this one cannot read.
+ReadStatus Reader::fail_log_read(Request& request, const StateSnapshot& state,
+                                 std::string_view error_line) const {
+  if (!error_line.starts_with("ERR ")) return fail_read(request, error_line);
+  const Position position = request.read->log_read->position;
+  if (last_unreadable_lsn_.exchange(position.lsn) != position.lsn) {
+    spdlog::error("LOG.READ {} failed: {}", format_position(position), error_line);
+  }
+  return can_redirect(*state.serving) ? redirect_read(request, *state.serving, {})
+                                      : fail_read(request, error_line);
+}
+
 ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const {
   const ReadState::LogRead& log_read = *request.read->log_read;
   if (const auto status = await_position(request, state, log_read.position)) return *status;
@@ -250,7 +267,7 @@ ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store:
   if (visible_lsn > log_read.position.lsn) {
     if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
     auto result = read_log_page(log_, log_read.position, visible_lsn, log_read.record_count, request.version);
-    if (!result) return fail_read(request, result.error().message);
+    if (!result) return fail_log_read(request, state, result.error().message);
     page = std::move(*result);
   }
   if (page.record_count == 0 && log_read.block_timeout) {

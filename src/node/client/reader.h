@@ -46,11 +46,13 @@ class Reader {
   ReadStatus read_scan(Request& request, const StateSnapshot& state, store::IoMode mode) const;
   void write_scan_page(Request& request) const;
   ReadStatus read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const;
+  ReadStatus fail_log_read(Request& request, const StateSnapshot& state, std::string_view error_line) const;
 
   const store::Database& database_;
   const log::Log& log_;
   const PublishedState& published_state_;
   ScanCursors& scan_cursors_;
+  mutable std::atomic<Lsn> last_unreadable_lsn_ = Lsn::max();  // A client's retries are logged once.
 };
 
 }  // namespace sitelog::node

@@ -25,7 +25,8 @@ config::Config FakeNode::make_config() {
 FakeNode::FakeNode(config::Config config, store::DatabaseOptions options)
     : config_(std::move(config)),
       node_config_{{.name = "main1", .site = "main", .client_address = address_.get_text()}},
-      log_(get_or_throw(log::Log::open(file_system_, "/log", {.segment_bytes = 1 * kMiB}, Lsn{}))),
+      log_(get_or_throw(
+          log::Log::open(file_system_, "/log", {.segment_bytes = 1 * kMiB, .cache_bytes = 0}, Lsn{}))),
       database_(options, storage_, *log_),
       service_(std::make_unique<ClientService>(config_, node_config_, core_context_, database_, *log_,
                                                static_cast<PrimaryPort&>(*this))),

@@ -55,6 +55,7 @@ class FakeNode final : private PrimaryPort {
   std::uint64_t get_barrier_count() const { return barrier_count_; }
 
   ClientMetrics get_metrics() const { return service_->get_metrics(); }
+  test_support::SimulatedFileSystem& get_file_system() { return file_system_; }
   log::Log& get_log() { return *log_; }
   test_support::MemoryStorage& get_storage() { return storage_; }
 

@@ -214,6 +214,16 @@ TEST_F(ReadPathTest, LogReadBlocksUntilCommitOrDisconnect) {
   EXPECT_EQ(client_.receive_reply(), fmt::format("[{}]", format_set_record(position, "a")));
 }
 
+TEST_F(ReadPathTest, LogReadOfDamagedLogFailsOrRedirects) {
+  client_.call("SET key " + std::string(64 * kKiB, 'v'));
+  write_key("a");
+  node_.apply_log();
+  node_.get_file_system().flip_bit(node_.get_log().list_segments().front().path, 32 * kKiB);
+  EXPECT_THAT(client_.call("LOG.READ 0-0"), StartsWith("-ERR cannot read the log"));
+  node_.become_standby();
+  EXPECT_EQ(node_.connect().call("LOG.READ 0-0"), kRedirect);
+}
+
 TEST_F(ReadPathTest, LogReadBoundsItsReplyAndReportsTrimmedLog) {
   for (int index = 0; index < 8; ++index) {
     client_.send_command({"SET", "large", std::string(kMiB, 'v')});

@@ -124,6 +124,9 @@ class HistoryWriter:
     def append_record(self, record: Record) -> None:
         self._file.write(json.dumps({"type": type(record).__name__, **vars(record)}) + "\n")
 
+    def discard_records(self) -> None:
+        self._file.truncate(0)
+
 
 def load_history(history_directory: Path) -> History:
     records: dict[type, list[Any]] = {record_type: [] for record_type in RECORD_TYPES.values()}

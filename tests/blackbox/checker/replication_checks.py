@@ -7,7 +7,7 @@ from itertools import accumulate, pairwise
 from ..history import History, Interval, Operation
 from ..replies import is_result, parse_position
 from .reference_log import ReferenceLog
-from .replay import Replay, may_have_written
+from .replay import Replay, get_request_token, may_have_written
 from .violation import Violation, describe_operation
 
 MAXIMUM_GAP_SECONDS = 30
@@ -56,18 +56,21 @@ def check_deposed_primaries(history: History, log: ReferenceLog, replay: Replay)
                                                f"whose primary is {primaries[epoch]}")
 
 
-def check_rule_unmet(history: History, replay: Replay) -> Iterator[Violation]:
-    for interval in history.intervals:
-        if interval.expectation != "rule_unmet":
-            continue
-        for origin in replay.origins.values():
-            if not interval.start_time < origin.invoke_time < interval.end_time:
-                continue
-            is_transfer = origin.commands[-1][0].startswith("TRANSFER")
-            for attempt in replay.get_attempts(origin) if is_transfer else [origin]:
-                is_confirmed = is_result(attempt.reply) and may_have_written(attempt)
-                if is_confirmed and attempt.return_time < interval.end_time:
-                    yield Violation("rule_unmet", f"{describe_operation(attempt)} succeeded in {interval}")
+def check_rule_unmet(history: History) -> Iterator[Violation]:
+    """Does not use the log, because a write that was confirmed too early may have vanished from it."""
+    intervals = [interval for interval in history.intervals if interval.expectation == "rule_unmet"]
+    writes = [operation for operation in history.operations
+              if get_request_token(operation) is not None and may_have_written(operation)]
+    first_invoke_times: dict[str, float] = {}
+    for write in sorted(writes, key=lambda operation: operation.invoke_time):
+        for name, subject, *_ in write.commands:
+            if name in ("TRANSFER", "TRANSFER.BATCH", "TRANSFER.RESOLVE"):
+                first_invoke_times.setdefault(subject, write.invoke_time)
+        # A retry may return an outcome that was confirmed before the interval.
+        invoke_time = first_invoke_times.get(write.commands[-1][1], write.invoke_time)
+        for interval in intervals if is_result(write.reply) and write.reply != 0 else []:
+            if interval.start_time < invoke_time and write.return_time < interval.end_time:
+                yield Violation("rule_unmet", f"{describe_operation(write)} succeeded in {interval}")
 
 
 def measure_gaps(history: History, replay: Replay) -> list[tuple[Interval, float]]:

@@ -53,9 +53,6 @@ class SerializabilityCheck:
         log = self._log
         highest_index = bisect_left(self._earliest_times, operation.return_time) - 1
         read_positions = get_read_positions(operation)
-        for position in filter(None, [operation.session_position, *read_positions]):
-            if not log.contains_position(position):
-                return Violation("committed_reads", f"position {position} is not in the final history")
         entry_index = self._replay.get_entry_index(operation)
         if entry_index is not None:
             result = self._check_write(operation, reply, entry_index, highest_index)
@@ -65,6 +62,9 @@ class SerializabilityCheck:
             result = self._check_linearizable_read(operation, reply, highest_index)
         if isinstance(result, Violation):
             return result
+        for position in filter(None, [operation.session_position, *read_positions]):
+            if not log.contains_position(position):
+                return Violation("committed_reads", f"position {position} is not in the final history")
         for position in read_positions:
             index = log.find_index(position)
             if index > highest_index or log.find_state(operation, reply, index, index) is None:

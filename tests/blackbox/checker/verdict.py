@@ -50,7 +50,7 @@ def check_history(history: History) -> Verdict:
         iter(replay.violations), SerializabilityCheck(log, replay).check_operations(comparable),
         check_conservation(history, log), check_single_outcome(history), check_error_codes(history),
         check_prefix_logs(history, log), check_deposed_primaries(history, log, replay),
-        check_rule_unmet(history, replay), check_availability(history, replay), check_probes(history),
+        check_rule_unmet(history), check_availability(history, replay), check_probes(history),
         check_coverage(history, log, counts)]
     violations = [violation for group in groups for violation in islice(group, MAXIMUM_VIOLATIONS_PER_GROUP)]
     gaps = sorted(measure_gaps(history, replay), key=lambda item: item[1])

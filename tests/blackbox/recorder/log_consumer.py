@@ -51,19 +51,25 @@ class LogConsumer:
         self._writer = writer
         self._range = log_range
 
-    async def record_reference_log(self, prefix: str) -> None:
-        """Moves to the next node whenever a reply is not full, which includes every failure."""
+    async def record_reference_log(self, prefix: str, entry_writer: HistoryWriter) -> None:
+        """Moves to the next node whenever a reply is not full, which includes every failure.
+
+        If its position becomes void, it starts again, so that the checker can name the lost writes.
+        """
         nodes = itertools.cycle(self._client.endpoints.node_addresses)
         node, position = next(nodes), self._range.start
         progress = Progress(self._range.end)
         while not progress.has_finished(position):
-            transactions = await self._read_log(node, position, timeout_seconds=2) or []
+            transactions, error_code = await self._read_log(node, position, timeout_seconds=2)
+            if error_code == "BADPOSITION":
+                entry_writer.discard_records()
+                position = self._range.start
             for transaction in transactions:
                 fields = parse_map(transaction)
                 changes = [change for change in fields["changes"]
                            if decode_change(change)[0][1].startswith(prefix)]
                 position = fields["position"]
-                self._writer.append_record(LogEntry(position, compute_digest(transaction), changes))
+                entry_writer.append_record(LogEntry(position, compute_digest(transaction), changes))
             self._range.reference.set_position(position)
             node = node if len(transactions) == READ_COUNT else next(nodes)
 
@@ -73,15 +79,16 @@ class LogConsumer:
             position = self._range.start
             progress = Progress(self._range.end)
             while not progress.has_finished(position):
-                transactions = await self._read_log(node, position, timeout_seconds=10)
-                if transactions is None:
+                transactions, error_code = await self._read_log(node, position, timeout_seconds=10)
+                if error_code == "TRIMMED":
                     reference_position = self._range.reference.get_position() or position
                     position = max(position, reference_position, key=parse_position)
                 elif transactions:
                     position = parse_map(transactions[-1])["position"]
 
-    async def _read_log(self, node: str, position: str, timeout_seconds: float) -> list[Reply] | None:
-        """Returns None for TRIMMED, and no transactions for any other failure."""
+    async def _read_log(self, node: str, position: str,
+                        timeout_seconds: float) -> tuple[list[Reply], str | None]:
+        """Returns the transactions, of which a failure gives none, and the error code."""
         try:
             async with self._client.borrow_session(node, timeout_seconds) as session:
                 reply = await session.connection.execute_command(
@@ -96,7 +103,7 @@ class LogConsumer:
             self._writer.append_record(LogRead(node, position, entries, time.monotonic(), error))
         if len(transactions) < READ_COUNT:
             await asyncio.sleep(0.1 if error_code else 0.02)
-        return None if error_code == "TRIMMED" else transactions
+        return transactions, error_code
 
 
 class Progress:

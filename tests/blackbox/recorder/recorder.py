@@ -137,8 +137,11 @@ class Recorder:
         name = f"log-{node or 'reference'}"
         consumer = LogConsumer(self._create_client(name), HistoryWriter(self._history_directory, name),
                                self._log_range)
-        asyncio.run(consumer.follow_node(node) if node else
-                    consumer.record_reference_log(self._key_space.prefix))
+        if node is None:
+            entry_writer = HistoryWriter(self._history_directory, "entries")
+            asyncio.run(consumer.record_reference_log(self._key_space.prefix, entry_writer))
+        else:
+            asyncio.run(consumer.follow_node(node))
 
     def _run_bench(self) -> None:
         """A round that starts during an outage prints no report. Only a wrong answer fails the probe."""

@@ -41,4 +41,18 @@ once the thread is saturated, so the generator takes all the CPU that it can get
 average near 50, its system time was 9.7 s. `--pipeline` now groups requests above 200,000/s. The first request
 of a group waits up to 0.2 ms, which counts as latency. Lower rates are unchanged.
 
+## The first confirmation after a failover
+
+With TLS, a paused primary gave a gap of 5.7 s although the new one served after 5.1 s; without TLS the gap was
+5.14 s. The generator opened all 64 connections at once, so the first handshake finished with the last, and then
+it wrote its whole backlog before it read a reply. Connections now open in a slow start, and retries go out 256
+at a time between reads. The two changes were measured only together.
+
+| Gap at 5,000/s with TLS, alternately on one cluster, load average 70-100 | Runs, ms |
+|---|---|
+| All at once | 5883, 6088, 5721 |
+| Slow start | 5228, 5213, 5222 |
+
+The primary alternated between two nodes in step with the variants, so that is not controlled for.
+
 Not yet measured: the send lag on an idle machine, which bounds the generator's share of the headline latency.

@@ -11,7 +11,11 @@ constexpr Duration kProbeDelay = 1ms;
 constexpr Duration kMinReconnectDelay = 2ms;
 // Limits a pool to 5,000 connection attempts per second while its node is down.
 constexpr Duration kReconnectDelayPerConnection = 200us;
-constexpr std::size_t kMaxConnectsPerCall = 64;
+// After a failover, the first confirmation must not wait for every handshake and for the whole backlog. So
+// connections open in a slow start, with no more pending than accepted, and retries are sent in portions.
+constexpr std::size_t kInitialPendingConnectCount = 2;
+constexpr std::size_t kMaxPendingConnectCount = 64;
+constexpr std::size_t kMaxRetriesPerCall = 256;
 constexpr std::size_t kMaxUnflushedBytes = 256 * kKiB;
 
 bool is_retryable(std::string_view code) {
@@ -30,7 +34,10 @@ struct ConnectionPool::Slot final : Connection::Listener {
 
   explicit Slot(ConnectionPool& owner) : pool(owner) {}
 
-  void handle_writable() override { pool.offer_slot(*this); }
+  void handle_writable() override {
+    if (!std::exchange(is_accepted, true)) ++pool.accepted_count_;
+    pool.offer_slot(*this);
+  }
 
   void handle_reply(Reply reply, TimePoint arrival_time) override {
     if (attempts.empty()) return handle_disconnect("received a reply without a request");
@@ -56,6 +63,7 @@ struct ConnectionPool::Slot final : Connection::Listener {
   std::deque<Attempt> attempts;
   std::string first_error;  // Of the first attempt's earlier replies.
   Position position;
+  bool is_accepted = false;
   bool is_available = false;  // It is in available_slots_.
 };
 
@@ -91,6 +99,7 @@ void ConnectionPool::set_addresses(const std::vector<std::string>& addresses) {
 
 void ConnectionPool::close_slot(Slot& slot, Duration reconnect_delay) {
   std::exchange(slot.connection, nullptr)->close();
+  if (std::exchange(slot.is_accepted, false)) --accepted_count_;
   slot.reconnect_time = now_ + reconnect_delay;
   slot.first_error.clear();
   slot.position = {};
@@ -102,13 +111,19 @@ void ConnectionPool::close_slot(Slot& slot, Duration reconnect_delay) {
 
 void ConnectionPool::resume_requests(TimePoint now) {
   now_ = now;
-  for (std::size_t count = 0; count < kMaxConnectsPerCall && !closed_slots_.empty(); ++count) {
+  const std::size_t max_open_count =
+      accepted_count_ + std::clamp(accepted_count_, kInitialPendingConnectCount, kMaxPendingConnectCount);
+  while (!closed_slots_.empty() && slots_.size() - closed_slots_.size() < max_open_count) {
     Slot& slot = *closed_slots_.front();
     if (slot.reconnect_time > now || slot.address.empty()) break;
     closed_slots_.pop_front();
     slot.connection = Connection::open(io_context_, slot.address, credentials_, slot);
   }
-  for (; !retries_.empty() && can_send_request(); retries_.pop_front()) send_request(retries_.front());
+  for (std::size_t count = 0; count < kMaxRetriesPerCall && !retries_.empty() && find_available_slot();
+       ++count) {
+    send_request(retries_.front());
+    retries_.pop_front();
+  }
 }
 
 bool ConnectionPool::has_capacity(const Slot& slot) const {
@@ -122,7 +137,7 @@ void ConnectionPool::offer_slot(Slot& slot) {
   available_slots_.push_back(&slot);
 }
 
-bool ConnectionPool::can_send_request() {
+bool ConnectionPool::find_available_slot() {
   if (is_probing_ && (in_flight_count_ > 0 || now_ < next_probe_time_)) return false;
   for (; !available_slots_.empty(); available_slots_.pop_front()) {
     if (has_capacity(*available_slots_.front())) return true;
@@ -181,11 +196,6 @@ std::vector<Request> ConnectionPool::take_pending_requests() {
     close_slot(*slot, {});
   }
   return requests;
-}
-
-bool ConnectionPool::is_fully_connected() const {
-  return std::ranges::all_of(
-      slots_, [](const auto& slot) { return slot->connection && slot->connection->is_writable(); });
 }
 
 }  // namespace sitelog::bench

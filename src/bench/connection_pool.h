@@ -42,7 +42,7 @@ class ConnectionPool {
 
   // Reconnects and sends retries. Call it at least every millisecond, and before new requests.
   void resume_requests(TimePoint now);
-  bool can_send_request();
+  bool can_send_request() { return retries_.empty() && find_available_slot(); }
   void send_request(const Request& request);  // Requires can_send_request().
   void flush_requests();
 
@@ -50,7 +50,8 @@ class ConnectionPool {
   std::vector<Request> take_pending_requests();
 
   std::size_t get_pending_count() const { return in_flight_count_ + retries_.size(); }
-  bool is_fully_connected() const;
+  std::size_t get_accepted_count() const { return accepted_count_; }
+  bool is_fully_connected() const { return accepted_count_ == slots_.size(); }
   bool has_failure() const { return is_probing_ || !closed_slots_.empty(); }
   const std::string& get_last_error() const { return last_error_; }
 
@@ -58,6 +59,7 @@ class ConnectionPool {
   struct Slot;
 
   void close_slot(Slot& slot, Duration reconnect_delay);
+  bool find_available_slot();  // Moves it to the front of available_slots_.
   void offer_slot(Slot& slot);
   bool has_capacity(const Slot& slot) const;
   void complete_attempt(Slot& slot, Reply reply, TimePoint arrival_time);
@@ -74,11 +76,12 @@ class ConnectionPool {
   std::deque<Slot*> closed_slots_;
   std::vector<Slot*> unflushed_slots_;
   std::deque<Request> retries_;
+  std::size_t accepted_count_ = 0;
   std::size_t in_flight_count_ = 0;
   bool is_probing_ = false;
   TimePoint next_probe_time_;
   TimePoint now_;  // At the last resume_requests.
-  std::string last_error_;
+  std::string last_error_ = "none";
 };
 
 }  // namespace sitelog::bench

@@ -12,6 +12,7 @@ namespace {
 constexpr double kMaxRate = 1e8;
 constexpr double kMaxSeconds = 1e7;
 constexpr double kRequestsPerSecondPerThread = 20'000;
+constexpr double kConnectionsPerThread = 500;  // A TLS handshake takes milliseconds of CPU.
 // Above kMaxUnpipelinedRate, one system call per request would take CPU from a cluster on the same machine.
 // See journal/load-generator.md.
 constexpr double kMaxUnpipelinedRate = 200'000;
@@ -48,7 +49,9 @@ Result<> check_ranges(const Options& options) {
 unsigned select_thread_count(const Options& options, unsigned core_count) {
   const unsigned max_count = std::clamp(core_count / 4, 1U, kMaxAutomaticThreadCount);
   if (options.is_closed_loop()) return max_count;
-  const double needed_count = std::ceil((options.rate + options.read_rate) / kRequestsPerSecondPerThread);
+  const double needed_count =
+      std::ceil(std::max((options.rate + options.read_rate) / kRequestsPerSecondPerThread,
+                         options.connection_count / kConnectionsPerThread));
   return std::min(max_count, static_cast<unsigned>(needed_count));
 }
 

@@ -74,11 +74,20 @@ void Worker::finish_step(TimePoint wake_time) {
 }
 
 Result<> Worker::open_connections() {
-  const TimePoint deadline = get_now() + kStageTimeout;
+  TimePoint deadline = get_now() + kStageTimeout;
+  std::size_t max_accepted_count = 0;
   while (!write_pool_.is_fully_connected() && !context_.stop_token.stop_requested()) {
-    if (begin_step() > deadline) {
-      return make_error("cannot open {} connections to the primary within {} s: {}",
-                        options_.connection_count, kStageTimeout.count(), write_pool_.get_last_error());
+    const TimePoint now = begin_step();
+    if (write_pool_.get_accepted_count() > max_accepted_count) {
+      max_accepted_count = write_pool_.get_accepted_count();
+      deadline = now + kStageTimeout;
+    }
+    if (now > deadline) {
+      return make_error(
+          "the primary accepted {} of a thread's {} connections, and no more for {} s; the last error was: "
+          "{}",
+          max_accepted_count, count_own_numbers(options_.connection_count), kStageTimeout.count(),
+          write_pool_.get_last_error());
     }
     finish_step(TimePoint::max());
   }

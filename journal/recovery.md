@@ -1,0 +1,58 @@
+# Recovery: one plan function, recomputed at every event
+
+## Problem
+
+The design describes recovery as six steps with a rule for failures in between: if a monitor, candidate or log source
+fails, start again after 2 s without progress. Written as a state machine with a stored candidate and source, each
+step needs its own handling of each death, and the probe ("do not start a recovery that cannot finish") becomes a
+second copy of steps 4 to 6.
+
+## Options
+
+1. A phase machine that stores its choices and claims a new epoch when stuck. Not built.
+2. A pure function from (record, current reports, operator's request) to a plan or a reason, called at every event.
+
+Chose 2. Each evaluation is valid by itself: it has its own quorum, and its end LSN is the longest log among that
+quorum. So nothing needs to be remembered, and a dead candidate or source just drops out of the next plan, with no
+2 s wait and no new epoch. The same function, fed heartbeats instead of fence reports, is the probe, the check of an
+operator's request, `--dry-run`, and the "failover available" line of `status`. Its error text is the reason that the
+operator sees.
+
+The fence is not a message of its own either: it is the claimed record. A node's promise is its stored record's
+`fence_epoch`. A late fence is then simply an older record, and the one version check rejects it.
+
+## Where this departs from the design, and why
+
+**Void the tail when the old primary itself reports.** Step 6 needs the chosen log on a commit set or outside the old
+site. With `dr` destroyed and an unconfirmed tail on `main1`, neither is possible, so `member add` of a new remote node
+could never finish: the new node is not a member until the activation that waits for it. If the epoch's own process
+reports, its commit LSN is exact, since no other node can know a higher one. The new epoch may then start there. It is
+used only when the longest log cannot be activated promptly.
+
+**A suspect is the last choice for primary.** The design clears a suspect when it is activated. If it loses power
+after etcd's write but before it hears of it, the new epoch has a suspect primary, and possibly only suspect voters,
+and nothing can ever prove a quorum. For the same reason a `received` standby clears its "may have acknowledged
+unflushed log" flag before it reports, and a node that registers at epoch 0 is not suspect although it is empty.
+
+**Voter changes are not saved on the nodes.** Saving the record is a file sync and a directory sync on the core
+thread, at just the moment when a standby has died and the gap should stay under 20 ms. No promise depends on the
+saved voters. The one reader is `store rebuild`, which takes the live primary's voters if it has them, and otherwise
+all members: a superset only makes the quorum stricter.
+
+**Other state changes are synchronous.** An ordered queue of disk operations with completions was the alternative. It
+would add a "waiting for the disk" state to every transition, to protect a node whose disk is stalled, which can do
+nothing useful in a new epoch anyway. Clients are told of a demotion before the disk is touched.
+
+## Wrong guesses
+
+- "A primary that has not committed for `failure_timeout` may be replaced as soon as another node could commit." On
+  real processes this fenced a healthy primary 12 to 28 ms after a long cut healed, in 2 of 2 runs: some standby
+  reconnected to `dr` a few milliseconds before the primary did. A better plan must now persist for 1.5 s. That runs
+  inside the timeout, so it adds nothing to a real failover. The simulator missed it because a needless failover
+  violates no promise.
+- "The site-loss rule can be withdrawn when the current primary's voters meet the normal rule." The simulator found 5
+  runs in 90,000 that kept the weak rule for ever, with rules such as `MAJORITY OF site(a) AND ALL OF remote`, which only a primary
+  in another site can meet. The primary now moves in that case, and only in that case.
+- "Heartbeats can stand in for reports unchanged." Under load, one node's heartbeat shows a commit LSN beyond the log in
+  another's older heartbeat, which would make the probe refuse a switchover at random. Found by reading; the probe
+  clamps the commit LSN while the primary is committing. Real reports are never clamped.

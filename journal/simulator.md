@@ -1,0 +1,43 @@
+# Simulator: check what could be lost, not only what was
+
+## Problem
+
+The real monitors are careful: they probe first, wait for prompt reports and remember commit LSNs. So a removed guard
+rarely leads all the way to a client that misses a confirmed transfer, and a simulator that waits for that would pass
+nearly everything.
+
+## What was tried
+
+The measure is how many seeds it takes to catch a removed guard.
+
+1. **Invariants on hidden state.** The oracle reads each node's storage after every step, and checks that etcd's voters
+   have really held what is confirmed, that a node that is not suspect still holds what it acknowledged, and that no
+   node acknowledges an epoch after reporting to a later fence. This caught 15 of 18 mutations within 128 seeds, 11 of
+   them within 25.
+2. **Wrong guess: any failure counts.** Two of those 15, `majority_gate` and `rank_by_raw_length`, were caught only
+   because the cluster got stuck. That says nothing about the safety checks, so a mutation run now skips the progress
+   check.
+3. **Check the confirmable LSN.** An activation must also cover what the old primary could still confirm from
+   acknowledgements in flight. With that, `majority_gate` failed at seed 17 and `rank_by_raw_length` at seed 136.
+   `unversioned_voter_change` and `unchecked_barrier_grant` fail about once in 900 and 1,800 seeds.
+4. **The stricter check had a false alarm**, 4 times in 90,000 seeds. A restarted primary reported its short log, fetched
+   a longer one for the recovery, and the oracle took that for log which the epoch's primary had flushed. It now counts
+   only what the primary's own process flushed.
+5. **Aimed faults.** `keep_stale_intact_flag` survived 8,000 seeds: it needs a node to lose its disk between its report
+   and the activation, a window of milliseconds. Some seeds now wipe nodes right after they report.
+
+Mutations are text replacements in a copy of one source file, linked in place of the original. Preprocessor switches
+were the alternative; they would put 18 unsafe branches into the files that a reviewer must trust. A replacement whose
+text no longer matches fails the build.
+
+Each seed runs in a forked child, so a failed check in the product aborts as it would in production and still names its
+seed. A seed takes about 0.12 core-seconds for about 30,000 steps, 57 faults and 8 activations.
+
+## What it found
+
+No violation of safety in the product so far, and one of progress: see the site-loss rule in `recovery.md`.
+
+## What it leaves out on purpose
+
+Disk loss, forced promotion and the loss of etcd never meet in one seed, because each removes the evidence that
+detects another. A block-level rollback is injected only where the promises say that it is detectable.

@@ -1,0 +1,127 @@
+// The decision table of recovery, for the default rule on four nodes in `main` and two in `dr`.
+#include "protocol/recovery_plan.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/record.h"
+
+namespace sitelog::protocol {
+namespace {
+
+using testing::HasSubstr;
+
+class RecoveryPlanTest : public testing::Test {
+ protected:
+  RecoveryPlanTest() {
+    for (const std::string name : {"main1", "main2", "main3", "main4", "dr1", "dr2"}) {
+      config::NodeConfig& node = config_.nodes.emplace_back();
+      node.name = name;
+      node.site = name.substr(0, name.size() - 1);
+    }
+    config_.preferred_site = "main";
+    record_ = get_or_throw(make_initial_record(config_, 1));
+    record_.set_primary("main1");
+    record_.set_primary_incarnation(kPrimaryIncarnation);
+    for (const char* name : {"main2", "main3", "main4", "dr1", "dr2"}) record_.add_voters(name);
+  }
+
+  NodeStatus& add_report(const std::string& name, std::uint64_t end_lsn, bool is_suspect = false) {
+    NodeStatus& status = statuses_[name];
+    for (const config::NodeConfig& node : config_.nodes) status.add_connected_peers(node.name);
+    status.set_replayed_lsn(end_lsn);
+    reports_[name] = {&status, Lsn{end_lsn}, is_suspect};
+    peers_.update_node(name, status);
+    return status;
+  }
+
+  Result<RecoveryPlan> make_plan(const Operation& operation = {}) const {
+    const Membership membership = Membership::load(record_);
+    return plan_recovery({config_, record_, membership, peers_, kKnownCommitLsn}, reports_, operation);
+  }
+
+  static constexpr std::uint64_t kPrimaryIncarnation = 77;
+  static constexpr Lsn kKnownCommitLsn{100};
+  static constexpr TimePoint kStartTime{1000s};
+
+  config::Config config_;
+  ClusterRecord record_;
+  PeerTable peers_{config_.timeouts, kStartTime};
+  std::map<std::string, NodeStatus> statuses_;
+  NodeReports reports_;
+};
+
+TEST_F(RecoveryPlanTest, PromotesInThePreferredSiteWithTheLongestLog) {
+  add_report("main2", 100);
+  add_report("dr1", 300);
+  add_report("dr2", 200);
+  const RecoveryPlan plan = get_or_throw(make_plan());
+  EXPECT_EQ(plan.get_primary(), "main2");
+  EXPECT_EQ(plan.end_lsn, Lsn{300});
+  EXPECT_TRUE(plan.can_meet_rule);
+}
+
+TEST_F(RecoveryPlanTest, WaitsForASilentRemoteVoterButNotForARemovedOne) {
+  add_report("dr1", 200);
+  ASSERT_FALSE(make_plan());
+  EXPECT_THAT(make_plan().error().message, HasSubstr("dr2"));
+
+  record_.mutable_voters()->RemoveLast();
+  const RecoveryPlan plan = get_or_throw(make_plan());
+  EXPECT_EQ(plan.get_primary(), "dr1");
+  EXPECT_FALSE(plan.can_meet_rule);
+}
+
+TEST_F(RecoveryPlanTest, SuspectIsNoEvidenceAndNoCandidateButItsLogIsUsed) {
+  add_report("dr1", 200);
+  add_report("dr2", 200, /*is_suspect=*/true);
+  EXPECT_FALSE(make_plan());
+
+  add_report("dr2", 200);
+  add_report("main2", 300, /*is_suspect=*/true);
+  const RecoveryPlan plan = get_or_throw(make_plan());
+  EXPECT_EQ(plan.get_primary(), "dr1");
+  EXPECT_EQ(plan.end_lsn, Lsn{300});
+}
+
+TEST_F(RecoveryPlanTest, OnlyAForcedPromotionGivesUpCommittedLog) {
+  add_report("dr1", 99);
+  add_report("dr2", 99);
+  ASSERT_FALSE(make_plan());
+  EXPECT_THAT(make_plan().error().message, HasSubstr("LSN 100 is committed"));
+
+  Operation operation;
+  operation.set_accept_data_loss(true);
+  EXPECT_EQ(get_or_throw(make_plan(operation)).end_lsn, Lsn{99});
+}
+
+TEST_F(RecoveryPlanTest, TailThatCannotLeaveItsSiteIsVoidedOnlyByThePrimaryThatWroteIt) {
+  NodeStatus& primary = add_report("main1", 300);
+  primary.set_commit_lsn(150);
+  add_report("main2", 300);
+  EXPECT_FALSE(make_plan());
+
+  primary.set_incarnation(kPrimaryIncarnation);
+  EXPECT_EQ(get_or_throw(make_plan()).end_lsn, Lsn{150});
+}
+
+TEST_F(RecoveryPlanTest, SiteLossRuleAppliesOnlyAfterItsTimeout) {
+  record_.mutable_configuration()->set_site_loss_rule("ANY 1 OF standbys");
+  add_report("dr1", 200);
+  add_report("dr2", 200);
+  EXPECT_FALSE(get_or_throw(make_plan()).membership.get_configuration().is_site_loss_rule_active());
+
+  for (Duration elapsed{}; elapsed <= config_.timeouts.site_loss_timeout; elapsed += kTickInterval) {
+    peers_.advance_time(kStartTime + elapsed);
+  }
+  const RecoveryPlan plan = get_or_throw(make_plan());
+  EXPECT_TRUE(plan.membership.get_configuration().is_site_loss_rule_active());
+  EXPECT_TRUE(plan.can_meet_rule);
+}
+
+TEST_F(RecoveryPlanTest, PauseOfTheMonitorIsNotSiteLoss) {
+  peers_.advance_time(kStartTime + 2 * config_.timeouts.site_loss_timeout);
+  EXPECT_FALSE(peers_.is_site_lost(Membership::load(record_)));
+}
+
+}  // namespace
+}  // namespace sitelog::protocol

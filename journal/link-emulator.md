@@ -1,0 +1,44 @@
+# Link emulator: adding no delay of its own
+
+The emulator is on the path of every commit, and the latency budget above the link is about 1 ms. The goals
+were under 0.1 ms added at p99 at 160 MB/s, 1 GB/s of capacity, and no busy core when idle.
+
+**Neither speed goal is confirmed.** All figures below come from a shared 32-core virtual machine with a load
+average of 4 to 60 and up to 39% CPU steal. There, loopback alone (`link_benchmark --direct`) had a p99
+between 0.08 and 19 ms. The benchmark must be repeated on a quiet machine before docs/ quotes a figure.
+
+## Design
+
+- **The delay starts at the kernel's receive timestamp** (`SO_TIMESTAMPNS`), so waking up and reading happen
+  inside the configured delay. Only the timer and the send can add to it. Not measured by itself.
+- **It polls only under load**: above 10 MB/s, and only with 16 or more cores. With an idle cluster's
+  heartbeats it used 0.26 s of CPU in 5 s. In the quietest run (load 4, still copying, 160 MB/s), polling added
+  0.087 ms at p50 for 0.96 cores, and sleeping 0.129 ms for 0.65 cores. Loopback alone took 0.016 ms.
+- **A bandwidth cap paces the reads**, in chunks of 1 ms. Pacing the writes would put megabytes of one bulk
+  connection in front of every heartbeat on that link.
+- **A cut stops the reads**, so that senders feel backpressure through their socket buffers.
+
+## Copying or splicing
+
+The first version (commit 36d0a38) copied every byte in and out, and saturated below 1 GB/s. In a profile the
+two kernel copies were its largest entries. Now a chunk of 8 KiB or more moves through a pipe by reference,
+after a `MSG_PEEK | MSG_TRUNC` for its length and timestamp. Small chunks are still copied, because pipes
+are limited for each user. Alternating runs:
+
+| Run | Copying | Splicing |
+|---|---|---|
+| Saturated MB/s, load 20 | 759, 659 | 976, 903 |
+| Saturated MB/s, load 50 | 494, 486, 580 | 528, 605, 741 |
+| Added p50 at 160 MB/s in ms, load 20 | 0.078, 0.086 | 0.084, 0.387 |
+| Added p99 at 160 MB/s in ms, load 20 | 2.2, 9.0 | 2.7, 17.9 |
+
+Splicing had more capacity in every pair. Its effect on delay is lost in the noise, and may be negative. I
+expected a factor of 3 or more; the profile now shows TCP's transmit and softirq work, which loopback runs on
+the emulator's thread. If one thread is not enough on a quiet machine, the next step is a thread for each
+group of routes, with the bandwidth cap shared between them.
+
+## Changes without a measured gain
+
+- The host's default congestion control was BBR, which paces on loopback too, so the emulator's sockets select
+  Reno. Two pairs of runs showed no difference above the noise.
+- The link process asks for nice -10, which takes effect only with `CAP_SYS_NICE`. It cannot help against steal.

@@ -13,11 +13,12 @@ PORT_COUNT = 100
 CONTROL_PROCESSES = ["monitor1", "monitor2", "monitor3", "etcd1", "etcd2", "etcd3"]
 ACK_LEVELS = ["received", "flushed", "replayed"]
 
+LOG_PAYLOAD_SETTING = 'storage.payload_storage="log"'
 # Groups of settings. A random layout uses each group with probability SETTING_PROBABILITY.
 SETTING_GROUPS = [
     ['storage.segment_bytes="4MiB"', 'storage.min_log_bytes="32MiB"', 'storage.max_log_bytes="48MiB"',
      'storage.memory_bytes="128MiB"'],
-    ['storage.payload_storage="log"'],
+    [LOG_PAYLOAD_SETTING],
     ['replication.max_voter_lag="1MiB"'],
     ["replication.relay=true"],
     ["replication.compression=true"],
@@ -53,27 +54,35 @@ class Layout:
 
 def choose_layout(generator: random.Random) -> Layout:
     has_mixed_levels = generator.random() < 0.6
-    return Layout(
+    layout = Layout(
         rule=RULES[0] if generator.random() < 0.6 else generator.choice(RULES),
         has_site_loss_rule=generator.random() < 0.5,
         has_witness=generator.random() < 0.7,
         ack_levels={node: generator.choice(ACK_LEVELS) for node in sorted(NODES) if has_mixed_levels},
         settings=[setting for group in SETTING_GROUPS if generator.random() < SETTING_PROBABILITY
                   for setting in group])
+    if LOG_PAYLOAD_SETTING not in layout.settings:
+        layout.settings.append('storage.payload_storage="blob"')
+    return layout
 
 
-def find_free_base_port() -> int:
-    """Returns the start of PORT_COUNT free ports below the ephemeral range."""
+def reserve_ports() -> tuple[int, socket.socket]:
+    """Returns the start of PORT_COUNT free ports below the ephemeral range, and a reservation.
+
+    The reservation is bound to the last port, which the cluster does not use. It keeps other runs out of the
+    range even while processes are down.
+    """
     candidates = list(range(24_000, 32_000, PORT_COUNT))
     random.SystemRandom().shuffle(candidates)
     for base_port in candidates:
-        with ExitStack() as sockets:
+        with ExitStack() as stack:
+            sockets = [stack.enter_context(socket.socket()) for _ in range(PORT_COUNT)]
             try:
-                for port in range(base_port, base_port + PORT_COUNT):
-                    sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
+                for offset, probe in enumerate(sockets):
+                    probe.bind(("127.0.0.1", base_port + offset))
             except OSError:
                 continue
-            return base_port
+            return base_port, sockets[-1].dup()
     raise RuntimeError(f"found no {PORT_COUNT} consecutive free ports")
 
 
@@ -82,6 +91,7 @@ class LocalCluster:
         self.directory = directory
         self.layout = layout
         self.command_line = CommandLine(binary, directory / "cluster.toml")
+        self._base_port, self._port_reservation = reserve_ports()
 
     def run_command(self, verb: str, *arguments: str) -> None:
         result = self.command_line.run_command("cluster", verb, "--dir", str(self.directory), *arguments)
@@ -90,8 +100,9 @@ class LocalCluster:
                                f"{result.stdout}{result.stderr}")
 
     def start_all(self) -> None:
-        self.run_command("up", "--base-port", str(find_free_base_port()), *self.layout.format_arguments())
+        self.run_command("up", "--base-port", str(self._base_port), *self.layout.format_arguments())
 
     def stop_all(self) -> None:
         if self.command_line.config_file.exists():
             self.run_command("down")
+        self._port_reservation.close()

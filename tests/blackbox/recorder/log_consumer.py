@@ -8,7 +8,7 @@ import multiprocessing
 import time
 from typing import Any
 
-from ..history import HistoryWriter, LogEntry, LogRead, Reply
+from ..history import HistoryWriter, LogEntry, LogRead, Probe, Reply
 from ..replies import decode_change, get_error_code, parse_map, parse_position
 from .client import Client
 from .connection import CONNECTION_ERRORS
@@ -85,6 +85,8 @@ class LogConsumer:
                     position = max(position, reference_position, key=parse_position)
                 elif transactions:
                     position = parse_map(transactions[-1])["position"]
+            self._writer.append_record(
+                Probe("readable_log", progress.has_reached_end(position), f"{node} stopped at {position}"))
 
     async def _read_log(self, node: str, position: str,
                         timeout_seconds: float) -> tuple[list[Reply], str | None]:
@@ -115,10 +117,11 @@ class Progress:
         self._progress_time = time.monotonic()
 
     def has_finished(self, position: str) -> bool:
-        end_position = self._end.get_position()
-        if end_position is None or position != self._position:
+        if self._end.get_position() is None or position != self._position:
             self._position, self._progress_time = position, time.monotonic()
-        if end_position is None:
-            return False
         has_stalled = time.monotonic() > self._progress_time + STALL_TIMEOUT_SECONDS
-        return has_stalled or parse_position(position) >= parse_position(end_position)
+        return has_stalled or self.has_reached_end(position)
+
+    def has_reached_end(self, position: str) -> bool:
+        end_position = self._end.get_position()
+        return end_position is not None and parse_position(position) >= parse_position(end_position)

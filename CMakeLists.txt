@@ -37,11 +37,12 @@ add_module(monitor DEPENDS sitelog_protocol sitelog_net sitelog_resp PkgConfig::
 add_module(node DEPENDS sitelog_protocol sitelog_net sitelog_ledger)
 add_module(bench DEPENDS sitelog_net sitelog_resp PkgConfig::hiredis)
 add_module(admin DEPENDS sitelog_node sitelog_monitor)
+add_module(http DEPENDS sitelog_admin PkgConfig::httplib PkgConfig::prometheus)
 add_module(local_cluster DEPENDS sitelog_monitor)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(sitelog ${cli_sources})
-target_link_libraries(sitelog PRIVATE sitelog_admin sitelog_bench sitelog_local_cluster CLI11::CLI11)
+target_link_libraries(sitelog PRIVATE sitelog_http sitelog_bench sitelog_local_cluster CLI11::CLI11)
 if(NOT SITELOG_SANITIZER)
   target_link_libraries(sitelog PRIVATE PkgConfig::jemalloc)
 endif()

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/text.h"
 
@@ -35,6 +36,18 @@ const protocol::NodeView& ClusterState::get_node(std::string_view name) const {
 
 const protocol::PrimaryStatus& ClusterState::get_primary_status() const {
   return get_node(view.serving_primary()).status().primary();
+}
+
+std::vector<rule::AckedLsns> ClusterState::get_acked_lsns() const {
+  const auto& acked_logs = get_primary_status().acked_logs();
+  if (!membership || std::cmp_not_equal(acked_logs.size(), membership->size()) ||
+      get_node(view.serving_primary()).status().epoch() != view.record().epoch()) {
+    return {};
+  }
+  std::vector<rule::AckedLsns> acked_lsns;
+  for (const protocol::AckedLog& log : acked_logs)
+    acked_lsns.push_back({Lsn{log.received_lsn()}, Lsn{log.flushed_lsn()}, Lsn{log.replayed_lsn()}});
+  return acked_lsns;
 }
 
 Result<std::size_t> ClusterState::find_member_index(std::string_view name) const {
@@ -97,6 +110,16 @@ ClusterView make_view_from_nodes(const std::vector<NodeState>& nodes) {
   return view;
 }
 
+Result<ClusterState> make_cluster_state(ClusterView view, std::string monitor_name) {
+  ClusterState state{std::move(view), std::move(monitor_name)};
+  if (state.view.record().version() == 0) return state;
+  return protocol::Membership::parse(state.view.record().configuration())
+      .map([&](protocol::Membership membership) {
+        state.membership = std::move(membership);
+        return state;
+      });
+}
+
 Result<ClusterState> fetch_cluster_state(const ClusterClient& client) {
   const std::vector<config::ProcessConfig>& monitors = client.get_config().monitors;
   const auto views = map_in_parallel(
@@ -118,12 +141,7 @@ Result<ClusterState> fetch_cluster_state(const ClusterClient& client) {
     if (is_store_empty && state.view.record().version() != 0)
       state.view.set_next_command("sitelog store rebuild");
   }
-  if (state.view.record().version() == 0) return state;
-  return protocol::Membership::parse(state.view.record().configuration())
-      .map([&](protocol::Membership membership) {
-        state.membership = std::move(membership);
-        return state;
-      });
+  return make_cluster_state(std::move(state.view), std::move(state.monitor_name));
 }
 
 Result<ClusterState> fetch_initialized_state(const ClusterClient& client) {

@@ -16,6 +16,8 @@ struct ClusterState {
   const protocol::NodeView& get_node(std::string_view name) const;
   // Empty unless a primary is in service.
   const protocol::PrimaryStatus& get_primary_status() const;
+  // By member index. Empty unless a primary is in service in the epoch of `membership`.
+  std::vector<rule::AckedLsns> get_acked_lsns() const;
 
   // The following require `membership`.
   Result<std::size_t> find_member_index(std::string_view name) const;
@@ -33,6 +35,9 @@ std::vector<protocol::NodeState> fetch_node_states(const ClusterClient& client);
 
 // Builds the view that a monitor would give, as far as the nodes know it.
 protocol::ClusterView make_view_from_nodes(const std::vector<protocol::NodeState>& nodes);
+
+// Fails only if the record is invalid.
+Result<ClusterState> make_cluster_state(protocol::ClusterView view, std::string monitor_name);
 
 // Prefers the newest epoch, then the active monitor. Fails only if the record is invalid.
 Result<ClusterState> fetch_cluster_state(const ClusterClient& client);

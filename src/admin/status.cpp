@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "admin/commit_progress.h"
 #include "admin/explain.h"
 #include "base/text.h"
 
@@ -66,14 +67,9 @@ std::vector<std::string> list_node_notes(const protocol::NodeView& node) {
   return notes;
 }
 
-// Returns the LSN that the node's lag is measured from. Heartbeats of different nodes are up to an interval
-// apart, which under load is megabytes of log, so a healthy voter is compared with what it knew itself.
-Lsn get_target_lsn(const ClusterState& state, const protocol::NodeView& node) {
+// Returns the LSN that the lag is measured from.
+Lsn get_target_lsn(const ClusterState& state) {
   const protocol::ClusterView& view = state.view;
-  if (view.is_writable() && node.is_reachable() && node.silence_ms() < kNotableSilenceMs &&
-      protocol::contains_name(state.get_primary_status().healthy_voters(), node.name())) {
-    return Lsn{std::max(node.status().commit_lsn(), node.status().received_lsn())};
-  }
   // A stale node's log can be longer than the primary's, but is void.
   if (!view.serving_primary().empty())
     return Lsn{state.get_node(view.serving_primary()).status().received_lsn()};
@@ -83,6 +79,18 @@ Lsn get_target_lsn(const ClusterState& state, const protocol::NodeView& node) {
   return longest_lsn;
 }
 
+// Heartbeats of different nodes are up to an interval apart, which under load is megabytes of log. So a
+// healthy voter's progress is what it had acknowledged when the primary read its own LSNs.
+rule::AckedLsns get_progress(const ClusterState& state, const protocol::NodeView& node) {
+  const std::vector<rule::AckedLsns> acked_lsns = state.get_acked_lsns();
+  if (!acked_lsns.empty() &&
+      protocol::contains_name(state.get_primary_status().healthy_voters(), node.name())) {
+    if (const auto index = state.membership->find_index(node.name())) return acked_lsns[*index];
+  }
+  const NodeStatus& status = node.status();
+  return {Lsn{status.received_lsn()}, Lsn{status.flushed_lsn()}, Lsn{status.replayed_lsn()}};
+}
+
 // Appends the node's table row to `rows`.
 Json report_node(const ClusterState& state, const protocol::Member& member, std::vector<TableRow>& rows) {
   const protocol::NodeView& node = state.get_node(member.name());
@@ -90,9 +98,10 @@ Json report_node(const ClusterState& state, const protocol::Member& member, std:
   const bool is_primary = member.name() == state.view.serving_primary();
   const std::string role = is_primary ? "primary" : node.is_reachable() ? "standby" : "unreachable";
   const bool is_voter = protocol::contains_name(state.view.record().voters(), member.name());
-  const Lsn target_lsn = get_target_lsn(state, node);
-  const std::uint64_t lag_bytes = target_lsn - Lsn{status.flushed_lsn()};
-  const std::uint64_t replay_lag_bytes = target_lsn - Lsn{status.replayed_lsn()};
+  const Lsn target_lsn = get_target_lsn(state);
+  const rule::AckedLsns progress = get_progress(state, node);
+  const std::uint64_t lag_bytes = target_lsn - progress.flushed_lsn;
+  const std::uint64_t replay_lag_bytes = target_lsn - progress.replayed_lsn;
   std::vector<std::string> notes = list_node_notes(node);
   Json json{
       {"name", member.name()},
@@ -105,6 +114,9 @@ Json report_node(const ClusterState& state, const protocol::Member& member, std:
       {"replayed_lsn", status.replayed_lsn()},
       {"commit_lsn", status.commit_lsn()},
       {"voter", is_voter},
+      {"healthy_voter",
+       node.is_reachable() &&
+           protocol::contains_name(state.get_primary_status().healthy_voters(), member.name())},
       {"suspect", !status.suspect_reason().empty()},
       {"suspect_reason", status.suspect_reason()},
       {"reachable", node.is_reachable()},
@@ -116,6 +128,7 @@ Json report_node(const ClusterState& state, const protocol::Member& member, std:
       {"disk_fault", status.disk_fault()},
       {"catch_up",
        node.is_reachable() && status.has_catch_up() ? report_catch_up(status.catch_up(), notes) : Json()}};
+  json["notes"] = notes;
   TableRow& row = rows.emplace_back(TableRow{member.name(), member.site(), role, member.ack_level(),
                                              is_primary ? "-"
                                              : is_voter ? "yes"
@@ -221,6 +234,8 @@ Report report_status(const ClusterState& state, const config::Config& config,
                          {"failures_until_writes_stop", 0},
                          {"expected_stall_ms", nullptr},
                          {"flow_controlled", state.get_primary_status().is_flow_controlled()},
+                         {"clauses", report_clauses(state)},
+                         {"write_load", report_write_load(state)},
                          {"reported_by", make_optional_string(state.monitor_name)}},
                 .is_success = view.is_writable()};
   std::vector<TableRow> rows{{"Writes:", view.is_writable() ? "accepted" : "STOPPED: " + view.reason()}};

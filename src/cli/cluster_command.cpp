@@ -74,6 +74,9 @@ void start_cluster(const Directory& directory, const UpOptions& options) {
   const local_cluster::Layout& layout = cluster.get_layout();
   fmt::print("The cluster is writable. It uses ports {} to {}.\n", layout.topology.base_port,
              layout.topology.base_port + layout.port_count - 1);
+  const config::Config config = get_or_throw(config::load_config(directory.get_config_path()));
+  if (const std::string& address = config.monitors.front().http_address; !address.empty())
+    fmt::print("Status page: {}://{}/\n", config.tls ? "https" : "http", address);
   fmt::print("Next: sitelog status --config {}\n", directory.get_config_path().string());
 }
 

@@ -1,8 +1,10 @@
 #include <sys/stat.h>
 
+#include "base/json_log.h"
 #include "base/system.h"
 #include "cli/command.h"
 #include "config/config.h"
+#include "http/node_routes.h"
 #include "node/node.h"
 
 namespace sitelog::cli {
@@ -18,7 +20,11 @@ void run_node(const NodeOptions& options) {
   const config::NodeConfig& node_config = *get_or_throw(config.find_node(options.name));
   raise_descriptor_limit();
   umask(S_IRWXG | S_IRWXO);
-  while (node::Node(config, node_config).run() == node::Node::Exit::kRestart) {
+  start_json_logging(options.name);
+  while (true) {
+    node::Node node(config, node_config);
+    const http::Server http_server(config, node_config, http::make_node_routes(node));
+    if (node.run() == node::Node::Exit::kStop) return;
   }
 }
 

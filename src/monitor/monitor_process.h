@@ -30,6 +30,9 @@ class MonitorProcess final : private protocol::MonitorHost, private net::Transpo
   // Returns after SIGINT or SIGTERM.
   void run();
 
+  asio::io_context& get_core_context() { return io_context_; }
+  protocol::ClusterView get_view() const { return monitor_.get_view(); }  // On the thread that calls run().
+
  private:
   void send_message(const std::string& peer, const protocol::PeerMessage& message) override;
   void read_store() override;

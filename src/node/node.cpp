@@ -87,6 +87,8 @@ void Node::handle_tick() {
   maintenance_.set_retain_lsn(replica_.get_retain_lsn());
   log_commit_evidence();
   supervise_rebuild();
+  if (const TimePoint now = get_time(); write_load_meter_.is_due(now))
+    replica_.set_write_load(write_load_meter_.measure_load(clients_.get_metrics(), now));
   if (const auto expiry_lsn = maintenance_.take_payload_expiry(); expiry_lsn && is_primary_)
     clients_.expire_payloads(*expiry_lsn);
 }

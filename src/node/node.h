@@ -18,6 +18,7 @@
 #include "node/data_directory.h"
 #include "node/disk_maintenance.h"
 #include "node/peer_network.h"
+#include "node/write_load_meter.h"
 #include "protocol/replica.h"
 #include "store/database_driver.h"
 
@@ -34,6 +35,10 @@ class Node final : private protocol::ReplicaHost, private PrimaryPort, private P
 
   // Returns after SIGTERM or SIGINT, or when the storage has to be reopened.
   Exit run();
+
+  asio::io_context& get_core_context() { return io_context_; }
+  protocol::NodeStatus make_status() const { return replica_.make_status(); }  // On the core thread.
+  ClientMetrics get_client_metrics() const { return clients_.get_metrics(); }  // On any thread.
 
  private:
   // PeerNetwork::Handler.
@@ -81,6 +86,7 @@ class Node final : private protocol::ReplicaHost, private PrimaryPort, private P
   Lsn last_record_lsn_;  // The end of the last frame with records that this node wrote as the primary.
   std::atomic<bool> is_progress_posted_ = false;
   std::atomic<bool> needs_replay_progress_ = true;
+  WriteLoadMeter write_load_meter_;
 
   protocol::Replica replica_;
   PeerNetwork network_;

@@ -172,6 +172,12 @@ PrimaryStatus Primary::make_status() const {
   if (needs_monitor && confirmed_barrier_ < sent_barrier_) status.set_barrier_sequence(sent_barrier_);
   status.set_expected_stall_ms(flow_control_.get_expected_stall_ms());
   status.set_is_flow_controlled(flow_control_.is_limiting());
+  for (const rule::AckedLsns& lsns : standbys_.get_acked_lsns()) {
+    AckedLog& acked_log = *status.add_acked_logs();
+    acked_log.set_received_lsn(lsns.received_lsn.get_offset());
+    acked_log.set_flushed_lsn(lsns.flushed_lsn.get_offset());
+    acked_log.set_replayed_lsn(lsns.replayed_lsn.get_offset());
+  }
   return status;
 }
 

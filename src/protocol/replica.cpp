@@ -388,6 +388,7 @@ NodeStatus Replica::make_status() const {
   if (primary_) {
     *status.mutable_primary() = primary_->make_status();
     status.mutable_primary()->set_is_serving(is_executing_);
+    *status.mutable_primary()->mutable_write_load() = write_load_;
   }
   if (const auto catch_up = rebuild_status_ ? rebuild_status_ : log_fetcher_.get_catch_up_status()) {
     *status.mutable_catch_up() = *catch_up;

@@ -51,6 +51,7 @@ class Replica {
   bool needs_replay_progress() const;
   // Replaces the catch-up status while the host copies a checkpoint.
   void set_rebuild_status(std::optional<CatchUpStatus> status) { rebuild_status_ = std::move(status); }
+  void set_write_load(const WriteLoad& write_load) { write_load_ = write_load; }
 
  private:
   bool is_active() const { return standing_.is_registered() && standing_.is_durable(); }
@@ -102,6 +103,7 @@ class Replica {
   std::string save_error_;
   TimePoint next_save_time_;
   std::optional<CatchUpStatus> rebuild_status_;
+  WriteLoad write_load_;
   std::shared_ptr<const ServingState> serving_state_;
   std::uint64_t status_sequence_ = 0;
   TimePoint next_status_time_;

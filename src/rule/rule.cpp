@@ -18,6 +18,10 @@ struct ResolvedClause {
   std::vector<NodeSet> units;
   std::size_t required_count = 0;  // At least 1, so that a clause over an empty group is false.
   AckLevel min_level = AckLevel::kReceived;
+
+  std::size_t count_units(NodeSet standbys) const {
+    return std::ranges::count_if(units, [&](NodeSet unit) { return (unit & standbys) != 0; });
+  }
 };
 
 NodeSet resolve_group(const Clause& clause, std::span<const Member> members, std::size_t primary_index) {
@@ -78,14 +82,15 @@ class Evaluator {
     return result;
   }
 
-  // Appends the clauses that keep `expression` from holding.
-  void collect_unmet_clauses(const Expression& expression, std::vector<std::size_t>& clause_indexes) const {
-    if (evaluate_expression(expression) != Lsn{}) return;
+  // Appends the clauses that keep `expression` from holding above `lsn`.
+  void collect_limiting_clauses(const Expression& expression, Lsn lsn,
+                                std::vector<std::size_t>& clause_indexes) const {
+    if (evaluate_expression(expression) > lsn) return;
     if (expression.kind == Expression::Kind::kClause) clause_indexes.push_back(expression.clause_index);
-    for (const Expression& operand : expression.operands) collect_unmet_clauses(operand, clause_indexes);
+    for (const Expression& operand : expression.operands)
+      collect_limiting_clauses(operand, lsn, clause_indexes);
   }
 
- private:
   Lsn evaluate_clause(const ResolvedClause& clause) const {
     if (clause.units.size() < clause.required_count) return Lsn{};
     std::array<std::uint64_t, kMaxMemberCount> offsets;  // The first `count` are set, in descending order.
@@ -99,6 +104,7 @@ class Evaluator {
     return Lsn{offsets[clause.required_count - 1]};
   }
 
+ private:
   Lsn evaluate_unit(NodeSet unit, AckLevel min_level) const {
     Lsn result;
     for (NodeSet nodes = unit & voters_; nodes != 0; nodes &= nodes - 1) {
@@ -135,7 +141,7 @@ struct Rule::Formula {
 
   std::vector<std::size_t> find_unmet_clauses(std::size_t primary_index, NodeSet standbys) const {
     std::vector<std::size_t> clause_indexes;
-    make_evaluator(primary_index, standbys).collect_unmet_clauses(tree.root, clause_indexes);
+    make_evaluator(primary_index, standbys).collect_limiting_clauses(tree.root, Lsn{}, clause_indexes);
     return clause_indexes;
   }
 
@@ -187,16 +193,33 @@ std::string Rule::describe_unmet_clauses(std::size_t primary_index, NodeSet stan
   std::vector<std::string> descriptions;
   for (const std::size_t clause_index : formula_->find_unmet_clauses(primary_index, standbys)) {
     const ResolvedClause& clause = formula_->clauses_by_primary[primary_index][clause_index];
-    const auto met_count =
-        std::ranges::count_if(clause.units, [&](NodeSet unit) { return (unit & standbys) != 0; });
     const NodeSet missing_nodes = clause.group & ~standbys;
     descriptions.push_back(fmt::format(
         "'{}' has {} of {} ({})", format_clause(formula_->tree.clauses[clause_index], formula_->members),
-        met_count, clause.required_count,
+        clause.count_units(standbys), clause.required_count,
         missing_nodes == 0 ? "the group is too small"
                            : "missing " + format_node_set(missing_nodes, formula_->members)));
   }
   return fmt::to_string(fmt::join(descriptions, "; "));
+}
+
+std::vector<ClauseProgress> Rule::explain_quorum_lsn(std::size_t primary_index, NodeSet voters,
+                                                     std::span<const AckedLsns> acked_lsns) const {
+  const Evaluator evaluator = formula_->make_evaluator(primary_index, voters, acked_lsns);
+  const SyntaxTree& tree = formula_->tree;
+  std::vector<ClauseProgress> clauses;
+  for (const ResolvedClause& clause : formula_->clauses_by_primary[primary_index]) {
+    clauses.push_back({.text = format_clause(tree.clauses[clauses.size()], formula_->members),
+                       .group = clause.group,
+                       .required_count = clause.required_count,
+                       .available_count = clause.count_units(voters),
+                       .lsn = evaluator.evaluate_clause(clause)});
+  }
+  std::vector<std::size_t> limiting_indexes = formula_->find_unmet_clauses(primary_index, voters);
+  if (limiting_indexes.empty())
+    evaluator.collect_limiting_clauses(tree.root, evaluator.evaluate_expression(tree.root), limiting_indexes);
+  for (const std::size_t index : limiting_indexes) clauses[index].is_limiting = true;
+  return clauses;
 }
 
 bool Rule::has_clause_at(AckLevel level) const {

@@ -48,6 +48,16 @@ struct AckedLsns {
   Lsn replayed_lsn;
 };
 
+// One clause under one primary and one set of voters.
+struct ClauseProgress {
+  std::string text;
+  NodeSet group = 0;
+  std::size_t required_count = 0;   // Of standbys, or of sites for ANY n SITES.
+  std::size_t available_count = 0;  // Of those, among the voters.
+  Lsn lsn;                          // The highest at which the clause holds.
+  bool is_limiting = false;         // It keeps the rule from holding, or from holding at a higher LSN.
+};
+
 // A rule whose groups are resolved against a member list. Groups never include the primary.
 class Rule {
  public:
@@ -69,6 +79,10 @@ class Rule {
 
   // Names the clauses that `standbys` leave unmet and the nodes that they lack. Empty if the rule holds.
   std::string describe_unmet_clauses(std::size_t primary_index, NodeSet standbys) const;
+
+  // Explains compute_quorum_lsn for the same arguments. Clauses are in the order of the rule's text.
+  std::vector<ClauseProgress> explain_quorum_lsn(std::size_t primary_index, NodeSet voters,
+                                                 std::span<const AckedLsns> acked_lsns) const;
 
   // Whether any clause has `AT level`.
   bool has_clause_at(AckLevel level) const;

@@ -128,7 +128,7 @@ def test_node_cannot_acknowledge_under_another_name(cluster):
     cluster.kill_processes("dr1", "dr2")
     copy_identity(cluster.directory / "tls", "main4", "dr1")
     cluster.start_processes("dr1")
-    wait_until(lambda: 'the certificate is for "main4", not "dr1"' in cluster.read_log("main1"),
+    wait_until(lambda: r'the certificate is for \"main4\", not \"dr1\"' in cluster.read_log("main1"),
                "main1 rejects dr1's certificate")
     writer = connect_client(cluster, "main1", "writer")
     with pytest.raises(redis.ResponseError, match="NOQUORUM|UNKNOWN"):

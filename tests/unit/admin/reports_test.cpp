@@ -49,6 +49,11 @@ class ReportTest : public testing::Test {
 
   protocol::PrimaryStatus& get_primary_status() { return *nodes.front().status.mutable_primary(); }
 
+  void set_acked_lsns(const std::vector<std::uint64_t>& lsns) {
+    get_primary_status().clear_acked_logs();
+    for (const std::uint64_t lsn : lsns) get_primary_status().add_acked_logs()->set_flushed_lsn(lsn);
+  }
+
   ClusterState make_state() {
     nodes.back().record = record;
     return {make_view_from_nodes(nodes), "", protocol::Membership::load(record)};
@@ -81,8 +86,33 @@ TEST_F(ReportTest, StatusCountsTheFailuresThatStopWrites) {
 
 TEST_F(ReportTest, StatusDoesNotShowAnOlderHeartbeatAsLag) {
   nodes.front().status.set_received_lsn(kEndLsn + 8 * kMiB);
-  nodes.back().status.set_commit_lsn(kEndLsn + 100);
+  set_acked_lsns({0, 0, 0, 0, 0, kEndLsn + 8 * kMiB - 100});
   EXPECT_EQ(report_status(make_state(), config, "f").json["nodes"][5]["lag_bytes"], 100);
+}
+
+TEST_F(ReportTest, StatusNamesTheClauseThatHoldsCommits) {
+  const auto get_clauses = [&] { return report_status(make_state(), config, "f").json["clauses"]; };
+  set_acked_lsns({0, kEndLsn, kEndLsn - 10, kEndLsn - 20, kEndLsn - 500, kEndLsn - 300});
+  EXPECT_EQ(get_clauses(), Json::parse(R"([
+    {"text": "ANY 2 OF standbys", "nodes": ["main2", "main3", "main4", "dr1", "dr2"], "required_count": 2,
+     "available_count": 5, "pending_bytes": 10, "holding_commits": false},
+    {"text": "ANY 1 OF remote", "nodes": ["dr1", "dr2"], "required_count": 1,
+     "available_count": 2, "pending_bytes": 300, "holding_commits": true}])"));
+
+  set_acked_lsns({0, kEndLsn, kEndLsn, kEndLsn, kEndLsn, kEndLsn});
+  EXPECT_EQ(get_clauses()[0]["holding_commits"], false);
+  EXPECT_EQ(get_clauses()[1]["holding_commits"], false);
+
+  get_primary_status().mutable_healthy_voters()->DeleteSubrange(3, 2);
+  EXPECT_EQ(get_clauses()[0]["holding_commits"], false);
+  EXPECT_EQ(get_clauses()[1]["holding_commits"], true);
+  EXPECT_TRUE(get_clauses()[1]["pending_bytes"].is_null());
+}
+
+TEST_F(ReportTest, StatusBlamesNoClauseWhileThePrimaryFlushesLast) {
+  set_acked_lsns({0, kEndLsn, kEndLsn, kEndLsn, kEndLsn - 300, kEndLsn - 300});
+  nodes.front().status.set_flushed_lsn(kEndLsn - 400);
+  EXPECT_EQ(report_status(make_state(), config, "f").json["clauses"][1]["holding_commits"], false);
 }
 
 TEST_F(ReportTest, StatusEstimatesTheCatchUpTime) {

@@ -1,0 +1,47 @@
+# Every monitor reports its own view, and one that is cut off sees failures everywhere. So the cluster's
+# alerts use the active monitor, and SitelogNoActiveMonitor covers the time without one.
+groups:
+  - name: sitelog
+    rules:
+      - alert: SitelogWritesStopped
+        expr: max by (job) (sitelog_node_writable) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No node accepts writes. sitelog status says why."}
+
+      - alert: SitelogRuleWeakened
+        expr: max by (job) (sitelog_cluster_rule_weakened and sitelog_monitor_active == 1) == 1
+        labels: {severity: critical}
+        annotations: {summary: "site_loss_rule is in force, so another site loss can lose confirmed writes."}
+
+      - alert: SitelogFailoverUnavailable
+        expr: min by (job) (sitelog_cluster_failover_available and sitelog_monitor_active == 1) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The primary could not be replaced if it failed now."}
+
+      - alert: SitelogNoActiveMonitor
+        expr: >
+          count by (job) (up{job=~"sitelog.*"})
+          unless count by (job) (sitelog_monitor_active == 1 and sitelog_monitor_etcd_reachable == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No monitor is active and reaches etcd, so there is no failover."}
+
+      - alert: SitelogLastRemoteStandby
+        expr: min by (job) (sitelog_cluster_healthy_remote_standbys and sitelog_monitor_active == 1) <= 1
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "At most one healthy standby is left outside the primary's site."}
+
+      - alert: SitelogExpectedStallHigh
+        expr: max by (job) (sitelog_cluster_expected_stall_seconds and sitelog_monitor_active == 1) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "One standby failure would stall commits for more than a second."}
+
+      - alert: SitelogProcessUnhealthy
+        expr: up{job=~"sitelog.*"} == 0 or sitelog_node_healthy == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The process is down or fails its /health check."}

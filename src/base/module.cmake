@@ -1,0 +1,1 @@
+target_link_libraries(sitelog_base PRIVATE nlohmann_json::nlohmann_json)

@@ -1,0 +1,87 @@
+#include "http/cluster_metrics.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace sitelog::http {
+namespace {
+
+using admin::Json;
+
+void add_monitor_metrics(const Json& status, MetricSet& metrics) {
+  for (const Json& monitor : status.at("monitors")) {
+    if (monitor.at("name") != status.at("reported_by")) continue;
+    metrics.add_gauge("monitor_active", "1 if this monitor runs recoveries.",
+                      monitor.at("active").get<bool>());
+    metrics.add_gauge("monitor_etcd_reachable", "1 if this monitor reaches etcd.",
+                      monitor.at("etcd_reachable").get<bool>());
+  }
+}
+
+void add_member_metrics(const Json& node, MetricSet& metrics) {
+  const MetricSet::Labels labels{{"node", node.at("name")}, {"site", node.at("site")}};
+  metrics.add_gauge("member_reachable", "1 if this monitor hears the member.",
+                    node.at("reachable").get<bool>(), labels);
+  metrics.add_gauge("member_primary", "1 for the primary in service.", node.at("role") == "primary", labels);
+  metrics.add_gauge("member_healthy_voter", "1 if the primary counts the member's acknowledgements.",
+                    node.at("healthy_voter").get<bool>(), labels);
+  metrics.add_gauge("member_suspect", "1 if the member may have lost log that it acknowledged.",
+                    node.at("suspect").get<bool>(), labels);
+  metrics.add_gauge("member_lag_bytes", "Log that the member has not flushed.", node.at("lag_bytes"), labels);
+  metrics.add_gauge("member_replay_lag_bytes", "Log that the member has not replayed.",
+                    node.at("replay_lag_bytes"), labels);
+}
+
+void add_clause_metrics(const Json& clauses, MetricSet& metrics) {
+  for (std::size_t index = 0; index < clauses.size(); ++index) {
+    const Json& clause = clauses[index];
+    // A rule can repeat a clause, and label sets must be unique.
+    const MetricSet::Labels labels{{"index", std::to_string(index)}, {"clause", clause.at("text")}};
+    metrics.add_gauge("clause_holding_commits", "1 if commits are waiting for the clause.",
+                      clause.at("holding_commits").get<bool>(), labels);
+    metrics.add_gauge("clause_margin", "Healthy standbys or sites beyond those that the clause requires.",
+                      clause.at("available_count").get<int>() - clause.at("required_count").get<int>(),
+                      labels);
+  }
+}
+
+void add_margin_metrics(const Json& status, MetricSet& metrics) {
+  const Json& nodes = status.at("nodes");
+  const auto primary =
+      std::find_if(nodes.begin(), nodes.end(), [](const Json& node) { return node.at("role") == "primary"; });
+  if (primary == nodes.end()) return;
+  metrics.add_gauge("cluster_healthy_remote_standbys", "Healthy voters outside the primary's site.",
+                    std::count_if(nodes.begin(), nodes.end(), [&](const Json& node) {
+                      return node.at("healthy_voter") == true && node.at("site") != primary->at("site");
+                    }));
+  if (status.at("writable") == false) return;
+  if (const Json& count = status.at("failures_until_writes_stop"); !count.is_null())
+    metrics.add_gauge("cluster_failures_until_writes_stop", "The fewest standby failures that stop writes.",
+                      count);
+  const Json& stall_ms = status.at("expected_stall_ms");
+  metrics.add_gauge(
+      "cluster_expected_stall_seconds",
+      "Stall if the standby that commits depend on fails now; +Inf without a spare.",
+      stall_ms.is_null() ? std::numeric_limits<double>::infinity() : stall_ms.get<double>() / 1000);
+}
+
+}  // namespace
+
+MetricSet make_cluster_metrics(const Json& status) {
+  MetricSet metrics;
+  add_monitor_metrics(status, metrics);
+  metrics.add_gauge("cluster_epoch", "The newest activated epoch.", status.at("epoch"));
+  metrics.add_gauge("cluster_writable", "1 if a primary accepts writes.", status.at("writable").get<bool>());
+  metrics.add_gauge("cluster_failover_available", "1 if the loss of the primary could be recovered from.",
+                    status.at("failover_blocker") == "");
+  metrics.add_gauge("cluster_rule_weakened", "1 while site_loss_rule is in force.",
+                    status.value("site_loss_rule_active", false));
+  metrics.add_gauge("cluster_flow_controlled", "1 while writes are limited to guaranteed_rate.",
+                    status.at("flow_controlled").get<bool>());
+  add_margin_metrics(status, metrics);
+  add_clause_metrics(status.at("clauses"), metrics);
+  for (const Json& node : status.at("nodes")) add_member_metrics(node, metrics);
+  return metrics;
+}
+
+}  // namespace sitelog::http

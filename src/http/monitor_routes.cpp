@@ -1,0 +1,55 @@
+#include "http/monitor_routes.h"
+
+#include "admin/status.h"
+#include "http/cluster_metrics.h"
+#include "http/core_query.h"
+#include "http/page_files.h"
+
+namespace sitelog::http {
+namespace {
+
+using admin::Json;
+using protocol::ClusterView;
+
+Handler make_file_handler(const char* content, const std::string& media_type) {
+  return [=](const std::stop_token&) { return Response{200, content, media_type + "; charset=utf-8"}; };
+}
+
+Response make_json_response(const Json& status) {
+  return {200, status.dump(-1, ' ', false, Json::error_handler_t::replace), "application/json"};
+}
+
+Response make_metrics_response(const Json& status) { return make_cluster_metrics(status).make_response(); }
+
+Response make_primary_response(const Json& status) {
+  for (const Json& node : status.at("nodes")) {
+    if (node.at("role") == "primary" && status.at("writable") == true)
+      return {200, node.at("client_address").get<std::string>() + '\n'};
+  }
+  return {503, status.at("reason").get<std::string>() + '\n'};
+}
+
+}  // namespace
+
+Routes make_monitor_routes(monitor::MonitorProcess& process, const config::Config& config,
+                           const std::string& name, const std::filesystem::path& config_path) {
+  const CoreQuery<ClusterView> query(process.get_core_context(), [&process] { return process.get_view(); });
+  const auto make_status_handler = [&](Response (*make_response)(const Json&)) {
+    return query.make_handler([=, &config](const ClusterView& view) {
+      const Result<admin::ClusterState> state = admin::make_cluster_state(view, name);
+      if (!state) return Response{500, state.error().message + '\n'};
+      return make_response(admin::report_status(*state, config, config_path).json);
+    });
+  };
+  return {{"/", make_file_handler(kPageHtml, "text/html")},
+          {"/status.css", make_file_handler(kPageCss, "text/css")},
+          {"/status.js", make_file_handler(kPageScript, "text/javascript")},
+          {"/status.json", make_status_handler(make_json_response)},
+          {"/metrics", make_status_handler(make_metrics_response)},
+          {"/primary", make_status_handler(make_primary_response)},
+          {"/health", query.make_handler([](const ClusterView&) {
+             return Response{200, "ok\n"};
+           })}};
+}
+
+}  // namespace sitelog::http

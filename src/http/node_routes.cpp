@@ -1,0 +1,114 @@
+#include "http/node_routes.h"
+
+#include <limits>
+
+#include "http/core_query.h"
+#include "http/metric_set.h"
+
+namespace sitelog::http {
+namespace {
+
+using node::ClientMetrics;
+using protocol::NodeStatus;
+
+// Returns an empty string if the node is healthy.
+std::string find_health_problem(const NodeStatus& status) {
+  if (!status.suspect_reason().empty()) return "suspect: " + status.suspect_reason();
+  if (!status.is_registered()) return "not registered with a monitor";
+  if (!status.disk_fault().empty()) return "cannot flush: " + status.disk_fault();
+  if (status.catch_up().is_rebuilding()) return "rebuilding from " + status.catch_up().log_source();
+  return "";
+}
+
+// A primary that is cut off cannot learn that it was replaced, but it does know that it cannot commit.
+std::string find_write_problem(const NodeStatus& status) {
+  if (!status.has_primary()) return "not the primary";
+  if (!status.primary().is_serving()) return "replaying its log";
+  return status.primary().write_refusal();
+}
+
+Response make_check_response(const std::string& problem) {
+  return problem.empty() ? Response{200, "ok\n"} : Response{503, problem + '\n'};
+}
+
+prometheus::ClientMetric::Histogram make_latency_histogram(const ClientMetrics& clients) {
+  const auto convert_to_seconds = [](std::uint64_t time_us) { return static_cast<double>(time_us) / 1e6; };
+  prometheus::ClientMetric::Histogram histogram{.sample_sum =
+                                                    convert_to_seconds(clients.commit_latency_sum_us)};
+  for (std::size_t index = 0; index < clients.commit_latency_counts.size(); ++index) {
+    histogram.sample_count += clients.commit_latency_counts[index];
+    histogram.bucket.push_back(
+        {histogram.sample_count, index < ClientMetrics::kLatencyBoundsUs.size()
+                                     ? convert_to_seconds(ClientMetrics::kLatencyBoundsUs[index])
+                                     : std::numeric_limits<double>::infinity()});
+  }
+  return histogram;
+}
+
+void add_client_metrics(const ClientMetrics& clients, MetricSet& metrics) {
+  metrics.add_gauge("client_connections", "Open client connections.", clients.open_connection_count);
+  metrics.add_counter("client_connections_accepted_total", "Accepted client connections.",
+                      clients.accepted_connection_count);
+  metrics.add_counter("client_connections_rejected_total", "Client connections refused at the limit.",
+                      clients.rejected_connection_count);
+  metrics.add_counter("commands_total", "Client commands.", clients.command_count);
+  metrics.add_counter("reads_total", "Client reads.", clients.read_count);
+  metrics.add_counter("redirects_total", "Reads that this node could not serve.", clients.redirect_count);
+  metrics.add_counter("protocol_errors_total", "Requests that were not RESP.", clients.protocol_error_count);
+  metrics.add_counter("authentication_failures_total", "Failed client logins.",
+                      clients.authentication_failure_count);
+  metrics.add_counter("cold_prefetches_total", "Requests whose keys were read from disk.",
+                      clients.cold_prefetch_count);
+  for (const auto& [outcome, count] : {std::pair{"confirmed", clients.confirmed_write_count},
+                                       {"busy", clients.busy_count},
+                                       {"noquorum", clients.no_quorum_count},
+                                       {"readonly", clients.read_only_count},
+                                       {"unknown", clients.unknown_count}}) {
+    metrics.add_counter("writes_total", "Answered writes. A decline counts as confirmed.", count,
+                        {{"outcome", outcome}});
+  }
+  metrics.add_histogram("commit_latency_seconds", "Time from reading a write to releasing its confirmation.",
+                        make_latency_histogram(clients));
+}
+
+void add_status_metrics(const NodeStatus& status, MetricSet& metrics) {
+  metrics.add_gauge("node_healthy", "1 if /health succeeds.", find_health_problem(status).empty());
+  metrics.add_gauge("node_writable", "1 if /primary succeeds.", find_write_problem(status).empty());
+  metrics.add_gauge("node_primary", "1 if this node is the primary of its epoch.", status.has_primary());
+  metrics.add_gauge("node_epoch", "The newest activated epoch that this node knows.", status.epoch());
+  metrics.add_gauge("node_suspect", "1 if this node may have lost log that it acknowledged.",
+                    !status.suspect_reason().empty());
+  metrics.add_gauge("node_disk_fault", "1 if the disk is full, stalled or failing.",
+                    !status.disk_fault().empty());
+  metrics.add_gauge("node_replay_stalled", "1 if replay is paused or stalled.", status.is_replay_stalled());
+  metrics.add_gauge("node_connected_peers", "Connected nodes and monitors.", status.connected_peers_size());
+  metrics.add_gauge("node_catch_up_remaining_bytes", "Bytes left in a catch-up or rebuild.",
+                    status.catch_up().remaining_bytes());
+  for (const auto& [stage, lsn] : {std::pair{"log_start", status.log_start_lsn()},
+                                   {"received", status.received_lsn()},
+                                   {"flushed", status.flushed_lsn()},
+                                   {"replayed", status.replayed_lsn()},
+                                   {"commit", status.commit_lsn()}}) {
+    metrics.add_gauge("node_lsn_bytes", "This node's LSNs.", lsn, {{"stage", stage}});
+  }
+}
+
+}  // namespace
+
+Routes make_node_routes(node::Node& node) {
+  const CoreQuery<NodeStatus> query(node.get_core_context(), [&node] { return node.make_status(); });
+  const auto make_check = [&](std::string (*find_problem)(const NodeStatus&)) {
+    return query.make_handler(
+        [=](const NodeStatus& status) { return make_check_response(find_problem(status)); });
+  };
+  return {{"/health", make_check(find_health_problem)},
+          {"/primary", make_check(find_write_problem)},
+          {"/metrics", query.make_handler([&node](const NodeStatus& status) {
+             MetricSet metrics;
+             add_status_metrics(status, metrics);
+             add_client_metrics(node.get_client_metrics(), metrics);
+             return metrics.make_response();
+           })}};
+}
+
+}  // namespace sitelog::http

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "http/server.h"
+#include "node/node.h"
+
+namespace sitelog::http {
+
+// /metrics, /health and /primary. `node` must outlive the routes.
+Routes make_node_routes(node::Node& node);
+
+}  // namespace sitelog::http

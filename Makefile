@@ -11,6 +11,7 @@ TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+NODE_MODULES = examples/javascript/node_modules
 
 .PHONY: all demo build-tests test unit-test cluster-test lint package clean
 .NOTPARALLEL:
@@ -33,7 +34,11 @@ test: unit-test cluster-test
 unit-test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(CORE_COUNT) --output-on-failure
 
-cluster-test: build-tests
+$(NODE_MODULES)/.package-lock.json: examples/javascript/package-lock.json
+	@scripts/install-packages test
+	npm ci --prefix examples/javascript --ignore-scripts --no-audit --no-fund
+
+cluster-test: build-tests $(NODE_MODULES)/.package-lock.json
 	SITELOG_BINARY=$(abspath $(BUILD_DIRECTORY))/sitelog /usr/bin/python3 -m pytest \
 	  --numprocesses $(TEST_WORKER_COUNT) tests/integration tests/blackbox
 
@@ -47,4 +52,4 @@ package: all
 	$(BUILD) --target package
 
 clean:
-	rm -rf $(BUILD_DIRECTORY)
+	rm -rf $(BUILD_DIRECTORY) $(NODE_MODULES)

@@ -15,6 +15,7 @@ pytest.register_assert_rewrite(f"{__package__}.support")
 from .support.cluster import NODES, Cluster  # noqa: E402
 from .support.load import Load  # noqa: E402
 from .support.ports import reserve_port_range  # noqa: E402
+from .support.programs import Program  # noqa: E402
 
 _open_clusters = []
 
@@ -101,3 +102,10 @@ def start_load(make_cluster):
 def load(cluster, start_load):
     """A running Load on `cluster`. A test ends with load.finish_and_verify()."""
     return start_load(cluster)
+
+
+@pytest.fixture
+def start_program():
+    """Returns start(cluster, *command) -> a Program, which is killed at the end of the test."""
+    with contextlib.ExitStack() as stack:
+        yield lambda *arguments: stack.enter_context(contextlib.closing(Program(*arguments)))

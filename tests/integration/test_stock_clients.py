@@ -1,5 +1,6 @@
-"""Unmodified redis-cli and redis-py."""
+"""Unmodified redis-cli, redis-py, ioredis and node-redis."""
 
+import pathlib
 import subprocess
 
 import pytest
@@ -7,7 +8,16 @@ import redis
 import redis.sentinel
 
 from .support.polling import wait_until
-from .support.resp import is_position, parse_address
+from .support.programs import PYTHON
+from .support.resp import is_position, parse_address, parse_map
+
+# Given an account, each program transfers 1 from "source" to it under new ids, retries each id until it is
+# confirmed, prints the id and the position, and stops at the end of its standard input.
+LOAD_DIRECTORY = pathlib.Path(__file__).parent / "stock_clients"
+LOAD_COMMANDS = {"redis-cli": [LOAD_DIRECTORY / "redis_cli_load.sh"],
+                 "redis-py": [PYTHON, LOAD_DIRECTORY / "redis_py_load.py"],
+                 "ioredis": ["node", LOAD_DIRECTORY / "javascript_load.mjs", "ioredis"],
+                 "node-redis": ["node", LOAD_DIRECTORY / "javascript_load.mjs", "node-redis"]}
 
 
 def run_redis_cli(address, *arguments, input_bytes=b""):
@@ -70,3 +80,37 @@ def test_redis_py_sentinel_follows_failover(cluster):
     message = wait_until(subscription.get_message, "+switch-master is published")
     addresses = (cluster.get_address("main1"), cluster.get_address(cluster.get_status()["primary"]))
     assert message["data"].decode().split() == ["sitelog", *":".join(addresses).split(":")]
+
+
+FAULTS = {"crash": lambda cluster: cluster.kill_processes("main1"),
+          "silence": lambda cluster: cluster.pause_processes("main1"),
+          "switchover": lambda cluster: cluster.run_admin_command("switchover", "--to", "dr1")}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_every_client_follows_a_failover_under_load(cluster, load, start_program, fault):
+    cluster.connect_primary().run_pipeline([("ACCOUNT.CREATE", "source", "BALANCE", 10**9),
+                                            *(("ACCOUNT.CREATE", name) for name in LOAD_COMMANDS)])
+    programs = {name: start_program(cluster, *command, name) for name, command in LOAD_COMMANDS.items()}
+
+    def wait_for_confirmations():
+        for program in programs.values():
+            program.wait_for_lines(len(program.read_lines()) + 20)
+
+    wait_for_confirmations()
+    old_epoch = cluster.get_status()["epoch"]
+    FAULTS[fault](cluster)
+    cluster.wait_for_new_epoch(old_epoch)
+    wait_for_confirmations()
+
+    confirmations = {name: [line.split() for line in program.finish()] for name, program in programs.items()}
+    primary = cluster.connect_primary()
+    for name, pairs in confirmations.items():
+        transfer_ids, positions = zip(*pairs)
+        assert int(positions[0].split("-")[0]) <= old_epoch < int(positions[-1].split("-")[0]), name
+        replies = primary.run_pipeline([("TRANSFER.GET", transfer_id) for transfer_id in transfer_ids])
+        assert tuple(parse_map(reply)["position"].decode() for reply in replies) == positions, name
+        assert parse_map(primary.run_command("ACCOUNT.GET", name))["balance"] == len(positions), name
+    cluster.kill_processes("main1")
+    cluster.start_processes("main1")
+    load.finish_and_verify()

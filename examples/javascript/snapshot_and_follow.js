@@ -1,0 +1,52 @@
+// Usage: node snapshot_and_follow.js STATE_FILE
+//
+// Takes an end-of-day snapshot of the accounts, and then totals every later transfer per account. The totals
+// and their position are one file that is replaced atomically, so after a crash of this program or a
+// failover, no transfer is missed or repeated. With a database, use one transaction instead.
+import fs from "node:fs";
+import { connectPrimary, parseMap, runWithRetry } from "./client.js";
+
+const statePath = process.argv[2];
+const primary = connectPrimary();
+
+// Throws if a failover expires the cursor. Nothing is stored then, so run the program again.
+async function fetchSnapshot() {
+  const snapshot = [];
+  let cursor = "0", position, accounts;
+  do {
+    [cursor, position, accounts] = await runWithRetry(primary, ["ACCOUNT.SCAN", cursor, "COUNT", 1000]);
+    snapshot.push(...accounts.map(parseMap).map(({ id, balance }) => [id, balance]));
+  } while (cursor !== "0");
+  return { position, snapshot, totals: [] };
+}
+
+function storeState(state) {
+  const descriptor = fs.openSync(`${statePath}.new`, "w");
+  fs.writeFileSync(descriptor, JSON.stringify(state));
+  fs.fsyncSync(descriptor);
+  fs.closeSync(descriptor);
+  fs.renameSync(`${statePath}.new`, statePath);
+}
+
+function applyTransactions(state, transactions) {
+  const totals = new Map(state.totals);
+  const addAmount = (account, amount) => totals.set(account, String(BigInt(totals.get(account) ?? 0) + amount));
+  for (const change of transactions.flatMap((transaction) => transaction.changes.map(parseMap))) {
+    if (change.type !== "transfer" || change.status !== "committed") continue;
+    for (const leg of change.legs?.map(parseMap) ?? [change]) {
+      addAmount(leg.debit, -BigInt(leg.amount));
+      addAmount(leg.credit, BigInt(leg.amount));
+    }
+  }
+  return { ...state, position: transactions.at(-1).position, totals: [...totals] };
+}
+
+if (!fs.existsSync(statePath)) storeState(await fetchSnapshot());
+let state = JSON.parse(fs.readFileSync(statePath, "utf8"));
+console.log("following the log");
+for (;;) {
+  const transactions = await runWithRetry(primary, ["LOG.READ", state.position, "BLOCK", 1000]);
+  if (transactions.length === 0) continue;
+  state = applyTransactions(state, transactions.map(parseMap));
+  storeState(state);
+}

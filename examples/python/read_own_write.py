@@ -1,0 +1,24 @@
+"""Usage: read_own_write.py ID DEBIT CREDIT AMOUNT
+
+Reads the credited balance on a standby. AFTER makes the standby wait until it has the transfer.
+"""
+
+import sys
+
+import redis
+
+from client import SERVICE_NAME, connect_monitors, is_retryable, parse_map, run_with_retry
+
+transfer_id, debit, credit, amount = sys.argv[1:]
+monitors = connect_monitors()
+primary, standby = monitors.master_for(SERVICE_NAME), monitors.slave_for(SERVICE_NAME)
+
+position = run_with_retry(primary, "TRANSFER", transfer_id, debit, credit, amount)
+read_command = ("AFTER", position, "ACCOUNT.GET", credit)
+try:
+    source, account = "standby", standby.execute_command(*read_command)
+except redis.RedisError as error:
+    if not is_retryable(error):
+        raise
+    source, account = "primary", run_with_retry(primary, *read_command)  # The standby lags or is down.
+print(f"{credit} has {parse_map(account)['balance']} on the {source}")

@@ -1,0 +1,30 @@
+// Usage: node javascript_load.mjs ioredis|node-redis ACCOUNT. See test_stock_clients.py.
+import { createRequire } from "node:module";
+import { setTimeout } from "node:timers/promises";
+import { connectPrimary, monitors, runWithRetry } from "../../../examples/javascript/client.js";
+
+const WORKER_COUNT = 4;
+const [library, account] = process.argv.slice(2);
+
+async function connectNodeRedis() {
+  const require = createRequire(new URL("../../../examples/javascript/", import.meta.url));
+  const sentinel = require("redis").createSentinel({ name: "sitelog", sentinelRootNodes: monitors, reserveClient: true });
+  await sentinel.on("error", (error) => console.error(error.message)).connect();
+  return { call: (...command) => sentinel.sendCommand(/* isReadonly */ false, command) };
+}
+
+const client = library === "ioredis" ? connectPrimary() : await connectNodeRedis();
+let isStopping = false;
+let nextNumber = 0;
+process.stdin.on("end", () => (isStopping = true)).resume();
+
+async function sendTransfers() {
+  while (!isStopping) {
+    const transferId = `${account}-${nextNumber++}`;
+    console.log(transferId, await runWithRetry(client, ["TRANSFER", transferId, "source", account, "1"]));
+    await setTimeout(20);
+  }
+}
+
+await Promise.all(Array.from({ length: WORKER_COUNT }, sendTransfers));
+process.exit();

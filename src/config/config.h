@@ -82,7 +82,10 @@ struct ReplicationConfig {
 enum class PayloadStorage : std::uint8_t { kBlob, kLog };
 
 struct StorageConfig {
-  PayloadStorage payload_storage = PayloadStorage::kBlob;
+  // kBlob lets a node delete old segments, and puts the payloads into store checkpoints. It is off because it
+  // writes each payload twice and costs about 17 us of CPU per transfer on each node. Turn it on if the log's
+  // volume must stay small and the store's is large. See journal/payload-storage.md.
+  PayloadStorage payload_storage = PayloadStorage::kLog;
   std::optional<Duration> payload_retention;  // Unset keeps payloads forever.
   std::uint64_t segment_bytes = 64 * kMiB;
   std::uint64_t min_log_bytes = 1 * kGiB;     // Kept for LOG.READ even when every member has it.

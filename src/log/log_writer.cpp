@@ -27,6 +27,7 @@ void LogWriter::run_flush_loop(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "log-flush");
   bool was_failing = false;
   while (log_.wait_for_unflushed_frames(stop_token)) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
     const Result<FlushCompletion> completion = log_.flush();
     on_flush_(completion);
     report_first_error("flush the log", completion, was_failing);
@@ -35,6 +36,7 @@ void LogWriter::run_flush_loop(const std::stop_token& stop_token) {
       segment_consumed_.notify_all();
     }
     if (!completion) wait_before_retry(stop_token);
+    std::this_thread::sleep_until(start_time + flush_interval_.load());
   }
 }
 

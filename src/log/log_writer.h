@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -10,7 +11,7 @@
 namespace sitelog::log {
 
 // Owns the thread that flushes a Log as soon as it has unflushed frames, and the thread that prepares
-// segments. Frames that arrive during one flush form the next one; there is no timer.
+// segments. Frames that arrive during one flush form the next one.
 class LogWriter {
  public:
   // Runs on the flush thread after each flush, so it must not block. After an error, such as a full disk,
@@ -20,6 +21,9 @@ class LogWriter {
   // `log` must outlive the writer. The destructor waits for a flush in flight and starts no other.
   LogWriter(Log& log, FlushCallback on_flush);
 
+  // Sets the least time from the start of one flush to the start of the next; initially zero. Thread-safe.
+  void set_flush_interval(Duration interval) { flush_interval_ = interval; }
+
  private:
   void run_flush_loop(const std::stop_token& stop_token);
   void run_prepare_loop(const std::stop_token& stop_token);
@@ -27,6 +31,7 @@ class LogWriter {
 
   Log& log_;
   FlushCallback on_flush_;
+  std::atomic<Duration> flush_interval_{};
   std::mutex mutex_;
   std::condition_variable_any segment_consumed_;
   std::jthread prepare_thread_;

@@ -1,0 +1,194 @@
+#!/usr/bin/python3
+"""Runs `sitelog bench` on a fresh local cluster for each case, and prints one row for each.
+
+A case is "NAME; OPTIONS OF cluster up; OPTIONS OF bench; FAULT". Trailing fields may be omitted. FAULT is a
+sitelog command line in which {dir} and {config} are replaced; it runs during the measurement.
+docs/performance.md explains the columns.
+"""
+
+import argparse
+import json
+import os
+import shlex
+import shutil
+import subprocess
+import sys
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+HEADER = "case writes/s p50 p99 p99.9 gap errors/wrong cores:primary/standby MiB flushes/s steal%"
+FAULT_AFTER_SECONDS = 2
+
+
+@dataclass
+class Case:
+    name: str
+    up_options: list[str]
+    bench_options: list[str]
+    fault: list[str]
+
+
+@dataclass
+class Sample:
+    """Cumulative counters at one time."""
+
+    seconds: float
+    cpu_nanoseconds: dict[str, Counter[str]]  # By node, then by thread name.
+    resident_bytes: int  # Of the largest node.
+    disk_flush_count: int
+    steal_seconds: float
+
+
+def parse_case(text: str) -> Case:
+    name, up_options, bench_options, fault = (text.split(";") + [""] * 3)[:4]
+    return Case(name.strip(), shlex.split(up_options), shlex.split(bench_options), shlex.split(fault))
+
+
+def read_thread_times(pid: int) -> Counter[str]:
+    times: Counter[str] = Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        name = "core" if task.name == str(pid) else (task / "comm").read_text().strip()
+        times[name] += int((task / "schedstat").read_text().split()[0])
+    return times
+
+
+def take_sample(node_pids: dict[str, int], directory: Path) -> Sample:
+    cpu_times = {}
+    resident_bytes = 0
+    for name, pid in node_pids.items():
+        try:
+            cpu_times[name] = read_thread_times(pid)
+            page_count = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+        except OSError:  # The fault killed the node, or one of its threads ended.
+            continue
+        resident_bytes = max(resident_bytes, page_count * os.sysconf("SC_PAGE_SIZE"))
+    device = directory.stat().st_dev
+    disk_statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    flush_count = int(disk_statistics.read_text().split()[15]) if disk_statistics.exists() else 0
+    steal_seconds = int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+    return Sample(time.monotonic(), cpu_times, resident_bytes, flush_count, steal_seconds)
+
+
+def compute_cores(first: Sample, last: Sample) -> dict[str, dict[str, float]]:
+    """Returns the cores that each node used between the samples, by thread name."""
+    nanoseconds = (last.seconds - first.seconds) * 1e9
+    return {node: {name: used / nanoseconds for name, used in (times - first.cpu_nanoseconds[node]).items()}
+            for node, times in last.cpu_nanoseconds.items() if node in first.cpu_nanoseconds}
+
+
+def format_resources(samples: list[Sample], has_threads: bool) -> str:
+    first, last = samples[0], samples[-1]
+    seconds = last.seconds - first.seconds
+    cores = compute_cores(first, last)
+    totals = {node: sum(threads.values()) for node, threads in cores.items()}
+    primary_cores = totals.pop("main1", 0.0)
+    standby = max(totals, key=lambda node: totals[node])
+    text = (f"{primary_cores:.2f}/{totals[standby]:.2f}"
+            f" {max(sample.resident_bytes for sample in samples) >> 20}"
+            f" {(last.disk_flush_count - first.disk_flush_count) / seconds:.0f}"
+            f" {100 * (last.steal_seconds - first.steal_seconds) / seconds / (os.cpu_count() or 1):.1f}")
+    if has_threads:
+        for node in ("main1", standby):
+            busy_threads = [f"{name}={used:.2f}" for name, used in cores.get(node, {}).items() if used > 0.03]
+            text += f"\n  {node} {' '.join(busy_threads)}"
+    return text
+
+
+def format_report(report: dict[str, Any]) -> str:
+    return (f"{report['confirmed_per_second']:.0f} {report['p50_ms']:.2f} {report['p99_ms']:.2f}"
+            f" {report['p999_ms']:.1f} {report['max_gap_ms']:.0f}"
+            f" {report['error_count']}/{report['wrong_count']}{'' if report['verified'] else '/UNVERIFIED'}")
+
+
+def format_details(report: dict[str, Any], has_timeline: bool) -> str:
+    text = ""
+    if report["read_count"]:
+        text += (f" reads/s={report['reads_per_second']:.0f}"
+                 f" p50={report['read_p50_ms']:.2f} p99={report['read_p99_ms']:.2f}")
+    if has_timeline:
+        text += "\n  p99/second " + " ".join(f"{second['p99_ms']:.1f}" for second in report["timeline"])
+    return text
+
+
+class Runner:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.directory: Path = arguments.dir
+        self.config = self.directory / "cluster.toml"
+
+    def run_sitelog(self, *words: str | Path) -> str:
+        return subprocess.run([self.arguments.binary, *words], check=True, stdout=subprocess.PIPE,
+                              text=True).stdout
+
+    def run_load(self, case: Case) -> tuple[dict[str, Any], list[Sample]]:
+        """Returns the report, and the samples from the first to the last progress line of the bench."""
+        processes = json.loads(self.run_sitelog("cluster", "ps", "--dir", self.directory, "--json"))
+        node_pids = {entry["name"]: entry["pid"] for entry in processes["processes"] if entry["kind"] == "node"}
+        samples: list[Sample] = []
+        fault = None
+        report_path = self.directory / "report.json"
+        with report_path.open("w") as report_file, subprocess.Popen(
+                [self.arguments.binary, "bench", "--config", self.config, "--json", *case.bench_options],
+                stdout=report_file, stderr=subprocess.PIPE, text=True) as bench:
+            assert bench.stderr is not None
+            for line in bench.stderr:
+                if " confirmed " not in line:
+                    continue
+                samples.append(take_sample(node_pids, self.directory))
+                if case.fault and len(samples) == FAULT_AFTER_SECONDS:
+                    words = [word.format(dir=self.directory, config=self.config) for word in case.fault]
+                    fault = subprocess.Popen([self.arguments.binary, *words], stdout=subprocess.DEVNULL)
+        if fault and fault.wait() != 0:
+            raise RuntimeError(f"fault={case.fault} exited with status {fault.returncode}")
+        # The last progress line covers only the drain.
+        return json.loads(report_path.read_text()), samples[:-1]
+
+    def measure_case(self, case: Case) -> str:
+        try:
+            self.run_sitelog("cluster", "up", "--dir", self.directory, "--base-port", self.arguments.base_port,
+                             *case.up_options)
+            report, samples = self.run_load(case)
+            row = f"{case.name} {format_report(report)} {format_resources(samples, self.arguments.threads)}"
+            row += format_details(report, self.arguments.timeline)
+            if self.arguments.verify:
+                self.run_sitelog("verify", "--config", self.config)
+                row += " replicas-equal"
+            return row
+        finally:
+            self.run_sitelog("cluster", "kill", "--dir", self.directory, "all")
+            self.run_sitelog("cluster", "down", "--dir", self.directory)
+            shutil.rmtree(self.directory)
+            os.sync()
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("cases", nargs="+", type=parse_case, metavar="CASE")
+    parser.add_argument("--binary", default="build/sitelog")
+    parser.add_argument("--dir", type=Path, default="/var/tmp/sitelog-benchmark",
+                        help="Created on the disk under test, and removed after each case")
+    parser.add_argument("--base-port", default="7400")
+    parser.add_argument("--verify", action="store_true", help="Compare the replicas after each case")
+    parser.add_argument("--threads", action="store_true", help="Print the cores that each thread used")
+    parser.add_argument("--timeline", action="store_true", help="Print the p99 of each second")
+    parser.add_argument("--no-header", action="store_true")
+    arguments = parser.parse_args()
+    if arguments.dir.exists():
+        parser.error(f"--dir {arguments.dir} already exists")
+    if not arguments.no_header:
+        print(HEADER)
+    has_failed = False
+    for case in arguments.cases:
+        try:
+            print(Runner(arguments).measure_case(case), flush=True)
+        except (subprocess.CalledProcessError, RuntimeError, json.JSONDecodeError) as error:
+            print(f"{case.name} FAILED: {error}", flush=True)
+            has_failed = True
+    return int(has_failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -24,7 +24,10 @@ The measure is how many seeds it takes to catch a removed guard.
    a longer one for the recovery, and the oracle took that for log which the epoch's primary had flushed. It now counts
    only what the primary's own process flushed.
 5. **Aimed faults.** `keep_stale_intact_flag` survived 8,000 seeds: it needs a node to lose its disk between its report
-   and the activation, a window of milliseconds. Some seeds now wipe nodes right after they report.
+   and the activation, a window of milliseconds. Wiping nodes right after they report was not enough: 6,000 more seeds
+   missed it, because the monitors' memory of commit LSNs hides most of the damage.
+6. **Check the quorum itself.** Every commit set must contain a node that sent a report, while not suspect, whose log the
+   new epoch keeps whole. With that, and a faster restart of the wiped node, the last mutation fails at seeds 407 and 504.
 
 Mutations are text replacements in a copy of one source file, linked in place of the original. Preprocessor switches
 were the alternative; they would put 18 unsafe branches into the files that a reviewer must trust. A replacement whose

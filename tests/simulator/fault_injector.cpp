@@ -49,7 +49,9 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
         !world_.random.draw_percent(20))
       return;
     world_.scheduler.schedule(0ms, [this, &node] {
-      if (world_.are_faults_enabled) wipe_disks({&node});
+      if (!world_.are_faults_enabled) return;
+      wipe_disks({&node});
+      world_.scheduler.schedule(world_.random.draw_duration(0ms, 200ms), [&node] { node.start(); });
     });
   };
   world.scheduler.schedule(world.random.draw_duration(0ms, 2s), [this] { schedule_next_fault(); });

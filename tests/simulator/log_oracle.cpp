@@ -39,6 +39,7 @@ void LogOracle::check_activation(const protocol::ClusterRecord& record) {
     SITELOG_CHECK(start_lsn >= required_lsn,
                   "epoch {} starts at LSN {} and loses log that is or can be confirmed, up to LSN {}",
                   entry.epoch(), start_lsn, required_lsn);
+    check_recovery_quorum(Epoch{entry.epoch()}, start_lsn);
   }
   protocol::Membership membership = protocol::Membership::load(record);
   const std::size_t member_count = membership.size();
@@ -46,6 +47,21 @@ void LogOracle::check_activation(const protocol::ClusterRecord& record) {
   epochs_.emplace(Epoch{entry.epoch()}, EpochFacts{std::move(membership), primary_index, 0,
                                                    std::vector<rule::AckedLsns>(member_count),
                                                    std::vector<rule::AckedLsns>(member_count)});
+}
+
+// A report is evidence only if the new epoch keeps all the log that it showed.
+void LogOracle::check_recovery_quorum(Epoch fence_epoch, Lsn start_lsn) {
+  const auto epoch = epochs_.find(Epoch{record_.epoch()});
+  if (epoch == epochs_.end() || epoch->second.is_primary_fenced) return;
+  const EpochFacts& facts = epoch->second;
+  const rule::NodeSet witnesses = facts.membership.select_nodes([&](std::size_t index) {
+    const std::map<Epoch, Lsn>& reported_lsns = promises_[facts.membership[index].name].reported_lsns;
+    return reported_lsns.contains(fence_epoch) && reported_lsns.at(fence_epoch) <= start_lsn;
+  });
+  SITELOG_CHECK(rule::contains(witnesses, facts.primary_index) ||
+                    !facts.membership.get_rule().is_satisfied(facts.primary_index, facts.voters & ~witnesses),
+                "epoch {} starts at LSN {}, but no node of some commit set reported a log that short",
+                fence_epoch, start_lsn);
 }
 
 Lsn LogOracle::find_confirmable_lsn() const {
@@ -79,8 +95,14 @@ void LogOracle::observe_append(const std::string& node, Position previous_end, c
 
 void LogOracle::observe_message(const std::string& node, const protocol::PeerMessage& message) {
   if (message.node_status().has_fence_report()) {
+    const protocol::FenceReport& report = message.node_status().fence_report();
     Epoch& fence_epoch = promises_[node].fence_epoch;
-    fence_epoch = std::max(fence_epoch, Epoch{message.node_status().fence_report().fence_epoch()});
+    fence_epoch = std::max(fence_epoch, Epoch{report.fence_epoch()});
+    if (!report.is_suspect()) {
+      Lsn& reported_lsn =
+          promises_[node].reported_lsns.try_emplace(Epoch{report.fence_epoch()}, Lsn::max()).first->second;
+      reported_lsn = std::min(reported_lsn, Lsn{report.end_lsn()});
+    }
     if (message.node_status().incarnation() == record_.primary_incarnation() &&
         fence_epoch > Epoch{record_.epoch()}) {
       epochs_.at(Epoch{record_.epoch()}).is_primary_fenced = true;

@@ -55,12 +55,14 @@ class LogOracle {
   };
   struct NodePromises {
     Epoch fence_epoch{};
+    std::map<Epoch, Lsn> reported_lsns;  // For each fence, the least that it reported while not suspect.
     std::map<Epoch, Lsn> acked_lsns;
   };
 
   void check_activation(const protocol::ClusterRecord& record);
   // Returns what the current epoch's primary may still confirm, given the acknowledgements that were sent.
   Lsn find_confirmable_lsn() const;
+  void check_recovery_quorum(Epoch fence_epoch, Lsn start_lsn);
   void check_commit_set(Epoch epoch) const;
 
   protocol::ClusterRecord record_;

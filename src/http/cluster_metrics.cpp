@@ -73,7 +73,7 @@ MetricSet make_cluster_metrics(const Json& status) {
   metrics.add_gauge("cluster_epoch", "The newest activated epoch.", status.at("epoch"));
   metrics.add_gauge("cluster_writable", "1 if a primary accepts writes.", status.at("writable").get<bool>());
   metrics.add_gauge("cluster_failover_available", "1 if the loss of the primary could be recovered from.",
-                    status.at("failover_blocker") == "");
+                    status.at("failover_blocker").get<std::string>().empty());
   metrics.add_gauge("cluster_rule_weakened", "1 while site_loss_rule is in force.",
                     status.value("site_loss_rule_active", false));
   metrics.add_gauge("cluster_flow_controlled", "1 while writes are limited to guaranteed_rate.",

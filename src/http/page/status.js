@@ -138,7 +138,7 @@ function classifyMonitor(monitor) {
 function createSite(status, name) {
   const nodes = status.nodes.filter((node) => node.site === name);
   const monitors = status.monitors.filter((monitor) => monitor.site === name);
-  const role = nodes.length === 0 ? "no data" : nodes.some((node) => node.role === "primary") ? "primary site" : "standby site";
+  const role = nodes.length === 0 ? "no nodes" : nodes.some((node) => node.role === "primary") ? "primary site" : "standby site";
   const site = createElement("section", "panel site",
     createElement("h2", "", createElement("span", "name", name), createElement("span", "muted", role)),
     createElement("div", "nodes", ...nodes.map(createNode)),

@@ -29,14 +29,19 @@ Result<node::NodeResponse> call_node(const Connection& connection, const node::N
 }
 
 Result<ClusterClient> ClusterClient::create(config::Config config) {
-  return net::TlsContext::create(config.tls, net::TlsMode::kMutual, net::kAdminName)
+  return create_as(std::move(config), std::string(net::kAdminName));
+}
+
+Result<ClusterClient> ClusterClient::create_as(config::Config config, const std::string& caller_name) {
+  return net::TlsContext::create(config.tls, net::TlsMode::kMutual, caller_name)
       .map([&](std::shared_ptr<net::TlsContext> tls) {
-        return ClusterClient(std::move(config), std::move(tls));
+        return ClusterClient(std::move(config), caller_name, std::move(tls));
       });
 }
 
 Connection ClusterClient::connect(const std::string& name, const std::string& peer_address) const {
-  return net::RpcClient::connect({.name = name, .address = peer_address, .tls = tls_}, kProbeTimeout);
+  return net::RpcClient::connect(
+      {.name = name, .address = peer_address, .caller_name = caller_name_, .tls = tls_}, kProbeTimeout);
 }
 
 Result<node::NodeResponse> ClusterClient::call_member(const protocol::Member& member,

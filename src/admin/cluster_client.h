@@ -40,6 +40,8 @@ Result<node::NodeResponse> call_node(const Connection& connection, const node::N
 class ClusterClient {
  public:
   static Result<ClusterClient> create(config::Config config);
+  // With a certificate other than the administrator's, only connect and fetch_view succeed.
+  static Result<ClusterClient> create_as(config::Config config, const std::string& caller_name);
 
   const config::Config& get_config() const { return config_; }
 
@@ -54,10 +56,11 @@ class ClusterClient {
   Result<protocol::OperationResult> run_operation(const protocol::Operation& operation) const;
 
  private:
-  ClusterClient(config::Config config, std::shared_ptr<net::TlsContext> tls)
-      : config_(std::move(config)), tls_(std::move(tls)) {}
+  ClusterClient(config::Config config, std::string caller_name, std::shared_ptr<net::TlsContext> tls)
+      : config_(std::move(config)), caller_name_(std::move(caller_name)), tls_(std::move(tls)) {}
 
   config::Config config_;
+  std::string caller_name_;
   std::shared_ptr<net::TlsContext> tls_;
 };
 

@@ -135,6 +135,12 @@ struct Config {
 
   Result<const NodeConfig*> find_node(std::string_view name) const;
   Result<const ProcessConfig*> find_monitor(std::string_view name) const;
+  // The nodes, and then the monitors.
+  std::vector<ProcessConfig> list_processes() const {
+    std::vector<ProcessConfig> processes(nodes.begin(), nodes.end());
+    processes.insert(processes.end(), monitors.begin(), monitors.end());
+    return processes;
+  }
   std::vector<rule::Member> get_rule_members() const;
 };
 

@@ -165,8 +165,7 @@ CertificateSubject make_subject(std::string_view name, const std::vector<std::st
 }  // namespace
 
 Result<std::vector<CertificateSubject>> list_certificate_subjects(const config::Config& config) try {
-  std::vector<config::ProcessConfig> processes = config.monitors;
-  processes.insert(processes.begin(), config.nodes.begin(), config.nodes.end());
+  const std::vector<config::ProcessConfig> processes = config.list_processes();
   std::vector<CertificateSubject> subjects;
   for (const config::ProcessConfig& process : processes) {
     if (process.name == kAuthorityName || process.name == kAdminName || process.name == kEtcdName) {

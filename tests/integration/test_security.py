@@ -155,6 +155,20 @@ def test_node_certificate_cannot_administer_the_cluster(cluster):
     assert cluster.get_status()["epoch"] == epoch
 
 
+def test_doctor_passes_on_a_host_without_the_admin_certificate(cluster):
+    cluster.wait_until_writable()
+    for extension in ("crt", "key"):
+        (cluster.directory / f"tls/admin.{extension}").rename(cluster.directory / f"admin.{extension}")
+    report = cluster.run_json_command("doctor")
+    passed = {(finding["check"], finding["subject"]) for finding in report["findings"]
+              if finding["result"] == "ok"}
+    assert {("process", "dr2"), ("process", "monitor3")} <= passed
+    assert sum(check == "etcd" for check, _ in passed) == 3
+    assert ("process", "links") not in passed
+    for extension in ("crt", "key"):
+        (cluster.directory / f"admin.{extension}").rename(cluster.directory / f"tls/admin.{extension}")
+
+
 def test_renewed_certificates_are_used_without_a_restart(cluster):
     directory = cluster.directory / "tls"
     authority = (directory / "ca.crt").read_text()

@@ -74,10 +74,21 @@ Finding check_certificate(const config::TlsConfig& tls, const net::CertificateSu
 bool is_needed_here(const config::Config& config, const std::string& name) {
   if (const auto node = config.find_node(name)) return is_on_this_host(**node);
   if (const auto monitor = config.find_monitor(name)) return is_on_this_host(**monitor);
-  return name == net::kAdminName;
+  return name == select_caller_name(config);
 }
 
 }  // namespace
+
+std::string select_caller_name(const config::Config& config) {
+  std::error_code error;
+  if (config.tls && !fs::exists(net::get_key_path(*config.tls, net::kAdminName), error)) {
+    for (const config::ProcessConfig& process : config.list_processes()) {
+      if (is_on_this_host(process) && fs::exists(net::get_key_path(*config.tls, process.name), error))
+        return process.name;
+    }
+  }
+  return std::string(net::kAdminName);
+}
 
 Findings check_certificates(const config::Config& config) {
   if (!config.tls) return {};

@@ -20,6 +20,9 @@ using Findings = std::vector<Finding>;
 
 // Whether the process's peer address belongs to this host.
 bool is_on_this_host(const config::ProcessConfig& process);
+// The certificate for the network checks: the administrator's, or, on a host that runs a process and lacks
+// that key, the process's own.
+std::string select_caller_name(const config::Config& config);
 
 // Whether the configured layout survives the loss of a site. Performs no I/O.
 Findings check_layout(const config::Config& config);
@@ -29,7 +32,8 @@ Findings check_certificates(const config::Config& config);
 Findings check_disks(const config::Config& config);
 // Each etcd endpoint.
 Findings check_etcd(const config::Config& config);
-// Each node and monitor, the connections between nodes, and whether the file matches the cluster record.
+// Each node and monitor, whether the file matches the cluster record, and, for the administrator, the
+// connections between nodes.
 Findings check_processes(const config::Config& config);
 
 // Runs all checks. Succeeds unless a finding is a failure.

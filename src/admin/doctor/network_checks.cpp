@@ -91,7 +91,7 @@ Findings check_etcd(const config::Config& config) {
     config::Config endpoint_config = config;
     endpoint_config.etcd.endpoints = {endpoint};
     const TimePoint start_time = std::chrono::steady_clock::now();
-    const auto result = monitor::EtcdClient(endpoint_config, {.name = std::string(net::kAdminName)})
+    const auto result = monitor::EtcdClient(endpoint_config, {.name = select_caller_name(config)})
                             .read_keys({config.etcd.key_prefix});
     if (!result) return Finding{Severity::kFailure, endpoint, result.error().message};
     return Finding{Severity::kOk, endpoint,
@@ -100,12 +100,12 @@ Findings check_etcd(const config::Config& config) {
 }
 
 Findings check_processes(const config::Config& config) {
-  const Result<ClusterClient> client = ClusterClient::create(config);
-  if (!client) return {{Severity::kFailure, "admin", client.error().message}};
-  std::vector<config::ProcessConfig> processes(config.nodes.begin(), config.nodes.end());
-  processes.insert(processes.end(), config.monitors.begin(), config.monitors.end());
-  Findings findings = map_in_parallel(
-      processes, [&](const config::ProcessConfig& process) { return check_process(*client, process); });
+  const std::string caller_name = select_caller_name(config);
+  const Result<ClusterClient> client = ClusterClient::create_as(config, caller_name);
+  if (!client) return {{Severity::kFailure, caller_name, client.error().message}};
+  Findings findings = map_in_parallel(config.list_processes(), [&](const config::ProcessConfig& process) {
+    return check_process(*client, process);
+  });
 
   const Result<ClusterState> state = fetch_initialized_state(*client);
   if (!state) {
@@ -115,7 +115,9 @@ Findings check_processes(const config::Config& config) {
   std::erase_if(findings, [&](const Finding& finding) {
     return config.find_node(finding.subject) && !state->membership->find_index(finding.subject);
   });
-  std::ranges::move(check_links(*state, fetch_node_states(*client)), std::back_inserter(findings));
+  if (caller_name == net::kAdminName) {
+    std::ranges::move(check_links(*state, fetch_node_states(*client)), std::back_inserter(findings));
+  }
   std::ranges::move(compare_with_record(config, *state->membership), std::back_inserter(findings));
   return findings;
 }

@@ -6,11 +6,15 @@
 #include <algorithm>
 #include <array>
 
+#include "net/congestion_control.h"
+
 namespace sitelog::net {
 namespace {
 
 // The most that one handler reads or writes, so that a catch-up delays other handlers by about 0.1 ms.
 constexpr std::size_t kMaxBytesPerCall = 256 * kKiB;
+// Leaves half of BBR's 10 s interval to find a tick without a backlog.
+constexpr unsigned kBbrRenewalTicks = 50;
 
 // The buffers of one gather write.
 class GatherList {
@@ -177,6 +181,12 @@ void Connection::write_queue() {
   if (queue_.empty()) return;
   queue_.front() = queue_.front().make_slice(written_count);
   wait_until_writable();
+}
+
+void Connection::maintain_congestion_control() {
+  if (++bbr_age_ticks_ >= kBbrRenewalTicks && postpone_bbr_probe(stream_.get_socket().native_handle())) {
+    bbr_age_ticks_ = 0;
+  }
 }
 
 std::size_t Connection::measure_backlog() {

@@ -47,6 +47,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Call once per tick. Each returns the number of ticks since the last receive or send.
   unsigned advance_receive_ticks() { return ++receive_idle_ticks_; }
   unsigned advance_send_ticks() { return ++send_idle_ticks_; }
+  // Call once per tick. See postpone_bbr_probe.
+  void maintain_congestion_control();
 
   // Bytes that are queued here or in the kernel, or are unacknowledged. Makes a system call.
   std::size_t measure_backlog();
@@ -71,6 +73,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool has_failed_ = false;
   unsigned receive_idle_ticks_ = 0;
   unsigned send_idle_ticks_ = 0;
+  unsigned bbr_age_ticks_ = 0;
 
   // [0, parsed_size_) has been handed out in slices and is immutable; [parsed_size_, received_size_) is
   // an incomplete frame.

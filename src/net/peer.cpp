@@ -1,16 +1,11 @@
 #include "net/peer.h"
 
-#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include "base/system.h"
+#include "net/congestion_control.h"
 
 namespace sitelog::net {
-
-bool set_congestion_control(int descriptor, const std::string& algorithm) {
-  return algorithm.empty() || setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),
-                                         static_cast<socklen_t>(algorithm.size())) == 0;
-}
 
 void Peer::start_dial() {
   if (is_closed_ || session_ || attempt_) return;
@@ -48,8 +43,8 @@ void Peer::open_session(ConnectionList connections) {
     if (is_closed_) {
       connection->close();
     } else if (config_.is_cross_site) {
-      set_congestion_control(connection->get_stream().get_socket().native_handle(),
-                             local_.replication.congestion_control);
+      configure_cross_site_socket(connection->get_stream().get_socket().native_handle(),
+                                  local_.replication.congestion_control);
     }
   }
   if (is_closed_) return;

@@ -18,9 +18,6 @@ struct LocalEndpoint {
   TransportHandler& handler;
 };
 
-// Returns false if the kernel rejects `algorithm`.
-bool set_congestion_control(int descriptor, const std::string& algorithm);
-
 // Keeps a session with one peer. Not thread-safe.
 //
 // The process with the smaller name opens the session, so there is never a tie to break. The other one

@@ -73,6 +73,7 @@ void Session::handle_tick() {
     }
     if (connection->advance_send_ticks() >= kKeepaliveTicks)
       connection->send_frame(FrameKind::kKeepalive, {});
+    connection->maintain_congestion_control();
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "net/accept_loop.h"
 #include "net/address.h"
+#include "net/congestion_control.h"
 #include "net/peer.h"
 #include "net/periodic_timer.h"
 #include "net/rpc_server.h"
@@ -200,17 +201,15 @@ Result<std::unique_ptr<Transport>> Transport::create(asio::io_context& io_contex
                                                      const config::Config& config,
                                                      const config::ProcessConfig& self,
                                                      TransportHandler& handler) {
-  const config::ReplicationConfig& replication = config.replication;
+  config::ReplicationConfig replication = config.replication;
   if (replication.cross_site_connection_count == 0 ||
       replication.cross_site_connection_count > kMaxBulkConnectionCount) {
     return make_error("replication.cross_site_connection_count is {}, expected 1 to {}",
                       replication.cross_site_connection_count, kMaxBulkConnectionCount);
   }
-  asio::ip::tcp::socket test_socket(io_context, asio::ip::tcp::v4());
-  if (!set_congestion_control(test_socket.native_handle(), replication.congestion_control)) {
-    return make_error("replication.congestion_control {:?} is not in net.ipv4.tcp_allowed_congestion_control",
-                      replication.congestion_control);
-  }
+  const auto algorithm = select_congestion_control(replication.congestion_control);
+  if (!algorithm) return tl::unexpected(algorithm.error());
+  replication.congestion_control = *algorithm;
   auto tls = TlsContext::create(config.tls, TlsMode::kMutual, self.name);
   if (!tls) return tl::unexpected(tls.error());
   auto acceptor = open_listener(io_context, self.peer_address);

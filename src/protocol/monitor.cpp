@@ -59,7 +59,9 @@ void Monitor::handle_message(TimePoint now, const std::string& peer, const PeerM
   advance_time(now);
   if (message.has_monitor_status()) {
     if (config_.find_monitor(peer)) peers_.update_monitor(peer, message.monitor_status());
-  } else if (message.has_node_status() && peers_.update_node(peer, message.node_status())) {
+  } else if (message.has_node_status() &&
+             !registrar_.reject_superseded_process(peer, message.node_status()) &&
+             peers_.update_node(peer, message.node_status())) {
     handle_node_status(peer, message.node_status());
     advance();
   }
@@ -265,6 +267,7 @@ void Monitor::start_store_call() {
   const bool can_write = is_active() && store_.is_current() && !store_.needs_read();
   if (can_write) {
     if (auto record = recovery_ ? recovery_->advance(make_context()) : find_voter_change()) {
+      registrar_.set_start_counts(*record);
       store_.start_record_write(std::move(*record));
       return;
     }

@@ -33,7 +33,10 @@ Primary::Primary(const config::Config& config, const Membership& membership, con
       commit_evidence_(membership.size()),
       confirmed_barrier_(last_barrier),
       sent_barrier_(last_barrier),
-      requested_barrier_(last_barrier) {}
+      requested_barrier_(last_barrier) {
+  for (std::size_t index = 0; const std::uint64_t start_count : record.start_counts())
+    standbys_.set_min_start_count(index++, start_count);
+}
 
 bool Primary::handle_ack(const std::string& peer, const Ack& ack, TimePoint now) {
   const auto index = membership_.find_index(peer);

@@ -52,22 +52,22 @@ class Planner {
       if (requested_primary.empty()) return make_error("no member is reachable");
       return make_error("node {} is not a reachable member", requested_primary);
     }
-    return RecoveryPlan{
-        .membership = membership_,
-        .primary_index = *best_index,
-        .end_lsn = end_lsn_,
-        .holders = select_reporters([&](const NodeReport& report) { return report.end_lsn >= end_lsn_; }),
-        .ready_nodes = get_ready_nodes(*best_index),
-        .can_meet_rule = can_meet_rule(*best_index),
-        .is_log_protected = is_log_protected(0)};
+    const NodeSet holders =
+        select_reporters([&](const NodeReport& report) { return report.end_lsn >= end_lsn_; });
+    return RecoveryPlan{.membership = membership_,
+                        .primary_index = *best_index,
+                        .end_lsn = end_lsn_,
+                        .holders = holders,
+                        .ready_nodes = get_ready_nodes(*best_index),
+                        .can_meet_rule = can_meet_rule(*best_index),
+                        .is_log_protected = is_log_protected(holders)};
   }
 
   // Whether step 6 can complete once every node that lags by at most `max_lag_bytes` has fetched the log.
   bool can_activate(const RecoveryPlan& plan, std::uint64_t max_lag_bytes) const {
-    const NodeSet future_holders =
-        select_reporters([&](const NodeReport& report) { return can_fetch(report, max_lag_bytes); });
+    const NodeSet future_holders = find_future_holders(max_lag_bytes);
     return contains(future_holders, plan.primary_index) &&
-           (is_log_protected(max_lag_bytes) ||
+           (is_log_protected(future_holders) ||
             membership_.get_rule().is_satisfied(plan.primary_index, future_holders));
   }
 
@@ -85,19 +85,31 @@ class Planner {
     });
   }
 
-  bool can_fetch(const NodeReport& report, std::uint64_t max_lag_bytes) const {
-    return report.end_lsn >= end_lsn_ ||
-           (report.status->disk_fault().empty() && end_lsn_ - report.end_lsn <= max_lag_bytes);
+  // The log spreads only over the connections between nodes. A node that leaves the cluster can be a source.
+  NodeSet find_future_holders(std::uint64_t max_lag_bytes) const {
+    NameList sources;
+    for (const auto& [name, report] : reports_) {
+      if (report.end_lsn >= end_lsn_) *sources.Add() = name;
+    }
+    NodeSet holders = membership_.find_nodes(sources);
+    for (int index = 0; index < sources.size(); ++index) {
+      const NodeSet receivers = ~holders & select_reporters([&](const NodeReport& report) {
+        return report.status->disk_fault().empty() && end_lsn_ - report.end_lsn <= max_lag_bytes &&
+               contains_name(report.status->connected_peers(), sources[index]);
+      });
+      sources.MergeFrom(membership_.get_names(receivers));
+      holders |= receivers;
+    }
+    return holders;
   }
 
-  bool is_log_protected(std::uint64_t max_lag_bytes) const {
+  bool is_log_protected(NodeSet holders) const {
     if (end_lsn_ <= context_.known_commit_lsn) return true;
     const Membership& old_membership = context_.membership;
     const auto old_primary_index = old_membership.find_index(context_.record.primary());
     if (!old_primary_index) return true;
     const NodeSet old_site_nodes = membership_.get_site_nodes(old_membership[*old_primary_index].site);
-    return (select_reporters([&](const NodeReport& report) { return can_fetch(report, max_lag_bytes); }) &
-            ~old_site_nodes) != 0;
+    return (holders & ~old_site_nodes) != 0;
   }
 
   NodeSet get_ready_nodes(std::size_t primary_index) const {
@@ -168,6 +180,14 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
     return Planner(context, reports, membership, *commit_lsn).make_plan(operation.primary());
   }
   if (planner.can_activate(*plan, Lsn::max().get_offset())) return plan;
+
+  // Any quorum holds every confirmed write, so the other reports may decide as if these nodes were silent.
+  NodeReports shorter_reports = reports;
+  std::erase_if(shorter_reports, [&](const auto& entry) { return entry.second.end_lsn == longest_lsn; });
+  if (check_recovery_quorum(context, shorter_reports)) {
+    if (auto shorter_plan = plan_for_membership(context, shorter_reports, operation, membership))
+      return shorter_plan;
+  }
   return make_error("the log up to LSN {} cannot be copied to a commit set or to another site", longest_lsn);
 }
 

@@ -118,9 +118,27 @@ std::optional<Observations> Registrar::make_observations() const {
 void Registrar::send_registration(const std::string& name) const {
   const NodeStatus* status = find_unregistered_node(name);
   if (status == nullptr || !is_verified(name, *status) || find_unsaved_start(name) != nullptr) return;
+  send_observation(name, status->incarnation());
+}
+
+bool Registrar::reject_superseded_process(const std::string& name, const NodeStatus& status) const {
+  const bool is_superseded = store_.is_current() && status.is_registered() &&
+                             status.cluster_id() == store_.get_record()->cluster_id() &&
+                             status.start_count() < get_stored_observation(name).start_count();
+  if (is_superseded) send_observation(name, status.incarnation());
+  return is_superseded;
+}
+
+void Registrar::set_start_counts(ClusterRecord& record) const {
+  record.clear_start_counts();
+  for (const Member& member : record.configuration().members())
+    record.add_start_counts(get_stored_observation(member.name()).start_count());
+}
+
+void Registrar::send_observation(const std::string& name, std::uint64_t incarnation) const {
   PeerMessage message;
   Registration& registration = *message.mutable_registration();
-  registration.set_incarnation(status->incarnation());
+  registration.set_incarnation(incarnation);
   *registration.mutable_record() = *store_.get_record();
   *registration.mutable_observation() = merge_observation(name);
   host_.send_message(name, message);

@@ -38,6 +38,13 @@ class Registrar {
   // Answers `name` if it is unregistered and its read has completed.
   void send_registration(const std::string& name) const;
 
+  // A process is superseded once another has registered under its name. Each knows nothing of what the other
+  // acknowledged, so only the later one counts. Returns whether `status` is from such a process, and tells
+  // it.
+  bool reject_superseded_process(const std::string& name, const NodeStatus& status) const;
+  // Lets the primary of `record` reject those processes too.
+  void set_start_counts(ClusterRecord& record) const;
+
  private:
   const NodeStatus* find_unregistered_node(const std::string& name) const;
   bool is_verified(const std::string& name, const NodeStatus& status) const;
@@ -45,6 +52,7 @@ class Registrar {
   const NodeStatus* find_unsaved_start(const std::string& name) const;
   Observation get_stored_observation(const std::string& name) const;
   Observation merge_observation(const std::string& name) const;
+  void send_observation(const std::string& name, std::uint64_t incarnation) const;
 
   MonitorHost& host_;
   const PeerTable& peers_;

@@ -93,7 +93,13 @@ void Replica::correct_outdated_peer(const std::string& peer, std::uint64_t peer_
 }
 
 void Replica::handle_registration(const Registration& registration) {
-  if (standing_.is_registered() || registration.incarnation() != incarnation_) return;
+  if (registration.incarnation() != incarnation_) return;
+  if (standing_.is_registered()) {
+    if (registration.observation().start_count() <= standing_.get_start_count()) return;
+    spdlog::error("another process has registered as node {}, so this one restarts; stop one of them", name_);
+    host_.request_restart();
+    return;
+  }
   const ClusterRecord& record = registration.record();
   adopt_record(record);
   // A record that was refused is from another cluster, or from a store that went backwards.
@@ -101,7 +107,9 @@ void Replica::handle_registration(const Registration& registration) {
       record.claim_id() != get_record().claim_id()) {
     return;
   }
-  standing_.apply_registration(registration);
+  // A void tail would pass for log that the node has lost, so it is dropped before the comparison.
+  update_standing();
+  if (standing_.is_log_conforming()) standing_.apply_registration(registration);
   if (standing_.is_registered()) next_status_time_ = now_;
   reconcile();
 }

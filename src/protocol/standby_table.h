@@ -22,6 +22,9 @@ class StandbyTable {
 
   // Returns false if `ack` comes from a process that a later start has replaced.
   bool record_ack(std::size_t index, const Ack& ack, TimePoint now);
+  void set_min_start_count(std::size_t index, std::uint64_t count) {
+    standbys_.at(index).start_count = count;
+  }
   void set_refusing(std::size_t index, bool is_refusing) { standbys_[index].is_refusing = is_refusing; }
   void restart_timers(TimePoint now);
   // Recomputes the sets and the lags below.

@@ -33,7 +33,7 @@ class Standing {
   // Whether `record` is newer than the stored one and continues its history.
   bool can_adopt(const ClusterRecord& record) const;
   void adopt_record(const ClusterRecord& record);
-  // Requires that the registration's record has been adopted, or a newer one.
+  // Requires that the registration's record has been adopted, and that the log conforms to it.
   void apply_registration(const Registration& registration);
   void clear_suspect();
   void set_may_ack_unflushed(bool may_ack_unflushed);

@@ -34,6 +34,13 @@ class RecoveryPlanTest : public testing::Test {
     return status;
   }
 
+  void disconnect_nodes(const std::string& first, const std::string& second) {
+    for (const auto& [name, peer] : {std::pair(first, second), std::pair(second, first)}) {
+      NameList& peers = *statuses_.at(name).mutable_connected_peers();
+      peers.erase(std::find(peers.begin(), peers.end(), peer));
+    }
+  }
+
   Result<RecoveryPlan> make_plan(const Operation& operation = {}) const {
     const Membership membership = Membership::load(record_);
     return plan_recovery({config_, record_, membership, peers_, kKnownCommitLsn}, reports_, operation);
@@ -98,6 +105,24 @@ TEST_F(RecoveryPlanTest, TailThatCannotLeaveItsSiteIsVoidedOnlyByThePrimaryThatW
   NodeStatus& primary = add_report("main1", 300);
   primary.set_commit_lsn(150);
   add_report("main2", 300);
+  EXPECT_FALSE(make_plan());
+
+  primary.set_incarnation(kPrimaryIncarnation);
+  EXPECT_EQ(get_or_throw(make_plan()).end_lsn, Lsn{150});
+}
+
+TEST_F(RecoveryPlanTest, LogThatNoNodeCanFetchIsNotChosen) {
+  NodeStatus& primary = add_report("main1", 300);
+  primary.set_commit_lsn(150);
+  for (const char* name : {"main2", "dr1", "dr2"}) add_report(name, 200);
+  for (const char* name : {"dr1", "dr2"}) disconnect_nodes("main1", name);
+  EXPECT_EQ(get_or_throw(make_plan()).end_lsn, Lsn{300});  // main2 passes it on.
+
+  disconnect_nodes("main1", "main2");
+  EXPECT_EQ(get_or_throw(make_plan()).end_lsn, Lsn{200});
+  EXPECT_EQ(get_or_throw(make_plan()).get_primary(), "main2");
+
+  reports_.erase("dr2");  // Without main1's report there is no quorum, so its log may be confirmed.
   EXPECT_FALSE(make_plan());
 
   primary.set_incarnation(kPrimaryIncarnation);

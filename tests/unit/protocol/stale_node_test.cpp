@@ -1,0 +1,188 @@
+// Nodes whose word must not count: a disk that was rolled back, and a process whose name another has taken.
+#include <gmock/gmock.h>
+
+#include "protocol/monitor.h"
+#include "protocol/record.h"
+#include "protocol/replica.h"
+
+namespace sitelog::protocol {
+namespace {
+
+constexpr TimePoint kNow{1000s};
+constexpr std::uint64_t kIncarnation = 77;
+
+// A node whose log is flushed and replayed up to `end`.
+struct FakeNode final : ReplicaHost, ReplicaStorage {
+  Lsn get_start_lsn() const override { return {}; }
+  Lsn get_end_lsn() const override { return end.lsn; }
+  Lsn get_flushed_lsn() const override { return end.lsn; }
+  Lsn get_replayed_lsn() const override { return end.lsn; }
+  Lsn get_commit_lsn() const override { return {}; }
+  bool is_disk_full() const override { return false; }
+  void append_frame(log::Frame) override {}
+  std::vector<log::Frame> read_cached_frames(Lsn, std::size_t) const override { return {}; }
+  void set_commit_lsn(Lsn) override {}
+  void start_executing(Epoch) override {}
+  void stop_executing() override {}
+  Result<> save_state(const DurableState&) override { return {}; }
+  Result<Truncation> truncate_to_history(const ClusterRecord& record) override {
+    end.lsn = std::min(end.lsn, History(record).get_cut_lsn(end.epoch));
+    return Truncation::kDone;
+  }
+
+  void send_message(const std::string&, const PeerMessage&) override {}
+  void send_frames(const std::string&, std::uint64_t, std::span<const log::Frame>) override {}
+  void start_log_read(std::uint64_t, Lsn, std::size_t) override {}
+  void publish_members(const Configuration&) override {}
+  void publish_serving_state(std::shared_ptr<const ServingState>) override {}
+  void publish_commit_progress(CommitProgress new_progress) override { progress = new_progress; }
+  void complete_barrier(std::uint64_t) override {}
+  void resume_writes() override {}
+  void request_rebuild(const std::string&, bool) override {}
+  void request_restart() override { is_restart_requested = true; }
+  std::int64_t get_unix_time_us() override { return 0; }
+
+  Position end;
+  CommitProgress progress;
+  bool is_restart_requested = false;
+};
+
+struct FakeMonitorHost final : MonitorHost {
+  void send_message(const std::string&, const PeerMessage& message) override {
+    if (message.has_registration()) registration = message;
+  }
+  void read_store() override {}
+  void write_record(const ClusterRecord& record, std::int64_t) override { written_record = record; }
+  void write_observations(const Observations&, std::int64_t) override {}
+  void set_campaigning(bool) override {}
+  void publish_record(const ClusterRecord&) override {}
+  void complete_operation(std::uint64_t, const OperationResult&) override {}
+  std::uint64_t make_random_id() override { return 1; }
+  std::int64_t get_unix_time_ms() override { return 0; }
+
+  PeerMessage registration;
+  ClusterRecord written_record;
+};
+
+class StaleNodeTest : public testing::Test {
+ protected:
+  StaleNodeTest() {
+    for (const char* name : {"main1", "dr1"}) {
+      config::NodeConfig& node = config_.nodes.emplace_back();
+      node.name = node.site = name;
+    }
+    config_.monitors.emplace_back().name = "monitor";
+    config_.rule = "ANY 1 OF remote";
+    record_ = get_or_throw(make_initial_record(config_, 1));
+    record_.set_primary("main1");
+    record_.set_primary_incarnation(kIncarnation);
+    record_.add_voters("dr1");
+    activate_epoch(0);
+    *state_.mutable_record() = record_;
+    state_.set_start_count(4);
+  }
+
+  void activate_epoch(std::uint64_t start_lsn) {
+    record_.set_version(record_.version() + 2);
+    record_.set_epoch(record_.epoch() + 1);
+    record_.set_fence_epoch(record_.epoch());
+    EpochEntry& entry = *record_.add_history();
+    entry.set_epoch(record_.epoch());
+    entry.set_start_lsn(start_lsn);
+  }
+
+  // Starts `name` and registers it with start count 5.
+  Replica& start_replica(const std::string& name, std::uint64_t observed_lsn = 0) {
+    Replica& replica = replica_.emplace(config_, name, kIncarnation, state_, node_, node_, kNow);
+    PeerMessage message;
+    Registration& registration = *message.mutable_registration();
+    registration.set_incarnation(kIncarnation);
+    *registration.mutable_record() = record_;
+    Observation& observation = *registration.mutable_observation();
+    observation.set_start_count(4);
+    observation.set_epoch(record_.epoch());
+    observation.set_durable_commit_lsn(observed_lsn);
+    replica.handle_message(kNow, "monitor", message);
+    observation.set_start_count(5);
+    observation.set_incarnation(kIncarnation);
+    replica.handle_message(kNow, "monitor", message);
+    EXPECT_TRUE(replica.make_status().is_registered());
+    return replica;
+  }
+
+  // Starts a monitor on an etcd in which `name` has registered `start_count`.
+  Monitor& start_monitor(const std::string& name, std::uint64_t start_count) {
+    Monitor& monitor = monitor_.emplace(config_, "monitor", monitor_host_, kNow);
+    StoreSnapshot snapshot{.record = record_, .record_revision = 1, .observations_revision = 1};
+    (*snapshot.observations.mutable_nodes())[name].set_start_count(start_count);
+    monitor.handle_tick(kNow);
+    monitor.handle_store_read(kNow, snapshot);
+    return monitor;
+  }
+
+  config::Config config_;
+  ClusterRecord record_;
+  DurableState state_;
+  FakeNode node_;
+  FakeMonitorHost monitor_host_;
+  std::optional<Replica> replica_;
+  std::optional<Monitor> monitor_;
+};
+
+TEST_F(StaleNodeTest, VoidTailDoesNotHideARolledBackDisk) {
+  node_.end = {Epoch{1}, Lsn{1000}};
+  activate_epoch(500);
+  EXPECT_THAT(start_replica("dr1", /*observed_lsn=*/800).make_status().suspect_reason(),
+              testing::HasSubstr("its log ends at LSN 500, but it had flushed LSN 800"));
+}
+
+TEST_F(StaleNodeTest, VoidTailAloneIsNotSuspect) {
+  node_.end = {Epoch{1}, Lsn{1000}};
+  activate_epoch(500);
+  EXPECT_EQ(start_replica("dr1", /*observed_lsn=*/500).make_status().suspect_reason(), "");
+}
+
+TEST_F(StaleNodeTest, MonitorIgnoresAndRestartsASupersededProcess) {
+  Replica& replica = start_replica("dr1");
+  PeerMessage status;
+  *status.mutable_node_status() = replica.make_status();
+  start_monitor("dr1", 5).handle_message(kNow, "dr1", status);
+  EXPECT_TRUE(monitor_->get_view().nodes(1).is_reachable());
+  EXPECT_FALSE(monitor_host_.registration.has_registration());
+
+  start_monitor("dr1", 6).handle_message(kNow, "dr1", status);
+  EXPECT_FALSE(monitor_->get_view().nodes(1).is_reachable());
+  replica.handle_message(kNow, "monitor", monitor_host_.registration);
+  EXPECT_TRUE(node_.is_restart_requested);
+}
+
+TEST_F(StaleNodeTest, NewPrimaryDoesNotCountASupersededProcess) {
+  Monitor& monitor = start_monitor("dr1", 6);
+  monitor.handle_lease(kNow, true);
+  PeerMessage status;
+  status.mutable_node_status()->set_cluster_id(1);
+  status.mutable_node_status()->set_is_registered(true);
+  status.mutable_node_status()->set_epoch(1);
+  monitor.handle_message(kNow, "main1", status);  // Another incarnation, so the monitor claims an epoch.
+  record_ = monitor_host_.written_record;
+  ASSERT_EQ(record_.fence_epoch(), 2);
+  record_.set_epoch(2);
+  record_.add_history()->set_epoch(2);
+
+  Replica& primary = start_replica("main1");
+  PeerMessage message;
+  Ack& ack = *message.mutable_ack();
+  ack.set_epoch(2);
+  ack.set_incarnation(1);
+  ack.set_start_count(5);
+  primary.handle_message(kNow, "dr1", message);
+  EXPECT_FALSE(node_.progress.confirmed_lsn);
+
+  ack.set_incarnation(2);
+  ack.set_start_count(6);
+  primary.handle_message(kNow, "dr1", message);
+  EXPECT_TRUE(node_.progress.confirmed_lsn);
+}
+
+}  // namespace
+}  // namespace sitelog::protocol

@@ -115,7 +115,10 @@ std::uint64_t Database::get_unapplied_tail_bytes() const { return tail_->get_una
 
 Result<bool> Database::replay_step() { return replayer_->replay_step(); }
 
-Result<bool> Database::apply_step(bool force) { return applier_->apply_step(force); }
+Result<bool> Database::apply_step(bool force) {
+  tail_->prepare_memory();
+  return applier_->apply_step(force);
+}
 
 void Database::set_commit_lsn(Lsn commit_lsn) { tail_->get_frames().set_commit_lsn(commit_lsn); }
 

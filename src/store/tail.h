@@ -47,6 +47,7 @@ class Tail {
   FrameTracker& get_frames() { return frames_; }
   const FrameTracker& get_frames() const { return frames_; }
   const TailArena& get_arena() const { return arena_; }
+  void prepare_memory() { arena_.prepare_chunks(); }
   FrameMark get_applied_mark() const { return Reader(*this).get_applied_mark(); }
   std::uint64_t get_unapplied_bytes() const;
   bool is_full() const { return get_unapplied_bytes() >= max_bytes_ / 2; }

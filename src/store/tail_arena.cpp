@@ -1,5 +1,6 @@
 #include "store/tail_arena.h"
 
+#include <algorithm>
 #include <bit>
 #include <new>
 
@@ -44,10 +45,30 @@ TailAddress TailArena::append(Key key, const Version& version, TailAddress previ
   return address;
 }
 
+void TailArena::prepare_chunks() {
+  constexpr std::size_t kPreparedChunkCount = 2;
+  std::unique_lock lock(prepared_chunks_mutex_);
+  while (use_huge_pages_ && prepared_chunks_.size() < kPreparedChunkCount) {
+    lock.unlock();
+    MappedMemory chunk = map_memory(kChunkBytes, use_huge_pages_);
+    std::fill_n(chunk.get(), kChunkBytes, 0);
+    lock.lock();
+    prepared_chunks_.push_back(std::move(chunk));
+  }
+}
+
+MappedMemory TailArena::take_new_chunk() {
+  const std::lock_guard lock(prepared_chunks_mutex_);
+  if (prepared_chunks_.empty()) return map_memory(kChunkBytes, use_huge_pages_);
+  MappedMemory chunk = std::move(prepared_chunks_.back());
+  prepared_chunks_.pop_back();
+  return chunk;
+}
+
 void TailArena::add_chunk(TailAddress begin_address) {
   MappedMemory chunk = first_chunk_number_ < begin_address / kChunkBytes
                            ? std::move(chunks_[first_chunk_number_++ & chunk_mask_])
-                           : map_memory(kChunkBytes, use_huge_pages_);
+                           : take_new_chunk();
   SITELOG_CHECK(end_chunk_number_ - first_chunk_number_ < chunks_.size(), "the tail exceeds {} chunks",
                 chunks_.size());
   chunks_[end_chunk_number_++ & chunk_mask_] = std::move(chunk);

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <mutex>
 #include <vector>
 
 #include "store/change.h"
@@ -79,6 +80,10 @@ class TailArena {
   TailAddress append(Key key, const Version& version, TailAddress previous_address,
                      TailAddress begin_address);
 
+  // Any thread. While the arena grows, touches the memory of its next chunks, because the page faults of a
+  // huge page would stop the writer for milliseconds on a virtual machine.
+  void prepare_chunks();
+
   void truncate(TailAddress end_address) { end_address_.store(end_address, std::memory_order_relaxed); }
 
   // Calls visit(TailAddress, TailEntry&) in order. Both bounds are past values of get_end_address().
@@ -101,10 +106,13 @@ class TailArena {
     return kChunkBytes - address % kChunkBytes;
   }
   void add_chunk(TailAddress begin_address);
+  MappedMemory take_new_chunk();
 
   std::vector<MappedMemory> chunks_;  // Chunk number N is at index N & chunk_mask_.
   const std::uint64_t chunk_mask_;
   const bool use_huge_pages_;
+  std::mutex prepared_chunks_mutex_;
+  std::vector<MappedMemory> prepared_chunks_;
   // The writer's state has its own cache line, so that its updates do not invalidate the readers' fields.
   alignas(64) std::atomic<TailAddress> end_address_ = kFirstAddress;
   std::uint64_t first_chunk_number_ = 1;

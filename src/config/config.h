@@ -72,6 +72,8 @@ struct ReplicationConfig {
   std::uint64_t guaranteed_rate = 100 * kMiB;
   std::uint64_t max_spare_lag_bytes = 128 * kMiB;
   std::uint64_t max_replay_lag_bytes = 1 * kGiB;
+  // The most time that a node leaves between flushes while commits wait for slower members anyway.
+  Duration max_flush_interval = 2ms;
   // Sends the log to each remote site once; one standby there forwards it to the others.
   bool relay = false;
   unsigned cross_site_connection_count = 1;

@@ -56,6 +56,7 @@ void visit_keys(Visitor& visitor, ReplicationConfig& replication) {
   visitor.visit_key("guaranteed_rate", replication.guaranteed_rate, SizeCodec{64 * kKiB});
   visitor.visit_key("max_spare_lag", replication.max_spare_lag_bytes, SizeCodec{kMiB});
   visitor.visit_key("max_replay_lag", replication.max_replay_lag_bytes, SizeCodec{kMiB});
+  visitor.visit_key("max_flush_interval", replication.max_flush_interval, DurationCodec{0ms, 10ms});
   visitor.visit_key("relay", replication.relay, BooleanCodec{});
   visitor.visit_key("cross_site_connection_count", replication.cross_site_connection_count,
                     IntegerCodec{1, 64});

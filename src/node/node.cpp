@@ -85,6 +85,7 @@ void Node::handle_tick() {
   replica_.handle_tick(get_time());
   needs_replay_progress_ = replica_.needs_replay_progress();
   maintenance_.set_retain_lsn(replica_.get_retain_lsn());
+  log_writer_.set_flush_interval(replica_.get_flush_interval());
   log_commit_evidence();
   supervise_rebuild();
   if (const TimePoint now = get_time(); write_load_meter_.is_due(now))

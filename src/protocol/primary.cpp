@@ -29,6 +29,7 @@ Primary::Primary(const config::Config& config, const Membership& membership, con
       standbys_(config, membership, index_, voters_.get_counted(), start_lsn_, now),
       flow_control_(config.replication, membership, index_),
       routing_(config.replication, membership, index_),
+      flush_pacer_(membership.size(), config.replication.max_flush_interval),
       progress_{start_lsn_, std::nullopt},
       commit_evidence_(membership.size()),
       confirmed_barrier_(last_barrier),
@@ -42,6 +43,7 @@ bool Primary::handle_ack(const std::string& peer, const Ack& ack, TimePoint now)
   const auto index = membership_.find_index(peer);
   if (!index || index == index_ || Epoch{ack.epoch()} != epoch_ || !standbys_.record_ack(*index, ack, now))
     return false;
+  flush_pacer_.record_flush(*index, Lsn{ack.flushed_lsn()}, now);
   if (confirmed_barrier_ < sent_barrier_) {
     confirm_barrier(get_rule()
                         .compute_quorum_lsn(index_, voters_.get_counted(), standbys_.get_acked_barriers())
@@ -52,6 +54,7 @@ bool Primary::handle_ack(const std::string& peer, const Ack& ack, TimePoint now)
 }
 
 bool Primary::update_commit(TimePoint now) {
+  flush_pacer_.record_flush(index_, storage_.get_flushed_lsn(), now);
   const rule::NodeSet voters = voters_.get_counted() & standbys_.get_acknowledging();
   const Lsn quorum_lsn = get_rule().compute_quorum_lsn(index_, voters, standbys_.get_acked_lsns());
   const Lsn commit_lsn = std::min(quorum_lsn, storage_.get_flushed_lsn());
@@ -61,6 +64,7 @@ bool Primary::update_commit(TimePoint now) {
   if (!has_advanced) return false;
   progress_ = {commit_lsn, commit_lsn};
   record_commit_evidence();
+  flush_pacer_.record_commit(commit_lsn, now);
   // Under load, the next frame carries the commit LSN.
   if (commit_lsn == storage_.get_end_lsn()) send_heartbeats(all_standbys_);
   resume_blocked_writes(now);
@@ -160,6 +164,8 @@ void Primary::send_heartbeats(rule::NodeSet recipients) {
     heartbeat.set_standby_incarnation(standbys_.get_incarnation(index));
     heartbeat.set_log_source(membership_[routing_.get_source(index)].name);
     heartbeat.set_is_awaited(routing_.is_awaited(index));
+    heartbeat.set_flush_interval_us(
+        static_cast<std::uint32_t>(flush_pacer_.get_flush_interval(index) / std::chrono::microseconds(1)));
     host_.send_message(membership_[index].name, message);
   }
 }
@@ -198,6 +204,7 @@ log::FrameHeader Primary::make_frame_header() const {
 
 void Primary::record_append(std::uint64_t byte_count, TimePoint now) {
   flow_control_.record_append(byte_count);
+  flush_pacer_.record_append(storage_.get_end_lsn(), now);
   send_pending_barrier(now);
 }
 

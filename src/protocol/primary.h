@@ -7,6 +7,7 @@
 
 #include "config/config.h"
 #include "protocol/flow_control.h"
+#include "protocol/flush_pacer.h"
 #include "protocol/log_routing.h"
 #include "protocol/membership.h"
 #include "protocol/replica_host.h"
@@ -28,6 +29,7 @@ class Primary {
   const CommitProgress& get_progress() const { return progress_; }
   const std::string& get_write_refusal() const { return write_refusal_; }
   Lsn get_retain_lsn() const;
+  Duration get_flush_interval() const { return flush_pacer_.get_flush_interval(index_); }
   PrimaryStatus make_status() const;
   // Returns whether the monitors should hear from this node before the next heartbeat, and clears that.
   bool take_status_request() { return std::exchange(needs_status_, false); }
@@ -70,6 +72,7 @@ class Primary {
   StandbyTable standbys_;
   FlowControl flow_control_;
   LogRouting routing_;
+  FlushPacer flush_pacer_;
 
   CommitProgress progress_;
   log::AckedLsns commit_evidence_;  // What the counted voters held when the commit LSN last advanced.

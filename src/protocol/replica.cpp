@@ -419,6 +419,11 @@ Lsn Replica::get_retain_lsn() const {
   return standby_ ? standby_->get_retain_lsn() : Lsn{};
 }
 
+Duration Replica::get_flush_interval() const {
+  if (primary_) return primary_->get_flush_interval();
+  return standby_ ? standby_->get_flush_interval() : Duration{};
+}
+
 bool Replica::needs_replay_progress() const { return standby_ ? standby_->acks_on_replay() : !is_executing_; }
 
 }  // namespace sitelog::protocol

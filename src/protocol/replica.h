@@ -48,6 +48,8 @@ class Replica {
   NodeStatus make_status() const;
   // Every member has flushed the log below this, as far as this node knows.
   Lsn get_retain_lsn() const;
+  // The host may leave this long between the starts of two log flushes.
+  Duration get_flush_interval() const;
   bool needs_replay_progress() const;
   // Replaces the catch-up status while the host copies a checkpoint.
   void set_rebuild_status(std::optional<CatchUpStatus> status) { rebuild_status_ = std::move(status); }

@@ -35,6 +35,8 @@ bool Standby::handle_heartbeat(const std::string& peer, const Heartbeat& heartbe
   primary_heard_time_ = now;
   primary_end_lsn_ = std::max(primary_end_lsn_, Lsn{heartbeat.end_lsn()});
   retain_lsn_ = Lsn{heartbeat.retain_lsn()};
+  flush_interval_ = std::min<Duration>(std::chrono::microseconds(heartbeat.flush_interval_us()),
+                                       config_.replication.max_flush_interval);
   barrier_sequence_ = std::max(barrier_sequence_, heartbeat.barrier_sequence());
   if (heartbeat.standby_incarnation() == identity_.incarnation) {
     if (!catch_up_lsn_) catch_up_lsn_ = Lsn{heartbeat.end_lsn()};

@@ -43,6 +43,7 @@ class Standby {
   Duration get_primary_silence(TimePoint now) const { return now - primary_heard_time_; }
   bool acks_on_replay() const { return acks_on_replay_; }
   Lsn get_retain_lsn() const { return retain_lsn_; }
+  Duration get_flush_interval() const { return flush_interval_; }
 
  private:
   const config::Config& config_;
@@ -58,6 +59,7 @@ class Standby {
   TimePoint primary_heard_time_;
   Lsn primary_end_lsn_;
   Lsn retain_lsn_;
+  Duration flush_interval_{};
   std::optional<Lsn> catch_up_lsn_;
   std::uint64_t barrier_sequence_ = 0;
   std::string assigned_source_;

@@ -43,6 +43,27 @@ all members: a superset only makes the quorum stricter.
 would add a "waiting for the disk" state to every transition, to protect a node whose disk is stalled, which can do
 nothing useful in a new epoch anyway. Clients are told of a demotion before the disk is touched.
 
+## Found by an independent review (model-labelled)
+
+The simulator had passed all of these. It requires writes to resume only after the faults end, and it runs one process
+for each name. `tests/unit/protocol` covers them.
+
+- **The longest log can be out of reach.** A primary that reached the monitors but no standby was fenced, its tail was
+  chosen, and no node could fetch it until the cut healed. The plan now follows the connections between nodes. Any
+  quorum of reports is valid by itself, so it may also leave out the longest ones.
+- **A void tail hid a rollback.** The log's end was compared with the monitors' observation before the truncation.
+- **A second process under one name.** The old one was rejected only by a primary or monitor that had heard the new one.
+  The record now carries the start counts, and monitors check them against etcd. The old process restarts rather than
+  exits, so that the node heals when an accidental second process is stopped.
+- **A store that stops applying** filled the tail, and the primary answered `BUSY` for ever while it reported health.
+- **A checkpoint copy that a forced promotion voided** could still replace the node's valid log.
+- **A stalled stream restarts, and the source repeats a window.** If that took over 2 s it looked like another stall.
+  Duplicates now count as activity. One frame that needs over 2 s on the link still causes restarts.
+
+Left as it is: a forced promotion resets any node whose log passes the cut. If the longest holder dies in the
+milliseconds when the new primary has received more than it has reported, that includes the new primary. Its data is
+then in `aside-<time>/`.
+
 ## Wrong guesses
 
 - "A primary that has not committed for `failure_timeout` may be replaced as soon as another node could commit." On

@@ -48,7 +48,8 @@ void visit_keys(Visitor& visitor, TimeoutConfig& timeouts) {
 
 template <class Visitor>
 void visit_keys(Visitor& visitor, ReplicationConfig& replication) {
-  visitor.visit_key("window_bytes", replication.window_bytes, SizeCodec{kMiB, kGiB});
+  // A source can queue a window and one more frame at once, and a connection is dropped at 128 MiB.
+  visitor.visit_key("window_bytes", replication.window_bytes, SizeCodec{kMiB, 64 * kMiB});
   visitor.visit_key("max_uncommitted_bytes", replication.max_uncommitted_bytes, SizeCodec{kMiB, kGiB});
   visitor.visit_key("max_voter_lag", replication.max_voter_lag_bytes, SizeCodec{kMiB});
   visitor.visit_key("catch_up_rate", replication.catch_up_rate, SizeCodec{kMiB});

@@ -48,6 +48,8 @@ class NodeStorage final : public protocol::ReplicaStorage {
   Lsn get_flushed_lsn() const override { return log_->get_flushed_lsn(); }
   Lsn get_replayed_lsn() const override { return database_->get_replayed_lsn(); }
   Lsn get_commit_lsn() const override { return commit_lsn_; }
+  Lsn get_applied_lsn() const override { return database_->get_applied_position().lsn; }
+  bool is_tail_full() const override { return database_->is_tail_full(); }
   bool is_disk_full() const override { return is_disk_full_; }
 
   void append_frame(log::Frame frame) override;

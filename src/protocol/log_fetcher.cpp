@@ -95,7 +95,11 @@ std::optional<Lsn> LogFetcher::handle_frames(std::uint64_t stream_id, const std:
   std::optional<Lsn> commit_lsn;
   for (const log::Frame& frame : frames) {
     const Lsn end_lsn = storage_.get_end_lsn();
-    if (frame.get_lsn() < end_lsn) continue;
+    if (frame.get_lsn() < end_lsn) {
+      // The source is repeating a window after a restart. Another restart would queue a further one.
+      stall_detector_.reset();
+      continue;
+    }
     if (frame.get_lsn() > end_lsn || end_lsn >= limit_lsn_ ||
         frame.get_epoch() != history.get_epoch_at(end_lsn)) {
       const bool has_gap = stream_id == stream_id_ && frame.get_lsn() > end_lsn;

@@ -79,6 +79,12 @@ bool is_cut_by_force(const ClusterRecord& record, Position end) {
   return false;
 }
 
+bool has_forced_epoch_after(const ClusterRecord& record, Epoch epoch) {
+  return std::ranges::any_of(record.history(), [&](const EpochEntry& entry) {
+    return entry.is_forced() && Epoch{entry.epoch()} > epoch;
+  });
+}
+
 Result<RebuiltStore> rebuild_store(const std::vector<NodeState>& nodes,
                                    const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id) {
   const auto newest =

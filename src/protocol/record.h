@@ -29,6 +29,8 @@ bool is_successor(const ClusterRecord& older, const ClusterRecord& newer);
 // Whether a forced promotion, rather than an ordinary recovery, voids part of the log that ends at `end`.
 bool is_cut_by_force(const ClusterRecord& record, Position end);
 
+bool has_forced_epoch_after(const ClusterRecord& record, Epoch epoch);
+
 struct NodeState {
   std::string name;
   NodeStatus status;

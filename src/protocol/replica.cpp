@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/record.h"
 
 namespace sitelog::protocol {
 
@@ -26,6 +27,7 @@ void Replica::advance_time(TimePoint now) {
   if (now - std::exchange(now_, now) <= kPauseThreshold) return;
   flush_stall_detector_.reset();
   replay_stall_detector_.reset();
+  apply_stall_detector_.reset();
   if (primary_) primary_->restart_timers(now);
   if (standby_) standby_->restart_timers(now);
 }
@@ -34,6 +36,8 @@ void Replica::handle_tick(TimePoint now) {
   advance_time(now);
   flush_stall_detector_.update(storage_.get_flushed_lsn(), storage_.get_end_lsn(), now);
   replay_stall_detector_.update(storage_.get_replayed_lsn(), storage_.get_end_lsn(), now);
+  const Lsn final_lsn = std::min(storage_.get_commit_lsn(), storage_.get_flushed_lsn());
+  apply_stall_detector_.update(storage_.get_applied_lsn(), storage_.is_tail_full() ? final_lsn : Lsn{}, now);
   reconcile();
 }
 
@@ -126,6 +130,8 @@ void Replica::adopt_record(const ClusterRecord& record) {
       std::min(commit_lsn_, standing_.get_history().get_cut_lsn(old_epoch));  // After a forced promotion.
   next_status_time_ = next_save_time_ = now_;
   if (is_voter_change) return;
+  // The checkpoint that is being copied may be void now, and must not replace this node's valid log.
+  if (rebuild_status_ && has_forced_epoch_after(record, old_epoch)) host_.request_restart();
   spdlog::info("adopted record version={} epoch={} fence_epoch={} primary={}", record.version(),
                record.epoch(), record.fence_epoch(), record.primary());
   // Clients are told before the disk is touched, because the disk may be the reason for the fence.
@@ -272,7 +278,8 @@ void Replica::supervise_primary() {
   const bool can_change_voters =
       active_monitor_time_ &&
       now_ - *active_monitor_time_ < config_.timeouts.heartbeat_interval * kMissedHeartbeatLimit;
-  primary_->supervise(get_record(), find_disk_fault(), can_change_voters, now_);
+  primary_->supervise(get_record(), is_store_stalled() ? "its store is stalled" : find_disk_fault(),
+                      can_change_voters, now_);
   primary_->update_commit(now_);
   if (is_executing_ || storage_.get_replayed_lsn() < storage_.get_end_lsn()) return;
   storage_.set_commit_lsn(storage_.get_end_lsn());
@@ -386,7 +393,7 @@ NodeStatus Replica::make_status() const {
   status.set_commit_lsn(commit_lsn_.get_offset());
   status.set_disk_fault(find_disk_fault());
   status.set_is_disk_stalled(flush_stall_detector_.is_stalled() || !save_error_.empty());
-  status.set_is_replay_stalled(replay_stall_detector_.is_stalled());
+  status.set_is_replay_stalled(replay_stall_detector_.is_stalled() || is_store_stalled());
   for (const auto& [peer, state] : peer_states_) {
     if (state == PeerState::kConnected) status.add_connected_peers(peer);
   }

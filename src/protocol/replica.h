@@ -76,6 +76,8 @@ class Replica {
   void publish_serving_state();
   void send_status_if_due();
   std::string find_disk_fault() const;
+  // RocksDB can pause writes for seconds under overload, so this waits longer than the other stalls.
+  bool is_store_stalled() const { return apply_stall_detector_.is_stalled(config_.timeouts.failure_timeout); }
   PeerState get_peer_state(const std::string& peer) const;
 
   const config::Config& config_;
@@ -102,6 +104,7 @@ class Replica {
   std::optional<TimePoint> active_monitor_time_;
   StallDetector flush_stall_detector_;
   StallDetector replay_stall_detector_;
+  StallDetector apply_stall_detector_;  // Only while the tail is full.
   std::string save_error_;
   TimePoint next_save_time_;
   std::optional<CatchUpStatus> rebuild_status_;

@@ -30,6 +30,8 @@ class ReplicaStorage {
   virtual Lsn get_flushed_lsn() const = 0;
   virtual Lsn get_replayed_lsn() const = 0;
   virtual Lsn get_commit_lsn() const = 0;
+  virtual Lsn get_applied_lsn() const = 0;
+  virtual bool is_tail_full() const = 0;  // Neither replay nor the executor can proceed.
   virtual bool is_disk_full() const = 0;
 
   virtual void append_frame(log::Frame frame) = 0;

@@ -1,9 +1,10 @@
-// Nodes whose word must not count: a disk that was rolled back, and a process whose name another has taken.
+// Faults that the simulator does not inject, or reaches too rarely.
+#include "protocol/replica.h"
+
 #include <gmock/gmock.h>
 
 #include "protocol/monitor.h"
 #include "protocol/record.h"
-#include "protocol/replica.h"
 
 namespace sitelog::protocol {
 namespace {
@@ -17,11 +18,13 @@ struct FakeNode final : ReplicaHost, ReplicaStorage {
   Lsn get_end_lsn() const override { return end.lsn; }
   Lsn get_flushed_lsn() const override { return end.lsn; }
   Lsn get_replayed_lsn() const override { return end.lsn; }
-  Lsn get_commit_lsn() const override { return {}; }
+  Lsn get_commit_lsn() const override { return commit_lsn; }
+  Lsn get_applied_lsn() const override { return applied_lsn; }
+  bool is_tail_full() const override { return true; }
   bool is_disk_full() const override { return false; }
   void append_frame(log::Frame) override {}
   std::vector<log::Frame> read_cached_frames(Lsn, std::size_t) const override { return {}; }
-  void set_commit_lsn(Lsn) override {}
+  void set_commit_lsn(Lsn lsn) override { commit_lsn = lsn; }
   void start_executing(Epoch) override {}
   void stop_executing() override {}
   Result<> save_state(const DurableState&) override { return {}; }
@@ -30,7 +33,9 @@ struct FakeNode final : ReplicaHost, ReplicaStorage {
     return Truncation::kDone;
   }
 
-  void send_message(const std::string&, const PeerMessage&) override {}
+  void send_message(const std::string&, const PeerMessage& message) override {
+    if (message.has_log_request()) stream_id = message.log_request().stream_id();
+  }
   void send_frames(const std::string&, std::uint64_t, std::span<const log::Frame>) override {}
   void start_log_read(std::uint64_t, Lsn, std::size_t) override {}
   void publish_members(const Configuration&) override {}
@@ -43,6 +48,9 @@ struct FakeNode final : ReplicaHost, ReplicaStorage {
   std::int64_t get_unix_time_us() override { return 0; }
 
   Position end;
+  Lsn commit_lsn;
+  Lsn applied_lsn;
+  std::uint64_t stream_id = 0;
   CommitProgress progress;
   bool is_restart_requested = false;
 };
@@ -64,9 +72,9 @@ struct FakeMonitorHost final : MonitorHost {
   ClusterRecord written_record;
 };
 
-class StaleNodeTest : public testing::Test {
+class ReplicaTest : public testing::Test {
  protected:
-  StaleNodeTest() {
+  ReplicaTest() {
     for (const char* name : {"main1", "dr1"}) {
       config::NodeConfig& node = config_.nodes.emplace_back();
       node.name = node.site = name;
@@ -120,6 +128,16 @@ class StaleNodeTest : public testing::Test {
     return monitor;
   }
 
+  // Ticks for `duration`, and calls `step` before each tick.
+  template <class Step>
+  void advance_time(Duration duration, Step step) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kTickInterval) {
+      step();
+      replica_.value().handle_tick(now_);
+    }
+  }
+
+  TimePoint now_ = kNow;
   config::Config config_;
   ClusterRecord record_;
   DurableState state_;
@@ -129,20 +147,20 @@ class StaleNodeTest : public testing::Test {
   std::optional<Monitor> monitor_;
 };
 
-TEST_F(StaleNodeTest, VoidTailDoesNotHideARolledBackDisk) {
+TEST_F(ReplicaTest, VoidTailDoesNotHideARolledBackDisk) {
   node_.end = {Epoch{1}, Lsn{1000}};
   activate_epoch(500);
   EXPECT_THAT(start_replica("dr1", /*observed_lsn=*/800).make_status().suspect_reason(),
               testing::HasSubstr("its log ends at LSN 500, but it had flushed LSN 800"));
 }
 
-TEST_F(StaleNodeTest, VoidTailAloneIsNotSuspect) {
+TEST_F(ReplicaTest, VoidTailAloneIsNotSuspect) {
   node_.end = {Epoch{1}, Lsn{1000}};
   activate_epoch(500);
   EXPECT_EQ(start_replica("dr1", /*observed_lsn=*/500).make_status().suspect_reason(), "");
 }
 
-TEST_F(StaleNodeTest, MonitorIgnoresAndRestartsASupersededProcess) {
+TEST_F(ReplicaTest, MonitorIgnoresAndRestartsASupersededProcess) {
   Replica& replica = start_replica("dr1");
   PeerMessage status;
   *status.mutable_node_status() = replica.make_status();
@@ -156,7 +174,7 @@ TEST_F(StaleNodeTest, MonitorIgnoresAndRestartsASupersededProcess) {
   EXPECT_TRUE(node_.is_restart_requested);
 }
 
-TEST_F(StaleNodeTest, NewPrimaryDoesNotCountASupersededProcess) {
+TEST_F(ReplicaTest, NewPrimaryDoesNotCountASupersededProcess) {
   Monitor& monitor = start_monitor("dr1", 6);
   monitor.handle_lease(kNow, true);
   PeerMessage status;
@@ -182,6 +200,50 @@ TEST_F(StaleNodeTest, NewPrimaryDoesNotCountASupersededProcess) {
   ack.set_start_count(6);
   primary.handle_message(kNow, "dr1", message);
   EXPECT_TRUE(node_.progress.confirmed_lsn);
+}
+
+TEST_F(ReplicaTest, OnlyAForcedEpochInterruptsARebuild) {
+  Replica& replica = start_replica("dr1");
+  replica.set_rebuild_status(CatchUpStatus{});
+  for (const bool is_forced : {false, true}) {
+    activate_epoch(0);
+    record_.mutable_history()->rbegin()->set_is_forced(is_forced);
+    PeerMessage message;
+    *message.mutable_record() = record_;
+    replica.handle_message(kNow, "monitor", message);
+    EXPECT_EQ(node_.is_restart_requested, is_forced);
+  }
+}
+
+TEST_F(ReplicaTest, PrimaryWhoseStoreStopsApplyingReportsIt) {
+  node_.end = {Epoch{1}, Lsn{100'000}};
+  activate_epoch(100'000);
+  const Replica& primary = start_replica("main1");
+  const Duration duration = config_.timeouts.failure_timeout + 1s;
+  advance_time(duration, [&] { node_.applied_lsn = node_.applied_lsn + 1; });
+  EXPECT_FALSE(primary.make_status().is_replay_stalled());
+
+  advance_time(duration, [] {});
+  EXPECT_THAT(primary.make_status().primary().write_refusal(), testing::HasSubstr("its store is stalled"));
+  EXPECT_TRUE(primary.make_status().is_replay_stalled());  // Another candidate ranks higher.
+}
+
+TEST_F(ReplicaTest, StreamRestartsAfterSilenceButNotWhileDuplicatesArrive) {
+  node_.end = {Epoch{1}, Lsn{1000}};
+  Replica& standby = start_replica("dr1");
+  PeerMessage message;
+  message.mutable_heartbeat()->set_epoch(1);
+  message.mutable_heartbeat()->set_end_lsn(2000);
+  standby.handle_message(kNow, "main1", message);
+  log::FrameBuilder builder;
+  builder.start_frame(Lsn{}, 0);
+  const log::Frame duplicate = builder.seal({.epoch = Epoch{1}});
+
+  const std::uint64_t stream_id = node_.stream_id;
+  advance_time(2 * kStallTimeout, [&] { standby.handle_frames(now_, stream_id, {duplicate}); });
+  EXPECT_EQ(node_.stream_id, stream_id);
+  advance_time(2 * kStallTimeout, [] {});
+  EXPECT_GT(node_.stream_id, stream_id);
 }
 
 }  // namespace

@@ -4,8 +4,6 @@
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 
-#include <algorithm>
-
 #include "store/rocksdb_schema.h"
 #include "store/stored_format.h"
 
@@ -96,8 +94,7 @@ Result<> ingest_batch(rocksdb::DB& database, std::span<rocksdb::ColumnFamilyHand
       families[kStateFamilyIndex],
       [&](rocksdb::SstFileWriter& writer) { return writer.Put(kStateKey, encode_state(batch.state)); });
   for (std::size_t space = 0; space < kKeySpaceCount && status.ok(); ++space) {
-    const std::span<const Row> rows = std::ranges::equal_range(batch.rows, static_cast<KeySpace>(space), {},
-                                                               [](const Row& row) { return row.key.space; });
+    const std::span<const Row> rows = get_space_rows(batch, static_cast<KeySpace>(space));
     if (rows.empty()) continue;
     status = ingestion.write_file(families[space],
                                   [&](rocksdb::SstFileWriter& writer) { return add_rows(writer, rows); });

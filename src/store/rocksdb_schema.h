@@ -16,6 +16,11 @@ inline constexpr std::size_t kPayloadFamilyIndex = kKeySpaceCount;
 inline constexpr std::size_t kStateFamilyIndex = kKeySpaceCount + 1;
 inline constexpr std::string_view kStateKey = "state";
 
+// The filter takes its memory from the block cache, and at most half of it.
+inline std::uint64_t get_max_transfer_filter_bytes(const RocksDbOptions& options) {
+  return options.memory_bytes / 3;
+}
+
 rocksdb::DBOptions make_database_options(const RocksDbOptions& options);
 std::vector<rocksdb::ColumnFamilyDescriptor> make_column_families(const RocksDbOptions& options);
 

@@ -1,29 +1,39 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <rocksdb/db.h>
 #include <rocksdb/snapshot.h>
 
 #include <span>
 
+#include "store/key_filter.h"
 #include "store/storage.h"
 
 namespace sitelog::store {
 
 class RocksDbSnapshot final : public StorageSnapshot {
  public:
-  // `families` is indexed by key space. Both arguments must outlive the snapshot.
-  RocksDbSnapshot(rocksdb::DB& database, std::span<rocksdb::ColumnFamilyHandle* const> families);
+  // `families` is indexed by key space. It and `database` must outlive the snapshot. `transfer_filter` is
+  // null or contains every transfer id in `database`.
+  RocksDbSnapshot(rocksdb::DB& database, std::span<rocksdb::ColumnFamilyHandle* const> families,
+                  std::shared_ptr<const KeyFilter> transfer_filter);
 
   Result<> get_versions(std::span<const Key> keys, IoMode mode, const VersionVisitor& visit) const override;
   Result<> scan(Key start, const RowVisitor& visit) const override;
 
  private:
+  using KeyIndexes = absl::InlinedVector<std::size_t, 32>;
+
+  // Visits the keys that the filter proves absent, and returns the indexes of the others.
+  KeyIndexes filter_keys(std::span<const Key> keys, const VersionVisitor& visit) const;
+
   rocksdb::ColumnFamilyHandle* get_family(KeySpace space) const {
     return families_[static_cast<std::size_t>(space)];
   }
 
   rocksdb::DB& database_;
   std::span<rocksdb::ColumnFamilyHandle* const> families_;
+  std::shared_ptr<const KeyFilter> transfer_filter_;
   rocksdb::ManagedSnapshot snapshot_;
   rocksdb::ReadOptions read_options_;
 };

@@ -15,6 +15,7 @@
 #include "store/rocksdb_schema.h"
 #include "store/rocksdb_snapshot.h"
 #include "store/stored_format.h"
+#include "store/transfer_filter.h"
 
 namespace sitelog::store {
 namespace {
@@ -62,6 +63,7 @@ class RocksDbStorage final : public Storage {
 
   ~RocksDbStorage() override {
     if (!database_) return;
+    transfer_filter_.reset();
     rocksdb::CancelAllBackgroundWork(database_.get(), /*wait=*/true);  // Flushes first.
     for (rocksdb::ColumnFamilyHandle* family : families_) database_->DestroyColumnFamilyHandle(family);
   }
@@ -77,6 +79,8 @@ class RocksDbStorage final : public Storage {
                                                      make_column_families(options_), &families_, &database);
     if (!status.ok()) return convert_status(status, "open");
     database_.reset(database);
+    transfer_filter_.emplace(*database_, families_[static_cast<std::size_t>(KeySpace::kTransfer)],
+                             write_mutex_, get_max_transfer_filter_bytes(options_));
     return durability_->refresh(*database_).map([&] {
       applied_state_ = durability_->get_state();
       flush_request_lsn_ = applied_state_.position.lsn;
@@ -92,6 +96,7 @@ class RocksDbStorage final : public Storage {
 
   Result<> write(const StorageBatch& batch) override {
     const std::lock_guard lock(write_mutex_);
+    transfer_filter_->add_rows(get_space_rows(batch, KeySpace::kTransfer));
     if (Result<> result = should_ingest(batch) ? ingest(batch) : write_to_memtables(batch); !result) {
       database_->Resume();  // Clears a background error, such as a full disk, if its cause is gone.
       return result;
@@ -108,7 +113,8 @@ class RocksDbStorage final : public Storage {
   }
 
   std::shared_ptr<const StorageSnapshot> create_snapshot() const override {
-    return std::make_shared<const RocksDbSnapshot>(*database_, families_);
+    return std::make_shared<const RocksDbSnapshot>(*database_, families_,
+                                                   transfer_filter_->get_complete_filter());
   }
 
   Result<std::optional<std::string>> read_payload(Lsn address) const override {
@@ -222,6 +228,7 @@ class RocksDbStorage final : public Storage {
   rocksdb::WriteBatch write_batch_;
   std::string value_buffer_;
   Lsn flush_request_lsn_;
+  std::optional<TransferFilter> transfer_filter_;
 
   mutable std::mutex state_mutex_;
   StorageState applied_state_;

@@ -10,7 +10,7 @@ namespace sitelog::store {
 
 struct RocksDbOptions {
   std::filesystem::path directory;  // Created if absent.
-  // Block cache (with indexes and filters) and write buffers together.
+  // Block cache (with indexes and filters), transfer id filter and write buffers together.
   std::uint64_t memory_bytes = 1536 * kMiB;
   // A flush starts when this much log has been applied since the last one, which bounds replay at restart.
   std::uint64_t max_unflushed_log_bytes = 512 * kMiB;

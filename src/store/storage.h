@@ -1,6 +1,7 @@
 // The ordered, persistent key-value store under the tail.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -48,6 +49,10 @@ struct StorageBatch {
   std::span<const StoredPayload> payloads;  // Ascending by address.
   StorageState state;                       // Stored payloads below its payload_expiry_lsn are deleted.
 };
+
+inline std::span<const Row> get_space_rows(const StorageBatch& batch, KeySpace space) {
+  return std::ranges::equal_range(batch.rows, space, {}, [](const Row& row) { return row.key.space; });
+}
 
 // Returns whether to continue. The views are valid only during the call.
 using RowVisitor = std::function<bool(const Row&)>;

@@ -7,8 +7,10 @@
 namespace sitelog::protocol {
 namespace {
 
-// Small enough that sending one does not delay the commit path, and large enough for efficient disk reads.
-constexpr std::uint64_t kMaxBatchBytes = 1 * kMiB;
+// Small enough that receiving and verifying one message does not delay the commit path.
+constexpr std::uint64_t kMaxMessageBytes = 1 * kMiB;
+// Log reads bypass the page cache, so the kernel reads nothing ahead (journal/catch-up.md).
+constexpr std::uint64_t kMaxReadBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -49,6 +51,12 @@ void LogServer::handle_log_read(std::uint64_t read_id, const Result<std::vector<
     fail_subscription(peer, subscription);
     return;
   }
+  subscription.next_lsn = frames->back().get_end_lsn();
+  // The disk reads the next batch while this one is sent.
+  if (get_pending_bytes(subscription) != 0 && subscription.next_lsn >= storage_.get_start_lsn() &&
+      storage_.read_cached_frames(subscription.next_lsn, 1).empty()) {
+    start_read(subscription);
+  }
   send_frames(peer, subscription, *frames);
   serve(peer, subscription);
 }
@@ -64,26 +72,41 @@ void LogServer::send_new_frames() {
 
 void LogServer::serve(const std::string& peer, Subscription& subscription) {
   if (subscription.epoch != epoch_ || subscription.read_id != 0 || subscription.has_failed) return;
-  while (subscription.next_lsn < std::min(subscription.limit_lsn, storage_.get_end_lsn())) {
+  while (const std::uint64_t pending_bytes = get_pending_bytes(subscription)) {
     if (subscription.next_lsn < storage_.get_start_lsn()) {
       fail_subscription(peer, subscription);
       return;
     }
-    const std::uint64_t max_bytes = std::min(kMaxBatchBytes, subscription.limit_lsn - subscription.next_lsn);
-    const std::vector<log::Frame> frames = storage_.read_cached_frames(subscription.next_lsn, max_bytes);
+    const std::vector<log::Frame> frames =
+        storage_.read_cached_frames(subscription.next_lsn, std::min(kMaxMessageBytes, pending_bytes));
     if (frames.empty()) {
-      subscription.read_id = ++last_read_id_;
-      host_.start_log_read(subscription.read_id, subscription.next_lsn, max_bytes);
+      start_read(subscription);
       return;
     }
+    subscription.next_lsn = frames.back().get_end_lsn();
     send_frames(peer, subscription, frames);
   }
 }
 
-void LogServer::send_frames(const std::string& peer, Subscription& subscription,
+std::uint64_t LogServer::get_pending_bytes(const Subscription& subscription) const {
+  return std::min(subscription.limit_lsn, storage_.get_end_lsn()) - subscription.next_lsn;
+}
+
+void LogServer::start_read(Subscription& subscription) {
+  subscription.read_id = ++last_read_id_;
+  host_.start_log_read(subscription.read_id, subscription.next_lsn,
+                       std::min(kMaxReadBytes, subscription.limit_lsn - subscription.next_lsn));
+}
+
+void LogServer::send_frames(const std::string& peer, const Subscription& subscription,
                             std::span<const log::Frame> frames) {
-  subscription.next_lsn = frames.back().get_end_lsn();
-  host_.send_frames(peer, subscription.stream_id, frames);
+  while (!frames.empty()) {
+    const Lsn max_end_lsn = frames.front().get_lsn() + kMaxMessageBytes;
+    std::size_t frame_count = 1;
+    while (frame_count < frames.size() && frames[frame_count].get_end_lsn() <= max_end_lsn) ++frame_count;
+    host_.send_frames(peer, subscription.stream_id, frames.first(frame_count));
+    frames = frames.subspan(frame_count);
+  }
 }
 
 void LogServer::fail_subscription(const std::string& peer, Subscription& subscription) {

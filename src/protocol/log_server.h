@@ -41,7 +41,11 @@ class LogServer {
   };
 
   void serve(const std::string& peer, Subscription& subscription);
-  void send_frames(const std::string& peer, Subscription& subscription, std::span<const log::Frame> frames);
+  // The log that the subscriber has granted and that has not been sent.
+  std::uint64_t get_pending_bytes(const Subscription& subscription) const;
+  void start_read(Subscription& subscription);
+  void send_frames(const std::string& peer, const Subscription& subscription,
+                   std::span<const log::Frame> frames);
   void fail_subscription(const std::string& peer, Subscription& subscription);
 
   ReplicaHost& host_;

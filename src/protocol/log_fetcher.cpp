@@ -49,7 +49,7 @@ Lsn LogFetcher::compute_limit(TimePoint now) {
   if (storage_.is_disk_full()) return limit_lsn_;
   const std::uint64_t window_bytes = config_.replication.window_bytes;
   Lsn limit_lsn = std::min(goal_->max_lsn, storage_.get_flushed_lsn() + window_bytes);
-  if (goal_->is_paced && get_backlog_bytes() > window_bytes) {
+  if (is_pacing()) {
     limit_lsn = std::min(
         limit_lsn, std::max(limit_lsn_, storage_.get_end_lsn()) + pacing_bucket_.get_available_bytes(now));
   }
@@ -107,6 +107,8 @@ std::optional<Lsn> LogFetcher::handle_frames(std::uint64_t stream_id, const std:
       break;
     }
     commit_lsn = frame.get_commit_lsn();
+    // A frame is sent whole if it starts below the limit, and only the granted part has been charged.
+    if (is_pacing()) pacing_bucket_.withdraw(frame.get_end_lsn() - limit_lsn_);
     storage_.append_frame(frame);
     is_source_failing_ = is_trimmed_ = false;
   }

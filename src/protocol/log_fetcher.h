@@ -53,6 +53,7 @@ class LogFetcher {
   static constexpr Duration kTrimmedConfirmationDelay = 500ms;
 
   std::uint64_t get_backlog_bytes() const { return goal_->target_lsn - storage_.get_end_lsn(); }
+  bool is_pacing() const { return goal_->is_paced && get_backlog_bytes() > config_.replication.window_bytes; }
   Lsn compute_limit(TimePoint now);
   void restart_stream(TimePoint now);
   void send_request(TimePoint now);

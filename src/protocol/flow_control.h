@@ -16,7 +16,7 @@ class FlowControl {
   FlowControl(const config::ReplicationConfig& config, const Membership& membership,
               std::size_t primary_index);
 
-  void update(const StandbyTable& standbys, Lsn commit_lsn);
+  void update(const StandbyTable& standbys, Lsn commit_lsn, TimePoint now);
 
   std::uint64_t get_write_budget(TimePoint now);
   void record_append(std::uint64_t byte_count);
@@ -26,6 +26,7 @@ class FlowControl {
   std::uint64_t get_expected_stall_ms() const { return expected_stall_ms_; }
 
  private:
+  void update_expected_stall(std::uint64_t spare_lag_bytes, Lsn commit_lsn, TimePoint now);
   std::uint64_t compute_spare_lag(const StandbyTable& standbys, Lsn commit_lsn) const;
   std::uint64_t compute_remote_replay_lag(const StandbyTable& standbys, Lsn commit_lsn) const;
 
@@ -33,6 +34,7 @@ class FlowControl {
   const Membership& membership_;
   std::size_t primary_index_;
   TokenBucket bucket_;
+  RateMeter spare_rate_;
   bool is_limiting_ = false;
   std::uint64_t expected_stall_ms_ = 0;
 };

@@ -86,7 +86,7 @@ void Primary::supervise(const ClusterRecord& record, const std::string& disk_fau
   standbys_.classify(storage_.get_end_lsn(), now);
   commit_stall_detector_.update(progress_.commit_lsn, storage_.get_end_lsn(), now);
   barrier_stall_detector_.update(Lsn{confirmed_barrier_}, Lsn{sent_barrier_}, now);
-  flow_control_.update(standbys_, progress_.commit_lsn);
+  flow_control_.update(standbys_, progress_.commit_lsn, now);
   const config::ReplicationConfig& replication = config_.replication;
   if (can_change_voters) {
     needs_status_ |=

@@ -8,20 +8,19 @@
 
 namespace sitelog::protocol {
 
-// Estimates how fast a backlog shrinks, averaged over about a second.
-class DrainRateMeter {
+// Estimates how fast a byte count grows, averaged over about a second. A decrease counts as no growth.
+class RateMeter {
  public:
-  void update(std::uint64_t backlog_bytes, TimePoint now) {
+  void update(double byte_count, TimePoint now) {
     if (sample_time_) {
       const double interval_seconds = to_seconds(now - *sample_time_);
       if (interval_seconds < kSampleSeconds) return;
-      const double drained_bytes = static_cast<double>(backlog_bytes_) - static_cast<double>(backlog_bytes);
-      const double rate = std::max(0.0, drained_bytes / interval_seconds);
+      const double rate = std::max(0.0, (byte_count - byte_count_) / interval_seconds);
       bytes_per_second_ =
           bytes_per_second_ == 0 ? rate : bytes_per_second_ + kSampleWeight * (rate - bytes_per_second_);
     }
     sample_time_ = now;
-    backlog_bytes_ = backlog_bytes;
+    byte_count_ = byte_count;
   }
 
   std::uint64_t get_bytes_per_second() const { return static_cast<std::uint64_t>(bytes_per_second_); }
@@ -31,8 +30,20 @@ class DrainRateMeter {
   static constexpr double kSampleWeight = 0.3;
 
   std::optional<TimePoint> sample_time_;
-  std::uint64_t backlog_bytes_ = 0;
+  double byte_count_ = 0;
   double bytes_per_second_ = 0;
+};
+
+// Estimates how fast a backlog shrinks.
+class DrainRateMeter {
+ public:
+  void update(std::uint64_t backlog_bytes, TimePoint now) {
+    meter_.update(-static_cast<double>(backlog_bytes), now);
+  }
+  std::uint64_t get_bytes_per_second() const { return meter_.get_bytes_per_second(); }
+
+ private:
+  RateMeter meter_;
 };
 
 // Admits a byte rate with bounded bursts. One withdrawal may overdraw it.

@@ -4,40 +4,41 @@ import pathlib
 import shlex
 
 from .deployment import Deployment, Json, open_local_cluster
-from .measurements import watch_catch_up
-from .scenarios import SCENARIOS
+from .machine_load import measure_machine_load, read_cpu_ticks
+from .measurements import STEPS
+from .scenarios import SCENARIOS, list_up_options
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python3 -m benchmarks.catch_up",
-                                     description="Prints one scenario's figures as JSON; see docs/catch-up.md.")
-    commands = parser.add_subparsers(dest="scenario", required=True)
-    for name, run_scenario in SCENARIOS.items():
-        command = commands.add_parser(name, help=run_scenario.__doc__, description=run_scenario.__doc__)
-        command.add_argument("--dir", type=pathlib.Path, help="parent of the temporary cluster")
-        command.add_argument("--up", default="", help="further options of `sitelog cluster up`, as one string")
+    parser = argparse.ArgumentParser(
+        prog="python3 -m benchmarks.catch_up",
+        description="Prints figures as JSON. A command with --dir starts a local cluster, and one with "
+                    "--config uses an existing deployment. See docs/catch-up.md.")
+    commands = parser.add_subparsers(dest="command", required=True)
+    for name, function in [*SCENARIOS.items(), *STEPS.items()]:
+        command = commands.add_parser(name, help=function.__doc__, description=function.__doc__)
+        if name in SCENARIOS:
+            command.add_argument("--dir", type=pathlib.Path, help="parent of the temporary cluster")
+            command.add_argument("--up", default="", help="more options of `sitelog cluster up`, in one word")
+            command.add_argument("--spare-mb-s", type=int, default=150, help="bandwidth of dr2 in a burst")
+        else:
+            command.add_argument("--config", type=pathlib.Path, required=True)
+        command.add_argument("--node", default="dr2", help="the lagging standby")
         command.add_argument("--rate", type=int, default=40_000, help="live transfers per second")
-        command.add_argument("--gap-gb", type=float, default=20, help="log that dr2 misses")
-        command.add_argument("--fill-rate", type=int, default=80_000, help="transfers per second that write the gap")
-        command.add_argument("--burst-rate", type=int, default=120_000, help="transfers per second in a burst")
-        command.add_argument("--spare-mb-s", type=int, default=150, help="bandwidth of dr2 in a burst")
-        command.add_argument("--seconds", type=float, default=20, help="length of a burst or an endurance run")
-    watch = commands.add_parser("watch", help="Follow a node of an existing deployment until it is current.")
-    watch.add_argument("--config", type=pathlib.Path, required=True)
-    watch.add_argument("--node", required=True)
+        command.add_argument("--gap-gb", type=float, default=20, help="log that the standby misses")
+        command.add_argument("--fill-rate", type=int, default=80_000, help="transfers per second in the gap")
+        command.add_argument("--burst-rate", type=int, default=120_000, help="transfers per second")
+        command.add_argument("--seconds", type=float, default=20, help="of a burst or an endurance run")
     return parser.parse_args()
 
 
 def run_benchmark(options: argparse.Namespace) -> Json:
-    if options.scenario == "watch":
-        return watch_catch_up(Deployment(options.config), options.node)
-    # Short retention keeps six replicas of a long run on one disk.
-    settings = ["storage.payload_storage=log", "storage.max_log_bytes=1GiB"]
-    if options.scenario != "empty":
-        settings.append("storage.payload_retention=10s")
-    up_options = [*(f"--set={setting}" for setting in settings), *shlex.split(options.up)]
-    with open_local_cluster(options.dir, *up_options) as cluster:
-        return SCENARIOS[options.scenario](cluster, options)
+    if options.command in STEPS:
+        return STEPS[options.command](Deployment(options.config), options)
+    with open_local_cluster(options.dir, *list_up_options(options.command),
+                            *shlex.split(options.up)) as cluster:
+        return SCENARIOS[options.command](cluster, options)
 
 
-print(json.dumps(run_benchmark(parse_options())))
+start_ticks = read_cpu_ticks()
+print(json.dumps(run_benchmark(parse_options()) | measure_machine_load(start_ticks)))

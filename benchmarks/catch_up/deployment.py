@@ -20,7 +20,8 @@ def run_sitelog(*arguments: object, check: bool = True) -> str:
     command = [str(argument) for argument in (BINARY, *arguments)]
     result = subprocess.run(command, capture_output=True, text=True)
     if (check and result.returncode != 0) or not (result.stdout or result.returncode == 0):
-        raise RuntimeError(f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+        raise RuntimeError(
+            f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
     return result.stdout
 
 
@@ -34,7 +35,8 @@ class Deployment:
         self.config_path = config_path
 
     def run_command(self, *arguments: object, check: bool = True) -> Json:
-        report: Json = json.loads(run_sitelog(*arguments, "--config", self.config_path, "--json", check=check))
+        output = run_sitelog(*arguments, "--config", self.config_path, "--json", check=check)
+        report: Json = json.loads(output)
         return report
 
     def get_status(self) -> Json:
@@ -43,7 +45,8 @@ class Deployment:
     def start_bench(self, rate: int, seconds: float, *options: object) -> concurrent.futures.Future[Json]:
         """The future raises if the bench got a wrong answer or could not finish its checks."""
         executor = concurrent.futures.ThreadPoolExecutor(1)
-        bench = executor.submit(self.run_command, "bench", "--quiet", "--rate", rate, "--seconds", seconds, *options)
+        bench = executor.submit(self.run_command, "bench", "--quiet", "--rate", rate, "--seconds", seconds,
+                                *options)
         executor.shutdown(wait=False)
         return bench
 
@@ -63,14 +66,15 @@ class LocalCluster(Deployment):
 
     def restart_with_settings(self, name: str, *settings: str) -> None:
         """Nodes that keep running keep their settings, so this configures one node differently."""
+        was_primary = self.get_status()["primary"] == name
         self.run_cluster_command("kill", name)
         self.run_cluster_command("up", *(f"--set={setting}" for setting in settings))
         self.wait_until_healthy()
+        if was_primary and self.get_status()["primary"] != name:
+            self.run_command("switchover", "--to", name)
+            self.wait_until_healthy()
 
-    def read_peak_memory_mb(self) -> dict[str, int]:
-        return self.read_memory_mb("VmHWM")
-
-    def read_memory_mb(self, field: str = "VmRSS") -> dict[str, int]:
+    def read_memory_mb(self, field: str) -> dict[str, int]:
         """Returns a field of /proc/<pid>/status for each running node."""
         memory_mb = {}
         for process in json.loads(self.run_cluster_command("ps", "--json"))["processes"]:
@@ -80,8 +84,8 @@ class LocalCluster(Deployment):
         return memory_mb
 
     def measure_disk_mb(self, relative_path: str) -> int:
-        result = subprocess.run(["du", "-sB1M", self.directory / relative_path], capture_output=True, text=True)
-        return int(result.stdout.split()[0]) * 2**20 // 10**6
+        result = subprocess.run(["du", "-sB1MB", self.directory / relative_path], capture_output=True)
+        return int(result.stdout.split()[0].rstrip(b"MB"))
 
 
 @contextlib.contextmanager

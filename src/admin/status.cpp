@@ -54,6 +54,22 @@ Json report_catch_up(const protocol::CatchUpStatus& catch_up, std::vector<std::s
   return json;
 }
 
+Json report_log_health(const protocol::LogHealth& health, std::vector<std::string>& notes) {
+  const bool is_damaged = health.damaged_segment_count() != 0;
+  if (is_damaged) {
+    notes.push_back(fmt::format("LOG DAMAGED at LSN {}: {}", health.first_damaged_lsn(),
+                                health.repair_error().empty() ? "repairing" : health.repair_error()));
+  }
+  if (const std::uint64_t count = health.repaired_segment_count(); count != 0)
+    notes.push_back(fmt::format("repaired {} log segment{}", count, count == 1 ? "" : "s"));
+  return {
+      {"damaged_segment_count", health.damaged_segment_count()},
+      {"first_damaged_lsn", is_damaged ? Json(health.first_damaged_lsn()) : Json()},
+      {"repair_error", health.repair_error()},
+      {"repaired_segment_count", health.repaired_segment_count()},
+      {"scrub_time", health.scrub_time_ms() == 0 ? Json() : Json(format_unix_time(health.scrub_time_ms()))}};
+}
+
 std::vector<std::string> list_node_notes(const protocol::NodeView& node) {
   const NodeStatus& status = node.status();
   std::vector<std::string> notes;
@@ -126,6 +142,7 @@ Json report_node(const ClusterState& state, const protocol::Member& member, std:
       {"lag_bytes", lag_bytes},
       {"replay_lag_bytes", replay_lag_bytes},
       {"disk_fault", status.disk_fault()},
+      {"log_health", report_log_health(status.log_health(), notes)},
       {"catch_up",
        node.is_reachable() && status.has_catch_up() ? report_catch_up(status.catch_up(), notes) : Json()}};
   json["notes"] = notes;

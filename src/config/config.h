@@ -94,6 +94,9 @@ struct StorageConfig {
   std::uint64_t max_log_bytes = 64 * kGiB;    // Cap on the log that is kept for an absent member.
   std::uint64_t min_free_bytes = 512 * kMiB;  // With less free disk space, a node accepts no more log.
   std::uint64_t memory_bytes = 2 * kGiB;      // Caches, write buffers and the tail together.
+  std::uint64_t scrub_rate =
+      16 * kMiB;  // Bytes of log that are verified per second; 0 disables the scrubber.
+  Duration scrub_interval = std::chrono::hours(24);  // The least time between the starts of two passes.
 };
 
 struct ClientConfig {

@@ -1,5 +1,6 @@
 #include "log/log.h"
 
+#include <set>
 #include <shared_mutex>
 
 #include "base/check.h"
@@ -8,6 +9,7 @@
 #include "log/frame_cache.h"
 #include "log/propagate_error.h"
 #include "log/recovery.h"
+#include "log/segment_repair.h"
 #include "log/segment_writer.h"
 
 namespace sitelog::log {
@@ -45,6 +47,9 @@ struct Log::State {
   Result<> complete_truncation();
   // Opens the segment that holds `lsn`, limited to its flushed frames.
   Result<SegmentFile> open_flushed_segment(Lsn lsn);
+  // These bypass the cache.
+  Result<std::vector<Frame>> read_stored_frames(Lsn from_lsn, std::size_t max_bytes);
+  Result<Frame> find_stored_frame(Lsn lsn);
 
   std::shared_lock<std::shared_mutex> lock_for_reading() {
     const std::lock_guard gate_lock(reader_gate);
@@ -68,6 +73,9 @@ struct Log::State {
   // waits, so that overlapping reads cannot starve it.
   std::mutex reader_gate;
   std::shared_mutex read_mutex;
+
+  std::mutex damage_mutex;
+  std::set<Lsn> damage_reports;  // Start LSNs of segments. Guarded by damage_mutex.
 };
 
 Result<> Log::State::recover(bool has_segments, Lsn scan_from_lsn) {
@@ -75,6 +83,7 @@ Result<> Log::State::recover(bool has_segments, Lsn scan_from_lsn) {
     auto report = scan_log(segments, boundaries, options, scan_from_lsn);
     SITELOG_RETURN_IF_ERROR(report);
     open_report = std::move(*report);
+    if (open_report.skipped_segment_lsn) damage_reports.insert(*open_report.skipped_segment_lsn);
   }
   Lsn& end_lsn = open_report.end_position.lsn;
   if (end_lsn < scan_from_lsn) {
@@ -117,6 +126,30 @@ Result<SegmentFile> Log::State::open_flushed_segment(Lsn lsn) {
   auto segment = segments.open_segment(lsn);
   if (segment) segment->end_lsn = std::min(segment->end_lsn, flushed_lsn);
   return segment;
+}
+
+Result<std::vector<Frame>> Log::State::read_stored_frames(Lsn from_lsn, std::size_t max_bytes) {
+  auto batch = open_flushed_segment(from_lsn).and_then(
+      [&](const SegmentFile& segment) { return read_segment_frames(segment, from_lsn, max_bytes); });
+  SITELOG_RETURN_IF_ERROR(batch);
+  if (batch->frames.empty()) return make_no_frame_error(from_lsn, batch->failure);
+  return std::move(batch->frames);
+}
+
+Result<Frame> Log::State::find_stored_frame(Lsn lsn) {
+  const auto segment = open_flushed_segment(lsn);
+  SITELOG_RETURN_IF_ERROR(segment);
+  const Lsn from_lsn = std::max(segment->start_lsn, boundaries.find_boundary(lsn));
+  const std::size_t batch_bytes = std::min(lsn - from_lsn + BoundaryIndex::kStrideBytes / 2, kBulkReadBytes);
+  std::optional<Frame> result;
+  const auto scan = scan_segment(*segment, from_lsn, batch_bytes, [&](const Frame& frame) {
+    boundaries.add_frame(frame);
+    if (frame.get_end_lsn() > lsn) result = frame;
+    return !result;
+  });
+  SITELOG_RETURN_IF_ERROR(scan);
+  if (!result) return make_no_frame_error(scan->end_lsn, scan->failure);
+  return *result;
 }
 
 Result<std::unique_ptr<Log>> Log::open(FileSystem& file_system, const std::filesystem::path& directory,
@@ -206,29 +239,15 @@ Result<std::vector<Frame>> Log::read_frames(Lsn from_lsn, std::size_t max_bytes)
   const auto read_lock = state_->lock_for_reading();
   if (from_lsn == get_end_lsn()) return std::vector<Frame>{};
   if (auto frames = read_cached_frames(from_lsn, max_bytes); !frames.empty()) return frames;
-  auto batch = state_->open_flushed_segment(from_lsn).and_then(
-      [&](const SegmentFile& segment) { return read_segment_frames(segment, from_lsn, max_bytes); });
-  SITELOG_RETURN_IF_ERROR(batch);
-  if (batch->frames.empty()) return make_no_frame_error(from_lsn, batch->failure);
-  return std::move(batch->frames);
+  return state_->read_stored_frames(from_lsn, max_bytes).or_else([&](const Error&) {
+    report_damage(from_lsn);
+  });
 }
 
 Result<Frame> Log::find_frame(Lsn lsn) const {
-  std::optional<Frame> result = state_->cache->find_frame(lsn);
-  if (result) return *result;
+  if (const std::optional<Frame> frame = state_->cache->find_frame(lsn)) return *frame;
   const auto read_lock = state_->lock_for_reading();
-  const auto segment = state_->open_flushed_segment(lsn);
-  SITELOG_RETURN_IF_ERROR(segment);
-  const Lsn from_lsn = std::max(segment->start_lsn, state_->boundaries.find_boundary(lsn));
-  const std::size_t batch_bytes = std::min(lsn - from_lsn + BoundaryIndex::kStrideBytes / 2, kBulkReadBytes);
-  const auto scan = scan_segment(*segment, from_lsn, batch_bytes, [&](const Frame& frame) {
-    state_->boundaries.add_frame(frame);
-    if (frame.get_end_lsn() > lsn) result = frame;
-    return !result;
-  });
-  SITELOG_RETURN_IF_ERROR(scan);
-  if (!result) return make_no_frame_error(scan->end_lsn, scan->failure);
-  return *result;
+  return state_->find_stored_frame(lsn).or_else([&](const Error&) { report_damage(lsn); });
 }
 
 Result<SharedBytes> Log::read_bytes(Lsn lsn, std::size_t byte_count) const {
@@ -242,6 +261,7 @@ Result<SharedBytes> Log::read_bytes(Lsn lsn, std::size_t byte_count) const {
       return segment.file->read(lsn - segment.start_lsn, std::min(byte_count, segment.end_lsn - lsn));
     });
   }
+  if (!bytes || bytes->size() != byte_count) report_damage(lsn);
   if (bytes && bytes->size() != byte_count) {
     return make_error("the log has {} of byte_count={} bytes at lsn={}", bytes->size(), byte_count, lsn);
   }
@@ -270,6 +290,46 @@ Result<std::uint64_t> Log::compute_digest(Lsn from_lsn, Lsn to_lsn) const {
   return digest;
 }
 
+void Log::report_damage(Lsn lsn) const {
+  const std::optional<SegmentInfo> segment = find_segment(lsn);
+  if (!segment) return;
+  const std::lock_guard lock(state_->damage_mutex);
+  state_->damage_reports.insert(segment->start_lsn);
+}
+
+std::vector<Lsn> Log::take_damage_reports() {
+  const std::lock_guard lock(state_->damage_mutex);
+  const std::set<Lsn> reports = std::exchange(state_->damage_reports, {});
+  return {reports.begin(), reports.end()};
+}
+
+Result<Lsn> Log::verify_frames(Lsn from_lsn, std::size_t max_bytes) const {
+  const auto read_lock = state_->lock_for_reading();
+  return state_->read_stored_frames(from_lsn, max_bytes).map([](const std::vector<Frame>& frames) {
+    return frames.back().get_end_lsn();
+  });
+}
+
+Result<> Log::repair_frames(std::span<const Frame> frames) {
+  const Pin pin = pin_segments();
+  const Lsn end_lsn = frames.back().get_end_lsn();
+  const std::optional<SegmentInfo> segment = find_segment(frames.front().get_lsn());
+  if (!segment || end_lsn > segment->end_lsn) {
+    return make_error("no segment holds the flushed log from lsn={} to lsn={}", frames.front().get_lsn(),
+                      end_lsn);
+  }
+  // The writer repeats the last partial block from its own copy, so it must wait and then reload that block.
+  std::unique_lock write_lock(state_->write_mutex, std::defer_lock);
+  if (end_lsn + kBlockBytes > get_flushed_lsn()) write_lock.lock();
+  SITELOG_RETURN_IF_ERROR(
+      state_->segments.open_for_repair(segment->start_lsn).and_then([&](const auto& file) {
+        return overwrite_frames({file, segment->start_lsn, segment->end_lsn}, frames);
+      }));
+  if (!write_lock) return {};
+  state_->is_truncation_pending = true;
+  return state_->complete_truncation();
+}
+
 Result<> Log::trim(Lsn below_lsn, const KeepPredicate& should_keep) {
   const Lsn flushed_lsn = get_flushed_lsn();
   for (const SegmentRange& segment : state_->segments.list_ranges(flushed_lsn)) {
@@ -290,6 +350,17 @@ std::vector<SegmentInfo> Log::list_segments() const {
     segments.push_back({range.name.start_lsn, range.end_lsn, state_->segments.get_path(range.name)});
   }
   return segments;
+}
+
+std::optional<SegmentInfo> Log::find_segment(Lsn lsn) const {
+  std::optional<SegmentInfo> segment = find_segment_from(lsn);
+  return segment && segment->start_lsn <= lsn ? segment : std::nullopt;
+}
+
+std::optional<SegmentInfo> Log::find_segment_from(Lsn lsn) const {
+  const std::optional<SegmentRange> range = state_->segments.find_range_from(lsn, get_flushed_lsn());
+  if (!range) return std::nullopt;
+  return SegmentInfo{range->name.start_lsn, range->end_lsn, state_->segments.get_path(range->name)};
 }
 
 }  // namespace sitelog::log

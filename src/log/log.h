@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
+#include <span>
 #include <stop_token>
 #include <vector>
 
@@ -81,6 +83,19 @@ class Log {
   // Blocks. Hashes the verified bytes in [from_lsn, to_lsn); segment boundaries do not affect the result.
   Result<std::uint64_t> compute_digest(Lsn from_lsn, Lsn to_lsn) const;
 
+  // Marks the segment that holds `lsn`, if any, as possibly damaged. Every failed read does this itself,
+  // except a mismatch that only the caller of read_bytes can see.
+  void report_damage(Lsn lsn) const;
+  // Returns and clears the start LSNs of the marked segments. A read at an LSN that is no frame boundary
+  // marks one too, so confirm with verify_frames from the segment's start.
+  std::vector<Lsn> take_damage_reports();
+  // Blocks. Verifies on the disk, whatever is cached, the frames that read_frames would return. Returns
+  // their end, or an error if the first is invalid or unreadable.
+  Result<Lsn> verify_frames(Lsn from_lsn, std::size_t max_bytes) const;
+  // Blocks. Durably overwrites flushed log within one segment with a peer's copy of the same contiguous
+  // frames. The caller ensures that they are the same, and that they will not be truncated.
+  Result<> repair_frames(std::span<const Frame> frames);
+
   // Blocks. Removes each segment that ends at or below `below_lsn`, unless `should_keep` returns true for
   // it. Never removes the last flushed frame. Does nothing while the log is pinned.
   Result<> trim(Lsn below_lsn, const KeepPredicate& should_keep = {});
@@ -88,6 +103,9 @@ class Log {
   [[nodiscard]] Pin pin_segments();
   // Returns all segments that hold flushed frames, kept ones included, in LSN order.
   std::vector<SegmentInfo> list_segments() const;
+  // Of those, returns the one that holds `lsn`; and the first that ends above `lsn`.
+  std::optional<SegmentInfo> find_segment(Lsn lsn) const;
+  std::optional<SegmentInfo> find_segment_from(Lsn lsn) const;
 
  private:
   struct State;

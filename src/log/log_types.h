@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "base/types.h"
@@ -21,6 +22,9 @@ struct LogOptions {
   // While writes are small, one that enters fresh space also writes this many zeros (at most
   // max_write_bytes), so that the next few syncs change no metadata. See journal/log-write-path.md.
   std::uint64_t prewrite_bytes = 256 * kKiB;
+  // Log::open keeps the log that follows damage below `scan_from_lsn`, and reports that damage for repair.
+  // Only for an owner that calls repair_frames; any other needs the cut. See journal/log-repair.md.
+  bool can_repair = false;
 };
 
 enum class LogCondition : std::uint8_t {
@@ -35,6 +39,7 @@ struct OpenReport {
   std::string detail;     // For operators; empty if the log is clean.
   Position end_position;  // The epoch is that of the last frame, or 0 if the scan saw no frame.
   Lsn max_commit_lsn;     // The highest in the scanned frames. It may exceed the end after damage.
+  std::optional<Lsn> skipped_segment_lsn;  // The start of a segment with damage that can_repair skipped.
 
   bool has_lost_data() const { return condition > LogCondition::kTornTail; }
 };

@@ -81,10 +81,18 @@ Result<OpenReport> scan_log(SegmentSet& segments, BoundaryIndex& boundaries, con
   for (Lsn lsn = std::max(segments.get_start_lsn(), Lsn{scan_from_lsn - Lsn{1}});;) {
     const auto segment = segments.open_segment(lsn);
     SITELOG_RETURN_IF_ERROR(segment);
-    const auto scan =
-        scan_segment(*segment, segment->start_lsn,
-                     std::min<std::size_t>(kScanBatchBytes, options.segment_bytes), visit_frame);
+    const std::size_t batch_bytes = std::min<std::size_t>(kScanBatchBytes, options.segment_bytes);
+    auto scan = scan_segment(*segment, segment->start_lsn, batch_bytes, visit_frame);
     SITELOG_RETURN_IF_ERROR(scan);
+    if (options.can_repair && scan->end_lsn < scan_from_lsn) {
+      const auto can_skip = has_reached_lsn(*segment, scan_from_lsn);
+      SITELOG_RETURN_IF_ERROR(can_skip);
+      if (*can_skip) {
+        report.skipped_segment_lsn = segment->start_lsn;
+        scan = scan_segment(*segment, scan_from_lsn, batch_bytes, visit_frame);
+        SITELOG_RETURN_IF_ERROR(scan);
+      }
+    }
     lsn = scan->end_lsn;
     if (lsn == segment->end_lsn) continue;
 

@@ -1,5 +1,7 @@
 #include "log/segment_set.h"
 
+#include <utility>
+
 #include "log/propagate_error.h"
 
 namespace sitelog::log {
@@ -23,6 +25,30 @@ std::vector<SegmentRange> SegmentSet::list_ranges(Lsn flushed_lsn) const {
     ranges.push_back({get_name(entry), std::min(get_end_lsn(entry), flushed_lsn)});
   }
   return ranges;
+}
+
+std::optional<SegmentRange> SegmentSet::find_range_from(Lsn lsn, Lsn flushed_lsn) const {
+  const std::lock_guard lock(mutex_);
+  auto entry = entries_.upper_bound(lsn);
+  if (entry != entries_.begin() && lsn < get_end_lsn(std::prev(entry))) --entry;
+  if (entry == entries_.end() || std::max(lsn, entry->first) >= flushed_lsn) return std::nullopt;
+  return SegmentRange{get_name(entry), std::min(get_end_lsn(entry), flushed_lsn)};
+}
+
+Result<std::shared_ptr<File>> SegmentSet::open_for_repair(Lsn start_lsn) {
+  const std::lock_guard name_lock(name_mutex_);
+  std::unique_lock lock(mutex_);
+  const auto entry = find_entry(start_lsn);
+  SITELOG_RETURN_IF_ERROR(entry);
+  const std::filesystem::path path = get_path(get_name(*entry));
+  const std::shared_ptr<File> old_file = std::exchange((*entry)->second.file, nullptr);
+  lock.unlock();
+  const auto exists = file_system_.has_file(path);
+  SITELOG_RETURN_IF_ERROR(exists);
+  auto file =
+      file_system_.open_file(path, *exists ? OpenMode::kReadWrite : OpenMode::kCreate, Caching::kDirect);
+  if (file && !*exists) SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  return file;
 }
 
 // Readers use direct I/O too: readahead that races with a direct write can leave a stale cached page.

@@ -26,11 +26,15 @@ class SegmentSet {
   Lsn get_start_lsn() const { return start_lsn_; }
   // The last segment ends at `flushed_lsn`. Omits empty segments.
   std::vector<SegmentRange> list_ranges(Lsn flushed_lsn) const;
+  // Returns the first of those ranges that ends above `lsn`.
+  std::optional<SegmentRange> find_range_from(Lsn lsn, Lsn flushed_lsn) const;
   std::filesystem::path get_path(const SegmentName& name) const {
     return directory_ / format_segment_name(name);
   }
   // Opens the segment that holds `lsn`.
   Result<SegmentFile> open_segment(Lsn lsn);
+  // Opens a segment for writing. Recreates its file if something else removed it.
+  Result<std::shared_ptr<File>> open_for_repair(Lsn start_lsn);
 
   // Renames the file at `path` to be the last segment. Does not sync the directory.
   Result<> add_segment(const std::filesystem::path& path, Lsn start_lsn);

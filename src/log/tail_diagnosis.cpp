@@ -100,6 +100,16 @@ Result<Diagnosis> diagnose_segment_end(const SegmentFile& segment, const ScanRes
   return Diagnosis{LogCondition::kTornTail, fmt::format("an incomplete write follows lsn={}", lsn)};
 }
 
+Result<bool> has_reached_lsn(const SegmentFile& segment, Lsn lsn) {
+  if (segment.end_lsn != Lsn::max()) return true;
+  const auto batch = read_segment_frames(segment, lsn, kFramePrefixBytes);
+  SITELOG_RETURN_IF_ERROR(batch);
+  if (!batch->frames.empty()) return true;
+  return collect_evidence(segment, lsn).map([&](const TailEvidence& evidence) {
+    return evidence.marked_end_lsn >= lsn;
+  });
+}
+
 std::string_view format_log_condition(LogCondition condition) {
   constexpr std::array<std::string_view, 4> kNames = {"clean", "torn_tail", "damaged",
                                                       "ends_below_scan_start"};

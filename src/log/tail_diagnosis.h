@@ -17,6 +17,10 @@ struct Diagnosis {
 Result<Diagnosis> diagnose_segment_end(const SegmentFile& segment, const ScanResult& scan,
                                        std::uint64_t max_write_bytes);
 
+// Returns whether the files prove that the log once reached the frame boundary `lsn`, without reading the
+// frames before it.
+Result<bool> has_reached_lsn(const SegmentFile& segment, Lsn lsn);
+
 std::string_view format_log_condition(LogCondition condition);
 
 }  // namespace sitelog::log

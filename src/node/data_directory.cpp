@@ -1,34 +1,33 @@
 #include "node/data_directory.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
-#include <unistd.h>
 
-#include <system_error>
 #include <utility>
 
 #include "base/system.h"
 #include "node/checkpoint/rebuild.h"
 #include "node/identity_file.h"
-#include "store/rocksdb_storage.h"
 
 namespace sitelog::node {
+namespace {
 
-DataDirectory::Lock::Lock(const std::filesystem::path& directory) {
-  get_or_throw(log::get_posix_file_system().create_directory(directory));
-  const std::filesystem::path path = directory / "lock";
-  descriptor_ = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
-  if (descriptor_ < 0)
-    throw std::system_error(errno, std::generic_category(), "cannot open " + path.string());
-  if (flock(descriptor_, LOCK_EX | LOCK_NB) != 0) {
-    close(descriptor_);
-    throw std::runtime_error(
-        fmt::format("another process is using the data directory {}", directory.string()));
-  }
+constexpr std::string_view kCorruptionFileName = "store-corrupt";
+constexpr std::uint32_t kCorruptionFormatVersion = 1;
+
+}  // namespace
+
+NodeStorage::Options make_storage_options(const config::StorageConfig& config,
+                                          const std::filesystem::path& data_directory) {
+  return {.directory = data_directory,
+          .log = {.segment_bytes = config.segment_bytes},
+          .database = {.tail_bytes = config.memory_bytes / 8,
+                       .keep_payloads_in_log = config.payload_storage == config::PayloadStorage::kLog}};
 }
 
-DataDirectory::Lock::~Lock() { close(descriptor_); }
+store::RocksDbOptions make_store_options(const config::StorageConfig& config,
+                                         const std::filesystem::path& data_directory) {
+  return {.directory = data_directory / "store", .memory_bytes = config.memory_bytes / 4 * 3};
+}
 
 DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesystem::path path)
     : path_(std::move(path)), lock_(path_) {
@@ -36,42 +35,70 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
   const std::filesystem::path identity_path = path_ / "identity";
   const bool is_original = has_valid_identity(identity_path);
   const bool is_copy = !is_original && std::filesystem::exists(path_ / "state");
-  open(config, is_copy ? "its data directory is a copy" : "");
+  const std::string suspect_reason = is_copy ? "its data directory is a copy" : "";
+  if (const auto reset_reason = try_open(config, suspect_reason)) {
+    move_data_aside(*reset_reason);
+    if (const auto reason = try_open(config, suspect_reason))
+      throw std::runtime_error(fmt::format("cannot start with an empty log and store: {}", *reason));
+  }
   if (!is_original) write_identity(identity_path);
 }
 
-void DataDirectory::open(const config::StorageConfig& config, const std::string& suspect_reason) {
-  const NodeStorage::Options options{
-      .directory = path_,
-      .log = {.segment_bytes = config.segment_bytes},
-      .database = {.tail_bytes = config.memory_bytes / 8,
-                   .keep_payloads_in_log = config.payload_storage == config::PayloadStorage::kLog},
-      .suspect_reason = suspect_reason};
-  while (!storage_) {
-    store_ = get_or_throw(store::open_rocksdb_storage(
-        {.directory = path_ / "store", .memory_bytes = config.memory_bytes / 4 * 3}));
-    auto result = get_or_throw(NodeStorage::open(log::get_posix_file_system(), *store_, options));
-    if (const auto* reset = std::get_if<NodeStorage::NeedsReset>(&result)) {
-      store_.reset();
-      move_data_aside(reset->reason);
-    } else {
-      storage_ = std::move(std::get<std::unique_ptr<NodeStorage>>(result));
-    }
+std::optional<std::string> DataDirectory::try_open(const config::StorageConfig& config,
+                                                   const std::string& suspect_reason) {
+  log::FileSystem& file_system = log::get_posix_file_system();
+  const std::filesystem::path corruption_path = path_ / kCorruptionFileName;
+  if (!std::filesystem::exists(corruption_path)) {
+    store::RocksDbOptions store_options = make_store_options(config, path_);
+    store_options.on_corruption = [this](const std::string& text) { report_store_corruption(text); };
+    auto store = store::open_rocksdb_storage(store_options);
+    if (!is_store_corrupt_) store_ = get_or_throw(std::move(store));
   }
+  if (!store_) {
+    const auto description =
+        log::read_checksummed_file(file_system, corruption_path, kCorruptionFormatVersion);
+    std::string reason = "its store was corrupt: " + description.value_or("").value_or("");
+    get_or_throw(NodeStorage::save_suspect_reason(file_system, path_, reason));
+    return reason;
+  }
+
+  NodeStorage::Options options = make_storage_options(config, path_);
+  options.log.can_repair = true;
+  options.suspect_reason = suspect_reason;
+  auto result = get_or_throw(NodeStorage::open(file_system, *store_, options));
+  if (const auto* reset = std::get_if<NodeStorage::NeedsReset>(&result)) {
+    store_.reset();
+    return reset->reason;
+  }
+  storage_ = std::move(std::get<std::unique_ptr<NodeStorage>>(result));
+  return std::nullopt;
 }
 
-// After a crash between the renames, the next open finds the remaining half unusable too.
+void DataDirectory::report_store_corruption(const std::string& description) {
+  const std::lock_guard lock(corruption_mutex_);
+  if (is_store_corrupt_) return;
+  spdlog::error("the store is corrupt: {}", description);
+  const auto saved = log::write_checksummed_file(log::get_posix_file_system(), path_ / kCorruptionFileName,
+                                                 kCorruptionFormatVersion, description);
+  if (!saved) spdlog::error("cannot record the corruption: {}", saved.error().message);
+  is_store_corrupt_ = saved.has_value();
+}
+
+// After a crash between the renames, the next open moves the remaining half, or replays a complete log.
 void DataDirectory::move_data_aside(const std::string& reason) {
   log::FileSystem& file_system = log::get_posix_file_system();
   const std::filesystem::path aside_path = path_ / fmt::format("aside-{}", get_unix_time_ms());
   spdlog::error("moving the log and the store to {}, which an operator may delete: {}", aside_path.string(),
                 reason);
   get_or_throw(file_system.create_directory(aside_path));
-  for (const char* name : {"store", "log"}) {
+  for (const std::string_view name :
+       std::initializer_list<std::string_view>{"store", "log", kCorruptionFileName}) {
+    if (!std::filesystem::exists(path_ / name)) continue;
     std::filesystem::rename(path_ / name, aside_path / name);
     get_or_throw(file_system.sync_directory(aside_path));
     get_or_throw(file_system.sync_directory(path_));
   }
+  is_store_corrupt_ = false;
 }
 
 }  // namespace sitelog::node

@@ -1,14 +1,22 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "config/config.h"
+#include "node/directory_lock.h"
 #include "node/node_storage.h"
-#include "store/storage.h"
+#include "store/rocksdb_storage.h"
 
 namespace sitelog::node {
+
+NodeStorage::Options make_storage_options(const config::StorageConfig& config,
+                                          const std::filesystem::path& data_directory);
+store::RocksDbOptions make_store_options(const config::StorageConfig& config,
+                                         const std::filesystem::path& data_directory);
 
 // A node's data directory, locked against other processes and open. The constructor throws on failure.
 class DataDirectory {
@@ -19,23 +27,19 @@ class DataDirectory {
   store::Storage& get_store() { return *store_; }
   NodeStorage& get_storage() { return *storage_; }
 
+  // Any thread. Durably records it, so that the next open moves the log and the store aside.
+  void report_store_corruption(const std::string& description);
+  bool is_store_corrupt() const { return is_store_corrupt_; }
+
  private:
-  class Lock {
-   public:
-    explicit Lock(const std::filesystem::path& directory);
-    Lock(const Lock&) = delete;
-    Lock& operator=(const Lock&) = delete;
-    ~Lock();
-
-   private:
-    int descriptor_;
-  };
-
-  void open(const config::StorageConfig& config, const std::string& suspect_reason);
+  // Returns the reason if the log and the store must be moved aside; the node is then durably suspect.
+  std::optional<std::string> try_open(const config::StorageConfig& config, const std::string& suspect_reason);
   void move_data_aside(const std::string& reason);
 
   std::filesystem::path path_;
-  Lock lock_;
+  DirectoryLock lock_;
+  std::mutex corruption_mutex_;
+  std::atomic<bool> is_store_corrupt_ = false;
   std::unique_ptr<store::Storage> store_;
   std::unique_ptr<NodeStorage> storage_;
 };

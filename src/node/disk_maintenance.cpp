@@ -6,6 +6,8 @@
 #include <mutex>
 
 #include "base/system.h"
+#include "log/propagate_error.h"
+#include "node/checkpoint/rebuild.h"
 #include "node/log_retention.h"
 #include "node/payload_clock.h"
 
@@ -15,7 +17,10 @@ namespace {
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(100);
 // Below this multiple of `min_free_bytes`, no log is kept for absent members or for LOG.READ.
 constexpr std::uint64_t kLowSpaceFactor = 4;
-constexpr std::uint64_t kPassesPerExpiry = 10;
+constexpr std::uint64_t kPassesPerSecond = 10;
+// Under load the store flushes by itself more often than this.
+constexpr Duration kIdleFlushDelay = std::chrono::seconds(10);
+constexpr Duration kLowSpaceFlushDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -40,19 +45,40 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
                           *config_.payload_retention, database.get_applied_position().lsn);
   }
   for (std::uint64_t pass_count = 0; !stop_token.stop_requested(); ++pass_count) {
-    if (payload_clock && pass_count % kPassesPerExpiry == 0) {
+    const bool is_new_second = pass_count % kPassesPerSecond == 0;
+    if (payload_clock && is_new_second) {
       payload_expiry_lsn_ = payload_clock->advance(get_unix_time_ms(), database.get_applied_position().lsn);
     }
     const std::uint64_t free_bytes = std::filesystem::space(directory_.get_path()).available;
     directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_flush_failing_);
     const bool is_space_low = free_bytes < kLowSpaceFactor * config_.min_free_bytes;
-    const auto limits =
-        is_space_low ? RetentionLimits{} : RetentionLimits{config_.min_log_bytes, config_.max_log_bytes};
-    if (const auto trimmed = trim_log(directory_.get_storage(), retain_lsn_, limits); !trimmed) {
-      spdlog::warn("cannot trim the log: {}", trimmed.error().message);
+    // Trimming visits every segment, and with payloads in the log there are tens of thousands.
+    if (is_new_second || is_space_low) {
+      remove_discarded_rebuild(directory_.get_path());
+      if (const auto freed = free_log_space(is_space_low); !freed && is_new_second)
+        spdlog::warn("cannot trim the log: {}", freed.error().message);
     }
     stopped.wait_for(lock, stop_token, kMaintenanceInterval, [] { return false; });
   }
+}
+
+// Only a flush of the store releases log, and without new writes RocksDB starts none.
+Result<> DiskMaintenance::free_log_space(bool is_space_low) {
+  const auto limits =
+      is_space_low ? RetentionLimits{} : RetentionLimits{config_.min_log_bytes, config_.max_log_bytes};
+  NodeStorage& storage = directory_.get_storage();
+  SITELOG_RETURN_IF_ERROR(trim_log(storage, retain_lsn_, limits));
+
+  store::Storage& store = directory_.get_store();
+  const TimePoint now = std::chrono::steady_clock::now();
+  const Lsn durable_lsn = store.get_durable_state().position.lsn;
+  if (std::exchange(durable_lsn_, durable_lsn) != durable_lsn) flush_check_time_ = now;
+  if (now - flush_check_time_ < (is_space_low ? kLowSpaceFlushDelay : kIdleFlushDelay)) return {};
+  flush_check_time_ = now;
+  const store::StorageState applied_state = store.get_applied_state();
+  const bool should_flush = applied_state.position.lsn > durable_lsn &&
+                            would_flush_free_log(storage, applied_state, retain_lsn_, limits);
+  return should_flush ? store.flush() : Result<>{};
 }
 
 }  // namespace sitelog::node

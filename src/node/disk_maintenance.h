@@ -24,12 +24,15 @@ class DiskMaintenance {
 
  private:
   void run(const std::stop_token& stop_token);
+  Result<> free_log_space(bool is_space_low);
 
   const config::StorageConfig& config_;
   DataDirectory& directory_;
   std::atomic<Lsn> retain_lsn_;
   std::atomic<bool> is_flush_failing_ = false;
   std::atomic<Lsn> payload_expiry_lsn_;
+  Lsn durable_lsn_;  // This member and the next belong to the thread.
+  TimePoint flush_check_time_;
   std::jthread thread_;
 };
 

@@ -1,20 +1,50 @@
 #include "node/log_retention.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace sitelog::node {
+namespace {
+
+// What may be removed once `state` is durable.
+class TrimPlan {
+ public:
+  TrimPlan(store::StorageState state, Lsn end_lsn, Lsn retain_lsn, RetentionLimits limits)
+      : payload_ranges_(std::move(state.log_payload_ranges)) {
+    const std::uint64_t retained_bytes =
+        std::max(limits.min_bytes, std::min(end_lsn - retain_lsn, limits.max_bytes));
+    trim_lsn_ = std::min(state.position.lsn, Lsn{end_lsn - Lsn{retained_bytes}});
+  }
+
+  Lsn get_trim_lsn() const { return trim_lsn_; }
+
+  bool should_keep(Lsn start_lsn, Lsn end_lsn) const {
+    const auto range = std::ranges::upper_bound(payload_ranges_, start_lsn, {}, &store::LsnRange::end);
+    return end_lsn > trim_lsn_ || (range != payload_ranges_.end() && range->begin < end_lsn);
+  }
+
+ private:
+  std::vector<store::LsnRange> payload_ranges_;
+  Lsn trim_lsn_;
+};
+
+}  // namespace
 
 Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits) {
-  const Lsn end_lsn = storage.get_end_lsn();
-  const std::uint64_t retained_bytes =
-      std::max(limits.min_bytes, std::min(end_lsn - retain_lsn, limits.max_bytes));
-  const Lsn trim_lsn =
-      std::min(storage.get_database().get_durable_position().lsn, Lsn{end_lsn - Lsn{retained_bytes}});
-  const std::vector<store::LsnRange> payload_ranges = storage.get_database().get_log_payload_ranges();
-  return storage.get_log().trim(trim_lsn, [&](Lsn segment_start_lsn, Lsn segment_end_lsn) {
-    return std::ranges::any_of(payload_ranges, [&](store::LsnRange range) {
-      return range.begin < segment_end_lsn && segment_start_lsn < range.end;
-    });
+  const store::Database& database = storage.get_database();
+  const TrimPlan plan(
+      {.position = database.get_durable_position(), .log_payload_ranges = database.get_log_payload_ranges()},
+      storage.get_end_lsn(), retain_lsn, limits);
+  return storage.get_log().trim(plan.get_trim_lsn(), std::bind_front(&TrimPlan::should_keep, &plan));
+}
+
+bool would_flush_free_log(NodeStorage& storage, const store::StorageState& applied_state, Lsn retain_lsn,
+                          RetentionLimits limits) {
+  const TrimPlan plan(applied_state, storage.get_end_lsn(), retain_lsn, limits);
+  std::vector<log::SegmentInfo> segments = storage.get_log().list_segments();
+  if (!segments.empty()) segments.pop_back();  // It is never removed.
+  return !std::ranges::all_of(segments, [&](const log::SegmentInfo& segment) {
+    return plan.should_keep(segment.start_lsn, segment.end_lsn);
   });
 }
 

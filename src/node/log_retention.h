@@ -15,4 +15,8 @@ struct RetentionLimits {
 // keep. Every member has the log below `retain_lsn`. Blocks; any thread.
 Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits);
 
+// Returns whether trim_log would remove a segment if `applied_state` were durable.
+bool would_flush_free_log(NodeStorage& storage, const store::StorageState& applied_state, Lsn retain_lsn,
+                          RetentionLimits limits);
+
 }  // namespace sitelog::node

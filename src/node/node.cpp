@@ -29,9 +29,10 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
       network_(io_context_, config, node_config, *this),
       clients_(config, node_config, io_context_, storage_.get_database(), storage_.get_log(), *this),
       database_driver_(storage_.get_database(), make_driver_callbacks()),
-      checkpoint_server_(directory_),
+      checkpoint_server_(config.storage, directory_),
       admin_(storage_.get_database(), storage_.get_log(), checkpoint_server_, make_admin_callbacks()),
       maintenance_(config.storage, directory_),
+      repair_(config, node_config, storage_),
       log_writer_(storage_.get_log(), [this](const auto& completion) { handle_flush(completion); }),
       read_pool_(kReadThreadCount),
       stop_signals_(io_context_, SIGTERM, SIGINT),
@@ -90,6 +91,8 @@ void Node::handle_tick() {
   supervise_rebuild();
   if (const TimePoint now = get_time(); write_load_meter_.is_due(now))
     replica_.set_write_load(write_load_meter_.measure_load(clients_.get_metrics(), now));
+  replica_.set_log_health(repair_.exchange_state(replica_.get_record()));
+  if (directory_.is_store_corrupt()) request_restart();
   if (const auto expiry_lsn = maintenance_.take_payload_expiry(); expiry_lsn && is_primary_)
     clients_.expire_payloads(*expiry_lsn);
 }
@@ -178,7 +181,10 @@ void Node::complete_barrier(std::uint64_t sequence) { clients_.complete_barrier(
 void Node::resume_writes() { clients_.resume_writes(); }
 
 void Node::request_rebuild(const std::string& source, bool is_paced) {
-  if (!rebuild_) rebuild_.emplace(config_, node_config_, storage_.get_end_lsn());
+  if (!rebuild_) {
+    stranded_lsn_ = storage_.get_end_lsn();
+    rebuild_.emplace(config_, node_config_, *stranded_lsn_);
+  }
   const auto& members = replica_.get_record().configuration().members();
   const auto member =
       std::find_if(members.begin(), members.end(), [&](const auto& entry) { return entry.name() == source; });
@@ -186,12 +192,12 @@ void Node::request_rebuild(const std::string& source, bool is_paced) {
 }
 
 void Node::supervise_rebuild() {
-  if (!rebuild_) return;
+  if (!stranded_lsn_) return;
   // If the log has grown, another node had it after all, and the checkpoint might lack what is acknowledged.
-  if (storage_.get_end_lsn() > rebuild_->get_stranded_lsn()) {
-    rebuild_->discard();
+  if (storage_.get_end_lsn() > *stranded_lsn_) {
     rebuild_.reset();
-  } else if (rebuild_->try_commit()) {
+    if (discard_rebuild(directory_.get_path())) stranded_lsn_.reset();
+  } else if (rebuild_ && rebuild_->try_commit()) {
     request_restart();
   }
   replica_.set_rebuild_status(rebuild_ ? std::optional(rebuild_->get_status()) : std::nullopt);

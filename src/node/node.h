@@ -18,6 +18,7 @@
 #include "node/data_directory.h"
 #include "node/disk_maintenance.h"
 #include "node/peer_network.h"
+#include "node/repair/repair_service.h"
 #include "node/write_load_meter.h"
 #include "protocol/replica.h"
 #include "store/database_driver.h"
@@ -95,7 +96,10 @@ class Node final : private protocol::ReplicaHost, private PrimaryPort, private P
   CheckpointServer checkpoint_server_;
   AdminService admin_;
   DiskMaintenance maintenance_;
+  RepairService repair_;
   std::optional<Rebuild> rebuild_;
+  // A copy that an earlier incarnation left is obsolete once the log grows beyond this.
+  std::optional<Lsn> stranded_lsn_ = storage_.get_end_lsn();
   log::LogWriter log_writer_;
   asio::thread_pool read_pool_;
   asio::signal_set stop_signals_;

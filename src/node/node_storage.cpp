@@ -25,7 +25,8 @@ Result<NodeStorage::OpenResult> NodeStorage::open(log::FileSystem& file_system, 
   std::unique_ptr<NodeStorage> node(new NodeStorage(file_system, options.directory / "state"));
   const auto has_state_file = node->load_state();
   SITELOG_RETURN_IF_ERROR(has_state_file);
-  const Position applied_position = storage.get_applied_state().position;
+  const store::StorageState applied_state = storage.get_applied_state();
+  const Position applied_position = applied_state.position;
   auto log = log::Log::open(file_system, options.directory / "log", options.log, applied_position.lsn);
   SITELOG_RETURN_IF_ERROR(log);
   node->log_ = std::move(*log);
@@ -33,7 +34,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(log::FileSystem& file_system, 
   node->end_position_ =
       report.end_position.lsn == applied_position.lsn ? applied_position : report.end_position;
 
-  if (std::string reason = node->find_reset_reason(*has_state_file, applied_position); !reason.empty()) {
+  if (std::string reason = node->find_reset_reason(*has_state_file, applied_state); !reason.empty()) {
     // A missing state file stays missing, so that a crash before the reset leads here again.
     if (*has_state_file) SITELOG_RETURN_IF_ERROR(node->mark_suspect(reason));
     return NeedsReset{std::move(reason)};
@@ -53,6 +54,19 @@ Result<NodeStorage::OpenResult> NodeStorage::open(log::FileSystem& file_system, 
   return node;
 }
 
+Result<> NodeStorage::save_suspect_reason(log::FileSystem& file_system,
+                                          const std::filesystem::path& directory, const std::string& reason) {
+  NodeStorage node(file_system, directory / "state");
+  // A node without a state file is suspect anyway.
+  return node.load_state().and_then(
+      [&](bool has_state_file) { return has_state_file ? node.mark_suspect(reason) : Result<>{}; });
+}
+
+Result<> NodeStorage::create_state_file(log::FileSystem& file_system, const std::filesystem::path& directory,
+                                        const protocol::DurableState& state) {
+  return NodeStorage(file_system, directory / "state").save_state(state);
+}
+
 Result<bool> NodeStorage::load_state() {
   const auto content = log::read_checksummed_file(file_system_, state_path_, kStateFormatVersion);
   if (content && !*content) return false;
@@ -70,13 +84,22 @@ Result<bool> NodeStorage::load_state() {
   return true;
 }
 
-std::string NodeStorage::find_reset_reason(bool has_state_file, Position applied_position) const {
+std::string NodeStorage::find_reset_reason(bool has_state_file,
+                                           const store::StorageState& applied_state) const {
+  const Position applied_position = applied_state.position;
   const log::OpenReport& report = log_->get_open_report();
   if (!has_state_file && end_position_.lsn != Lsn{}) return "its state file was missing";
   if (report.condition == log::LogCondition::kEndsBelowScanStart ||
       log_->get_start_lsn() > applied_position.lsn || log_->get_end_lsn() < applied_position.lsn) {
     return fmt::format("its log did not cover LSN {}, which its store had applied. {}", applied_position.lsn,
                        report.detail);
+  }
+  // Only the ends of a range are certain to be payload. Repair finds a file that is missing between them.
+  for (const store::LsnRange range : applied_state.log_payload_ranges) {
+    const bool has_begin = range.begin == applied_state.payload_expiry_lsn || log_->find_segment(range.begin);
+    if (!has_begin || !log_->find_segment(Lsn{range.end - Lsn{1}}))
+      return fmt::format("a segment with the payloads from LSN {} to LSN {} was missing", range.begin,
+                         range.end);
   }
   if (protocol::is_cut_by_force(initial_state_.record(), end_position_)) {
     return fmt::format("a forced promotion voided part of its log, which ended at {}",

@@ -34,6 +34,12 @@ class NodeStorage final : public protocol::ReplicaStorage {
   static Result<OpenResult> open(log::FileSystem& file_system, store::Storage& storage,
                                  const Options& options);
 
+  // For a `directory` that is not open. The first makes its node durably suspect.
+  static Result<> save_suspect_reason(log::FileSystem& file_system, const std::filesystem::path& directory,
+                                      const std::string& reason);
+  static Result<> create_state_file(log::FileSystem& file_system, const std::filesystem::path& directory,
+                                    const protocol::DurableState& state);
+
   const protocol::DurableState& get_initial_state() const { return initial_state_; }
   Position get_end_position() const { return end_position_; }
   log::Log& get_log() { return *log_; }
@@ -66,7 +72,7 @@ class NodeStorage final : public protocol::ReplicaStorage {
   // Returns whether the directory had a state file.
   Result<bool> load_state();
   Result<> mark_suspect(const std::string& reason);
-  std::string find_reset_reason(bool has_state_file, Position applied_position) const;
+  std::string find_reset_reason(bool has_state_file, const store::StorageState& applied_state) const;
 
   log::FileSystem& file_system_;
   std::filesystem::path state_path_;

@@ -399,6 +399,7 @@ NodeStatus Replica::make_status() const {
   }
   status.set_primary_silence_ms(standby_ ? to_milliseconds(standby_->get_primary_silence(now_)) : UINT32_MAX);
   status.set_is_primary_refusing(get_peer_state(record.primary()) == PeerState::kRefused);
+  *status.mutable_log_health() = log_health_;
   if (fence_report_) *status.mutable_fence_report() = *fence_report_;
   if (primary_) {
     *status.mutable_primary() = primary_->make_status();

@@ -54,6 +54,7 @@ class Replica {
   // Replaces the catch-up status while the host copies a checkpoint.
   void set_rebuild_status(std::optional<CatchUpStatus> status) { rebuild_status_ = std::move(status); }
   void set_write_load(const WriteLoad& write_load) { write_load_ = write_load; }
+  void set_log_health(LogHealth health) { log_health_ = std::move(health); }
 
  private:
   bool is_active() const { return standing_.is_registered() && standing_.is_durable(); }
@@ -109,6 +110,7 @@ class Replica {
   TimePoint next_save_time_;
   std::optional<CatchUpStatus> rebuild_status_;
   WriteLoad write_load_;
+  LogHealth log_health_;
   std::shared_ptr<const ServingState> serving_state_;
   std::uint64_t status_sequence_ = 0;
   TimePoint next_status_time_;

@@ -26,6 +26,7 @@ Result<std::string> read_payload_bytes(const PayloadReference& payload, const lo
                                        const Storage& storage) {
   const auto logged = log.read_bytes(payload.address, payload.size);
   if (logged && payload.matches(make_payload(logged->get_view()))) return std::string(logged->get_view());
+  if (logged) log.report_damage(payload.address);
 
   auto stored = storage.read_payload(payload.address);
   if (stored && *stored && payload.matches(make_payload(**stored))) return std::move(**stored);

@@ -88,8 +88,8 @@ class Ingestion {
 }  // namespace
 
 Result<> ingest_batch(rocksdb::DB& database, std::span<rocksdb::ColumnFamilyHandle* const> families,
-                      const std::filesystem::path& directory, const StorageBatch& batch) {
-  Ingestion ingestion(database, directory);
+                      const RocksDbOptions& options, const StorageBatch& batch) {
+  Ingestion ingestion(database, options.directory);
   rocksdb::Status status = ingestion.write_file(
       families[kStateFamilyIndex],
       [&](rocksdb::SstFileWriter& writer) { return writer.Put(kStateKey, encode_state(batch.state)); });
@@ -99,7 +99,7 @@ Result<> ingest_batch(rocksdb::DB& database, std::span<rocksdb::ColumnFamilyHand
     status = ingestion.write_file(families[space],
                                   [&](rocksdb::SstFileWriter& writer) { return add_rows(writer, rows); });
   }
-  return convert_status(status.ok() ? ingestion.commit() : status, "ingestion");
+  return convert_read_status(status.ok() ? ingestion.commit() : status, "ingestion", options.on_corruption);
 }
 
 }  // namespace sitelog::store

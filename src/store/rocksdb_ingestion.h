@@ -4,16 +4,15 @@
 
 #include <rocksdb/db.h>
 
-#include <filesystem>
 #include <span>
 
-#include "store/storage.h"
+#include "store/rocksdb_storage.h"
 
 namespace sitelog::store {
 
 // Atomic and durable. Requires empty memtables and a batch without payloads. `families` are those of
-// make_column_families. The files are staged in `directory`, on the file system of the database.
+// make_column_families. The files are staged in the directory of the database.
 Result<> ingest_batch(rocksdb::DB& database, std::span<rocksdb::ColumnFamilyHandle* const> families,
-                      const std::filesystem::path& directory, const StorageBatch& batch);
+                      const RocksDbOptions& options, const StorageBatch& batch);
 
 }  // namespace sitelog::store

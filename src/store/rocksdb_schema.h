@@ -29,4 +29,13 @@ inline Result<> convert_status(const rocksdb::Status& status, std::string_view o
   return make_error("RocksDB {} failed: {}", operation, status.ToString());
 }
 
+// The same, for an operation that reads the store's files.
+inline Result<> convert_read_status(const rocksdb::Status& status, std::string_view operation,
+                                    const CorruptionHandler& on_corruption) {
+  Result<> result = convert_status(status, operation);
+  if ((status.IsCorruption() || status.IsPathNotFound()) && on_corruption)
+    on_corruption(result.error().message);
+  return result;
+}
+
 }  // namespace sitelog::store

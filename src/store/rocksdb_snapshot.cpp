@@ -14,10 +14,12 @@ using BatchVector = absl::InlinedVector<Element, 32>;
 
 RocksDbSnapshot::RocksDbSnapshot(rocksdb::DB& database,
                                  std::span<rocksdb::ColumnFamilyHandle* const> families,
-                                 std::shared_ptr<const KeyFilter> transfer_filter)
+                                 std::shared_ptr<const KeyFilter> transfer_filter,
+                                 const CorruptionHandler& on_corruption)
     : database_(database),
       families_(families),
       transfer_filter_(std::move(transfer_filter)),
+      on_corruption_(on_corruption),
       snapshot_(&database) {
   read_options_.snapshot = snapshot_.snapshot();
 }
@@ -68,7 +70,7 @@ Result<> RocksDbSnapshot::get_versions(std::span<const Key> keys, IoMode mode,
     // RocksDB reports some cache misses as OK with an empty value. A stored row is never empty.
     if (mode == IoMode::kNonBlocking && (status.IsIncomplete() || (status.ok() && values[index].empty())))
       continue;
-    if (!status.ok()) return convert_status(status, "read");
+    if (!status.ok()) return convert_read_status(status, "read", on_corruption_);
     const Result<Version> version = decode_version(values[index].ToStringView());
     if (!version) return tl::unexpected(version.error());
     visit(key_indexes[index], *version);
@@ -85,7 +87,7 @@ Result<> RocksDbSnapshot::scan(Key start, const RowVisitor& visit) const {
     if (!version) return tl::unexpected(version.error());
     if (!visit({{start.space, iterator->key().ToStringView()}, *version})) break;
   }
-  return convert_status(iterator->status(), "scan");
+  return convert_read_status(iterator->status(), "scan", on_corruption_);
 }
 
 }  // namespace sitelog::store

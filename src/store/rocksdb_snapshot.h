@@ -7,16 +7,16 @@
 #include <span>
 
 #include "store/key_filter.h"
-#include "store/storage.h"
+#include "store/rocksdb_storage.h"
 
 namespace sitelog::store {
 
 class RocksDbSnapshot final : public StorageSnapshot {
  public:
-  // `families` is indexed by key space. It and `database` must outlive the snapshot. `transfer_filter` is
+  // `families` is indexed by key space. It and the references must outlive the snapshot. `transfer_filter` is
   // null or contains every transfer id in `database`.
   RocksDbSnapshot(rocksdb::DB& database, std::span<rocksdb::ColumnFamilyHandle* const> families,
-                  std::shared_ptr<const KeyFilter> transfer_filter);
+                  std::shared_ptr<const KeyFilter> transfer_filter, const CorruptionHandler& on_corruption);
 
   Result<> get_versions(std::span<const Key> keys, IoMode mode, const VersionVisitor& visit) const override;
   Result<> scan(Key start, const RowVisitor& visit) const override;
@@ -34,6 +34,7 @@ class RocksDbSnapshot final : public StorageSnapshot {
   rocksdb::DB& database_;
   std::span<rocksdb::ColumnFamilyHandle* const> families_;
   std::shared_ptr<const KeyFilter> transfer_filter_;
+  const CorruptionHandler& on_corruption_;
   rocksdb::ManagedSnapshot snapshot_;
   rocksdb::ReadOptions read_options_;
 };

@@ -2,6 +2,7 @@
 
 #include <rocksdb/convenience.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/utilities/checkpoint.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -23,9 +24,15 @@ namespace {
 constexpr int kMaxFlushAttemptCount = 500;
 constexpr std::chrono::milliseconds kFlushAttemptInterval{20};
 
-// Tracks the state that the flushed files hold.
+// Tracks the state that the flushed files hold, and reports the corruption that background jobs find.
 class DurabilityListener final : public rocksdb::EventListener {
  public:
+  explicit DurabilityListener(CorruptionHandler on_corruption) : on_corruption_(std::move(on_corruption)) {}
+
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
+    std::ignore = convert_read_status(*status, "background job", on_corruption_);
+  }
+
   // With atomic_flush, RocksDB calls this after the manifest holds the files of all column families.
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& info) override {
     if (info.cf_name != rocksdb::kDefaultColumnFamilyName) return;
@@ -38,7 +45,7 @@ class DurabilityListener final : public rocksdb::EventListener {
     std::string bytes;
     const rocksdb::Status status = database.Get(options, kStateKey, &bytes);
     if (status.IsNotFound()) return {};
-    if (!status.ok()) return convert_status(status, "read of the state");
+    if (!status.ok()) return convert_read_status(status, "read of the state", on_corruption_);
     return decode_state(bytes).map([&](const StorageState& state) { advance(state); });
   }
 
@@ -53,6 +60,7 @@ class DurabilityListener final : public rocksdb::EventListener {
   }
 
  private:
+  const CorruptionHandler on_corruption_;
   mutable std::mutex mutex_;
   StorageState state_;
 };
@@ -77,7 +85,7 @@ class RocksDbStorage final : public Storage {
     rocksdb::DB* database = nullptr;
     const rocksdb::Status status = rocksdb::DB::Open(database_options, options_.directory,
                                                      make_column_families(options_), &families_, &database);
-    if (!status.ok()) return convert_status(status, "open");
+    if (!status.ok()) return convert_read_status(status, "open", options_.on_corruption);
     database_.reset(database);
     transfer_filter_.emplace(*database_, families_[static_cast<std::size_t>(KeySpace::kTransfer)],
                              write_mutex_, get_max_transfer_filter_bytes(options_));
@@ -113,8 +121,8 @@ class RocksDbStorage final : public Storage {
   }
 
   std::shared_ptr<const StorageSnapshot> create_snapshot() const override {
-    return std::make_shared<const RocksDbSnapshot>(*database_, families_,
-                                                   transfer_filter_->get_complete_filter());
+    return std::make_shared<const RocksDbSnapshot>(
+        *database_, families_, transfer_filter_->get_complete_filter(), options_.on_corruption);
   }
 
   Result<std::optional<std::string>> read_payload(Lsn address) const override {
@@ -122,7 +130,9 @@ class RocksDbStorage final : public Storage {
     const rocksdb::Status status =
         database_->Get({}, families_[kPayloadFamilyIndex], encode_payload_key(address), &bytes);
     if (status.IsNotFound()) return std::nullopt;
-    return convert_status(status, "read of a payload").map([&] { return std::optional(std::move(bytes)); });
+    return convert_read_status(status, "read of a payload", options_.on_corruption).map([&] {
+      return std::optional(std::move(bytes));
+    });
   }
 
   Result<StorageState> create_checkpoint(const std::filesystem::path& directory) override {
@@ -149,8 +159,9 @@ class RocksDbStorage final : public Storage {
   Result<> ingest(const StorageBatch& batch) {
     // The ingested state becomes durable at once, so every earlier batch must be durable before it.
     const Result<> flushed = get_durable_state() == get_applied_state() ? Result<>{} : flush_locked();
-    return flushed.and_then([&] { return ingest_batch(*database_, families_, options_.directory, batch); })
-        .map([&] { durability_->advance(batch.state); });
+    return flushed.and_then([&] { return ingest_batch(*database_, families_, options_, batch); }).map([&] {
+      durability_->advance(batch.state);
+    });
   }
 
   Result<> write_to_memtables(const StorageBatch& batch) {
@@ -218,7 +229,8 @@ class RocksDbStorage final : public Storage {
   }
 
   const RocksDbOptions options_;
-  const std::shared_ptr<DurabilityListener> durability_ = std::make_shared<DurabilityListener>();
+  const std::shared_ptr<DurabilityListener> durability_ =
+      std::make_shared<DurabilityListener>(options_.on_corruption);
   std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;
 
@@ -242,6 +254,12 @@ Result<std::unique_ptr<Storage>> open_rocksdb_storage(const RocksDbOptions& opti
     return make_error("cannot open the store in {}: {}", options.directory.string(), result.error().message);
   }
   return storage;
+}
+
+Result<> verify_table_file(const std::filesystem::path& path, const CorruptionHandler& on_corruption) {
+  rocksdb::SstFileReader reader{rocksdb::Options()};
+  const rocksdb::Status status = reader.Open(path);
+  return convert_read_status(status.ok() ? reader.VerifyChecksum() : status, "verification", on_corruption);
 }
 
 }  // namespace sitelog::store

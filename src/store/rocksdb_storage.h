@@ -8,6 +8,8 @@
 
 namespace sitelog::store {
 
+using CorruptionHandler = std::function<void(const std::string& description)>;
+
 struct RocksDbOptions {
   std::filesystem::path directory;  // Created if absent.
   // Block cache (with indexes and filters), transfer id filter and write buffers together.
@@ -16,8 +18,13 @@ struct RocksDbOptions {
   std::uint64_t max_unflushed_log_bytes = 512 * kMiB;
   // A batch with this many rows and no payloads becomes sorted files directly, without the memtables.
   std::size_t min_ingested_row_count = 20000;
+  // Optional. Called on any thread, also while opening, whenever RocksDB finds a damaged or missing file.
+  CorruptionHandler on_corruption;
 };
 
 Result<std::unique_ptr<Storage>> open_rocksdb_storage(const RocksDbOptions& options);
+
+// Verifies the block checksums of one ".sst" file.
+Result<> verify_table_file(const std::filesystem::path& path, const CorruptionHandler& on_corruption = {});
 
 }  // namespace sitelog::store

@@ -9,7 +9,19 @@
 namespace sitelog::node {
 namespace {
 
-constexpr unsigned kMaxPendingAuditCount = 64;
+constexpr unsigned kMaxPendingReadCount = 64;
+constexpr std::size_t kLogReadBytes = 256 * kKiB;
+
+Result<NodeResponse> read_log(const log::Log& log, Lsn lsn) {
+  // The caller logs each new error, so this one omits the LSNs that change while the log grows.
+  if (!log.find_segment(lsn)) return make_error("its log does not include lsn={}", lsn);
+  return log.read_frames(lsn, kLogReadBytes).map([](const std::vector<log::Frame>& frames) {
+    NodeResponse response;
+    for (const log::Frame& frame : frames)
+      response.mutable_log_frames()->append(frame.get_bytes().get_view());
+    return response;
+  });
+}
 
 Responder make_responder(net::RpcResponder respond) {
   return [respond = std::move(respond)](const Result<NodeResponse>& result) {
@@ -36,8 +48,9 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
   if (!request.ParseFromArray(request_bytes.data(), static_cast<int>(request_bytes.size()))) {
     return send_result(make_error("the request is malformed"));
   }
-  const bool is_checkpoint_request = request.has_open_checkpoint() || request.has_read_checkpoint();
-  if (caller != net::kAdminName && !(is_checkpoint_request && callbacks_.is_member(caller))) {
+  const bool is_copy_request = request.has_open_checkpoint() || request.has_read_checkpoint() ||
+                               request.has_close_checkpoint() || request.has_read_log();
+  if (caller != net::kAdminName && !(is_copy_request && callbacks_.is_member(caller))) {
     return send_result(make_error("caller {} is not {}", caller, net::kAdminName));
   }
   NodeResponse response;
@@ -62,9 +75,16 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
           !status.is_registered() || !status.suspect_reason().empty()) {
         return send_result(make_error("this node is unregistered or suspect, so it offers no checkpoint"));
       }
-      return checkpoints_.open_checkpoint(caller, send_result);
+      return checkpoints_.open_checkpoint(caller, request.open_checkpoint(), send_result);
     case NodeRequest::kReadCheckpoint:
       return checkpoints_.read_checkpoint(request.read_checkpoint(), send_result);
+    case NodeRequest::kCloseCheckpoint:
+      return checkpoints_.close_checkpoint(request.close_checkpoint(), send_result);
+    case NodeRequest::kReadLog:
+      if (request.read_log().cluster_id() != callbacks_.get_state().status().cluster_id())
+        return send_result(make_error("this node is empty or belongs to another cluster"));
+      return start_read([this, lsn = Lsn{request.read_log().lsn()}] { return read_log(log_, lsn); },
+                        send_result);
     default:
       return send_result(make_error("this node does not support the request"));
   }
@@ -73,16 +93,24 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
 void AdminService::start_audit(const std::string& transfer_id, Responder respond) {
   if (const Result<> result = check_transfer_id(transfer_id); !result)
     return respond(tl::unexpected(result.error()));
-  if (pending_audit_count_ >= kMaxPendingAuditCount)
-    return respond(make_error("{} audits are already waiting", kMaxPendingAuditCount));
-  ++pending_audit_count_;
-  asio::post(audit_pool_, [this, transfer_id, respond = std::move(respond)] {
-    respond(audit_transfer(database_, log_, transfer_id).map([](const AuditResponse& audit) {
-      NodeResponse response;
-      *response.mutable_audit() = audit;
-      return response;
-    }));
-    --pending_audit_count_;
+  start_read(
+      [this, transfer_id] {
+        return audit_transfer(database_, log_, transfer_id).map([](const AuditResponse& audit) {
+          NodeResponse response;
+          *response.mutable_audit() = audit;
+          return response;
+        });
+      },
+      std::move(respond));
+}
+
+void AdminService::start_read(std::function<Result<NodeResponse>()> read, Responder respond) {
+  if (pending_read_count_ >= kMaxPendingReadCount)
+    return respond(make_error("{} reads are already waiting", kMaxPendingReadCount));
+  ++pending_read_count_;
+  asio::post(read_pool_, [this, read = std::move(read), respond = std::move(respond)] {
+    respond(read());
+    --pending_read_count_;
   });
 }
 

@@ -28,8 +28,9 @@ class AdminService {
   // The references must outlive the service, whose destructor cancels and joins its threads.
   AdminService(store::Database& database, log::Log& log, CheckpointServer& checkpoints, Callbacks callbacks);
 
-  // Refuses every `caller` but net::kAdminName, except that members may copy checkpoints.
+  // Refuses every `caller` but net::kAdminName, except that members may copy checkpoints and log.
   void handle_rpc(const std::string& caller, std::string_view request_bytes, net::RpcResponder respond);
+  void start_read(std::function<Result<NodeResponse>()> read, Responder respond);
 
  private:
   void start_audit(const std::string& transfer_id, Responder respond);
@@ -39,8 +40,8 @@ class AdminService {
   CheckpointServer& checkpoints_;
   Callbacks callbacks_;
   DigestWorker digest_worker_;
-  std::atomic<unsigned> pending_audit_count_ = 0;
-  asio::thread_pool audit_pool_{1};
+  std::atomic<unsigned> pending_read_count_ = 0;
+  asio::thread_pool read_pool_{1};
 };
 
 }  // namespace sitelog::node

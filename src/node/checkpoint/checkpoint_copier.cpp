@@ -1,5 +1,6 @@
 #include "node/checkpoint/checkpoint_copier.h"
 
+#include <fmt/ranges.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -7,17 +8,18 @@
 #include <cstring>
 #include <future>
 #include <map>
-#include <thread>
+#include <set>
 
 #include "log/file_system.h"
 #include "log/propagate_error.h"
 #include "node/checkpoint/checkpoint_server.h"
+#include "node/checkpoint/file_verifier.h"
+#include "node/node_call.h"
 
 namespace sitelog::node {
 namespace {
 
 constexpr std::size_t kConnectionCount = 6;
-constexpr Duration kConnectTimeout = std::chrono::seconds(2);
 constexpr Duration kCallTimeout = std::chrono::seconds(30);
 constexpr std::uint32_t kSourceFormatVersion = 1;
 constexpr std::array kSubdirectories{"store", "log"};
@@ -26,20 +28,15 @@ struct alignas(log::kBlockBytes) ChunkBuffer {
   std::array<char, kCheckpointChunkBytes> bytes;
 };
 
-Result<NodeResponse> call_node(net::RpcClient& client, const NodeRequest& request) {
-  auto response = client.call_message<NodeResponse>(request, kCallTimeout);
-  if (response && !response->error().empty()) return make_error("{}", response->error());
-  return response;
+std::filesystem::file_time_type get_modification_time(const CheckpointFile& file) {
+  return std::chrono::file_clock::from_sys(
+      std::chrono::system_clock::time_point(std::chrono::nanoseconds(file.modification_time_ns())));
 }
 
-// Runs `body` on a new connection, which `stop_token` cancels.
-template <class Body>
-auto use_connection(const net::RpcTarget& source, const std::stop_token& stop_token, Body body) {
-  return net::RpcClient::connect(source, kConnectTimeout)
-      .and_then([&](const std::unique_ptr<net::RpcClient>& client) {
-        const std::stop_callback cancel(stop_token, [&] { client->cancel(); });
-        return body(*client);
-      });
+// A store that was rolled back reuses file names, so the time is compared too.
+bool is_same_file(const CheckpointFile& file, const std::filesystem::directory_entry& copy) {
+  return file.is_immutable() && file.byte_count() == copy.file_size() &&
+         (file.modification_time_ns() == 0 || get_modification_time(file) == copy.last_write_time());
 }
 
 bool is_valid_path(const std::filesystem::path& path) {
@@ -49,15 +46,15 @@ bool is_valid_path(const std::filesystem::path& path) {
 
 }  // namespace
 
-Result<CheckpointCopier::Copy> CheckpointCopier::copy_checkpoint(const net::RpcTarget& source,
+Result<CheckpointCopier::Copy> CheckpointCopier::copy_checkpoint(const net::RpcTarget& source, Lsn min_lsn,
                                                                  const std::stop_token& stop_token) try {
   NodeRequest request;
-  request.mutable_open_checkpoint();
-  const auto response =
-      use_connection(source, stop_token, [&](net::RpcClient& client) { return call_node(client, request); });
+  request.mutable_open_checkpoint()->set_min_lsn(min_lsn.get_offset());
+  const auto response = call_node_once(source, request, kCallTimeout, stop_token);
   SITELOG_RETURN_IF_ERROR(response);
   const CheckpointManifest& manifest = response->checkpoint_manifest();
-  if (manifest.files().empty() ||
+  checkpoint_id_ = manifest.checkpoint_id();
+  if (manifest.files().empty() || Lsn{manifest.lsn()} < min_lsn ||
       !std::ranges::all_of(manifest.files(), is_valid_path, &CheckpointFile::path)) {
     return make_error("{} sent a malformed checkpoint manifest", source.name);
   }
@@ -74,6 +71,12 @@ Result<CheckpointCopier::Copy> CheckpointCopier::copy_checkpoint(const net::RpcT
   return make_error("cannot copy a checkpoint to {}: {}", directory_.string(), error.what());
 }
 
+void CheckpointCopier::close_checkpoint(const net::RpcTarget& source) const {
+  NodeRequest request;
+  request.mutable_close_checkpoint()->set_checkpoint_id(checkpoint_id_);
+  std::ignore = call_node_once(source, request, kCallTimeout, {});
+}
+
 std::vector<int> CheckpointCopier::prepare_directory(const CheckpointManifest& manifest) {
   log::FileSystem& file_system = log::get_posix_file_system();
   const std::filesystem::path source_path = directory_ / "source";
@@ -88,10 +91,8 @@ std::vector<int> CheckpointCopier::prepare_directory(const CheckpointManifest& m
     get_or_throw(file_system.create_directory(directory_ / name));
     for (const auto& entry : std::filesystem::directory_iterator(directory_ / name)) {
       const auto missing = missing_files.find(entry.path());
-      const bool is_reusable = is_same_store && missing != missing_files.end() &&
-                               manifest.files(missing->second).is_immutable() &&
-                               manifest.files(missing->second).byte_count() == entry.file_size();
-      if (is_reusable) {
+      if (is_same_store && missing != missing_files.end() &&
+          is_same_file(manifest.files(missing->second), entry)) {
         missing_files.erase(missing);
       } else {
         std::filesystem::remove(entry.path());
@@ -114,7 +115,7 @@ Result<> CheckpointCopier::copy_files(const net::RpcTarget& source, const Checkp
   std::atomic<std::size_t> next_index = 0;
   const auto copy_next_files = [&](net::RpcClient& client) -> Result<> {
     for (std::size_t index = next_index++; index < file_indexes.size(); index = next_index++) {
-      SITELOG_RETURN_IF_ERROR(copy_file(client, manifest, file_indexes[index]));
+      SITELOG_RETURN_IF_ERROR(copy_file(client, manifest, file_indexes[index], stop_token));
     }
     return {};
   };
@@ -122,17 +123,38 @@ Result<> CheckpointCopier::copy_files(const net::RpcTarget& source, const Checkp
   for (auto& worker : workers)
     worker =
         std::async(std::launch::async, [&] { return use_connection(source, stop_token, copy_next_files); });
-  for (auto& worker : workers) SITELOG_RETURN_IF_ERROR(worker.get());
+  std::set<std::string> errors;
+  for (auto& worker : workers) {
+    if (const Result<> result = worker.get(); !result) errors.insert(result.error().message);
+  }
+  if (!errors.empty()) return make_error("{}", fmt::join(errors, "; "));
   return {};
 }
 
-// The file gets its name only once it is durable.
+// The file gets its name only once it is durable and verified.
 Result<> CheckpointCopier::copy_file(net::RpcClient& client, const CheckpointManifest& manifest,
-                                     int file_index) {
-  log::FileSystem& file_system = log::get_posix_file_system();
+                                     int file_index, const std::stop_token& stop_token) {
   const CheckpointFile& entry = manifest.files(file_index);
   const std::filesystem::path partial_path = directory_ / (entry.path() + ".partial");
-  const auto file = file_system.open_file(partial_path, log::OpenMode::kCreate, log::Caching::kDirect);
+  SITELOG_RETURN_IF_ERROR(download_file(client, manifest, file_index, partial_path, stop_token));
+  if (const auto verified = verify_checkpoint_file(entry.path(), partial_path); !verified) {
+    NodeRequest request;
+    request.mutable_close_checkpoint()->set_checkpoint_id(manifest.checkpoint_id());
+    request.mutable_close_checkpoint()->set_damaged_file_index(static_cast<std::uint32_t>(file_index));
+    std::ignore = call_node(client, request, kCallTimeout);
+    return make_error("the copy of {} is damaged: {}", entry.path(), verified.error().message);
+  }
+  if (entry.modification_time_ns() != 0)
+    std::filesystem::last_write_time(partial_path, get_modification_time(entry));
+  return log::get_posix_file_system().rename_file(partial_path, directory_ / entry.path());
+}
+
+Result<> CheckpointCopier::download_file(net::RpcClient& client, const CheckpointManifest& manifest,
+                                         int file_index, const std::filesystem::path& path,
+                                         const std::stop_token& stop_token) {
+  const CheckpointFile& entry = manifest.files(file_index);
+  const auto file =
+      log::get_posix_file_system().open_file(path, log::OpenMode::kCreate, log::Caching::kDirect);
   SITELOG_RETURN_IF_ERROR(file);
   const auto buffer = std::make_unique<ChunkBuffer>();
   NodeRequest request;
@@ -141,9 +163,9 @@ Result<> CheckpointCopier::copy_file(net::RpcClient& client, const CheckpointMan
 
   for (std::uint64_t offset = 0; offset < entry.byte_count(); offset += kCheckpointChunkBytes) {
     const std::uint64_t byte_count = std::min(kCheckpointChunkBytes, entry.byte_count() - offset);
-    wait_for_rate_limit(byte_count);
+    wait_for_rate_limit(byte_count, stop_token);
     request.mutable_read_checkpoint()->set_offset(offset);
-    const auto response = call_node(client, request);
+    const auto response = call_node(client, request, kCallTimeout);
     SITELOG_RETURN_IF_ERROR(response);
     const std::string& data = response->checkpoint_chunk().data();
     if (data.size() != byte_count ||
@@ -158,18 +180,17 @@ Result<> CheckpointCopier::copy_file(net::RpcClient& client, const CheckpointMan
   }
   SITELOG_RETURN_IF_ERROR((*file)->truncate(entry.byte_count()));
   (*file)->sync();
-  return file_system.rename_file(partial_path, directory_ / entry.path());
+  return {};
 }
 
-void CheckpointCopier::wait_for_rate_limit(std::uint64_t byte_count) {
+void CheckpointCopier::wait_for_rate_limit(std::uint64_t byte_count, const std::stop_token& stop_token) {
   const std::uint64_t rate_limit = rate_limit_;
   if (rate_limit == 0) return;
   std::unique_lock lock(pacing_mutex_);
   const TimePoint start_time = std::max(next_chunk_time_, std::chrono::steady_clock::now());
   next_chunk_time_ = start_time + Duration(std::chrono::seconds(1)) * static_cast<std::int64_t>(byte_count) /
                                       static_cast<std::int64_t>(rate_limit);
-  lock.unlock();
-  std::this_thread::sleep_until(start_time);
+  pacing_stopped_.wait_until(lock, stop_token, start_time, [] { return false; });
 }
 
 }  // namespace sitelog::node

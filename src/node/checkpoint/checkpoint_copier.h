@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <cstdint>
 #include <filesystem>
 #include <mutex>
@@ -24,8 +25,10 @@ class CheckpointCopier {
 
   explicit CheckpointCopier(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  // Blocks. On success the directory durably holds exactly one checkpoint.
-  Result<Copy> copy_checkpoint(const net::RpcTarget& source, const std::stop_token& stop_token);
+  // Blocks. On success the directory durably holds exactly one checkpoint, at or beyond `min_lsn`.
+  Result<Copy> copy_checkpoint(const net::RpcTarget& source, Lsn min_lsn, const std::stop_token& stop_token);
+  // Lets `source` trim its log before the last checkpoint expires. Best effort.
+  void close_checkpoint(const net::RpcTarget& source) const;
 
   // Any thread. 0 means no limit.
   void set_rate_limit(std::uint64_t bytes_per_second) { rate_limit_ = bytes_per_second; }
@@ -36,13 +39,18 @@ class CheckpointCopier {
   std::vector<int> prepare_directory(const CheckpointManifest& manifest);
   Result<> copy_files(const net::RpcTarget& source, const CheckpointManifest& manifest,
                       const std::vector<int>& file_indexes, const std::stop_token& stop_token);
-  Result<> copy_file(net::RpcClient& client, const CheckpointManifest& manifest, int file_index);
-  void wait_for_rate_limit(std::uint64_t byte_count);
+  Result<> copy_file(net::RpcClient& client, const CheckpointManifest& manifest, int file_index,
+                     const std::stop_token& stop_token);
+  Result<> download_file(net::RpcClient& client, const CheckpointManifest& manifest, int file_index,
+                         const std::filesystem::path& path, const std::stop_token& stop_token);
+  void wait_for_rate_limit(std::uint64_t byte_count, const std::stop_token& stop_token);
 
   std::filesystem::path directory_;
+  std::uint64_t checkpoint_id_ = 0;
   std::atomic<std::uint64_t> rate_limit_ = 0;
   std::atomic<std::uint64_t> remaining_bytes_ = 0;
   std::mutex pacing_mutex_;
+  std::condition_variable_any pacing_stopped_;
   TimePoint next_chunk_time_;  // Guarded by pacing_mutex_.
 };
 

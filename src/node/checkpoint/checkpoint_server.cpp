@@ -6,10 +6,12 @@
 #include <asio/post.hpp>
 #include <atomic>
 #include <fstream>
+#include <thread>
 #include <vector>
 
 #include "base/system.h"
 #include "log/propagate_error.h"
+#include "log/segment_file.h"
 
 namespace sitelog::node {
 namespace {
@@ -18,6 +20,8 @@ constexpr std::size_t kThreadCount = 4;
 // Long enough for the caller to restart on the checkpoint and subscribe to the log that follows it.
 constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 constexpr Duration kExpiryInterval = std::chrono::seconds(1);
+constexpr Duration kApplyTimeout = std::chrono::seconds(15);
+constexpr Duration kApplyPollInterval = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -27,13 +31,14 @@ struct CheckpointServer::Checkpoint {
     std::filesystem::remove_all(store_path, ignored);
   }
 
-  void add_file(std::string_view directory, const std::filesystem::path& path, std::uint64_t byte_count,
-                bool is_immutable) {
+  CheckpointFile& add_file(std::string_view directory, const std::filesystem::path& path,
+                           std::uint64_t byte_count, bool is_immutable) {
     CheckpointFile& file = *manifest.add_files();
     file.set_path(directory / path.filename());
     file.set_byte_count(byte_count);
     file.set_is_immutable(is_immutable);
     source_paths.push_back(path);
+    return file;
   }
 
   log::Log::Pin log_pin;
@@ -43,8 +48,9 @@ struct CheckpointServer::Checkpoint {
   std::atomic<TimePoint> access_time = std::chrono::steady_clock::now();
 };
 
-CheckpointServer::CheckpointServer(DataDirectory& directory)
-    : directory_(directory),
+CheckpointServer::CheckpointServer(const config::StorageConfig& config, DataDirectory& directory)
+    : config_(config),
+      directory_(directory),
       root_path_(directory.get_path() / "checkpoints"),
       pool_(kThreadCount),
       expiry_timer_(pool_) {
@@ -53,6 +59,7 @@ CheckpointServer::CheckpointServer(DataDirectory& directory)
 }
 
 CheckpointServer::~CheckpointServer() {
+  is_stopping_ = true;
   pool_.stop();
   pool_.join();
 }
@@ -61,17 +68,36 @@ void CheckpointServer::schedule_expiry() {
   expiry_timer_.expires_after(kExpiryInterval);
   expiry_timer_.async_wait([this](const asio::error_code& /*error*/) {
     const TimePoint now = std::chrono::steady_clock::now();
-    // A checkpoint holds on to files, so it gives way before the disk stops this node.
-    const bool is_disk_full = directory_.get_storage().is_disk_full();
+    const bool must_release = is_space_low();
+    std::vector<std::shared_ptr<Checkpoint>> expired;  // Their files are removed after the lock is released.
     const std::lock_guard lock(mutex_);
     std::erase_if(checkpoints_, [&](const auto& entry) {
-      return is_disk_full || now - entry.second->access_time.load() > kIdleTimeout;
+      const bool has_expired = must_release || now - entry.second->access_time.load() > kIdleTimeout;
+      if (has_expired) expired.push_back(entry.second);
+      return has_expired;
     });
     schedule_expiry();
   });
 }
 
+// A checkpoint keeps files from being removed, so it is released before `min_free_bytes` stops this node.
+bool CheckpointServer::is_space_low() const {
+  std::error_code ignored;
+  return std::filesystem::space(directory_.get_path(), ignored).available < 2 * config_.min_free_bytes;
+}
+
+Result<> CheckpointServer::wait_until_applied(Lsn lsn) const {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kApplyTimeout;
+  while (directory_.get_storage().get_database().get_applied_position().lsn < lsn) {
+    if (is_stopping_ || std::chrono::steady_clock::now() >= deadline)
+      return make_error("this node has not applied the log up to lsn={}", lsn);
+    std::this_thread::sleep_for(kApplyPollInterval);
+  }
+  return {};
+}
+
 Result<std::shared_ptr<CheckpointServer::Checkpoint>> CheckpointServer::create_checkpoint() try {
+  if (is_space_low()) return make_error("this node has less than twice min_free_bytes of free disk space");
   log::Log& log = directory_.get_storage().get_log();
   auto checkpoint = std::make_shared<Checkpoint>();
   CheckpointManifest& manifest = checkpoint->manifest;
@@ -90,21 +116,27 @@ Result<std::shared_ptr<CheckpointServer::Checkpoint>> CheckpointServer::create_c
 
   for (const auto& entry : std::filesystem::directory_iterator(checkpoint->store_path)) {
     const std::filesystem::path extension = entry.path().extension();
-    checkpoint->add_file("store", entry.path(), entry.file_size(),
-                         extension == ".sst" || extension == ".blob");
+    const auto time = std::chrono::file_clock::to_sys(entry.last_write_time());
+    checkpoint
+        ->add_file("store", entry.path(), entry.file_size(), extension == ".sst" || extension == ".blob")
+        .set_modification_time_ns(std::chrono::nanoseconds(time.time_since_epoch()).count());
   }
   for (const log::SegmentInfo& segment : log.list_segments()) {
+    // An empty last segment tells the receiver where the log ends if the one before it was trimmed.
+    if (segment.start_lsn > state->position.lsn) break;
     const std::uint64_t byte_count = std::min(segment.end_lsn, state->position.lsn) - segment.start_lsn;
-    if (byte_count != 0) checkpoint->add_file("log", segment.path, byte_count, /*is_immutable=*/true);
+    checkpoint->add_file("log", segment.path, byte_count, /*is_immutable=*/true);
   }
   return checkpoint;
 } catch (const std::filesystem::filesystem_error& error) {
   return make_error("cannot create a checkpoint: {}", error.what());
 }
 
-void CheckpointServer::open_checkpoint(const std::string& caller, const Responder& respond) {
-  asio::post(pool_, [this, caller, respond] {
-    respond(create_checkpoint().map([&](std::shared_ptr<Checkpoint> checkpoint) {
+void CheckpointServer::open_checkpoint(const std::string& caller, const OpenCheckpointRequest& request,
+                                       const Responder& respond) {
+  asio::post(pool_, [this, caller, request, respond] {
+    auto created = wait_until_applied(Lsn{request.min_lsn()}).and_then([&] { return create_checkpoint(); });
+    respond(std::move(created).map([&](std::shared_ptr<Checkpoint> checkpoint) {
       NodeResponse response;
       *response.mutable_checkpoint_manifest() = checkpoint->manifest;
       const std::lock_guard lock(mutex_);
@@ -114,19 +146,45 @@ void CheckpointServer::open_checkpoint(const std::string& caller, const Responde
   });
 }
 
+void CheckpointServer::close_checkpoint(const CloseCheckpointRequest& request, const Responder& respond) {
+  asio::post(pool_, [this, request, respond] {
+    if (const auto checkpoint = find_checkpoint(request.checkpoint_id(), request.damaged_file_index())) {
+      if (request.has_damaged_file_index()) verify_file(*checkpoint, request.damaged_file_index());
+      const std::lock_guard lock(mutex_);
+      std::erase_if(checkpoints_, [&](const auto& entry) { return entry.second == checkpoint; });
+    }
+    respond(NodeResponse());
+  });
+}
+
+void CheckpointServer::verify_file(const Checkpoint& checkpoint, std::uint32_t file_index) {
+  const std::filesystem::path& path = checkpoint.source_paths[file_index];
+  if (const auto name = log::parse_segment_name(path.filename().native())) {
+    directory_.get_storage().get_log().report_damage(name->start_lsn);
+  } else if (path.extension() == ".sst") {
+    std::ignore = store::verify_table_file(
+        path, [&](const std::string& description) { directory_.report_store_corruption(description); });
+  }
+}
+
+std::shared_ptr<CheckpointServer::Checkpoint> CheckpointServer::find_checkpoint(std::uint64_t checkpoint_id,
+                                                                                std::uint32_t file_index) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [caller, checkpoint] : checkpoints_) {
+    if (checkpoint->manifest.checkpoint_id() == checkpoint_id && file_index < checkpoint->source_paths.size())
+      return checkpoint;
+  }
+  return nullptr;
+}
+
 void CheckpointServer::read_checkpoint(const ReadCheckpointRequest& request, const Responder& respond) {
   asio::post(pool_, [this, request, respond] { respond(read_chunk(request)); });
 }
 
 Result<NodeResponse> CheckpointServer::read_chunk(const ReadCheckpointRequest& request) {
-  std::shared_ptr<Checkpoint> checkpoint;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const auto& [caller, candidate] : checkpoints_) {
-      if (candidate->manifest.checkpoint_id() == request.checkpoint_id()) checkpoint = candidate;
-    }
-  }
-  if (!checkpoint || request.file_index() >= checkpoint->source_paths.size()) {
+  const std::shared_ptr<Checkpoint> checkpoint =
+      find_checkpoint(request.checkpoint_id(), request.file_index());
+  if (!checkpoint) {
     return make_error("checkpoint {} has expired or has no file {}", request.checkpoint_id(),
                       request.file_index());
   }
@@ -139,6 +197,12 @@ Result<NodeResponse> CheckpointServer::read_chunk(const ReadCheckpointRequest& r
       .open_file(checkpoint->source_paths[request.file_index()], log::OpenMode::kRead, log::Caching::kDirect)
       .and_then(
           [&](const std::shared_ptr<log::File>& file) { return file->read(request.offset(), byte_count); })
+      .and_then([&](SharedBytes bytes) -> Result<SharedBytes> {
+        if (bytes.size() == byte_count) return bytes;
+        return make_error("{} ends before offset {}", checkpoint->source_paths[request.file_index()].string(),
+                          request.offset() + byte_count);
+      })
+      .or_else([&](const Error&) { verify_file(*checkpoint, request.file_index()); })
       .map([](const SharedBytes& bytes) {
         NodeResponse response;
         response.mutable_checkpoint_chunk()->set_data(bytes.data(), bytes.size());

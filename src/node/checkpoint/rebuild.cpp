@@ -6,13 +6,17 @@
 
 #include "log/file_system.h"
 #include "log/propagate_error.h"
+#include "node/node_call.h"
 
 namespace sitelog::node {
 namespace {
 
 constexpr std::string_view kCopyName = "rebuild";
 constexpr std::string_view kCommittedName = "rebuilt";
-constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+constexpr std::string_view kDiscardedName = "rebuild-discarded";
+// Each attempt makes the source flush its store, so the delay doubles.
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(250);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(4);
 // The log grows during a copy, so the copy is repeated until little is left for the stream to deliver.
 constexpr std::uint64_t kFinalPassBytes = 4 * kGiB;
 constexpr int kMaxPassCount = 10;
@@ -36,33 +40,32 @@ void Rebuild::set_source(const protocol::Member& source, bool is_paced) {
 
 void Rebuild::run(const std::stop_token& stop_token) {
   std::condition_variable_any stopped;
-  while (!stop_token.stop_requested()) {
+  for (Duration delay = kMinRetryDelay; !stop_token.stop_requested();
+       delay = std::min(2 * delay, kMaxRetryDelay)) {
     const auto copied = copy_until_current(stop_token);
     is_complete_ = copied.has_value();
     if (copied) return;
     spdlog::warn("the rebuild will be retried: {}", copied.error().message);
     std::unique_lock lock(mutex_);
-    stopped.wait_for(lock, stop_token, kRetryDelay, [] { return false; });
+    stopped.wait_for(lock, stop_token, delay, [] { return false; });
   }
 }
 
 Result<> Rebuild::copy_until_current(const std::stop_token& stop_token) {
-  const auto tls = net::TlsContext::create(config_.tls, net::TlsMode::kMutual, node_.name);
-  SITELOG_RETURN_IF_ERROR(tls);
   std::unique_lock lock(mutex_);
-  const net::RpcTarget source{next_source_.name(), node_.resolve_route(next_source_.peer_address()),
-                              node_.name, *tls};
-  current_source_name_ = source.name;
+  const protocol::Member member = next_source_;
+  current_source_name_ = member.name();
   lock.unlock();
+  const Result<net::RpcTarget> source = make_member_target(config_, node_, member);
+  SITELOG_RETURN_IF_ERROR(source);
 
-  spdlog::info("rebuilding from {}, because the log at lsn={} is no longer retained", source.name,
+  spdlog::info("rebuilding from {}, because the log at lsn={} is no longer retained", source->name,
                stranded_lsn_);
   for (int pass_count = 1;; ++pass_count) {
-    const auto copy = copier_.copy_checkpoint(source, stop_token);
+    const auto copy = copier_.copy_checkpoint(*source, stranded_lsn_, stop_token);
     SITELOG_RETURN_IF_ERROR(copy);
     spdlog::info("copied {} bytes of the checkpoint at {}", copy->transferred_bytes,
                  format_position(copy->position));
-    if (copy->position.lsn < stranded_lsn_) return make_error("the checkpoint is older than this node's log");
     if (copy->transferred_bytes <= kFinalPassBytes || pass_count == kMaxPassCount) return {};
   }
 }
@@ -85,9 +88,17 @@ bool Rebuild::try_commit() {
   return true;
 }
 
-void Rebuild::discard() {
-  thread_ = {};
-  std::filesystem::remove_all(path_);
+bool discard_rebuild(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  std::filesystem::rename(data_directory / kCopyName, data_directory / kDiscardedName, error);
+  return !error || error == std::errc::no_such_file_or_directory;
+}
+
+void remove_discarded_rebuild(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  std::filesystem::remove_all(data_directory / kDiscardedName, error);
+  if (error)
+    spdlog::warn("cannot remove {}: {}", (data_directory / kDiscardedName).string(), error.message());
 }
 
 void install_rebuilt_data(const std::filesystem::path& data_directory) {

@@ -22,13 +22,11 @@ class Rebuild {
 
   // A copy in progress keeps its source until that fails.
   void set_source(const protocol::Member& source, bool is_paced);
-  Lsn get_stranded_lsn() const { return stranded_lsn_; }
   protocol::CatchUpStatus get_status();
 
   // If the copy is complete, durably marks it for install_rebuilt_data and returns true. The node must then
   // restart before it appends to its log.
   bool try_commit();
-  void discard();
 
  private:
   void run(const std::stop_token& stop_token);
@@ -46,6 +44,11 @@ class Rebuild {
   std::string current_source_name_;
   std::jthread thread_;
 };
+
+// Renames the copy of a Rebuild that no longer exists, which is quick. Returns false if it must be repeated.
+bool discard_rebuild(const std::filesystem::path& data_directory);
+// Deletes what discard_rebuild renamed. Blocks.
+void remove_discarded_rebuild(const std::filesystem::path& data_directory);
 
 // Moves a committed rebuild into place. Call it before opening the storage; it resumes after a crash.
 void install_rebuilt_data(const std::filesystem::path& data_directory);

@@ -10,7 +10,7 @@ std::string format_read_only_error(const protocol::ServingState& state) {
 }
 
 std::string format_load_error(const Result<store::LoadStatus>& status) {
-  if (!status) return "ERR cannot read the database: " + status.error().message;
+  if (!status) return "TRYAGAIN cannot read the database: " + status.error().message;
   return fmt::format("ERR the values of the request's keys exceed the limit of {} bytes",
                      store::ReadSet::kMaxValueByteCount);
 }

@@ -13,6 +13,7 @@ namespace {
 using Outcome = Request::Outcome;
 
 constexpr std::size_t kMaxRetainedReadSetBytes = 1 * kMiB;
+constexpr std::string_view kErrorPrefix = "ERR ";
 
 ReadStatus fail_read(Request& request, std::string_view error_line) {
   request.refuse(Outcome::kFailed, error_line);
@@ -78,7 +79,7 @@ store::ReadSet& get_scratch_keys() {
 }  // namespace
 
 ReadStatus Reader::attempt_read(Request& request, const StateSnapshot& state, store::IoMode mode) const {
-  if (request.kind == Request::Kind::kLoadPayloads) return load_payloads(request, mode);
+  if (request.kind == Request::Kind::kLoadPayloads) return load_payloads(request, state, mode);
   if (request.kind == Request::Kind::kWatch) {
     // Later reads see at least this LSN, so any write that they miss aborts the EXEC.
     request.watches.front()->lsn = database_.get_visible_lsn();
@@ -185,19 +186,24 @@ ReadStatus Reader::read_keys(Request& request, const StateSnapshot& state, store
   request.add_keys(keys);
   const Result<store::LoadStatus> status = database_.read(keys, mode);
   if (status == store::LoadStatus::kWouldBlock) return ReadStatus::kWouldBlock;
+  if (!status) return redirect_read(request, *state.serving, status.error().message);
   if (status != store::LoadStatus::kLoaded) return fail_read(request, format_load_error(status));
   if (!is_latest && !keys.get_version(0).value) return await_latest_state(request, state);
   if (!execute_steps(request, keys)) return fail_read(request, format_reply_limit_error());
   if (const auto wait = await_replayed_write(request, state, find_uncommitted_lsn(keys))) return *wait;
-  return load_payloads(request, mode);
+  return load_payloads(request, state, mode);
 }
 
-ReadStatus Reader::load_payloads(Request& request, store::IoMode mode) const {
+ReadStatus Reader::load_payloads(Request& request, const StateSnapshot& state, store::IoMode mode) const {
   for (Step& step : request.steps) {
     const std::optional<store::PayloadReference> payload = step.reply.get_missing_payload();
     if (!payload) continue;
     if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
-    step.reply.set_payload(database_.read_payload(*payload));
+    auto bytes = database_.read_payload(*payload);
+    // A transaction that has committed must not be repeated, so only this step of it fails.
+    const bool can_repeat = request.kind != Request::Kind::kLoadPayloads || !request.is_exec;
+    if (!bytes && can_repeat) return redirect_read(request, *state.serving, bytes.error().message);
+    step.reply.set_payload(std::move(bytes));
   }
   return ReadStatus::kDone;
 }
@@ -250,13 +256,12 @@ void Reader::write_scan_page(Request& request) const {
 // Another node may have an intact copy of the log that this one cannot read.
 ReadStatus Reader::fail_log_read(Request& request, const StateSnapshot& state,
                                  std::string_view error_line) const {
-  if (!error_line.starts_with("ERR ")) return fail_read(request, error_line);
+  if (!error_line.starts_with(kErrorPrefix)) return fail_read(request, error_line);
   const Position position = request.read->log_read->position;
   if (last_unreadable_lsn_.exchange(position.lsn) != position.lsn) {
     spdlog::error("LOG.READ {} failed: {}", format_position(position), error_line);
   }
-  return can_redirect(*state.serving) ? redirect_read(request, *state.serving, {})
-                                      : fail_read(request, error_line);
+  return redirect_read(request, *state.serving, error_line.substr(kErrorPrefix.size()));
 }
 
 ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const {

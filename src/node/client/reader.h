@@ -42,7 +42,7 @@ class Reader {
   std::optional<ReadStatus> await_replayed_write(Request& request, const StateSnapshot& state, Lsn lsn) const;
 
   ReadStatus read_keys(Request& request, const StateSnapshot& state, store::IoMode mode) const;
-  ReadStatus load_payloads(Request& request, store::IoMode mode) const;
+  ReadStatus load_payloads(Request& request, const StateSnapshot& state, store::IoMode mode) const;
   ReadStatus read_scan(Request& request, const StateSnapshot& state, store::IoMode mode) const;
   void write_scan_page(Request& request) const;
   ReadStatus read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const;

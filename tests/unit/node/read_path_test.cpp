@@ -219,7 +219,7 @@ TEST_F(ReadPathTest, LogReadOfDamagedLogFailsOrRedirects) {
   write_key("a");
   node_.apply_log();
   node_.get_file_system().flip_bit(node_.get_log().list_segments().front().path, 32 * kKiB);
-  EXPECT_THAT(client_.call("LOG.READ 0-0"), StartsWith("-ERR cannot read the log"));
+  EXPECT_THAT(client_.call("LOG.READ 0-0"), StartsWith("-TRYAGAIN cannot read the log"));
   node_.become_standby();
   EXPECT_EQ(node_.connect().call("LOG.READ 0-0"), kRedirect);
 }

@@ -40,8 +40,7 @@ Result<ClusterClient> ClusterClient::create_as(config::Config config, const std:
 }
 
 Connection ClusterClient::connect(const std::string& name, const std::string& peer_address) const {
-  return net::RpcClient::connect(
-      {.name = name, .address = peer_address, .caller_name = caller_name_, .tls = tls_}, kProbeTimeout);
+  return net::RpcClient::connect(make_target(name, peer_address), kProbeTimeout);
 }
 
 Result<node::NodeResponse> ClusterClient::call_member(const protocol::Member& member,

@@ -45,6 +45,9 @@ class ClusterClient {
 
   const config::Config& get_config() const { return config_; }
 
+  net::RpcTarget make_target(const std::string& name, const std::string& peer_address) const {
+    return {.name = name, .address = peer_address, .caller_name = caller_name_, .tls = tls_};
+  }
   Connection connect(const std::string& name, const std::string& peer_address) const;
   Result<node::NodeResponse> call_member(const protocol::Member& member, const node::NodeRequest& request,
                                          Duration timeout) const;

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import pathlib
+import ssl
 import subprocess
 
 from .disk import Disks
@@ -112,8 +113,14 @@ class Cluster:
         return self._addresses[name][f"{kind}_address"]
 
     def open_connection(self, name, timeout=RECOVERY_TIMEOUT):
-        """The connection is closed at the end of the test."""
-        return self._connections.enter_context(Connection(self.get_address(name), timeout))
+        """The connection is closed at the end of the test. With TLS, it authenticates as the user admin."""
+        tls_directory = self.directory / "tls"
+        context = ssl.create_default_context(cafile=tls_directory / "ca.crt") if tls_directory.exists() else None
+        connection = self._connections.enter_context(Connection(self.get_address(name), timeout, context))
+        if context:
+            password = (tls_directory / "admin.password").read_text().strip()
+            assert connection.run_command("AUTH", "admin", password) == b"OK"
+        return connection
 
     def connect_primary(self):
         return self.open_connection(self.get_status()["primary"])
@@ -163,6 +170,9 @@ class Cluster:
     def verify_replicas(self):
         self.wait_until_healthy()
         self.run_admin_command("verify")
+
+    def verify_log_files(self, name):
+        run_sitelog("log", "dump", self.directory / name / "log")
 
     def format_diagnostics(self, line_count=40):
         sections = [self.run_cluster_command("ps", check=False).stdout]

@@ -49,9 +49,11 @@ def encode_command(*arguments):
 class Connection:
     """Strings are bytes. A timeout or a closed connection raises OSError."""
 
-    def __init__(self, address, timeout=30):
+    def __init__(self, address, timeout=30, tls_context=None):
         self._socket = socket.create_connection(parse_address(address), timeout)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if tls_context:
+            self._socket = tls_context.wrap_socket(self._socket, server_hostname=parse_address(address)[0])
         self._buffer = bytearray()
 
     def __enter__(self):

@@ -1,0 +1,108 @@
+"""Log retention, payload expiry and full disks."""
+
+import pytest
+
+from .support.cluster import NODES
+from .support.polling import wait_until
+from .support.resp import get_error_code, parse_map
+from .support.storage import (MIB, SHORT_LOG, SMALL_SEGMENTS, assert_payloads, get_lsn, make_payload,
+                              measure_files, read_transfer, write_transfers)
+
+# An idle store is flushed within 20 s, and only then can the log be trimmed.
+TRIM_TIMEOUT = 60
+
+
+def wait_for_log_size(cluster, names, max_mebibytes):
+    wait_until(lambda: all(measure_files(cluster.directory / name, "log/*.log") <= max_mebibytes * MIB
+                           for name in names), f"each log is within {max_mebibytes} MiB", TRIM_TIMEOUT, interval=0.2)
+
+
+def test_absent_standby_keeps_at_most_max_log_bytes(make_cluster):
+    cluster = make_cluster(settings=SHORT_LOG | {"storage.payload_storage": "blob"})
+    cluster.kill_processes("dr2")
+    connection = cluster.connect_primary()
+    positions = write_transfers(connection, "old", mebibytes=24)
+    wait_for_log_size(cluster, set(NODES) - {"dr2"}, max_mebibytes=12)
+
+    assert get_error_code(connection.run_command("LOG.READ", "0-0")) == "TRIMMED"
+    assert get_error_code(connection.run_command("LOG.READ", positions["old-0"])) == "TRIMMED"
+    page = connection.run_command("LOG.READ", positions["old-700"], "COUNT", 1)  # About 2 MiB before the end.
+    assert parse_map(page[0])["position"] == positions["old-701"]
+    assert_payloads(connection, positions)
+
+
+def test_log_is_kept_for_an_absent_standby_until_it_returns(make_cluster):
+    cluster = make_cluster(settings=SMALL_SEGMENTS | {"storage.payload_storage": "blob", "storage.min_log_bytes": "0B"})
+    old_positions = write_transfers(cluster.connect_primary(), "old", mebibytes=4)
+    cluster.verify_replicas()
+    cluster.kill_processes("dr2")
+    positions = write_transfers(cluster.connect_primary(), "new", mebibytes=12)
+    wait_until(lambda: cluster.get_node_status("main1")["log_start_lsn"] > get_lsn(old_positions["old-0"]),
+               "the log that every member has is trimmed", TRIM_TIMEOUT, interval=0.2)
+    assert cluster.get_node_status("main1")["log_start_lsn"] < get_lsn(positions["new-0"])
+
+    cluster.start_processes("dr2")
+    wait_for_log_size(cluster, NODES, max_mebibytes=4)
+    assert_payloads(cluster.open_connection("dr2"), old_positions | positions)
+    assert "rebuilding" not in cluster.read_log("dr2")
+
+
+def assert_expired(connection, positions):
+    for transfer_id, position in positions.items():
+        fields = wait_until(lambda: read_transfer(connection, transfer_id, position), f"{transfer_id} is readable")
+        assert (fields["payload"], fields["payload_expired"], fields["amount"]) == (None, 1, 1)
+
+
+@pytest.mark.parametrize("payload_storage", ["blob", "log"])
+def test_payloads_expire_and_outcomes_stay(make_cluster, payload_storage):
+    cluster = make_cluster(settings=SHORT_LOG | {"storage.payload_storage": payload_storage,
+                                                 "storage.payload_retention": "20s"})
+    connection = cluster.connect_primary()
+    declined = ("TRANSFER", "declined", "target", "source", 10**6, b"payload")
+    positions = write_transfers(connection, "old", mebibytes=24)
+    decline = connection.run_command(*declined)
+    assert get_error_code(decline) == "DECLINED"
+    last_id = list(positions)[-1]
+    assert_payloads(connection, {last_id: positions[last_id]})
+    assert all(measure_files(cluster.directory / name) > 20 * MIB for name in ("main1", "dr1"))
+
+    wait_until(lambda: read_transfer(connection, last_id, positions[last_id])["payload"] is None,
+               "the payloads have expired", TRIM_TIMEOUT, interval=0.5)
+    def measure_data(name):
+        return sum(measure_files(cluster.directory / name, pattern) for pattern in ("log/*.log", "store/*.blob"))
+
+    wait_until(lambda: all(measure_data(name) <= 6 * MIB for name in NODES), "the space is free", TRIM_TIMEOUT)
+    cluster.wipe_processes("dr2")
+    cluster.kill_processes("main1")
+    cluster.start_processes("main1", "dr2")
+    cluster.verify_replicas()
+    for name in NODES:
+        assert_expired(cluster.open_connection(name), positions)
+
+    connection = cluster.connect_primary()
+    assert connection.run_command("TRANSFER", "old-0", "source", "target", 1, make_payload("old-0")) == positions["old-0"]
+    assert get_error_code(connection.run_command("TRANSFER", "old-0", "source", "target", 1, b"other")) == "CONFLICT"
+    assert connection.run_command(*declined) == decline
+    assert parse_map(connection.run_command("ACCOUNT.GET", "target"))["balance"] == len(positions)
+    assert_payloads(connection, write_transfers(connection, "new", mebibytes=1))
+
+
+@pytest.mark.parametrize("names", [NODES, ("dr1", "dr2")], ids=["every_node", "remote_site"])
+def test_full_disks_refuse_writes_until_space_returns(make_cluster, start_load, names):
+    cluster = make_cluster(settings=SMALL_SEGMENTS, has_disk_faults=True)
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=2)
+    load = start_load(cluster)
+    cluster.disks.set_fault("full", *names)
+    status = cluster.wait_for_status(
+        lambda status: not status["writable"] and all(
+            node["disk_fault"] for node in status["nodes"] if node["name"] in names), "the disks are full")
+    connection = cluster.open_connection(status["primary"])
+    assert get_error_code(connection.run_command("SET", "refused", "1")) == "NOQUORUM"
+    load.assert_writes_blocked(seconds=7)
+    assert_payloads(connection, positions)
+    assert set(cluster.list_running("node")) == set(NODES)
+
+    cluster.disks.clear_all_faults()
+    load.finish_and_verify()
+    assert cluster.connect_primary().run_command("GET", "refused") is None
+    assert not list(cluster.directory.glob("*/aside-*"))

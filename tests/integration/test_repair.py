@@ -1,0 +1,226 @@
+"""Damage in a node's old log is found and repaired from a peer. A corrupt store is replaced."""
+
+import time
+
+import pytest
+
+from .support.cluster import NODES
+from .support.polling import wait_until
+from .support.resp import get_error_code, parse_map
+from .support.storage import (SMALL_SEGMENTS, assert_payloads, damage_payload, find_segment, flip_bit, get_lsn,
+                              list_segments, make_payload, read_transfer, wait_until_flushed, write_transfers)
+
+LOG_PAYLOADS = SMALL_SEGMENTS | {"storage.payload_storage": "log"}
+NO_SCRUBBER = LOG_PAYLOADS | {"storage.scrub_rate": "0B"}
+FAST_SCRUBBER = LOG_PAYLOADS | {"storage.scrub_interval": "1s"}
+OLD_ID = "old-40"  # In the second segment or later, and not in the last.
+
+
+def fill_cluster(cluster):
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=6)
+    wait_until_flushed(cluster, list(positions.values())[-1])
+    return positions
+
+
+def stop_with_applied_log(cluster):
+    """The restarted nodes have no cached frames, and read no old segment when they start."""
+    cluster.run_admin_command("verify")
+    time.sleep(2.5)  # A batch that is not full is applied within a second.
+    cluster.stop_cluster()
+
+
+def restart_cluster(cluster):
+    cluster.run_cluster_command("up")
+    return cluster.wait_until_healthy()
+
+
+def get_health(cluster, name):
+    return cluster.get_node_status(name)["log_health"]
+
+
+def wait_for_repair(cluster, name, segment_count=1):
+    def is_repaired():
+        health = get_health(cluster, name)
+        return health["repaired_segment_count"] >= segment_count and health["damaged_segment_count"] == 0
+
+    wait_until(is_repaired, f"{name} has repaired its log", interval=0.1)
+    assert "the log is damaged at lsn=" in cluster.read_log(name)
+    assert not list((cluster.directory / name).glob("aside-*"))
+
+
+def read_payload(cluster, name, positions):
+    assert read_transfer(cluster.open_connection(name), OLD_ID, positions[OLD_ID]) is None
+
+
+def read_log_page(cluster, name, positions):
+    reply = cluster.open_connection(name).run_command("LOG.READ", positions["old-39"], "COUNT", 1)
+    assert get_error_code(reply) == ("TRYAGAIN" if name == cluster.get_status()["primary"] else "REDIRECT")
+
+
+def compute_digest(cluster, name, positions):
+    assert cluster.run_json_command("verify", check=False)["unverified_nodes"] == [name]
+
+
+@pytest.mark.parametrize("name", ["main1", "dr1"])
+@pytest.mark.parametrize("read_damaged_log", [read_payload, read_log_page, compute_digest])
+def test_failed_read_starts_a_repair(make_cluster, name, read_damaged_log):
+    cluster = make_cluster(settings=NO_SCRUBBER)
+    positions = fill_cluster(cluster)
+    stop_with_applied_log(cluster)
+    damage_payload(cluster, name, OLD_ID, positions[OLD_ID])
+    epoch = restart_cluster(cluster)["epoch"]
+    assert get_health(cluster, name)["repaired_segment_count"] == 0
+
+    read_damaged_log(cluster, name, positions)
+    wait_for_repair(cluster, name)
+    assert_payloads(cluster.open_connection(name), positions)
+    page = cluster.open_connection(name).run_command("LOG.READ", positions["old-39"], "COUNT", 1)
+    assert parse_map(page[0])["position"] == positions[OLD_ID]
+    cluster.verify_replicas()
+    assert cluster.get_status()["epoch"] == epoch
+
+
+def test_empty_node_catches_up_although_its_source_is_damaged(make_cluster):
+    cluster = make_cluster(settings=NO_SCRUBBER)
+    positions = fill_cluster(cluster)
+    stop_with_applied_log(cluster)
+    for name in set(NODES) - {"dr2"}:  # Each possible source has lost another frame.
+        transfer_id = f"old-{20 * (NODES.index(name) + 1)}"
+        damage_payload(cluster, name, transfer_id, positions[transfer_id])
+    cluster.wipe_processes("dr2")
+    restart_cluster(cluster)
+    assert_payloads(cluster.open_connection("dr2"), positions)
+    assert any(get_health(cluster, name)["repaired_segment_count"] for name in NODES)
+
+
+def test_replay_continues_after_a_repair(make_cluster):
+    cluster = make_cluster(settings=NO_SCRUBBER)
+    cluster.run_admin_command("replay", "pause", "--node", "dr1")
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=72)  # More than the frame cache.
+    wait_until_flushed(cluster, list(positions.values())[-1])
+    damage_payload(cluster, "dr1", OLD_ID, positions[OLD_ID])
+    cluster.run_admin_command("replay", "resume", "--node", "dr1")
+    wait_for_repair(cluster, "dr1")
+    cluster.verify_replicas()
+
+
+def zero_blocks(path, offset):
+    with open(path, "r+b") as file:
+        file.seek(offset // 4096 * 4096)
+        file.write(bytes(100 * 4096))
+
+
+def truncate_file(path, offset):
+    with open(path, "r+b") as file:
+        file.truncate(offset)
+
+
+@pytest.mark.parametrize("damage_file", [flip_bit, zero_blocks, truncate_file])
+def test_scrubber_repairs_primary_and_standby_under_load(make_cluster, start_load, damage_file):
+    cluster = make_cluster(settings=FAST_SCRUBBER)
+    positions = fill_cluster(cluster)
+    load = start_load(cluster)
+    epoch = cluster.get_status()["epoch"]
+    for name in ("main1", "dr1"):
+        damage_file(*find_segment(cluster, name, get_lsn(positions[OLD_ID]) - 1000))
+    for name in ("main1", "dr1"):
+        wait_for_repair(cluster, name)
+        assert get_health(cluster, name)["scrub_time"]
+    load.finish_and_verify()
+    assert cluster.get_status()["epoch"] == epoch
+    cluster.stop_cluster()
+    for name in ("main1", "dr1"):
+        cluster.verify_log_files(name)
+
+
+def test_missing_segment_is_restored_over_tls(make_cluster):
+    cluster = make_cluster("--tls", settings=FAST_SCRUBBER)
+    positions = fill_cluster(cluster)
+    stop_with_applied_log(cluster)
+    list_segments(cluster, "dr1")[2].unlink()
+    restart_cluster(cluster)
+    wait_for_repair(cluster, "dr1")
+    assert_payloads(cluster.open_connection("dr1"), positions)
+    cluster.verify_replicas()
+
+
+def test_missing_first_payload_segment_resets_the_node(make_cluster):
+    cluster = make_cluster(settings=NO_SCRUBBER)
+    positions = fill_cluster(cluster)
+    stop_with_applied_log(cluster)
+    find_segment(cluster, "dr1", get_lsn(positions["old-0"]) - 1)[0].unlink()
+    restart_cluster(cluster)
+    assert_payloads(cluster.open_connection("dr1"), positions)
+
+
+def test_damage_is_reported_until_a_peer_has_an_intact_copy(make_cluster):
+    cluster = make_cluster(settings=FAST_SCRUBBER)
+    positions = fill_cluster(cluster)
+    stop_with_applied_log(cluster)
+    for name in NODES:
+        damage_payload(cluster, name, OLD_ID, positions[OLD_ID])
+    restart_cluster(cluster)
+    cluster.wait_for_status(lambda status: all(node["log_health"]["repair_error"] for node in status["nodes"]),
+                            "every node reports that it cannot repair its log")
+    assert "LOG DAMAGED at LSN" in cluster.run_admin_command("status").stdout
+    assert cluster.connect_primary().run_command("TRANSFER.GET", OLD_ID).code == "TRYAGAIN"
+    write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+
+    damage_payload(cluster, "dr2", OLD_ID, positions[OLD_ID])
+    for name in NODES:
+        wait_for_repair(cluster, name)
+    assert parse_map(cluster.connect_primary().run_command("TRANSFER.GET", OLD_ID))["payload"] == make_payload(OLD_ID)
+    cluster.verify_replicas()
+
+
+@pytest.mark.parametrize("transfer_id", ["old-0", "old-31"])
+def test_applied_damage_in_the_last_segment_keeps_the_node(make_cluster, transfer_id):
+    cluster = make_cluster(settings=NO_SCRUBBER | {"storage.segment_bytes": "8MiB"})
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    stop_with_applied_log(cluster)
+    damage_payload(cluster, "main1", transfer_id, positions[transfer_id])
+    suspicion_count = cluster.read_log("main1").count("is suspect")
+    restart_cluster(cluster)
+    positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    wait_for_repair(cluster, "main1")
+    assert cluster.read_log("main1").count("is suspect") == suspicion_count
+    assert_payloads(cluster.open_connection("main1"), positions)
+    cluster.stop_cluster()
+    cluster.verify_log_files("main1")
+
+
+def assert_store_is_replaced(cluster, name, positions):
+    wait_until(lambda: list((cluster.directory / name).glob("aside-*/store-corrupt")), f"{name} has reset")
+    cluster.verify_replicas()
+    assert "this node is suspect: its store was corrupt" in cluster.read_log(name)
+    assert_payloads(cluster.open_connection(name), positions)
+    assert len(list((cluster.directory / name).glob("aside-*"))) == 1
+
+
+def test_store_that_is_corrupt_at_start_is_replaced(make_cluster):
+    cluster = make_cluster(settings=SMALL_SEGMENTS)
+    positions = fill_cluster(cluster)
+    stop_with_applied_log(cluster)
+    flip_bit(next((cluster.directory / "main1/store").glob("MANIFEST-*")), 20)
+    restart_cluster(cluster)
+    assert_store_is_replaced(cluster, "main1", positions)
+
+
+@pytest.mark.parametrize("name", ["main1", "dr1"])
+def test_store_that_is_corrupt_at_a_read_is_replaced(make_cluster, start_load, name):
+    cluster = make_cluster(settings=SMALL_SEGMENTS)
+    positions = fill_cluster(cluster)
+    value = b"stored value " * 10
+    assert cluster.connect_primary().run_command("SET", "key", value) == b"OK"
+    stop_with_applied_log(cluster)
+    path = next(path for path in (cluster.directory / name / "store").glob("*.sst") if value in path.read_bytes())
+    flip_bit(path, path.read_bytes().index(value))
+    restart_cluster(cluster)
+    load = start_load(cluster)
+    assert not list((cluster.directory / name).glob("aside-*"))
+
+    reply = cluster.open_connection(name).run_command("AFTER", positions[OLD_ID], "GET", "key")
+    assert get_error_code(reply) in ("TRYAGAIN", "REDIRECT")
+    assert_store_is_replaced(cluster, name, positions)
+    load.finish_and_verify()
+    assert cluster.open_connection(name).run_command("AFTER", positions[OLD_ID], "GET", "key") == value

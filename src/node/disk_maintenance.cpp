@@ -62,7 +62,7 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
   }
 }
 
-// Only a flush of the store releases log, and without new writes RocksDB starts none.
+// Only a flush of the store releases log and blob files, and without new writes RocksDB starts none.
 Result<> DiskMaintenance::free_log_space(bool is_space_low) {
   const auto limits =
       is_space_low ? RetentionLimits{} : RetentionLimits{config_.min_log_bytes, config_.max_log_bytes};
@@ -71,13 +71,15 @@ Result<> DiskMaintenance::free_log_space(bool is_space_low) {
 
   store::Storage& store = directory_.get_store();
   const TimePoint now = std::chrono::steady_clock::now();
-  const Lsn durable_lsn = store.get_durable_state().position.lsn;
+  const store::StorageState durable_state = store.get_durable_state();
+  const Lsn durable_lsn = durable_state.position.lsn;
   if (std::exchange(durable_lsn_, durable_lsn) != durable_lsn) flush_check_time_ = now;
   if (now - flush_check_time_ < (is_space_low ? kLowSpaceFlushDelay : kIdleFlushDelay)) return {};
   flush_check_time_ = now;
   const store::StorageState applied_state = store.get_applied_state();
-  const bool should_flush = applied_state.position.lsn > durable_lsn &&
-                            would_flush_free_log(storage, applied_state, retain_lsn_, limits);
+  const bool should_flush = applied_state.payload_expiry_lsn > durable_state.payload_expiry_lsn ||
+                            (applied_state.position.lsn > durable_lsn &&
+                             would_flush_free_log(storage, applied_state, retain_lsn_, limits));
   return should_flush ? store.flush() : Result<>{};
 }
 

@@ -23,6 +23,7 @@ namespace {
 
 constexpr int kMaxFlushAttemptCount = 500;
 constexpr std::chrono::milliseconds kFlushAttemptInterval{20};
+constexpr std::uint64_t kMaxUnreclaimedBlobBytes = 64 * kKiB;
 
 // Tracks the state that the flushed files hold, and reports the corruption that background jobs find.
 class DurabilityListener final : public rocksdb::EventListener {
@@ -186,7 +187,18 @@ class RocksDbStorage final : public Storage {
     for (const StoredPayload& payload : batch.payloads) {
       write_batch_.Put(families_[kPayloadFamilyIndex], encode_payload_key(payload.address), payload.bytes);
     }
+    if (batch.state.payload_expiry_lsn > get_applied_state().payload_expiry_lsn) add_blob_placeholder(batch);
     write_batch_.Put(families_[kStateFamilyIndex], kStateKey, encode_state(batch.state));
+  }
+
+  // RocksDB 7.8 deletes a blob file only once a newer one is in use, so the last payloads would never be
+  // deleted. The key is longer than any payload's, and expires like one.
+  void add_blob_placeholder(const StorageBatch& batch) {
+    rocksdb::ColumnFamilyHandle* family = families_[kPayloadFamilyIndex];
+    std::uint64_t blob_bytes = 0;
+    database_->GetIntProperty(family, rocksdb::DB::Properties::kLiveBlobFileSize, &blob_bytes);
+    if (blob_bytes > kMaxUnreclaimedBlobBytes)
+      write_batch_.Put(family, encode_payload_key(batch.state.position.lsn) + '\0', "-");
   }
 
   Result<> flush_if_due() {

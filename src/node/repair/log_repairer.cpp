@@ -11,6 +11,7 @@ namespace sitelog::node {
 namespace {
 
 constexpr std::size_t kVerifyBytes = 1 * kMiB;
+constexpr std::uint64_t kFailuresPerVerification = 30;
 
 // An epoch and an LSN identify a frame, because one process wrote all the log of an epoch.
 Result<std::vector<log::Frame>> select_frames(std::vector<log::Frame> frames,
@@ -73,6 +74,12 @@ std::optional<LogRepairer::Damage> LogRepairer::repair_segment(const Context& co
     if (next_damage && next_damage->lsn == damage.lsn)
       result = make_error("the disk did not keep the repair");
     if (!result) {
+      // A truncation of uncommitted log can have removed the damaged frame, and reused its LSN.
+      if (damage.failure_count++ % kFailuresPerVerification == 0) {
+        const std::optional<Damage> current_damage = find_damage(start_lsn, stop_token);
+        if (!current_damage) return std::nullopt;
+        damage.lsn = current_damage->lsn;
+      }
       if (std::exchange(damage.repair_error, result.error().message) != result.error().message)
         spdlog::error("cannot repair the log at lsn={} yet: {}", damage.lsn, damage.repair_error);
       break;
@@ -90,7 +97,9 @@ std::optional<LogRepairer::Damage> LogRepairer::repair_segment(const Context& co
 Result<> LogRepairer::repair_frames(const Context& context, Lsn lsn, Lsn segment_end_lsn) {
   if (lsn >= context.commit_lsn) return make_error("it is not known to be committed");
   std::vector<std::string> problems;
-  for (const std::string& peer : context.peers) {
+  std::vector<std::string> peers = context.peers;
+  std::ranges::stable_partition(peers, [&](const std::string& peer) { return peer == last_source_; });
+  for (const std::string& peer : peers) {
     const auto frames = context.fetch_frames(peer, lsn).and_then([&](std::vector<log::Frame> fetched) {
       return select_frames(std::move(fetched), context.history, lsn,
                            std::min(segment_end_lsn, context.commit_lsn));
@@ -99,6 +108,7 @@ Result<> LogRepairer::repair_frames(const Context& context, Lsn lsn, Lsn segment
       problems.push_back(fmt::format("{}: {}", peer, frames.error().message));
       continue;
     }
+    last_source_ = peer;
     SITELOG_RETURN_IF_ERROR(log_.repair_frames(*frames));
     spdlog::info("repaired the log from lsn={} to lsn={} with the copy of {}", lsn,
                  frames->back().get_end_lsn(), peer);

@@ -41,6 +41,7 @@ class LogRepairer {
     Lsn lsn;  // The first frame of the segment that cannot be read.
     std::string description;
     std::string repair_error;
+    std::uint64_t failure_count = 0;
   };
 
   // Returns nullopt if the segment that holds `from_lsn` is intact from there, or has been trimmed.
@@ -52,6 +53,7 @@ class LogRepairer {
 
   log::Log& log_;
   std::map<Lsn, Damage> damages_;  // By the start LSN of the segment.
+  std::string last_source_;        // Asked first, so that an unreachable peer costs one timeout.
   std::uint64_t repaired_segment_count_ = 0;
 };
 

@@ -55,10 +55,14 @@ void RepairService::run(const std::stop_token& stop_token) {
                        node_.data_directory / "scrub-position", config_.storage.scrub_interval);
   std::condition_variable_any stopped;
   TimePoint retry_time;
-  while (true) {
-    std::unique_lock lock(mutex_);
+  const auto publish_health = [&] {
+    const std::lock_guard lock(mutex_);
     health_ = repairer.get_health();
     health_.set_scrub_time_ms(scrubber.get_completed_pass_time_ms());
+  };
+  while (true) {
+    publish_health();
+    std::unique_lock lock(mutex_);
     stopped.wait_for(lock, stop_token, kStepInterval, [] { return false; });
     if (stop_token.stop_requested()) return;
     const Lsn commit_lsn = commit_lsn_;
@@ -68,6 +72,7 @@ void RepairService::run(const std::stop_token& stop_token) {
       scrubber.scrub_log(get_unix_time_ms(), commit_lsn, config_.storage.scrub_rate / kStepsPerSecond + 1);
     const bool has_new_damage = repairer.confirm_reports(stop_token);
     if (has_new_damage || (repairer.has_damage() && std::chrono::steady_clock::now() >= retry_time)) {
+      publish_health();
       repair_damage(repairer, stop_token);
       retry_time = std::chrono::steady_clock::now() + kRetryInterval;
     }

@@ -1,0 +1,183 @@
+#include "node/repair/log_repairer.h"
+#include "node/repair/log_scrubber.h"
+#include "protocol/record.pb.h"
+#include "unit/log/log_fixture.h"
+
+namespace sitelog::node {
+namespace {
+
+using log::Frame;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+constexpr std::uint64_t kFrameBytes = 1000;
+constexpr std::uint64_t kLogBytes = 100 * kFrameBytes;
+constexpr std::int64_t kTimeMs = 1'000'000;
+
+// The peer "intact" has the same log, "void" has that of another epoch, and any other is unreachable.
+class LogRepairTest : public log::LogFixture {
+ protected:
+  LogRepairTest() { write_frames(kLogBytes / kFrameBytes, kFrameBytes); }
+
+  void flip_bit(std::uint64_t lsn) {
+    const log::SegmentInfo segment = log_->find_segment(Lsn{lsn}).value();
+    file_system_.flip_bit(segment.path, Lsn{lsn} - segment.start_lsn);
+  }
+
+  static LogRepairer::Context make_context(std::vector<std::string> peers, Lsn commit_lsn = Lsn{kLogBytes}) {
+    protocol::ClusterRecord record;
+    record.add_history()->set_epoch(1);
+    return {protocol::History(record), commit_lsn, std::move(peers),
+            [](const std::string& peer, Lsn lsn) -> Result<std::vector<Frame>> {
+              if (peer != "intact" && peer != "void") return make_error("unreachable");
+              std::vector<Frame> frames;
+              for (; frames.size() < 3; lsn = lsn + kFrameBytes)
+                frames.push_back(log::make_frame(lsn, kFrameBytes, Epoch{peer == "void" ? 2U : 1U}));
+              return frames;
+            }};
+  }
+
+  protocol::LogHealth repair_log(const LogRepairer::Context& context = make_context({"intact"})) {
+    LogRepairer repairer(*log_);
+    repairer.confirm_reports({});
+    repairer.repair_damage(context, {});
+    return repairer.get_health();
+  }
+};
+
+TEST_F(LogRepairTest, EveryFailedReadIsReported) {
+  flip_bit(40'500);
+  const auto expect_report = [&](bool has_succeeded) {
+    EXPECT_FALSE(has_succeeded);
+    EXPECT_THAT(log_->take_damage_reports(), ElementsAre(log_->find_segment(Lsn{40'500})->start_lsn));
+  };
+  expect_report(log_->read_frames(Lsn{40'000}, kMiB).has_value());
+  expect_report(log_->find_frame(Lsn{41'500}).has_value());
+  expect_report(log_->compute_digest(Lsn{}, Lsn{kLogBytes}).has_value());
+  get_or_throw(open_file(log_->find_segment(Lsn{40'500})->path)->truncate(0));
+  expect_report(log_->read_bytes(Lsn{40'500}, 10).has_value());
+}
+
+TEST_F(LogRepairTest, ReadInsideAFrameIsNoDamage) {
+  ASSERT_FALSE(log_->read_frames(Lsn{40'001}, kMiB));
+  EXPECT_FALSE(LogRepairer(*log_).confirm_reports({}));
+}
+
+TEST_F(LogRepairTest, RepairsAnyByteAndKeepsAppending) {
+  for (std::uint64_t lsn = 3; lsn < kLogBytes; lsn += 499) {
+    flip_bit(lsn);
+    log_->report_damage(Lsn{lsn});
+    ASSERT_EQ(repair_log().repaired_segment_count(), 1U) << lsn;
+  }
+  write_frames(2, kFrameBytes);
+  EXPECT_EQ(reopen_log().condition, log::LogCondition::kClean);
+  expect_log_range(0, kLogBytes + 2 * kFrameBytes);
+}
+
+TEST_F(LogRepairTest, TakesOnlyCommittedFramesOfTheHistory) {
+  flip_bit(40'500);
+  log_->report_damage(Lsn{40'500});
+  const std::uint64_t written_bytes = file_system_.get_written_byte_count();
+  LogRepairer repairer(*log_);
+  ASSERT_TRUE(repairer.confirm_reports({}));
+  repairer.repair_damage(make_context({"intact"}, Lsn{40'000}), {});
+  EXPECT_THAT(repairer.get_health().repair_error(), HasSubstr("not known to be committed"));
+  repairer.repair_damage(make_context({"down", "void"}), {});
+  EXPECT_THAT(repairer.get_health().repair_error(),
+              HasSubstr("void: it has no frame of the committed history"));
+  EXPECT_EQ(repairer.get_health().first_damaged_lsn(), 40'000U);
+  EXPECT_EQ(file_system_.get_written_byte_count(), written_bytes);
+
+  repairer.repair_damage(make_context({"down", "void", "intact"}), {});
+  EXPECT_FALSE(repairer.has_damage());
+  expect_log_range(0, kLogBytes);
+}
+
+TEST_F(LogRepairTest, ForgetsDamageThatWasTruncated) {
+  flip_bit(99'500);
+  log_->report_damage(Lsn{99'500});
+  LogRepairer repairer(*log_);
+  ASSERT_TRUE(repairer.confirm_reports({}));
+  get_or_throw(log_->truncate(Lsn{98'000}));
+  write_frames(3, 700, Epoch{2});
+  repairer.repair_damage(make_context({"down"}), {});
+  EXPECT_FALSE(repairer.has_damage());
+}
+
+TEST_F(LogRepairTest, PowerLossDuringARepairLosesNothing) {
+  options_.can_repair = true;
+  for (std::uint64_t operation_count = 0; operation_count < 40; ++operation_count) {
+    const std::uint64_t lsn = operation_count % 2 == 0 ? 40'500 : 99'500;
+    flip_bit(lsn);
+    log_->report_damage(Lsn{lsn});
+    file_system_.schedule_power_loss(operation_count / 2 % 8);
+    try {
+      repair_log();
+    } catch (const test_support::SimulatedCrash&) {
+    }
+    log_.reset();
+    file_system_.lose_power();
+    ASSERT_FALSE(reopen_log(Lsn{kLogBytes}).has_lost_data()) << operation_count;
+    log_->report_damage(Lsn{lsn});
+    repair_log();
+    expect_log_range(0, kLogBytes);
+  }
+}
+
+TEST_F(LogRepairTest, OpenKeepsTheLogAfterAppliedDamage) {
+  options_.can_repair = true;
+  for (const std::uint64_t applied_lsn : {std::uint64_t{99'000}, kLogBytes}) {
+    flip_bit(applied_lsn - 10);
+    EXPECT_EQ(reopen_log(Lsn{applied_lsn}).condition, log::LogCondition::kClean);
+    EXPECT_EQ(repair_log().repaired_segment_count(), 1U);
+    expect_log_range(0, kLogBytes);
+  }
+  write_frames(1, kFrameBytes);  // It repeats the repaired block.
+  expect_log_range(0, kLogBytes + kFrameBytes);
+}
+
+TEST_F(LogRepairTest, OpenStillReportsALogThatIsTooShort) {
+  options_.can_repair = true;
+  EXPECT_EQ(reopen_log(Lsn{kLogBytes + kFrameBytes}).condition, log::LogCondition::kEndsBelowScanStart);
+}
+
+TEST_F(LogRepairTest, OpenStillCutsDamageThatWasNotApplied) {
+  options_.can_repair = true;
+  flip_bit(40'500);
+  flip_bit(45'500);
+  const log::OpenReport& report = reopen_log(Lsn{42'000});
+  EXPECT_EQ(report.condition, log::LogCondition::kDamaged);
+  EXPECT_EQ(report.end_position.lsn, Lsn{45'000});
+}
+
+TEST_F(LogRepairTest, ScrubberKeepsItsRateResumesAndThenIdles) {
+  flip_bit(500);
+  flip_bit(90'500);
+  const auto make_scrubber = [&] {
+    return LogScrubber(*log_, file_system_, "log/scrub", std::chrono::seconds(60));
+  };
+  {
+    LogScrubber scrubber = make_scrubber();
+    for (int step = 0; step < 5; ++step) scrubber.scrub_log(kTimeMs, Lsn{kLogBytes}, 10 * kFrameBytes);
+    EXPECT_THAT(log_->take_damage_reports(), ElementsAre(Lsn{}));
+    EXPECT_EQ(scrubber.get_completed_pass_time_ms(), 0);
+  }
+  LogScrubber scrubber = make_scrubber();
+  scrubber.scrub_log(kTimeMs + 1, Lsn{kLogBytes}, kLogBytes);
+  EXPECT_THAT(log_->take_damage_reports(), ElementsAre(log_->find_segment(Lsn{90'500})->start_lsn));
+  EXPECT_EQ(scrubber.get_completed_pass_time_ms(), kTimeMs);
+
+  const auto count_io = [&] {
+    return file_system_.get_read_byte_count() + file_system_.get_operation_count();
+  };
+  const std::uint64_t io_count = count_io();
+  scrubber.scrub_log(kTimeMs + 59'999, Lsn{kLogBytes}, kLogBytes);
+  EXPECT_EQ(count_io(), io_count);
+  EXPECT_THAT(log_->take_damage_reports(), IsEmpty());
+  scrubber.scrub_log(kTimeMs + 60'000, Lsn{kLogBytes}, kLogBytes);
+  EXPECT_EQ(log_->take_damage_reports().size(), 2U);
+}
+
+}  // namespace
+}  // namespace sitelog::node

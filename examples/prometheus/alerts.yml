@@ -40,6 +40,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "One standby failure would stall commits for more than a second."}
 
+      - alert: SitelogLogDamaged
+        expr: sitelog_node_damaged_log_segments > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "No peer has supplied a copy of this node's damaged log."}
+
       - alert: SitelogProcessUnhealthy
         expr: up{job=~"sitelog.*"} == 0 or sitelog_node_healthy == 0
         for: 1m

@@ -10,8 +10,8 @@ import pytest
 from .support.cluster import BINARY, NODES, STANDBYS, run_sitelog
 from .support.polling import wait_until
 from .support.resp import get_error_code, parse_map, parse_position
-from .support.storage import (MIB, SHORT_LOG, SMALL_SEGMENTS, assert_payloads, damage_payload, flip_bit, get_lsn,
-                              measure_files, run_on_primary, write_transfers)
+from .support.storage import (MIB, SHORT_LOG, SMALL_SEGMENTS, assert_payloads, damage_payload, flip_bit,
+                              get_lsn, measure_files, run_on_primary, write_transfers)
 
 ETCD_MEMBERS = ("etcd1", "etcd2", "etcd3")
 
@@ -83,7 +83,8 @@ def test_backups_under_load_restore_a_writable_cluster(make_cluster, start_load,
     assert_payloads(connection, positions)
     assert connection.run_command("TRANSFER.GET", "lost-0") is None
     new_positions = write_transfers(connection, "new", mebibytes=2)
-    assert get_error_code(connection.run_command("AFTER", lost_positions["lost-0"], "GET", "key")) == "BADPOSITION"
+    reply = connection.run_command("AFTER", lost_positions["lost-0"], "GET", "key")
+    assert get_error_code(reply) == "BADPOSITION"
     assert parse_position(new_positions["new-0"])[0] > parse_position(lost_positions["lost-0"])[0]
     cluster.kill_processes(cluster.get_status()["primary"])
     cluster.start_processes("all")
@@ -96,7 +97,8 @@ def test_backups_under_load_restore_a_writable_cluster(make_cluster, start_load,
 def test_restore_stops_inside_a_frame(cluster):
     connection = cluster.connect_primary()
     write_transfers(connection, "old", mebibytes=1)
-    positions = connection.run_pipeline([("TRANSFER", index, "source", "target", 1, "text") for index in range(200)])
+    positions = connection.run_pipeline(
+        [("TRANSFER", index, "source", "target", 1, "text") for index in range(200)])
     create_backup(cluster)
     destroy_cluster(cluster)
     log_path = next(cluster.directory.glob("backups/backup-*/log"))
@@ -134,7 +136,8 @@ def test_trimmed_log_limits_the_positions_and_the_other_nodes_are_rebuilt(make_c
     destroy_cluster(cluster)
     epoch, lsn = parse_position(second["position"].encode())
     for position in (positions["new-200"].decode(), f"{epoch}-{lsn + 1}", f"{epoch + 1}-{lsn}"):
-        assert_refused(cluster, f"cannot reach position {position}; they reach 0-0 to", "--position", position)
+        assert_refused(cluster, f"cannot reach position {position}; they reach 0-0 to",
+                       "--position", position)
     assert_refused(cluster, "--position", "--position", "newest")
     assert restore_data(cluster, "--position", first_digest[0]) == first_digest
     shutil.rmtree(first["path"])  # Each backup is complete by itself.
@@ -167,10 +170,10 @@ def test_interrupted_backup_resumes_and_skips_damage_of_its_source(make_cluster)
     expected_digest = get_digest(cluster)[1]
     damage_payload(cluster, "dr1", "old-700", positions["old-700"])
     directory = cluster.directory / "backups"
-    with subprocess.Popen([BINARY, "backup", "--config", cluster.config_path, "--to", directory, "--node", "dr1",
-                           "--rate", "2MiB"]) as process:
+    with subprocess.Popen([BINARY, "backup", "--config", cluster.config_path, "--to", directory,
+                           "--node", "dr1", "--rate", "2MiB"]) as process:
         try:
-            wait_until(lambda: measure_files(directory, "mirror/log/*.log") > 2 * MIB, "some files are copied")
+            wait_until(lambda: measure_files(directory, "mirror/log/*.log") > 2 * MIB, "files are copied")
         finally:
             process.kill()
     assert not list(directory.glob("backup-*"))

@@ -5,16 +5,14 @@ import pytest
 from .support.cluster import NODES
 from .support.polling import wait_until
 from .support.resp import get_error_code, parse_map
-from .support.storage import (MIB, SHORT_LOG, SMALL_SEGMENTS, assert_payloads, get_lsn, make_payload,
-                              measure_files, read_transfer, write_transfers)
-
-# An idle store is flushed within 20 s, and only then can the log be trimmed.
-TRIM_TIMEOUT = 60
+from .support.storage import (MIB, SHORT_LOG, SMALL_SEGMENTS, TRIM_TIMEOUT, assert_payloads, get_lsn,
+                              make_payload, measure_files, read_transfer, write_transfers)
 
 
 def wait_for_log_size(cluster, names, max_mebibytes):
     wait_until(lambda: all(measure_files(cluster.directory / name, "log/*.log") <= max_mebibytes * MIB
-                           for name in names), f"each log is within {max_mebibytes} MiB", TRIM_TIMEOUT, interval=0.2)
+                           for name in names),
+               f"each log is within {max_mebibytes} MiB", TRIM_TIMEOUT, interval=0.2)
 
 
 def test_absent_standby_keeps_at_most_max_log_bytes(make_cluster):
@@ -32,7 +30,8 @@ def test_absent_standby_keeps_at_most_max_log_bytes(make_cluster):
 
 
 def test_log_is_kept_for_an_absent_standby_until_it_returns(make_cluster):
-    cluster = make_cluster(settings=SMALL_SEGMENTS | {"storage.payload_storage": "blob", "storage.min_log_bytes": "0B"})
+    cluster = make_cluster(settings=SMALL_SEGMENTS | {"storage.payload_storage": "blob",
+                                                      "storage.min_log_bytes": "0B"})
     old_positions = write_transfers(cluster.connect_primary(), "old", mebibytes=4)
     cluster.verify_replicas()
     cluster.kill_processes("dr2")
@@ -47,9 +46,14 @@ def test_log_is_kept_for_an_absent_standby_until_it_returns(make_cluster):
     assert "rebuilding" not in cluster.read_log("dr2")
 
 
+def measure_data(directory):
+    return measure_files(directory, "log/*.log") + measure_files(directory, "store/*.blob")
+
+
 def assert_expired(connection, positions):
     for transfer_id, position in positions.items():
-        fields = wait_until(lambda: read_transfer(connection, transfer_id, position), f"{transfer_id} is readable")
+        fields = wait_until(lambda: read_transfer(connection, transfer_id, position),
+                            f"{transfer_id} is readable")
         assert (fields["payload"], fields["payload_expired"], fields["amount"]) == (None, 1, 1)
 
 
@@ -68,10 +72,8 @@ def test_payloads_expire_and_outcomes_stay(make_cluster, payload_storage):
 
     wait_until(lambda: read_transfer(connection, last_id, positions[last_id])["payload"] is None,
                "the payloads have expired", TRIM_TIMEOUT, interval=0.5)
-    def measure_data(name):
-        return sum(measure_files(cluster.directory / name, pattern) for pattern in ("log/*.log", "store/*.blob"))
-
-    wait_until(lambda: all(measure_data(name) <= 6 * MIB for name in NODES), "the space is free", TRIM_TIMEOUT)
+    wait_until(lambda: all(measure_data(cluster.directory / name) <= 6 * MIB for name in NODES),
+               "the space is free", TRIM_TIMEOUT)
     cluster.wipe_processes("dr2")
     cluster.kill_processes("main1")
     cluster.start_processes("main1", "dr2")
@@ -80,8 +82,9 @@ def test_payloads_expire_and_outcomes_stay(make_cluster, payload_storage):
         assert_expired(cluster.open_connection(name), positions)
 
     connection = cluster.connect_primary()
-    assert connection.run_command("TRANSFER", "old-0", "source", "target", 1, make_payload("old-0")) == positions["old-0"]
-    assert get_error_code(connection.run_command("TRANSFER", "old-0", "source", "target", 1, b"other")) == "CONFLICT"
+    retry = ("TRANSFER", "old-0", "source", "target", 1)
+    assert connection.run_command(*retry, make_payload("old-0")) == positions["old-0"]
+    assert get_error_code(connection.run_command(*retry, b"other")) == "CONFLICT"
     assert connection.run_command(*declined) == decline
     assert parse_map(connection.run_command("ACCOUNT.GET", "target"))["balance"] == len(positions)
     assert_payloads(connection, write_transfers(connection, "new", mebibytes=1))

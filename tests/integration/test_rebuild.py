@@ -5,14 +5,12 @@ import re
 import pytest
 
 from .support.polling import wait_until
-from .support.storage import (MIB, SHORT_LOG, assert_payloads, damage_payload, flip_bit, get_lsn, list_segments,
-                              measure_files, run_on_primary, write_transfers)
+from .support.storage import (MIB, SHORT_LOG, TRIM_TIMEOUT, assert_payloads, damage_payload, flip_bit,
+                              get_lsn, list_segments, measure_files, run_on_primary, write_transfers)
 
 BLOB_PAYLOADS = SHORT_LOG | {"storage.payload_storage": "blob"}
 LOG_PAYLOADS = SHORT_LOG | {"storage.payload_storage": "log", "storage.scrub_rate": "0B"}
 SLOW_COPY = {"replication.catch_up_rate": "3MiB"}
-# An idle store is flushed within 20 s, and only then can the log be trimmed.
-TRIM_TIMEOUT = 60
 
 
 def write_beyond_retention(cluster, absent_name, mebibytes=12):
@@ -24,7 +22,8 @@ def write_beyond_retention(cluster, absent_name, mebibytes=12):
     assert set(replies) == {b"OK"}
     lsn = get_lsn(list(positions.values())[-1])
     cluster.wait_for_status(
-        lambda status: all(node["log_start_lsn"] > lsn for node in status["nodes"] if node["name"] != absent_name),
+        lambda status: all(node["log_start_lsn"] > lsn for node in status["nodes"]
+                           if node["name"] != absent_name),
         "the log is trimmed", TRIM_TIMEOUT)
     return positions
 
@@ -39,8 +38,13 @@ def wait_for_copy_progress(cluster, name):
     return wait_until(get_progress, f"{name} is rebuilding", interval=0.1)
 
 
+def wait_for_copy(cluster, name):
+    wait_until(lambda: "bytes of the checkpoint" in cluster.read_log(name), f"{name} has copied a checkpoint",
+               TRIM_TIMEOUT)
+
+
 def finish_rebuild(cluster, load, name, positions):
-    wait_until(lambda: "bytes of the checkpoint" in cluster.read_log(name), f"{name} has copied", TRIM_TIMEOUT)
+    wait_for_copy(cluster, name)
     load.finish_and_verify()
     load.assert_readable(name)
     assert_payloads(cluster.open_connection(name), positions)
@@ -93,7 +97,8 @@ def test_rebuild_resumes_after_a_crash(make_cluster, start_load, is_source_kille
     cluster.start_processes(victim)
     finish_rebuild(cluster, load, "main4", positions)
     if re.findall(r"rebuilding from (\w+)", cluster.read_log("main4"))[-1] == source:
-        assert inodes.items() <= {path.name: path.stat().st_ino for path in list_segments(cluster, "main4")}.items()
+        final_inodes = {path.name: path.stat().st_ino for path in list_segments(cluster, "main4")}
+        assert inodes.items() <= final_inodes.items()
     else:
         assert is_source_killed
 
@@ -106,7 +111,7 @@ def test_rebuild_changes_its_source_if_that_stays_down(make_cluster, start_load)
     cluster.start_processes("main4")
     source = wait_for_copy_progress(cluster, "main4")["source"]
     cluster.kill_processes(source)
-    wait_until(lambda: "bytes of the checkpoint" in cluster.read_log("main4"), "main4 has copied", TRIM_TIMEOUT)
+    wait_for_copy(cluster, "main4")
     cluster.start_processes(source)
     finish_rebuild(cluster, load, "main4", positions)
 

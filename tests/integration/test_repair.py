@@ -7,8 +7,9 @@ import pytest
 from .support.cluster import NODES
 from .support.polling import wait_until
 from .support.resp import get_error_code, parse_map
-from .support.storage import (SMALL_SEGMENTS, assert_payloads, damage_payload, find_segment, flip_bit, get_lsn,
-                              list_segments, make_payload, read_transfer, wait_until_flushed, write_transfers)
+from .support.storage import (SMALL_SEGMENTS, assert_payloads, damage_payload, find_segment, flip_bit,
+                              get_lsn, list_segments, make_payload, read_transfer, wait_until_flushed,
+                              write_transfers)
 
 LOG_PAYLOADS = SMALL_SEGMENTS | {"storage.payload_storage": "log"}
 NO_SCRUBBER = LOG_PAYLOADS | {"storage.scrub_rate": "0B"}
@@ -160,8 +161,9 @@ def test_damage_is_reported_until_a_peer_has_an_intact_copy(make_cluster):
     for name in NODES:
         damage_payload(cluster, name, OLD_ID, positions[OLD_ID])
     restart_cluster(cluster)
-    cluster.wait_for_status(lambda status: all(node["log_health"]["repair_error"] for node in status["nodes"]),
-                            "every node reports that it cannot repair its log")
+    cluster.wait_for_status(
+        lambda status: all(node["log_health"]["repair_error"] for node in status["nodes"]),
+        "every node reports that it cannot repair its log")
     assert "LOG DAMAGED at LSN" in cluster.run_admin_command("status").stdout
     assert cluster.connect_primary().run_command("TRANSFER.GET", OLD_ID).code == "TRYAGAIN"
     write_transfers(cluster.connect_primary(), "new", mebibytes=1)
@@ -169,7 +171,8 @@ def test_damage_is_reported_until_a_peer_has_an_intact_copy(make_cluster):
     damage_payload(cluster, "dr2", OLD_ID, positions[OLD_ID])
     for name in NODES:
         wait_for_repair(cluster, name)
-    assert parse_map(cluster.connect_primary().run_command("TRANSFER.GET", OLD_ID))["payload"] == make_payload(OLD_ID)
+    fields = parse_map(cluster.connect_primary().run_command("TRANSFER.GET", OLD_ID))
+    assert fields["payload"] == make_payload(OLD_ID)
     cluster.verify_replicas()
 
 
@@ -206,21 +209,36 @@ def test_store_that_is_corrupt_at_start_is_replaced(make_cluster):
     assert_store_is_replaced(cluster, "main1", positions)
 
 
+def damage_table(cluster, name, content):
+    """Flips a bit in the first data block of the table file that holds `content`."""
+    paths = (cluster.directory / name / "store").glob("*.sst")
+    flip_bit(next(path for path in paths if content in path.read_bytes()), 30)
+
+
 @pytest.mark.parametrize("name", ["main1", "dr1"])
 def test_store_that_is_corrupt_at_a_read_is_replaced(make_cluster, start_load, name):
+    cluster = make_cluster(settings=SMALL_SEGMENTS)
+    positions = fill_cluster(cluster)
+    stop_with_applied_log(cluster)
+    damage_table(cluster, name, b"old-0")  # One file of transfers starts no compaction.
+    restart_cluster(cluster)
+    load = start_load(cluster)
+    assert "corrupt" not in cluster.read_log(name)
+
+    assert read_transfer(cluster.open_connection(name), "old-0", positions["old-0"]) is None
+    assert_store_is_replaced(cluster, name, positions)
+    load.finish_and_verify()
+
+
+def test_store_that_is_corrupt_at_a_compaction_is_replaced(make_cluster):
     cluster = make_cluster(settings=SMALL_SEGMENTS)
     positions = fill_cluster(cluster)
     value = b"stored value " * 10
     assert cluster.connect_primary().run_command("SET", "key", value) == b"OK"
     stop_with_applied_log(cluster)
-    path = next(path for path in (cluster.directory / name / "store").glob("*.sst") if value in path.read_bytes())
-    flip_bit(path, path.read_bytes().index(value))
+    damage_table(cluster, "dr1", value)  # RocksDB rewrites this file after the next write.
     restart_cluster(cluster)
-    load = start_load(cluster)
-    assert not list((cluster.directory / name).glob("aside-*"))
-
-    reply = cluster.open_connection(name).run_command("AFTER", positions[OLD_ID], "GET", "key")
-    assert get_error_code(reply) in ("TRYAGAIN", "REDIRECT")
-    assert_store_is_replaced(cluster, name, positions)
-    load.finish_and_verify()
-    assert cluster.open_connection(name).run_command("AFTER", positions[OLD_ID], "GET", "key") == value
+    position = write_transfers(cluster.connect_primary(), "new", mebibytes=1)["new-0"]
+    assert_store_is_replaced(cluster, "dr1", positions)
+    assert "background job failed" in cluster.read_log("dr1")
+    assert cluster.open_connection("dr1").run_command("AFTER", position, "GET", "key") == value

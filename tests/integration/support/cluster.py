@@ -115,7 +115,8 @@ class Cluster:
     def open_connection(self, name, timeout=RECOVERY_TIMEOUT):
         """The connection is closed at the end of the test. With TLS, it authenticates as the user admin."""
         tls_directory = self.directory / "tls"
-        context = ssl.create_default_context(cafile=tls_directory / "ca.crt") if tls_directory.exists() else None
+        has_tls = tls_directory.exists()
+        context = ssl.create_default_context(cafile=tls_directory / "ca.crt") if has_tls else None
         connection = self._connections.enter_context(Connection(self.get_address(name), timeout, context))
         if context:
             password = (tls_directory / "admin.password").read_text().strip()

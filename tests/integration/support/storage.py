@@ -10,6 +10,8 @@ PAYLOAD_BYTES = 32 * 1024
 SMALL_SEGMENTS = {"storage.segment_bytes": "1MiB"}
 # Log that no member and no payload needs is removed, and an absent member gets 4 MiB.
 SHORT_LOG = SMALL_SEGMENTS | {"storage.min_log_bytes": "0B", "storage.max_log_bytes": "4MiB"}
+# An idle store is flushed within 20 s, and only then can the log be trimmed.
+TRIM_TIMEOUT = 60
 
 
 def make_payload(transfer_id):
@@ -27,7 +29,8 @@ def write_transfers(connection, prefix, mebibytes):
     """Moves 1 from `source` to `target` in each transfer. Returns the positions by transfer id."""
     run_on_primary(connection, [("ACCOUNT.CREATE", "source", "BALANCE", 10**9), ("ACCOUNT.CREATE", "target")])
     ids = [f"{prefix}-{index}" for index in range(mebibytes * MIB // PAYLOAD_BYTES)]
-    commands = [("TRANSFER", transfer_id, "source", "target", 1, make_payload(transfer_id)) for transfer_id in ids]
+    commands = [("TRANSFER", transfer_id, "source", "target", 1, make_payload(transfer_id))
+                for transfer_id in ids]
     return dict(zip(ids, run_on_primary(connection, commands)))
 
 
@@ -44,7 +47,8 @@ def read_transfer(connection, transfer_id, position):
 def assert_payloads(connection, positions):
     """Waits until the node has returned the right payload of each transfer."""
     for transfer_id, position in positions.items():
-        fields = wait_until(lambda: read_transfer(connection, transfer_id, position), f"{transfer_id} is readable")
+        fields = wait_until(lambda: read_transfer(connection, transfer_id, position),
+                            f"{transfer_id} is readable")
         assert fields["payload"] == make_payload(transfer_id), transfer_id
 
 

@@ -89,7 +89,7 @@ class RocksDbStorage final : public Storage {
     if (!status.ok()) return convert_read_status(status, "open", options_.on_corruption);
     database_.reset(database);
     transfer_filter_.emplace(*database_, families_[static_cast<std::size_t>(KeySpace::kTransfer)],
-                             write_mutex_, get_max_transfer_filter_bytes(options_));
+                             write_mutex_, get_max_transfer_filter_bytes(options_), options_.on_corruption);
     return durability_->refresh(*database_).map([&] {
       applied_state_ = durability_->get_state();
       flush_request_lsn_ = applied_state_.position.lsn;

@@ -55,11 +55,13 @@ std::uint64_t estimate_id_count(rocksdb::DB& database, rocksdb::ColumnFamilyHand
 }  // namespace
 
 TransferFilter::TransferFilter(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family,
-                               std::mutex& write_mutex, std::uint64_t max_byte_count)
+                               std::mutex& write_mutex, std::uint64_t max_byte_count,
+                               CorruptionHandler on_corruption)
     : database_(database),
       family_(family),
       write_mutex_(write_mutex),
       max_byte_count_(max_byte_count),
+      on_corruption_(std::move(on_corruption)),
       block_cache_(database.GetOptions(family)
                        .table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()
                        ->block_cache),
@@ -161,7 +163,9 @@ Result<std::uint64_t> TransferFilter::insert_stored_ids(KeyFilter& filter,
       inserter.add_id(iterator->key().ToStringView());
     }
     if (!iterator->Valid()) {
-      return convert_status(iterator->status(), "scan of the transfer ids").map([&] { return id_count; });
+      return convert_read_status(iterator->status(), "scan of the transfer ids", on_corruption_).map([&] {
+        return id_count;
+      });
     }
     start_id = iterator->key().ToString();
   }

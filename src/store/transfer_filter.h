@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "store/key_filter.h"
-#include "store/storage.h"
+#include "store/rocksdb_storage.h"
 
 namespace sitelog::store {
 
@@ -24,7 +24,7 @@ class TransferFilter {
   // write to `family` must hold `write_mutex` from before add_rows until it ends. The references and `family`
   // must outlive the object.
   TransferFilter(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, std::mutex& write_mutex,
-                 std::uint64_t max_byte_count);
+                 std::uint64_t max_byte_count, CorruptionHandler on_corruption = {});
 
   // Call it before the rows of KeySpace::kTransfer are written.
   void add_rows(std::span<const Row> rows);
@@ -43,6 +43,7 @@ class TransferFilter {
   rocksdb::ColumnFamilyHandle* const family_;
   std::mutex& write_mutex_;
   const std::uint64_t max_byte_count_;
+  const CorruptionHandler on_corruption_;
   const std::shared_ptr<rocksdb::Cache> block_cache_;
   const std::uint64_t shared_byte_count_;  // Of the block cache and the filters together.
 

@@ -219,26 +219,31 @@ def damage_table(cluster, name, content):
 def test_store_that_is_corrupt_at_a_read_is_replaced(make_cluster, start_load, name):
     cluster = make_cluster(settings=SMALL_SEGMENTS)
     positions = fill_cluster(cluster)
+    position = cluster.connect_primary().run_command("ACCOUNT.CREATE", "dormant", "BALANCE", 7)
     stop_with_applied_log(cluster)
-    damage_table(cluster, name, b"old-0")  # One file of transfers starts no compaction.
+    damage_table(cluster, name, b"dormant")  # No background job reads a single file of accounts.
     restart_cluster(cluster)
     load = start_load(cluster)
     assert "corrupt" not in cluster.read_log(name)
 
-    assert read_transfer(cluster.open_connection(name), "old-0", positions["old-0"]) is None
+    command = ("AFTER", position, "ACCOUNT.GET", "dormant")
+    assert get_error_code(cluster.open_connection(name).run_command(*command)) in ("TRYAGAIN", "REDIRECT")
     assert_store_is_replaced(cluster, name, positions)
     load.finish_and_verify()
+    assert parse_map(cluster.open_connection(name).run_command(*command))["balance"] == 7
 
 
-def test_store_that_is_corrupt_at_a_compaction_is_replaced(make_cluster):
+@pytest.mark.parametrize("content, operation", [(b"stored value", "background job"),
+                                                (b"old-0", "scan of the transfer ids")])
+def test_store_that_is_corrupt_in_a_background_job_is_replaced(make_cluster, content, operation):
     cluster = make_cluster(settings=SMALL_SEGMENTS)
     positions = fill_cluster(cluster)
     value = b"stored value " * 10
     assert cluster.connect_primary().run_command("SET", "key", value) == b"OK"
     stop_with_applied_log(cluster)
-    damage_table(cluster, "dr1", value)  # RocksDB rewrites this file after the next write.
+    damage_table(cluster, "dr1", content)  # After a restart, one file is compacted and the other is scanned.
     restart_cluster(cluster)
     position = write_transfers(cluster.connect_primary(), "new", mebibytes=1)["new-0"]
     assert_store_is_replaced(cluster, "dr1", positions)
-    assert "background job failed" in cluster.read_log("dr1")
+    assert f"the store is corrupt: RocksDB {operation} failed" in cluster.read_log("dr1")
     assert cluster.open_connection("dr1").run_command("AFTER", position, "GET", "key") == value

@@ -169,7 +169,7 @@ def measure_variant(variant: Variant, link_binary: str) -> dict[str, Any]:
             output = subprocess.check_output(command, timeout=int(variant.seconds) + 15, text=True)
         except subprocess.SubprocessError as error:
             return {"failure": str(error)}
-        report = json.loads(output.splitlines()[-1])
+        report = json.loads(output[output.index("{"):])  # Log lines can precede it.
         counters = read_link_counters()
     return {**{key: report[key] for key in REPORT_KEYS if key in report}, **counters,
             "steal_seconds": round(read_steal_seconds() - start_steal_seconds, 2),

@@ -53,7 +53,5 @@ One RPC connection with 4 MiB responses moved 867 to 945 MiB/s, and 278 to 387 M
 - **Striping** sends whole bulks to the less backlogged of two connections, which costs two `ioctl` calls.
   Delivery is in order, so it can raise throughput under loss but cannot hide a retransmission's delay.
 
-## Not measured
-
-Congestion control and connection count under real packet loss: this kernel has no `netem`, and the link
-emulator is a TCP proxy. The gain of compression on XML. TLS's effect on p99, which needs a quiet machine.
+The defaults for the link between sites come from [link-packet-loss.md](link-packet-loss.md) and
+[link-bandwidth.md](link-bandwidth.md).

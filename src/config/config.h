@@ -74,10 +74,20 @@ struct ReplicationConfig {
   std::uint64_t max_replay_lag_bytes = 1 * kGiB;
   // The most time that a node leaves between flushes while commits wait for slower members anyway.
   Duration max_flush_interval = 2ms;
-  // Sends the log to each remote site once; one standby there forwards it to the others.
+  // Sends the log to each remote site once; one standby there forwards it to the others. With two remote
+  // standbys it halves the link's traffic. Off because commits then stop for 50-70 ms when the relay crashes,
+  // and for 1 s when it hangs. Turn it on if the link cannot carry a stream for each standby. See
+  // journal/link-bandwidth.md.
   bool relay = false;
+  // More connections raise the throughput where one is limited: by a per-flow cap, or by CUBIC under loss.
+  // The default is 1 because 4 raised p99 about threefold with BBR under loss. Raise it only if a remote
+  // standby cannot keep up. See journal/link-packet-loss.md.
   unsigned cross_site_connection_count = 1;
-  std::string congestion_control;  // Empty selects the kernel's default.
+  // Between sites. Empty selects BBR if the kernel permits it, and otherwise the kernel's default.
+  std::string congestion_control;
+  // LZ4 between sites: a third of the bytes for XML payloads, and no gain for random ones. Off because it
+  // adds about 0.2 cores to the thread that commits, and under TLS reveals how well payloads compress. Turn
+  // it on if payloads are text and the link is the limit. See journal/link-bandwidth.md.
   bool compression = false;
 };
 

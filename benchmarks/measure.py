@@ -126,7 +126,8 @@ class Runner:
     def run_load(self, case: Case) -> tuple[dict[str, Any], list[Sample]]:
         """Returns the report, and the samples from the first to the last progress line of the bench."""
         processes = json.loads(self.run_sitelog("cluster", "ps", "--dir", self.directory, "--json"))
-        node_pids = {entry["name"]: entry["pid"] for entry in processes["processes"] if entry["kind"] == "node"}
+        node_pids = {entry["name"]: entry["pid"] for entry in processes["processes"]
+                     if entry["kind"] == "node"}
         samples: list[Sample] = []
         fault = None
         report_path = self.directory / "report.json"
@@ -148,8 +149,8 @@ class Runner:
 
     def measure_case(self, case: Case) -> str:
         try:
-            self.run_sitelog("cluster", "up", "--dir", self.directory, "--base-port", self.arguments.base_port,
-                             *case.up_options)
+            self.run_sitelog("cluster", "up", "--dir", self.directory, "--base-port",
+                             self.arguments.base_port, *case.up_options)
             report, samples = self.run_load(case)
             row = f"{case.name} {format_report(report)} {format_resources(samples, self.arguments.threads)}"
             row += format_details(report, self.arguments.timeline)
@@ -165,7 +166,8 @@ class Runner:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="+", type=parse_case, metavar="CASE")
     parser.add_argument("--binary", default="build/sitelog")
     parser.add_argument("--dir", type=Path, default="/var/tmp/sitelog-benchmark",

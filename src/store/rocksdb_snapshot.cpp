@@ -10,6 +10,13 @@ namespace {
 template <class Element>
 using BatchVector = absl::InlinedVector<Element, 32>;
 
+constexpr std::chrono::microseconds kExpiredDeadline{1};  // Since the Unix epoch; 0 means no deadline.
+
+// RocksDB reports some cache misses as OK with an empty value. A stored row is never empty.
+bool is_cache_miss(const rocksdb::Status& status, const rocksdb::Slice& value) {
+  return status.IsIncomplete() || status.IsTimedOut() || (status.ok() && value.empty());
+}
+
 }  // namespace
 
 RocksDbSnapshot::RocksDbSnapshot(rocksdb::DB& database,
@@ -57,9 +64,18 @@ Result<> RocksDbSnapshot::get_versions(std::span<const Key> keys, IoMode mode,
   }
   BatchVector<rocksdb::PinnableSlice> values(names.size());
   BatchVector<rocksdb::Status> statuses(names.size());
-  rocksdb::ReadOptions options = read_options_;
-  if (mode == IoMode::kNonBlocking) options.read_tier = rocksdb::kBlockCacheTier;
-  database_.MultiGet(options, names.size(), families.data(), names.data(), values.data(), statuses.data());
+  if (mode == IoMode::kBlocking) {
+    database_.MultiGet(read_options_, names.size(), families.data(), names.data(), values.data(),
+                       statuses.data());
+  } else {
+    // Despite kBlockCacheTier, RocksDB 7.8 reads index partitions from the disk, and MultiGet also reads data
+    // blocks. Get checks the deadline only before it reads a file.
+    rocksdb::ReadOptions options = read_options_;
+    options.read_tier = rocksdb::kBlockCacheTier;
+    options.deadline = kExpiredDeadline;
+    for (std::size_t index = 0; index < names.size(); ++index)
+      statuses[index] = database_.Get(options, families[index], names[index], &values[index]);
+  }
 
   for (std::size_t index = 0; index < names.size(); ++index) {
     const rocksdb::Status& status = statuses[index];
@@ -67,9 +83,7 @@ Result<> RocksDbSnapshot::get_versions(std::span<const Key> keys, IoMode mode,
       visit(key_indexes[index], Version{});
       continue;
     }
-    // RocksDB reports some cache misses as OK with an empty value. A stored row is never empty.
-    if (mode == IoMode::kNonBlocking && (status.IsIncomplete() || (status.ok() && values[index].empty())))
-      continue;
+    if (mode == IoMode::kNonBlocking && is_cache_miss(status, values[index])) continue;
     if (!status.ok()) return convert_read_status(status, "read", on_corruption_);
     const Result<Version> version = decode_version(values[index].ToStringView());
     if (!version) return tl::unexpected(version.error());

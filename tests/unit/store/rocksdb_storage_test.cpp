@@ -1,6 +1,7 @@
 #include "store/rocksdb_storage.h"
 
 #include <gtest/gtest.h>
+#include <rocksdb/perf_context.h>
 
 #include <thread>
 
@@ -85,7 +86,7 @@ TEST_F(RocksDbStorageTest, CheckpointOpensAtTheReturnedPosition) {
   EXPECT_EQ(storage_->read_payload(replica_.read("a").get_version(0).payload.address), "payload");
 }
 
-TEST_F(RocksDbStorageTest, NonBlockingReadsOfAColdCacheNeverGiveAWrongAnswer) {
+TEST_F(RocksDbStorageTest, NonBlockingReadsOfAColdCacheReadNoFileAndGiveNoWrongAnswer) {
   constexpr int kKeyCount = 60000;
   for (int index = 0; index < kKeyCount; ++index) {
     replica_.put(std::to_string(index % (kKeyCount / 3) * 2), std::string(100, 'v') + std::to_string(index));
@@ -98,8 +99,10 @@ TEST_F(RocksDbStorageTest, NonBlockingReadsOfAColdCacheNeverGiveAWrongAnswer) {
     for (int index = 0; index < 10; ++index)
       keys.add_key(make_key(std::to_string(first_number + index * 99)));
     const bool is_blocking = first_number % 20 == 19;
+    rocksdb::get_perf_context()->Reset();  // It counts this thread's reads.
     blocked_count += *replica_.database->read(keys, is_blocking ? IoMode::kBlocking : IoMode::kNonBlocking) ==
                      LoadStatus::kWouldBlock;
+    ASSERT_TRUE(is_blocking || rocksdb::get_perf_context()->block_read_count == 0) << first_number;
     for (int index = 0; index < 10; ++index) {
       if (!is_blocking && !keys.is_loaded(index)) continue;
       const int number = first_number + index * 99;

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "log/propagate_error.h"
 #include "monitor/monitor_rpc.pb.h"
 
 namespace sitelog::admin {
@@ -63,7 +62,8 @@ Result<protocol::ClusterView> ClusterClient::fetch_view(const config::ProcessCon
       .map([](const monitor::MonitorResponse& response) { return response.view(); });
 }
 
-Result<protocol::OperationResult> ClusterClient::run_operation(const protocol::Operation& operation) const {
+Result<protocol::OperationResult> ClusterClient::submit_operation(
+    const protocol::Operation& operation) const {
   monitor::MonitorRequest request;
   *request.mutable_operation() = operation;
   const TimePoint deadline = std::chrono::steady_clock::now() + kElectionTimeout;

@@ -56,7 +56,7 @@ class ClusterClient {
 
   // Finds the active monitor, waiting briefly for an election. Never resends an operation that a monitor
   // may have started.
-  Result<protocol::OperationResult> run_operation(const protocol::Operation& operation) const;
+  Result<protocol::OperationResult> submit_operation(const protocol::Operation& operation) const;
 
  private:
   ClusterClient(config::Config config, std::string caller_name, std::shared_ptr<net::TlsContext> tls)

@@ -1,5 +1,7 @@
 #include "admin/operations.h"
 
+#include <thread>
+
 #include "base/text.h"
 #include "rule/analysis.h"
 
@@ -9,6 +11,10 @@ namespace {
 using protocol::Configuration;
 using protocol::Membership;
 using protocol::Operation;
+
+// The standbys acknowledge a new epoch within a few heartbeats.
+constexpr Duration kEpochReportTimeout = 1s;
+constexpr Duration kEpochPollInterval = 20ms;
 
 Result<Operation> make_reconfiguration(const ClusterState& state, const Configuration& configuration,
                                        const std::string& cause) {
@@ -36,7 +42,8 @@ Result<std::string> format_canonical_rule(const ClusterState& state, const std::
   return rule::Rule::parse(text, state.membership->get_rule().get_members()).map(&rule::Rule::format);
 }
 
-std::vector<std::string> list_warnings(const Operation& operation, const protocol::OperationResult& result) {
+std::vector<std::string> list_rule_warnings(const Operation& operation,
+                                            const protocol::OperationResult& result) {
   const Result<Membership> membership = Membership::parse(operation.configuration());
   const auto primary_index = membership ? membership->find_index(result.primary()) : std::nullopt;
   if (!primary_index) return {};
@@ -46,6 +53,36 @@ std::vector<std::string> list_warnings(const Operation& operation, const protoco
     return {};
   return {
       fmt::format("the rule can be met inside site {}, so losing that site can lose confirmed writes", site)};
+}
+
+// Returns the state once the primary of `epoch` counts every reachable voter, or else the last one seen.
+Result<ClusterState> wait_for_epoch(const ClusterClient& client, std::uint64_t epoch) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kEpochReportTimeout;
+  while (true) {
+    Result<ClusterState> state = fetch_initialized_state(client);
+    if (!state || std::chrono::steady_clock::now() >= deadline) return state;
+    const rule::NodeSet voters =
+        state->membership->find_nodes(state->view.record().voters()) & state->get_reachable_nodes();
+    if (state->view.record().epoch() >= epoch && !state->view.serving_primary().empty() &&
+        state->get_healthy_voters() == voters) {
+      return state;
+    }
+    std::this_thread::sleep_for(kEpochPollInterval);
+  }
+}
+
+void add_state_warnings(const ClusterClient& client, const ClusterState& old_state, const ClusterState& state,
+                        std::vector<std::string>& warnings) {
+  for (const protocol::Member& member : state.view.record().configuration().members()) {
+    if (old_state.membership->find_index(member.name())) continue;
+    if (const auto answer = client.fetch_node_state(member); !answer)
+      warnings.push_back(fmt::format("the new member is not running: {}", answer.error().message));
+  }
+  const auto primary_index = state.membership->find_index(state.view.serving_primary());
+  if (!primary_index) return;
+  const std::string unmet_clauses =
+      state.membership->get_rule().describe_unmet_clauses(*primary_index, state.get_healthy_voters());
+  if (!unmet_clauses.empty()) warnings.push_back("no write can be confirmed yet: " + unmet_clauses);
 }
 
 void add_data_loss(const protocol::OperationResult& result, Report& report) {
@@ -63,10 +100,29 @@ void add_data_loss(const protocol::OperationResult& result, Report& report) {
                      unreported_nodes.empty() ? "none" : fmt::to_string(fmt::join(unreported_nodes, ", "))}});
 }
 
+Report report_operation(const Operation& operation, const protocol::OperationResult& result,
+                        const std::vector<std::string>& warnings) {
+  Report report{{{"operation", operation.cause()},
+                 {"dry_run", operation.is_dry_run()},
+                 {"epoch", result.epoch()},
+                 {"primary", result.primary()},
+                 {"start_lsn", result.start_lsn()},
+                 {"warnings", warnings}},
+                operation.is_dry_run()
+                    ? fmt::format("Dry run of {}: the primary would be {}. Nothing was changed.\n",
+                                  operation.cause(), result.primary())
+                    : fmt::format("Completed {}: the primary is {}, in epoch {}.\n", operation.cause(),
+                                  result.primary(), result.epoch())};
+  if (operation.accept_data_loss()) add_data_loss(result, report);
+  for (const std::string& warning : warnings) report.text += fmt::format("Warning: {}.\n", warning);
+  return report;
+}
+
 }  // namespace
 
 Result<Operation> make_rule_change(const ClusterState& state, const RuleChange& change) {
   Configuration configuration = state.membership->get_configuration();
+  std::string cause = "rule set";  // The history shows the rule itself.
   if (change.rule) {
     const Result<std::string> text = format_canonical_rule(state, *change.rule);
     if (!text) return tl::unexpected(text.error());
@@ -77,6 +133,7 @@ Result<Operation> make_rule_change(const ClusterState& state, const RuleChange& 
         change.site_loss_rule->empty() ? "" : format_canonical_rule(state, *change.site_loss_rule);
     if (!text) return make_error("--site-loss-rule: {}", text.error().message);
     configuration.set_site_loss_rule(*text);
+    cause += fmt::format(" --site-loss-rule '{}'", *text);
   }
   if (change.rule || configuration.site_loss_rule().empty())
     configuration.set_is_site_loss_rule_active(false);
@@ -86,8 +143,9 @@ Result<Operation> make_rule_change(const ClusterState& state, const RuleChange& 
                         make_printable(*change.preferred_site));
     }
     configuration.set_preferred_site(*change.preferred_site);
+    cause += " --preferred-site " + *change.preferred_site;
   }
-  return make_reconfiguration(state, configuration, "rule set");
+  return make_reconfiguration(state, configuration, cause);
 }
 
 Result<Operation> make_member_addition(const ClusterState& state, const config::NodeConfig& node) {
@@ -140,22 +198,16 @@ Result<Operation> make_forced_promotion(const ClusterState& state, const std::st
   return operation;
 }
 
-Report report_operation(const Operation& operation, const protocol::OperationResult& result) {
-  const std::vector<std::string> warnings = list_warnings(operation, result);
-  Report report{{{"operation", operation.cause()},
-                 {"dry_run", operation.is_dry_run()},
-                 {"epoch", result.epoch()},
-                 {"primary", result.primary()},
-                 {"start_lsn", result.start_lsn()},
-                 {"warnings", warnings}},
-                operation.is_dry_run()
-                    ? fmt::format("Dry run of {}: the primary would be {}. Nothing was changed.\n",
-                                  operation.cause(), result.primary())
-                    : fmt::format("Completed {}: the primary is {}, in epoch {}.\n", operation.cause(),
-                                  result.primary(), result.epoch())};
-  if (operation.accept_data_loss()) add_data_loss(result, report);
-  for (const std::string& warning : warnings) report.text += fmt::format("Warning: {}.\n", warning);
-  return report;
+Result<Report> run_operation(const ClusterClient& client, const ClusterState& state,
+                             const Operation& operation) {
+  const Result<protocol::OperationResult> result = client.submit_operation(operation);
+  SITELOG_RETURN_IF_ERROR(result);
+  std::vector<std::string> warnings = list_rule_warnings(operation, *result);
+  if (!operation.is_dry_run()) {
+    if (const auto new_state = wait_for_epoch(client, result->epoch()))
+      add_state_warnings(client, state, *new_state, warnings);
+  }
+  return report_operation(operation, *result, warnings);
 }
 
 }  // namespace sitelog::admin

@@ -1,5 +1,5 @@
 // Turns an operator's request into a protocol::Operation. The active monitor decides whether it is safe.
-// Nothing here performs I/O, and everything requires `state.membership`.
+// Only run_operation performs I/O, and everything requires `state.membership`.
 #pragma once
 
 #include <optional>
@@ -31,7 +31,8 @@ Result<protocol::Operation> make_member_change(const ClusterState& state, const 
 Result<protocol::Operation> make_switchover(const ClusterState& state, const std::string& name);
 Result<protocol::Operation> make_forced_promotion(const ClusterState& state, const std::string& name);
 
-// `result` is the monitor's successful answer to `operation`.
-Report report_operation(const protocol::Operation& operation, const protocol::OperationResult& result);
+// Returns once the monitors report the new epoch, so that a following `status` does not show the transition.
+Result<Report> run_operation(const ClusterClient& client, const ClusterState& state,
+                             const protocol::Operation& operation);
 
 }  // namespace sitelog::admin

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/bench.h"
-#include "cli/command.h"
+#include "cli/commands.h"
 
 namespace sitelog::cli {
 namespace {
@@ -13,7 +13,7 @@ constexpr int kWrongAnswerStatus = 2;
 constexpr int kUnverifiedStatus = 3;
 
 struct BenchArguments {
-  std::string config_path;
+  std::filesystem::path config_path;
   bench::Options options;
   bool is_json = false;
   bool is_quiet = false;
@@ -87,13 +87,15 @@ void run_bench_command(const BenchArguments& arguments) {
   if (!report.is_verified) throw CLI::RuntimeError(kUnverifiedStatus);
 }
 
+}  // namespace
+
 void add_bench_command(CLI::App& application) {
   const auto arguments = std::make_shared<BenchArguments>();
   CLI::App& command = *application.add_subcommand("bench", "Run an open-loop load and check every answer");
   command.footer(
       "Exit status: 1 if the load could not start, 2 after a wrong answer, 3 if the final checks failed to "
       "run.");
-  command.add_option("--config", arguments->config_path, "The cluster's TOML file")->required();
+  add_config_option(command, arguments->config_path);
   command.add_option("--user", arguments->options.user_name,
                      "A configured user; by default the first that may write");
   command.add_flag("--json", arguments->is_json, "Print the report as JSON");
@@ -104,7 +106,4 @@ void add_bench_command(CLI::App& application) {
   command.callback([arguments] { run_bench_command(*arguments); });
 }
 
-const CommandRegistration kRegistration(80, add_bench_command);
-
-}  // namespace
 }  // namespace sitelog::cli

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cli/command.h"
+#include "cli/commands.h"
 #include "config/config.h"
 #include "net/certificates.h"
 #include "net/tls.h"
@@ -37,10 +37,12 @@ void run_certificates(const CertificateOptions& options) {
   fmt::print("Copy ca.crt and a process's own .crt and .key to its host. Keep ca.key off those hosts.\n");
 }
 
-void add_commands(CLI::App& application) {
+}  // namespace
+
+void add_certificates_command(CLI::App& application) {
   const auto options = std::make_shared<CertificateOptions>();
   CLI::App* command = application.add_subcommand("certificates", "Generate or renew the TLS certificates");
-  command->add_option("--config", options->config_path, "The cluster's TOML file")->required();
+  add_config_option(*command, options->config_path);
   command->add_option("--name", options->names, "Issue only this certificate; repeatable");
   command->add_option("--days", options->day_count, "Validity of the new certificates")
       ->check(CLI::Range(1, 3650))
@@ -48,7 +50,4 @@ void add_commands(CLI::App& application) {
   command->callback([options] { run_certificates(*options); });
 }
 
-const CommandRegistration kRegistration(35, add_commands);
-
-}  // namespace
 }  // namespace sitelog::cli

@@ -9,7 +9,7 @@
 
 #include "base/text.h"
 #include "bench/bench.h"
-#include "cli/command.h"
+#include "cli/commands.h"
 #include "local_cluster/cluster.h"
 #include "local_cluster/demo_plan.h"
 
@@ -185,6 +185,8 @@ void run_demo(const DemoOptions& options) {
   print_line("No confirmed transfer was lost or applied twice.");
 }
 
+}  // namespace
+
 void add_demo_command(CLI::App& application) {
   const auto options = std::make_shared<DemoOptions>();
   CLI::App& command = *application.add_subcommand(
@@ -205,7 +207,4 @@ void add_demo_command(CLI::App& application) {
   });
 }
 
-const CommandRegistration kRegistration(0, add_demo_command);
-
-}  // namespace
 }  // namespace sitelog::cli

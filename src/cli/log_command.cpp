@@ -1,7 +1,7 @@
 // `sitelog log dump`: inspects segment files without modifying them.
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
+#include "cli/commands.h"
 #include "log/segment_file.h"
 #include "log/tail_diagnosis.h"
 
@@ -117,13 +117,15 @@ void dump_log(DumpOptions options) {
   if (damaged_count > 0) throw std::runtime_error(fmt::format("damaged segments: {}", damaged_count));
 }
 
+}  // namespace
+
 void add_log_commands(CLI::App& application) {
   CLI::App& command =
       *application.add_subcommand("log", "Inspect a node's log files")
            ->require_subcommand(1)
            ->add_subcommand("dump", "Verify and list segments; the exit status is 1 if one is damaged");
   command.footer(
-      "Modifies nothing. On a running node, the verdict on the last segment can be wrong, because it\n"
+      "Modifies nothing. On a running node, the condition of the last segment can be wrong, because it\n"
       "changes during the scan.");
   const auto options = std::make_shared<DumpOptions>();
   command.add_option("directory,--dir", options->directory, "A node's data directory, or its log directory")
@@ -138,7 +140,4 @@ void add_log_commands(CLI::App& application) {
   command.callback([options] { dump_log(*options); });
 }
 
-const CommandRegistration kRegistration(90, add_log_commands);
-
-}  // namespace
 }  // namespace sitelog::cli

@@ -20,9 +20,7 @@ CLI::App& add_report_command(CLI::App& parent, const std::string& name, const st
                              MakeReport make_report) {
   CLI::App& command = *parent.add_subcommand(name, description);
   const auto options = std::make_shared<ReportOptions>();
-  command.add_option("--config", options->config_path, "The cluster's TOML file")
-      ->required()
-      ->type_name("FILE");
+  add_config_option(command, options->config_path);
   command.add_flag("--json", options->is_json, "Print the report as one line of JSON");
   command.callback([options, make_report = std::move(make_report)] {
     const admin::Report report = get_or_throw(make_report(*options));
@@ -50,7 +48,7 @@ CLI::App& add_operation_command(CLI::App& parent, const std::string& name, const
                                                                const admin::ClusterState& state) {
         protocol::Operation operation = get_or_throw(make_operation(client.get_config(), state));
         operation.set_is_dry_run(*is_dry_run);
-        return admin::report_operation(operation, get_or_throw(client.run_operation(operation)));
+        return admin::run_operation(client, state, operation);
       });
   command.add_flag("--dry-run", *is_dry_run, "Check the request and show its result, but change nothing");
   return command;

@@ -8,7 +8,7 @@
 
 #include "admin/cluster_state.h"
 #include "admin/report.h"
-#include "cli/command.h"
+#include "cli/commands.h"
 
 namespace sitelog::cli {
 

@@ -58,7 +58,8 @@ void explain_cluster(const RecoveryContext& context, const std::string& monitor_
   } else {
     view.set_reason(primary->write_refusal());
     view.set_next_command(
-        "start the missing standbys; if they are destroyed: sitelog member add, or sitelog rule set RULE");
+        "start the missing standbys; if they are destroyed: sitelog member add NODE, or sitelog rule set "
+        "RULE");
   }
   view.mutable_reason()->append(find_foreign_node(context));
   if (!monitor_problem.empty()) view.mutable_reason()->append("; " + monitor_problem);

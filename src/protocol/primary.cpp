@@ -139,7 +139,7 @@ std::string Primary::find_write_refusal(const std::string& disk_fault) const {
                                      is_voter ? "is not replaying" : "is not a voter yet"));
     }
   }
-  return problems.empty() ? unmet_clauses : fmt::format("{} ({})", unmet_clauses, fmt::join(problems, "; "));
+  return problems.empty() ? unmet_clauses : fmt::format("{}: {}", unmet_clauses, fmt::join(problems, "; "));
 }
 
 Lsn Primary::get_retain_lsn() const {

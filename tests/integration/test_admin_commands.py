@@ -1,6 +1,7 @@
 """The administrative commands on real clusters."""
 
 import json
+import os
 import subprocess
 
 import pytest
@@ -47,6 +48,24 @@ def test_rule_explain_needs_no_cluster():
     assert result.stderr.endswith("  ANY 1 OF site(mars)\n                ^^^^\n")
 
 
+def test_rule_need_not_be_quoted():
+    report = json.loads(run_sitelog("rule", "explain", "any", "1", "of", "remote", "--json").stdout)
+    assert report["rule"] == "ANY 1 OF remote"
+
+
+@pytest.mark.parametrize("arguments, expected_message", [
+    ([], "Subcommands:"),
+    (["member"], "Usage: sitelog member"),
+    (["stauts", "--json"], 'unknown command "stauts"; did you mean "status"?'),
+    (["cluster", "stop"], "Run `sitelog cluster --help`"),
+    (["member", "add", "dr3"], "--config is required\nRun `sitelog member add --help`"),
+])
+def test_usage_error_names_the_cause(arguments, expected_message):
+    result = run_sitelog(*arguments, check=False)
+    assert (result.returncode, result.stdout) == (os.EX_USAGE, "")
+    assert expected_message in result.stderr
+
+
 def test_status_has_the_documented_keys(shared_cluster):
     status = shared_cluster.run_json_command("status")
     assert (status["primary"], status["rule"], status["writable"]) == ("main1", DEFAULT_RULE, True)
@@ -78,6 +97,8 @@ def test_status_watch_repeats(shared_cluster):
     (["member", "set", "dr1"], "expected --ack"),
     (["member", "set", "dr1", "--ack", "synced"], "synced"),
     (["replay", "pause", "--node", "main1"], "is the primary"),
+    (["verify", "--timeout", "5"], "--timeout: expected a whole number with a unit"),
+    (["audit", ""], "is empty"),
     (["audit", "x" * 129], "the limit is 128"),
 ], ids=lambda value: "-".join(value)[:40] if isinstance(value, list) else "")
 def test_invalid_request_is_refused(shared_cluster, arguments, expected_message):
@@ -116,6 +137,23 @@ def test_status_and_doctor_explain_failures(cluster):
     cluster.kill_processes("nodes")
     result = cluster.run_admin_command("status", check=False)
     assert result.returncode == 1 and "no monitor or node answered" in result.stdout
+
+
+def test_history_and_doctor_show_changes_of_the_failover_settings(cluster):
+    cluster.run_admin_command("rule", "set", "--site-loss-rule", "any 1 of local", "--preferred-site", "dr")
+    assert cluster.run_json_command("history")["epochs"][-1]["cause"] == (
+        "rule set --site-loss-rule 'ANY 1 OF local' --preferred-site dr")
+    findings = cluster.run_json_command("doctor", check=False)["findings"]
+    assert [finding["subject"] for finding in findings if "differs" in finding["message"]] == [
+        "site_loss_rule", "preferred_site"]
+
+
+def test_member_add_warns_if_it_cannot_restore_writes(make_cluster):
+    cluster = make_cluster("--spare", "dr3=dr")
+    cluster.kill_processes(*DR_NODES)
+    cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
+    absence_warning, rule_warning = cluster.run_json_command("member", "add", "dr3")["warnings"]
+    assert "not running" in absence_warning and "ANY 1 OF remote" in rule_warning
 
 
 def test_history_and_audit_show_the_rule_in_force(cluster):

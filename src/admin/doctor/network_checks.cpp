@@ -63,12 +63,23 @@ Findings compare_with_record(const config::Config& config, const protocol::Membe
     if (!config.find_node(member.name()))
       findings.push_back({Severity::kWarning, member.name(), "is a member, but is not in the file"});
   }
-  const Result<rule::Rule> file_rule = rule::Rule::parse(config.rule, membership.get_rule().get_members());
-  if (const std::string rule = membership.get_normal_rule().format();
-      !file_rule || file_rule->format() != rule) {
-    findings.push_back(
-        {Severity::kWarning, "rule", "the file differs from the record, which decides: " + rule});
-  }
+  const auto compare_value = [&](const std::string& key, const std::string& file_value,
+                                 const std::string& record_value) {
+    if (file_value == record_value) return;
+    findings.push_back({Severity::kWarning, key,
+                        "the file differs from the record, which decides: " +
+                            (record_value.empty() ? "not set" : record_value)});
+  };
+  const auto format_rule = [&](const std::string& text) {
+    return rule::Rule::parse(text, membership.get_rule().get_members())
+        .map(&rule::Rule::format)
+        .value_or(text);
+  };
+  const protocol::Configuration& configuration = membership.get_configuration();
+  compare_value("rule", format_rule(config.rule), format_rule(configuration.rule()));
+  compare_value("site_loss_rule", format_rule(config.site_loss_rule),
+                format_rule(configuration.site_loss_rule()));
+  compare_value("preferred_site", config.preferred_site, configuration.preferred_site());
   return findings;
 }
 

@@ -1,7 +1,6 @@
 #include "node/admin/transfer_audit.h"
 
 #include "ledger/values.h"
-#include "log/propagate_error.h"
 
 namespace sitelog::node {
 namespace {
@@ -30,6 +29,7 @@ Result<> add_log_evidence(const log::Log& log, Position position, AuditResponse&
 }  // namespace
 
 Result<> check_transfer_id(std::string_view transfer_id) {
+  if (transfer_id.empty()) return make_error("the transfer id is empty");
   if (transfer_id.size() <= ledger::kMaxIdBytes) return {};
   return make_error("the transfer id has {} bytes; the limit is {}", transfer_id.size(), ledger::kMaxIdBytes);
 }

@@ -47,6 +47,14 @@ void add_text_option(CLI::App& command, const std::string& name, std::optional<s
       name, [&text](const std::string& value) { text = value; }, description);
 }
 
+// The words of a rule that is not quoted arrive as several arguments.
+void add_rule_argument(CLI::App& command, std::optional<std::string>& text, const std::string& description) {
+  command.add_option_function<std::vector<std::string>>(
+      "RULE",
+      [&text](const std::vector<std::string>& words) { text = fmt::to_string(fmt::join(words, " ")); },
+      description);
+}
+
 void add_explain_command(CLI::App& parent) {
   const auto change = std::make_shared<RuleChange>();
   CLI::App& command = add_report_command(
@@ -55,7 +63,7 @@ void add_explain_command(CLI::App& parent) {
   command.get_option("--config")
       ->required(false)
       ->description("The cluster's TOML file (default: main1 to main4, dr1 and dr2)");
-  add_text_option(command, "RULE", change->rule, "The rule, in quotes (default: the cluster's)");
+  add_rule_argument(command, change->rule, "The rule (default: the cluster's)");
   add_text_option(command, "--site-loss-rule", change->site_loss_rule, "The rule while a whole site is lost");
 }
 
@@ -68,18 +76,19 @@ void add_set_command(CLI::App& parent) {
           return make_error("expected RULE, --site-loss-rule or --preferred-site");
         return admin::make_rule_change(state, *change);
       });
-  add_text_option(command, "RULE", change->rule, "The new rule, in quotes");
+  add_rule_argument(command, change->rule, "The new rule");
   add_text_option(command, "--site-loss-rule", change->site_loss_rule,
                   "The rule while a whole site is lost; '' removes it");
   add_text_option(command, "--preferred-site", change->preferred_site, "The site that failovers prefer");
 }
 
-const CommandRegistration kRegistration(50, [](CLI::App& application) {
+}  // namespace
+
+void add_rule_commands(CLI::App& application) {
   CLI::App& command =
       *application.add_subcommand("rule", "Explain or change the commit rule")->require_subcommand(1);
   add_explain_command(command);
   add_set_command(command);
-});
+}
 
-}  // namespace
 }  // namespace sitelog::cli

@@ -62,7 +62,7 @@ void add_member_set_command(CLI::App& parent) {
                    "Copy its addresses from the configuration file");
 }
 
-void add_member_commands(CLI::App& application) {
+void add_membership_commands(CLI::App& application) {
   CLI::App& parent =
       *application.add_subcommand("member", "Add, remove or change nodes online")->require_subcommand(1);
   const auto name = std::make_shared<std::string>();
@@ -107,15 +107,16 @@ void add_replay_command(CLI::App& parent, const std::string& verb, const std::st
       ->type_name("NODE");
 }
 
-const CommandRegistration kRegistration(55, [](CLI::App& application) {
+}  // namespace
+
+void add_member_commands(CLI::App& application) {
   add_promotion_commands(application);
-  add_member_commands(application);
+  add_membership_commands(application);
   CLI::App& replay =
       *application.add_subcommand("replay", "Pause or resume a standby's replay")->require_subcommand(1);
   add_replay_command(replay, "pause", "Stop applying the log; the standby still receives and flushes it",
                      true);
   add_replay_command(replay, "resume", "Resume applying the log", false);
-});
+}
 
-}  // namespace
 }  // namespace sitelog::cli

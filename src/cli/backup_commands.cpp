@@ -58,10 +58,11 @@ void add_restore_command(CLI::App& application) {
       ->type_name("POSITION");
 }
 
-const CommandRegistration kRegistration(58, [](CLI::App& application) {
+}  // namespace
+
+void add_backup_commands(CLI::App& application) {
   add_backup_command(application);
   add_restore_command(application);
-});
+}
 
-}  // namespace
 }  // namespace sitelog::cli

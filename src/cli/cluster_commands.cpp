@@ -4,7 +4,7 @@
 #include <charconv>
 #include <memory>
 
-#include "cli/command.h"
+#include "cli/commands.h"
 #include "local_cluster/cluster.h"
 #include "local_cluster/link_emulator.h"
 
@@ -169,6 +169,8 @@ void print_processes(const Cluster& cluster, bool is_json) {
   }
 }
 
+}  // namespace
+
 void add_cluster_commands(CLI::App& application) {
   CLI::App& parent =
       *application.add_subcommand("cluster", "Run a whole cluster on this machine and inject faults");
@@ -192,7 +194,4 @@ void add_cluster_commands(CLI::App& application) {
   })->group("");
 }
 
-const CommandRegistration kRegistration(90, add_cluster_commands);
-
-}  // namespace
 }  // namespace sitelog::cli

@@ -4,9 +4,8 @@
 #include "cli/report_options.h"
 
 namespace sitelog::cli {
-namespace {
 
-const CommandRegistration kInitRegistration(36, [](CLI::App& application) {
+void add_setup_commands(CLI::App& application) {
   add_report_command(
       application, "init", "Create the cluster record in etcd, once",
       [](const ReportOptions& options) { return admin::initialize_cluster(options.create_client()); });
@@ -14,9 +13,9 @@ const CommandRegistration kInitRegistration(36, [](CLI::App& application) {
                      [](const ReportOptions& options) {
                        return config::load_config(options.config_path).map(admin::run_doctor);
                      });
-});
+}
 
-const CommandRegistration kStoreRegistration(60, [](CLI::App& application) {
+void add_store_commands(CLI::App& application) {
   CLI::App& parent =
       *application.add_subcommand("store", "Repair the cluster record in etcd")->require_subcommand(1);
   const auto destroyed_nodes = std::make_shared<std::set<std::string>>();
@@ -27,7 +26,6 @@ const CommandRegistration kStoreRegistration(60, [](CLI::App& application) {
       .add_option("--destroyed", *destroyed_nodes, "Members that will never return with their data")
       ->type_name("NODE")
       ->delimiter(',');
-});
+}
 
-}  // namespace
 }  // namespace sitelog::cli

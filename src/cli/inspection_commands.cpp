@@ -44,10 +44,14 @@ void add_verify_command(CLI::App& application) {
       application, "verify", "Compare all replicas at one position and check that money is conserved",
       [timeout](const ClusterClient& client, const ClusterState& state) {
         return admin::compare_digests(admin::fetch_digests(client, state.view.record().configuration(),
-                                                           get_or_throw(parse_duration(*timeout))));
+                                                           parse_duration(*timeout).value()));
       })
       .add_option("--timeout", *timeout, "Time that a node may take to read all its data")
       ->type_name("DURATION")
+      ->check([](const std::string& text) {
+        const Result<Duration> duration = parse_duration(text);
+        return duration ? "" : duration.error().message;
+      })
       ->capture_default_str();
 }
 
@@ -63,14 +67,15 @@ void add_audit_command(CLI::App& application) {
       ->required();
 }
 
-const CommandRegistration kRegistration(40, [](CLI::App& application) {
+}  // namespace
+
+void add_inspection_commands(CLI::App& application) {
   add_status_command(application);
   add_verify_command(application);
   add_cluster_report_command(
       application, "history", "List every epoch with its time, cause and rule",
       [](const ClusterClient&, const ClusterState& state) { return admin::report_history(state); });
   add_audit_command(application);
-});
+}
 
-}  // namespace
 }  // namespace sitelog::cli

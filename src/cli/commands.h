@@ -1,0 +1,27 @@
+// The subcommands of `sitelog`. A callback reports failure by throwing: main() prints the message of a
+// std::exception and exits with status 1, and exits silently with the status of a CLI::RuntimeError.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+
+namespace sitelog::cli {
+
+void add_demo_command(CLI::App& application);
+void add_process_commands(CLI::App& application);  // node, monitor
+void add_certificates_command(CLI::App& application);
+void add_setup_commands(CLI::App& application);       // init, doctor
+void add_inspection_commands(CLI::App& application);  // status, verify, history, audit
+void add_rule_commands(CLI::App& application);
+void add_member_commands(CLI::App& application);  // switchover, promote, member, replay
+void add_backup_commands(CLI::App& application);  // backup, restore
+void add_store_commands(CLI::App& application);
+void add_bench_command(CLI::App& application);
+void add_cluster_commands(CLI::App& application);
+void add_log_commands(CLI::App& application);
+
+inline void add_config_option(CLI::App& command, std::filesystem::path& path) {
+  command.add_option("--config", path, "The cluster's TOML file")->required()->type_name("FILE");
+}
+
+}  // namespace sitelog::cli

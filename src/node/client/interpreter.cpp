@@ -243,6 +243,7 @@ Output Interpreter::interpret_watch(const Input& input) {
   const bool has_long_key =
       std::ranges::any_of(keys, [](auto key) { return key.size() > store::kMaxKeyBytes; });
   if (has_long_key || watched_bytes_ + byte_count > kMaxWatchedKeyBytes) {
+    has_refused_watch_ = true;
     return answer_error(input.reply, fmt::format("ERR WATCH is limited to {} bytes for a key and {} in all",
                                                  store::kMaxKeyBytes, kMaxWatchedKeyBytes));
   }
@@ -257,8 +258,9 @@ Output Interpreter::interpret_watch(const Input& input) {
 Output Interpreter::interpret_exec(const Input& input) {
   const std::size_t byte_count = get_buffered_bytes();
   const std::unique_ptr<Multi> multi = std::move(multi_);
+  const bool has_error = multi->has_error || has_refused_watch_;
   auto watches = take_watches();
-  if (multi->has_error) {
+  if (has_error) {
     return answer_error(input.reply, "EXECABORT Transaction discarded because of previous errors.");
   }
   const bool needs_executor = multi->has_write || !watches.empty();
@@ -314,6 +316,7 @@ std::unique_ptr<Request> Interpreter::make_request(Request::Kind kind) const {
 
 std::vector<std::shared_ptr<Watch>> Interpreter::take_watches() {
   watched_bytes_ = 0;
+  has_refused_watch_ = false;
   return std::exchange(watches_, {});
 }
 

@@ -67,6 +67,7 @@ class Interpreter {
   std::unique_ptr<Multi> multi_;
   std::vector<std::shared_ptr<Watch>> watches_;
   std::size_t watched_bytes_ = 0;
+  bool has_refused_watch_ = false;  // A pipelined EXEC must not run without its guard.
 };
 
 }  // namespace sitelog::node

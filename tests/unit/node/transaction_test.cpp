@@ -95,6 +95,14 @@ TEST_F(TransactionTest, WatchCatchesWriteThatWasUncommittedWhenKeyWasRead) {
   EXPECT_EQ(client_.receive_reply(), "nil");
 }
 
+TEST_F(TransactionTest, RefusedWatchAbortsTheNextExec) {
+  const std::string watch = "WATCH " + std::string(60'000, 'k');
+  while (client_.call(watch) == "OK") continue;
+  EXPECT_THAT(run_guarded_write(), StartsWith("-EXECABORT"));
+  EXPECT_EQ(client_.call("GET result"), "nil");
+  EXPECT_EQ(run_guarded_write(), "[OK]");
+}
+
 TEST_F(TransactionTest, ReadOnlyExecRunsOnStandby) {
   client_.call("MSET a 1 b 2");
   node_.become_standby();

@@ -4,7 +4,7 @@ find_package(benchmark CONFIG REQUIRED)
 
 # Test doubles that the unit tests and the simulator share.
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
-add_library(test_support STATIC ${support_sources} ${PROJECT_SOURCE_DIR}/src/base/empty.cpp)
+add_library(test_support STATIC ${support_sources})
 target_include_directories(test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(test_support PUBLIC sitelog_ledger)
 target_compile_definitions(test_support INTERFACE SITELOG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

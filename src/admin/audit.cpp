@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "log/propagate_error.h"
 #include "node/admin/transfer_audit.h"
 
 namespace sitelog::admin {

@@ -5,7 +5,6 @@
 #include "admin/cluster_state.h"
 #include "base/system.h"
 #include "base/text.h"
-#include "log/propagate_error.h"
 #include "monitor/cluster_store.h"
 
 namespace sitelog::admin {

@@ -48,7 +48,7 @@ bool are_equal(const GetDigestResponse& left, const GetDigestResponse& right) {
 }
 
 // Returns the digest that the most replicas share, or null if none answered.
-const GetDigestResponse* find_commonest_digest(const std::vector<ReplicaDigest>& replicas) {
+const GetDigestResponse* find_most_frequent_digest(const std::vector<ReplicaDigest>& replicas) {
   const auto count_matches = [&](const ReplicaDigest& replica) {
     return std::ranges::count_if(replicas, [&](const ReplicaDigest& other) {
       return replica.digest && other.digest && are_equal(*replica.digest, *other.digest);
@@ -109,7 +109,7 @@ std::vector<ReplicaDigest> fetch_digests(const ClusterClient& client,
 }
 
 Report compare_digests(const std::vector<ReplicaDigest>& replicas) {
-  const GetDigestResponse* const reference = find_commonest_digest(replicas);
+  const GetDigestResponse* const reference = find_most_frequent_digest(replicas);
   std::vector<std::string> different_nodes;
   std::vector<std::string> unbalanced_nodes;
   std::vector<std::string> unverified_nodes;

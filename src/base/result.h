@@ -31,3 +31,11 @@ Value get_or_throw(Result<Value> result) {
 }
 
 }  // namespace sitelog
+
+// Returns from the calling function if the Result `expression` holds an error.
+#define SITELOG_RETURN_IF_ERROR(expression)                           \
+  do {                                                                \
+    if (const auto& checked_result = (expression); !checked_result) { \
+      return tl::unexpected(checked_result.error());                  \
+    }                                                                 \
+  } while (false)

@@ -1,9 +1,9 @@
 #include "base/types.h"
 
-#include <strings.h>
-
 #include <array>
 #include <charconv>
+
+#include "base/text.h"
 
 namespace sitelog {
 namespace {
@@ -37,8 +37,7 @@ std::string_view format_ack_level(AckLevel level) {
 
 std::optional<AckLevel> parse_ack_level(std::string_view text) {
   for (const AckLevel level : {AckLevel::kReceived, AckLevel::kFlushed, AckLevel::kReplayed}) {
-    const std::string_view name = format_ack_level(level);
-    if (text.size() == name.size() && strncasecmp(text.data(), name.data(), name.size()) == 0) return level;
+    if (equals_ignoring_case(text, format_ack_level(level))) return level;
   }
   return std::nullopt;
 }

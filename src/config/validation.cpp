@@ -62,7 +62,9 @@ Finding check_counts(const Config& config) {
 }
 
 Finding check_process_names(const Config& config) {
-  std::vector<KeyValue> names{{"the administrative commands", "admin"}, {"the certificate authority", "ca"}};
+  std::vector<KeyValue> names{{"the administrative commands", "admin"},
+                              {"the certificate authority", "ca"},
+                              {"etcd's certificate", "etcd"}};
   for (const auto& [path, process] : list_processes(config)) names.push_back({path + ".name", process->name});
   return find_duplicate(names);
 }

@@ -1,6 +1,5 @@
 #include "log/encoding.h"
 #include "log/file_system.h"
-#include "log/propagate_error.h"
 
 namespace sitelog::log {
 namespace {

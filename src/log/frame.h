@@ -130,7 +130,6 @@ class FrameBuilder {
   // The following calls require an open frame.
   Lsn get_lsn() const { return lsn_; }
   Lsn get_end_lsn() const { return lsn_ + frame_bytes_; }
-  Lsn get_next_record_lsn() const { return get_end_lsn() + kRecordPrefixBytes; }
   std::size_t get_byte_count() const { return frame_bytes_; }
   std::uint32_t get_record_count() const { return record_count_; }
 

@@ -7,7 +7,6 @@
 #include "log/boundary_index.h"
 #include "log/encoding.h"
 #include "log/frame_cache.h"
-#include "log/propagate_error.h"
 #include "log/recovery.h"
 #include "log/segment_repair.h"
 #include "log/segment_writer.h"

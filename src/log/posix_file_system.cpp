@@ -9,7 +9,6 @@
 #include "log/buffer_pool.h"
 #include "log/encoding.h"
 #include "log/file_system.h"
-#include "log/propagate_error.h"
 
 namespace sitelog::log {
 namespace {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "log/propagate_error.h"
 #include "log/spare_segment.h"
 
 namespace sitelog::log {

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "log/propagate_error.h"
-
 namespace sitelog::log {
 namespace {
 

@@ -4,7 +4,6 @@
 
 #include "log/buffer_pool.h"
 #include "log/encoding.h"
-#include "log/propagate_error.h"
 
 namespace sitelog::log {
 

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "log/propagate_error.h"
-
 namespace sitelog::log {
 
 SegmentSet::SegmentSet(FileSystem& file_system, std::filesystem::path directory,

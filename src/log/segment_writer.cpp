@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "log/buffer_pool.h"
-#include "log/propagate_error.h"
 #include "log/write_marker.h"
 
 namespace sitelog::log {

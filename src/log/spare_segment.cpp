@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "log/propagate_error.h"
-
 namespace sitelog::log {
 
 bool SpareSegment::is_prepared() const {

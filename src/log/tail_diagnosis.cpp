@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "log/propagate_error.h"
 #include "log/write_marker.h"
 
 namespace sitelog::log {

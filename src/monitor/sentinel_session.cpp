@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "monitor/sentinel_query.h"
+#include "resp/hello.h"
 #include "resp/text.h"
 
 namespace sitelog::monitor {
@@ -142,24 +143,13 @@ void SentinelSession::run_auth(Arguments arguments) {
 }
 
 void SentinelSession::run_hello(Arguments arguments) {
-  if (arguments.size() > 1 && arguments[1] != "2" && arguments[1] != "3") {
-    return make_writer().write_error("NOPROTO unsupported protocol version");
-  }
-  std::string client_name = client_name_;
-  for (std::size_t index = 2; index < arguments.size(); index += 2) {
-    if (matches_keyword(arguments[index], "AUTH") && index + 2 < arguments.size()) {
-      if (!authenticate_user(arguments[index + 1], arguments[index + 2])) return;
-      ++index;
-    } else if (matches_keyword(arguments[index], "SETNAME") && index + 1 < arguments.size()) {
-      client_name = arguments[index + 1];
-    } else {
-      return make_writer().write_error(
-          "ERR syntax error; expected HELLO [2|3 [AUTH user password] [SETNAME name]]");
-    }
-  }
+  const Result<resp::HelloRequest> request = resp::parse_hello(arguments);
+  if (!request) return make_writer().write_error(request.error().message);
+  const auto& [version, credentials, client_name] = *request;
+  if (credentials && !authenticate_user(credentials->user, credentials->password)) return;
   if (!is_authenticated_) return make_writer().write_error(kNoAuthError);
-  client_name_ = std::move(client_name);
-  if (arguments.size() > 1) version_ = arguments[1] == "3" ? resp::Version::kResp3 : resp::Version::kResp2;
+  if (client_name) client_name_ = *client_name;
+  if (version) version_ = *version;
 
   resp::Writer writer = make_writer();
   writer.write_map_header(6);

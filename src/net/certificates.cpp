@@ -168,9 +168,6 @@ Result<std::vector<CertificateSubject>> list_certificate_subjects(const config::
   const std::vector<config::ProcessConfig> processes = config.list_processes();
   std::vector<CertificateSubject> subjects;
   for (const config::ProcessConfig& process : processes) {
-    if (process.name == kAuthorityName || process.name == kAdminName || process.name == kEtcdName) {
-      return make_error("the process name \"{}\" is reserved for another certificate", process.name);
-    }
     subjects.push_back(make_subject(process.name, {process.peer_address, process.client_address}, processes));
   }
   subjects.push_back(make_subject(kEtcdName, config.etcd.endpoints, processes));

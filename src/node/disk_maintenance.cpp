@@ -6,7 +6,6 @@
 #include <mutex>
 
 #include "base/system.h"
-#include "log/propagate_error.h"
 #include "node/checkpoint/rebuild.h"
 #include "node/log_retention.h"
 #include "node/payload_clock.h"

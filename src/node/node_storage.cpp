@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "log/propagate_error.h"
 #include "protocol/history.h"
 #include "protocol/record.h"
 

@@ -33,7 +33,6 @@ class DatabaseDriver {
 
   // A running step completes.
   void set_replay_paused(bool is_paused);
-  bool is_replay_paused() const { return is_replay_paused_; }
 
  private:
   void run_replay();

@@ -1,7 +1,11 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(simulator_library STATIC ${sources})
 target_link_libraries(simulator_library PUBLIC sitelog_node test_support CLI11::CLI11)
-add_executable(simulator ${PROJECT_SOURCE_DIR}/src/base/empty.cpp)
+# The mutated simulators share this object file.
+add_library(simulator_main OBJECT main.cpp)
+target_link_libraries(simulator_main PRIVATE simulator_library)
+add_executable(simulator $<TARGET_OBJECTS:simulator_main>)
 target_link_libraries(simulator PRIVATE simulator_library)
 
 cmake_host_system_information(RESULT core_count QUERY NUMBER_OF_LOGICAL_CORES)

@@ -13,7 +13,7 @@ function(add_mutation name file)
             -P ${CMAKE_CURRENT_SOURCE_DIR}/mutate_source.cmake -- ${edits}
     DEPENDS ${source_path}
     VERBATIM)
-  add_executable(simulator_${name} EXCLUDE_FROM_ALL ${mutated_path})
+  add_executable(simulator_${name} EXCLUDE_FROM_ALL ${mutated_path} $<TARGET_OBJECTS:simulator_main>)
   set_target_properties(simulator_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
   target_compile_options(simulator_${name} PRIVATE -w)
   target_link_libraries(simulator_${name} PRIVATE simulator_library)

@@ -73,7 +73,7 @@ store::StateDigest verify_state(const store::Database& database) {
         totals.add_row(row);
         return true;
       }));
-  if (totals.corrupt_row_count != 0 || totals.balance_sum != totals.opening_balance_sum) {
+  if (!totals.is_conserved()) {
     throw std::runtime_error(
         fmt::format("the restored ledger has {} corrupt rows, and balances of {}; expected {}",
                     totals.corrupt_row_count, totals.balance_sum, totals.opening_balance_sum));

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "ledger/money_totals.h"
-#include "log/propagate_error.h"
 
 namespace sitelog::node {
 namespace {

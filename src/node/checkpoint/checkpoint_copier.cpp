@@ -11,7 +11,6 @@
 #include <set>
 
 #include "log/file_system.h"
-#include "log/propagate_error.h"
 #include "node/checkpoint/checkpoint_server.h"
 #include "node/checkpoint/file_verifier.h"
 #include "node/node_call.h"

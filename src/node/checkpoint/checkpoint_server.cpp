@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "base/system.h"
-#include "log/propagate_error.h"
 #include "log/segment_file.h"
 
 namespace sitelog::node {

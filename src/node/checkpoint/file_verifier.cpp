@@ -1,6 +1,5 @@
 #include "node/checkpoint/file_verifier.h"
 
-#include "log/propagate_error.h"
 #include "log/segment_file.h"
 #include "store/rocksdb_storage.h"
 

@@ -5,7 +5,6 @@
 #include <condition_variable>
 
 #include "log/file_system.h"
-#include "log/propagate_error.h"
 #include "node/node_call.h"
 
 namespace sitelog::node {

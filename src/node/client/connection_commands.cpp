@@ -6,6 +6,7 @@
 
 #include "config/address.h"
 #include "node/client/limits.h"
+#include "resp/hello.h"
 #include "resp/text.h"
 
 namespace sitelog::node {
@@ -119,32 +120,16 @@ void run_auth(const CommandCall& call) {
 }
 
 void run_hello(const CommandCall& call) {
-  const resp::Arguments arguments = call.arguments;
-  if (arguments.size() > 1 && arguments[1] != "2" && arguments[1] != "3") {
-    return call.get_writer().write_error("NOPROTO unsupported protocol version " + quote_text(arguments[1]));
-  }
-  resp::Arguments credentials;
-  std::optional<std::string_view> name;
-  for (std::size_t index = 2; index < arguments.size(); ++index) {
-    if (matches_keyword(arguments[index], "AUTH") && index + 2 < arguments.size()) {
-      credentials = arguments.subspan(index + 1, 2);
-      index += 2;
-    } else if (matches_keyword(arguments[index], "SETNAME") && index + 1 < arguments.size()) {
-      name = arguments[++index];
-    } else {
-      return call.get_writer().write_error(
-          "ERR expected HELLO [version [AUTH username password] [SETNAME name]]");
-    }
-  }
-  if (!credentials.empty() && !authenticate_connection(call, credentials[0], credentials[1])) return;
+  const Result<resp::HelloRequest> request = resp::parse_hello(call.arguments);
+  if (!request) return call.get_writer().write_error(request.error().message);
+  const auto& [version, credentials, name] = *request;
+  if (credentials && !authenticate_connection(call, credentials->user, credentials->password)) return;
   if (!call.settings.role) {
     return call.get_writer().write_error(
         "NOAUTH send AUTH first, or HELLO <version> AUTH <username> <password>");
   }
   if (name && !set_label(call, call.settings.info.name, *name)) return;
-  if (arguments.size() > 1) {
-    call.settings.version = arguments[1] == "3" ? resp::Version::kResp3 : resp::Version::kResp2;
-  }
+  if (version) call.settings.version = *version;
   write_hello_reply(call);
 }
 

@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "log/propagate_error.h"
-
 namespace sitelog::node {
 namespace {
 

@@ -141,6 +141,7 @@ TEST_F(ConfigTest, ErrorsNameTheLineTheKeyAndTheCause) {
       {change_text("\"dr1\"", "\"../dr1\""), ":16: node[1].name: expected 1 to 63 letters"},
       {change_text("\"dr1\"", "\"main1\""), ":16: node[1].name: \"main1\" is already used by node[0].name"},
       {change_text("\"dr1\"", "\"admin\""), "already used by the administrative commands"},
+      {change_text("\"dr1\"", "\"etcd\""), "already used by etcd's certificate"},
       {change_text("7011", "7000"), "already used by node[0].peer_address"},
       {change_text("7011", "70110"), ":19: node[1].client_address: expected \"host:port\""},
       {change_text("/var/lib/dr1", "./main1/"), "already used by node[0].data_directory"},

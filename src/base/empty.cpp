@@ -1,1 +1,0 @@
-// Lets a module that has no source file yet link.

@@ -3,6 +3,7 @@
 // Reads the credited balance on a standby. AFTER makes the standby wait until it has the transfer.
 import { connectPrimary, connectStandby, isRetryable, parseMap, runWithRetry } from "./client.js";
 
+if (process.argv.length !== 6) throw new Error("Usage: node read_own_write.js ID DEBIT CREDIT AMOUNT");
 const [transferId, debit, credit, amount] = process.argv.slice(2);
 const primary = connectPrimary();
 const standby = connectStandby();

@@ -5,6 +5,7 @@
 // TRANSFER.RESOLVE voids an absent id.
 import { connectPrimary, isRetryable, parseMap, runWithRetry } from "./client.js";
 
+if (process.argv.length !== 6) throw new Error("Usage: node resolve_unknown_outcome.js ID DEBIT CREDIT AMOUNT");
 const [transferId, debit, credit, amount] = process.argv.slice(2);
 const primary = connectPrimary();
 try {

@@ -6,6 +6,7 @@
 import fs from "node:fs";
 import { connectPrimary, parseMap, runWithRetry } from "./client.js";
 
+if (process.argv.length !== 3) throw new Error("Usage: node snapshot_and_follow.js STATE_FILE");
 const statePath = process.argv[2];
 const primary = connectPrimary();
 

@@ -9,6 +9,8 @@ import redis
 
 from client import SERVICE_NAME, connect_monitors, is_retryable, parse_map, run_with_retry
 
+if len(sys.argv) != 5:
+    sys.exit(__doc__)
 transfer_id, debit, credit, amount = sys.argv[1:]
 monitors = connect_monitors()
 primary, standby = monitors.master_for(SERVICE_NAME), monitors.slave_for(SERVICE_NAME)

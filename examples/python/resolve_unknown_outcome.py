@@ -11,6 +11,8 @@ import redis
 
 from client import connect_primary, is_retryable, parse_map, run_with_retry
 
+if len(sys.argv) != 5:
+    sys.exit(__doc__)
 transfer_id, debit, credit, amount = sys.argv[1:]
 primary = connect_primary()
 try:

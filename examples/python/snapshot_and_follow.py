@@ -10,6 +10,8 @@ import sys
 
 from client import connect_primary, parse_map, run_with_retry
 
+if len(sys.argv) != 2:
+    sys.exit(__doc__)
 primary = connect_primary()
 database = sqlite3.connect(sys.argv[1])
 database.executescript("""

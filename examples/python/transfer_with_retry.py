@@ -9,6 +9,8 @@ import redis
 
 from client import connect_primary, run_with_retry
 
+if len(sys.argv) != 5:
+    sys.exit(__doc__)
 transfer_id, debit, credit, amount = sys.argv[1:]
 try:
     position = run_with_retry(connect_primary(), "TRANSFER", transfer_id, debit, credit, amount)

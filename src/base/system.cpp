@@ -1,6 +1,7 @@
 #include "base/system.h"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <chrono>
 #include <random>
@@ -15,6 +16,10 @@ std::uint64_t make_random_id() {
 std::int64_t get_unix_time_ms() {
   const auto time = std::chrono::system_clock::now().time_since_epoch();
   return std::chrono::floor<std::chrono::milliseconds>(time).count();
+}
+
+std::uint64_t get_physical_memory_bytes() {
+  return static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
 }
 
 void raise_descriptor_limit() {

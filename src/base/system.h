@@ -10,6 +10,8 @@ std::uint64_t make_random_id();
 
 std::int64_t get_unix_time_ms();
 
+std::uint64_t get_physical_memory_bytes();
+
 // Raises the soft limit on open descriptors to the hard limit.
 void raise_descriptor_limit();
 

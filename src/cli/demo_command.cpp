@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/system.h"
 #include "base/text.h"
 #include "bench/bench.h"
 #include "cli/commands.h"
@@ -97,10 +98,9 @@ class TemporaryCluster {
 };
 
 DemoPlan plan_demo(const DemoOptions& options) {
-  const local_cluster::MachineResources machine{
-      .core_count = local_cluster::count_usable_cores(),
-      .memory_bytes = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)),
-      .free_disk_bytes = space(options.parent_directory).available};
+  const local_cluster::MachineResources machine{.core_count = local_cluster::count_usable_cores(),
+                                                .memory_bytes = get_physical_memory_bytes(),
+                                                .free_disk_bytes = space(options.parent_directory).available};
   DemoPlan plan = get_or_throw(make_demo_plan(machine, options.rate));
   if (!plan.rate_limit.empty()) {
     print_line("This machine has {}, so the load is scaled down from {} to {} transfers/s.", plan.rate_limit,
@@ -147,7 +147,8 @@ void verify_replicas(const Cluster& cluster, const SignalWatcher& signals) {
     return node.at("reachable").get<bool>() && node.at("voter").get<bool>();
   };
   if (!local_cluster::wait_until(has_rejoined, kRejoinTimeout))
-    throw std::runtime_error(fmt::format("main1 is no voter {} s after its restart", kRejoinTimeout.count()));
+    throw std::runtime_error(
+        fmt::format("main1 is not a voter {} s after its restart", kRejoinTimeout.count()));
   print_line("{}", get_or_throw(cluster.run_admin_command({"verify"})));
   signals.throw_if_interrupted();
 }

@@ -3,6 +3,7 @@
 
 #include "base/json_log.h"
 #include "base/system.h"
+#include "base/text.h"
 #include "cli/commands.h"
 #include "config/config.h"
 #include "http/monitor_routes.h"
@@ -18,13 +19,18 @@ struct ProcessOptions {
   std::string name;
 };
 
-void run_node(const config::Config& config, const ProcessOptions& options) {
+void run_node(const config::Config& config, const ProcessOptions& options) try {
   const config::NodeConfig& node_config = *get_or_throw(config.find_node(options.name));
   while (true) {
     node::Node node(config, node_config);
     const http::Server http_server(config, node_config, http::make_node_routes(node));
     if (node.run() == node::Node::Exit::kStop) return;
   }
+} catch (const std::bad_alloc&) {
+  throw std::runtime_error(
+      fmt::format("cannot allocate memory; storage.memory_bytes is {}, and this host has {}",
+                  format_byte_count(config.storage.memory_bytes),
+                  format_rounded_byte_count(get_physical_memory_bytes())));
 }
 
 void run_monitor(const config::Config& config, const ProcessOptions& options) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <regex>
 #include <sstream>
 
 #include "local_cluster/credentials.h"
@@ -87,7 +88,12 @@ void install_config(const Directory& directory, const std::string& text) {
   write_text_file(candidate_path, text);
   const auto config = config::load_config(candidate_path);
   remove(candidate_path);
-  write_text_file(directory.get_config_path(), config::format_config(get_or_throw(config)));
+  if (!config) {
+    // The location is in a file that the user never sees.
+    static const std::regex location_pattern(R"(^.*\.new[:\d]*: )");
+    throw std::runtime_error(std::regex_replace(config.error().message, location_pattern, ""));
+  }
+  write_text_file(directory.get_config_path(), config::format_config(*config));
 }
 
 void create_private_directory(const std::filesystem::path& path) {

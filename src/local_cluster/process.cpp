@@ -69,6 +69,8 @@ pid_t spawn_process(const ProcessCommand& command) {
       posix_spawnp(&pid, argument_pointers[0], &actions, &attributes, argument_pointers.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
   posix_spawnattr_destroy(&attributes);
+  if (error == ENOENT && arguments[0] == "etcd")
+    throw std::runtime_error("cannot find etcd in PATH; on Debian, install the package etcd-server");
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start " + arguments[0]);
   return pid;
 }

@@ -79,7 +79,7 @@ def test_spare_node_is_no_member_until_added(make_cluster, start_load):
     (("--rule", "ANY 9 OF standbys"), "ANY 9"),
     (("--ack", "dr9=flushed"), "dr9"),
     (("--ack", "dr1=synced"), "synced"),
-    (("--set", "timeouts.unknown_key=1s"), "unknown_key"),
+    (("--set", "timeouts.unknown_key=1s"), "sitelog: timeouts.unknown_key: unknown key"),
     (("--set", "timeouts"), "section.key=value"),
     (("--sites", "main=4"), "2 sites"),
     (("--rtt-ms", "-1"), "--rtt-ms -1"),
@@ -95,6 +95,12 @@ def test_occupied_port_is_named(stopped_cluster):
     port = stopped_cluster.base_port + 50
     with socket.create_server(("127.0.0.1", port)), pytest.raises(AssertionError, match=f"port {port}"):
         stopped_cluster.start_cluster()
+
+
+def test_missing_etcd_names_its_package(stopped_cluster):
+    result = run_sitelog("cluster", "up", "--dir", stopped_cluster.directory, "--base-port",
+                         stopped_cluster.base_port, check=False, environment={"PATH": "/nonexistent"})
+    assert result.returncode == 1 and "etcd-server" in result.stderr
 
 
 def test_up_does_not_adopt_foreign_files(stopped_cluster):

@@ -16,7 +16,8 @@ set(SITELOG_SANITIZER "" CACHE STRING "Argument of -fsanitize, such as address,u
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -fno-omit-frame-pointer)
 add_compile_definitions(SITELOG_VERSION="${PROJECT_VERSION}")
 if(SITELOG_SANITIZER)
-  add_compile_options(-fsanitize=${SITELOG_SANITIZER} -fno-sanitize-recover=all)
+  # Instrumentation causes false warnings, which the ordinary build checks for anyway.
+  add_compile_options(-fsanitize=${SITELOG_SANITIZER} -fno-sanitize-recover=all -O1 -w)
   add_link_options(-fsanitize=${SITELOG_SANITIZER})
 endif()
 

@@ -24,6 +24,16 @@ inline std::uint64_t get_max_transfer_filter_bytes(const RocksDbOptions& options
 rocksdb::DBOptions make_database_options(const RocksDbOptions& options);
 std::vector<rocksdb::ColumnFamilyDescriptor> make_column_families(const RocksDbOptions& options);
 
+// Every iterator must use these. The store has no range deletions, and unless it ignores them, RocksDB before
+// 8.7 silently skips the rest of a level after a file whose first block it cannot read.
+inline rocksdb::ReadOptions make_scan_options(const rocksdb::Snapshot* snapshot = nullptr) {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  options.fill_cache = false;
+  options.ignore_range_deletions = true;
+  return options;
+}
+
 inline Result<> convert_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return {};
   return make_error("RocksDB {} failed: {}", operation, status.ToString());

@@ -93,8 +93,7 @@ Result<> RocksDbSnapshot::get_versions(std::span<const Key> keys, IoMode mode,
 }
 
 Result<> RocksDbSnapshot::scan(Key start, const RowVisitor& visit) const {
-  rocksdb::ReadOptions options = read_options_;
-  options.fill_cache = false;
+  const rocksdb::ReadOptions options = make_scan_options(read_options_.snapshot);
   const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options, get_family(start.space)));
   for (iterator->Seek(start.name); iterator->Valid(); iterator->Next()) {
     const Result<Version> version = decode_version(iterator->value().ToStringView());

@@ -151,8 +151,7 @@ Result<> TransferFilter::build_filter(const std::stop_token& stop_token) {
 // Returns the number of ids that it read.
 Result<std::uint64_t> TransferFilter::insert_stored_ids(KeyFilter& filter,
                                                         const std::stop_token& stop_token) const {
-  rocksdb::ReadOptions options;
-  options.fill_cache = false;
+  const rocksdb::ReadOptions options = make_scan_options();
   BatchInserter inserter(filter);
   std::uint64_t id_count = 0;
   for (std::string start_id;;) {

@@ -317,9 +317,14 @@ Result<> Log::repair_frames(std::span<const Frame> frames) {
     return make_error("no segment holds the flushed log from lsn={} to lsn={}", frames.front().get_lsn(),
                       end_lsn);
   }
+  // The last block is read and written back whole, so no truncation may replace the frames after `frames`.
+  auto read_lock = state_->lock_for_reading();
   // The writer repeats the last partial block from its own copy, so it must wait and then reload that block.
   std::unique_lock write_lock(state_->write_mutex, std::defer_lock);
-  if (end_lsn + kBlockBytes > get_flushed_lsn()) write_lock.lock();
+  if (end_lsn + kBlockBytes > get_flushed_lsn()) {
+    read_lock.unlock();
+    write_lock.lock();
+  }
   SITELOG_RETURN_IF_ERROR(
       state_->segments.open_for_repair(segment->start_lsn).and_then([&](const auto& file) {
         return overwrite_frames({file, segment->start_lsn, segment->end_lsn}, frames);

@@ -127,6 +127,7 @@ struct DiskState {
   bool crash_loses_power = false;
   bool fails_next_sync = false;
   bool is_full = false;
+  std::function<void()> write_callback;
 
   void add_change(DirectoryChange change) {
     change.apply_to(visible_names);
@@ -191,6 +192,7 @@ class SimulatedFileSystem::SimulatedFile final : public log::File {
     SITELOG_CHECK(
         caching_ == log::Caching::kBuffered || (offset | bytes.size() | address) % log::kBlockBytes == 0,
         "unaligned direct write: offset={} size={}", offset, bytes.size());
+    if (disk_->write_callback) std::exchange(disk_->write_callback, nullptr)();
     const auto lock = begin_modification();
     const std::uint64_t size = inode_->visible.size;
     const bool is_cut = disk_->is_full && offset + bytes.size() > size;
@@ -288,6 +290,10 @@ void SimulatedFileSystem::cancel_scheduled_faults() {
   const std::lock_guard lock(disk_->mutex);
   disk_->crash_operation_index.reset();
   disk_->fails_next_sync = false;
+}
+
+void SimulatedFileSystem::intercept_next_write(std::function<void()> callback) {
+  disk_->write_callback = std::move(callback);
 }
 
 void SimulatedFileSystem::set_disk_full(bool is_full) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <stdexcept>
 
@@ -37,6 +38,8 @@ class SimulatedFileSystem final : public log::FileSystem {
   void cancel_scheduled_faults();
   // While the disk is full, creating or extending a file fails, possibly after a partial write.
   void set_disk_full(bool is_full);
+  // The next File::write first calls `callback`, without any lock. No other thread may write until then.
+  void intercept_next_write(std::function<void()> callback);
   // Durably inverts bit `bit_index` of the byte at `offset`.
   void flip_bit(const std::filesystem::path& path, std::uint64_t offset, unsigned bit_index = 0);
 

@@ -1,3 +1,5 @@
+#include <future>
+
 #include "node/repair/log_repairer.h"
 #include "node/repair/log_scrubber.h"
 #include "protocol/record.pb.h"
@@ -103,6 +105,23 @@ TEST_F(LogRepairTest, ForgetsDamageThatWasTruncated) {
   write_frames(3, 700, Epoch{2});
   repairer.repair_damage(make_context({"down"}), {});
   EXPECT_FALSE(repairer.has_damage());
+}
+
+// The repaired frame shares its last block with frames that are replaced meanwhile.
+TEST_F(LogRepairTest, RepairNeverRestoresTruncatedFrames) {
+  write_frames(1, 5 * kFrameBytes);
+  std::future<void> replacement;
+  file_system_.intercept_next_write([&] {
+    replacement = std::async(std::launch::async, [&] {
+      get_or_throw(log_->truncate(Lsn{kLogBytes}));
+      write_frames(1, 5 * kFrameBytes, Epoch{2});
+    });
+    replacement.wait_for(
+        std::chrono::milliseconds(200));  // Times out if the truncation waits for the repair.
+  });
+  get_or_throw(log_->repair_frames(std::vector{log::make_frame(Lsn{kLogBytes - kFrameBytes}, kFrameBytes)}));
+  replacement.get();
+  expect_log_range(0, kLogBytes + 5 * kFrameBytes);
 }
 
 TEST_F(LogRepairTest, PowerLossDuringARepairLosesNothing) {

@@ -1,16 +1,18 @@
 #include "admin/audit.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/text.h"
 #include "node/admin/transfer_audit.h"
+#include "protocol/epoch_list.h"
 
 namespace sitelog::admin {
 namespace {
 
 constexpr Duration kAuditTimeout = 10s;
 
-using protocol::EpochEntry;
+using protocol::EpochView;
 using protocol::Membership;
 
 // Adds the standbys in `holders` to the report.
@@ -27,21 +29,19 @@ void add_holders(const Membership& membership, rule::NodeSet holders, const std:
   rows.push_back({label, fmt::to_string(fmt::join(descriptions, ", "))});
 }
 
-// Adds how the transfer's outcome was decided. `entry` is the transfer's epoch in the history.
-void add_evidence(const ClusterState& state, const EpochEntry& entry, const Membership& membership,
+// Adds how the transfer's outcome was decided. `epochs` starts with the transfer's epoch.
+void add_evidence(const ClusterState& state, std::span<const EpochView> epochs, const Membership& membership,
                   const node::AuditResponse& audit, Report& report, std::vector<TableRow>& rows) {
   const auto select_standbys = [&](const auto& get_lsn) {
     return membership.select_nodes([&](std::size_t index) {
-      return membership[index].name != entry.primary() && get_lsn(index) >= audit.lsn();
+      return membership[index].name != epochs.front().primary && get_lsn(index) >= audit.lsn();
     });
   };
-  const auto& history = state.view.record().history();
-  const auto next_entry = std::ranges::upper_bound(history, entry.epoch(), {}, &EpochEntry::epoch);
   if (std::cmp_equal(audit.acked_lsns_size(), membership.size())) {
     const rule::NodeSet holders =
         select_standbys([&](std::size_t index) { return audit.acked_lsns(static_cast<int>(index)); });
     report.is_success =
-        membership.get_rule().is_satisfied(membership.find_index(entry.primary()).value(), holders);
+        membership.get_rule().is_satisfied(membership.find_index(epochs.front().primary).value(), holders);
     report.json["evidence"] = "acknowledgements";
     report.json["rule_satisfied"] = report.is_success;
     add_holders(membership, holders, "Acknowledged by:", report.json, rows);
@@ -51,13 +51,13 @@ void add_evidence(const ClusterState& state, const EpochEntry& entry, const Memb
   } else if (audit.is_log_trimmed()) {
     report.json["evidence"] = "trimmed";
     rows.push_back({"Evidence:", "no reachable node retains that part of the log"});
-  } else if (next_entry != history.end()) {
+  } else if (epochs.size() > 1) {
     report.json["evidence"] = "recovery";
-    report.json["recovery_epoch"] = next_entry->epoch();
+    report.json["recovery_epoch"] = get_number(epochs[1].epoch);
     rows.push_back(
         {"Evidence:",
          fmt::format("among the epoch's last writes; the recovery that started epoch {} kept it ({})",
-                     next_entry->epoch(), next_entry->cause())});
+                     epochs[1].epoch, epochs[1].cause)});
   } else {
     report.json["evidence"] = "current_state";
     add_holders(membership, select_standbys([&](std::size_t index) {
@@ -100,27 +100,28 @@ Result<Report> report_audit(const ClusterState& state, const std::string& transf
     return report;
   }
   const protocol::ClusterRecord& record = state.view.record();
-  const protocol::Configuration* configuration = protocol::find_configuration(record, Epoch{audit.epoch()});
-  if (configuration == nullptr)
+  const std::vector<EpochView> epochs = protocol::list_epochs(record);
+  const auto entry = std::ranges::find(epochs, Epoch{audit.epoch()}, &EpochView::epoch);
+  if (entry == epochs.end() || entry->configuration == nullptr)
     return make_error("the transfer's epoch {} is not in the record of epoch {}; run the command again",
                       audit.epoch(), record.epoch());
-  const Result<Membership> membership = Membership::parse(*configuration);
+  const Result<Membership> membership = Membership::parse(*entry->configuration);
   if (!membership) return tl::unexpected(membership.error());
 
-  const EpochEntry& entry = *std::ranges::find(record.history(), audit.epoch(), &EpochEntry::epoch);
+  const std::string primary(entry->primary);
   const std::string position = format_position({Epoch{audit.epoch()}, Lsn{audit.lsn()}});
   const std::string time = audit.unix_time_us() == 0 ? "" : format_unix_time(audit.unix_time_us() / 1000);
   report.json.update({{"status", audit.status()},
                       {"position", position},
                       {"epoch", audit.epoch()},
                       {"time", make_optional_string(time)},
-                      {"primary", entry.primary()},
+                      {"primary", primary},
                       {"rule", membership->get_rule().format()},
                       {"standbys", Json::array()}});
-  std::vector<TableRow> rows{{"Transfer:", transfer_id},    {"Status:", audit.status()},
-                             {"Position:", position},       {"Time:", time.empty() ? "unknown" : time},
-                             {"Primary:", entry.primary()}, {"Rule:", membership->get_rule().format()}};
-  add_evidence(state, entry, *membership, audit, report, rows);
+  std::vector<TableRow> rows{{"Transfer:", transfer_id}, {"Status:", audit.status()},
+                             {"Position:", position},    {"Time:", time.empty() ? "unknown" : time},
+                             {"Primary:", primary},      {"Rule:", membership->get_rule().format()}};
+  add_evidence(state, {entry, epochs.end()}, *membership, audit, report, rows);
   report.text = format_table(rows);
   return report;
 }

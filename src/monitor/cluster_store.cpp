@@ -23,10 +23,10 @@ ClusterStore::ClusterStore(const config::Config& config)
   retry_duration_ = kAdminRetryDuration;
 }
 
-Result<> ClusterStore::read_entries() {
+Result<> ClusterStore::read_entries(protocol::ReadOrder order) {
   const TimePoint deadline = std::chrono::steady_clock::now() + retry_duration_;
   while (true) {
-    auto result = client_.read_keys({record_.key, observations_.key});
+    auto result = client_.read_keys({record_.key, observations_.key}, order);
     if (result) {
       record_.expected = std::move(result->entries[0]);
       observations_.expected = std::move(result->entries[1]);
@@ -37,8 +37,8 @@ Result<> ClusterStore::read_entries() {
   }
 }
 
-Result<protocol::StoreSnapshot> ClusterStore::read_snapshot() {
-  if (const auto result = read_entries(); !result) return tl::unexpected(result.error());
+Result<protocol::StoreSnapshot> ClusterStore::read_snapshot(protocol::ReadOrder order) {
+  if (const auto result = read_entries(order); !result) return tl::unexpected(result.error());
   protocol::StoreSnapshot snapshot{.record_revision = record_.expected.revision,
                                    .observations_revision = observations_.expected.revision};
   if (snapshot.record_revision != 0 && !snapshot.record.emplace().ParseFromString(record_.expected.value)) {
@@ -86,7 +86,7 @@ Result<bool> ClusterStore::create_record(const protocol::ClusterRecord& record) 
   }
 }
 
-Result<> ClusterStore::begin_overwrite() { return read_entries(); }
+Result<> ClusterStore::begin_overwrite() { return read_entries(protocol::ReadOrder::kLogged); }
 
 Result<> ClusterStore::overwrite_contents(const protocol::ClusterRecord& record,
                                           const protocol::Observations& observations) {

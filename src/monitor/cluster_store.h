@@ -22,8 +22,7 @@ class ClusterStore {
   // For an administrative command: uses the certificate "admin", and retries a read for a few seconds.
   explicit ClusterStore(const config::Config& config);
 
-  // Linearizable.
-  Result<protocol::StoreSnapshot> read_snapshot();
+  Result<protocol::StoreSnapshot> read_snapshot(protocol::ReadOrder order = protocol::ReadOrder::kLogged);
 
   // Compare-and-swap. `expected_revision` must come from this object's last read or write of that key.
   WriteResult write_record(const protocol::ClusterRecord& record, std::int64_t expected_revision);
@@ -39,7 +38,7 @@ class ClusterStore {
                               const protocol::Observations& observations);
 
  private:
-  Result<> read_entries();
+  Result<> read_entries(protocol::ReadOrder order);
   WriteResult write_entry(EtcdCondition& entry, std::string value, std::int64_t expected_revision);
   WriteResult write_both(const protocol::ClusterRecord& record, const protocol::Observations& observations);
 

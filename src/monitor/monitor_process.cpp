@@ -54,9 +54,9 @@ void MonitorProcess::send_message(const std::string& peer, const protocol::PeerM
   transport_->send_message(peer, message.SerializeAsString());
 }
 
-void MonitorProcess::read_store() {
-  asio::post(store_thread_, [this] {
-    auto result = store_.read_snapshot();
+void MonitorProcess::read_store(protocol::ReadOrder order) {
+  asio::post(store_thread_, [this, order] {
+    auto result = store_.read_snapshot(order);
     log_store_health(result ? "" : result.error().message);
     asio::post(io_context_,
                [this, snapshot = result ? std::optional(std::move(*result)) : std::nullopt]() mutable {

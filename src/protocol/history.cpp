@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
-#include "protocol/record.pb.h"
+#include "protocol/epoch_list.h"
 
 namespace sitelog::protocol {
 
 History::History(const ClusterRecord& record) {
-  for (const EpochEntry& entry : record.history()) {
-    entries_.push_back({Epoch{entry.epoch()}, Lsn{entry.start_lsn()}});
-  }
+  for (const EpochView& view : list_epochs(record)) entries_.push_back({view.epoch, view.start_lsn});
 }
 
 Epoch History::get_epoch_at(Lsn lsn) const {

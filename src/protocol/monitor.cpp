@@ -7,6 +7,7 @@
 
 #include "protocol/cluster_view.h"
 #include "protocol/operation_check.h"
+#include "protocol/record.h"
 
 namespace sitelog::protocol {
 namespace {
@@ -195,6 +196,10 @@ void Monitor::update_recovery() {
     const EpochEntry& entry = *context.record.history().rbegin();
     spdlog::info("activated epoch={} primary={} start_lsn={} voters={}", entry.epoch(), entry.primary(),
                  entry.start_lsn(), fmt::join(context.record.voters(), ","));
+    if (const std::size_t record_bytes = context.record.ByteSizeLong(); record_bytes > kMaxRecordBytes / 2) {
+      spdlog::warn("the cluster record has {} bytes; before it reaches {}, raise etcd's --max-request-bytes",
+                   record_bytes, kMaxRecordBytes);
+    }
     if (operation_) {
       operation_->is_activated = true;
       operation_->result.set_epoch(entry.epoch());
@@ -284,7 +289,8 @@ void Monitor::start_store_call() {
   if (now < next_read_time_ && !store_.needs_read() && !is_read_awaited) return;
   reading_barrier_ = std::exchange(waiting_barrier_, std::nullopt);
   registrar_.handle_read_started();
-  store_.start_read();
+  const bool is_evidence = reading_barrier_ || registrar_.is_reading();
+  store_.start_read(is_evidence ? ReadOrder::kLogged : ReadOrder::kMayBeStale);
 }
 
 std::string Monitor::get_serving_primary() const {

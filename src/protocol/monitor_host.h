@@ -9,7 +9,13 @@
 
 namespace sitelog::protocol {
 
-// Both etcd keys, from one linearizable read. The revision of an absent key is 0.
+// etcd before 3.4.42 can answer a "linearizable" read with old data after a member was paused.
+enum class ReadOrder : std::uint8_t {
+  kMayBeStale,  // Enough as the base of a compare-and-swap, which fails if it was stale.
+  kLogged,      // Ordered with the writes in etcd's log, at the cost of a sync on each member.
+};
+
+// Both etcd keys, from one atomic read. The revision of an absent key is 0.
 struct StoreSnapshot {
   std::optional<ClusterRecord> record;
   std::int64_t record_revision = 0;
@@ -27,7 +33,7 @@ class MonitorHost {
 
   // At most one of these three is in flight. Each must complete, by a timeout if necessary, with
   // Monitor::handle_store_read or Monitor::handle_store_write. The writes are compare-and-swap.
-  virtual void read_store() = 0;
+  virtual void read_store(ReadOrder order) = 0;
   virtual void write_record(const ClusterRecord& record, std::int64_t expected_revision) = 0;
   virtual void write_observations(const Observations& observations, std::int64_t expected_revision) = 0;
 

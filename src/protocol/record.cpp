@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/epoch_list.h"
 #include "protocol/membership.h"
 
 namespace sitelog::protocol {
@@ -51,38 +52,30 @@ Result<ClusterRecord> make_initial_record(const config::Config& config, std::uin
   return Membership::parse(configuration).map([&](const Membership&) { return record; });
 }
 
-const Configuration* find_configuration(const ClusterRecord& record, Epoch epoch) {
-  const Configuration* configuration = nullptr;
-  for (const EpochEntry& entry : record.history()) {
-    if (entry.has_configuration()) configuration = &entry.configuration();
-    if (Epoch{entry.epoch()} == epoch) return configuration;
-  }
-  return nullptr;
-}
-
 bool is_successor(const ClusterRecord& older, const ClusterRecord& newer) {
   if (newer.cluster_id() != older.cluster_id() || newer.fence_epoch() < older.fence_epoch()) return false;
   if (newer.fence_epoch() == older.fence_epoch() && newer.claim_id() != older.claim_id()) return false;
-  const int entry_count = older.history_size();
-  return entry_count == 0 ||
-         (newer.history_size() >= entry_count &&
-          newer.history(entry_count - 1).claim_id() == older.history(entry_count - 1).claim_id());
+  if (older.history().empty()) return true;
+  const EpochEntry& last = *older.history().rbegin();
+  return std::ranges::any_of(list_epochs(newer), [&](const EpochView& view) {
+    return view.epoch == Epoch{last.epoch()} && view.start_lsn == Lsn{last.start_lsn()} &&
+           view.primary == last.primary() && view.claim_id.value_or(last.claim_id()) == last.claim_id();
+  });
 }
 
 bool is_cut_by_force(const ClusterRecord& record, Position end) {
   Lsn valid_lsn = end.lsn;
-  for (const EpochEntry& entry : record.history()) {
-    if (Epoch{entry.epoch()} <= end.epoch || Lsn{entry.start_lsn()} >= valid_lsn) continue;
-    if (entry.is_forced()) return true;
-    valid_lsn = Lsn{entry.start_lsn()};
+  for (const EpochView& view : list_epochs(record)) {
+    if (view.epoch <= end.epoch || view.start_lsn >= valid_lsn) continue;
+    if (view.is_forced) return true;
+    valid_lsn = view.start_lsn;
   }
   return false;
 }
 
 bool has_forced_epoch_after(const ClusterRecord& record, Epoch epoch) {
-  return std::ranges::any_of(record.history(), [&](const EpochEntry& entry) {
-    return entry.is_forced() && Epoch{entry.epoch()} > epoch;
-  });
+  return std::ranges::any_of(list_epochs(record),
+                             [&](const EpochView& view) { return view.is_forced && view.epoch > epoch; });
 }
 
 Result<RebuiltStore> rebuild_store(const std::vector<NodeState>& nodes,

@@ -14,14 +14,13 @@
 namespace sitelog::protocol {
 
 inline constexpr std::uint32_t kRecordFormatVersion = 1;
+// A write carries the old and the new record, and etcd's default limit for a request is 1.5 MiB.
+inline constexpr std::size_t kMaxRecordBytes = 750 * kKiB;
 
 Member make_member(const config::NodeConfig& node);
 
 // Returns the record of a new cluster, at epoch 0. The monitors then activate the first primary.
 Result<ClusterRecord> make_initial_record(const config::Config& config, std::uint64_t cluster_id);
-
-// Returns the configuration that was in force in `epoch`, or null if the history lacks that epoch.
-const Configuration* find_configuration(const ClusterRecord& record, Epoch epoch);
 
 // Whether `newer` can have been derived from `older`: it has the same claims for the epochs of `older`.
 bool is_successor(const ClusterRecord& older, const ClusterRecord& newer);

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/epoch_list.h"
 #include "protocol/record.h"
 
 namespace sitelog::protocol {
@@ -119,6 +120,7 @@ ClusterRecord Recovery::make_activation(const ClusterRecord& record, const Recov
                                  record.configuration(), activation.configuration())) {
     *entry.mutable_configuration() = activation.configuration();
   }
+  archive_epochs(activation);
   return activation;
 }
 

@@ -74,8 +74,10 @@ bool Registrar::needs_write() const {
 
 void Registrar::handle_read_started() {
   reading_incarnations_.clear();
+  if (store_.get_record() == nullptr) return;
   for (const std::string& name : peers_.get_reachable_nodes()) {
-    reading_incarnations_[name] = peers_.find_node(name)->incarnation();
+    if (const NodeStatus* status = find_unregistered_node(name))
+      reading_incarnations_[name] = status->incarnation();
   }
 }
 

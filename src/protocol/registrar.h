@@ -30,6 +30,8 @@ class Registrar {
   bool needs_write() const;
 
   void handle_read_started();
+  // Whether a registration depends on the read that was last started.
+  bool is_reading() const { return !reading_incarnations_.empty(); }
   void handle_read_succeeded() { verified_incarnations_ = reading_incarnations_; }
 
   // Returns the stored observations merged with the newer ones in memory, or nothing if there are none.

@@ -21,10 +21,10 @@ bool StoreView::needs_read() const {
   return !is_current_ || (seen != seen_records_.end() && seen->second.version > record_.version());
 }
 
-void StoreView::start_read() {
+void StoreView::start_read(ReadOrder order) {
   call_ = Call::kRead;
   seen_before_read_ = seen_records_;
-  host_.read_store();
+  host_.read_store(order);
 }
 
 void StoreView::start_record_write(ClusterRecord record) {

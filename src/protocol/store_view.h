@@ -34,7 +34,7 @@ class StoreView {
   // Whether a node has seen a record that this copy lacks, or the last write failed.
   bool needs_read() const;
 
-  void start_read();
+  void start_read(ReadOrder order);
   void start_record_write(ClusterRecord record);
   void start_observations_write(Observations observations);
   void complete_read(std::optional<StoreSnapshot> snapshot);

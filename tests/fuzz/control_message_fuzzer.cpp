@@ -65,7 +65,7 @@ class Harness final : public MonitorHost {
     while (completion_) std::exchange(completion_, nullptr)();
   }
 
-  void read_store() override {
+  void read_store(ReadOrder /*order*/) override {
     completion_ = [this] { monitor_.handle_store_read(now_, store_); };
   }
   void write_record(const ClusterRecord& record, std::int64_t expected_revision) override {

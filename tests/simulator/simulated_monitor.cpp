@@ -56,7 +56,7 @@ bool SimulatedMonitor::draw_call_fault() {
   return world_.are_faults_enabled && world_.random.draw_percent(world_.scenario.message_fault_percent);
 }
 
-void SimulatedMonitor::read_store() {
+void SimulatedMonitor::read_store(protocol::ReadOrder /*order*/) {
   if (!can_reach_etcd() || draw_call_fault()) {
     schedule_step(kCallTimeout, [this] { monitor_.value().handle_store_read(get_time(), std::nullopt); });
     return;

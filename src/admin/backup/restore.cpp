@@ -8,6 +8,7 @@
 #include "ledger/money_totals.h"
 #include "node/data_directory.h"
 #include "node/identity_file.h"
+#include "protocol/epoch_list.h"
 #include "protocol/record.h"
 
 namespace sitelog::admin {
@@ -45,9 +46,7 @@ protocol::ClusterRecord make_restored_record(const config::Config& config, const
                                              Position position) {
   protocol::ClusterRecord record = get_or_throw(protocol::make_initial_record(config, make_random_id()));
   const protocol::ClusterRecord& old_record = plan.log_source->manifest.record();
-  for (const protocol::EpochEntry& entry : old_record.history()) {
-    if (Epoch{entry.epoch()} <= position.epoch) *record.add_history() = entry;
-  }
+  protocol::copy_epochs(old_record, position.epoch, record);
   for (const Backup& backup : backups)
     record.set_epoch(std::max(record.epoch(), backup.manifest.record().fence_epoch() + 1));
   record.set_fence_epoch(record.epoch());

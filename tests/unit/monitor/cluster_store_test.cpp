@@ -1,7 +1,10 @@
 #include "monitor/cluster_store.h"
 
+#include <nlohmann/json.hpp>
+
 #include "etcd_fixture.h"
 #include "net/address.h"
+#include "protocol/record.h"
 
 namespace sitelog::monitor {
 namespace {
@@ -35,6 +38,34 @@ TEST_F(ClusterStoreTest, CreatesRecordOnlyOnce) {
   create_cluster(store, 7);
   EXPECT_FALSE(get_or_throw(store.create_record(make_record(8, 1))));
   EXPECT_EQ(get_or_throw(store.read_snapshot()).record->cluster_id(), 7U);
+}
+
+TEST_F(ClusterStoreTest, LoggedReadEntersEtcdsLogAndChangesNothing) {
+  start_etcd();
+  ClusterStore store(config_);
+  const std::int64_t revision = create_cluster(store, 7);
+  const auto http_client = get_or_throw(make_etcd_http_client(
+      get_or_throw(config::parse_address(client_address_.get_text())), std::nullopt, ""));
+  const auto get_log_index = [&] {
+    const std::string body = post_to_etcd(*http_client, "/v3/maintenance/status", "{}").value().body;
+    return std::stoll(nlohmann::json::parse(body).at("raftIndex").get<std::string>());
+  };
+  const std::int64_t log_index = get_log_index();
+  for (int count = 0; count < 10; ++count)
+    EXPECT_EQ(get_or_throw(store.read_snapshot(protocol::ReadOrder::kLogged)).record_revision, revision);
+  EXPECT_GE(get_log_index(), log_index + 10);
+}
+
+TEST_F(ClusterStoreTest, RecordOfTheMaximumSizeCanBeReplaced) {
+  start_etcd();
+  ClusterStore store(config_);
+  std::int64_t revision = create_cluster(store, 7);
+  for (const std::uint64_t version : {2, 3}) {
+    protocol::ClusterRecord record = make_record(7, version);
+    record.set_primary(std::string(protocol::kMaxRecordBytes, 'x'));
+    revision = get_or_throw(store.write_record(record, revision)).value();
+  }
+  EXPECT_EQ(read_version(), 3U);
 }
 
 TEST_F(ClusterStoreTest, OnlyOneOfTwoWritersSucceeds) {

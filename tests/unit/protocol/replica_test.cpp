@@ -59,7 +59,7 @@ struct FakeMonitorHost final : MonitorHost {
   void send_message(const std::string&, const PeerMessage& message) override {
     if (message.has_registration()) registration = message;
   }
-  void read_store() override {}
+  void read_store(ReadOrder order) override { read_order = order; }
   void write_record(const ClusterRecord& record, std::int64_t) override { written_record = record; }
   void write_observations(const Observations&, std::int64_t) override {}
   void set_campaigning(bool) override {}
@@ -70,6 +70,7 @@ struct FakeMonitorHost final : MonitorHost {
 
   PeerMessage registration;
   ClusterRecord written_record;
+  std::optional<ReadOrder> read_order;
 };
 
 class ReplicaTest : public testing::Test {
@@ -244,6 +245,29 @@ TEST_F(ReplicaTest, StreamRestartsAfterSilenceButNotWhileDuplicatesArrive) {
   EXPECT_EQ(node_.stream_id, stream_id);
   advance_time(2 * kStallTimeout, [] {});
   EXPECT_GT(node_.stream_id, stream_id);
+}
+
+TEST_F(ReplicaTest, OnlyRegistrationsAndBarriersNeedALoggedRead) {
+  Monitor& monitor = start_monitor("main1", 5);
+  const auto find_next_read_order = [&](const NodeStatus& status) {
+    PeerMessage message;
+    *message.mutable_node_status() = status;
+    message.mutable_node_status()->set_sequence(static_cast<std::uint64_t>((now_ - kNow).count()) + 1);
+    monitor_host_.read_order.reset();
+    monitor.handle_peer_state(now_, "main1", PeerState::kConnected);
+    monitor.handle_message(now_, "main1", message);
+    for (; !monitor_host_.read_order; now_ += kTickInterval) monitor.handle_tick(now_);
+    const ReadOrder order = *monitor_host_.read_order;
+    monitor.handle_store_read(now_, StoreSnapshot{.record = record_, .record_revision = 1});
+    return order;
+  };
+  NodeStatus status = start_replica("main1").make_status();
+  status.set_is_registered(false);
+  EXPECT_EQ(find_next_read_order(status), ReadOrder::kLogged);
+  status.set_is_registered(true);
+  EXPECT_EQ(find_next_read_order(status), ReadOrder::kMayBeStale);
+  status.mutable_primary()->set_barrier_sequence(1);
+  EXPECT_EQ(find_next_read_order(status), ReadOrder::kLogged);
 }
 
 }  // namespace

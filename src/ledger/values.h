@@ -1,4 +1,4 @@
-// The stored values of accounts and transfers. docs/ledger-format.md gives the byte layout.
+// The stored values of accounts and transfers. docs/store-format.md gives the byte layout.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -5,7 +5,6 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "base/system.h"
 #include "node/checkpoint/rebuild.h"
 #include "node/log_retention.h"
 #include "node/payload_clock.h"
@@ -41,12 +40,14 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
   std::optional<PayloadClock> payload_clock;
   if (config_.payload_retention) {
     payload_clock.emplace(log::get_posix_file_system(), directory_.get_path() / "payload-clock",
-                          *config_.payload_retention, database.get_applied_position().lsn);
+                          *config_.payload_retention, std::chrono::steady_clock::now(),
+                          database.get_applied_position().lsn);
   }
   for (std::uint64_t pass_count = 0; !stop_token.stop_requested(); ++pass_count) {
     const bool is_new_second = pass_count % kPassesPerSecond == 0;
     if (payload_clock && is_new_second) {
-      payload_expiry_lsn_ = payload_clock->advance(get_unix_time_ms(), database.get_applied_position().lsn);
+      const Lsn applied_lsn = database.get_applied_position().lsn;  // Read before the time that it precedes.
+      payload_expiry_lsn_ = payload_clock->advance(std::chrono::steady_clock::now(), applied_lsn);
     }
     const std::uint64_t free_bytes = std::filesystem::space(directory_.get_path()).available;
     directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_flush_failing_);

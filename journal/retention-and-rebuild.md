@@ -24,5 +24,4 @@ the expiry also writes a one-byte placeholder blob, if there is anything to free
 ## Left as it is
 
 A copy resumes by file, and each file uses one connection. Tiered compaction can make a table file very large, and a
-crash then repeats all of it. Blob files are not verified on arrival, because RocksDB has no public reader for one;
-their checksums are checked when a payload is read.
+crash then repeats all of it.

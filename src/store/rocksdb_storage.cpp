@@ -2,7 +2,6 @@
 
 #include <rocksdb/convenience.h>
 #include <rocksdb/listener.h>
-#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/utilities/checkpoint.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -266,12 +265,6 @@ Result<std::unique_ptr<Storage>> open_rocksdb_storage(const RocksDbOptions& opti
     return make_error("cannot open the store in {}: {}", options.directory.string(), result.error().message);
   }
   return storage;
-}
-
-Result<> verify_table_file(const std::filesystem::path& path, const CorruptionHandler& on_corruption) {
-  rocksdb::SstFileReader reader{rocksdb::Options()};
-  const rocksdb::Status status = reader.Open(path);
-  return convert_read_status(status.ok() ? reader.VerifyChecksum() : status, "verification", on_corruption);
 }
 
 }  // namespace sitelog::store

@@ -24,7 +24,4 @@ struct RocksDbOptions {
 
 Result<std::unique_ptr<Storage>> open_rocksdb_storage(const RocksDbOptions& options);
 
-// Verifies the block checksums of one ".sst" file.
-Result<> verify_table_file(const std::filesystem::path& path, const CorruptionHandler& on_corruption = {});
-
 }  // namespace sitelog::store

@@ -127,9 +127,15 @@ def damage_table(cluster, positions):
     return "the store is corrupt"
 
 
-@pytest.mark.parametrize("damage_source", [damage_segment, damage_table])
-def test_rebuild_does_not_copy_the_damage_of_its_source(make_cluster, damage_source):
-    cluster = make_cluster(settings=LOG_PAYLOADS)
+def damage_blob_file(cluster, positions):
+    flip_bit(min(cluster.directory.glob("dr1/store/*.blob")), 1000)
+    return "the store is corrupt"
+
+
+@pytest.mark.parametrize("settings, damage_source", [
+    (LOG_PAYLOADS, damage_segment), (LOG_PAYLOADS, damage_table), (BLOB_PAYLOADS, damage_blob_file)])
+def test_rebuild_does_not_copy_the_damage_of_its_source(make_cluster, settings, damage_source):
+    cluster = make_cluster(settings=settings)
     cluster.wipe_processes("dr2")
     positions = write_beyond_retention(cluster, "dr2")
     expected_message = damage_source(cluster, positions)

@@ -11,6 +11,7 @@
 
 #include "base/system.h"
 #include "log/segment_file.h"
+#include "store/file_verification.h"
 
 namespace sitelog::node {
 namespace {
@@ -160,9 +161,10 @@ void CheckpointServer::verify_file(const Checkpoint& checkpoint, std::uint32_t f
   const std::filesystem::path& path = checkpoint.source_paths[file_index];
   if (const auto name = log::parse_segment_name(path.filename().native())) {
     directory_.get_storage().get_log().report_damage(name->start_lsn);
-  } else if (path.extension() == ".sst") {
-    std::ignore = store::verify_table_file(
-        path, [&](const std::string& description) { directory_.report_store_corruption(description); });
+  } else {
+    std::ignore = store::verify_store_file(path, path.extension(), [&](const std::string& description) {
+      directory_.report_store_corruption(description);
+    });
   }
 }
 

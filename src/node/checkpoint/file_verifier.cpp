@@ -1,14 +1,13 @@
 #include "node/checkpoint/file_verifier.h"
 
 #include "log/segment_file.h"
-#include "store/rocksdb_storage.h"
+#include "store/file_verification.h"
 
 namespace sitelog::node {
 
 Result<> verify_checkpoint_file(const std::filesystem::path& name, const std::filesystem::path& path) {
-  if (name.extension() == ".sst") return store::verify_table_file(path);
   const auto segment_name = log::parse_segment_name(name.filename().native());
-  if (!segment_name) return {};
+  if (!segment_name) return store::verify_store_file(path, name.extension());
   const auto file = log::get_posix_file_system().open_file(path, log::OpenMode::kRead, log::Caching::kDirect);
   SITELOG_RETURN_IF_ERROR(file);
   const auto byte_count = (*file)->get_size();

@@ -7,8 +7,7 @@
 
 namespace sitelog::node {
 
-// Verifies every frame of a segment that was cut at its end, or every block of a table file. Other files
-// pass: RocksDB verifies them when it reads them.
+// Verifies every frame of a segment that was cut at its end, or a file of the store.
 Result<> verify_checkpoint_file(const std::filesystem::path& name, const std::filesystem::path& path);
 
 }  // namespace sitelog::node

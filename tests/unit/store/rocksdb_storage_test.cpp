@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 #include <rocksdb/perf_context.h>
 
+#include <fstream>
 #include <thread>
 
+#include "store/file_verification.h"
 #include "support/temporary_directory.h"
 #include "test_replica.h"
 
@@ -156,6 +158,27 @@ TEST_F(RocksDbStorageTest, ExpiryDeletesOnlyTheBlobFilesBelowIt) {
   trim_log();
   EXPECT_EQ(*replica_.read_payload("old"), std::nullopt);
   EXPECT_EQ(replica_.read_payload("new"), "new payload");
+}
+
+TEST_F(RocksDbStorageTest, VerificationFindsDamageInAnyByteOfABlobFile) {
+  for (const char* key : {"a", "b", "c"}) replica_.put(key, "", "payload");
+  apply_and_flush();
+  std::filesystem::path path;
+  for (const auto& entry : std::filesystem::directory_iterator(path_)) {
+    if (entry.path().extension() == ".blob") path = entry;
+  }
+  const std::string bytes(std::istreambuf_iterator<char>(std::ifstream(path).rdbuf()), {});
+  const auto verify_bytes = [&](const std::string& content) {
+    std::ofstream(directory_.get_path() / "copy") << content;
+    return verify_store_file(directory_.get_path() / "copy", ".blob").has_value();
+  };
+  EXPECT_TRUE(verify_bytes(bytes));
+  for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
+    EXPECT_FALSE(verify_bytes(bytes.substr(0, offset))) << offset;
+    std::string damaged = bytes;
+    damaged[offset] ^= 1;
+    EXPECT_FALSE(verify_bytes(damaged)) << offset;
+  }
 }
 
 TEST_F(RocksDbStorageTest, FlushesOnceEnoughLogIsApplied) {

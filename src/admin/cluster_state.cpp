@@ -17,7 +17,7 @@ auto rank_view(const ClusterView& view, const std::string& monitor_name) {
   const protocol::MonitorStatus status =
       monitor == view.monitors().end() ? protocol::MonitorStatus() : monitor->status();
   return std::tuple(view.record().fence_epoch(), view.record().epoch(),
-                    status.is_active() && status.is_store_reachable(), view.is_writable(),
+                    status.is_active() && status.is_etcd_reachable(), view.is_writable(),
                     status.reachable_nodes_size());
 }
 
@@ -137,8 +137,8 @@ Result<ClusterState> fetch_cluster_state(const ClusterClient& client) {
     state.view = make_view_from_nodes(fetch_node_states(client));
   } else if (!state.view.has_record()) {
     *state.view.mutable_record() = find_newest_record(fetch_node_states(client));
-    const bool is_store_empty = state.view.next_command() == "sitelog init";
-    if (is_store_empty && state.view.record().version() != 0)
+    const bool is_etcd_empty = state.view.next_command() == "sitelog init";
+    if (is_etcd_empty && state.view.record().version() != 0)
       state.view.set_next_command("sitelog store rebuild");
   }
   return make_cluster_state(std::move(state.view), std::move(state.monitor_name));

@@ -5,20 +5,20 @@
 #include "admin/cluster_state.h"
 #include "base/system.h"
 #include "base/text.h"
-#include "monitor/cluster_store.h"
+#include "monitor/etcd_records.h"
 
 namespace sitelog::admin {
 namespace {
 
-bool has_record(monitor::ClusterStore& store) {
-  const Result<protocol::StoreSnapshot> snapshot = store.read_snapshot();
+bool has_record(monitor::EtcdRecords& etcd) {
+  const Result<protocol::EtcdSnapshot> snapshot = etcd.read_snapshot();
   return snapshot && snapshot->record.has_value();
 }
 
 bool has_working_monitor(const ClusterClient& client) {
   const Result<ClusterState> state = fetch_cluster_state(client);
   return state && std::ranges::any_of(state->view.monitors(), [](const protocol::MonitorView& monitor) {
-           return monitor.status().is_active() && monitor.status().is_store_reachable();
+           return monitor.status().is_active() && monitor.status().is_etcd_reachable();
          });
 }
 
@@ -44,15 +44,15 @@ Result<Report> initialize_cluster(const ClusterClient& client) {
   const Result<protocol::ClusterRecord> record = protocol::make_initial_record(config, make_random_id());
   SITELOG_RETURN_IF_ERROR(record);
 
-  monitor::ClusterStore store(config);
+  monitor::EtcdRecords etcd(config);
   for (const protocol::NodeState& node : fetch_node_states(client)) {
-    if (node.status.cluster_id() == 0 || has_record(store)) continue;
+    if (node.status.cluster_id() == 0 || has_record(etcd)) continue;
     return make_error(
         "the cluster is already initialized: node {} has data; if etcd lost the record, run `sitelog store "
         "rebuild`",
         node.name);
   }
-  const Result<bool> is_created = store.create_record(*record);
+  const Result<bool> is_created = etcd.create_record(*record);
   SITELOG_RETURN_IF_ERROR(is_created);
   if (!*is_created)
     return make_error("the cluster is already initialized: etcd has a record under key_prefix {}",
@@ -67,19 +67,20 @@ Result<Report> initialize_cluster(const ClusterClient& client) {
 }
 
 Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::string>& destroyed_nodes) {
-  monitor::ClusterStore store(client.get_config());
-  if (has_working_monitor(client) && has_record(store)) {
+  monitor::EtcdRecords etcd(client.get_config());
+  if (has_working_monitor(client) && has_record(etcd)) {
     return make_error("etcd has the cluster record and a monitor is active, so there is nothing to rebuild");
   }
-  SITELOG_RETURN_IF_ERROR(store.begin_overwrite());
-  const auto contents = protocol::rebuild_store(fetch_node_states(client), destroyed_nodes, make_random_id());
+  SITELOG_RETURN_IF_ERROR(etcd.begin_overwrite());
+  const auto contents =
+      protocol::rebuild_records(fetch_node_states(client), destroyed_nodes, make_random_id());
   SITELOG_RETURN_IF_ERROR(contents);
   const protocol::ClusterRecord& record = contents->record;
   for (const std::string& name : destroyed_nodes) {
     if (std::ranges::count(record.configuration().members(), name, &protocol::Member::name) > 0) continue;
     return make_error(R"(--destroyed: the cluster has no member named "{}")", make_printable(name));
   }
-  SITELOG_RETURN_IF_ERROR(store.overwrite_contents(record, contents->observations));
+  SITELOG_RETURN_IF_ERROR(etcd.overwrite_contents(record, contents->observations));
   return Report{{{"epoch", record.epoch()},
                  {"fence_epoch", record.fence_epoch()},
                  {"destroyed_nodes", destroyed_nodes}},

@@ -6,7 +6,6 @@
 #include "admin/commit_progress.h"
 #include "admin/explain.h"
 #include "base/text.h"
-#include "protocol/epoch_list.h"
 
 namespace sitelog::admin {
 namespace {
@@ -179,9 +178,9 @@ void add_monitors(const ClusterState& state, const config::Config& config, Repor
                                        {"client_address", monitor.client_address},
                                        {"reachable", view.is_reachable()},
                                        {"active", view.status().is_active()},
-                                       {"etcd_reachable", view.status().is_store_reachable()}});
+                                       {"etcd_reachable", view.status().is_etcd_reachable()}});
     const char* const role = view.status().is_active() ? "active" : "standby";
-    const char* const etcd_state = view.status().is_store_reachable() ? "reachable" : "unreachable";
+    const char* const etcd_state = view.status().is_etcd_reachable() ? "reachable" : "unreachable";
     rows.push_back({monitor.name, monitor.site, view.is_reachable() ? role : "unreachable",
                     view.is_reachable() ? etcd_state : "-", monitor.client_address});
   }
@@ -274,36 +273,6 @@ Report report_status(const ClusterState& state, const config::Config& config,
   add_nodes(state, config, report);
   add_monitors(state, config, report);
   return report;
-}
-
-Result<Report> report_history(const ClusterState& state) {
-  Json epochs = Json::array();
-  std::vector<TableRow> rows{{"EPOCH", "TIME", "PRIMARY", "START LSN", "RULE", "CAUSE"}};
-  for (const protocol::EpochView& entry : protocol::list_epochs(state.view.record())) {
-    const protocol::Configuration* configuration = entry.configuration;
-    if (configuration == nullptr)
-      return make_error("the record has no configuration for epoch {}", entry.epoch);
-    const std::string& rule =
-        configuration->is_site_loss_rule_active() ? configuration->site_loss_rule() : configuration->rule();
-    Json members = Json::array();
-    for (const protocol::Member& member : configuration->members()) {
-      members.push_back({{"name", member.name()}, {"site", member.site()}, {"ack", member.ack_level()}});
-    }
-    const std::string time = format_unix_time(entry.unix_time_ms);
-    epochs.push_back({{"epoch", get_number(entry.epoch)},
-                      {"time", time},
-                      {"primary", entry.primary},
-                      {"start_lsn", entry.start_lsn.get_offset()},
-                      {"cause", entry.cause},
-                      {"forced", entry.is_forced},
-                      {"rule", rule},
-                      {"site_loss_rule_active", configuration->is_site_loss_rule_active()},
-                      {"members", members}});
-    rows.push_back({fmt::to_string(get_number(entry.epoch)), time, std::string(entry.primary),
-                    fmt::to_string(entry.start_lsn.get_offset()), rule,
-                    fmt::format("{}{}", entry.is_forced ? "FORCED: " : "", entry.cause)});
-  }
-  return Report{{{"epochs", epochs}}, format_table(rows)};
 }
 
 Result<Report> report_can_stop(const ClusterState& state, const std::vector<std::string>& names) {

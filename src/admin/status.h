@@ -14,11 +14,7 @@ namespace sitelog::admin {
 Report report_status(const ClusterState& state, const config::Config& config,
                      const std::filesystem::path& config_path);
 
-// The following require `state.membership`.
-
-Result<Report> report_history(const ClusterState& state);
-
-// Succeeds if writes would continue without the nodes `names`.
+// Succeeds if writes would continue without the nodes `names`. Requires `state.membership`.
 Result<Report> report_can_stop(const ClusterState& state, const std::vector<std::string>& names);
 
 }  // namespace sitelog::admin

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "admin/audit.h"
+#include "admin/history.h"
 #include "admin/status.h"
 #include "admin/verify.h"
 #include "base/text.h"

@@ -32,7 +32,7 @@ MonitorProcess::MonitorProcess(config::Config config, const std::string& name)
       sentinel_server_(get_or_throw(SentinelServer::create(config_, self_))),
       monitor_(config_, name, *this, Clock::now()),
       tick_timer_(io_context_, protocol::kTickInterval, [this] { dispatch_event(&Monitor::handle_tick); }),
-      store_(config_, self_),
+      etcd_(config_, self_),
       election_(config_, self_, [this](bool is_holder) {
         asio::post(io_context_, [this, is_holder] { dispatch_event(&Monitor::handle_lease, is_holder); });
       }) {}
@@ -54,37 +54,37 @@ void MonitorProcess::send_message(const std::string& peer, const protocol::PeerM
   transport_->send_message(peer, message.SerializeAsString());
 }
 
-void MonitorProcess::read_store(protocol::ReadOrder order) {
-  asio::post(store_thread_, [this, order] {
-    auto result = store_.read_snapshot(order);
-    log_store_health(result ? "" : result.error().message);
+void MonitorProcess::read_etcd(protocol::ReadOrder order) {
+  asio::post(etcd_thread_, [this, order] {
+    auto result = etcd_.read_snapshot(order);
+    log_etcd_health(result ? "" : result.error().message);
     asio::post(io_context_,
                [this, snapshot = result ? std::optional(std::move(*result)) : std::nullopt]() mutable {
-                 dispatch_event(&Monitor::handle_store_read, std::move(snapshot));
+                 dispatch_event(&Monitor::handle_etcd_read, std::move(snapshot));
                });
   });
 }
 
 void MonitorProcess::write_record(const protocol::ClusterRecord& record, std::int64_t expected_revision) {
-  asio::post(store_thread_, [=, this] { complete_write(store_.write_record(record, expected_revision)); });
+  asio::post(etcd_thread_, [=, this] { complete_write(etcd_.write_record(record, expected_revision)); });
 }
 
 void MonitorProcess::write_observations(const protocol::Observations& observations,
                                         std::int64_t expected_revision) {
-  asio::post(store_thread_,
-             [=, this] { complete_write(store_.write_observations(observations, expected_revision)); });
+  asio::post(etcd_thread_,
+             [=, this] { complete_write(etcd_.write_observations(observations, expected_revision)); });
 }
 
-void MonitorProcess::complete_write(const ClusterStore::WriteResult& result) {
+void MonitorProcess::complete_write(const EtcdRecords::WriteResult& result) {
   if (!result) spdlog::warn("the outcome of a write is unknown: {}", result.error().message);
   asio::post(io_context_, [this, revision = result.value_or(std::nullopt)] {
-    dispatch_event(&Monitor::handle_store_write, revision);
+    dispatch_event(&Monitor::handle_etcd_write, revision);
   });
 }
 
-void MonitorProcess::log_store_health(const std::string& error) {
-  if (std::exchange(is_store_failing_, !error.empty()) == !error.empty()) return;
-  is_store_failing_ ? spdlog::warn("{}", error) : spdlog::info("etcd is available again");
+void MonitorProcess::log_etcd_health(const std::string& error) {
+  if (std::exchange(is_etcd_failing_, !error.empty()) == !error.empty()) return;
+  is_etcd_failing_ ? spdlog::warn("{}", error) : spdlog::info("etcd is available again");
 }
 
 void MonitorProcess::set_campaigning(bool is_campaigning) { election_.set_campaigning(is_campaigning); }

@@ -8,8 +8,8 @@
 #include <string>
 
 #include "config/config.h"
-#include "monitor/cluster_store.h"
 #include "monitor/discovery.h"
+#include "monitor/etcd_records.h"
 #include "monitor/lease_election.h"
 #include "monitor/sentinel_server.h"
 #include "net/periodic_timer.h"
@@ -35,7 +35,7 @@ class MonitorProcess final : private protocol::MonitorHost, private net::Transpo
 
  private:
   void send_message(const std::string& peer, const protocol::PeerMessage& message) override;
-  void read_store(protocol::ReadOrder order) override;
+  void read_etcd(protocol::ReadOrder order) override;
   void write_record(const protocol::ClusterRecord& record, std::int64_t expected_revision) override;
   void write_observations(const protocol::Observations& observations,
                           std::int64_t expected_revision) override;
@@ -53,8 +53,8 @@ class MonitorProcess final : private protocol::MonitorHost, private net::Transpo
   // Calls `handler` on the state machine with the current time, and then updates discovery.
   template <class Handler, class... Arguments>
   void dispatch_event(Handler handler, Arguments&&... arguments);
-  void complete_write(const ClusterStore::WriteResult& result);
-  void log_store_health(const std::string& error);
+  void complete_write(const EtcdRecords::WriteResult& result);
+  void log_etcd_health(const std::string& error);
   void update_discovery();
 
   const config::Config config_;
@@ -72,12 +72,12 @@ class MonitorProcess final : private protocol::MonitorHost, private net::Transpo
   std::string serving_primary_;  // When `discovery_` was made.
   TimePoint next_discovery_time_;
 
-  // Used on `store_thread_` only.
-  ClusterStore store_;
-  bool is_store_failing_ = false;
+  // Used on `etcd_thread_` only.
+  EtcdRecords etcd_;
+  bool is_etcd_failing_ = false;
 
   // These threads post to `io_context_`, so they are destroyed first.
-  asio::thread_pool store_thread_{1};
+  asio::thread_pool etcd_thread_{1};
   LeaseElection election_;
 };
 

@@ -182,8 +182,8 @@ void Node::resume_writes() { clients_.resume_writes(); }
 
 void Node::request_rebuild(const std::string& source, bool is_paced) {
   if (!rebuild_) {
-    stranded_lsn_ = storage_.get_end_lsn();
-    rebuild_.emplace(config_, node_config_, *stranded_lsn_);
+    rebuild_base_lsn_ = storage_.get_end_lsn();
+    rebuild_.emplace(config_, node_config_, *rebuild_base_lsn_);
   }
   const auto& members = replica_.get_record().configuration().members();
   const auto member =
@@ -192,11 +192,11 @@ void Node::request_rebuild(const std::string& source, bool is_paced) {
 }
 
 void Node::supervise_rebuild() {
-  if (!stranded_lsn_) return;
+  if (!rebuild_base_lsn_) return;
   // If the log has grown, another node had it after all, and the checkpoint might lack what is acknowledged.
-  if (storage_.get_end_lsn() > *stranded_lsn_) {
+  if (storage_.get_end_lsn() > *rebuild_base_lsn_) {
     rebuild_.reset();
-    if (discard_rebuild(directory_.get_path())) stranded_lsn_.reset();
+    if (discard_rebuild(directory_.get_path())) rebuild_base_lsn_.reset();
   } else if (rebuild_ && rebuild_->try_commit()) {
     request_restart();
   }

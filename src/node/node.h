@@ -99,7 +99,7 @@ class Node final : private protocol::ReplicaHost, private PrimaryPort, private P
   RepairService repair_;
   std::optional<Rebuild> rebuild_;
   // A copy that an earlier incarnation left is obsolete once the log grows beyond this.
-  std::optional<Lsn> stranded_lsn_ = storage_.get_end_lsn();
+  std::optional<Lsn> rebuild_base_lsn_ = storage_.get_end_lsn();
   log::LogWriter log_writer_;
   asio::thread_pool read_pool_;
   asio::signal_set stop_signals_;

@@ -61,7 +61,7 @@ std::uint64_t FlowControl::get_write_budget(TimePoint now) {
 }
 
 void FlowControl::record_append(std::uint64_t byte_count) {
-  if (is_limiting_) bucket_.withdraw(byte_count);
+  if (is_limiting_) bucket_.consume_tokens(byte_count);
 }
 
 }  // namespace sitelog::protocol

@@ -63,7 +63,7 @@ void LogFetcher::extend_limit(TimePoint now) {
   const bool is_large_step = limit_lsn - limit_lsn_ > config_.replication.window_bytes / kLimitStepsPerWindow;
   if (!is_exhausted && !is_large_step && now - request_time_ < config_.timeouts.heartbeat_interval) return;
   const std::uint64_t granted_bytes = limit_lsn - std::max(limit_lsn_, storage_.get_end_lsn());
-  pacing_bucket_.withdraw(std::min(granted_bytes, pacing_bucket_.get_available_bytes(now)));
+  pacing_bucket_.consume_tokens(std::min(granted_bytes, pacing_bucket_.get_available_bytes(now)));
   limit_lsn_ = limit_lsn;
   send_request(now);
 }
@@ -108,7 +108,7 @@ std::optional<Lsn> LogFetcher::handle_frames(std::uint64_t stream_id, const std:
     }
     commit_lsn = frame.get_commit_lsn();
     // A frame is sent whole if it starts below the limit, and only the granted part has been charged.
-    if (is_pacing()) pacing_bucket_.withdraw(frame.get_end_lsn() - limit_lsn_);
+    if (is_pacing()) pacing_bucket_.consume_tokens(frame.get_end_lsn() - limit_lsn_);
     storage_.append_frame(frame);
     is_source_failing_ = is_trimmed_ = false;
   }

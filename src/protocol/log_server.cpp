@@ -35,7 +35,7 @@ void LogServer::handle_request(const std::string& peer, const LogRequest& reques
     return;
   }
   subscription.limit_lsn = std::max(subscription.limit_lsn, Lsn{request.limit_lsn()});
-  serve(peer, subscription);
+  serve_subscription(peer, subscription);
 }
 
 void LogServer::handle_log_read(std::uint64_t read_id, const Result<std::vector<log::Frame>>& frames) {
@@ -58,19 +58,19 @@ void LogServer::handle_log_read(std::uint64_t read_id, const Result<std::vector<
     start_read(subscription);
   }
   send_frames(peer, subscription, *frames);
-  serve(peer, subscription);
+  serve_subscription(peer, subscription);
 }
 
 void LogServer::send_new_frames() {
   // The other site's acknowledgement is the last to arrive, so its copies leave first.
   for (const bool is_cross_site : {true, false}) {
     for (auto& [peer, subscription] : subscriptions_) {
-      if (subscription.is_cross_site == is_cross_site) serve(peer, subscription);
+      if (subscription.is_cross_site == is_cross_site) serve_subscription(peer, subscription);
     }
   }
 }
 
-void LogServer::serve(const std::string& peer, Subscription& subscription) {
+void LogServer::serve_subscription(const std::string& peer, Subscription& subscription) {
   if (subscription.epoch != epoch_ || subscription.read_id != 0 || subscription.has_failed) return;
   while (const std::uint64_t pending_bytes = get_pending_bytes(subscription)) {
     if (subscription.next_lsn < storage_.get_start_lsn()) {

@@ -40,7 +40,7 @@ class LogServer {
     std::uint64_t read_id = 0;  // Nonzero while a disk read is in flight.
   };
 
-  void serve(const std::string& peer, Subscription& subscription);
+  void serve_subscription(const std::string& peer, Subscription& subscription);
   // The log that the subscriber has granted and that has not been sent.
   std::uint64_t get_pending_bytes(const Subscription& subscription) const;
   void start_read(Subscription& subscription);

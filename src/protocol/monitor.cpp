@@ -12,7 +12,7 @@
 namespace sitelog::protocol {
 namespace {
 
-constexpr Duration kStoreReadInterval = 250ms;
+constexpr Duration kEtcdReadInterval = 250ms;
 constexpr Duration kObservationInterval = 1s;
 constexpr Duration kResignationDelay = 500ms;
 constexpr Duration kOperationTimeout = 20s;
@@ -24,15 +24,15 @@ Monitor::Monitor(const config::Config& config, std::string name, MonitorHost& ho
       name_(std::move(name)),
       host_(host),
       peers_(config.timeouts, now),
-      store_(host),
-      registrar_(host, peers_, store_) {}
+      etcd_(host),
+      registrar_(host, peers_, etcd_) {}
 
 RecoveryContext Monitor::make_context() const {
-  return {config_, *store_.get_record(), store_.get_membership(), peers_, registrar_.get_known_commit_lsn()};
+  return {config_, *etcd_.get_record(), etcd_.get_membership(), peers_, registrar_.get_known_commit_lsn()};
 }
 
 bool Monitor::is_active() const {
-  return is_lease_holder_ && store_.get_record() != nullptr && store_.get_fault().empty();
+  return is_lease_holder_ && etcd_.get_record() != nullptr && etcd_.get_fault().empty();
 }
 
 void Monitor::advance_time(TimePoint now) {
@@ -53,7 +53,7 @@ void Monitor::handle_tick(TimePoint now) {
     next_heartbeat_time_ = now + config_.timeouts.heartbeat_interval;
     broadcast_status();
   }
-  advance();
+  start_due_work();
 }
 
 void Monitor::handle_message(TimePoint now, const std::string& peer, const PeerMessage& message) {
@@ -64,18 +64,18 @@ void Monitor::handle_message(TimePoint now, const std::string& peer, const PeerM
              !registrar_.reject_superseded_process(peer, message.node_status()) &&
              peers_.update_node(peer, message.node_status())) {
     handle_node_status(peer, message.node_status());
-    advance();
+    start_due_work();
   }
 }
 
 void Monitor::handle_node_status(const std::string& name, const NodeStatus& status) {
-  store_.observe_node(name, status);
+  etcd_.observe_node(name, status);
   registrar_.observe_node(name, status);
-  if (store_.get_record() == nullptr) return;
+  if (etcd_.get_record() == nullptr) return;
   send_record(name);
   if (is_active()) registrar_.send_registration(name);
-  if (status.primary().barrier_sequence() != 0 && status.cluster_id() == store_.get_record()->cluster_id() &&
-      status.epoch() >= store_.get_record()->fence_epoch()) {
+  if (status.primary().barrier_sequence() != 0 && status.cluster_id() == etcd_.get_record()->cluster_id() &&
+      status.epoch() >= etcd_.get_record()->fence_epoch()) {
     waiting_barrier_.emplace().primary = name;
     waiting_barrier_->grant.set_epoch(status.epoch());
     waiting_barrier_->grant.set_barrier_sequence(status.primary().barrier_sequence());
@@ -85,44 +85,44 @@ void Monitor::handle_node_status(const std::string& name, const NodeStatus& stat
 void Monitor::handle_peer_state(TimePoint now, const std::string& peer, PeerState state) {
   advance_time(now);
   peers_.update_connection(peer, state);
-  advance();
+  start_due_work();
 }
 
 void Monitor::handle_lease(TimePoint now, bool is_holder) {
   advance_time(now);
   if (is_holder != is_lease_holder_) spdlog::info("this monitor is {}", is_holder ? "active" : "inactive");
   is_lease_holder_ = is_holder;
-  advance();
+  start_due_work();
 }
 
-void Monitor::handle_store_read(TimePoint now, std::optional<StoreSnapshot> snapshot) {
+void Monitor::handle_etcd_read(TimePoint now, std::optional<EtcdSnapshot> snapshot) {
   advance_time(now);
-  next_read_time_ = now + kStoreReadInterval;
-  store_.complete_read(std::move(snapshot));
+  next_read_time_ = now + kEtcdReadInterval;
+  etcd_.complete_read(std::move(snapshot));
   const auto barrier = std::exchange(reading_barrier_, std::nullopt);
-  if (store_.is_current()) {
+  if (etcd_.is_current()) {
     registrar_.handle_read_succeeded();
-    if (barrier && store_.get_record()->fence_epoch() == barrier->grant.epoch()) {
+    if (barrier && etcd_.get_record()->fence_epoch() == barrier->grant.epoch()) {
       PeerMessage message;
       *message.mutable_barrier_grant() = barrier->grant;
       host_.send_message(barrier->primary, message);
     }
     answer_nodes();
   }
-  advance();
+  start_due_work();
 }
 
-void Monitor::handle_store_write(TimePoint now, std::optional<std::int64_t> revision) {
+void Monitor::handle_etcd_write(TimePoint now, std::optional<std::int64_t> revision) {
   advance_time(now);
-  store_.complete_write(revision);
-  if (store_.is_current()) answer_nodes();
-  advance();
+  etcd_.complete_write(revision);
+  if (etcd_.is_current()) answer_nodes();
+  start_due_work();
 }
 
 void Monitor::handle_operation(TimePoint now, std::uint64_t operation_id, const Operation& operation) {
   advance_time(now);
   OperationResult result;
-  if (!is_active() || !store_.is_reachable()) {
+  if (!is_active() || !etcd_.is_reachable()) {
     result.set_is_monitor_inactive(true);
     const std::string problem = find_monitor_problem();
     result.set_error(problem.empty() ? fmt::format("monitor {} is not the active monitor", name_) : problem);
@@ -135,14 +135,14 @@ void Monitor::handle_operation(TimePoint now, std::uint64_t operation_id, const 
   } else {
     operation_ = PendingOperation{operation_id, operation, now + kOperationTimeout, *expected_result};
     recovery_.reset();  // The request replaces an automatic recovery, which may be waiting for lost nodes.
-    advance();
+    start_due_work();
     return;
   }
   host_.complete_operation(operation_id, result);
 }
 
 void Monitor::send_record(const std::string& name) {
-  const ClusterRecord& record = *store_.get_record();
+  const ClusterRecord& record = *etcd_.get_record();
   const NodeStatus* status = peers_.find_node(name);
   if (status == nullptr || !status->is_registered() || status->cluster_id() != record.cluster_id() ||
       status->record_version() >= record.version()) {
@@ -163,7 +163,7 @@ void Monitor::answer_nodes() {
 MonitorStatus Monitor::make_status() const {
   MonitorStatus status;
   status.set_is_active(is_active());
-  status.set_is_store_reachable(store_.is_reachable() && store_.get_fault().empty());
+  status.set_is_etcd_reachable(etcd_.is_reachable() && etcd_.get_fault().empty());
   *status.mutable_reachable_nodes() = peers_.get_reachable_nodes();
   return status;
 }
@@ -178,14 +178,14 @@ void Monitor::broadcast_status() {
     host_.send_message(name, message);
 }
 
-void Monitor::advance() {
-  if (store_.get_record() != nullptr) {
+void Monitor::start_due_work() {
+  if (etcd_.get_record() != nullptr) {
     failure_detector_.update_timers(make_context());
     update_recovery();
     update_operation();
-    if (is_active() && store_.is_current() && store_.is_idle() && !recovery_) start_recovery();
+    if (is_active() && etcd_.is_current() && etcd_.is_idle() && !recovery_) start_recovery();
   }
-  if (store_.is_idle()) start_store_call();
+  if (etcd_.is_idle()) start_etcd_call();
 }
 
 void Monitor::update_recovery() {
@@ -208,7 +208,7 @@ void Monitor::update_recovery() {
     }
   }
   // An automatic claim that has not landed is decided again from fresh evidence.
-  const bool is_claim_outdated = phase == Recovery::Phase::kClaiming && !store_.is_reachable();
+  const bool is_claim_outdated = phase == Recovery::Phase::kClaiming && !etcd_.is_reachable();
   if (phase == Recovery::Phase::kActivated || phase == Recovery::Phase::kSuperseded || is_claim_outdated ||
       !is_active()) {
     recovery_.reset();
@@ -222,7 +222,7 @@ void Monitor::update_operation() {
     if (!get_serving_primary().empty() || now >= operation_->deadline) finish_operation("");
   } else if (!is_active()) {
     finish_operation("the monitor lost its lease, so the outcome is unknown; check `sitelog history`");
-  } else if (!store_.is_current() || !store_.is_idle()) {
+  } else if (!etcd_.is_current() || !etcd_.is_idle()) {
     if (now >= operation_->deadline)
       finish_operation("etcd did not answer, so the outcome is unknown; check `sitelog history`");
   } else if (recovery_ && recovery_->is_stalled(now)) {
@@ -267,37 +267,37 @@ std::optional<ClusterRecord> Monitor::find_voter_change() const {
   return record;
 }
 
-void Monitor::start_store_call() {
+void Monitor::start_etcd_call() {
   const TimePoint now = peers_.get_time();
-  const bool can_write = is_active() && store_.is_current() && !store_.needs_read();
+  const bool can_write = is_active() && etcd_.is_current() && !etcd_.needs_read();
   if (can_write) {
-    if (auto record = recovery_ ? recovery_->advance(make_context()) : find_voter_change()) {
+    if (auto record = recovery_ ? recovery_->run_next_step(make_context()) : find_voter_change()) {
       registrar_.set_start_counts(*record);
-      store_.start_record_write(std::move(*record));
+      etcd_.start_record_write(std::move(*record));
       return;
     }
     if (registrar_.needs_write() || (now >= next_observation_time_ && !recovery_)) {
       next_observation_time_ = now + kObservationInterval;
       if (auto observations = registrar_.make_observations()) {
-        store_.start_observations_write(std::move(*observations));
+        etcd_.start_observations_write(std::move(*observations));
         return;
       }
     }
   }
   const bool is_read_awaited =
-      store_.is_current() && (waiting_barrier_ || (is_active() && registrar_.needs_read()));
-  if (now < next_read_time_ && !store_.needs_read() && !is_read_awaited) return;
+      etcd_.is_current() && (waiting_barrier_ || (is_active() && registrar_.needs_read()));
+  if (now < next_read_time_ && !etcd_.needs_read() && !is_read_awaited) return;
   reading_barrier_ = std::exchange(waiting_barrier_, std::nullopt);
   registrar_.handle_read_started();
   const bool is_evidence = reading_barrier_ || registrar_.is_reading();
-  store_.start_read(is_evidence ? ReadOrder::kLogged : ReadOrder::kMayBeStale);
+  etcd_.start_read(is_evidence ? ReadOrder::kLogged : ReadOrder::kMayBeStale);
 }
 
 std::string Monitor::get_serving_primary() const {
-  const ClusterRecord* record = store_.get_record();
+  const ClusterRecord* record = etcd_.get_record();
   std::string primary;
   std::uint64_t newest_fence_epoch = record == nullptr ? 0 : record->fence_epoch();
-  // The nodes' own accounts keep discovery working while etcd is down.
+  // The nodes' own reports keep discovery working while etcd is down.
   for (const std::string& name : peers_.get_reachable_nodes()) {
     const NodeStatus& status = *peers_.find_node(name);
     if (record != nullptr && status.cluster_id() != record->cluster_id()) continue;
@@ -309,14 +309,14 @@ std::string Monitor::get_serving_primary() const {
 }
 
 std::string Monitor::find_monitor_problem() const {
-  if (!store_.get_fault().empty()) return store_.get_fault();
-  if (is_active() && store_.is_reachable()) return "";
+  if (!etcd_.get_fault().empty()) return etcd_.get_fault();
+  if (is_active() && etcd_.is_reachable()) return "";
   for (const config::ProcessConfig& monitor : config_.monitors) {
     const MonitorStatus* status = peers_.find_monitor(monitor.name);
-    if (status != nullptr && status->is_active() && status->is_store_reachable()) return "";
+    if (status != nullptr && status->is_active() && status->is_etcd_reachable()) return "";
   }
-  if (!store_.is_reachable()) return "etcd is unreachable";
-  return store_.get_record() == nullptr ? "the cluster is not initialized" : "no monitor is active";
+  if (!etcd_.is_reachable()) return "etcd is unreachable";
+  return etcd_.get_record() == nullptr ? "the cluster is not initialized" : "no monitor is active";
 }
 
 ClusterView Monitor::get_view() const {
@@ -338,7 +338,7 @@ ClusterView Monitor::get_view() const {
   }
 
   const std::string monitor_problem = find_monitor_problem();
-  if (const ClusterRecord* record = store_.get_record()) {
+  if (const ClusterRecord* record = etcd_.get_record()) {
     *view.mutable_record() = *record;
     for (const Member& member : record->configuration().members()) add_node(member.name());
     explain_cluster(make_context(), monitor_problem, recovery_ ? recovery_->get_blocker() : "", view);
@@ -349,9 +349,9 @@ ClusterView Monitor::get_view() const {
     view.set_failover_blocker(monitor_problem);
     if (!view.is_writable())
       view.set_reason(primary != nullptr ? primary->primary().write_refusal() : monitor_problem);
-    if (store_.is_reachable()) view.set_next_command("sitelog init");
+    if (etcd_.is_reachable()) view.set_next_command("sitelog init");
   }
-  if (!store_.get_fault().empty()) view.set_next_command("sitelog store rebuild");
+  if (!etcd_.get_fault().empty()) view.set_next_command("sitelog store rebuild");
   return view;
 }
 

@@ -5,12 +5,12 @@
 #include <string>
 
 #include "config/config.h"
+#include "protocol/etcd_view.h"
 #include "protocol/failure_detector.h"
 #include "protocol/monitor_host.h"
 #include "protocol/peer_table.h"
 #include "protocol/recovery.h"
 #include "protocol/registrar.h"
-#include "protocol/store_view.h"
 #include "protocol/timing.h"
 
 namespace sitelog::protocol {
@@ -30,9 +30,9 @@ class Monitor {
   void handle_peer_state(TimePoint now, const std::string& peer, PeerState state);
   void handle_lease(TimePoint now, bool is_holder);
   // `snapshot` is empty if the read failed.
-  void handle_store_read(TimePoint now, std::optional<StoreSnapshot> snapshot);
+  void handle_etcd_read(TimePoint now, std::optional<EtcdSnapshot> snapshot);
   // `revision` is the key's new revision, or empty if the comparison failed or the outcome is unknown.
-  void handle_store_write(TimePoint now, std::optional<std::int64_t> revision);
+  void handle_etcd_write(TimePoint now, std::optional<std::int64_t> revision);
   // Leads to exactly one MonitorHost::complete_operation, possibly before this call returns.
   void handle_operation(TimePoint now, std::uint64_t operation_id, const Operation& operation);
 
@@ -60,19 +60,19 @@ class Monitor {
   std::string find_monitor_problem() const;
 
   // Runs after every event.
-  void advance();
+  void start_due_work();
   void update_recovery();
   void start_recovery();
   void update_operation();
   void finish_operation(const std::string& error);
-  void start_store_call();
+  void start_etcd_call();
   std::optional<ClusterRecord> find_voter_change() const;
 
   const config::Config& config_;
   std::string name_;
   MonitorHost& host_;
   PeerTable peers_;
-  StoreView store_;
+  EtcdView etcd_;
   Registrar registrar_;
   FailureDetector failure_detector_;
   std::optional<Recovery> recovery_;

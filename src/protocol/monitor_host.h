@@ -16,7 +16,7 @@ enum class ReadOrder : std::uint8_t {
 };
 
 // Both etcd keys, from one atomic read. The revision of an absent key is 0.
-struct StoreSnapshot {
+struct EtcdSnapshot {
   std::optional<ClusterRecord> record;
   std::int64_t record_revision = 0;
   Observations observations;
@@ -32,8 +32,8 @@ class MonitorHost {
   virtual void send_message(const std::string& peer, const PeerMessage& message) = 0;
 
   // At most one of these three is in flight. Each must complete, by a timeout if necessary, with
-  // Monitor::handle_store_read or Monitor::handle_store_write. The writes are compare-and-swap.
-  virtual void read_store(ReadOrder order) = 0;
+  // Monitor::handle_etcd_read or Monitor::handle_etcd_write. The writes are compare-and-swap.
+  virtual void read_etcd(ReadOrder order) = 0;
   virtual void write_record(const ClusterRecord& record, std::int64_t expected_revision) = 0;
   virtual void write_observations(const Observations& observations, std::int64_t expected_revision) = 0;
 

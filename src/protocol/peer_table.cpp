@@ -97,7 +97,7 @@ bool PeerTable::has_better_monitor() const {
   const int own_count = get_reachable_nodes().size();
   return std::ranges::any_of(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
-    return peer.monitor_status && is_reachable(peer) && peer.monitor_status->is_store_reachable() &&
+    return peer.monitor_status && is_reachable(peer) && peer.monitor_status->is_etcd_reachable() &&
            peer.monitor_status->reachable_nodes_size() > own_count;
   });
 }

@@ -83,7 +83,7 @@ void Primary::restart_timers(TimePoint now) {
 
 void Primary::supervise(const ClusterRecord& record, const std::string& disk_fault, bool can_change_voters,
                         TimePoint now) {
-  standbys_.classify(storage_.get_end_lsn(), now);
+  standbys_.update_health(storage_.get_end_lsn(), now);
   commit_stall_detector_.update(progress_.commit_lsn, storage_.get_end_lsn(), now);
   barrier_stall_detector_.update(Lsn{confirmed_barrier_}, Lsn{sent_barrier_}, now);
   flow_control_.update(standbys_, progress_.commit_lsn, now);

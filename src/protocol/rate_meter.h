@@ -58,7 +58,7 @@ class TokenBucket {
     refill_time_ = now;
     return static_cast<std::uint64_t>(std::max(tokens_, 0.0));
   }
-  void withdraw(std::uint64_t byte_count) { tokens_ -= static_cast<double>(byte_count); }
+  void consume_tokens(std::uint64_t byte_count) { tokens_ -= static_cast<double>(byte_count); }
 
  private:
   double bytes_per_second_;

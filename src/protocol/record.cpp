@@ -8,7 +8,7 @@
 namespace sitelog::protocol {
 namespace {
 
-// The lost store can have issued versions and claims that no surviving node has seen. A rebuilt record
+// The lost etcd can have issued versions and claims that no surviving node has seen. A rebuilt record
 // skips this many, so that it reuses none of them.
 constexpr std::uint64_t kRebuildVersionGap = 1'000'000;
 constexpr std::uint64_t kRebuildEpochGap = 1'000;
@@ -78,15 +78,15 @@ bool has_forced_epoch_after(const ClusterRecord& record, Epoch epoch) {
                              [&](const EpochView& view) { return view.is_forced && view.epoch > epoch; });
 }
 
-Result<RebuiltStore> rebuild_store(const std::vector<NodeState>& nodes,
-                                   const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id) {
+Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
+                                       const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id) {
   const auto newest =
       std::ranges::max_element(nodes, {}, [](const NodeState& node) { return node.record.version(); });
   if (newest == nodes.end() || newest->record.version() == 0) {
     return make_error("no reachable node holds a cluster record");
   }
-  RebuiltStore store{newest->record, {}};
-  ClusterRecord& record = store.record;
+  RebuiltRecords records{newest->record, {}};
+  ClusterRecord& record = records.record;
   for (const Member& member : record.configuration().members()) {
     if (std::ranges::count(nodes, member.name(), &NodeState::name) == 0 &&
         !destroyed_nodes.contains(member.name())) {
@@ -104,7 +104,7 @@ Result<RebuiltStore> rebuild_store(const std::vector<NodeState>& nodes,
                         newest->name);
     }
     if (!node.status.is_registered()) continue;
-    Observation& observation = (*store.observations.mutable_nodes())[node.name];
+    Observation& observation = (*records.observations.mutable_nodes())[node.name];
     observation.set_start_count(node.status.start_count());
     observation.set_incarnation(node.status.incarnation());
     observation.set_epoch(node.status.epoch());
@@ -114,7 +114,7 @@ Result<RebuiltStore> rebuild_store(const std::vector<NodeState>& nodes,
   record.set_version(record.version() + kRebuildVersionGap);
   record.set_fence_epoch(record.fence_epoch() + kRebuildEpochGap);
   record.set_claim_id(claim_id);
-  return store;
+  return records;
 }
 
 }  // namespace sitelog::protocol

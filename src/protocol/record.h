@@ -36,14 +36,14 @@ struct NodeState {
   ClusterRecord record;  // Empty on an empty node.
 };
 
-struct RebuiltStore {
+struct RebuiltRecords {
   ClusterRecord record;
   Observations observations;
 };
 
 // Recreates etcd's contents from the nodes. Every member must be in `nodes` or in `destroyed_nodes`.
 // The result carries an abandoned claim, so the monitors run a recovery before anything else changes.
-Result<RebuiltStore> rebuild_store(const std::vector<NodeState>& nodes,
-                                   const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id);
+Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
+                                       const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id);
 
 }  // namespace sitelog::protocol

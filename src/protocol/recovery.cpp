@@ -64,7 +64,7 @@ Recovery::Phase Recovery::update_phase(const RecoveryContext& context) {
   return phase_;
 }
 
-std::optional<ClusterRecord> Recovery::advance(const RecoveryContext& context) {
+std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& context) {
   if (phase_ == Phase::kClaiming) return make_claim(context.record);
 
   const TimePoint now = context.peers.get_time();

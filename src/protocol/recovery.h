@@ -23,7 +23,7 @@ class Recovery {
   Phase update_phase(const RecoveryContext& context);
 
   // Sends fetch orders, and returns the record to write by compare-and-swap if the next step is due.
-  std::optional<ClusterRecord> advance(const RecoveryContext& context);
+  std::optional<ClusterRecord> run_next_step(const RecoveryContext& context);
 
   // Whether the operator's request has made no progress for kStallTimeout.
   bool is_stalled(TimePoint now) const { return now - progress_time_ >= kStallTimeout; }

@@ -31,7 +31,7 @@ struct RecoveryContext {
 
   // Returns the status of `name` if it is reachable and registered with this cluster.
   const NodeStatus* find_registered_node(const std::string& name) const;
-  // Returns the primary's own account if the record's incarnation is reachable and in office.
+  // Returns the primary's own status if the record's incarnation is reachable and has that role.
   const PrimaryStatus* find_primary_status() const;
   bool is_writable() const;
 };

@@ -6,9 +6,9 @@
 #include <string>
 
 #include "base/types.h"
+#include "protocol/etcd_view.h"
 #include "protocol/monitor_host.h"
 #include "protocol/peer_table.h"
-#include "protocol/store_view.h"
 
 namespace sitelog::protocol {
 
@@ -18,8 +18,8 @@ namespace sitelog::protocol {
 // above the registered one, and is registered once etcd holds that count.
 class Registrar {
  public:
-  Registrar(MonitorHost& host, const PeerTable& peers, const StoreView& store)
-      : host_(host), peers_(peers), store_(store) {}
+  Registrar(MonitorHost& host, const PeerTable& peers, const EtcdView& etcd)
+      : host_(host), peers_(peers), etcd_(etcd) {}
 
   // Remembers the committed log that `status` proves.
   void observe_node(const std::string& name, const NodeStatus& status);
@@ -58,7 +58,7 @@ class Registrar {
 
   MonitorHost& host_;
   const PeerTable& peers_;
-  const StoreView& store_;
+  const EtcdView& etcd_;
   std::map<std::string, std::uint64_t> reading_incarnations_;
   std::map<std::string, std::uint64_t> verified_incarnations_;
   std::uint64_t cluster_id_ = 0;  // Of the two fields below.

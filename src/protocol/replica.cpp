@@ -38,7 +38,7 @@ void Replica::handle_tick(TimePoint now) {
   replay_stall_detector_.update(storage_.get_replayed_lsn(), storage_.get_end_lsn(), now);
   const Lsn final_lsn = std::min(storage_.get_commit_lsn(), storage_.get_flushed_lsn());
   apply_stall_detector_.update(storage_.get_applied_lsn(), storage_.is_tail_full() ? final_lsn : Lsn{}, now);
-  reconcile();
+  reconcile_role();
 }
 
 void Replica::handle_message(TimePoint now, const std::string& peer, const PeerMessage& message) {
@@ -64,7 +64,7 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
       break;
     case PeerMessage::kRecord:
       adopt_record(message.record());
-      reconcile();
+      reconcile_role();
       break;
     case PeerMessage::kFetchOrder:
       if (is_from_monitor) handle_fetch_order(message.fetch_order());
@@ -73,7 +73,7 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
       if (primary_ && is_from_monitor) primary_->handle_barrier_grant(message.barrier_grant());
       break;
     case PeerMessage::kMonitorStatus:
-      if (message.monitor_status().is_active() && message.monitor_status().is_store_reachable())
+      if (message.monitor_status().is_active() && message.monitor_status().is_etcd_reachable())
         active_monitor_time_ = now;
       break;
     default:
@@ -106,7 +106,7 @@ void Replica::handle_registration(const Registration& registration) {
   }
   const ClusterRecord& record = registration.record();
   adopt_record(record);
-  // A record that was refused is from another cluster, or from a store that went backwards.
+  // A record that was refused is from another cluster, or from an etcd that went backwards.
   if (record.cluster_id() != get_record().cluster_id() || record.version() != get_record().version() ||
       record.claim_id() != get_record().claim_id()) {
     return;
@@ -115,7 +115,7 @@ void Replica::handle_registration(const Registration& registration) {
   update_standing();
   if (standing_.is_log_conforming()) standing_.apply_registration(registration);
   if (standing_.is_registered()) next_status_time_ = now_;
-  reconcile();
+  reconcile_role();
 }
 
 void Replica::adopt_record(const ClusterRecord& record) {
@@ -159,7 +159,7 @@ void Replica::handle_frames(TimePoint now, std::uint64_t stream_id, const std::v
   advance_time(now);
   const auto commit_lsn = log_fetcher_.handle_frames(stream_id, frames, standing_.get_history(), now);
   if (!commit_lsn) return;
-  if (standby_) standby_->acknowledge(now);
+  if (standby_) standby_->send_ack_if_due(now);
   log_server_.send_new_frames();
   raise_commit_lsn(*commit_lsn);
 }
@@ -174,15 +174,15 @@ void Replica::handle_peer_state(TimePoint now, const std::string& peer, PeerStat
   }
   if (primary_) primary_->handle_peer_state(peer, state);
   next_status_time_ = now;
-  reconcile();
+  reconcile_role();
 }
 
 void Replica::handle_storage_progress(TimePoint now) {
   advance_time(now);
-  if (standby_) standby_->acknowledge(now);
+  if (standby_) standby_->send_ack_if_due(now);
   if (primary_ && primary_->update_commit(now)) raise_commit_lsn(primary_->get_progress().commit_lsn);
   log_fetcher_.extend_limit(now);
-  if (!standby_ && !is_executing_) reconcile();
+  if (!standby_ && !is_executing_) reconcile_role();
 }
 
 void Replica::handle_log_read(std::uint64_t read_id, const Result<std::vector<log::Frame>>& frames) {
@@ -210,13 +210,13 @@ std::uint64_t Replica::start_barrier(TimePoint now) {
   return last_barrier_;
 }
 
-void Replica::reconcile() {
+void Replica::reconcile_role() {
   update_standing();
   if (is_active()) {
     log_server_.set_epoch(Epoch{get_record().epoch()});
     if (!primary_ && !standby_) start_role();
     if (primary_) supervise_primary();
-    if (standby_) standby_->acknowledge(now_);
+    if (standby_) standby_->send_ack_if_due(now_);
     update_fence_report();
   }
   update_fetch_goal();

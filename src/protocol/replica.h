@@ -66,7 +66,7 @@ class Replica {
   void correct_outdated_peer(const std::string& peer, std::uint64_t peer_epoch);
 
   // Brings the role, the subscription and the published state in line with the standing.
-  void reconcile();
+  void reconcile_role();
   void end_role();
   void update_standing();
   void start_role();

@@ -45,11 +45,11 @@ bool Standby::handle_heartbeat(const std::string& peer, const Heartbeat& heartbe
   } else {
     next_ack_time_ = now;  // The first Ack can have arrived before the primary knew of the epoch.
   }
-  acknowledge(now);
+  send_ack_if_due(now);
   return true;
 }
 
-void Standby::acknowledge(TimePoint now) {
+void Standby::send_ack_if_due(TimePoint now) {
   const std::uint64_t received = storage_.get_end_lsn().get_offset();
   const std::uint64_t flushed = storage_.get_flushed_lsn().get_offset();
   const std::uint64_t replayed = std::min(flushed, storage_.get_replayed_lsn().get_offset());

@@ -28,7 +28,7 @@ class Standby {
   // Returns false unless `heartbeat` is from this epoch's primary.
   bool handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat, TimePoint now);
   // Sends an Ack if the log advanced at a level that a commit can wait for, or if a heartbeat is due.
-  void acknowledge(TimePoint now);
+  void send_ack_if_due(TimePoint now);
   void restart_timers(TimePoint now) { primary_heard_time_ = now; }
 
   // Fetches from the primary for a while, because the assigned source does not deliver.

@@ -18,7 +18,7 @@ StandbyTable::StandbyTable(const config::Config& config, const Membership& membe
     standbys_[index].heard_time = now;
     standbys_[index].assumed_lsn = start_lsn;
   }
-  classify(start_lsn, now);
+  update_health(start_lsn, now);
 }
 
 bool StandbyTable::record_ack(std::size_t index, const Ack& ack, TimePoint now) {
@@ -58,7 +58,7 @@ Lsn StandbyTable::get_lsn_at_own_level(std::size_t index) const {
   return membership_[index].ack_level == AckLevel::kFlushed ? acked.flushed_lsn : acked.replayed_lsn;
 }
 
-void StandbyTable::classify(Lsn end_lsn, TimePoint now) {
+void StandbyTable::update_health(Lsn end_lsn, TimePoint now) {
   const Duration silence_limit = config_.timeouts.heartbeat_interval * kMissedHeartbeatLimit;
   alive_ = 0;
   for (std::size_t index = 0; index < standbys_.size(); ++index) {

@@ -28,7 +28,7 @@ class StandbyTable {
   void set_refusing(std::size_t index, bool is_refusing) { standbys_[index].is_refusing = is_refusing; }
   void restart_timers(TimePoint now);
   // Recomputes the sets and the lags below.
-  void classify(Lsn end_lsn, TimePoint now);
+  void update_health(Lsn end_lsn, TimePoint now);
 
   std::span<const rule::AckedLsns> get_acked_lsns() const { return acked_lsns_; }
   // The acknowledged read barriers, as LSNs, so that the rule evaluates them like the log.

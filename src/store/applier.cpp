@@ -49,7 +49,7 @@ Result<bool> Applier::apply_step(bool force) {
   const std::optional<FrameMark> end = choose_batch_end(begin, force);
   if (!end) return false;
 
-  collector_.collect(tail_.get_arena(), begin, *end, std::nullopt);
+  collector_.collect_rows(tail_.get_arena(), begin, *end, std::nullopt);
   StorageState state = make_state(end->position);
   Result<> result = options_.keep_payloads_in_log
                         ? Result<>{}
@@ -65,13 +65,13 @@ Result<bool> Applier::apply_step(bool force) {
   return true;
 }
 
-Position Applier::hold() {
+Position Applier::hold_position() {
   ++hold_count_;
   const std::lock_guard lock(mutex_);
   return tail_.get_applied_mark().position;
 }
 
-void Applier::release() {
+void Applier::release_position() {
   const unsigned hold_count = hold_count_--;
   SITELOG_CHECK(hold_count != 0, "release_apply without hold_apply");
 }

@@ -18,8 +18,8 @@ class Applier {
   Applier(const DatabaseOptions& options, Tail& tail, Storage& storage, const log::Log& log);
 
   Result<bool> apply_step(bool force);
-  Position hold();
-  void release();
+  Position hold_position();
+  void release_position();
 
   Lsn get_flushed_lsn() const { return flushed_lsn_; }
   void set_flushed_lsn(Lsn flushed_lsn) { flushed_lsn_ = flushed_lsn; }

@@ -16,7 +16,7 @@ namespace {
 std::shared_ptr<const Snapshot> make_snapshot(const Tail& tail, Lsn lsn, std::optional<KeySpace> space) {
   const FrameMark end = tail.get_frames().find_mark(lsn);
   RowCollector collector;
-  collector.collect(tail.get_arena(), tail.get_applied_mark(), end, space);
+  collector.collect_rows(tail.get_arena(), tail.get_applied_mark(), end, space);
   std::shared_ptr<const StorageSnapshot> base = Tail::Reader(tail).get_base();
   return std::make_shared<const Snapshot>(end.position, std::move(base), std::move(collector.get_rows()));
 }
@@ -92,9 +92,9 @@ Result<std::shared_ptr<const Snapshot>> Database::create_snapshot_at(Lsn lsn) co
   return make_snapshot(*tail_, lsn, std::nullopt);
 }
 
-Position Database::hold_apply() { return applier_->hold(); }
+Position Database::hold_apply() { return applier_->hold_position(); }
 
-void Database::release_apply() { applier_->release(); }
+void Database::release_apply() { applier_->release_position(); }
 
 Lsn Database::get_replayed_lsn() const { return tail_->get_frames().get_replayed_lsn(); }
 

@@ -18,8 +18,8 @@ std::uint64_t compute_sort_prefix(std::string_view name) {
 
 }  // namespace
 
-void RowCollector::collect(const TailArena& arena, const FrameMark& begin, const FrameMark& end,
-                           std::optional<KeySpace> space) {
+void RowCollector::collect_rows(const TailArena& arena, const FrameMark& begin, const FrameMark& end,
+                                std::optional<KeySpace> space) {
   rows_.clear();
   payloads_.clear();
   arena.visit_entries(begin.address, end.address, [&](TailAddress, const TailEntry& entry) {

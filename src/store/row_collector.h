@@ -13,8 +13,8 @@ namespace sitelog::store {
 class RowCollector {
  public:
   // The caller keeps the entries from being evicted while it uses the rows.
-  void collect(const TailArena& arena, const FrameMark& begin, const FrameMark& end,
-               std::optional<KeySpace> space);
+  void collect_rows(const TailArena& arena, const FrameMark& begin, const FrameMark& end,
+                    std::optional<KeySpace> space);
 
   // Each key's last version in the range, deletions included, in ascending key order.
   std::vector<Row>& get_rows() { return rows_; }

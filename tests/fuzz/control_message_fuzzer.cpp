@@ -52,21 +52,21 @@ class Harness final : public MonitorHost {
     }
     for (int tick = 0; event == Event::kTicks && tick <= argument % 4; ++tick) {
       monitor_.handle_tick(now_ += config_.timeouts.heartbeat_interval);
-      complete_store_calls();
+      complete_etcd_calls();
     }
-    complete_store_calls();
+    complete_etcd_calls();
   }
 
   ClusterView get_view() const { return monitor_.get_view(); }
   const ClusterRecord& get_record() const { return *store_.record; }
 
  private:
-  void complete_store_calls() {
+  void complete_etcd_calls() {
     while (completion_) std::exchange(completion_, nullptr)();
   }
 
-  void read_store(ReadOrder /*order*/) override {
-    completion_ = [this] { monitor_.handle_store_read(now_, store_); };
+  void read_etcd(ReadOrder /*order*/) override {
+    completion_ = [this] { monitor_.handle_etcd_read(now_, store_); };
   }
   void write_record(const ClusterRecord& record, std::int64_t expected_revision) override {
     const ClusterRecord& old_record = get_record();
@@ -76,11 +76,11 @@ class Harness final : public MonitorHost {
                       !contains_name(record.voters(), record.primary()),
                   "record={} old_record={}", record.ShortDebugString(), old_record.ShortDebugString());
     store_.record = record;
-    completion_ = [this] { monitor_.handle_store_write(now_, ++store_.record_revision); };
+    completion_ = [this] { monitor_.handle_etcd_write(now_, ++store_.record_revision); };
   }
   void write_observations(const Observations& observations, std::int64_t /*expected_revision*/) override {
     store_.observations = observations;
-    completion_ = [this] { monitor_.handle_store_write(now_, ++store_.observations_revision); };
+    completion_ = [this] { monitor_.handle_etcd_write(now_, ++store_.observations_revision); };
   }
   void send_message(const std::string& /*peer*/, const PeerMessage& /*message*/) override {}
   void set_campaigning(bool /*is_campaigning*/) override {}
@@ -90,7 +90,7 @@ class Harness final : public MonitorHost {
   std::int64_t get_unix_time_ms() override { return 0; }
 
   const config::Config config_ = make_config();
-  StoreSnapshot store_{get_or_throw(make_initial_record(config_, /*cluster_id=*/1)), 1};
+  EtcdSnapshot store_{get_or_throw(make_initial_record(config_, /*cluster_id=*/1)), 1};
   std::function<void()> completion_;
   TimePoint now_{1s};
   Monitor monitor_{config_, "monitor1", *this, now_};

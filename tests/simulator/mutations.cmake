@@ -44,7 +44,7 @@ add_mutation(remove_without_drain src/protocol/voter_set.cpp "is_drained ? unhea
 add_mutation(unversioned_voter_change src/protocol/monitor.cpp
   "primary->voter_request().base_version() != context.record.version()" "!primary->has_voter_request()")
 add_mutation(unchecked_barrier_grant src/protocol/monitor.cpp
-  " && store_.get_record()->fence_epoch() == barrier->grant.epoch()" " ")
+  " && etcd_.get_record()->fence_epoch() == barrier->grant.epoch()" " ")
 add_mutation(reuse_epoch src/protocol/replica.cpp
   "record.primary_incarnation() != incarnation_" "false"
   "storage_.get_end_lsn() == start_lsn" "true")

@@ -56,15 +56,15 @@ bool SimulatedMonitor::draw_call_fault() {
   return world_.are_faults_enabled && world_.random.draw_percent(world_.scenario.message_fault_percent);
 }
 
-void SimulatedMonitor::read_store(protocol::ReadOrder /*order*/) {
+void SimulatedMonitor::read_etcd(protocol::ReadOrder /*order*/) {
   if (!can_reach_etcd() || draw_call_fault()) {
-    schedule_step(kCallTimeout, [this] { monitor_.value().handle_store_read(get_time(), std::nullopt); });
+    schedule_step(kCallTimeout, [this] { monitor_.value().handle_etcd_read(get_time(), std::nullopt); });
     return;
   }
   const Duration reply_delay = draw_call_fault() ? world_.random.draw_duration(0ms, kCallTimeout)
                                                  : world_.random.draw_duration(1ms, 6ms);
   schedule_step(reply_delay, [this, snapshot = world_.etcd.contents] {
-    monitor_.value().handle_store_read(get_time(), snapshot);
+    monitor_.value().handle_etcd_read(get_time(), snapshot);
   });
 }
 
@@ -73,7 +73,7 @@ void SimulatedMonitor::start_write(std::function<bool()> compare_and_swap) {
   if (!can_reach_etcd() || draw_call_fault()) {
     if (can_reach_etcd() && random.draw_percent(70))
       world_.scheduler.schedule(random.draw_duration(0ms, 4s), compare_and_swap);
-    schedule_step(kCallTimeout, [this] { monitor_.value().handle_store_write(get_time(), std::nullopt); });
+    schedule_step(kCallTimeout, [this] { monitor_.value().handle_etcd_write(get_time(), std::nullopt); });
     return;
   }
   world_.scheduler.schedule(
@@ -81,13 +81,13 @@ void SimulatedMonitor::start_write(std::function<bool()> compare_and_swap) {
         const auto revision = compare_and_swap() ? std::optional(world_.etcd.revision) : std::nullopt;
         if (generation != get_generation()) return;
         schedule_step(world_.random.draw_duration(1ms, 4ms),
-                      [this, revision] { monitor_.value().handle_store_write(get_time(), revision); });
+                      [this, revision] { monitor_.value().handle_etcd_write(get_time(), revision); });
       });
 }
 
 void SimulatedMonitor::write_record(const protocol::ClusterRecord& record, std::int64_t expected_revision) {
   start_write([this, record, expected_revision] {
-    protocol::StoreSnapshot& contents = world_.etcd.contents;
+    protocol::EtcdSnapshot& contents = world_.etcd.contents;
     if (contents.record_revision != expected_revision) return false;
     spdlog::info("etcd: version={} fence_epoch={} epoch={} primary={} voters={}", record.version(),
                  record.fence_epoch(), record.epoch(), record.primary(), fmt::join(record.voters(), ","));
@@ -107,7 +107,7 @@ void SimulatedMonitor::write_record(const protocol::ClusterRecord& record, std::
 void SimulatedMonitor::write_observations(const protocol::Observations& observations,
                                           std::int64_t expected_revision) {
   start_write([this, observations, expected_revision] {
-    protocol::StoreSnapshot& contents = world_.etcd.contents;
+    protocol::EtcdSnapshot& contents = world_.etcd.contents;
     if (contents.observations_revision != expected_revision) return false;
     contents.observations = observations;
     contents.observations_revision = ++world_.etcd.revision;

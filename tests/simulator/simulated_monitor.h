@@ -28,7 +28,7 @@ class SimulatedMonitor final : public Process, private protocol::MonitorHost {
   void handle_tick() override { monitor_.value().handle_tick(get_time()); }
 
   void send_message(const std::string& peer, const protocol::PeerMessage& message) override;
-  void read_store(protocol::ReadOrder order) override;
+  void read_etcd(protocol::ReadOrder order) override;
   void write_record(const protocol::ClusterRecord& record, std::int64_t expected_revision) override;
   void write_observations(const protocol::Observations& observations,
                           std::int64_t expected_revision) override;

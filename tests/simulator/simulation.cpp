@@ -27,7 +27,7 @@ class Simulation {
     set_trace_context(world_.scheduler.get_time(), "FAULT");
     spdlog::info("all faults end");
     faults_.stop_faults();
-    if (!world_.etcd.contents.record && !rebuild_store()) return world_.statistics;
+    if (!world_.etcd.contents.record && !rebuild_records()) return world_.statistics;
     if (!checks_progress) {
       world_.scheduler.run_for(4s);
       return world_.statistics;
@@ -68,7 +68,7 @@ class Simulation {
 
   // As the runbook says: the monitors are stopped while the record is rebuilt. Returns false if no node
   // had registered before etcd was lost, so that there is nothing to rebuild.
-  bool rebuild_store() {
+  bool rebuild_records() {
     for (const auto& monitor : cluster_.get_monitors()) monitor->kill();
     world_.scheduler.run_for(6s);
     std::vector<protocol::NodeState> states;
@@ -78,8 +78,8 @@ class Simulation {
     }
     if (std::ranges::all_of(states, [](const auto& state) { return state.record.version() == 0; }))
       return false;
-    const protocol::RebuiltStore store =
-        get_or_throw(protocol::rebuild_store(states, {}, world_.random.draw_id()));
+    const protocol::RebuiltRecords store =
+        get_or_throw(protocol::rebuild_records(states, {}, world_.random.draw_id()));
     world_.etcd.contents = {store.record, ++world_.etcd.revision, store.observations, world_.etcd.revision};
     world_.log_oracle.observe_record(store.record);
     for (const auto& monitor : cluster_.get_monitors()) monitor->start();

@@ -27,7 +27,7 @@ struct Statistics {
 };
 
 struct Etcd {
-  protocol::StoreSnapshot contents;
+  protocol::EtcdSnapshot contents;
   std::int64_t revision = 0;
   int outage_count = 0;
   const Process* lease_holder = nullptr;

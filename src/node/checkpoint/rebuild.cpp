@@ -22,10 +22,10 @@ constexpr int kMaxPassCount = 10;
 
 }  // namespace
 
-Rebuild::Rebuild(const config::Config& config, const config::NodeConfig& node, Lsn stranded_lsn)
+Rebuild::Rebuild(const config::Config& config, const config::NodeConfig& node, Lsn base_lsn)
     : config_(config),
       node_(node),
-      stranded_lsn_(stranded_lsn),
+      base_lsn_(base_lsn),
       path_(node.data_directory / kCopyName),
       copier_(path_) {}
 
@@ -59,9 +59,9 @@ Result<> Rebuild::copy_until_current(const std::stop_token& stop_token) {
   SITELOG_RETURN_IF_ERROR(source);
 
   spdlog::info("rebuilding from {}, because the log at lsn={} is no longer retained", source->name,
-               stranded_lsn_);
+               base_lsn_);
   for (int pass_count = 1;; ++pass_count) {
-    const auto copy = copier_.copy_checkpoint(*source, stranded_lsn_, stop_token);
+    const auto copy = copier_.copy_checkpoint(*source, base_lsn_, stop_token);
     SITELOG_RETURN_IF_ERROR(copy);
     spdlog::info("copied {} bytes of the checkpoint at {}", copy->transferred_bytes,
                  format_position(copy->position));

@@ -17,8 +17,8 @@ namespace sitelog::node {
 // Copies on its own thread, and retries until it is destroyed. Use it on the core thread.
 class Rebuild {
  public:
-  // `stranded_lsn` is the end of the node's log. The references must outlive this object.
-  Rebuild(const config::Config& config, const config::NodeConfig& node, Lsn stranded_lsn);
+  // `base_lsn` is the end of the node's log. The references must outlive this object.
+  Rebuild(const config::Config& config, const config::NodeConfig& node, Lsn base_lsn);
 
   // A copy in progress keeps its source until that fails.
   void set_source(const protocol::Member& source, bool is_paced);
@@ -34,7 +34,7 @@ class Rebuild {
 
   const config::Config& config_;
   const config::NodeConfig& node_;
-  Lsn stranded_lsn_;
+  Lsn base_lsn_;
   std::filesystem::path path_;
   CheckpointCopier copier_;
   protocol::DrainRateMeter drain_rate_;

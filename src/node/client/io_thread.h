@@ -34,7 +34,7 @@ class IoThread {
   // Takes back requests from the executor. Empties `requests`.
   void return_requests(std::vector<Request*>& requests);
   void notify_state_changed() { poller_.wake(); }
-  // These two wake the thread only if a read waits for the news. They must follow a sequentially consistent
+  // These two wake the thread only if a read waits for that event. They must follow a sequentially consistent
   // fence or store.
   void notify_barrier_completed();
   void notify_visible_lsn(Lsn visible_lsn);

@@ -35,7 +35,7 @@ void Pipeline::add_reply(std::string_view reply) {
   byte_count_ += reply.size();
 }
 
-void Pipeline::advance(std::string& output, std::size_t max_output_size) {
+void Pipeline::advance_requests(std::string& output, std::size_t max_output_size) {
   while (!requests_.empty()) {
     Request& request = *requests_.front();
     if (request.stage != Stage::kDone) {

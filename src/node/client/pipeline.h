@@ -23,14 +23,14 @@ class Pipeline {
 
   // Starts the requests whose turn has come, and appends the replies that are due to `output`. Starts no read
   // while `output` is longer than `max_output_size`.
-  void advance(std::string& output, std::size_t max_output_size);
+  void advance_requests(std::string& output, std::size_t max_output_size);
 
-  // The part of advance that hands writes to the executor.
+  // The part of advance_requests that hands writes to the executor.
   void dispatch_writes();
 
   // Makes LOG.READ BLOCK return at once, from now on.
   void stop_blocking() { can_block_ = false; }
-  // Drops the requests that no other stage refers to. Call it, instead of advance, until is_empty.
+  // Drops the requests that no other stage refers to. Call it, instead of advance_requests, until is_empty.
   void discard_requests();
 
   bool is_empty() const { return requests_.empty(); }

@@ -32,7 +32,8 @@ void Session::process_input() {
 void Session::process_output() {
   if (!is_closed()) {
     std::string& output = connection_.get_output();
-    pipeline_.advance(output, output.size() - connection_.get_unsent_bytes() + get_max_output_bytes());
+    pipeline_.advance_requests(output,
+                               output.size() - connection_.get_unsent_bytes() + get_max_output_bytes());
     has_paused_reads_ = connection_.get_unsent_bytes() > get_max_output_bytes();
     connection_.send_output();
     continue_closing();

@@ -3,6 +3,7 @@
 
 #include "admin/audit.h"
 #include "admin/explain.h"
+#include "admin/history.h"
 #include "admin/operations.h"
 #include "admin/record_setup.h"
 #include "admin/status.h"

@@ -59,7 +59,7 @@ struct FakeMonitorHost final : MonitorHost {
   void send_message(const std::string&, const PeerMessage& message) override {
     if (message.has_registration()) registration = message;
   }
-  void read_store(ReadOrder order) override { read_order = order; }
+  void read_etcd(ReadOrder order) override { read_order = order; }
   void write_record(const ClusterRecord& record, std::int64_t) override { written_record = record; }
   void write_observations(const Observations&, std::int64_t) override {}
   void set_campaigning(bool) override {}
@@ -122,10 +122,10 @@ class ReplicaTest : public testing::Test {
   // Starts a monitor on an etcd in which `name` has registered `start_count`.
   Monitor& start_monitor(const std::string& name, std::uint64_t start_count) {
     Monitor& monitor = monitor_.emplace(config_, "monitor", monitor_host_, kNow);
-    StoreSnapshot snapshot{.record = record_, .record_revision = 1, .observations_revision = 1};
+    EtcdSnapshot snapshot{.record = record_, .record_revision = 1, .observations_revision = 1};
     (*snapshot.observations.mutable_nodes())[name].set_start_count(start_count);
     monitor.handle_tick(kNow);
-    monitor.handle_store_read(kNow, snapshot);
+    monitor.handle_etcd_read(kNow, snapshot);
     return monitor;
   }
 
@@ -258,7 +258,7 @@ TEST_F(ReplicaTest, OnlyRegistrationsAndBarriersNeedALoggedRead) {
     monitor.handle_message(now_, "main1", message);
     for (; !monitor_host_.read_order; now_ += kTickInterval) monitor.handle_tick(now_);
     const ReadOrder order = *monitor_host_.read_order;
-    monitor.handle_store_read(now_, StoreSnapshot{.record = record_, .record_revision = 1});
+    monitor.handle_etcd_read(now_, EtcdSnapshot{.record = record_, .record_revision = 1});
     return order;
   };
   NodeStatus status = start_replica("main1").make_status();

@@ -1,4 +1,4 @@
-#include "monitor/cluster_store.h"
+#include "monitor/etcd_records.h"
 
 #include <thread>
 
@@ -13,17 +13,17 @@ constexpr int kMaxCreateAttemptCount = 5;
 
 }  // namespace
 
-ClusterStore::ClusterStore(const config::Config& config, const config::ProcessConfig& monitor)
+EtcdRecords::EtcdRecords(const config::Config& config, const config::ProcessConfig& monitor)
     : client_(config, monitor),
       record_{.key = config.etcd.key_prefix + "/record"},
       observations_{.key = config.etcd.key_prefix + "/observations"} {}
 
-ClusterStore::ClusterStore(const config::Config& config)
-    : ClusterStore(config, {.name = std::string(net::kAdminName)}) {
+EtcdRecords::EtcdRecords(const config::Config& config)
+    : EtcdRecords(config, {.name = std::string(net::kAdminName)}) {
   retry_duration_ = kAdminRetryDuration;
 }
 
-Result<> ClusterStore::read_entries(protocol::ReadOrder order) {
+Result<> EtcdRecords::read_entries(protocol::ReadOrder order) {
   const TimePoint deadline = std::chrono::steady_clock::now() + retry_duration_;
   while (true) {
     auto result = client_.read_keys({record_.key, observations_.key}, order);
@@ -37,10 +37,10 @@ Result<> ClusterStore::read_entries(protocol::ReadOrder order) {
   }
 }
 
-Result<protocol::StoreSnapshot> ClusterStore::read_snapshot(protocol::ReadOrder order) {
+Result<protocol::EtcdSnapshot> EtcdRecords::read_snapshot(protocol::ReadOrder order) {
   if (const auto result = read_entries(order); !result) return tl::unexpected(result.error());
-  protocol::StoreSnapshot snapshot{.record_revision = record_.expected.revision,
-                                   .observations_revision = observations_.expected.revision};
+  protocol::EtcdSnapshot snapshot{.record_revision = record_.expected.revision,
+                                  .observations_revision = observations_.expected.revision};
   if (snapshot.record_revision != 0 && !snapshot.record.emplace().ParseFromString(record_.expected.value)) {
     return make_error("etcd key {} is not a cluster record", record_.key);
   }
@@ -50,32 +50,32 @@ Result<protocol::StoreSnapshot> ClusterStore::read_snapshot(protocol::ReadOrder 
   return snapshot;
 }
 
-ClusterStore::WriteResult ClusterStore::write_entry(EtcdCondition& entry, std::string value,
-                                                    std::int64_t expected_revision) {
+EtcdRecords::WriteResult EtcdRecords::write_entry(EtcdCondition& entry, std::string value,
+                                                  std::int64_t expected_revision) {
   if (expected_revision != entry.expected.revision) return std::optional<std::int64_t>();
   WriteResult result = client_.compare_and_put(entry, {{entry.key, value}});
   if (result && *result) entry.expected = {.value = std::move(value), .revision = **result};
   return result;
 }
 
-ClusterStore::WriteResult ClusterStore::write_record(const protocol::ClusterRecord& record,
-                                                     std::int64_t expected_revision) {
+EtcdRecords::WriteResult EtcdRecords::write_record(const protocol::ClusterRecord& record,
+                                                   std::int64_t expected_revision) {
   return write_entry(record_, record.SerializeAsString(), expected_revision);
 }
 
-ClusterStore::WriteResult ClusterStore::write_observations(const protocol::Observations& observations,
-                                                           std::int64_t expected_revision) {
+EtcdRecords::WriteResult EtcdRecords::write_observations(const protocol::Observations& observations,
+                                                         std::int64_t expected_revision) {
   return write_entry(observations_, observations.SerializeAsString(), expected_revision);
 }
 
-ClusterStore::WriteResult ClusterStore::write_both(const protocol::ClusterRecord& record,
-                                                   const protocol::Observations& observations) {
+EtcdRecords::WriteResult EtcdRecords::write_both(const protocol::ClusterRecord& record,
+                                                 const protocol::Observations& observations) {
   return client_.compare_and_put(record_, {{record_.key, record.SerializeAsString()},
                                            {observations_.key, observations.SerializeAsString()}});
 }
 
 // The random cluster id tells whether an attempt with an unknown outcome created the record.
-Result<bool> ClusterStore::create_record(const protocol::ClusterRecord& record) {
+Result<bool> EtcdRecords::create_record(const protocol::ClusterRecord& record) {
   for (int attempt_count = 1;; ++attempt_count) {
     const auto snapshot = read_snapshot();
     if (!snapshot) return tl::unexpected(snapshot.error());
@@ -86,10 +86,10 @@ Result<bool> ClusterStore::create_record(const protocol::ClusterRecord& record) 
   }
 }
 
-Result<> ClusterStore::begin_overwrite() { return read_entries(protocol::ReadOrder::kLogged); }
+Result<> EtcdRecords::begin_overwrite() { return read_entries(protocol::ReadOrder::kLogged); }
 
-Result<> ClusterStore::overwrite_contents(const protocol::ClusterRecord& record,
-                                          const protocol::Observations& observations) {
+Result<> EtcdRecords::overwrite_contents(const protocol::ClusterRecord& record,
+                                         const protocol::Observations& observations) {
   const WriteResult result = write_both(record, observations);
   if (!result) return make_error("the record may or may not have been written: {}", result.error().message);
   if (!*result) return make_error("etcd key {} changed meanwhile, so nothing was written", record_.key);

@@ -1,4 +1,4 @@
-#include "protocol/store_view.h"
+#include "protocol/etcd_view.h"
 
 #include <spdlog/spdlog.h>
 
@@ -8,38 +8,38 @@
 
 namespace sitelog::protocol {
 
-void StoreView::observe_node(const std::string& name, const NodeStatus& status) {
+void EtcdView::observe_node(const std::string& name, const NodeStatus& status) {
   if (status.cluster_id() == 0) return;
   SeenRecord& seen = seen_records_[status.cluster_id()];
   if (status.record_version() <= seen.version) return;
   seen = {name, status.record_version(), status.fence_epoch(), status.claim_id()};
 }
 
-bool StoreView::needs_read() const {
+bool EtcdView::needs_read() const {
   if (!is_reachable_ || !fault_.empty()) return false;  // The periodic read is often enough.
   const auto seen = seen_records_.find(record_.cluster_id());
   return !is_current_ || (seen != seen_records_.end() && seen->second.version > record_.version());
 }
 
-void StoreView::start_read(ReadOrder order) {
+void EtcdView::start_read(ReadOrder order) {
   call_ = Call::kRead;
   seen_before_read_ = seen_records_;
-  host_.read_store(order);
+  host_.read_etcd(order);
 }
 
-void StoreView::start_record_write(ClusterRecord record) {
+void EtcdView::start_record_write(ClusterRecord record) {
   call_ = Call::kWriteRecord;
   written_record_ = std::move(record);
   host_.write_record(written_record_, record_revision_);
 }
 
-void StoreView::start_observations_write(Observations observations) {
+void EtcdView::start_observations_write(Observations observations) {
   call_ = Call::kWriteObservations;
   written_observations_ = std::move(observations);
   host_.write_observations(written_observations_, observations_revision_);
 }
 
-std::string StoreView::check_snapshot(const StoreSnapshot& snapshot) const {
+std::string EtcdView::check_snapshot(const EtcdSnapshot& snapshot) const {
   if (!snapshot.record) {
     if (seen_before_read_.empty()) return "";
     return fmt::format("etcd has no cluster record, but {} has one",
@@ -68,7 +68,7 @@ std::string StoreView::check_snapshot(const StoreSnapshot& snapshot) const {
   return "";
 }
 
-void StoreView::complete_read(std::optional<StoreSnapshot> snapshot) {
+void EtcdView::complete_read(std::optional<EtcdSnapshot> snapshot) {
   call_ = Call::kNone;
   is_reachable_ = is_current_ = snapshot.has_value();
   if (!snapshot) return;
@@ -86,7 +86,7 @@ void StoreView::complete_read(std::optional<StoreSnapshot> snapshot) {
   adopt_record(std::move(*snapshot->record), snapshot->record_revision);
 }
 
-void StoreView::complete_write(std::optional<std::int64_t> revision) {
+void EtcdView::complete_write(std::optional<std::int64_t> revision) {
   const Call call = std::exchange(call_, Call::kNone);
   is_current_ = revision.has_value();
   if (!revision) return;
@@ -98,7 +98,7 @@ void StoreView::complete_write(std::optional<std::int64_t> revision) {
   }
 }
 
-void StoreView::adopt_record(ClusterRecord record, std::int64_t revision) {
+void EtcdView::adopt_record(ClusterRecord record, std::int64_t revision) {
   record_revision_ = revision;
   const bool is_same_cluster = membership_ && record.cluster_id() == record_.cluster_id();
   if (is_same_cluster && record.version() == record_.version()) return;

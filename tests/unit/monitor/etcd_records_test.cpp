@@ -1,4 +1,4 @@
-#include "monitor/cluster_store.h"
+#include "monitor/etcd_records.h"
 
 #include <nlohmann/json.hpp>
 
@@ -18,31 +18,31 @@ protocol::ClusterRecord make_record(std::uint64_t cluster_id, std::uint64_t vers
   return record;
 }
 
-class ClusterStoreTest : public EtcdFixture {
+class EtcdRecordsTest : public EtcdFixture {
  protected:
   // Returns the record's revision.
-  static std::int64_t create_cluster(ClusterStore& store, std::uint64_t cluster_id) {
+  static std::int64_t create_cluster(EtcdRecords& store, std::uint64_t cluster_id) {
     EXPECT_TRUE(get_or_throw(store.create_record(make_record(cluster_id, 1))));
     return get_or_throw(store.read_snapshot()).record_revision;
   }
 
   std::uint64_t read_version() {
-    return get_or_throw(ClusterStore(config_).read_snapshot()).record->version();
+    return get_or_throw(EtcdRecords(config_).read_snapshot()).record->version();
   }
 };
 
-TEST_F(ClusterStoreTest, CreatesRecordOnlyOnce) {
+TEST_F(EtcdRecordsTest, CreatesRecordOnlyOnce) {
   start_etcd();
-  ClusterStore store(config_);
+  EtcdRecords store(config_);
   EXPECT_FALSE(get_or_throw(store.read_snapshot()).record);
   create_cluster(store, 7);
   EXPECT_FALSE(get_or_throw(store.create_record(make_record(8, 1))));
   EXPECT_EQ(get_or_throw(store.read_snapshot()).record->cluster_id(), 7U);
 }
 
-TEST_F(ClusterStoreTest, LoggedReadEntersEtcdsLogAndChangesNothing) {
+TEST_F(EtcdRecordsTest, LoggedReadEntersEtcdsLogAndChangesNothing) {
   start_etcd();
-  ClusterStore store(config_);
+  EtcdRecords store(config_);
   const std::int64_t revision = create_cluster(store, 7);
   const auto http_client = get_or_throw(make_etcd_http_client(
       get_or_throw(config::parse_address(client_address_.get_text())), std::nullopt, ""));
@@ -56,9 +56,9 @@ TEST_F(ClusterStoreTest, LoggedReadEntersEtcdsLogAndChangesNothing) {
   EXPECT_GE(get_log_index(), log_index + 10);
 }
 
-TEST_F(ClusterStoreTest, RecordOfTheMaximumSizeCanBeReplaced) {
+TEST_F(EtcdRecordsTest, RecordOfTheMaximumSizeCanBeReplaced) {
   start_etcd();
-  ClusterStore store(config_);
+  EtcdRecords store(config_);
   std::int64_t revision = create_cluster(store, 7);
   for (const std::uint64_t version : {2, 3}) {
     protocol::ClusterRecord record = make_record(7, version);
@@ -68,10 +68,10 @@ TEST_F(ClusterStoreTest, RecordOfTheMaximumSizeCanBeReplaced) {
   EXPECT_EQ(read_version(), 3U);
 }
 
-TEST_F(ClusterStoreTest, OnlyOneOfTwoWritersSucceeds) {
+TEST_F(EtcdRecordsTest, OnlyOneOfTwoWritersSucceeds) {
   start_etcd();
-  ClusterStore first(config_);
-  ClusterStore second(config_);
+  EtcdRecords first(config_);
+  EtcdRecords second(config_);
   const std::int64_t revision = create_cluster(first, 7);
   const auto snapshot = get_or_throw(second.read_snapshot());
 
@@ -89,12 +89,12 @@ TEST_F(ClusterStoreTest, OnlyOneOfTwoWritersSucceeds) {
   EXPECT_EQ(get_or_throw(first.read_snapshot()).observations.nodes().at("main1").start_count(), 5U);
 }
 
-TEST_F(ClusterStoreTest, StaleWriteFailsAlthoughRebuiltEtcdReusesItsRevision) {
+TEST_F(EtcdRecordsTest, StaleWriteFailsAlthoughRebuiltEtcdReusesItsRevision) {
   start_etcd();
-  ClusterStore stale(config_);
+  EtcdRecords stale(config_);
   const std::int64_t revision = create_cluster(stale, 7);
   restart_empty_etcd();
-  ClusterStore rebuilder(config_);
+  EtcdRecords rebuilder(config_);
   get_or_throw(rebuilder.begin_overwrite());
   get_or_throw(rebuilder.overwrite_contents(make_record(7, 50), {}));
   ASSERT_EQ(get_or_throw(rebuilder.read_snapshot()).record_revision, revision);
@@ -103,9 +103,9 @@ TEST_F(ClusterStoreTest, StaleWriteFailsAlthoughRebuiltEtcdReusesItsRevision) {
   EXPECT_EQ(read_version(), 50U);
 }
 
-TEST_F(ClusterStoreTest, OverwritesMalformedRecordUnlessItChanged) {
+TEST_F(EtcdRecordsTest, OverwritesMalformedRecordUnlessItChanged) {
   start_etcd();
-  ClusterStore store(config_);
+  EtcdRecords store(config_);
   get_or_throw(store.begin_overwrite());
   get_or_throw(make_client().compare_and_put({"/sitelog/record"}, {{"/sitelog/record", "\xff"}}));
   EXPECT_THAT(store.overwrite_contents(make_record(7, 1), {}).error().message,
@@ -116,7 +116,7 @@ TEST_F(ClusterStoreTest, OverwritesMalformedRecordUnlessItChanged) {
   EXPECT_EQ(read_version(), 2U);
 }
 
-TEST_F(ClusterStoreTest, TimedOutWriteIsUnknownAndIsNotSentAgain) {
+TEST_F(EtcdRecordsTest, TimedOutWriteIsUnknownAndIsNotSentAgain) {
   start_etcd();
   asio::io_context io_context;
   const test_support::ReservedAddress address;
@@ -127,7 +127,7 @@ TEST_F(ClusterStoreTest, TimedOutWriteIsUnknownAndIsNotSentAgain) {
   EXPECT_EQ(get_or_throw(client.read_keys({"key"})).entries[0].revision, 0);
 }
 
-TEST_F(ClusterStoreTest, SkipsRefusingAndSilentEndpointsAndKeepsTheWorkingOne) {
+TEST_F(EtcdRecordsTest, SkipsRefusingAndSilentEndpointsAndKeepsTheWorkingOne) {
   start_etcd();
   asio::io_context io_context;
   const test_support::ReservedAddress refusing;
@@ -148,7 +148,7 @@ TEST_F(ClusterStoreTest, SkipsRefusingAndSilentEndpointsAndKeepsTheWorkingOne) {
   EXPECT_EQ(error, asio::error::would_block) << "the silent endpoint was tried again";
 }
 
-TEST_F(ClusterStoreTest, ReportsLeaseStateAndEtcdErrorMessages) {
+TEST_F(EtcdRecordsTest, ReportsLeaseStateAndEtcdErrorMessages) {
   start_etcd();
   EtcdClient client = make_client();
   const std::int64_t lease_id = get_or_throw(client.grant_lease(std::chrono::hours(1)));
@@ -159,10 +159,10 @@ TEST_F(ClusterStoreTest, ReportsLeaseStateAndEtcdErrorMessages) {
               HasSubstr("requested lease not found"));
 }
 
-TEST_F(ClusterStoreTest, UsesMutualTls) {
+TEST_F(EtcdRecordsTest, UsesMutualTls) {
   enable_tls();
   start_etcd();
-  ClusterStore store(config_);
+  EtcdRecords store(config_);
   create_cluster(store, 7);
 
   const config::TlsConfig trusted = *config_.tls;

@@ -12,17 +12,17 @@
 namespace sitelog::monitor {
 
 // The cluster record and the observations in etcd. Every call blocks. Not thread-safe.
-class ClusterStore {
+class EtcdRecords {
  public:
   // The key's new revision, or nullopt if the key has changed. After an error the outcome is unknown.
   using WriteResult = Result<std::optional<std::int64_t>>;
 
   // For a monitor: a read tries each endpoint once.
-  ClusterStore(const config::Config& config, const config::ProcessConfig& monitor);
+  EtcdRecords(const config::Config& config, const config::ProcessConfig& monitor);
   // For an administrative command: uses the certificate "admin", and retries a read for a few seconds.
-  explicit ClusterStore(const config::Config& config);
+  explicit EtcdRecords(const config::Config& config);
 
-  Result<protocol::StoreSnapshot> read_snapshot(protocol::ReadOrder order = protocol::ReadOrder::kLogged);
+  Result<protocol::EtcdSnapshot> read_snapshot(protocol::ReadOrder order = protocol::ReadOrder::kLogged);
 
   // Compare-and-swap. `expected_revision` must come from this object's last read or write of that key.
   WriteResult write_record(const protocol::ClusterRecord& record, std::int64_t expected_revision);

@@ -11,11 +11,11 @@
 
 namespace sitelog::protocol {
 
-// A monitor's copy of etcd's contents, with the one store call that may be in flight.
+// A monitor's copy of etcd's contents, with the one call that may be in flight.
 // It also checks that etcd never goes backwards.
-class StoreView {
+class EtcdView {
  public:
-  explicit StoreView(MonitorHost& host) : host_(host) {}
+  explicit EtcdView(MonitorHost& host) : host_(host) {}
 
   // Null until a read has returned a record.
   const ClusterRecord* get_record() const { return membership_ ? &record_ : nullptr; }
@@ -37,7 +37,7 @@ class StoreView {
   void start_read(ReadOrder order);
   void start_record_write(ClusterRecord record);
   void start_observations_write(Observations observations);
-  void complete_read(std::optional<StoreSnapshot> snapshot);
+  void complete_read(std::optional<EtcdSnapshot> snapshot);
   void complete_write(std::optional<std::int64_t> revision);
 
  private:
@@ -51,7 +51,7 @@ class StoreView {
   };
   using SeenRecords = std::map<std::uint64_t, SeenRecord>;  // The newest for each cluster id.
 
-  std::string check_snapshot(const StoreSnapshot& snapshot) const;
+  std::string check_snapshot(const EtcdSnapshot& snapshot) const;
   void adopt_record(ClusterRecord record, std::int64_t revision);
 
   MonitorHost& host_;

@@ -20,6 +20,11 @@ void add_bench_command(CLI::App& application);
 void add_cluster_commands(CLI::App& application);
 void add_log_commands(CLI::App& application);
 
+// For CLI::Option::check. CLI11 wraps a negative value of a 64-bit unsigned option around.
+inline std::string check_not_negative(const std::string& text) {
+  return text.starts_with('-') ? "expected a number of at least 0, got " + text : "";
+}
+
 inline void add_config_option(CLI::App& command, std::filesystem::path& path) {
   command.add_option("--config", path, "The cluster's TOML file")->required()->type_name("FILE");
 }

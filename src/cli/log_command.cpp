@@ -132,9 +132,8 @@ void add_log_commands(CLI::App& application) {
       ->required()
       ->check(CLI::ExistingDirectory);
   command.add_option("--from-lsn", options->from_offset, "Skip the log below this LSN")
-      ->check(CLI::NonNegativeNumber);
-  command.add_option("--to-lsn", options->to_offset, "Skip the log from this LSN")
-      ->check(CLI::NonNegativeNumber);
+      ->check(check_not_negative);
+  command.add_option("--to-lsn", options->to_offset, "Skip the log from this LSN")->check(check_not_negative);
   command.add_flag("--frames", options->shows_frames, "Also list each frame and its transactions' positions");
   command.add_flag("--json", options->is_json, "Print a JSON array");
   command.callback([options] { dump_log(*options); });

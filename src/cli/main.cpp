@@ -65,6 +65,7 @@ int run_command_line(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) try {
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_color_mt("sitelog"));
+  spdlog::set_pattern("sitelog: %l: %v");
   return sitelog::cli::run_command_line(argument_count, arguments);
 } catch (const std::exception& exception) {
   std::fprintf(stderr, "sitelog: %s\n", exception.what());

@@ -164,9 +164,16 @@ Layout load_layout(const Directory& directory) {
 void prepare_cluster_files(const Directory& directory, const UpOptions& options) {
   const bool is_new = !exists(directory.get_topology_path());
   json file = is_new ? json{{"version", kFormatVersion},
+                            {"root", directory.get_root()},
                             {"topology", Topology{}},
                             {"round_trip_ms", kDefaultRoundTripMs}}
                      : load_topology_file(directory);
+  // The configuration has absolute paths, so a copy would run on the original's data.
+  if (const std::filesystem::path root = file.value("root", directory.get_root());
+      root != directory.get_root()) {
+    throw std::runtime_error(fmt::format("--dir {} was moved or copied; this cluster can run only in {}",
+                                         directory.get_root().string(), root.string()));
+  }
   Topology topology = file.at("topology");
   apply_topology_options(is_new, options, topology);
   file["topology"] = topology;

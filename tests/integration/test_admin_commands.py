@@ -57,6 +57,7 @@ def test_rule_need_not_be_quoted():
     ([], "Subcommands:"),
     (["member"], "Usage: sitelog member"),
     (["stauts", "--json"], 'unknown command "stauts"; did you mean "status"?'),
+    (["log", "dump", "/", "--from-lsn", "-1"], "--from-lsn: expected a number of at least 0, got -1"),
     (["cluster", "stop"], "Run `sitelog cluster --help`"),
     (["member", "add", "dr3"], "--config is required\nRun `sitelog member add --help`"),
 ])

@@ -1,6 +1,7 @@
 """`sitelog cluster` and `sitelog demo` themselves."""
 
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -101,6 +102,14 @@ def test_missing_etcd_names_its_package(stopped_cluster):
     result = run_sitelog("cluster", "up", "--dir", stopped_cluster.directory, "--base-port",
                          stopped_cluster.base_port, check=False, environment={"PATH": "/nonexistent"})
     assert result.returncode == 1 and "etcd-server" in result.stderr
+
+
+def test_up_refuses_a_copied_directory(cluster, tmp_path_factory):
+    copy_directory = tmp_path_factory.mktemp("copy")
+    shutil.copytree(cluster.directory / "run", copy_directory / "run", ignore=shutil.ignore_patterns("etcd?"))
+    shutil.copy(cluster.config_path, copy_directory)
+    result = run_sitelog("cluster", "up", "--dir", copy_directory, check=False)
+    assert result.returncode == 1 and "moved or copied" in result.stderr
 
 
 def test_up_does_not_adopt_foreign_files(stopped_cluster):

@@ -1,0 +1,62 @@
+# Design and first-use review
+
+This review is model-labelled: a model that wrote none of the code made it.
+
+## Method
+
+- **Interface.** Every client, Sentinel and administrative command ran on a local cluster with valid and invalid
+  arguments: healthy, without a site, without a quorum, and stopped. Twelve clusters ran with configuration keys at the
+  ends of their ranges. Of 29 rewritten copies of a configuration file (line endings, byte order mark, letter case,
+  non-ASCII names), 12 loaded as the original did and 17 were refused with a message that names the cause.
+- **First use.** The README's session and the Python examples ran as the user `nobody` from an installed build. The
+  package was installed with apt in a private mount namespace, and its `sitelog demo` ran as `nobody` on 2 cores in 19 s.
+  The units were not started under systemd, and no compile on 2 cores was timed.
+- **Code.** It read `cli/`, `config/`, most of `admin/`, the write path of `node/`, and `Replica` and `Monitor`; of `log/`,
+  `net/` and `store/`, only the headers' comments. Scripts listed the include graph, unused names, long functions and
+  repeated code in the whole tree.
+
+No client command gave a wrong answer. The include graph has no cycle between modules, and `protocol/` has no thread or
+clock. The defects were in what operators see, and in duplicates and names.
+
+## Defects
+
+All of these are fixed.
+
+| Defect | Why it mattered |
+|---|---|
+| `doctor` compared the file's `rule` with the record, but not `site_loss_rule` or `preferred_site` | An operator who added `site_loss_rule` to the file of a running cluster would have learned that it has no effect only when a site was lost |
+| After a `WATCH` was refused for its size, a pipelined `EXEC` ran without it | A lost update. That `EXEC` now fails |
+| A copied local cluster ran on the original's data, and a moved one started with empty disks | Its configuration has absolute paths. `cluster up` now refuses |
+| `rule set` and `member` returned before the monitors saw the standbys in the new epoch | An immediate `member can-stop` claimed that all five standbys were missing. They now wait for up to 1 s |
+| `member add` of a stopped node, and a change that left writes stopped, printed only "Completed" | They now warn |
+| `history` showed a change of `site_loss_rule` or `preferred_site` only as "rule set" | The authorization to weaken the rule left no visible trace |
+| `sitelog stauts` printed "A subcommand is required"; usage errors exited with CLI11's codes above 100 | It now suggests the command, and exits with 64 |
+| A missing etcd, too large a `memory_bytes`, a bad `--set`, `--timeout` or negative number, and an example without arguments gave errors that did not name the cause | For example, `std::bad_alloc` |
+| A process named `etcd` loaded, and failed only at `sitelog certificates` | The reserved names were checked in two places |
+| The README's outputs were stale, and it lacked the screenshot and four pages | A test now checks the links, and that every option and key is documented |
+| The link emulator's delay had no published figure | See [link-emulator.md](link-emulator.md) |
+
+## Restructuring
+
+| Before | After |
+|---|---|
+| Subcommands registered themselves in static initializers, ordered by numbers such as 35, 36 and 58 | One list in `cli/main.cpp`. `node` and `monitor` share their set-up |
+| "Store" meant the node's database and also etcd: `is_store_stalled` and `is_store_reachable` were about different things | The monitor's classes and fields say etcd. `sitelog store rebuild` keeps its name, which is part of the interface |
+| `HELLO` had two parsers | `resp/hello` |
+| The macro that propagates a `Result` was in `log/`, so administrative code included the log for it | `base/result.h` |
+| `admin/status.cpp` also printed the history | `admin/history` |
+| Functions named `advance`, `reconcile`, `classify`, `serve` and so on | A verb and a noun |
+| An empty source file in every library, two unused accessors, a second test for conserved money | Removed |
+
+## Left as it is
+
+- **A change that changes nothing still starts an epoch.** The command could skip it, but it would decide from one
+  monitor's view, which can be stale, and then report a rule that is not in force. The manual says so.
+- **`protocol/replica.cpp` has over 400 lines.** Its parts all change the same role and record, so a split would only
+  spread one invariant over two files. The roles, the log streams and the durable state are already separate classes.
+- **`IoThread`, `Session` and `Pipeline` refer to each other.** They are one event loop, and an interface between them
+  would have one implementation and be on the path of every request.
+- **"Frame" names both the log's unit and the peer protocol's.** Each is the standard term in its namespace, and no file
+  uses both.
+- **Short conventional method names** (`get`, `put`, `scan`, `update`, `start`) stay where the class supplies the noun.
+- **A byte order mark in a password file is part of the password.** A password is bytes; only the line ending is removed.

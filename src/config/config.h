@@ -66,6 +66,8 @@ struct ReplicationConfig {
   std::uint64_t max_voter_lag_bytes = 256 * kMiB;
   // Bytes per second for a catch-up that commits are not waiting for.
   std::uint64_t catch_up_rate = 600 * kMiB;
+  // A backlog is striped over this many connections to its source, in the same site or across the link.
+  unsigned catch_up_connection_count = 4;
   // Flow control limits the log to `guaranteed_rate` bytes per second while the spare standby lags by more
   // than `max_spare_lag_bytes`, or the best remote standby's replay by more than `max_replay_lag_bytes`.
   bool flow_control = true;

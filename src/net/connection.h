@@ -52,6 +52,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Bytes that are queued here or in the kernel, or are unacknowledged. Makes a system call.
   std::size_t measure_backlog();
+  std::size_t get_queued_bytes() const { return queued_bytes_; }  // Not yet written to the socket.
   Stream& get_stream() { return stream_; }
 
   // No callback follows either of these. Call release_stream only from on_frame, before any send.

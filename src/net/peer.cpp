@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/system.h"
 #include "net/congestion_control.h"
 
@@ -11,7 +13,8 @@ void Peer::start_dial() {
   if (is_closed_ || session_ || attempt_) return;
   Hello hello = make_hello(is_dialer() ? Hello::PURPOSE_SESSION : Hello::PURPOSE_PROBE, local_.process.name,
                            config_.name);
-  const unsigned bulk_count = config_.is_cross_site ? local_.replication.cross_site_connection_count : 1;
+  const unsigned bulk_count =
+      std::max(get_live_connection_count(), local_.replication.catch_up_connection_count);
   hello.set_connection_count(is_dialer() && config_.needs_bulk ? 1 + bulk_count : 1);
   hello.set_session_id(make_random_id());
   attempt_ = std::make_shared<DialAttempt>(
@@ -48,7 +51,7 @@ void Peer::open_session(ConnectionList connections) {
     }
   }
   if (is_closed_) return;
-  session_ = std::make_shared<Session>(std::move(connections),
+  session_ = std::make_shared<Session>(std::move(connections), get_live_connection_count(),
                                        config_.is_cross_site && local_.replication.compression, *this);
   last_failure_reason_.clear();
   spdlog::info("connected to {}", config_.name);

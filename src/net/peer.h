@@ -41,6 +41,9 @@ class Peer final : public SessionListener, public std::enable_shared_from_this<P
 
  private:
   bool is_dialer() const { return local_.process.name < config_.name; }
+  unsigned get_live_connection_count() const {
+    return config_.is_cross_site ? local_.replication.cross_site_connection_count : 1;
+  }
   void handle_dial_outcome(DialAttempt::Outcome outcome);
   void drop_connections();
   void set_state(PeerState state);

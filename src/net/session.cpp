@@ -1,5 +1,7 @@
 #include "net/session.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "net/transport.h"
 
@@ -13,13 +15,19 @@ constexpr unsigned kBulkSilenceTicks = 40;
 
 constexpr ConnectionLimits kMessageLimits{kMaxMessageBytes, 2 * kMaxMessageBytes, 64 * kKiB};
 constexpr ConnectionLimits kBulkLimits{sizeof(BulkHeader) + kMaxBulkBytes, 4 * kMaxBulkBytes, 2 * kMiB};
+// A node that is current gets each frame as it is sealed, so only a backlog makes a bulk or a queue this
+// large.
+constexpr std::size_t kMinBacklogBytes = 512 * kKiB;
 // Charged for each bulk that waits for an earlier one, so that empty ones are bounded too.
 constexpr std::size_t kEarlyBulkOverheadBytes = 128;
 
 }  // namespace
 
-Session::Session(ConnectionList connections, bool is_compressed, SessionListener& listener)
-    : connections_(std::move(connections)), listener_(&listener) {
+Session::Session(ConnectionList connections, std::size_t live_connection_count, bool is_compressed,
+                 SessionListener& listener)
+    : connections_(std::move(connections)),
+      live_connection_count_(std::min(live_connection_count, connections_.size() - 1)),
+      listener_(&listener) {
   if (is_compressed) compressor_.emplace();
   for (const auto& connection : connections_) {
     connection->set_listener(*this, connection == connections_.front() ? kMessageLimits : kBulkLimits);
@@ -51,14 +59,15 @@ void Session::send_bulk(std::uint64_t stream_id, std::span<const SharedBytes> pa
 
   const auto block = compressor_ ? compressor_->compress_parts(parts, byte_count) : std::nullopt;
   const BulkHeader header{stream_id, next_send_sequence_++, block ? byte_count : 0};
-  select_bulk_connection().send_frame(FrameKind::kBulk, encode_header(header),
-                                      block ? std::span(&*block, 1) : parts);
+  select_bulk_connection(byte_count)
+      .send_frame(FrameKind::kBulk, encode_header(header), block ? std::span(&*block, 1) : parts);
 }
 
 // Compares two connections in rotation, which avoids one that is recovering from loss at a fixed cost.
-Connection& Session::select_bulk_connection() {
-  const std::size_t bulk_count = connections_.size() - 1;
-  SITELOG_CHECK(bulk_count > 0, "send_bulk to a peer with needs_bulk=false");
+Connection& Session::select_bulk_connection(std::size_t byte_count) {
+  SITELOG_CHECK(connections_.size() > 1, "send_bulk to a peer with needs_bulk=false");
+  const bool has_backlog = byte_count + connections_[1]->get_queued_bytes() >= kMinBacklogBytes;
+  const std::size_t bulk_count = has_backlog ? connections_.size() - 1 : live_connection_count_;
   Connection& first = *connections_[1 + next_send_sequence_ % bulk_count];
   if (bulk_count == 1) return first;
   Connection& second = *connections_[1 + (next_send_sequence_ + bulk_count / 2) % bulk_count];

@@ -24,8 +24,10 @@ class SessionListener {
 // The established connections to one peer, which fail together. Not thread-safe.
 class Session final : public ConnectionListener, public std::enable_shared_from_this<Session> {
  public:
-  // `connections[0]` carries messages, and the others carry bulks.
-  Session(ConnectionList connections, bool is_compressed, SessionListener& listener);
+  // `connections[0]` carries messages, and the others carry bulks. Striping raises the latency under loss, so
+  // only the first `live_connection_count` of those are used unless there is a backlog.
+  Session(ConnectionList connections, std::size_t live_connection_count, bool is_compressed,
+          SessionListener& listener);
   ~Session() override { close(); }
 
   void send_message(std::string_view bytes);
@@ -43,12 +45,13 @@ class Session final : public ConnectionListener, public std::enable_shared_from_
 
   void on_frame(Connection& connection, FrameKind kind, SharedBytes body) override;
   void on_closed(Connection& connection, const asio::error_code& error) override;
-  Connection& select_bulk_connection();
+  Connection& select_bulk_connection(std::size_t byte_count);
   void receive_bulk(const SharedBytes& body);
   void deliver_bulk(Bulk bulk);
   void fail(const std::string& reason);
 
   const ConnectionList connections_;
+  const std::size_t live_connection_count_;
   SessionListener* listener_;  // Null once closed.
   std::optional<BulkCompressor> compressor_;
   std::uint64_t next_send_sequence_ = 0;

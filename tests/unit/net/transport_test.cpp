@@ -105,6 +105,7 @@ TEST_F(TransportFixture, IdleSessionSurvivesAndOwnPauseIsNotSilence) {
 }
 
 TEST_F(TransportFixture, QueueOverflowDisconnectsBothSidesWithoutReentry) {
+  config_.replication.catch_up_connection_count = 1;  // The limit applies to each connection.
   connect_processes();
   const SharedBytes bulk(std::string(kMaxBulkBytes, 'x'));
   for (int index = 0; index < 6; ++index) dialer_.transport->send_bulk("b", 1, {&bulk, 1});

@@ -40,6 +40,9 @@ constexpr std::array kCounters{
     Counter{"activations", &Statistics::activation_count},
     Counter{"voter changes", &Statistics::voter_change_count},
     Counter{"operator changes", &Statistics::operation_count},
+    Counter{"frames from a standby", &Statistics::peer_frame_count},
+    Counter{"log trims", &Statistics::trim_count},
+    Counter{"payload expiries", &Statistics::expiry_count},
     Counter{"rebuilds", &Statistics::rebuild_count},
     Counter{"runs rightly blocked by data loss", &Statistics::rightly_blocked_count}};
 

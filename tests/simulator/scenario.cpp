@@ -114,6 +114,7 @@ Scenario make_scenario(Random& random) {
                            kDiskLoss, kDiskLoss, kDiskLoss, kForcedPromotion, kStoreLoss};
   scenario.hazard = random.pick(hazards);
   scenario.wipes_reporters = scenario.hazard == kDiskLoss && random.draw_percent(25);
+  if (random.draw_percent(30)) scenario.payload_retention_bytes = 8 * kKiB << random.draw_index(3);
   return scenario;
 }
 

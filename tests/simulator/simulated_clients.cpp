@@ -35,6 +35,7 @@ void SimulatedClients::execute_writes(protocol::Replica& replica, std::span<cons
   frame_builder_.start_frame(header.lsn, header.acked_lsns.size());
   for (const Write& write : writes) execute_write(write);
   if (frame_builder_.get_record_count() == 0) return;
+  if (world_.scenario.payload_retention_bytes != 0 && world_.random.draw_percent(10)) expire_payloads();
   log::Frame frame = frame_builder_.seal(header);
   database.finish_frame(frame);
   replica.append_frame(now, std::move(frame));
@@ -57,6 +58,19 @@ void SimulatedClients::execute_write(const Write& write) {
     transaction_.abort();
   }
   gate_.hold_reply({write.id, answer}, {answer.position.lsn}, TimePoint::max());
+}
+
+void SimulatedClients::expire_payloads() {
+  const Lsn applied_lsn = storage_.get_database().get_applied_position().lsn;
+  const Lsn expiry_lsn{applied_lsn - Lsn{world_.scenario.payload_retention_bytes}};
+  keys_.clear();
+  const auto index = keys_.add_key(store::kPayloadExpiryKey);
+  get_or_throw(storage_.get_database().prefetch(keys_, store::IoMode::kBlocking));
+  SITELOG_CHECK(transaction_.expire_payloads(keys_, index, expiry_lsn), "the prefetch is stale");
+  if (!transaction_.has_writes()) return transaction_.abort();
+  get_or_throw(transaction_.commit(frame_builder_));
+  world_.max_expiry_lsn = std::max(world_.max_expiry_lsn, expiry_lsn);
+  ++world_.statistics.expiry_count;
 }
 
 void SimulatedClients::start_read(protocol::Replica& replica) {
@@ -110,6 +124,7 @@ void SimulatedClients::check_write_is_stored(const Write& write, LedgerOracle::A
                 format_position(answer.position), format_position(reply.position));
   if (const auto reference = reply.get_missing_payload()) {
     const auto payload = storage_.get_database().read_payload(*reference);
+    if (payload && !*payload && reference->address < world_.max_expiry_lsn) return;
     SITELOG_CHECK(payload && *payload == write.make_request().back(), "id {} has lost its payload: {}",
                   write.id, payload ? "other bytes" : payload.error().message);
   }

@@ -33,7 +33,7 @@ class SimulatedClients {
   // Gives clients the answers that have become due.
   void release_replies();
 
-  // Checks that the committed state has `answer` for `write`, with its payload.
+  // Checks that the committed state has `answer` for `write`, with its payload unless that has expired.
   void check_write_is_stored(const Write& write, LedgerOracle::Answer answer);
 
  private:
@@ -47,6 +47,7 @@ class SimulatedClients {
   };
 
   void execute_write(const Write& write);
+  void expire_payloads();
   ledger::Reply read(const std::vector<std::string>& request);
   Position read_balance();
 

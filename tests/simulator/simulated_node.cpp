@@ -74,8 +74,10 @@ void SimulatedNode::maintain_store() {
   std::ignore = storage_->get_database().apply_step(/*force=*/world_.random.draw_percent(20));
   if (!world_.random.draw_percent(15) || !disk_->store.flush()) return;
   const std::uint64_t retained_bytes = world_.scenario.retained_log_bytes;
+  const Lsn start_lsn = storage_->get_start_lsn();
   std::ignore = node::trim_log(*storage_, replica_.value().get_retain_lsn(),
                                {.min_bytes = retained_bytes / 4, .max_bytes = retained_bytes});
+  if (storage_->get_start_lsn() > start_lsn) ++world_.statistics.trim_count;
 }
 
 void SimulatedNode::handle_message(const std::string& peer, const protocol::PeerMessage& message) {
@@ -167,6 +169,7 @@ void SimulatedNode::send_message(const std::string& peer, const protocol::PeerMe
 
 void SimulatedNode::send_frames(const std::string& peer, std::uint64_t stream_id,
                                 std::span<const log::Frame> frames) {
+  if (!clients_.value().get_serving_state().is_primary) world_.statistics.peer_frame_count += frames.size();
   world_.network.send_frames(*this, peer, stream_id, frames);
 }
 

@@ -21,6 +21,9 @@ struct Statistics {
   std::uint64_t activation_count = 0;
   std::uint64_t voter_change_count = 0;
   std::uint64_t operation_count = 0;
+  std::uint64_t peer_frame_count = 0;  // Frames that one standby sent to another.
+  std::uint64_t trim_count = 0;
+  std::uint64_t expiry_count = 0;
   std::uint64_t rebuild_count = 0;
   std::uint64_t rightly_blocked_count = 0;  // Runs in which the faults destroyed a whole commit set.
   bool operator==(const Statistics&) const = default;
@@ -46,6 +49,7 @@ struct World {
   LogOracle log_oracle;
   LedgerOracle ledger_oracle{log_oracle};
   Statistics statistics;
+  Lsn max_expiry_lsn;  // No primary has expired a payload at or above this.
   bool are_faults_enabled = true;
   // Called at the steps of a recovery or voter change, so that faults can aim at them.
   std::function<void(Process& process)> on_protocol_step = [](Process&) {};

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from .faults.injector import Injector, UnhealthyCluster
-from .faults.local_cluster import Layout, LocalCluster
+from .faults.local_cluster import BLOB_PAYLOAD_SETTING, SHORT_RETENTION_SETTINGS, Layout, LocalCluster
 from .faults.scenarios import SCENARIOS
 from .recorder.connection import Security
 from .recorder.recorder import Load, Recorder
@@ -43,6 +43,8 @@ def record_local_run(binary: Path, directory: Path, seed: int, layout: Layout, l
     history_directory = directory / "history"
     try:
         cluster.start_all()
+        if {*SHORT_RETENTION_SETTINGS, BLOB_PAYLOAD_SETTING} <= set(layout.settings):
+            cluster.trim_log_start()
         recorder = Recorder(cluster.command_line, Security(), history_directory, seed, load)
         recorder.start_recording()
         injector = Injector(cluster, random.Random(seed), recorder.writer, recorder.get_confirmed_time)

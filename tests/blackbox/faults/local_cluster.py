@@ -10,14 +10,17 @@ from ..command_line import CommandLine
 from .rules import NODES, RULES, SITE_LOSS_RULE, Rule
 
 PORT_COUNT = 100
+MAX_TRIM_ROUND_COUNT = 60
 CONTROL_PROCESSES = ["monitor1", "monitor2", "monitor3", "etcd1", "etcd2", "etcd3"]
 ACK_LEVELS = ["received", "flushed", "replayed"]
 
 LOG_PAYLOAD_SETTING = 'storage.payload_storage="log"'
+BLOB_PAYLOAD_SETTING = 'storage.payload_storage="blob"'
+SHORT_RETENTION_SETTINGS = ['storage.segment_bytes="4MiB"', 'storage.min_log_bytes="32MiB"',
+                            'storage.max_log_bytes="48MiB"', 'storage.memory_bytes="128MiB"']
 # Groups of settings. A random layout uses each group with probability SETTING_PROBABILITY.
 SETTING_GROUPS = [
-    ['storage.segment_bytes="4MiB"', 'storage.min_log_bytes="32MiB"', 'storage.max_log_bytes="48MiB"',
-     'storage.memory_bytes="128MiB"'],
+    SHORT_RETENTION_SETTINGS,
     [LOG_PAYLOAD_SETTING],
     ['replication.max_voter_lag="1MiB"'],
     ["replication.relay=true"],
@@ -62,7 +65,7 @@ def choose_layout(generator: random.Random) -> Layout:
         settings=[setting for group in SETTING_GROUPS if generator.random() < SETTING_PROBABILITY
                   for setting in group])
     if LOG_PAYLOAD_SETTING not in layout.settings:
-        layout.settings.append('storage.payload_storage="blob"')
+        layout.settings.append(BLOB_PAYLOAD_SETTING)
     return layout
 
 
@@ -101,6 +104,20 @@ class LocalCluster:
 
     def start_all(self) -> None:
         self.run_command("up", "--base-port", str(self._base_port), *self.layout.format_arguments())
+
+    def write_log(self, megabytes: int) -> None:
+        """Writes transfers of 20 KB outside the checked key space, at 10 MB/s."""
+        self.command_line.run_with_config("bench", "--rate", "500", "--payload-bytes", "20000", "--seconds",
+                                          str(megabytes / 10), "--accounts", "100", "--connections", "4")
+
+    def trim_log_start(self) -> None:
+        """Writes until no node retains the start of the log, so that an empty node needs a checkpoint."""
+        for _ in range(MAX_TRIM_ROUND_COUNT):
+            self.write_log(10)
+            status = self.command_line.get_status()
+            if status is not None and all(node["log_start_lsn"] for node in status["nodes"]):
+                return
+        raise RuntimeError(f"the log was not trimmed after {MAX_TRIM_ROUND_COUNT} rounds of writes")
 
     def stop_all(self) -> None:
         if self.command_line.config_file.exists():

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from . import catch_up_scenarios as catch_ups
 from . import failure_scenarios as failures
 from . import operator_scenarios as operations
 from .injector import Injector
@@ -15,4 +16,5 @@ SCENARIOS: dict[str, Callable[[Injector], None]] = {scenario.__name__: scenario 
     failures.kill_everything, failures.kill_monitors_and_etcd, failures.interrupt_recovery,
     failures.outlast_log_retention, operations.switch_primary, operations.change_rule,
     operations.change_ack_level, operations.remove_and_add_member, operations.fail_over_with_replay_backlog,
-    operations.mix_random_faults, operations.destroy_site_during_operator_command]}
+    operations.mix_random_faults, operations.destroy_site_during_operator_command,
+    catch_ups.lose_remote_during_catch_up, catch_ups.interrupt_rebuild]}

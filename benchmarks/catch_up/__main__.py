@@ -2,11 +2,12 @@ import argparse
 import json
 import pathlib
 import shlex
+import tempfile
 
 from .deployment import Deployment, Json, open_local_cluster
-from .machine_load import measure_machine_load, read_cpu_ticks
+from .machine_load import measure_disk_limit, measure_machine_load, read_cpu_ticks
 from .measurements import STEPS
-from .scenarios import SCENARIOS, list_up_options
+from .scenarios import SCENARIOS, get_source, list_up_options
 
 
 def parse_options() -> argparse.Namespace:
@@ -19,6 +20,8 @@ def parse_options() -> argparse.Namespace:
         command = commands.add_parser(name, help=function.__doc__, description=function.__doc__)
         if name in SCENARIOS:
             command.add_argument("--dir", type=pathlib.Path, help="parent of the temporary cluster")
+            command.add_argument("--disk-dir", type=pathlib.Path,
+                                 help="keeps the data of the lagging standby and its source here instead")
             command.add_argument("--up", default="", help="more options of `sitelog cluster up`, in one word")
             command.add_argument("--spare-mb-s", type=int, default=150, help="bandwidth of dr2 in a burst")
         else:
@@ -35,10 +38,15 @@ def parse_options() -> argparse.Namespace:
 def run_benchmark(options: argparse.Namespace) -> Json:
     if options.command in STEPS:
         return STEPS[options.command](Deployment(options.config), options)
-    with open_local_cluster(options.dir, *list_up_options(options.command),
-                            *shlex.split(options.up)) as cluster:
-        return SCENARIOS[options.command](cluster, options)
+    with tempfile.TemporaryDirectory(prefix="sitelog-disk-", dir=options.disk_dir or options.dir) as name:
+        disk_directory = pathlib.Path(name)
+        disk_limit = measure_disk_limit(disk_directory)
+        with open_local_cluster(options.dir, *list_up_options(options.command),
+                                *shlex.split(options.up)) as cluster:
+            for node in (options.node, get_source(options.command)) if options.disk_dir else ():
+                cluster.move_data_directory(node, disk_directory)
+            return SCENARIOS[options.command](cluster, options) | disk_limit
 
 
 start_ticks = read_cpu_ticks()
-print(json.dumps(run_benchmark(parse_options()) | measure_machine_load(start_ticks)))
+print(json.dumps(run_benchmark(parse_options()) | measure_machine_load(start_ticks), separators=(",", ":")))

@@ -50,10 +50,15 @@ class Deployment:
         executor.shutdown(wait=False)
         return bench
 
-    def wait_until_healthy(self) -> None:
-        while not all(node["reachable"] and (node["voter"] or node["role"] == "primary")
-                      for node in self.get_status()["nodes"]):
+    def wait_until_healthy(self, primary: str | None = None) -> None:
+        """Then switches over to `primary`, if that is given."""
+        while not (status := self.get_status())["writable"] or not all(
+                node["reachable"] and not node["suspect"] and (node["voter"] or node["role"] == "primary")
+                for node in status["nodes"]):
             time.sleep(0.2)
+        if primary and status["primary"] != primary:
+            self.run_command("switchover", "--to", primary)
+            self.wait_until_healthy()
 
 
 class LocalCluster(Deployment):
@@ -69,10 +74,16 @@ class LocalCluster(Deployment):
         was_primary = self.get_status()["primary"] == name
         self.run_cluster_command("kill", name)
         self.run_cluster_command("up", *(f"--set={setting}" for setting in settings))
-        self.wait_until_healthy()
-        if was_primary and self.get_status()["primary"] != name:
-            self.run_command("switchover", "--to", name)
-            self.wait_until_healthy()
+        self.wait_until_healthy(name if was_primary else None)
+
+    def move_data_directory(self, name: str, parent_directory: pathlib.Path) -> None:
+        """Wipes the node, and restarts it with its data under `parent_directory`."""
+        was_primary = self.get_status()["primary"] == name
+        self.run_cluster_command("wipe", name)
+        (parent_directory / name).mkdir(mode=0o700)
+        (self.directory / name).symlink_to(parent_directory / name)
+        self.run_cluster_command("start", name)
+        self.wait_until_healthy(name if was_primary else None)
 
     def read_memory_mb(self, field: str) -> dict[str, int]:
         """Returns a field of /proc/<pid>/status for each running node."""

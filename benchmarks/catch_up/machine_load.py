@@ -1,7 +1,9 @@
-"""How busy the machine was, to be read beside every figure."""
+"""The machine's limits and how busy it was, to be read beside every figure."""
 
+import json
 import os
 import pathlib
+import subprocess
 
 from .deployment import Json
 
@@ -17,3 +19,16 @@ def measure_machine_load(start_ticks: list[int]) -> Json:
     ticks = [end - start for start, end in zip(start_ticks, read_cpu_ticks())]
     return {"steal_percent": round(100 * ticks[STEAL_FIELD_INDEX] / sum(ticks)),
             "load_average": round(os.getloadavg()[0])}
+
+
+def measure_disk_limit(directory: pathlib.Path) -> Json:
+    """Returns the sequential bandwidth under `directory`, with eight direct requests of 2 MiB in flight."""
+    path = directory / "fio"
+    limit = {}
+    for mode in ("write", "read"):
+        output = subprocess.check_output(
+            ["fio", "--name=limit", f"--filename={path}", f"--rw={mode}", "--size=3G", "--bs=2M",
+             "--direct=1", "--ioengine=libaio", "--iodepth=8", "--end_fsync=1", "--output-format=json"])
+        limit[f"disk_{mode}_mb_s"] = round(json.loads(output)["jobs"][0][mode]["bw_bytes"] / 1e6)
+    path.unlink()
+    return limit

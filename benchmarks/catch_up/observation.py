@@ -6,7 +6,7 @@ import time
 from .deployment import Deployment, Json, find_node
 
 SAMPLE_INTERVAL = 0.2
-CATCH_UP_TIMEOUT = 240
+CATCH_UP_TIMEOUT = 400
 # Positions come from heartbeats that are up to 100 ms apart, so a current node can appear this far behind.
 CURRENT_LAG_BYTES = 64e6
 
@@ -46,20 +46,24 @@ def watch_catch_up(deployment: Deployment, name: str, field: str) -> Json:
     first_status = status = deployment.get_status()
     gap_bytes = get_lag(status, name, field)
     result: Json = {"gap_gb": round(gap_bytes / 1e9, 2), "changes": [], "lag_mb_by_second": {}}
-    while not (find_node(status, name)["voter"] and get_lag(status, name, field) < CURRENT_LAG_BYTES):
+    while not find_node(status, name)["voter"] or get_lag(status, name, field) >= CURRENT_LAG_BYTES:
         time.sleep(SAMPLE_INTERVAL)
         status = deployment.get_status()
         seconds = round(time.monotonic() - start_time, 1)
         if seconds > CATCH_UP_TIMEOUT:
             raise TimeoutError(f"node {name} is not current after {CATCH_UP_TIMEOUT} s: {result}")
-        result["lag_mb_by_second"].setdefault(int(seconds), round(get_lag(status, name, field) / 1e6))
+        result["lag_mb_by_second"].setdefault(int(seconds) // 5 * 5,
+                                              round(get_lag(status, name, field) / 1e6))
+        catch_up = find_node(status, name)["catch_up"] or {}
         state = {"primary": status["primary"], "writable": status["writable"],
-                 "source": (find_node(status, name)["catch_up"] or {}).get("source")}
+                 "source": catch_up.get("source"), "rebuilding": catch_up.get("rebuilding")}
         if not result["changes"] or result["changes"][-1][1] != state:
             result["changes"].append((seconds, state))
-        if status["primary"] and not status["writable"] and get_lag(status, name, field) > gap_bytes / 2:
+        is_stalled = status["primary"] and not status["writable"]
+        if is_stalled and get_lag(status, name, field) < gap_bytes / 2 and "write_during_stall" not in result:
             result["write_during_stall"] = {"at_seconds": seconds} | probe_write(status)
     seconds = time.monotonic() - start_time
+    result["replay_lag_mb_at_end"] = round(get_lag(status, name, "replayed_lsn") / 1e6)
     progress_bytes = find_node(status, name)[field] - find_node(first_status, name)[field]
     return result | {"seconds": round(seconds, 1), "gap_closing_mb_s": round(gap_bytes / seconds / 1e6),
                      "progress_mb_s": round(progress_bytes / seconds / 1e6)}

@@ -1,6 +1,7 @@
 """Each scenario runs on a new local cluster and returns its figures."""
 
 import argparse
+import shutil
 import time
 from collections.abc import Callable
 
@@ -16,22 +17,25 @@ PERIOD_COUNT = 10
 def list_up_options(scenario: str) -> list[str]:
     """Short retention keeps six replicas of a long run on one disk."""
     options = [] if scenario == "burst" else ["--set=storage.max_log_bytes=1GiB"]
-    if scenario != "empty":
+    if scenario not in ("empty", "rebuild"):
         options.append("--set=storage.payload_retention=10s")
     if scenario == "site-loss":
         options.append("--site-loss-rule=ANY 1 OF standbys")
     return options
 
 
-def measure_return(cluster: LocalCluster, options: argparse.Namespace, source: str, victim: str = "") -> Json:
-    """Only `source` keeps the log of the gap. `victim` is killed one second after --node returns."""
+def get_source(scenario: str) -> str:
+    return "main1" if scenario == "awaited" else "dr1"
+
+
+def measure_return(cluster: LocalCluster, options: argparse.Namespace, victim: str = "") -> Json:
+    """Only the source keeps the log of the gap. `victim` is killed as soon as --node has started."""
     def start_catch_up() -> None:
         cluster.run_cluster_command("start", options.node)
         if victim:
-            time.sleep(1)
             cluster.run_cluster_command("kill", victim)
 
-    cluster.restart_with_settings(source, KEEP_LOG)
+    cluster.restart_with_settings(get_source(options.command), KEEP_LOG)
     cluster.run_cluster_command("kill", options.node)
     write_gap(cluster, options)
     result = measure_catch_up(cluster, options, start_catch_up)
@@ -40,27 +44,31 @@ def measure_return(cluster: LocalCluster, options: argparse.Namespace, source: s
 
 def run_peer(cluster: LocalCluster, options: argparse.Namespace) -> Json:
     """dr2 returns while dr1 is healthy."""
-    return measure_return(cluster, options, source="dr1")
+    return measure_return(cluster, options)
 
 
 def run_awaited(cluster: LocalCluster, options: argparse.Namespace) -> Json:
     """dr1 dies as dr2 returns, so commits wait for a copy across the link."""
-    return measure_return(cluster, options, source="main1", victim="dr1")
+    return measure_return(cluster, options, victim="dr1")
 
 
 def run_failover(cluster: LocalCluster, options: argparse.Namespace) -> Json:
     """The primary crashes during dr2's catch-up."""
-    return measure_return(cluster, options, source="dr1", victim="main1")
+    return measure_return(cluster, options, victim="main1")
 
 
 def run_site_loss(cluster: LocalCluster, options: argparse.Namespace) -> Json:
     """The site main is lost during dr2's catch-up."""
-    return measure_return(cluster, options, source="dr1", victim="main")
+    return measure_return(cluster, options, victim="main")
 
 
 def run_empty(cluster: LocalCluster, options: argparse.Namespace) -> Json:
-    """dr2 returns empty and is rebuilt from dr1. Every node keeps all payloads."""
-    cluster.run_cluster_command("wipe", options.node)
+    """dr2 returns empty, and copies the whole log (empty) or a checkpoint (rebuild). No payload expires."""
+    cluster.run_cluster_command("kill", options.node)
+    for path in (cluster.directory / options.node).iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    if options.command == "rebuild":  # Segments without payloads are trimmed, so no node has the whole log.
+        cluster.start_bench(300_000, 5, "--payload-bytes", 0).result()
     write_gap(cluster, options)
     result = measure_catch_up(cluster, options, lambda: cluster.run_cluster_command("start", options.node))
     return result | {"verified_position": cluster.run_command("verify")["position"]}
@@ -97,4 +105,5 @@ def run_endurance(cluster: LocalCluster, options: argparse.Namespace) -> Json:
 
 SCENARIOS: dict[str, Callable[[LocalCluster, argparse.Namespace], Json]] = {
     "peer": run_peer, "awaited": run_awaited, "failover": run_failover, "site-loss": run_site_loss,
-    "replay": measure_replay, "empty": run_empty, "burst": run_burst, "endurance": run_endurance}
+    "replay": measure_replay, "empty": run_empty, "rebuild": run_empty, "burst": run_burst,
+    "endurance": run_endurance}

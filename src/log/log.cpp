@@ -215,11 +215,7 @@ Result<FlushCompletion> Log::flush() {
     state_->cache->mark_flushed(frames.back().get_end_lsn());
     for (const Frame& frame : frames) state_->boundaries.add_frame(frame);
   }
-  return FlushCompletion{get_flushed_lsn(), state_->truncation_count};
-}
-
-bool Log::is_current(const FlushCompletion& completion) const {
-  return completion.truncation_count == state_->truncation_count;
+  return FlushCompletion{get_flushed_lsn()};
 }
 
 bool Log::wait_for_unflushed_frames(const std::stop_token& stop_token) {

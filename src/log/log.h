@@ -56,9 +56,6 @@ class Log {
   // Writes and syncs everything that was appended before the call. An error, such as a full disk, loses
   // nothing: call again later. A failed sync is fatal (see File::sync).
   Result<FlushCompletion> flush();
-  // Returns false if the log was truncated after `completion`. On the owner thread, get_flushed_lsn() is
-  // never stale and can be used instead.
-  bool is_current(const FlushCompletion& completion) const;
   // Blocks until there is something to flush. Returns false if `stop_token` is triggered first.
   bool wait_for_unflushed_frames(const std::stop_token& stop_token);
   // Creates the next segment's file in advance. Optional: otherwise flush does it when it needs one.

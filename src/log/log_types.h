@@ -45,8 +45,7 @@ struct OpenReport {
 };
 
 struct FlushCompletion {
-  Lsn flushed_lsn;
-  std::uint64_t truncation_count = 0;  // See Log::is_current.
+  Lsn flushed_lsn;  // A later truncation can lower it, so decisions use Log::get_flushed_lsn.
 };
 
 // The first `end_lsn - start_lsn` bytes of the file are its flushed frames; a copy needs only those.

@@ -47,7 +47,7 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     const bool is_new_second = pass_count % kPassesPerSecond == 0;
     if (payload_clock && is_new_second) {
       const Lsn applied_lsn = database.get_applied_position().lsn;  // Read before the time that it precedes.
-      payload_expiry_lsn_ = payload_clock->advance(std::chrono::steady_clock::now(), applied_lsn);
+      payload_expiry_lsn_ = payload_clock->advance_time(std::chrono::steady_clock::now(), applied_lsn);
     }
     const std::uint64_t free_bytes = std::filesystem::space(directory_.get_path()).available;
     directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_flush_failing_);

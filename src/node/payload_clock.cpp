@@ -30,7 +30,7 @@ PayloadClock::PayloadClock(log::FileSystem& file_system, std::filesystem::path p
   save_samples();
 }
 
-Lsn PayloadClock::advance(TimePoint now, Lsn applied_lsn) {
+Lsn PayloadClock::advance_time(TimePoint now, Lsn applied_lsn) {
   now_ = now;
   while (samples_.size() > 1 && now - samples_[1].time >= retention_) samples_.pop_front();
   const bool is_sample_due =

@@ -23,7 +23,7 @@ class PayloadClock {
 
   // Records that the log below `applied_lsn` was written before `now`. Returns an LSN below which all log is
   // older than the retention period.
-  Lsn advance(TimePoint now, Lsn applied_lsn);
+  Lsn advance_time(TimePoint now, Lsn applied_lsn);
 
  private:
   struct Sample {

@@ -1,4 +1,4 @@
-"""Records one short run, which the end-to-end test and the doctored histories share."""
+"""Records one short run, which the end-to-end test and the mutated histories share."""
 
 import fcntl
 import os

@@ -30,8 +30,8 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
   }
   if (world.scenario.hazard == Scenario::Hazard::kForcedPromotion)
     faults.push_back({"forced promotion", &FaultInjector::force_promotion});
-  if (world.scenario.hazard == Scenario::Hazard::kStoreLoss)
-    faults.push_back({"store loss", &FaultInjector::lose_store});
+  if (world.scenario.hazard == Scenario::Hazard::kEtcdLoss)
+    faults.push_back({"etcd loss", &FaultInjector::wipe_etcd});
   weighted_faults_.push_back(faults.front());
   for (const NamedFault& fault : faults) {
     weighted_faults_.insert(weighted_faults_.end(), (1U << world.random.draw_index(4)) / 2, fault);
@@ -314,7 +314,7 @@ void FaultInjector::force_promotion(const Targets& /*targets*/) {
   cluster_.submit_operation(operation);
 }
 
-void FaultInjector::lose_store(const Targets& /*targets*/) {
+void FaultInjector::wipe_etcd(const Targets& /*targets*/) {
   world_.etcd.contents = {.record_revision = ++world_.etcd.revision,
                           .observations_revision = world_.etcd.revision};
 }

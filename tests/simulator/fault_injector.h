@@ -59,7 +59,7 @@ class FaultInjector {
   void restore_old_disks(const Targets& targets);
   void flip_log_bits(const Targets& targets);
   void force_promotion(const Targets& targets);
-  void lose_store(const Targets& targets);
+  void wipe_etcd(const Targets& targets);
 
   World& world_;
   Cluster& cluster_;

@@ -111,7 +111,7 @@ Scenario make_scenario(Random& random) {
   scenario.has_competing_monitors = random.draw_percent(30);
   using enum Scenario::Hazard;
   const std::array hazards{kNone,     kNone,     kNone,     kDiskLoss,        kDiskLoss,
-                           kDiskLoss, kDiskLoss, kDiskLoss, kForcedPromotion, kStoreLoss};
+                           kDiskLoss, kDiskLoss, kDiskLoss, kForcedPromotion, kEtcdLoss};
   scenario.hazard = random.pick(hazards);
   scenario.wipes_reporters = scenario.hazard == kDiskLoss && random.draw_percent(25);
   if (random.draw_percent(30)) scenario.payload_retention_bytes = 8 * kKiB << random.draw_index(3);

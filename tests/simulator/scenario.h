@@ -26,7 +26,7 @@ struct Scenario {
   bool wipes_reporters = false;  // Nodes can lose their disk just after they answer a fence.
 
   // Losing data, forcing a promotion and losing etcd each void an assumption that another relies on.
-  enum class Hazard : std::uint8_t { kNone, kDiskLoss, kForcedPromotion, kStoreLoss } hazard = Hazard::kNone;
+  enum class Hazard : std::uint8_t { kNone, kDiskLoss, kForcedPromotion, kEtcdLoss } hazard = Hazard::kNone;
 };
 
 Scenario make_scenario(Random& random);

@@ -97,15 +97,14 @@ TEST_F(LogTest, ReadReportsDamageBelowScanStart) {
   EXPECT_FALSE(log_->compute_digest(Lsn{}, Lsn{100'000}));
 }
 
-TEST_F(LogTest, TruncateIsDurableAndInvalidatesEarlierCompletion) {
+TEST_F(LogTest, TruncateIsDurableAndLowersTheFlushedLsn) {
   write_frames(100, 1000);
   const FlushCompletion completion = get_or_throw(log_->flush());
   get_or_throw(log_->truncate(Lsn{100'000}));
   EXPECT_THAT(get_error_message(log_->truncate(Lsn{1500})), HasSubstr("inside the frame"));
-  EXPECT_TRUE(log_->is_current(completion));
+  EXPECT_EQ(log_->get_flushed_lsn(), completion.flushed_lsn);
 
   get_or_throw(log_->truncate(Lsn{10'000}));
-  EXPECT_FALSE(log_->is_current(completion));
   EXPECT_EQ(log_->get_flushed_lsn(), Lsn{10'000});
   write_frames(1, 1000, Epoch{2});  // The old frame at 11,000 would fit after this one.
   file_system_.lose_power();

@@ -36,7 +36,8 @@ class FlushObserver {
   void wait_until_flushed(const Log& log) {
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] {
-      return latest_ && log.is_current(*latest_) && latest_->flushed_lsn == log.get_end_lsn();
+      return latest_ && log.get_flushed_lsn() == log.get_end_lsn() &&
+             latest_->flushed_lsn == log.get_end_lsn();
     });
   }
   void wait_for_error() {

@@ -19,11 +19,11 @@ TEST(PayloadClockTest, ExpiresNothingEarlyAndLittleLateAcrossRestarts) {
     const Lsn applied_lsn{static_cast<std::uint64_t>(time_ms)};
     const TimePoint now{std::chrono::milliseconds(time_ms)};
     if (time_ms % 10'000 == 0) {
-      if (clock) clock->advance(now, applied_lsn);
+      if (clock) clock->advance_time(now, applied_lsn);
       clock.emplace(file_system, "/data/clock", kRetention, now, applied_lsn);
     }
     const Lsn expected_lsn{applied_lsn - Lsn{kRetentionMs}};
-    const Lsn expiry_lsn = clock.value().advance(now, applied_lsn);
+    const Lsn expiry_lsn = clock.value().advance_time(now, applied_lsn);
     ASSERT_LE(expiry_lsn, expected_lsn) << "time_ms=" << time_ms;
     ASSERT_LE(expected_lsn - expiry_lsn, 1000U) << "time_ms=" << time_ms;
   }
@@ -32,9 +32,9 @@ TEST(PayloadClockTest, ExpiresNothingEarlyAndLittleLateAcrossRestarts) {
 TEST(PayloadClockTest, ForgetsSamplesOfAReplacedStore) {
   test_support::SimulatedFileSystem file_system;
   get_or_throw(file_system.create_directory("/data"));
-  PayloadClock(file_system, "/data/clock", kRetention, {}, Lsn{}).advance({}, Lsn{500});
+  PayloadClock(file_system, "/data/clock", kRetention, {}, Lsn{}).advance_time({}, Lsn{500});
   EXPECT_EQ(PayloadClock(file_system, "/data/clock", kRetention, {}, Lsn{})
-                .advance(TimePoint(2 * kRetention), Lsn{900}),
+                .advance_time(TimePoint(2 * kRetention), Lsn{900}),
             Lsn{});
 }
 
@@ -43,14 +43,14 @@ TEST(PayloadClockTest, CountsOnlyRunningTimeAndKeepsItThroughAPowerLoss) {
   test_support::SimulatedFileSystem file_system;
   get_or_throw(file_system.create_directory("/data"));
   PayloadClock first(file_system, "/data/clock", minutes(100), {}, Lsn{500});
-  for (int minute = 0; minute <= 60; ++minute) first.advance(TimePoint(minutes(minute)), Lsn{500});
+  for (int minute = 0; minute <= 60; ++minute) first.advance_time(TimePoint(minutes(minute)), Lsn{500});
   test_support::SimulatedFileSystem image = file_system;
   image.lose_power();
 
   const TimePoint start_time(std::chrono::years(10));
   PayloadClock second(image, "/data/clock", minutes(100), start_time, Lsn{500});
-  EXPECT_EQ(second.advance(start_time + minutes(39), Lsn{500}), Lsn{});
-  EXPECT_EQ(second.advance(start_time + minutes(40), Lsn{500}), Lsn{500});
+  EXPECT_EQ(second.advance_time(start_time + minutes(39), Lsn{500}), Lsn{});
+  EXPECT_EQ(second.advance_time(start_time + minutes(40), Lsn{500}), Lsn{500});
 }
 
 }  // namespace

@@ -7,15 +7,15 @@ from dataclasses import replace
 from .history import History, LogEntry, Operation, Probe, Reply, StatusSample
 from .replies import get_error_code, is_result, parse_map, parse_position
 
-Doctoring = Callable[[History], None]
-EXPECTED_CHECKS: dict[Doctoring, str] = {}
+Mutation = Callable[[History], None]
+EXPECTED_CHECKS: dict[Mutation, str] = {}
 
 
-def expect_check(check: str) -> Callable[[Doctoring], Doctoring]:
-    def register_doctoring(doctoring: Doctoring) -> Doctoring:
-        EXPECTED_CHECKS[doctoring] = check
-        return doctoring
-    return register_doctoring
+def expect_check(check: str) -> Callable[[Mutation], Mutation]:
+    def register_mutation(mutation: Mutation) -> Mutation:
+        EXPECTED_CHECKS[mutation] = check
+        return mutation
+    return register_mutation
 
 
 def find_results(history: History, name: str) -> list[Operation]:
@@ -40,7 +40,7 @@ def find_entry(history: History, position: str) -> LogEntry:
 
 def append_entry(history: History, changes: list[Reply]) -> None:
     epoch, lsn = parse_position(history.log_entries[-1].position)
-    history.log_entries.append(LogEntry(f"{epoch}-{lsn + 1000}", "doctored", changes))
+    history.log_entries.append(LogEntry(f"{epoch}-{lsn + 1000}", "mutated", changes))
 
 
 def set_field(flat_map: list[Reply], name: str, value: Reply) -> None:
@@ -123,7 +123,7 @@ def return_stale_read(history: History) -> None:
 def hide_confirmed_transfer_from_next_read(history: History) -> None:
     transfer = find_single_transfers(history)[0]
     history.operations.append(Operation(
-        [["TRANSFER.GET", transfer.commands[0][1]]], node=transfer.node, connection="doctored", reply=None,
+        [["TRANSFER.GET", transfer.commands[0][1]]], node=transfer.node, connection="mutated", reply=None,
         invoke_time=transfer.return_time + 1e-6, return_time=transfer.return_time + 2e-6))
 
 
@@ -230,7 +230,7 @@ def stall_after_failover(history: History) -> None:
 
 @expect_check("verify")
 def report_different_digests(history: History) -> None:
-    history.probes.append(Probe("verify", False, "doctored"))
+    history.probes.append(Probe("verify", False, "mutated"))
 
 
 @expect_check("coverage")

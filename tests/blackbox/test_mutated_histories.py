@@ -1,0 +1,20 @@
+"""The checker rejects a recorded history after each edit in mutations.py, under the expected check."""
+
+import pytest
+
+from .checker.verdict import check_history
+from .mutations import EXPECTED_CHECKS
+from .history import load_history
+
+
+@pytest.fixture(scope="module")
+def original_violations(history_directory):
+    return set(check_history(load_history(history_directory)).violations)
+
+
+@pytest.mark.parametrize("mutate_history", EXPECTED_CHECKS, ids=lambda mutation: mutation.__name__)
+def test_checker_rejects_mutated_history(history_directory, original_violations, mutate_history):
+    history = load_history(history_directory)
+    mutate_history(history)
+    new_violations = set(check_history(history).violations) - original_violations
+    assert EXPECTED_CHECKS[mutate_history] in {violation.check for violation in new_violations}

@@ -33,5 +33,6 @@ writes a state file whose record has a new cluster id and the old history up to 
 
 - The record ends with an epoch that starts at the restored LSN. A recovery must reach the last epoch's start, so the
   empty nodes cannot start without the restored one.
-- `store rebuild` skips 1,000 epochs, so the positions that the old cluster issued later are void, not reused.
+- The restore skips a random number of epochs, and `store rebuild` 1,000 more, so the positions that the old
+  cluster issued later are void, not reused.
 - Two restores give two cluster ids, and `store rebuild` refuses to mix them.

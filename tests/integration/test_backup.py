@@ -94,6 +94,18 @@ def test_backups_under_load_restore_a_writable_cluster(make_cluster, start_load,
         "backup", "--to", cluster.directory / "backups", check=False).stderr
 
 
+def test_second_restore_reuses_no_epoch_of_the_first(cluster):
+    create_backup(cluster)
+    positions = []
+    for _ in range(2):
+        destroy_cluster(cluster)
+        restore_data(cluster)
+        start_restored_cluster(cluster)
+        positions.append(cluster.connect_primary().run_command("ACCOUNT.CREATE", "new"))
+    reply = cluster.connect_primary().run_command("AFTER", positions[0], "ACCOUNT.GET", "new")
+    assert get_error_code(reply) in ("BADPOSITION", "TRYAGAIN")  # An epoch that is still to come waits.
+
+
 def test_restore_stops_inside_a_frame(cluster):
     connection = cluster.connect_primary()
     write_transfers(connection, "old", mebibytes=1)

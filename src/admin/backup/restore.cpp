@@ -16,6 +16,10 @@ namespace {
 
 using std::filesystem::path;
 
+// The old cluster, and any cluster restored from it earlier, used epochs that no backup knows. A random gap
+// keeps their positions from being valid in the new cluster.
+constexpr std::uint64_t kEpochGapRange = 2'000'000;
+
 void check_empty(const path& data_directory) {
   for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
     if (entry.path().filename() == "lock" || entry.path().filename() == "lost+found") continue;
@@ -49,6 +53,7 @@ protocol::ClusterRecord make_restored_record(const config::Config& config, const
   protocol::copy_epochs(old_record, position.epoch, record);
   for (const Backup& backup : backups)
     record.set_epoch(std::max(record.epoch(), backup.manifest.record().fence_epoch() + 1));
+  record.set_epoch(record.epoch() + make_random_id() % kEpochGapRange);
   record.set_fence_epoch(record.epoch());
   record.set_claim_id(make_random_id());
   record.set_primary(node_name);

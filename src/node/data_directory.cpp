@@ -51,6 +51,7 @@ std::optional<std::string> DataDirectory::try_open(const config::StorageConfig& 
   if (!std::filesystem::exists(corruption_path)) {
     store::RocksDbOptions store_options = make_store_options(config, path_);
     store_options.on_corruption = [this](const std::string& text) { report_store_corruption(text); };
+    store_options.on_write_failure = [this] { has_store_failed_ = true; };
     auto store = store::open_rocksdb_storage(store_options);
     if (!is_store_corrupt_) store_ = get_or_throw(std::move(store));
   }
@@ -98,7 +99,7 @@ void DataDirectory::move_data_aside(const std::string& reason) {
     get_or_throw(file_system.sync_directory(aside_path));
     get_or_throw(file_system.sync_directory(path_));
   }
-  is_store_corrupt_ = false;
+  is_store_corrupt_ = has_store_failed_ = false;
 }
 
 }  // namespace sitelog::node

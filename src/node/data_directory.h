@@ -30,6 +30,8 @@ class DataDirectory {
   // Any thread. Durably records it, so that the next open moves the log and the store aside.
   void report_store_corruption(const std::string& description);
   bool is_store_corrupt() const { return is_store_corrupt_; }
+  // Whether the store refuses writes until it is opened again.
+  bool has_store_failed() const { return has_store_failed_; }
 
  private:
   // Returns the reason if the log and the store must be moved aside; the node is then durably suspect.
@@ -40,6 +42,7 @@ class DataDirectory {
   DirectoryLock lock_;
   std::mutex corruption_mutex_;
   std::atomic<bool> is_store_corrupt_ = false;
+  std::atomic<bool> has_store_failed_ = false;
   std::unique_ptr<store::Storage> store_;
   std::unique_ptr<NodeStorage> storage_;
 };

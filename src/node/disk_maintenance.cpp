@@ -52,6 +52,10 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     const std::uint64_t free_bytes = std::filesystem::space(directory_.get_path()).available;
     directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_flush_failing_);
     const bool is_space_low = free_bytes < kLowSpaceFactor * config_.min_free_bytes;
+    if (is_new_second && directory_.has_store_failed() && can_write_store(free_bytes)) {
+      spdlog::warn("restarting to reopen the store, because its disk accepts writes again");
+      should_reopen_store_ = true;
+    }
     // Trimming visits every segment, and with payloads in the log there are tens of thousands.
     if (is_new_second || is_space_low) {
       remove_discarded_rebuild(directory_.get_path());
@@ -60,6 +64,15 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     }
     stopped.wait_for(lock, stop_token, kMaintenanceInterval, [] { return false; });
   }
+}
+
+// Requires room for one flush of the write buffers, and not `min_free_bytes`: only a flush releases the log.
+bool DiskMaintenance::can_write_store(std::uint64_t free_bytes) const {
+  const store::RocksDbOptions options = make_store_options(config_, directory_.get_path());
+  log::FileSystem& file_system = log::get_posix_file_system();
+  const std::filesystem::path path = options.directory / "write-probe";
+  return free_bytes >= options.memory_bytes / 3 && log::write_checksummed_file(file_system, path, 1, "") &&
+         file_system.remove_file(path);
 }
 
 // Only a flush of the store releases log and blob files, and without new writes RocksDB starts none.

@@ -21,15 +21,19 @@ class DiskMaintenance {
   void set_flush_failing(bool is_failing) { is_flush_failing_ = is_failing; }
   // Any thread. Returns, about once a second, the LSN below which payloads are past `payload_retention`.
   std::optional<Lsn> take_payload_expiry();
+  // Any thread. Whether a write of the store has failed, and its disk now accepts writes again.
+  bool should_reopen_store() const { return should_reopen_store_; }
 
  private:
   void run(const std::stop_token& stop_token);
+  bool can_write_store(std::uint64_t free_bytes) const;
   Result<> free_log_space(bool is_space_low);
 
   const config::StorageConfig& config_;
   DataDirectory& directory_;
   std::atomic<Lsn> retain_lsn_;
   std::atomic<bool> is_flush_failing_ = false;
+  std::atomic<bool> should_reopen_store_ = false;
   std::atomic<Lsn> payload_expiry_lsn_;
   Lsn durable_lsn_;  // This member and the next belong to the thread.
   TimePoint flush_check_time_;

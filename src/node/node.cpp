@@ -92,7 +92,7 @@ void Node::handle_tick() {
   if (const TimePoint now = get_time(); write_load_meter_.is_due(now))
     replica_.set_write_load(write_load_meter_.measure_load(clients_.get_metrics(), now));
   replica_.set_log_health(repair_.exchange_state(replica_.get_record()));
-  if (directory_.is_store_corrupt()) request_restart();
+  if (directory_.is_store_corrupt() || maintenance_.should_reopen_store()) request_restart();
   if (const auto expiry_lsn = maintenance_.take_payload_expiry(); expiry_lsn && is_primary_)
     clients_.expire_payloads(*expiry_lsn);
 }

@@ -9,8 +9,8 @@
 #include <cerrno>
 #include <mutex>
 #include <system_error>
-#include <thread>
 
+#include "store/rocksdb_environment.h"
 #include "store/rocksdb_ingestion.h"
 #include "store/rocksdb_schema.h"
 #include "store/rocksdb_snapshot.h"
@@ -20,17 +20,26 @@
 namespace sitelog::store {
 namespace {
 
-constexpr int kMaxFlushAttemptCount = 500;
-constexpr std::chrono::milliseconds kFlushAttemptInterval{20};
 constexpr std::uint64_t kMaxUnreclaimedBlobBytes = 64 * kKiB;
 
-// Tracks the state that the flushed files hold, and reports the corruption that background jobs find.
+// Tracks the state that the flushed files hold, and reports the failures of background jobs.
 class DurabilityListener final : public rocksdb::EventListener {
  public:
-  explicit DurabilityListener(CorruptionHandler on_corruption) : on_corruption_(std::move(on_corruption)) {}
+  explicit DurabilityListener(const RocksDbOptions& options)
+      : on_corruption_(options.on_corruption), on_write_failure_(options.on_write_failure) {}
 
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
     std::ignore = convert_read_status(*status, "background job", on_corruption_);
+    // A compaction that found no space is merely repeated.
+    if (status->severity() < rocksdb::Status::kHardError) return;
+    *status = rocksdb::Status(*status, rocksdb::Status::kFatalError);
+    if (on_write_failure_) on_write_failure_();
+  }
+
+  // With atomic_flush, RocksDB 7.8's recovery from a failed flush often hangs or fails an assertion.
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status status,
+                            bool* should_recover) override {
+    if (status.severity() >= rocksdb::Status::kHardError) *should_recover = false;
   }
 
   // With atomic_flush, RocksDB calls this after the manifest holds the files of all column families.
@@ -61,6 +70,7 @@ class DurabilityListener final : public rocksdb::EventListener {
 
  private:
   const CorruptionHandler on_corruption_;
+  const std::function<void()> on_write_failure_;
   mutable std::mutex mutex_;
   StorageState state_;
 };
@@ -81,6 +91,7 @@ class RocksDbStorage final : public Storage {
       return make_error("cannot create the directory: {}", std::generic_category().message(errno));
     }
     rocksdb::DBOptions database_options = make_database_options(options_);
+    database_options.env = get_rocksdb_environment();
     database_options.listeners.push_back(durability_);
     rocksdb::DB* database = nullptr;
     const rocksdb::Status status = rocksdb::DB::Open(database_options, options_.directory,
@@ -106,7 +117,6 @@ class RocksDbStorage final : public Storage {
     const std::lock_guard lock(write_mutex_);
     transfer_filter_->add_rows(get_space_rows(batch, KeySpace::kTransfer));
     if (Result<> result = should_ingest(batch) ? ingest(batch) : write_to_memtables(batch); !result) {
-      database_->Resume();  // Clears a background error, such as a full disk, if its cause is gone.
       return result;
     }
     if (batch.state.payload_expiry_lsn > Lsn{}) delete_payloads_below(batch.state.payload_expiry_lsn);
@@ -210,15 +220,11 @@ class RocksDbStorage final : public Storage {
     return request_flush(/*should_wait=*/false);
   }
 
-  // After it has recovered from a full disk, RocksDB 7.8 may report success without waiting for the flush, so
-  // the durable state decides.
+  // The durable state decides, so that a flush which RocksDB did not wait for counts as failed.
   Result<> flush_locked() {
-    for (int attempt = 0; attempt < kMaxFlushAttemptCount; ++attempt) {
-      const Result<> result =
-          request_flush(/*should_wait=*/true).and_then([&] { return durability_->refresh(*database_); });
-      if (!result || get_durable_state() == get_applied_state()) return result;
-      std::this_thread::sleep_for(kFlushAttemptInterval);
-    }
+    Result<> result =
+        request_flush(/*should_wait=*/true).and_then([&] { return durability_->refresh(*database_); });
+    if (!result || get_durable_state() == get_applied_state()) return result;
     return make_error("RocksDB did not flush: durable_lsn={} applied_lsn={}",
                       get_durable_state().position.lsn, get_applied_state().position.lsn);
   }
@@ -240,8 +246,7 @@ class RocksDbStorage final : public Storage {
   }
 
   const RocksDbOptions options_;
-  const std::shared_ptr<DurabilityListener> durability_ =
-      std::make_shared<DurabilityListener>(options_.on_corruption);
+  const std::shared_ptr<DurabilityListener> durability_ = std::make_shared<DurabilityListener>(options_);
   std::unique_ptr<rocksdb::DB> database_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;
 

@@ -20,6 +20,9 @@ struct RocksDbOptions {
   std::size_t min_ingested_row_count = 20000;
   // Optional. Called on any thread, also while opening, whenever RocksDB finds a damaged or missing file.
   CorruptionHandler on_corruption;
+  // Optional. Called on any thread after a failed background write, such as a flush to a full disk. Reads
+  // still work, but no write does until the store is opened again, at its durable state.
+  std::function<void()> on_write_failure;
 };
 
 Result<std::unique_ptr<Storage>> open_rocksdb_storage(const RocksDbOptions& options);

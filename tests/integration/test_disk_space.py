@@ -109,3 +109,26 @@ def test_full_disks_refuse_writes_until_space_returns(make_cluster, start_load, 
     load.finish_and_verify()
     assert cluster.connect_primary().run_command("GET", "refused") is None
     assert not list(cluster.directory.glob("*/aside-*"))
+
+
+@pytest.mark.parametrize("name", ["main1", "dr1"])
+@pytest.mark.parametrize("fault", ["full", "fail_write", "fail_sync"])
+def test_store_resumes_after_a_failed_flush(make_cluster, start_load, fault, name):
+    cluster = make_cluster(settings=SMALL_SEGMENTS, has_disk_faults=True)
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=2)
+    load = start_load(cluster)
+    backup_command = ("backup", "--to", cluster.directory / "backups", "--node", name)  # It forces a flush.
+    cluster.disks.set_fault(fault, name, path_prefix="store")
+    assert cluster.run_admin_command(*backup_command, check=False).returncode != 0
+    assert (name in cluster.list_running("node")) == (fault != "fail_sync")
+    if fault != "fail_sync":
+        assert_payloads(cluster.open_connection(name), positions)
+        assert "reopen the store" not in cluster.read_log(name)
+
+    cluster.disks.clear_all_faults()
+    if fault == "fail_sync":
+        cluster.start_processes(name)
+    wait_until(lambda: cluster.run_admin_command(*backup_command, check=False).returncode == 0,
+               f"{name} flushes its store", interval=0.5)
+    load.finish_and_verify()
+    assert not list(cluster.directory.glob("*/aside-*"))

@@ -1,0 +1,88 @@
+# Audit of the assumptions about etcd, RocksDB, OpenSSL, Linux and Redis
+
+A model-labelled review, by a reviewer who wrote none of the code. RocksDB and etcd were checked against their source
+at the tags that Debian ships, 7.8.3 and 3.4.23. The most productive step was to read each project's later release
+notes for fixes that those versions lack. The OpenSSL, Linux and Redis rows rest on reading sitelog's code against the
+interfaces' documented contracts as the reviewer knew them; their sources were not opened.
+
+## Bugs
+
+| Bug | Evidence | Fix |
+|---|---|---|
+| A scan skipped the rest of a level, and reported success, if a file failed at its first block. `ACCOUNT.SCAN` could omit accounts. The transfer id filter could omit ids, so a retry would pay twice | `MergingIterator::SkipNextDeleted` drops the status (upstream #11782). Both `DamagedScanTest`s failed | `ignore_range_deletions`, which avoids that code. Compaction does not use it in 7.8 |
+| After a flush hit a full disk, the node often aborted, or never applied its log again. After an I/O error it never did | [Experiment](#write-errors-in-rocksdb); upstream #11872 | Turn RocksDB's recovery off, and reopen the store once its disk accepts writes |
+| A failed sync in the store could leave a manifest that names a deleted file, which resets the node | The same experiment | It ends the process, as a failed sync of the log does |
+| A repair could write void bytes over frames that a truncation had replaced and flushed meanwhile | `RepairNeverRestoresTruncatedFrames` failed. A stress version with 3,000 truncations had passed, so the test now holds the repair's write | The repair excludes truncation |
+| etcd can answer a linearizable read with old data after a pause. A deposed primary could pass a read barrier, or a node could register below the current fence | `requestCurrentIndex` resends one request id (upstream #20418, fixed in 3.4.42). Not reproduced | [Those reads go through etcd's log](#stale-reads) |
+| The history filled etcd's request limit, and then no failover could finish | Arithmetic: an entry with a configuration is about 500 bytes, and a link that flaps under `site_loss_rule` writes one each time | [An archive](#the-history) |
+| A forward jump of the primary's wall clock expired payloads on every replica | Review; it was documented | Ages count the node's running time. The price is that its downtime delays expiry |
+| Damage in a blob file spread to rebuilt nodes and backups, and nothing else reads an old one | Review | The receiver verifies it. RocksDB has no public reader, so a test flips each byte of a real file to pin the layout |
+| Two restores of one backup, or a restore after `store rebuild`, reused epochs, so another cluster's positions were valid | Review | A random gap of up to 2,000,000 epochs. A gap from the clock would need a right clock |
+
+## Write errors in RocksDB
+
+A program wrote numbered batches to the real store, through both the memtables and ingestion, while `write` and
+`fdatasync` failed. It then ended without closing the store, reopened it and compared every column family with the
+stored position. It flushed far more often than a node does, so the rates overstate production's.
+
+| Faults | With RocksDB's recovery | With reopening |
+|---|---|---|
+| One period of `ENOSPC`, up to 2.7 s | Of 45 runs, 24 aborted and 9 accepted no write for 15 s, with `ResumeImpl` waiting for a flush that nothing had scheduled | Of 87 runs, none |
+| `ENOSPC` or `EIO` at random, every 10 ms | Of 799 runs, 31 aborted and 14 left a store that did not open | Of 180 runs, 3 failed the assertion in `RollbackMemtableFlush`, and every store opened. This excludes the intended exits after a failed sync |
+
+No run left a store that opened with wrong contents, so the atomic flush and the atomic ingestion hold. A compaction
+that finds no space is still left to RocksDB: replicas fill up together, and reopening would restart them all in a loop.
+
+## Stale reads
+
+Logging every read would cost etcd 12 syncs a second on an idle cluster. A stale read is harmless as the base of a
+compare-and-swap, so only the reads for a barrier or a registration are logged. etcd logs a transaction that has a write
+in either branch, so the read carries a deletion in a branch that never runs. A put would be refused at a full quota.
+
+## The history
+
+| Option | Objection |
+|---|---|
+| Drop old epochs | Positions, truncation, repair and catch-up from LSN 0 need each epoch's start for as long as its log or its positions exist |
+| Compress the record in etcd | The expanded record would outgrow the 8 MiB limit of a peer message |
+| Keep old epochs outside etcd | A second replicated structure for the one fact that everything else is checked against |
+| Delta-encode old epochs, and share their primaries and configurations | Chosen |
+
+The newest 128 KiB stay whole. An older epoch loses its claim id, the milliseconds of its time and, unless it was forced,
+its cause. A test fits 75,000 epochs of a flapping cluster at the peak load. The record is still not bounded.
+
+## Assumptions that hold
+
+| Assumption | Checked against |
+|---|---|
+| etcd's database stays small | The active monitor compacts it, so the deployment guide needs no flag |
+| A 750 KiB record can be replaced; compactions and leases work through the gateway | Tests on a real etcd |
+| A read of `kPersistedTier` skips the memtables | `has_unpersisted_data_` is set by the first write without a WAL, and never cleared |
+| A manual atomic flush omits no column family (upstream #11148) | The store's mutex excludes writes |
+| An ingested file cannot hide behind older data under universal compaction (fixed in 9.0) | With a snapshot held, `AssignLevelAndSeqnoForIngestedFile` chooses level 0 and a new sequence number |
+| Duplicate keys in a `MultiGet` are safe (upstream #12295) | It needs one duplicate to fail, and then the whole result is discarded |
+| A segment is trimmed only after the store has durably released its payloads | The position is read before the ranges, and a checkpoint pins the log first |
+| A short write is continued or fails the flush; a new name is durable before anything depends on it; a failed sync is never retried | `log/posix_file_system.cpp` and its callers |
+| A repeated `SSL_write` has the same bytes; the error queue is cleared before each call; `SIGPIPE` is ignored | `net/stream.cpp`, `cli/main.cpp` |
+| `MULTI`, `HELLO`, `ROLE` and Sentinel replies and events have Redis's shapes | The code, and the tests with four stock clients |
+
+One more assumption was false but costs only time: in 7.8, `MultiGet` reads data blocks from disk even with
+`kBlockCacheTier`.
+
+## Changes to tests
+
+| Change | Verdict |
+|---|---|
+| The certificate message in `test_security.py` | As strict: the same text, JSON-escaped |
+| `StatusDoesNotShowAnOlderHeartbeatAsLag` | As strict: the input follows the new source of the lag, and the old heartbeat would still give 8 MiB instead of 100 |
+| `test_resolve_unknown_outcome` | Correct: it reaches `committed` and `voided` through `TRANSFER.RESOLVE`. Its earlier form was never committed, so it could not be compared |
+| `LogOracle::observe_node` counts only what the primary's own process flushed | Correct, since only that process can confirm. It tightens `check_commit_set` and drops only a false requirement from `check_activation`. The later `check_recovery_quorum` only adds a check |
+| `test_backup.py`, `test_rebuild.py`, `test_disk_space.py` after their first commit | Formatting and extracted functions; no limit or assertion changed |
+| The corrupt-store tests in `test_repair.py` | Stricter: the read, the compaction and the id scan each have a case that names its path |
+
+## Weaknesses that remain
+
+- Nothing scrubs the store's blob files, and an I/O error while reading the store starts no reset.
+- If the segment with the oldest unexpired payloads is deleted by hand, start-up does not notice. Reads of them fail.
+- A new backup reuses the mirror's files without reading them, so damage there shows only in a restore.
+- Debian's RocksDB keeps its assertions, so a write error can still end the process.

@@ -33,6 +33,10 @@ stored position. It flushed far more often than a node does, so the rates overst
 No run left a store that opened with wrong contents, so the atomic flush and the atomic ingestion hold. A compaction
 that finds no space is still left to RocksDB: replicas fill up together, and reopening would restart them all in a loop.
 
+`FullDiskDeathTest` had passed with RocksDB's recovery. It required that the same open store resume, which is
+the contract that RocksDB cannot keep. It now reopens and replays after a reported failure, as a node does, with the same
+workload and comparisons; and the first write after that must succeed, where it used to retry without limit.
+
 ## Stale reads
 
 Logging every read would cost etcd 12 syncs a second on an idle cluster. A stale read is harmless as the base of a

@@ -21,7 +21,7 @@ class DatabaseDriver {
     std::function<void()> on_replayed;
     // The applied position advanced, which frees space in the tail.
     std::function<void()> on_applied;
-    // A step failed. The driver repeats it every second, so a full disk recovers when space returns.
+    // A step failed. The driver repeats it every second.
     std::function<void(const Error&)> on_error;
   };
 

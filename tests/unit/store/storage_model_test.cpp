@@ -4,11 +4,11 @@
 #include <sys/mount.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <deque>
 #include <fstream>
 #include <map>
 #include <random>
-#include <thread>
 
 #include "base/check.h"
 #include "store/rocksdb_storage.h"
@@ -32,9 +32,22 @@ class StoragePair {
 
   void reopen() {
     actual_.reset();
+    has_failed_ = false;
     actual_ = get_or_throw(open_rocksdb_storage({.directory = directory_,
                                                  .memory_bytes = 24 * kMiB,
-                                                 .min_ingested_row_count = kMinIngestedRowCount}));
+                                                 .min_ingested_row_count = kMinIngestedRowCount,
+                                                 .on_write_failure = [this] { has_failed_ = true; }}));
+  }
+
+  // As a node does: after a reported failure, reopens the store and replays the batches that it lacks.
+  void reopen_if_failed() {
+    if (!has_failed_) return;
+    const Lsn durable_lsn = actual_->get_durable_state().position.lsn;
+    reopen();
+    const Lsn reopened_lsn = actual_->get_applied_state().position.lsn;
+    SITELOG_CHECK(reopened_lsn >= durable_lsn, "reopened_lsn={} durable_lsn={}", reopened_lsn, durable_lsn);
+    for (std::uint64_t index = reopened_lsn.get_offset(); index < batches_.size(); ++index)
+      get_or_throw(write_changes(*actual_, batches_[index]));
   }
 
   Storage& get_actual() { return *actual_; }
@@ -42,8 +55,7 @@ class StoragePair {
 
   // Transfer keys ascend, so that their files do not overlap; the other keys repeat.
   Result<> write_batch(std::size_t change_count, std::size_t value_size) {
-    const Position position{Epoch{1}, expected_.get_applied_state().position.lsn + 1};
-    std::map<std::pair<KeySpace, std::string>, std::optional<std::string>> changes;
+    Changes changes;
     for (std::size_t index = 0; index < change_count; ++index) {
       const auto space = static_cast<KeySpace>(random_() % kKeySpaceCount);
       const std::uint64_t number = space == KeySpace::kTransfer ? ++transfer_count_ : random_() % 100;
@@ -51,10 +63,9 @@ class StoragePair {
           random_() % 4 == 0 ? std::nullopt
                              : std::optional(std::string(value_size, static_cast<char>(random_())));
     }
-    std::vector<Row> rows;
-    for (const auto& [key, value] : changes) rows.push_back({{key.first, key.second}, {value, position, {}}});
-    const StorageBatch batch{.rows = rows, .state = {position}};
-    return actual_->write(batch).and_then([&] { return expected_.write(batch); });
+    return write_changes(*actual_, changes).and_then([&] {
+      return write_changes(expected_, batches_.emplace_back(std::move(changes)));
+    });
   }
 
   bool has_equal_state() const {
@@ -68,7 +79,18 @@ class StoragePair {
   }
 
  private:
+  using Changes = std::map<std::pair<KeySpace, std::string>, std::optional<std::string>>;
+
+  static Result<> write_changes(Storage& storage, const Changes& changes) {
+    const Position position{Epoch{1}, storage.get_applied_state().position.lsn + 1};
+    std::vector<Row> rows;
+    for (const auto& [key, value] : changes) rows.push_back({{key.first, key.second}, {value, position, {}}});
+    return storage.write({.rows = rows, .state = {position}});
+  }
+
   const std::filesystem::path directory_;
+  std::vector<Changes> batches_;  // The batch at index N starts at LSN N.
+  std::atomic<bool> has_failed_ = false;
   std::unique_ptr<Storage> actual_;
   test_support::MemoryStorage expected_;
   std::mt19937_64 random_{1};
@@ -134,8 +156,9 @@ void fill_disk_and_recover(const std::filesystem::path& directory, std::size_t c
     }
     SITELOG_CHECK(storages.has_equal_state(), "a failed write changed the state");
     std::filesystem::remove(directory / "filler");
-    while (!storages.write_batch(change_count, 10000))
-      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    storages.reopen_if_failed();
+    SITELOG_CHECK(storages.has_equal_state(), "the state differs after space has returned");
+    get_or_throw(storages.write_batch(change_count, 10000));
     get_or_throw(storages.get_actual().flush());
   }
   const Lsn applied_lsn = storages.get_actual().get_applied_state().position.lsn;

@@ -53,7 +53,8 @@ in either branch, so the read carries a deletion in a branch that never runs. A 
 | Delta-encode old epochs, and share their primaries and configurations | Chosen |
 
 The newest 128 KiB stay whole. An older epoch loses its claim id, the milliseconds of its time and, unless it was forced,
-its cause. A test fits 75,000 epochs of a flapping cluster at the peak load. The record is still not bounded.
+its cause. A test fits 75,000 epochs of a flapping cluster at the peak load. The record is still not bounded. With
+every epoch but the last archived, 2,000 simulator seeds and the backup, audit and history tests passed in a single run.
 
 ## Assumptions that hold
 

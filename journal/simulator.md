@@ -30,7 +30,7 @@ The measure is how many seeds it takes to catch a removed guard.
    new epoch keeps whole. With that, and a faster restart of the wiped node, the last mutation fails at seeds 407 and 504.
 
 Mutations are text replacements in a copy of one source file, linked in place of the original. Preprocessor switches
-were the alternative; they would put 18 unsafe branches into the files that a reviewer must trust. A replacement whose
+were the alternative; they would put 19 unsafe branches into the files that a reviewer must trust. A replacement whose
 text no longer matches fails the build.
 
 Each seed runs in a forked child, so a failed check in the product aborts as it would in production and still names its
@@ -38,7 +38,22 @@ seed. A seed takes about 0.12 core-seconds for about 30,000 steps, 57 faults and
 
 ## What it found
 
-No violation of safety in the product so far, and one of progress: see the site-loss rule in `recovery.md`.
+No violation of safety in the product so far, and three of progress. The first 90,000 seeds found one: see the site-loss
+rule in `recovery.md`. The next 300,000 found two more, in 3 seeds:
+
+1. **A commit set of suspects (2 seeds).** A recovery may make a suspect node a voter or the primary once it holds the
+   chosen log. If the primary then restarts before those nodes are cleared, no report counts, and the cluster waits for a
+   forced promotion although nothing was lost. Ranking suspects last had made this rare, not impossible.
+   - Keeping suspects out of the voters fails when they are the only nodes that can meet the rule.
+   - Clearing a suspect at activation needs it to learn of the activation, which is the step that a crash interrupts.
+   - Chosen: date the suspicion. A loss precedes the start, so it can concern only epochs up to the one that the
+     registration reads from etcd. The node saves the next epoch number, and its reports count from that epoch on. Any
+     new suspicion erases the number. Older log is still guarded by the start LSN in step 5. The mutation
+     `trust_suspect_early`, which is off by one epoch, loses a write at seed 157.
+2. **A checkpoint without a log (1 seed).** A node trimmed its log, then dropped a void tail that began exactly at the
+   first retained byte. Its one segment was empty, the checkpoint omitted it, and each receiver found that its log ended
+   at 0, reset itself and copied again, for ever. My first guess was a flipped bit that the simulated copy does not
+   verify; the trace showed that the flip had not happened. The real checkpoint code had the same fault.
 
 ## What it leaves out on purpose
 

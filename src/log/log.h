@@ -98,7 +98,8 @@ class Log {
   Result<> trim(Lsn below_lsn, const KeepPredicate& should_keep = {});
   // Waits for a trim in progress. While the pin exists, paths from list_segments stay valid.
   [[nodiscard]] Pin pin_segments();
-  // Returns all segments that hold flushed frames, kept ones included, in LSN order.
+  // Returns the segments that a copy of the flushed log needs, kept ones included, in LSN order. The last one
+  // is empty if the log was truncated at its start LSN.
   std::vector<SegmentInfo> list_segments() const;
   // Of those, returns the one that holds `lsn`; and the first that ends above `lsn`.
   std::optional<SegmentInfo> find_segment(Lsn lsn) const;

@@ -19,7 +19,9 @@ std::vector<SegmentRange> SegmentSet::list_ranges(Lsn flushed_lsn) const {
   const std::lock_guard lock(mutex_);
   std::vector<SegmentRange> ranges;
   ranges.reserve(entries_.size());
-  for (auto entry = entries_.begin(); entry != entries_.end() && entry->first < flushed_lsn; ++entry) {
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+    const bool is_only_end_marker = entry->first == get_start_lsn() && entry->first != Lsn{};
+    if (entry->first >= flushed_lsn && !is_only_end_marker) break;
     ranges.push_back({get_name(entry), std::min(get_end_lsn(entry), flushed_lsn)});
   }
   return ranges;

@@ -24,7 +24,8 @@ class SegmentSet {
 
   // The start of the contiguous run of segments that ends with the last one.
   Lsn get_start_lsn() const { return start_lsn_; }
-  // The last segment ends at `flushed_lsn`. Omits empty segments.
+  // The last segment ends at `flushed_lsn`. It is omitted if it is empty, unless the log before it was
+  // trimmed, so that only its name says where the log ends.
   std::vector<SegmentRange> list_ranges(Lsn flushed_lsn) const;
   // Returns the first of those ranges that ends above `lsn`.
   std::optional<SegmentRange> find_range_from(Lsn lsn, Lsn flushed_lsn) const;

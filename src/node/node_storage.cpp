@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "protocol/history.h"
 #include "protocol/record.h"
+#include "protocol/standing.h"
 
 namespace sitelog::node {
 namespace {
@@ -109,9 +110,7 @@ std::string NodeStorage::find_reset_reason(bool has_state_file,
 
 Result<> NodeStorage::mark_suspect(const std::string& reason) {
   spdlog::warn("this node is suspect: {}", reason);
-  if (!initial_state_.suspect_reason().empty()) return {};
-  initial_state_.set_suspect_reason(reason);
-  return save_state(initial_state_);
+  return protocol::record_suspicion(initial_state_, reason) ? save_state(initial_state_) : Result<>{};
 }
 
 void NodeStorage::append_frame(log::Frame frame) {

@@ -128,15 +128,14 @@ class Planner {
            membership_.get_rule().is_satisfied(primary_index, ready_nodes);
   }
 
-  // Higher is better. A suspect comes last: if it lost power between its activation and learning of it,
-  // the new epoch could be left without any node whose report counts.
+  // Higher is better. A suspect comes last, because its host or disk has just failed.
   std::tuple<bool, bool, bool, bool, bool, bool, int, Lsn> rank_candidate(std::size_t index) const {
     const NodeReport& report = *find_report(index);
     const config::ReplicationConfig& replication = context_.config.replication;
     const std::uint64_t replay_backlog_bytes = end_lsn_ - Lsn{report.status->replayed_lsn()};
     const bool is_ready = contains(get_ready_nodes(index), index) && !report.status->is_replay_stalled() &&
                           replay_backlog_bytes <= 2 * replication.max_replay_lag_bytes;
-    return {!report.is_suspect,
+    return {report.status->suspect_reason().empty(),
             can_meet_rule(index),
             is_ready,
             membership_[index].name == context_.record.primary(),
@@ -248,7 +247,7 @@ NodeReports collect_fence_reports(const RecoveryContext& context) {
 NodeReports predict_fence_reports(const RecoveryContext& context) {
   return collect_reports(context, [&](const NodeStatus& status) -> std::optional<NodeReport> {
     if (status.epoch() != context.record.epoch() || status.is_disk_stalled()) return std::nullopt;
-    return NodeReport{&status, Lsn{status.received_lsn()}, !status.suspect_reason().empty()};
+    return NodeReport{&status, Lsn{status.received_lsn()}, status.is_suspect_in_epoch()};
   });
 }
 

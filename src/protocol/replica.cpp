@@ -321,7 +321,7 @@ void Replica::update_fence_report() {
   fence_report_.emplace().set_fence_epoch(get_record().fence_epoch());
   fence_report_->set_claim_id(get_record().claim_id());
   fence_report_->set_end_lsn(flushed_lsn.get_offset());
-  fence_report_->set_is_suspect(!standing_.get_suspect_reason().empty());
+  fence_report_->set_is_suspect(standing_.is_suspect_in_epoch());
 }
 
 void Replica::raise_commit_lsn(Lsn commit_lsn) {
@@ -382,6 +382,7 @@ NodeStatus Replica::make_status() const {
   status.set_start_count(standing_.get_start_count());
   status.set_is_registered(standing_.is_registered());
   status.set_suspect_reason(standing_.get_suspect_reason());
+  status.set_is_suspect_in_epoch(standing_.is_suspect_in_epoch());
   status.set_record_version(record.version());
   status.set_epoch(record.epoch());
   status.set_fence_epoch(record.fence_epoch());

@@ -9,6 +9,13 @@
 
 namespace sitelog::protocol {
 
+bool record_suspicion(DurableState& state, const std::string& reason) {
+  if (!state.suspect_reason().empty() && state.first_intact_epoch() == 0) return false;
+  state.set_suspect_reason(reason);
+  state.set_first_intact_epoch(0);
+  return true;
+}
+
 Standing::Standing(std::string name, std::uint64_t incarnation, DurableState state, ReplicaHost& host,
                    ReplicaStorage& storage)
     : name_(std::move(name)),
@@ -24,6 +31,11 @@ Standing::Standing(std::string name, std::uint64_t incarnation, DurableState sta
 
 std::optional<std::size_t> Standing::find_own_index() const {
   return membership_ ? membership_->find_index(name_) : std::nullopt;
+}
+
+bool Standing::is_suspect_in_epoch() const {
+  return !state_.suspect_reason().empty() &&
+         (state_.first_intact_epoch() == 0 || get_record().epoch() < state_.first_intact_epoch());
 }
 
 bool Standing::can_adopt(const ClusterRecord& record) const {
@@ -66,15 +78,17 @@ void Standing::apply_registration(const Registration& registration) {
                              observed_lsn));
   }
   if (get_record().epoch() == 0) clear_suspect();  // Nothing has been acknowledged in this cluster yet.
+  // The loss preceded this start, when no epoch after the registration's had been activated.
+  if (!state_.suspect_reason().empty() && state_.first_intact_epoch() == 0)
+    state_.set_first_intact_epoch(get_record().epoch() + 1);
   state_.set_start_count(std::max(state_.start_count(), observation.start_count()) + 1);
   has_start_count_ = true;
   needs_save_ = true;
 }
 
-void Standing::mark_suspect(std::string reason) {
-  if (!state_.suspect_reason().empty()) return;
+void Standing::mark_suspect(const std::string& reason) {
+  if (!record_suspicion(state_, reason)) return;
   spdlog::warn("node {} is suspect: {}", name_, reason);
-  state_.set_suspect_reason(std::move(reason));
   needs_save_ = true;
 }
 
@@ -82,6 +96,7 @@ void Standing::clear_suspect() {
   if (state_.suspect_reason().empty()) return;
   spdlog::info("node {} is no longer suspect", name_);
   state_.clear_suspect_reason();
+  state_.clear_first_intact_epoch();
   needs_save_ = true;
 }
 

@@ -11,6 +11,9 @@
 
 namespace sitelog::protocol {
 
+// Makes the node suspect in every epoch until it registers again. Returns whether `state` changed.
+bool record_suspicion(DurableState& state, const std::string& reason);
+
 // A node's standing in the cluster: its registration, its newest record and whether it is suspect.
 // Changes take effect in memory first; the node may act on them once is_durable() holds again.
 class Standing {
@@ -26,6 +29,8 @@ class Standing {
   bool is_registered() const { return is_registered_; }
   bool is_fenced() const { return get_record().fence_epoch() > get_record().epoch(); }
   const std::string& get_suspect_reason() const { return state_.suspect_reason(); }
+  // Whether the node may have lost log that it acknowledged in the record's epoch.
+  bool is_suspect_in_epoch() const;
   bool may_ack_unflushed() const { return state_.may_ack_unflushed(); }
   // Returns 0 until the count of this start is durable.
   std::uint64_t get_start_count() const { return saved_start_count_; }
@@ -43,7 +48,7 @@ class Standing {
   Result<> make_durable();
 
  private:
-  void mark_suspect(std::string reason);
+  void mark_suspect(const std::string& reason);
 
   std::string name_;
   std::uint64_t incarnation_;

@@ -35,6 +35,7 @@ add_mutation(late_fence src/protocol/standing.cpp
   "if (record.fence_epoch() > record.epoch() && record.version() != get_record().version()) { return true SEMICOLON }
    if (record.version() <= get_record().version() ||")
 add_mutation(trust_received src/protocol/standing.cpp "if (state_.may_ack_unflushed())" "if (false)")
+add_mutation(trust_suspect_early src/protocol/standing.cpp "get_record().epoch() + 1" "get_record().epoch()")
 add_mutation(trust_old_disk src/protocol/standing.cpp "storage_.get_end_lsn() < observed_lsn" "false")
 add_mutation(clear_suspect_early src/protocol/standby.cpp
   "catch_up_lsn_ = Lsn{heartbeat.end_lsn()}" "catch_up_lsn_ = Lsn{}")

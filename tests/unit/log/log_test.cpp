@@ -161,6 +161,16 @@ TEST_F(LogTest, TrimKeepsSelectedSegmentsReadableAcrossRestart) {
   expect_log_range(128'000, 150'000);
 }
 
+TEST_F(LogTest, ListsTheEmptySegmentOfALogTruncatedAtItsStart) {
+  write_frames(100, 1000);
+  get_or_throw(log_->trim(Lsn{64'000}));
+  get_or_throw(log_->truncate(Lsn{64'000}));
+  const std::vector<SegmentInfo> segments = log_->list_segments();
+  ASSERT_EQ(segments.size(), 1);
+  EXPECT_EQ(segments.front().start_lsn, Lsn{64'000});
+  EXPECT_EQ(segments.front().end_lsn, Lsn{64'000});
+}
+
 TEST_F(LogTest, PinBlocksTrim) {
   write_frames(100, 1000);
   Log::Pin pin = log_->pin_segments();

@@ -29,6 +29,7 @@ class RecoveryPlanTest : public testing::Test {
     NodeStatus& status = statuses_[name];
     for (const config::NodeConfig& node : config_.nodes) status.add_connected_peers(node.name);
     status.set_replayed_lsn(end_lsn);
+    status.set_suspect_reason(is_suspect ? "its data directory was empty" : "");
     reports_[name] = {&status, Lsn{end_lsn}, is_suspect};
     peers_.update_node(name, status);
     return status;

@@ -161,6 +161,27 @@ TEST_F(ReplicaTest, VoidTailAloneIsNotSuspect) {
   EXPECT_EQ(start_replica("dr1", /*observed_lsn=*/500).make_status().suspect_reason(), "");
 }
 
+TEST_F(ReplicaTest, SuspectIsEvidenceForAnEpochThatBeganAfterItsLoss) {
+  state_.set_may_ack_unflushed(true);
+  Replica& replica = start_replica("dr1");
+  EXPECT_TRUE(replica.make_status().is_suspect_in_epoch());
+
+  activate_epoch(0);
+  PeerMessage message;
+  *message.mutable_record() = record_;
+  replica.handle_message(kNow, "monitor", message);
+  EXPECT_NE(replica.make_status().suspect_reason(), "");
+  EXPECT_FALSE(replica.make_status().is_suspect_in_epoch());
+}
+
+TEST_F(ReplicaTest, SecondLossMakesASuspectNoEvidenceAgain) {
+  state_.set_suspect_reason("its data directory was empty");
+  state_.set_first_intact_epoch(record_.epoch());
+  EXPECT_FALSE(start_replica("dr1").make_status().is_suspect_in_epoch());
+  state_.set_may_ack_unflushed(true);
+  EXPECT_TRUE(start_replica("dr1").make_status().is_suspect_in_epoch());
+}
+
 TEST_F(ReplicaTest, MonitorIgnoresAndRestartsASupersededProcess) {
   Replica& replica = start_replica("dr1");
   PeerMessage status;

@@ -87,6 +87,8 @@ void Node::handle_tick() {
   needs_replay_progress_ = replica_.needs_replay_progress();
   maintenance_.set_retain_lsn(replica_.get_retain_lsn());
   log_writer_.set_flush_interval(replica_.get_flush_interval());
+  for (const protocol::Member& member : replica_.get_record().configuration().members())
+    network_.set_send_interval(member.name(), replica_.get_send_interval(member.name()));
   log_commit_evidence();
   supervise_rebuild();
   if (const TimePoint now = get_time(); write_load_meter_.is_due(now))

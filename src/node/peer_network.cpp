@@ -8,7 +8,8 @@ namespace sitelog::node {
 
 PeerNetwork::PeerNetwork(asio::io_context& io_context, const config::Config& config,
                          const config::NodeConfig& node, Handler& handler)
-    : config_(config),
+    : io_context_(io_context),
+      config_(config),
       node_(node),
       handler_(handler),
       transport_(get_or_throw(net::Transport::create(io_context, config, node, *this))) {
@@ -33,9 +34,19 @@ void PeerNetwork::send_message(const std::string& peer, const protocol::PeerMess
 
 void PeerNetwork::send_frames(const std::string& peer, std::uint64_t stream_id,
                               std::span<const log::Frame> frames) {
-  for (const log::Frame& frame : frames) bulk_parts_.push_back(frame.get_bytes());
-  transport_->send_bulk(peer, stream_id, bulk_parts_);
-  bulk_parts_.clear();
+  get_batcher(peer).send_frames(stream_id, frames, std::chrono::steady_clock::now());
+}
+
+void PeerNetwork::set_send_interval(const std::string& peer, Duration interval) {
+  get_batcher(peer).set_send_interval(interval);
+}
+
+FrameBatcher& PeerNetwork::get_batcher(const std::string& peer) {
+  if (const auto entry = batchers_.find(peer); entry != batchers_.end()) return entry->second;
+  const auto send = [this, peer](std::uint64_t stream_id, std::span<const SharedBytes> parts) {
+    transport_->send_bulk(peer, stream_id, parts);
+  };
+  return batchers_.try_emplace(peer, io_context_, send).first->second;
 }
 
 void PeerNetwork::on_message(const std::string& peer, std::string_view bytes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -9,6 +10,7 @@
 #include "config/config.h"
 #include "log/frame.h"
 #include "net/transport.h"
+#include "node/frame_batcher.h"
 #include "protocol/messages.pb.h"
 #include "protocol/timing.h"
 
@@ -33,21 +35,25 @@ class PeerNetwork final : private net::TransportHandler {
   void set_members(const protocol::Configuration& configuration);
   void send_message(const std::string& peer, const protocol::PeerMessage& message);
   void send_frames(const std::string& peer, std::uint64_t stream_id, std::span<const log::Frame> frames);
+  // See FrameBatcher.
+  void set_send_interval(const std::string& peer, Duration interval);
 
  private:
+  FrameBatcher& get_batcher(const std::string& peer);
   void on_message(const std::string& peer, std::string_view bytes) override;
   void on_bulk(const std::string& peer, std::uint64_t stream_id, SharedBytes bytes) override;
   void on_peer_state(const std::string& peer, PeerState state) override;
   void on_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) override;
 
+  asio::io_context& io_context_;
   const config::Config& config_;
   const config::NodeConfig& node_;
   Handler& handler_;
   std::unique_ptr<net::Transport> transport_;
+  std::map<std::string, FrameBatcher> batchers_;
   // Reused, so that the commit path does not allocate.
   protocol::PeerMessage received_message_;
   std::string send_buffer_;
-  std::vector<SharedBytes> bulk_parts_;
 };
 
 }  // namespace sitelog::node

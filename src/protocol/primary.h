@@ -30,6 +30,7 @@ class Primary {
   const std::string& get_write_refusal() const { return write_refusal_; }
   Lsn get_retain_lsn() const;
   Duration get_flush_interval() const { return flush_pacer_.get_flush_interval(index_); }
+  Duration get_send_interval(std::size_t index) const { return flush_pacer_.get_send_interval(index); }
   PrimaryStatus make_status() const;
   // Returns whether the monitors should hear from this node before the next heartbeat, and clears that.
   bool take_status_request() { return std::exchange(needs_status_, false); }

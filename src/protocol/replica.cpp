@@ -433,6 +433,11 @@ Duration Replica::get_flush_interval() const {
   return standby_ ? standby_->get_flush_interval() : Duration{};
 }
 
+Duration Replica::get_send_interval(const std::string& peer) const {
+  const auto index = primary_ ? standing_.get_membership().find_index(peer) : std::nullopt;
+  return index ? primary_->get_send_interval(*index) : Duration{};
+}
+
 bool Replica::needs_replay_progress() const { return standby_ ? standby_->acks_on_replay() : !is_executing_; }
 
 }  // namespace sitelog::protocol

@@ -50,6 +50,7 @@ class Replica {
   Lsn get_retain_lsn() const;
   // The host may leave this long between the starts of two log flushes.
   Duration get_flush_interval() const;
+  Duration get_send_interval(const std::string& peer) const;
   bool needs_replay_progress() const;
   // Replaces the catch-up status while the host copies a checkpoint.
   void set_rebuild_status(std::optional<CatchUpStatus> status) { rebuild_status_ = std::move(status); }

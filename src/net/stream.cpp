@@ -5,11 +5,16 @@
 #include <openssl/x509.h>
 
 #include <array>
+#include <limits>
+
+#include "base/check.h"
 
 namespace sitelog::net {
 namespace {
 
 constexpr std::size_t kMaxTlsRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr std::size_t kMaxStagedBytes = 16 * kMaxTlsRecordBytes;
+constexpr long kStagingBufferBytes = kMaxStagedBytes + 4 * kKiB;  // With each record's header and tag.
 
 class TlsErrorCategory final : public std::error_category {
  public:
@@ -38,6 +43,16 @@ asio::const_buffer gather_record(std::span<const asio::const_buffer> buffers, st
   return asio::buffer(record, record_size);
 }
 
+// OpenSSL flushes the buffer itself after handshake messages and alerts, but not after application data.
+void add_staging_buffer(SSL& session) {
+  BIO* const buffer = BIO_new(BIO_f_buffer());
+  SITELOG_CHECK(buffer != nullptr && BIO_set_write_buffer_size(buffer, kStagingBufferBytes) == 1,
+                "BIO_new: {}", take_tls_error());
+  BIO* const socket = BIO_new_socket(SSL_get_fd(&session), BIO_NOCLOSE);
+  SITELOG_CHECK(socket != nullptr, "BIO_new_socket: {}", take_tls_error());
+  SSL_set0_wbio(&session, BIO_push(buffer, socket));
+}
+
 }  // namespace
 
 bool is_tls_error(const asio::error_code& error) { return error.category() == kTlsErrorCategory; }
@@ -49,6 +64,8 @@ Stream::Stream(Socket socket, TlsContext* tls, Side side) : socket_(std::move(so
   if (tls == nullptr) return;
   tls_session_ = tls->create_session();
   SSL_set_fd(tls_session_.get(), socket_.native_handle());
+  is_staging_ = tls->get_mode() == TlsMode::kMutual;
+  if (is_staging_) add_staging_buffer(*tls_session_);
   (side == Side::kClient ? SSL_set_connect_state : SSL_set_accept_state)(tls_session_.get());
 }
 
@@ -81,8 +98,30 @@ std::size_t Stream::read_some(asio::mutable_buffer buffer, asio::error_code& err
 std::size_t Stream::write_some(std::span<const asio::const_buffer> buffers, asio::error_code& error) {
   if (!tls_session_) return socket_.write_some(buffers, error);
   if (!begin_tls_call(error)) return 0;
+  return is_staging_ ? write_staged_records(buffers, error)
+                     : write_records(buffers, std::numeric_limits<std::size_t>::max(), error);
+}
+
+// The caller repeats bytes that are not reported as written, so it also waits for the socket while any are
+// staged.
+std::size_t Stream::write_staged_records(std::span<const asio::const_buffer> buffers,
+                                         asio::error_code& error) {
+  if (staged_byte_count_ == 0) staged_byte_count_ = write_records(buffers, kMaxStagedBytes, error);
+  if (error) return 0;
+  BIO* const staging_buffer = SSL_get_wbio(tls_session_.get());
+  if (BIO_flush(staging_buffer) != 1) {
+    error = {BIO_should_retry(staging_buffer) ? EWOULDBLOCK : errno, asio::system_category()};
+    return 0;
+  }
+  const std::size_t byte_count = std::min(staged_byte_count_, asio::buffer_size(buffers));
+  staged_byte_count_ -= byte_count;
+  return byte_count;
+}
+
+std::size_t Stream::write_records(std::span<const asio::const_buffer> buffers, std::size_t max_bytes,
+                                  asio::error_code& error) {
   std::size_t total_count = 0;
-  while (true) {
+  while (total_count < max_bytes) {
     const asio::const_buffer record = gather_record(buffers, total_count);
     if (record.size() == 0) break;
     std::size_t byte_count = 0;

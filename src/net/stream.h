@@ -121,11 +121,17 @@ class Stream {
     }
   }
 
+  std::size_t write_records(std::span<const asio::const_buffer> buffers, std::size_t max_bytes,
+                            asio::error_code& error);
+  std::size_t write_staged_records(std::span<const asio::const_buffer> buffers, asio::error_code& error);
   bool begin_tls_call(asio::error_code& error);
   asio::error_code translate_tls_result(int result, Direction direction);
 
   Socket socket_;
   TlsSession tls_session_;
+  // Between peers, a write collects its records in a buffer and sends them with one system call.
+  bool is_staging_ = false;
+  std::size_t staged_byte_count_ = 0;  // The plaintext of that buffer, which is not yet reported as written.
   Socket::wait_type read_wait_type_ = Socket::wait_read;
 };
 

@@ -46,6 +46,7 @@ class TlsContext {
 
   // Reloads the files first if they have changed. Keeps the previous ones while the new ones are invalid.
   TlsSession create_session();
+  TlsMode get_mode() const { return mode_; }
 
  private:
   TlsContext(config::TlsConfig tls, TlsMode mode, std::string_view name);

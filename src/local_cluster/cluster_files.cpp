@@ -1,6 +1,10 @@
 #include "local_cluster/cluster_files.h"
 
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <ranges>
@@ -100,6 +104,17 @@ void create_private_directory(const std::filesystem::path& path) {
   if (create_directories(path)) permissions(path, std::filesystem::perms::owner_all);
 }
 
+// Ext4 then puts each subdirectory in its own block group. Otherwise the nodes' segments share a block of the
+// inode table, and each flush waits for the other nodes' writes of that block. Other file systems refuse it.
+void spread_subdirectories(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (int flags = 0; ioctl(descriptor, FS_IOC_GETFLAGS, &flags) == 0) {
+    flags |= FS_TOPDIR_FL;
+    ioctl(descriptor, FS_IOC_SETFLAGS, &flags);
+  }
+  close(descriptor);
+}
+
 std::error_code try_bind_port(int port) try {
   asio::io_context io_context;
   const asio::ip::tcp::acceptor acceptor(io_context, make_loopback_endpoint(port));
@@ -193,6 +208,7 @@ void prepare_cluster_files(const Directory& directory, const UpOptions& options)
   for (const std::string& setting : options.settings)
     config_text = get_or_throw(apply_setting(config_text, setting));
   create_private_directory(directory.get_root());
+  spread_subdirectories(directory.get_root());
   if (is_new || !options.settings.empty()) install_config(directory, config_text);
 
   if (is_new && topology.has_tls) create_credentials(config);

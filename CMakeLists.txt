@@ -23,6 +23,7 @@ endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
+include(cmake/commit_path.cmake)
 
 # A module may depend only on modules that are listed before it.
 add_module(base DEPENDS fmt::fmt spdlog::spdlog tl::expected Threads::Threads)

@@ -58,6 +58,7 @@ class Tail {
   // ---- The writer ----
 
   void hint(std::uint64_t hash) const { index_.hint(hash); }
+  void hint_entries(std::uint64_t hash) const { index_.hint_entries(hash, arena_, begin_address_); }
 
   // The entry is valid until the next insert.
   const TailEntry* find_newest(Key key, std::uint64_t hash) const {

@@ -35,6 +35,18 @@ class TailIndex {
 
   void hint(std::uint64_t hash) const { __builtin_prefetch(&get_bucket(get_home_index(hash))); }
 
+  // Hints the entries that `find` would compare first. Reads the bucket, so it should follow `hint` by a
+  // while.
+  void hint_entries(std::uint64_t hash, const TailArena& arena, TailAddress begin_address) const {
+    for (const Slot& slot : get_bucket(get_home_index(hash)).slots) {
+      const std::uint64_t word = slot.load(std::memory_order_acquire);
+      if (((word ^ hash) & kTagMask) != 0 || get_address(word) < begin_address) continue;
+      const auto* entry = reinterpret_cast<const char*>(&arena.get_entry(get_address(word)));
+      __builtin_prefetch(entry, /*rw=*/1);
+      __builtin_prefetch(entry + 64, /*rw=*/1);
+    }
+  }
+
   Match find(Key key, std::uint64_t hash, const TailArena& arena, TailAddress begin_address) const {
     std::uint64_t index = get_home_index(hash);
     for (std::uint64_t probe_count = 0; probe_count < bucket_count_; ++probe_count) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "store/database.h"
 #include "store/record.h"
 #include "store/tail.h"
@@ -26,10 +27,20 @@ constexpr std::uint64_t get_next_probe(std::uint64_t hash) { return hash + 1; }
 
 Transaction::Transaction(Database& database) : tail_(*database.tail_) {}
 
+void Transaction::hint_slots(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) {
+  prefetch_for_reading(std::span(keys.slots_).subspan(first_index, count));
+}
+
 void Transaction::hint_keys(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) const {
   for (ReadSet::Index index = first_index; index < first_index + count; ++index) {
     tail_.hint(keys.slots_[index].hash);
+    prefetch_for_reading(std::span(keys.get_key(index).name));
   }
+}
+
+void Transaction::hint_versions(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) const {
+  for (const ReadSet::Slot& slot : std::span(keys.slots_).subspan(first_index, count))
+    tail_.hint_entries(slot.hash);
 }
 
 std::optional<Version> Transaction::get(const ReadSet& keys, ReadSet::Index index) {

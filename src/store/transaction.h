@@ -23,9 +23,13 @@ class Transaction {
  public:
   explicit Transaction(Database& database);
 
+  // Starts loading what hint_keys reads into the CPU cache. Optional.
+  static void hint_slots(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count);
   // Starts loading the tail's index entries for these keys into the CPU cache. Optional. It pays most for
   // about 64 keys at a time, just before their transactions.
   void hint_keys(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) const;
+  // Starts loading the entries that those index entries point to. Optional.
+  void hint_versions(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) const;
 
   // Returns the newest version of a prefetched key, including this transaction's own writes (those have
   // kPendingPosition). Returns nullopt if the prefetch is stale or did not load the key: abort, repeat

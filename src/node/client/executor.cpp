@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "base/text.h"
 #include "node/client/error_lines.h"
 #include "node/client/limits.h"
@@ -12,20 +13,14 @@ namespace {
 
 using Outcome = Request::Outcome;
 
-// One handler seals at most one frame, so that acknowledgements are processed between frames.
-constexpr std::uint64_t kFullFrameBytes = 256 * kKiB;
+// One handler seals at most one frame, so that acknowledgements are processed between frames. With its last
+// record, a full frame should fit in the 256 KiB that a connection writes in one call.
+constexpr std::uint64_t kFullFrameBytes = 248 * kKiB;
 constexpr std::size_t kMaxBatchRequestCount = 2048;
 // Further reads share the barrier that starts when one of these completes.
 constexpr std::size_t kMaxStartedBarrierCount = 16;
 constexpr Duration kTimeoutCheckInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kHintRequestCount = 16;
-
-void prefetch_memory(const Request& request) {
-  constexpr std::size_t kCacheLineBytes = 64;
-  for (std::size_t offset = 0; offset < sizeof(Request); offset += kCacheLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&request) + offset);
-  }
-}
 
 }  // namespace
 
@@ -166,15 +161,24 @@ void Executor::execute_batch() {
   if (!queue_.empty()) schedule_run();
 }
 
-// Another core wrote the queued requests. Loading them and their index entries in bursts overlaps the cache
-// misses: this group's keys, and the next group's requests.
+// Another core wrote the queued requests. Loading what they need in bursts overlaps the cache misses. Each
+// step reads what the previous one loaded, so a request passes through one step for each group that is ahead
+// of it.
 void Executor::hint_next_requests() const {
-  for (std::size_t index = 0; index < std::min(queue_.size(), 2 * kHintRequestCount); ++index) {
+  for (std::size_t index = 0; index < std::min(queue_.size(), 4 * kHintRequestCount); ++index) {
     const Request& request = *queue_[index];
-    if (index < kHintRequestCount) {
-      transaction_.hint_keys(*request.keys, request.first_key_index, request.key_count);
-    } else {
-      prefetch_memory(request);
+    switch (index / kHintRequestCount) {
+      case 0:
+        transaction_.hint_versions(*request.keys, request.first_key_index, request.key_count);
+        break;
+      case 1:
+        transaction_.hint_keys(*request.keys, request.first_key_index, request.key_count);
+        break;
+      case 2:
+        store::Transaction::hint_slots(*request.keys, request.first_key_index, request.key_count);
+        break;
+      default:
+        prefetch_for_writing(std::span(&request, 1));
     }
   }
 }

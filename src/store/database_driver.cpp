@@ -4,6 +4,8 @@
 
 #include <chrono>
 
+#include "base/system.h"
+
 namespace sitelog::store {
 namespace {
 
@@ -11,9 +13,11 @@ using std::chrono::milliseconds;
 
 // The apply thread polls, so that the commit path never pays for waking it.
 constexpr Duration kApplyPollInterval = milliseconds(20);
-// A batch that does not fill up is applied after this long.
-constexpr Duration kMaxApplyDelay = milliseconds(1000);
 constexpr Duration kRetryInterval = milliseconds(1000);
+
+// A batch that does not fill up is applied after about a second. The delay is random so that the replicas do
+// not load their disks at the same moment, which would delay every flush that a commit could use.
+Duration draw_apply_delay() { return milliseconds(750 + make_random_id() % 500); }
 
 }  // namespace
 
@@ -66,7 +70,7 @@ void DatabaseDriver::run_replay() {
 
 void DatabaseDriver::run_apply() {
   pthread_setname_np(pthread_self(), "apply");
-  TimePoint deadline = std::chrono::steady_clock::now() + kMaxApplyDelay;
+  TimePoint deadline = std::chrono::steady_clock::now() + draw_apply_delay();
   while (!is_stopping_) {
     const TimePoint now = std::chrono::steady_clock::now();
     const Result<bool> has_applied = database_.apply_step(/*force=*/now >= deadline);
@@ -74,7 +78,7 @@ void DatabaseDriver::run_apply() {
       callbacks_.on_error(has_applied.error());
       wait_for_stop(kRetryInterval);
     } else if (*has_applied) {
-      deadline = now + kMaxApplyDelay;
+      deadline = now + draw_apply_delay();
       notify_log_appended();  // Replay may have stopped at a full tail.
       callbacks_.on_applied();
     } else {

@@ -205,8 +205,9 @@ Result<> Log::truncate(Lsn lsn) {
   return state_->complete_truncation();
 }
 
-Result<FlushCompletion> Log::flush() {
+Result<FlushCompletion> Log::flush(bool may_prewrite) {
   const std::lock_guard write_lock(state_->write_mutex);
+  state_->writer.set_may_prewrite(may_prewrite);
   SITELOG_RETURN_IF_ERROR(state_->complete_truncation());
   for (const Lsn target_lsn = get_end_lsn(); get_flushed_lsn() < target_lsn;) {
     const std::vector<Frame> frames = read_cached_frames(get_flushed_lsn(), state_->options.max_write_bytes);

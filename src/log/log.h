@@ -55,7 +55,8 @@ class Log {
 
   // Writes and syncs everything that was appended before the call. An error, such as a full disk, loses
   // nothing: call again later. A failed sync is fatal (see File::sync).
-  Result<FlushCompletion> flush();
+  // `may_prewrite` permits LogOptions::prewrite_bytes, which spends bandwidth to speed up later flushes.
+  Result<FlushCompletion> flush(bool may_prewrite = true);
   // Blocks until there is something to flush. Returns false if `stop_token` is triggered first.
   bool wait_for_unflushed_frames(const std::stop_token& stop_token);
   // Creates the next segment's file in advance. Optional: otherwise flush does it when it needs one.

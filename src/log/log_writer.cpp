@@ -7,6 +7,8 @@ namespace sitelog::log {
 namespace {
 
 constexpr std::chrono::milliseconds kRetryInterval{100};
+// With a flush interval of at least this, a faster flush gains nothing.
+constexpr std::chrono::microseconds kMinIdleInterval{500};
 
 // Logs the first of a series of errors.
 template <class Value>
@@ -28,7 +30,8 @@ void LogWriter::run_flush_loop(const std::stop_token& stop_token) {
   bool was_failing = false;
   while (log_.wait_for_unflushed_frames(stop_token)) {
     const TimePoint start_time = std::chrono::steady_clock::now();
-    const Result<FlushCompletion> completion = log_.flush();
+    const Duration flush_interval = flush_interval_;
+    const Result<FlushCompletion> completion = log_.flush(/*may_prewrite=*/flush_interval < kMinIdleInterval);
     on_flush_(completion);
     report_first_error("flush the log", completion, was_failing);
     if (!log_.has_prepared_segment()) {
@@ -36,7 +39,7 @@ void LogWriter::run_flush_loop(const std::stop_token& stop_token) {
       segment_consumed_.notify_all();
     }
     if (!completion) wait_before_retry(stop_token);
-    std::this_thread::sleep_until(start_time + flush_interval_.load());
+    std::this_thread::sleep_until(start_time + flush_interval);
   }
 }
 

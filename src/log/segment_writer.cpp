@@ -12,7 +12,7 @@ namespace {
 
 // A write holds what arrived during the previous one, so its size measures the load on the disk without a
 // clock. Prewriting doubles the bandwidth, and stops paying above this average.
-constexpr std::uint64_t kMaxAverageBytesForPrewrite = 32 * kKiB;
+constexpr std::uint64_t kMaxAverageBytesForPrewrite = 96 * kKiB;
 
 std::uint64_t get_max_prewrite_bytes(const LogOptions& options) {
   return align_down(std::min(options.prewrite_bytes, options.max_write_bytes), kBlockBytes);
@@ -109,7 +109,7 @@ Result<> SegmentWriter::write_range(std::span<const Frame> frames, Lsn flushed_l
 
 std::size_t SegmentWriter::choose_prewrite_bytes(std::uint64_t end_offset) const {
   const std::uint64_t allocated_bytes = align_down(options_.segment_bytes, kBlockBytes);
-  if (end_offset <= written_offset_ || end_offset >= allocated_bytes ||
+  if (!may_prewrite_ || end_offset <= written_offset_ || end_offset >= allocated_bytes ||
       average_write_bytes_ > kMaxAverageBytesForPrewrite) {
     return 0;
   }

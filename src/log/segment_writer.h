@@ -23,6 +23,7 @@ class SegmentWriter {
   // Writes and syncs one frame of any size, or several within max_write_bytes, that start at the flushed
   // LSN. After an error, the caller passes the same first frame again or calls reset_end.
   Result<> write_frames(std::span<const Frame> frames);
+  void set_may_prewrite(bool may_prewrite) { may_prewrite_ = may_prewrite; }
 
  private:
   Result<> start_next_segment();
@@ -38,6 +39,7 @@ class SegmentWriter {
   SegmentFile segment_;
   Lsn synced_lsn_;  // Inside a frame only while one larger than max_write_bytes is being written.
   bool has_incomplete_write_ = false;
+  bool may_prewrite_ = true;
   std::uint64_t written_offset_ = 0;       // The file's blocks below it have been written.
   std::uint64_t average_write_bytes_ = 0;  // An exponential moving average, without zeros.
   // Starts with the synced part of the block that holds synced_lsn_, which the next write repeats.

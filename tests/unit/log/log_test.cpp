@@ -48,7 +48,7 @@ TEST_F(LogTest, SegmentChangeWithPreparedSegmentAddsOnlyRename) {
 }
 
 TEST_F(LogTest, PrewritesZerosOnlyWhileWritesAreSmall) {
-  options_ = {.segment_bytes = 16 * kMiB};
+  options_ = {.segment_bytes = 32 * kMiB};
   reopen_log();
   const auto measure_write_amplification = [&](std::size_t frame_bytes) {
     write_frames(20, frame_bytes);  // Lets the moving average settle.
@@ -57,10 +57,22 @@ TEST_F(LogTest, PrewritesZerosOnlyWhileWritesAreSmall) {
     return static_cast<double>(file_system_.get_written_byte_count() - byte_count) /
            (64.0 * static_cast<double>(frame_bytes));
   };
-  EXPECT_LT(measure_write_amplification(64 * kKiB), 1.1);
+  EXPECT_LT(measure_write_amplification(128 * kKiB), 1.1);
   EXPECT_NEAR(measure_write_amplification(16 * kKiB), 2.2, 0.3);
   EXPECT_EQ(reopen_log().condition, LogCondition::kClean);
   expect_log_range(0, appended_bytes_.size());
+}
+
+TEST_F(LogTest, PrewritesNothingUnlessTheFlushPermitsIt) {
+  options_ = {.segment_bytes = 16 * kMiB};
+  reopen_log();
+  const std::uint64_t byte_count = file_system_.get_written_byte_count();
+  FrameBuilder builder;
+  builder.start_frame(Lsn{}, 0);
+  builder.append_record(std::string(512 * kKiB, 'x'));
+  log_->append(builder.seal({.epoch = Epoch{1}}));
+  ASSERT_TRUE(log_->flush(/*may_prewrite=*/false));
+  EXPECT_EQ(file_system_.get_written_byte_count() - byte_count, 512 * kKiB + kBlockBytes);
 }
 
 TEST_F(LogTest, FindsFrameAroundAnyLsn) {

@@ -109,6 +109,9 @@ struct StorageConfig {
   std::uint64_t scrub_rate =
       16 * kMiB;  // Bytes of log that are verified per second; 0 disables the scrubber.
   Duration scrub_interval = std::chrono::hours(24);  // The least time between the starts of two passes.
+  // Reads the store with O_DIRECT, which makes a cache miss cheaper. Off because spare RAM then caches
+  // nothing. Turn it on when the rows in use far exceed RAM (journal/cold-reads.md).
+  bool direct_reads = false;
 };
 
 struct ClientConfig {

@@ -26,7 +26,9 @@ NodeStorage::Options make_storage_options(const config::StorageConfig& config,
 
 store::RocksDbOptions make_store_options(const config::StorageConfig& config,
                                          const std::filesystem::path& data_directory) {
-  return {.directory = data_directory / "store", .memory_bytes = config.memory_bytes / 4 * 3};
+  return {.directory = data_directory / "store",
+          .memory_bytes = config.memory_bytes / 4 * 3,
+          .use_direct_reads = config.direct_reads};
 }
 
 DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesystem::path path)

@@ -98,6 +98,7 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& options) {
   database.create_missing_column_families = true;
   database.atomic_flush = true;  // There is no WAL: all column families must reach the same batch.
   database.db_write_buffer_size = get_write_buffer_bytes(options);
+  database.use_direct_reads = options.use_direct_reads;
   database.max_background_jobs = 4;
   // Small synchronous write-backs keep the device queue short for the log's flushes.
   database.bytes_per_sync = 256 * kKiB;

@@ -23,6 +23,7 @@ struct RocksDbOptions {
   // Optional. Called on any thread after a failed background write, such as a flush to a full disk. Reads
   // still work, but no write does until the store is opened again, at its durable state.
   std::function<void()> on_write_failure;
+  bool use_direct_reads = false;  // Bypasses the page cache.
 };
 
 Result<std::unique_ptr<Storage>> open_rocksdb_storage(const RocksDbOptions& options);

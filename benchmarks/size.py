@@ -1,0 +1,237 @@
+#!/usr/bin/python3
+"""Measures a local cluster whose database is large. docs/capacity.md has the results.
+
+cold-reads  Creates many accounts, then runs transfers between them.
+growth      Adds transfers in steps. After each step it kills the primary under load, and restarts it.
+
+The page cache would hide the disk. --direct-reads bypasses it; otherwise the stores' files are evicted
+from it four times a second.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+EVICTION_INTERVAL_SECONDS = 0.25
+RESTART_TIMEOUT_SECONDS = 120
+KILL_AFTER_SECONDS = 4
+WARMUP_SECONDS = 5
+
+
+def read_process_field(pid: int, file_name: str, field: str) -> int:
+    lines = Path(f"/proc/{pid}/{file_name}").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith(f"{field}:"))
+
+
+def read_steal_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+def read_cpu_seconds(pid: int) -> float:
+    return sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+
+
+@contextmanager
+def print_row(**row: Any) -> Iterator[dict[str, Any]]:
+    """Prints the row as JSON, with the load average and the CPU steal while it was measured."""
+    start_seconds, steal_seconds = time.monotonic(), read_steal_seconds()
+    yield row
+    cpu_seconds = (time.monotonic() - start_seconds) * (os.cpu_count() or 1)
+    row.update(load_average=os.getloadavg()[0],
+               steal_percent=100 * (read_steal_seconds() - steal_seconds) / cpu_seconds)
+    print(json.dumps({name: round(value, 2) if isinstance(value, float) else value
+                      for name, value in row.items()}), flush=True)
+
+
+class Cluster:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.binary: str = arguments.binary
+        self.directory: Path = arguments.dir
+        self.config = self.directory / "cluster.toml"
+        self.has_direct_reads: bool = arguments.direct_reads
+        self.confirmed_count = 0  # Of all benches, without their warm-ups.
+
+    def run_command(self, verb: str, *words: str) -> str:
+        return subprocess.check_output([self.binary, "cluster", verb, "--dir", self.directory, *words],
+                                       text=True)
+
+    def get_pid(self, node: str) -> int:
+        processes = json.loads(self.run_command("ps", "--json"))["processes"]
+        return next(int(entry["pid"]) for entry in processes if entry["name"] == node)
+
+    def get_status(self) -> Any:
+        return json.loads(subprocess.run([self.binary, "status", "--config", self.config, "--json"],
+                                         stdout=subprocess.PIPE, check=False).stdout)
+
+    def get_store_bytes(self, node: str) -> int:
+        return int(subprocess.run(["du", "-sb", self.directory / node / "store"], capture_output=True,
+                                  check=False).stdout.split()[0])
+
+    def run_bench(self, options: str, on_second: Callable[[], None] = lambda: None) -> Any:
+        """Calls `on_second` after each second of load. Raises unless every check of the bench passed."""
+        with tempfile.TemporaryFile() as report_file, subprocess.Popen(
+                [self.binary, "bench", "--config", self.config, "--json", *options.split()],
+                stdout=report_file, stderr=subprocess.PIPE, text=True) as bench:
+            line = ""
+            for line in bench.stderr or ():
+                if " confirmed " in line:
+                    on_second()
+            if bench.wait() != 0:
+                raise RuntimeError(f"bench {options} exited with status {bench.returncode}: {line}")
+            report_file.seek(0)
+            report = json.load(report_file)
+        self.confirmed_count += report["confirmed_count"]
+        return report
+
+    def evict_store_files(self, node_pattern: str = "*") -> None:
+        for path in self.directory.glob(f"{node_pattern}/store/*.sst"):
+            with suppress(FileNotFoundError), path.open("rb") as file:  # A compaction may have removed it.
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    @contextmanager
+    def exclude_page_cache(self) -> Iterator[None]:
+        stop_event = threading.Event()
+
+        def evict_until_stopped() -> None:
+            while not self.has_direct_reads and not stop_event.wait(EVICTION_INTERVAL_SECONDS):
+                self.evict_store_files()
+
+        self.evict_store_files()
+        thread = threading.Thread(target=evict_until_stopped)
+        thread.start()
+        try:
+            yield
+        finally:
+            stop_event.set()
+            thread.join()
+
+    def restart_node(self, node: str) -> dict[str, float]:
+        """Returns the time until the node listens, and until it has replayed all that was committed."""
+        self.evict_store_files(node)
+        commit_lsn = max(entry["commit_lsn"] for entry in self.get_status()["nodes"])
+        start_seconds = time.monotonic()
+        self.run_command("start", node)
+        listen_seconds = time.monotonic() - start_seconds
+        while time.monotonic() - start_seconds < RESTART_TIMEOUT_SECONDS:
+            entry = next(entry for entry in self.get_status()["nodes"] if entry["name"] == node)
+            if entry["reachable"] and not entry["suspect"] and entry["replayed_lsn"] >= commit_lsn:
+                return {"listen_seconds": listen_seconds, "restart_seconds": time.monotonic() - start_seconds}
+            time.sleep(0.05)
+        raise RuntimeError(f"node={node} did not replay lsn={commit_lsn} within {RESTART_TIMEOUT_SECONDS} s")
+
+
+def measure_load(cluster: Cluster, options: str, load_seconds: int) -> dict[str, Any]:
+    """Returns the latency and the primary's resources under a steady load."""
+    primary = cluster.get_status()["primary"]
+    pid = cluster.get_pid(primary)
+    samples: list[tuple[float, ...]] = []
+    options += f" --seconds {load_seconds} --warmup-seconds {WARMUP_SECONDS}"
+    with cluster.exclude_page_cache():
+        report = cluster.run_bench(options, lambda: samples.append((
+            time.monotonic(), read_process_field(pid, "io", "syscr"),
+            read_process_field(pid, "io", "read_bytes") / 1e6, read_cpu_seconds(pid))))
+    seconds, *totals = (last - first for first, last in zip(samples[0], samples[-2]))  # Without the drain.
+    row = {name: report[name] for name in ("confirmed_per_second", "p50_ms", "p99_ms", "error_count")}
+    row.update(zip(("read_calls_per_second", "disk_read_mb_per_second", "primary_cores"),
+                   (total / seconds for total in totals)))
+    row.update(store_mib=cluster.get_store_bytes(primary) >> 20,
+               segment_count=len(list((cluster.directory / primary / "log").glob("*.log"))),
+               descriptor_count=len(os.listdir(f"/proc/{pid}/fd")),
+               peak_resident_mib=read_process_field(pid, "status", "VmHWM") >> 10,
+               p99_ms_by_second=[round(second["p99_ms"], 1) for second in report["timeline"]])
+    return row
+
+
+def measure_cold_reads(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    accounts = f"--accounts {arguments.accounts} --account-prefix big"
+    if not arguments.skip_account_creation:
+        cluster.run_bench(f"{accounts} --rate 1000 --seconds 1 --threads 4 --payload-bytes 0")
+    for load in arguments.loads:
+        skew, rate = load.split(":")
+        with print_row(skew=skew, rate=int(rate)) as row:
+            row.update(measure_load(cluster, f"{accounts} --skip-account-creation --skew {skew} --rate {rate}"
+                                    f" --payload-bytes {arguments.payload_bytes}", arguments.seconds))
+
+
+def measure_failover(cluster: Cluster, options: str) -> dict[str, Any]:
+    """Kills the primary under load, and restarts it afterwards."""
+    primary = cluster.get_status()["primary"]
+    cluster.evict_store_files()
+    killer = threading.Timer(KILL_AFTER_SECONDS, cluster.run_command, ("kill", primary))
+    killer.start()
+    report = cluster.run_bench(f"{options} --seconds {2 * KILL_AFTER_SECONDS}")
+    killer.join()
+    return {"failover_ms": report["max_gap_ms"], "failover_error_count": report["error_count"],
+            **cluster.restart_node(primary)}
+
+
+def measure_growth(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    payload = f"--payload-bytes {arguments.payload_bytes}"
+    load = f"{payload} --rate {arguments.rate}"
+    fill_rate = 1e6  # An upper estimate keeps the first fill short.
+    for target_count in arguments.transfers:
+        while cluster.confirmed_count < target_count:
+            seconds = max(1, min(20, round((target_count - cluster.confirmed_count) / fill_rate)))
+            report = cluster.run_bench(f"{payload} --rate {arguments.fill_rate} --seconds {seconds}")
+            fill_rate = report["confirmed_per_second"]
+        with print_row(transfer_count=cluster.confirmed_count, fill_per_second=round(fill_rate)) as row:
+            time.sleep(arguments.settle_seconds)
+            row.update(measure_load(cluster, load, arguments.seconds))
+            row.update(measure_failover(cluster, load))
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--binary", default="build/sitelog")
+    parser.add_argument("--dir", type=Path, default="/var/tmp/sitelog-size", help="On the disk under test")
+    parser.add_argument("--base-port", default="7400")
+    parser.add_argument("--keep", action="store_true", help="Accept an existing --dir, and do not remove it")
+    parser.add_argument("--set", action="append", default=[], help="As in `sitelog cluster up`")
+    parser.add_argument("--direct-reads", action="store_true", help="Sets storage.direct_reads")
+    parser.add_argument("--seconds", type=int, default=15, help="Of each steady load")
+    commands = parser.add_subparsers(required=True)
+    cold_reads = commands.add_parser("cold-reads")
+    cold_reads.set_defaults(measure=measure_cold_reads, sites="main=1,dr=1", rule="ANY 1 OF remote")
+    cold_reads.add_argument("--accounts", type=int, default=100_000_000)
+    cold_reads.add_argument("--skip-account-creation", action="store_true", help="After a run with --keep")
+    cold_reads.add_argument("--loads", nargs="+", default=["zipf:40000", "uniform:40000"], help="SKEW:RATE")
+    cold_reads.add_argument("--payload-bytes", type=int, default=1850)
+    growth = commands.add_parser("growth")
+    growth.set_defaults(measure=measure_growth, sites="main=2,dr=1", rule="ANY 1 OF standbys")
+    growth.add_argument("--transfers", type=int, nargs="+", default=[4_000_000, 13_000_000, 40_000_000])
+    growth.add_argument("--fill-rate", type=int, default=0, help="0 is a closed loop")
+    growth.add_argument("--rate", type=int, default=40000)
+    growth.add_argument("--payload-bytes", type=int, default=0)
+    growth.add_argument("--settle-seconds", type=int, default=10, help="For the compactions after a fill")
+    arguments = parser.parse_args()
+    if arguments.dir.exists() and not arguments.keep:
+        parser.error(f"--dir {arguments.dir} already exists")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    cluster = Cluster(arguments)
+    settings = ["storage.min_log_bytes=64MiB", f"storage.direct_reads={json.dumps(arguments.direct_reads)}",
+                *arguments.set]
+    try:
+        cluster.run_command("up", "--base-port", arguments.base_port, "--sites", arguments.sites,
+                            "--rule", arguments.rule, *(f"--set={setting}" for setting in settings))
+        arguments.measure(cluster, arguments)
+    finally:
+        cluster.run_command("down")
+        if not arguments.keep:
+            shutil.rmtree(cluster.directory)
+
+
+if __name__ == "__main__":
+    main()

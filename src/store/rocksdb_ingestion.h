@@ -11,7 +11,7 @@
 namespace sitelog::store {
 
 // Atomic and durable. Requires empty memtables and a batch without payloads. `families` are those of
-// make_column_families. The files are staged in the directory of the database.
+// Schema::families. The files are staged in the directory of the database.
 Result<> ingest_batch(rocksdb::DB& database, std::span<rocksdb::ColumnFamilyHandle* const> families,
                       const RocksDbOptions& options, const StorageBatch& batch);
 

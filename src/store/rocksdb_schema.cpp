@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <rocksdb/write_buffer_manager.h>
 #include <spdlog/spdlog.h>
 
 #include <cstdio>
@@ -28,15 +29,13 @@ class ProcessLogger final : public rocksdb::Logger {
   }
 };
 
-// A third of the memory is for write buffers and the rest for the block cache.
+// The write buffers take what they use from the block cache. Ingestion leaves them empty under a heavy load.
 std::uint64_t get_write_buffer_bytes(const RocksDbOptions& options) { return options.memory_bytes / 3; }
 
 // Indexes and filters are partitioned and live in the block cache, so memory does not grow with the data.
-rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& options) {
+rocksdb::BlockBasedTableOptions make_table_options(std::shared_ptr<rocksdb::Cache> block_cache) {
   rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(options.memory_bytes - get_write_buffer_bytes(options),
-                                           /*num_shard_bits=*/-1, /*strict_capacity_limit=*/false,
-                                           /*high_pri_pool_ratio=*/0.8);
+  table.block_cache = std::move(block_cache);
   table.checksum = rocksdb::kXXH3;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/14));
@@ -48,9 +47,10 @@ rocksdb::BlockBasedTableOptions make_table_options(const RocksDbOptions& options
   return table;
 }
 
-rocksdb::ColumnFamilyOptions make_row_options(const RocksDbOptions& options) {
+rocksdb::ColumnFamilyOptions make_row_options(const RocksDbOptions& options,
+                                              const std::shared_ptr<rocksdb::Cache>& block_cache) {
   rocksdb::ColumnFamilyOptions family;
-  family.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(options)));
+  family.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(block_cache)));
   family.write_buffer_size = get_write_buffer_bytes(options) / 4;
   family.max_write_buffer_number = 3;
   family.memtable_whole_key_filtering = true;
@@ -90,14 +90,14 @@ rocksdb::ColumnFamilyOptions make_payload_options(rocksdb::ColumnFamilyOptions f
   return family;
 }
 
-}  // namespace
-
-rocksdb::DBOptions make_database_options(const RocksDbOptions& options) {
+rocksdb::DBOptions make_database_options(const RocksDbOptions& options,
+                                         const std::shared_ptr<rocksdb::Cache>& block_cache) {
   rocksdb::DBOptions database;
   database.create_if_missing = true;
   database.create_missing_column_families = true;
   database.atomic_flush = true;  // There is no WAL: all column families must reach the same batch.
-  database.db_write_buffer_size = get_write_buffer_bytes(options);
+  database.write_buffer_manager =
+      std::make_shared<rocksdb::WriteBufferManager>(get_write_buffer_bytes(options), block_cache);
   database.use_direct_reads = options.use_direct_reads;
   database.max_background_jobs = 4;
   // Small synchronous write-backs keep the device queue short for the log's flushes.
@@ -117,15 +117,21 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& options) {
   return database;
 }
 
-std::vector<rocksdb::ColumnFamilyDescriptor> make_column_families(const RocksDbOptions& options) {
-  const rocksdb::ColumnFamilyOptions rows = make_row_options(options);
-  return {{"meta", rows},
-          {"account", make_tiered_options(rows, 200)},
-          // A transfer is written once, so merging its runs frees no space.
-          {"transfer", make_tiered_options(rows, 100000)},
-          {"key_value", rows},
-          {"payload", make_payload_options(rows)},
-          {rocksdb::kDefaultColumnFamilyName, rows}};
+}  // namespace
+
+Schema make_schema(const RocksDbOptions& options) {
+  const std::shared_ptr<rocksdb::Cache> block_cache =
+      rocksdb::NewLRUCache(options.memory_bytes, /*num_shard_bits=*/-1, /*strict_capacity_limit=*/false,
+                           /*high_pri_pool_ratio=*/0.8);
+  const rocksdb::ColumnFamilyOptions rows = make_row_options(options, block_cache);
+  return {make_database_options(options, block_cache),
+          {{"meta", rows},
+           {"account", make_tiered_options(rows, 200)},
+           // A transfer is written once, so merging its runs frees no space.
+           {"transfer", make_tiered_options(rows, 100000)},
+           {"key_value", rows},
+           {"payload", make_payload_options(rows)},
+           {rocksdb::kDefaultColumnFamilyName, rows}}};
 }
 
 }  // namespace sitelog::store

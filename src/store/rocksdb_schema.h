@@ -11,18 +11,22 @@
 
 namespace sitelog::store {
 
-// Indexes in the result of make_column_families. Key space N has index N.
+// Indexes in Schema::families. Key space N has index N.
 inline constexpr std::size_t kPayloadFamilyIndex = kKeySpaceCount;
 inline constexpr std::size_t kStateFamilyIndex = kKeySpaceCount + 1;
 inline constexpr std::string_view kStateKey = "state";
 
 // The filter takes its memory from the block cache, and at most half of it.
 inline std::uint64_t get_max_transfer_filter_bytes(const RocksDbOptions& options) {
-  return options.memory_bytes / 3;
+  return options.memory_bytes / 2;
 }
 
-rocksdb::DBOptions make_database_options(const RocksDbOptions& options);
-std::vector<rocksdb::ColumnFamilyDescriptor> make_column_families(const RocksDbOptions& options);
+struct Schema {
+  rocksdb::DBOptions database;
+  std::vector<rocksdb::ColumnFamilyDescriptor> families;
+};
+
+Schema make_schema(const RocksDbOptions& options);
 
 // Every iterator must use these. The store has no range deletions, and unless it ignores them, RocksDB before
 // 8.7 silently skips the rest of a level after a file whose first block it cannot read.

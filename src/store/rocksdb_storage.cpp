@@ -90,12 +90,12 @@ class RocksDbStorage final : public Storage {
     if (mkdir(options_.directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
       return make_error("cannot create the directory: {}", std::generic_category().message(errno));
     }
-    rocksdb::DBOptions database_options = make_database_options(options_);
-    database_options.env = get_rocksdb_environment();
-    database_options.listeners.push_back(durability_);
+    Schema schema = make_schema(options_);
+    schema.database.env = get_rocksdb_environment();
+    schema.database.listeners.push_back(durability_);
     rocksdb::DB* database = nullptr;
-    const rocksdb::Status status = rocksdb::DB::Open(database_options, options_.directory,
-                                                     make_column_families(options_), &families_, &database);
+    const rocksdb::Status status =
+        rocksdb::DB::Open(schema.database, options_.directory, schema.families, &families_, &database);
     if (!status.ok()) return convert_read_status(status, "open", options_.on_corruption);
     database_.reset(database);
     transfer_filter_.emplace(*database_, families_[static_cast<std::size_t>(KeySpace::kTransfer)],

@@ -18,7 +18,8 @@ namespace {
 class DamagedScanTest : public testing::Test {
  protected:
   DamagedScanTest() {
-    rocksdb::Options options(make_database_options({}), make_column_families({}).front().options);
+    const Schema schema = make_schema({});
+    rocksdb::Options options(schema.database, schema.families.front().options);
     options.target_file_size_base = 64 * kKiB;
     rocksdb::DB* database = nullptr;
     require_success(rocksdb::DB::Open(options, directory_.get_path(), &database));

@@ -47,7 +47,8 @@ TEST(KeyFilterTest, HasNoFalseNegativesAndTheDocumentedFalsePositiveRates) {
 class TransferFilterTest : public testing::Test {
  protected:
   TransferFilterTest() {
-    rocksdb::Options options(make_database_options({}), make_column_families({}).front().options);
+    const Schema schema = make_schema({});
+    rocksdb::Options options(schema.database, schema.families.front().options);
     rocksdb::DB* database = nullptr;
     get_or_throw(convert_status(rocksdb::DB::Open(options, directory_.get_path(), &database), "open"));
     database_.reset(database);

@@ -68,6 +68,9 @@ rocksdb::ColumnFamilyOptions make_tiered_options(rocksdb::ColumnFamilyOptions fa
                                                  unsigned max_space_amplification_percent) {
   family.compaction_style = rocksdb::kCompactionStyleUniversal;
   family.level_compaction_dynamic_level_bytes = false;
+  // Each merged run gets a level, and so files of a bounded size. In level 0 it would be one file, whose
+  // whole filter is in memory while the file is written, and is read when the store opens.
+  family.num_levels = 50;
   family.level0_file_num_compaction_trigger = 12;
   family.level0_slowdown_writes_trigger = 40;
   family.level0_stop_writes_trigger = 48;
@@ -77,6 +80,14 @@ rocksdb::ColumnFamilyOptions make_tiered_options(rocksdb::ColumnFamilyOptions fa
 
   family.ttl = 0;
   family.periodic_compaction_seconds = 0;
+  return family;
+}
+
+// Nearly every account lookup finds its key, so the oldest run needs no filter. The newer runs are limited to
+// a quarter of its size, so that their filters stay cached and a cold account costs one read.
+rocksdb::ColumnFamilyOptions make_account_options(const rocksdb::ColumnFamilyOptions& rows) {
+  rocksdb::ColumnFamilyOptions family = make_tiered_options(rows, 25);
+  family.optimize_filters_for_hits = true;
   return family;
 }
 
@@ -126,7 +137,7 @@ Schema make_schema(const RocksDbOptions& options) {
   const rocksdb::ColumnFamilyOptions rows = make_row_options(options, block_cache);
   return {make_database_options(options, block_cache),
           {{"meta", rows},
-           {"account", make_tiered_options(rows, 200)},
+           {"account", make_account_options(rows)},
            // A transfer is written once, so merging its runs frees no space.
            {"transfer", make_tiered_options(rows, 100000)},
            {"key_value", rows},

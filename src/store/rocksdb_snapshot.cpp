@@ -22,10 +22,11 @@ bool is_cache_miss(const rocksdb::Status& status, const rocksdb::Slice& value) {
 RocksDbSnapshot::RocksDbSnapshot(rocksdb::DB& database,
                                  std::span<rocksdb::ColumnFamilyHandle* const> families,
                                  std::shared_ptr<const KeyFilter> transfer_filter,
-                                 const CorruptionHandler& on_corruption)
+                                 CacheMissTracker& cache_misses, const CorruptionHandler& on_corruption)
     : database_(database),
       families_(families),
       transfer_filter_(std::move(transfer_filter)),
+      cache_misses_(cache_misses),
       on_corruption_(on_corruption),
       snapshot_(&database) {
   read_options_.snapshot = snapshot_.snapshot();
@@ -54,42 +55,62 @@ RocksDbSnapshot::KeyIndexes RocksDbSnapshot::filter_keys(std::span<const Key> ke
 
 Result<> RocksDbSnapshot::get_versions(std::span<const Key> keys, IoMode mode,
                                        const VersionVisitor& visit) const {
-  const KeyIndexes key_indexes = filter_keys(keys, visit);
-  if (key_indexes.empty()) return {};
+  const KeyIndexes indexes = filter_keys(keys, visit);
+  if (indexes.empty()) return {};
+  if (mode == IoMode::kBlocking) return read_versions(keys, indexes, visit);
+  if (mode == IoMode::kOpportunistic && !cache_misses_.should_search_cache()) return {};
+  return get_cached_versions(keys, indexes, visit);
+}
+
+// Despite kBlockCacheTier, RocksDB 7.8 reads index partitions from the disk, and MultiGet also reads data
+// blocks. Get checks the deadline only before it reads a file.
+Result<> RocksDbSnapshot::get_cached_versions(std::span<const Key> keys, const KeyIndexes& indexes,
+                                              const VersionVisitor& visit) const {
+  rocksdb::ReadOptions options = read_options_;
+  options.read_tier = rocksdb::kBlockCacheTier;
+  options.deadline = kExpiredDeadline;
+  std::size_t miss_count = 0;
+  for (const std::size_t index : indexes) {
+    rocksdb::PinnableSlice value;
+    const rocksdb::Status status =
+        database_.Get(options, get_family(keys[index].space), keys[index].name, &value);
+    if (is_cache_miss(status, value)) {
+      ++miss_count;
+      continue;
+    }
+    const Result<Version> version = decode_lookup(status, value);
+    SITELOG_RETURN_IF_ERROR(version);
+    visit(index, *version);
+  }
+  cache_misses_.record_search(indexes.size(), miss_count);
+  return {};
+}
+
+Result<> RocksDbSnapshot::read_versions(std::span<const Key> keys, const KeyIndexes& indexes,
+                                        const VersionVisitor& visit) const {
   BatchVector<rocksdb::ColumnFamilyHandle*> families;
   BatchVector<rocksdb::Slice> names;
-  for (const std::size_t key_index : key_indexes) {
-    families.push_back(get_family(keys[key_index].space));
-    names.emplace_back(keys[key_index].name);
+  for (const std::size_t index : indexes) {
+    families.push_back(get_family(keys[index].space));
+    names.emplace_back(keys[index].name);
   }
   BatchVector<rocksdb::PinnableSlice> values(names.size());
   BatchVector<rocksdb::Status> statuses(names.size());
-  if (mode == IoMode::kBlocking) {
-    database_.MultiGet(read_options_, names.size(), families.data(), names.data(), values.data(),
-                       statuses.data());
-  } else {
-    // Despite kBlockCacheTier, RocksDB 7.8 reads index partitions from the disk, and MultiGet also reads data
-    // blocks. Get checks the deadline only before it reads a file.
-    rocksdb::ReadOptions options = read_options_;
-    options.read_tier = rocksdb::kBlockCacheTier;
-    options.deadline = kExpiredDeadline;
-    for (std::size_t index = 0; index < names.size(); ++index)
-      statuses[index] = database_.Get(options, families[index], names[index], &values[index]);
-  }
-
+  database_.MultiGet(read_options_, names.size(), families.data(), names.data(), values.data(),
+                     statuses.data());
   for (std::size_t index = 0; index < names.size(); ++index) {
-    const rocksdb::Status& status = statuses[index];
-    if (status.IsNotFound()) {
-      visit(key_indexes[index], Version{});
-      continue;
-    }
-    if (mode == IoMode::kNonBlocking && is_cache_miss(status, values[index])) continue;
-    if (!status.ok()) return convert_read_status(status, "read", on_corruption_);
-    const Result<Version> version = decode_version(values[index].ToStringView());
-    if (!version) return tl::unexpected(version.error());
-    visit(key_indexes[index], *version);
+    const Result<Version> version = decode_lookup(statuses[index], values[index]);
+    SITELOG_RETURN_IF_ERROR(version);
+    visit(indexes[index], *version);
   }
   return {};
+}
+
+Result<Version> RocksDbSnapshot::decode_lookup(const rocksdb::Status& status,
+                                               const rocksdb::Slice& value) const {
+  if (status.IsNotFound()) return Version{};
+  SITELOG_RETURN_IF_ERROR(convert_read_status(status, "read", on_corruption_));
+  return decode_version(value.ToStringView());
 }
 
 Result<> RocksDbSnapshot::scan(Key start, const RowVisitor& visit) const {

@@ -6,6 +6,7 @@
 
 #include <span>
 
+#include "store/cache_miss_tracker.h"
 #include "store/key_filter.h"
 #include "store/rocksdb_storage.h"
 
@@ -16,7 +17,8 @@ class RocksDbSnapshot final : public StorageSnapshot {
   // `families` is indexed by key space. It and the references must outlive the snapshot. `transfer_filter` is
   // null or contains every transfer id in `database`.
   RocksDbSnapshot(rocksdb::DB& database, std::span<rocksdb::ColumnFamilyHandle* const> families,
-                  std::shared_ptr<const KeyFilter> transfer_filter, const CorruptionHandler& on_corruption);
+                  std::shared_ptr<const KeyFilter> transfer_filter, CacheMissTracker& cache_misses,
+                  const CorruptionHandler& on_corruption);
 
   Result<> get_versions(std::span<const Key> keys, IoMode mode, const VersionVisitor& visit) const override;
   Result<> scan(Key start, const RowVisitor& visit) const override;
@@ -27,6 +29,13 @@ class RocksDbSnapshot final : public StorageSnapshot {
   // Visits the keys that the filter proves absent, and returns the indexes of the others.
   KeyIndexes filter_keys(std::span<const Key> keys, const VersionVisitor& visit) const;
 
+  // These visit the keys at `indexes`; the first, only those that RocksDB's cache answers.
+  Result<> get_cached_versions(std::span<const Key> keys, const KeyIndexes& indexes,
+                               const VersionVisitor& visit) const;
+  Result<> read_versions(std::span<const Key> keys, const KeyIndexes& indexes,
+                         const VersionVisitor& visit) const;
+  Result<Version> decode_lookup(const rocksdb::Status& status, const rocksdb::Slice& value) const;
+
   rocksdb::ColumnFamilyHandle* get_family(KeySpace space) const {
     return families_[static_cast<std::size_t>(space)];
   }
@@ -34,6 +43,7 @@ class RocksDbSnapshot final : public StorageSnapshot {
   rocksdb::DB& database_;
   std::span<rocksdb::ColumnFamilyHandle* const> families_;
   std::shared_ptr<const KeyFilter> transfer_filter_;
+  CacheMissTracker& cache_misses_;
   const CorruptionHandler& on_corruption_;
   rocksdb::ManagedSnapshot snapshot_;
   rocksdb::ReadOptions read_options_;

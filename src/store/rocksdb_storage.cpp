@@ -131,8 +131,9 @@ class RocksDbStorage final : public Storage {
   }
 
   std::shared_ptr<const StorageSnapshot> create_snapshot() const override {
-    return std::make_shared<const RocksDbSnapshot>(
-        *database_, families_, transfer_filter_->get_complete_filter(), options_.on_corruption);
+    return std::make_shared<const RocksDbSnapshot>(*database_, families_,
+                                                   transfer_filter_->get_complete_filter(), cache_misses_,
+                                                   options_.on_corruption);
   }
 
   Result<std::optional<std::string>> read_payload(Lsn address) const override {
@@ -257,6 +258,8 @@ class RocksDbStorage final : public Storage {
   std::string value_buffer_;
   Lsn flush_request_lsn_;
   std::optional<TransferFilter> transfer_filter_;
+
+  mutable CacheMissTracker cache_misses_;
 
   mutable std::mutex state_mutex_;
   StorageState applied_state_;

@@ -16,7 +16,8 @@
 namespace sitelog::store {
 
 enum class IoMode : std::uint8_t {
-  kNonBlocking,  // Uses only memory and caches.
+  kNonBlocking,    // Uses only memory and caches.
+  kOpportunistic,  // The same, but skips a cache that mostly misses. For callers with a cheap fallback.
   kBlocking,
 };
 
@@ -64,7 +65,8 @@ class StorageSnapshot {
 
   virtual ~StorageSnapshot() = default;
 
-  // Calls `visit` for each key, present or absent, except those that would need I/O in kNonBlocking mode.
+  // Calls `visit` for each key, present or absent, except in kNonBlocking mode those that are likely to need
+  // I/O.
   virtual Result<> get_versions(std::span<const Key> keys, IoMode mode,
                                 const VersionVisitor& visit) const = 0;
 

@@ -39,7 +39,7 @@ class MemorySnapshot final : public store::StorageSnapshot {
 
   Result<> get_versions(std::span<const Key> keys, store::IoMode mode,
                         const VersionVisitor& visit) const override {
-    if (mode == store::IoMode::kNonBlocking && is_cache_cold_) return {};
+    if (mode != store::IoMode::kBlocking && is_cache_cold_) return {};
     for (std::size_t index = 0; index < keys.size(); ++index) {
       const auto row = contents_->rows.find(keys[index]);
       visit(index, row == contents_->rows.end() ? store::Version{} : row->second->version);

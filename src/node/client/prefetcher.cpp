@@ -31,7 +31,7 @@ void Prefetcher::flush_batch(TimePoint now) {
   }
   const std::shared_ptr<store::ReadSet> keys = collect_keys(batch_);
   // After an error, a worker repeats the load and reports it.
-  const Result<store::LoadStatus> status = context_.database.prefetch(*keys, store::IoMode::kNonBlocking);
+  const Result<store::LoadStatus> status = context_.database.prefetch(*keys, store::IoMode::kOpportunistic);
   const std::shared_ptr<const store::ReadSet> loaded_keys = track_memory(keys);
   for (Request* request : batch_) {
     if (status == store::LoadStatus::kLoaded || (status && request->is_loaded(*keys))) {

@@ -50,7 +50,8 @@ class DamagedScanTest : public testing::Test {
 
 TEST_F(DamagedScanTest, SnapshotScanFails) {
   const std::vector families(kKeySpaceCount, database_->DefaultColumnFamily());
-  const RocksDbSnapshot snapshot(*database_, families, nullptr, on_corruption_);
+  CacheMissTracker cache_misses;
+  const RocksDbSnapshot snapshot(*database_, families, nullptr, cache_misses, on_corruption_);
   EXPECT_FALSE(snapshot.scan({KeySpace::kAccount, ""}, [](const Row&) { return true; }));
   EXPECT_TRUE(is_corruption_reported_);
 }

@@ -91,15 +91,6 @@ rocksdb::ColumnFamilyOptions make_account_options(const rocksdb::ColumnFamilyOpt
   return family;
 }
 
-rocksdb::ColumnFamilyOptions make_transfer_options(const rocksdb::ColumnFamilyOptions& rows) {
-  rocksdb::ColumnFamilyOptions family = make_tiered_options(rows, 100000);
-  family.level0_file_num_compaction_trigger = 24;
-  family.level0_slowdown_writes_trigger = 56;
-  family.level0_stop_writes_trigger = 64;
-  family.compaction_options_universal.min_merge_width = 12;
-  return family;
-}
-
 // Keys ascend, so files never overlap and move down the levels without being rewritten.
 rocksdb::ColumnFamilyOptions make_payload_options(rocksdb::ColumnFamilyOptions family) {
   family.enable_blob_files = true;
@@ -148,7 +139,7 @@ Schema make_schema(const RocksDbOptions& options) {
           {{"meta", rows},
            {"account", make_account_options(rows)},
            // A transfer is written once, so merging its runs frees no space.
-           {"transfer", make_transfer_options(rows)},
+           {"transfer", make_tiered_options(rows, 100000)},
            {"key_value", rows},
            {"payload", make_payload_options(rows)},
            {rocksdb::kDefaultColumnFamilyName, rows}}};

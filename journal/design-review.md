@@ -11,8 +11,8 @@ This review is model-labelled: a model that wrote none of the code made it.
 - **First use.** The README's session and the Python examples ran as the user `nobody` from an installed build. The
   package was installed with apt in a private mount namespace, and its `sitelog demo` ran as `nobody` on 2 cores in 19 s.
   The units were not started under systemd, and no compile on 2 cores was timed.
-- **Code.** It read `cli/`, `config/`, most of `admin/`, the write path of `node/`, and `Replica` and `Monitor`; of `log/`,
-  `net/` and `store/`, only the headers' comments. Scripts listed the include graph, unused names, long functions and
+- **Code.** It read `cli/`, `config/`, most of `admin/`, the write and read paths of `node/`, `Replica`, `Primary` and
+  `Monitor`; of `log/`, `net/` and `store/`, only the central class and most headers' comments. Scripts listed the include graph, unused names, long functions and
   repeated code in the whole tree.
 
 No client command gave a wrong answer. The include graph has no cycle between modules, and `protocol/` has no thread or
@@ -33,7 +33,7 @@ All of these are fixed.
 | `sitelog stauts` printed "A subcommand is required"; usage errors exited with CLI11's codes above 100 | It now suggests the command, and exits with 64 |
 | A missing etcd, too large a `memory_bytes`, a bad `--set`, `--timeout` or negative number, and an example without arguments gave errors that did not name the cause | For example, `std::bad_alloc` |
 | A process named `etcd` loaded, and failed only at `sitelog certificates` | The reserved names were checked in two places |
-| The README's outputs were stale, and it lacked the screenshot and four pages | A test now checks the links, and that every option and key is documented |
+| The README's outputs were stale, and it lacked the screenshot and links to four pages | A test now checks the links, and that every option and key is documented |
 | The link emulator's delay had no published figure | See [link-emulator.md](link-emulator.md) |
 
 ## Restructuring
@@ -46,7 +46,9 @@ All of these are fixed.
 | The macro that propagates a `Result` was in `log/`, so administrative code included the log for it | `base/result.h` |
 | `admin/status.cpp` also printed the history | `admin/history` |
 | Functions named `advance`, `reconcile`, `classify`, `serve` and so on | A verb and a noun |
-| An empty source file in every library, two unused accessors, a second test for conserved money | Removed |
+| Metaphors: `Standing`, `stranded_lsn`, "doctored" histories | `LocalState`, `base_lsn`, mutated histories |
+| An empty source file in every library, two unused accessors, a second check for conserved money | Removed |
+| `Log::is_current`, a guard against stale flush completions that had tests but no caller; the node reads the flushed LSN again instead | Removed. Only the object files' symbol tables showed it, because another class has a method of that name |
 
 ## Left as it is
 
@@ -59,4 +61,5 @@ All of these are fixed.
 - **"Frame" names both the log's unit and the peer protocol's.** Each is the standard term in its namespace, and no file
   uses both.
 - **Short conventional method names** (`get`, `put`, `scan`, `update`, `start`) stay where the class supplies the noun.
+  A few less conventional ones (`supervise`, `hint`, `refuse`, `fail`) stay because their files were being changed.
 - **A byte order mark in a password file is part of the password.** A password is bytes; only the line ending is removed.

@@ -89,7 +89,7 @@ void Node::handle_tick() {
   log_writer_.set_flush_interval(replica_.get_flush_interval());
   for (const protocol::Member& member : replica_.get_record().configuration().members())
     network_.set_send_interval(member.name(), replica_.get_send_interval(member.name()));
-  log_commit_evidence();
+  append_evidence_frame();
   supervise_rebuild();
   if (const TimePoint now = get_time(); write_load_meter_.is_due(now))
     replica_.set_write_load(write_load_meter_.measure_load(clients_.get_metrics(), now));
@@ -101,7 +101,7 @@ void Node::handle_tick() {
 
 // A frame's header is the evidence for the commits before it, so the last writes before a pause get an
 // empty frame.
-void Node::log_commit_evidence() {
+void Node::append_evidence_frame() {
   if (!is_primary_ || last_record_lsn_ != storage_.get_end_lsn() || last_record_lsn_ == Lsn{}) return;
   const log::FrameHeader header = replica_.make_frame_header();
   if (header.commit_lsn < header.lsn) return;

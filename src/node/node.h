@@ -69,7 +69,7 @@ class Node final : private protocol::ReplicaHost, private PrimaryPort, private P
   std::uint64_t start_barrier() override;
 
   void handle_tick();
-  void log_commit_evidence();
+  void append_evidence_frame();
   void supervise_rebuild();
   void handle_flush(const Result<log::FlushCompletion>& completion);  // On the flush thread.
   void post_storage_progress();                                       // Any thread.

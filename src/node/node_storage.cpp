@@ -7,8 +7,8 @@
 
 #include "base/check.h"
 #include "protocol/history.h"
+#include "protocol/local_state.h"
 #include "protocol/record.h"
-#include "protocol/standing.h"
 
 namespace sitelog::node {
 namespace {

@@ -18,7 +18,7 @@ Replica::Replica(const config::Config& config, std::string name, std::uint64_t i
       host_(host),
       storage_(storage),
       now_(now),
-      standing_(name_, incarnation, std::move(state), host, storage),
+      local_state_(name_, incarnation, std::move(state), host, storage),
       log_server_(host, storage),
       log_fetcher_(config, incarnation, host, storage),
       commit_lsn_(storage.get_commit_lsn()) {}
@@ -45,7 +45,7 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
   advance_time(now);
   const bool is_from_monitor = !message.has_ack() && !message.has_heartbeat() && config_.find_monitor(peer);
   if (message.has_registration() && is_from_monitor) handle_registration(message.registration());
-  if (!standing_.is_registered()) return;
+  if (!local_state_.is_registered()) return;
 
   switch (message.body_case()) {
     case PeerMessage::kAck:
@@ -98,8 +98,8 @@ void Replica::correct_outdated_peer(const std::string& peer, std::uint64_t peer_
 
 void Replica::handle_registration(const Registration& registration) {
   if (registration.incarnation() != incarnation_) return;
-  if (standing_.is_registered()) {
-    if (registration.observation().start_count() <= standing_.get_start_count()) return;
+  if (local_state_.is_registered()) {
+    if (registration.observation().start_count() <= local_state_.get_start_count()) return;
     spdlog::error("another process has registered as node {}, so this one restarts; stop one of them", name_);
     host_.request_restart();
     return;
@@ -112,22 +112,22 @@ void Replica::handle_registration(const Registration& registration) {
     return;
   }
   // A void tail would pass for log that the node has lost, so it is dropped before the comparison.
-  update_standing();
-  if (standing_.is_log_conforming()) standing_.apply_registration(registration);
-  if (standing_.is_registered()) next_status_time_ = now_;
+  update_local_state();
+  if (local_state_.is_log_conforming()) local_state_.apply_registration(registration);
+  if (local_state_.is_registered()) next_status_time_ = now_;
   reconcile_role();
 }
 
 void Replica::adopt_record(const ClusterRecord& record) {
-  if (!standing_.can_adopt(record)) return;
+  if (!local_state_.can_adopt(record)) return;
   const Epoch old_epoch{get_record().epoch()};
   const bool is_voter_change =
       record.fence_epoch() == get_record().fence_epoch() && Epoch{record.epoch()} == old_epoch;
   if (!is_voter_change) end_role();
-  standing_.adopt_record(record);
+  local_state_.adopt_record(record);
   if (primary_) primary_->adopt_record(record);
   commit_lsn_ =
-      std::min(commit_lsn_, standing_.get_history().get_cut_lsn(old_epoch));  // After a forced promotion.
+      std::min(commit_lsn_, local_state_.get_history().get_cut_lsn(old_epoch));  // After a forced promotion.
   next_status_time_ = next_save_time_ = now_;
   if (is_voter_change) return;
   // The checkpoint that is being copied may be void now, and must not replace this node's valid log.
@@ -150,14 +150,14 @@ void Replica::end_role() {
 }
 
 void Replica::handle_fetch_order(const FetchOrder& order) {
-  if (!standing_.is_fenced() || order.fence_epoch() != get_record().fence_epoch()) return;
+  if (!local_state_.is_fenced() || order.fence_epoch() != get_record().fence_epoch()) return;
   fetch_order_ = order;
   update_fetch_goal();
 }
 
 void Replica::handle_frames(TimePoint now, std::uint64_t stream_id, const std::vector<log::Frame>& frames) {
   advance_time(now);
-  const auto commit_lsn = log_fetcher_.handle_frames(stream_id, frames, standing_.get_history(), now);
+  const auto commit_lsn = log_fetcher_.handle_frames(stream_id, frames, local_state_.get_history(), now);
   if (!commit_lsn) return;
   if (standby_) standby_->send_ack_if_due(now);
   log_server_.send_new_frames();
@@ -191,8 +191,8 @@ void Replica::handle_log_read(std::uint64_t read_id, const Result<std::vector<lo
 
 Result<> Replica::prepare_shutdown() {
   end_role();
-  if (storage_.get_flushed_lsn() == storage_.get_end_lsn()) standing_.set_may_ack_unflushed(false);
-  return standing_.make_durable();
+  if (storage_.get_flushed_lsn() == storage_.get_end_lsn()) local_state_.set_may_ack_unflushed(false);
+  return local_state_.make_durable();
 }
 
 void Replica::append_frame(TimePoint now, log::Frame frame) {
@@ -211,7 +211,7 @@ std::uint64_t Replica::start_barrier(TimePoint now) {
 }
 
 void Replica::reconcile_role() {
-  update_standing();
+  update_local_state();
   if (is_active()) {
     log_server_.set_epoch(Epoch{get_record().epoch()});
     if (!primary_ && !standby_) start_role();
@@ -223,27 +223,27 @@ void Replica::reconcile_role() {
   publish_serving_state();
   if (is_active())
     raise_commit_lsn(primary_ ? primary_->get_progress().commit_lsn
-                              : standing_.get_history().get_last_start_lsn());
+                              : local_state_.get_history().get_last_start_lsn());
   send_status_if_due();
 }
 
-void Replica::update_standing() {
-  if (standing_.is_registered()) {
+void Replica::update_local_state() {
+  if (local_state_.is_registered()) {
     const ClusterRecord& record = get_record();
-    const auto index = standing_.find_own_index();
+    const auto index = local_state_.find_own_index();
     const bool is_following =
-        index && !standing_.is_fenced() && record.epoch() != 0 && record.primary() != name_;
-    if (is_following && standing_.get_membership()[*index].ack_level == AckLevel::kReceived) {
-      standing_.set_may_ack_unflushed(true);
+        index && !local_state_.is_fenced() && record.epoch() != 0 && record.primary() != name_;
+    if (is_following && local_state_.get_membership()[*index].ack_level == AckLevel::kReceived) {
+      local_state_.set_may_ack_unflushed(true);
     } else if (storage_.get_flushed_lsn() == storage_.get_end_lsn()) {
-      standing_.set_may_ack_unflushed(false);
+      local_state_.set_may_ack_unflushed(false);
     }
     const bool is_activated = record.primary() == name_ && record.primary_incarnation() == incarnation_;
-    if (is_activated || (standby_ && standby_->has_caught_up())) standing_.clear_suspect();
+    if (is_activated || (standby_ && standby_->has_caught_up())) local_state_.clear_suspect();
   }
-  if (standing_.is_durable() || now_ < next_save_time_) return;
+  if (local_state_.is_durable() || now_ < next_save_time_) return;
 
-  const auto saved = standing_.make_durable();
+  const auto saved = local_state_.make_durable();
   if (!saved && save_error_.empty())
     spdlog::error("cannot update the node's state: {}", saved.error().message);
   save_error_ = saved ? "" : saved.error().message;
@@ -256,20 +256,20 @@ void Replica::update_standing() {
 
 void Replica::start_role() {
   const ClusterRecord& record = get_record();
-  const auto index = standing_.find_own_index();
-  if (!index || standing_.is_fenced() || record.epoch() == 0) return;
+  const auto index = local_state_.find_own_index();
+  if (!index || local_state_.is_fenced() || record.epoch() == 0) return;
   if (record.primary() != name_) {
-    standby_.emplace(config_, standing_.get_membership(), record,
-                     Standby::Identity{*index, incarnation_, standing_.get_start_count()}, host_, storage_,
+    standby_.emplace(config_, local_state_.get_membership(), record,
+                     Standby::Identity{*index, incarnation_, local_state_.get_start_count()}, host_, storage_,
                      now_);
     return;
   }
   // A restarted primary never resumes its epoch: standbys may hold frames that it never flushed.
   if (record.primary_incarnation() != incarnation_) return;
-  const Lsn start_lsn = standing_.get_history().get_last_start_lsn();
+  const Lsn start_lsn = local_state_.get_history().get_last_start_lsn();
   SITELOG_CHECK(storage_.get_end_lsn() == start_lsn, "end_lsn={} start_lsn={}", storage_.get_end_lsn(),
                 start_lsn);
-  primary_.emplace(config_, standing_.get_membership(), record, host_, storage_, last_barrier_, now_);
+  primary_.emplace(config_, local_state_.get_membership(), record, host_, storage_, last_barrier_, now_);
   for (const auto& [peer, state] : peer_states_) primary_->handle_peer_state(peer, state);
 }
 
@@ -314,14 +314,14 @@ void Replica::update_fetch_goal() {
 // Step 3 of recovery. The report follows the flushed LSN while the node fetches the chosen log.
 void Replica::update_fence_report() {
   const Lsn flushed_lsn = storage_.get_flushed_lsn();
-  if (!standing_.is_fenced() || (!fence_report_ && flushed_lsn < storage_.get_end_lsn())) return;
+  if (!local_state_.is_fenced() || (!fence_report_ && flushed_lsn < storage_.get_end_lsn())) return;
   if (fence_report_ && Lsn{fence_report_->end_lsn()} == flushed_lsn) return;
-  if (!fence_report_ && standing_.may_ack_unflushed()) return;
+  if (!fence_report_ && local_state_.may_ack_unflushed()) return;
   if (flushed_lsn == storage_.get_end_lsn()) next_status_time_ = now_;
   fence_report_.emplace().set_fence_epoch(get_record().fence_epoch());
   fence_report_->set_claim_id(get_record().claim_id());
   fence_report_->set_end_lsn(flushed_lsn.get_offset());
-  fence_report_->set_is_suspect(standing_.is_suspect_in_epoch());
+  fence_report_->set_is_suspect(local_state_.is_suspect_in_epoch());
 }
 
 void Replica::raise_commit_lsn(Lsn commit_lsn) {
@@ -334,17 +334,18 @@ void Replica::raise_commit_lsn(Lsn commit_lsn) {
 
 void Replica::publish_serving_state() {
   const ClusterRecord& record = get_record();
-  const auto index = standing_.find_own_index();
+  const auto index = local_state_.find_own_index();
   ServingState state{.is_primary = is_executing_,
-                     .is_readable = standing_.is_registered() && index &&
-                                    standing_.get_suspect_reason().empty() && standing_.is_log_conforming()};
+                     .is_readable = local_state_.is_registered() && index &&
+                                    local_state_.get_suspect_reason().empty() &&
+                                    local_state_.is_log_conforming()};
   if (index) {
-    const Membership& membership = standing_.get_membership();
+    const Membership& membership = local_state_.get_membership();
     state.ack_level = membership.get_rule().has_clause_at(AckLevel::kReplayed) ? AckLevel::kReplayed
                                                                                : membership[*index].ack_level;
   }
   if (record.epoch() != 0 && record.primary() != name_) {
-    const Membership& membership = standing_.get_membership();
+    const Membership& membership = local_state_.get_membership();
     state.primary_client_address =
         membership.get_member(membership.find_index(record.primary()).value()).client_address();
   }
@@ -358,7 +359,7 @@ void Replica::publish_serving_state() {
       get_fields(*serving_state_) == get_fields(state)) {
     return;
   }
-  state.history = standing_.get_history();
+  state.history = local_state_.get_history();
   serving_state_ = std::make_shared<const ServingState>(std::move(state));
   host_.publish_serving_state(serving_state_);
 }
@@ -379,10 +380,10 @@ NodeStatus Replica::make_status() const {
   status.set_cluster_id(record.cluster_id());
   status.set_incarnation(incarnation_);
   status.set_sequence(status_sequence_);
-  status.set_start_count(standing_.get_start_count());
-  status.set_is_registered(standing_.is_registered());
-  status.set_suspect_reason(standing_.get_suspect_reason());
-  status.set_is_suspect_in_epoch(standing_.is_suspect_in_epoch());
+  status.set_start_count(local_state_.get_start_count());
+  status.set_is_registered(local_state_.is_registered());
+  status.set_suspect_reason(local_state_.get_suspect_reason());
+  status.set_is_suspect_in_epoch(local_state_.is_suspect_in_epoch());
   status.set_record_version(record.version());
   status.set_epoch(record.epoch());
   status.set_fence_epoch(record.fence_epoch());
@@ -434,7 +435,7 @@ Duration Replica::get_flush_interval() const {
 }
 
 Duration Replica::get_send_interval(const std::string& peer) const {
-  const auto index = primary_ ? standing_.get_membership().find_index(peer) : std::nullopt;
+  const auto index = primary_ ? local_state_.get_membership().find_index(peer) : std::nullopt;
   return index ? primary_->get_send_interval(*index) : Duration{};
 }
 

@@ -7,12 +7,12 @@
 #include <vector>
 
 #include "config/config.h"
+#include "protocol/local_state.h"
 #include "protocol/log_fetcher.h"
 #include "protocol/log_server.h"
 #include "protocol/primary.h"
 #include "protocol/replica_host.h"
 #include "protocol/standby.h"
-#include "protocol/standing.h"
 
 namespace sitelog::protocol {
 
@@ -44,7 +44,7 @@ class Replica {
   std::uint64_t get_write_budget(TimePoint now) { return primary_.value().get_write_budget(now); }
   std::uint64_t start_barrier(TimePoint now);
 
-  const ClusterRecord& get_record() const { return standing_.get_record(); }
+  const ClusterRecord& get_record() const { return local_state_.get_record(); }
   NodeStatus make_status() const;
   // Every member has flushed the log below this, as far as this node knows.
   Lsn get_retain_lsn() const;
@@ -58,7 +58,7 @@ class Replica {
   void set_log_health(LogHealth health) { log_health_ = std::move(health); }
 
  private:
-  bool is_active() const { return standing_.is_registered() && standing_.is_durable(); }
+  bool is_active() const { return local_state_.is_registered() && local_state_.is_durable(); }
   void advance_time(TimePoint now);
   void handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat);
   void handle_registration(const Registration& registration);
@@ -66,10 +66,10 @@ class Replica {
   void adopt_record(const ClusterRecord& record);
   void correct_outdated_peer(const std::string& peer, std::uint64_t peer_epoch);
 
-  // Brings the role, the subscription and the published state in line with the standing.
+  // Derives the role, the subscription and the published state from `local_state_`.
   void reconcile_role();
   void end_role();
-  void update_standing();
+  void update_local_state();
   void start_role();
   void supervise_primary();
   void update_fetch_goal();
@@ -89,7 +89,7 @@ class Replica {
   ReplicaStorage& storage_;
   TimePoint now_;
 
-  Standing standing_;
+  LocalState local_state_;
   LogServer log_server_;
   LogFetcher log_fetcher_;
   std::optional<Primary> primary_;

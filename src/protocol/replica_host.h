@@ -43,7 +43,7 @@ class ReplicaStorage {
   virtual void stop_executing() = 0;
 
   // Both are durable when they return, and may be repeated after an error. They run only when the epoch
-  // or the node's standing changes, never on the commit path.
+  // or the node's LocalState changes, never on the commit path.
   virtual Result<> save_state(const DurableState& state) = 0;
   virtual Result<Truncation> truncate_to_history(const ClusterRecord& record) = 0;
 };

@@ -26,17 +26,17 @@ add_mutation(majority_gate src/protocol/recovery_plan.cpp
   "2 * __builtin_popcountl(reporters) >= membership.size()")
 add_mutation(trust_suspect src/protocol/recovery_plan.cpp " && !report->second.is_suspect" " ")
 add_mutation(skip_start_check src/protocol/recovery_plan.cpp "longest_lsn < context.known_commit_lsn" "false")
-add_mutation(skip_registration src/protocol/standing.cpp
+add_mutation(skip_registration src/protocol/local_state.cpp
   "membership_ = Membership::load(get_record())"
   "membership_ = Membership::load(get_record()), is_registered_ = true, saved_start_count_ = state_.start_count()")
-add_mutation(rank_by_raw_length src/protocol/standing.cpp "needs_truncation_ = true" "needs_truncation_ = !is_fenced()")
-add_mutation(late_fence src/protocol/standing.cpp
+add_mutation(rank_by_raw_length src/protocol/local_state.cpp "needs_truncation_ = true" "needs_truncation_ = !is_fenced()")
+add_mutation(late_fence src/protocol/local_state.cpp
   "if (record.version() <= get_record().version() ||"
   "if (record.fence_epoch() > record.epoch() && record.version() != get_record().version()) { return true SEMICOLON }
    if (record.version() <= get_record().version() ||")
-add_mutation(trust_received src/protocol/standing.cpp "if (state_.may_ack_unflushed())" "if (false)")
-add_mutation(trust_suspect_early src/protocol/standing.cpp "get_record().epoch() + 1" "get_record().epoch()")
-add_mutation(trust_old_disk src/protocol/standing.cpp "storage_.get_end_lsn() < observed_lsn" "false")
+add_mutation(trust_received src/protocol/local_state.cpp "if (state_.may_ack_unflushed())" "if (false)")
+add_mutation(trust_suspect_early src/protocol/local_state.cpp "get_record().epoch() + 1" "get_record().epoch()")
+add_mutation(trust_old_disk src/protocol/local_state.cpp "storage_.get_end_lsn() < observed_lsn" "false")
 add_mutation(clear_suspect_early src/protocol/standby.cpp
   "catch_up_lsn_ = Lsn{heartbeat.end_lsn()}" "catch_up_lsn_ = Lsn{}")
 add_mutation(count_before_add src/protocol/voter_set.cpp

@@ -14,12 +14,12 @@ namespace sitelog::protocol {
 // Makes the node suspect in every epoch until it registers again. Returns whether `state` changed.
 bool record_suspicion(DurableState& state, const std::string& reason);
 
-// A node's standing in the cluster: its registration, its newest record and whether it is suspect.
+// A node's own protocol state: its registration, its newest record and whether it is suspect.
 // Changes take effect in memory first; the node may act on them once is_durable() holds again.
-class Standing {
+class LocalState {
  public:
-  Standing(std::string name, std::uint64_t incarnation, DurableState state, ReplicaHost& host,
-           ReplicaStorage& storage);
+  LocalState(std::string name, std::uint64_t incarnation, DurableState state, ReplicaHost& host,
+             ReplicaStorage& storage);
 
   const ClusterRecord& get_record() const { return state_.record(); }
   const History& get_history() const { return history_; }

@@ -1,4 +1,4 @@
-#include "protocol/standing.h"
+#include "protocol/local_state.h"
 
 #include <spdlog/spdlog.h>
 
@@ -16,8 +16,8 @@ bool record_suspicion(DurableState& state, const std::string& reason) {
   return true;
 }
 
-Standing::Standing(std::string name, std::uint64_t incarnation, DurableState state, ReplicaHost& host,
-                   ReplicaStorage& storage)
+LocalState::LocalState(std::string name, std::uint64_t incarnation, DurableState state, ReplicaHost& host,
+                       ReplicaStorage& storage)
     : name_(std::move(name)),
       incarnation_(incarnation),
       state_(std::move(state)),
@@ -29,22 +29,22 @@ Standing::Standing(std::string name, std::uint64_t incarnation, DurableState sta
     mark_suspect("it acknowledged at level received and did not shut down cleanly");
 }
 
-std::optional<std::size_t> Standing::find_own_index() const {
+std::optional<std::size_t> LocalState::find_own_index() const {
   return membership_ ? membership_->find_index(name_) : std::nullopt;
 }
 
-bool Standing::is_suspect_in_epoch() const {
+bool LocalState::is_suspect_in_epoch() const {
   return !state_.suspect_reason().empty() &&
          (state_.first_intact_epoch() == 0 || get_record().epoch() < state_.first_intact_epoch());
 }
 
-bool Standing::can_adopt(const ClusterRecord& record) const {
+bool LocalState::can_adopt(const ClusterRecord& record) const {
   if (record.version() <= get_record().version() || record.format_version() != kRecordFormatVersion)
     return false;
   return get_record().version() == 0 || is_successor(get_record(), record);
 }
 
-void Standing::adopt_record(const ClusterRecord& record) {
+void LocalState::adopt_record(const ClusterRecord& record) {
   const bool is_new_epoch = !membership_ || record.epoch() != get_record().epoch();
   // A change of voters alone is not saved, so that it never delays a commit. No promise depends on it.
   needs_save_ |= is_new_epoch || record.fence_epoch() != get_record().fence_epoch();
@@ -56,7 +56,7 @@ void Standing::adopt_record(const ClusterRecord& record) {
   if (is_registered_) host_.publish_members(record.configuration());
 }
 
-void Standing::apply_registration(const Registration& registration) {
+void LocalState::apply_registration(const Registration& registration) {
   const Observation& observation = registration.observation();
   if (has_start_count_ && observation.start_count() <= state_.start_count()) {
     if (observation.start_count() < state_.start_count()) return;  // etcd does not hold this start yet.
@@ -86,13 +86,13 @@ void Standing::apply_registration(const Registration& registration) {
   needs_save_ = true;
 }
 
-void Standing::mark_suspect(const std::string& reason) {
+void LocalState::mark_suspect(const std::string& reason) {
   if (!record_suspicion(state_, reason)) return;
   spdlog::warn("node {} is suspect: {}", name_, reason);
   needs_save_ = true;
 }
 
-void Standing::clear_suspect() {
+void LocalState::clear_suspect() {
   if (state_.suspect_reason().empty()) return;
   spdlog::info("node {} is no longer suspect", name_);
   state_.clear_suspect_reason();
@@ -100,12 +100,12 @@ void Standing::clear_suspect() {
   needs_save_ = true;
 }
 
-void Standing::set_may_ack_unflushed(bool may_ack_unflushed) {
+void LocalState::set_may_ack_unflushed(bool may_ack_unflushed) {
   needs_save_ |= may_ack_unflushed != state_.may_ack_unflushed();
   state_.set_may_ack_unflushed(may_ack_unflushed);
 }
 
-Result<> Standing::make_durable() {
+Result<> LocalState::make_durable() {
   // After a crash between the two steps, opening the storage repeats the truncation.
   if (needs_save_) {
     if (auto saved = storage_.save_state(state_); !saved) return saved;

@@ -71,13 +71,13 @@ memory after the queue shrank, which its `background_thread` option would move e
 The executor first hinted each request's keys four requests ahead. It now hints 16 requests in a burst, because
 the store's lookups overlap best that way. The change was not measured by itself.
 
-## Open: a minimum interval between frames
+## A minimum interval between frames
 
 On an idle machine at 40,000/s, requests arrive 25 us apart and each may get its own frame, with five sends, a
 flush and five acknowledgements. `clients.frame_interval` bounds the frame rate, for half its length in mean
 latency. Six runs at 0, 200 and 400 us all used 1.26 to 1.51 cores on the primary and decided nothing: with no
-idle CPU, the core thread ran fewer than 1,000 times a second, so the scheduler did the batching. The switch is
-off until it is measured on an idle machine.
+idle CPU, the core thread ran fewer than 1,000 times a second, so the scheduler did the batching. On an idle
+machine, 100 us [changed neither latency nor CPU measurably](commit-latency.md), so the switch stays off.
 
 ## Can the tests fail?
 

@@ -1,7 +1,8 @@
 # How the log writes its segments
 
 **Decision:** `O_DIRECT` into `fallocate`d segments, `fdatasync`, one flush in flight, on a thread. While writes
-average at most 32 KiB, a write that enters unwritten space carries 256 KiB of zeros with it.
+average at most 32 KiB, a write that enters unwritten space carries 256 KiB of zeros with it. The threshold
+[later became 96 KiB](commit-latency.md), on the nodes that commits wait for.
 
 ## The problem
 

@@ -118,8 +118,8 @@ struct ClientConfig {
   unsigned io_thread_count = 2;
   unsigned max_connection_count = 16384;
   // The least time between two frames that are not full. It bounds the sends, flushes and acknowledgements
-  // per second, and adds half its length to the mean latency. Off until measured on an idle machine; try
-  // 200us if the primary's core thread is saturated at a moderate rate. See journal/client-path.md.
+  // per second, and adds half its length to the mean latency. Off because 100us gained nothing at 40,000/s;
+  // try 200us if the nodes have few cores. See journal/commit-latency.md.
   Duration frame_interval{};
 };
 

@@ -111,7 +111,15 @@ std::optional<Operation> FailureDetector::find_bootstrap(const RecoveryContext& 
   Operation operation = make_operation("cluster initialized");
   const auto plan = probe_recovery(context, operation);
   if (!plan || !plan->can_meet_rule) return std::nullopt;
-  const bool is_complete = plan->ready_nodes == context.membership.get_all_nodes();
+  // Until every pair is connected, the order of connecting would choose the primary instead of the priority.
+  const Membership& membership = context.membership;
+  const rule::NodeSet all_nodes = membership.get_all_nodes();
+  const rule::NodeSet connected_nodes = membership.select_nodes([&](std::size_t index) {
+    const NodeStatus* status = context.find_registered_node(membership[index].name);
+    return status != nullptr &&
+           (membership.find_nodes(status->connected_peers()) | rule::make_node_set(index)) == all_nodes;
+  });
+  const bool is_complete = (plan->ready_nodes & connected_nodes) == all_nodes;
   if (!is_complete && !unwritable_timer_.has_held_for(context.config.timeouts.failure_timeout))
     return std::nullopt;
   return operation;

@@ -47,9 +47,8 @@ def reach_fetch(cluster, monitor):
     """Leaves 6 MB of log only in main. The link needs seconds to copy it."""
     start_lsn = cluster.get_node_status("main2")["flushed_lsn"]
     cluster.change_link("main", "dr", "--bandwidth-mbit", 20, "--one-way")
-    writer = cluster.open_connection("main1")
-    for index in range(6):
-        writer.send_command("SET", f"large{index}", bytes(10**6))
+    for index in range(6):  # One connection would stop at 4 MiB, until the link has carried the first write.
+        cluster.open_connection("main1").send_command("SET", f"large{index}", bytes(10**6))
     wait_until(lambda: cluster.get_node_status("main2")["flushed_lsn"] > start_lsn + 6e6, "main2 has the log")
     cluster.kill_processes("main1")
     wait_for_claim(cluster)

@@ -4,7 +4,7 @@ import contextlib
 import socket
 
 RANGE_SIZE = 400  # 16 nodes in 4 sites use 348 ports.
-BASE_PORTS = range(10000, 20000, RANGE_SIZE)
+BASE_PORTS = range(10000, 24000, RANGE_SIZE)
 
 
 def _is_port_free(port):

@@ -7,7 +7,7 @@ import tempfile
 from .deployment import Deployment, Json, open_local_cluster
 from .machine_load import measure_disk_limit, measure_machine_load, read_cpu_ticks
 from .measurements import STEPS
-from .scenarios import SCENARIOS, get_source, list_up_options
+from .scenarios import SCENARIOS, list_up_options
 
 
 def parse_options() -> argparse.Namespace:
@@ -20,8 +20,8 @@ def parse_options() -> argparse.Namespace:
         command = commands.add_parser(name, help=function.__doc__, description=function.__doc__)
         if name in SCENARIOS:
             command.add_argument("--dir", type=pathlib.Path, help="parent of the temporary cluster")
-            command.add_argument("--disk-dir", type=pathlib.Path,
-                                 help="keeps the data of the lagging standby and its source here instead")
+            command.add_argument("--disk-dir", type=pathlib.Path, help="parent of --disk-nodes' data")
+            command.add_argument("--disk-nodes", nargs="*", default=[], help="keep their data in --disk-dir")
             command.add_argument("--up", default="", help="more options of `sitelog cluster up`, in one word")
             command.add_argument("--spare-mb-s", type=int, default=150, help="bandwidth of dr2 in a burst")
         else:
@@ -43,7 +43,7 @@ def run_benchmark(options: argparse.Namespace) -> Json:
         disk_limit = measure_disk_limit(disk_directory)
         with open_local_cluster(options.dir, *list_up_options(options.command),
                                 *shlex.split(options.up)) as cluster:
-            for node in (options.node, get_source(options.command)) if options.disk_dir else ():
+            for node in options.disk_nodes:
                 cluster.move_data_directory(node, disk_directory)
             return SCENARIOS[options.command](cluster, options) | disk_limit
 

@@ -24,10 +24,6 @@ def list_up_options(scenario: str) -> list[str]:
     return options
 
 
-def get_source(scenario: str) -> str:
-    return "main1" if scenario == "awaited" else "dr1"
-
-
 def measure_return(cluster: LocalCluster, options: argparse.Namespace, victim: str = "") -> Json:
     """Only the source keeps the log of the gap. `victim` is killed as soon as --node has started."""
     def start_catch_up() -> None:
@@ -35,7 +31,7 @@ def measure_return(cluster: LocalCluster, options: argparse.Namespace, victim: s
         if victim:
             cluster.run_cluster_command("kill", victim)
 
-    cluster.restart_with_settings(get_source(options.command), KEEP_LOG)
+    cluster.restart_with_settings("main1" if victim == "dr1" else "dr1", KEEP_LOG)
     cluster.run_cluster_command("kill", options.node)
     write_gap(cluster, options)
     result = measure_catch_up(cluster, options, start_catch_up)

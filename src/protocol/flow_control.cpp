@@ -5,13 +5,19 @@
 #include <optional>
 
 namespace sitelog::protocol {
+namespace {
+
+// A load below `guaranteed_rate` saves up to this much of it, so the backlog of a failover is not paced.
+constexpr Duration kCreditDuration = 1s;
+
+}  // namespace
 
 FlowControl::FlowControl(const config::ReplicationConfig& config, const Membership& membership,
                          std::size_t primary_index)
     : config_(config),
       membership_(membership),
       primary_index_(primary_index),
-      bucket_(config.guaranteed_rate, 2 * kTickInterval) {}
+      bucket_(config.guaranteed_rate, kCreditDuration) {}
 
 std::uint64_t FlowControl::compute_spare_lag(const StandbyTable& standbys, Lsn commit_lsn) const {
   const rule::Rule& rule = membership_.get_rule();
@@ -60,8 +66,9 @@ std::uint64_t FlowControl::get_write_budget(TimePoint now) {
   return is_limiting_ ? bucket_.get_available_bytes(now) : std::numeric_limits<std::uint64_t>::max();
 }
 
-void FlowControl::record_append(std::uint64_t byte_count) {
-  if (is_limiting_) bucket_.consume_tokens(byte_count);
+void FlowControl::record_append(std::uint64_t byte_count, TimePoint now) {
+  // A burst spends the credit before the limit applies, but incurs no debt.
+  bucket_.consume_tokens(is_limiting_ ? byte_count : std::min(byte_count, bucket_.get_available_bytes(now)));
 }
 
 }  // namespace sitelog::protocol

@@ -19,7 +19,7 @@ class FlowControl {
   void update(const StandbyTable& standbys, Lsn commit_lsn, TimePoint now);
 
   std::uint64_t get_write_budget(TimePoint now);
-  void record_append(std::uint64_t byte_count);
+  void record_append(std::uint64_t byte_count, TimePoint now);
 
   bool is_limiting() const { return is_limiting_; }
   // How long commits would wait for a spare after the worst failure of one standby that has a spare.

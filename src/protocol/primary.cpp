@@ -203,7 +203,7 @@ log::FrameHeader Primary::make_frame_header() const {
 }
 
 void Primary::record_append(std::uint64_t byte_count, TimePoint now) {
-  flow_control_.record_append(byte_count);
+  flow_control_.record_append(byte_count, now);
   flush_pacer_.record_append(storage_.get_end_lsn(), now);
   send_pending_barrier(now);
 }

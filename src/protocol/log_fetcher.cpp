@@ -8,6 +8,9 @@ namespace {
 
 // The limit is raised in steps of at least this fraction of the window.
 constexpr std::uint64_t kLimitStepsPerWindow = 16;
+// The source reads what has been granted in one request, and its own flushes wait behind that. With small
+// steps the reads are small, and grow only if they cannot sustain the rate (journal/catch-up.md).
+constexpr std::uint64_t kMaxPacedStepBytes = 512 * kKiB;
 
 }  // namespace
 
@@ -60,7 +63,9 @@ void LogFetcher::extend_limit(TimePoint now) {
   if (!goal_) return;
   const Lsn limit_lsn = compute_limit(now);
   const bool is_exhausted = limit_lsn > limit_lsn_ && storage_.get_end_lsn() >= limit_lsn_;
-  const bool is_large_step = limit_lsn - limit_lsn_ > config_.replication.window_bytes / kLimitStepsPerWindow;
+  std::uint64_t step_bytes = config_.replication.window_bytes / kLimitStepsPerWindow;
+  if (is_pacing()) step_bytes = std::min(step_bytes, kMaxPacedStepBytes);
+  const bool is_large_step = limit_lsn - limit_lsn_ > step_bytes;
   if (!is_exhausted && !is_large_step && now - request_time_ < config_.timeouts.heartbeat_interval) return;
   const std::uint64_t granted_bytes = limit_lsn - std::max(limit_lsn_, storage_.get_end_lsn());
   pacing_bucket_.consume_tokens(std::min(granted_bytes, pacing_bucket_.get_available_bytes(now)));
@@ -112,6 +117,7 @@ std::optional<Lsn> LogFetcher::handle_frames(std::uint64_t stream_id, const std:
     storage_.append_frame(frame);
     is_source_failing_ = is_trimmed_ = false;
   }
+  if (commit_lsn && is_pacing()) extend_limit(now);
   return commit_lsn;
 }
 

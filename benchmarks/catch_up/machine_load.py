@@ -22,13 +22,17 @@ def measure_machine_load(start_ticks: list[int]) -> Json:
 
 
 def measure_disk_limit(directory: pathlib.Path) -> Json:
-    """Returns the sequential bandwidth under `directory`, with eight direct requests of 2 MiB in flight."""
+    """Returns the sequential bandwidth under `directory`, with eight direct requests of 2 MiB in flight.
+
+    A copy reads and writes that much at once, as when a node and its source share the disk.
+    """
     path = directory / "fio"
     limit = {}
-    for mode in ("write", "read"):
+    for name, mode, direction in (("write", "write", "write"), ("read", "read", "read"),
+                                  ("copy", "rw", "write")):
         output = subprocess.check_output(
             ["fio", "--name=limit", f"--filename={path}", f"--rw={mode}", "--size=3G", "--bs=2M",
              "--direct=1", "--ioengine=libaio", "--iodepth=8", "--end_fsync=1", "--output-format=json"])
-        limit[f"disk_{mode}_mb_s"] = round(json.loads(output)["jobs"][0][mode]["bw_bytes"] / 1e6)
+        limit[f"disk_{name}_mb_s"] = round(json.loads(output)["jobs"][0][direction]["bw_bytes"] / 1e6)
     path.unlink()
     return limit

@@ -13,6 +13,8 @@ namespace sitelog::node {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(100);
+// Frees about 900 MB/s, which is more than a paced catch-up releases.
+constexpr Duration kReclaimStepInterval = std::chrono::milliseconds(2);
 // Below this multiple of `min_free_bytes`, no log is kept for absent members or for LOG.READ.
 constexpr std::uint64_t kLowSpaceFactor = 4;
 constexpr std::uint64_t kPassesPerSecond = 10;
@@ -62,7 +64,11 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
       if (const auto freed = free_log_space(is_space_low); !freed && is_new_second)
         spdlog::warn("cannot trim the log: {}", freed.error().message);
     }
-    stopped.wait_for(lock, stop_token, kMaintenanceInterval, [] { return false; });
+    const TimePoint next_pass_time = std::chrono::steady_clock::now() + kMaintenanceInterval;
+    while (!stop_token.stop_requested() && std::chrono::steady_clock::now() < next_pass_time &&
+           reclaimer_.reclaim_step())
+      std::this_thread::sleep_for(kReclaimStepInterval);
+    stopped.wait_until(lock, stop_token, next_pass_time, [] { return false; });
   }
 }
 
@@ -80,7 +86,15 @@ Result<> DiskMaintenance::free_log_space(bool is_space_low) {
   const auto limits =
       is_space_low ? RetentionLimits{} : RetentionLimits{config_.min_log_bytes, config_.max_log_bytes};
   NodeStorage& storage = directory_.get_storage();
-  SITELOG_RETURN_IF_ERROR(trim_log(storage, retain_lsn_, limits));
+  const Result<> trimmed = trim_log(storage, retain_lsn_, limits, [&](Lsn start_lsn, Lsn /*end_lsn*/) {
+    if (is_space_low) return false;
+    if (reclaimer_.is_full()) return true;
+    if (const auto segment = storage.get_log().find_segment(start_lsn)) reclaimer_.hold_file(segment->path);
+    return false;
+  });
+  // After an error a removal may not be durable, so the file must stay whole.
+  if (is_space_low || !trimmed) reclaimer_.release_files();
+  SITELOG_RETURN_IF_ERROR(trimmed);
 
   store::Storage& store = directory_.get_store();
   const TimePoint now = std::chrono::steady_clock::now();

@@ -6,6 +6,7 @@
 
 #include "config/config.h"
 #include "node/data_directory.h"
+#include "node/space_reclaimer.h"
 
 namespace sitelog::node {
 
@@ -37,6 +38,7 @@ class DiskMaintenance {
   std::atomic<Lsn> payload_expiry_lsn_;
   Lsn durable_lsn_;  // This member and the next belong to the thread.
   TimePoint flush_check_time_;
+  SpaceReclaimer reclaimer_;
   std::jthread thread_;
 };
 

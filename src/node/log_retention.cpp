@@ -1,7 +1,6 @@
 #include "node/log_retention.h"
 
 #include <algorithm>
-#include <functional>
 
 namespace sitelog::node {
 namespace {
@@ -30,12 +29,15 @@ class TrimPlan {
 
 }  // namespace
 
-Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits) {
+Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits,
+                  const log::Log::KeepPredicate& should_defer) {
   const store::Database& database = storage.get_database();
   const TrimPlan plan(
       {.position = database.get_durable_position(), .log_payload_ranges = database.get_log_payload_ranges()},
       storage.get_end_lsn(), retain_lsn, limits);
-  return storage.get_log().trim(plan.get_trim_lsn(), std::bind_front(&TrimPlan::should_keep, &plan));
+  return storage.get_log().trim(plan.get_trim_lsn(), [&](Lsn start_lsn, Lsn end_lsn) {
+    return plan.should_keep(start_lsn, end_lsn) || (should_defer && should_defer(start_lsn, end_lsn));
+  });
 }
 
 bool would_flush_free_log(NodeStorage& storage, const store::StorageState& applied_state, Lsn retain_lsn,

@@ -13,7 +13,9 @@ struct RetentionLimits {
 
 // Removes the segments that the store has flushed past, that hold no live payload, and that `limits` do not
 // keep. Every member has the log below `retain_lsn`. Blocks; any thread.
-Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits);
+// `should_defer` is called before each removal, and can leave that segment to a later call.
+Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits,
+                  const log::Log::KeepPredicate& should_defer = {});
 
 // Returns whether trim_log would remove a segment if `applied_state` were durable.
 bool would_flush_free_log(NodeStorage& storage, const store::StorageState& applied_state, Lsn retain_lsn,

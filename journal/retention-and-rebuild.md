@@ -25,3 +25,24 @@ the expiry also writes a one-byte placeholder blob, if there is anything to free
 
 A copy resumes by file, and each file uses one connection. Tiered compaction can make a table file very large, and a
 crash then repeats all of it.
+
+## Thirty minutes: a leak, or a cache?
+
+An earlier run at 20,000 transfers/s grew from 400 to 650 MB a node in 18 minutes. To tell a leak from a bounded cache, one standby of the
+next run had `memory_bytes = "512MiB"`, so that it would reach its bound early.
+
+Six nodes on separate virtual machines could not carry 40,000/s: their network gave 10,600 to 33,700/s. So the run had four nodes on two
+8-core machines, with a relay, no added delay, `payload_retention = "10s"`, and `main2` and `dr2` in memory. Largest value in each period:
+
+| Minute | 3 | 6 | 9 | 12 | 15 | 18 | 21 | 24 | 27 | 30 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Primary's memory at 2 GiB, MB | 486 | 585 | 774 | 896 | 982 | 1,047 | 1,222 | 1,318 | 1,422 | 1,776 |
+| `main2`'s memory at 512 MiB, MB | 365 | 453 | 581 | 544 | 550 | 552 | 557 | 562 | 564 | 563 |
+| Primary's log, MB | 1,343 | 1,276 | 1,343 | 1,276 | 1,276 | 1,343 | 1,276 | 1,276 | 1,343 | 1,276 |
+| Median p99 of a second, ms | 13.7 | 13.3 | 66.8 | 66.5 | 33.6 | 34.1 | 13.3 | 26.2 | 34.7 | 17.3 |
+| CPU steal on `dr`'s machine, % | 2 | 0 | 44 | 47 | 31 | 30 | 6 | 31 | 36 | 12 |
+
+The small node is flat from minute 9, over 50 million more transfers, so the growth is the block cache and the id filter filling their share
+of `memory_bytes`. The last step on the primary is the filter growing from 128 to 512 MiB. A leak in code that only a primary runs would not
+show on `main2`, but the primary tracked the standby `dr1` (492 to 1,860 MB) throughout. Latency follows the steal and not the time.
+All 72,000,000 transfers were confirmed without a retry, and `sitelog verify` found the replicas equal.

@@ -1,0 +1,81 @@
+# Catch-up: bandwidth and its cost to commits
+
+A standby must close 20 GB at 400 MB/s or more without taking the live p99 above 10 ms, and as fast as the hardware allows
+when commits wait for it. The final figures are in [the manual](../docs/catch-up.md).
+
+Unless a section says otherwise: one 32-core machine, 40,000 transfers/s, `benchmarks/catch_up`, the named nodes on the one disk
+and the others in memory. "p99" is the median of the p99s of each second.
+
+## First run at 20 GB
+
+| Case | Result | Disk write / read, MB/s |
+|---|---|---|
+| `dr2` from `dr1`, both on the disk | The gap closed at 495 MB/s; p99 rose from 10.3 to 23.2 ms | 1,991 / 1,940 |
+| `dr2` awaited, from `main1`, both on the disk | 745 MB/s, a stall of 27.7 s | 1,948 / 2,304 |
+| Replay | 705 MB/s | 1,819 / 2,264 |
+
+So the rates were met, and the work was the latency, and links on which one TCP flow is the limit.
+
+## Reading ahead
+
+The source read 1 MiB, sent it, and only then read again. It now reads up to 4 MiB while the previous batch is sent. On a machine
+with a load average of 60 to 96 and a 2 GB gap, alternating runs gave 246, 212 and 310 MB/s before, and 250, 305 and 317 after.
+That is within the noise. On a quieter machine, reads of 512 KiB reached 453 MB/s, and 1 MiB the paced 630.
+
+## Several connections, only for a backlog
+
+Between virtual machines one flow carried 56 to 197 MB/s, and four 110 to 314. A session had one bulk connection unless
+`cross_site_connection_count` was raised, which [triples p99 under loss](link-packet-loss.md), and inside a site it always had one.
+Every session now has `catch_up_connection_count` of them, and a bulk leaves the first only if it or the queue is 512 KiB or more.
+
+The first version looked only at the size of the bulk. A live stream on a flow of 57 MB/s then stayed on one connection for ever,
+32 MiB behind, because its frames were 256 KiB. Hence the queue.
+
+## The latency: two wrong guesses, then `discard`
+
+**Guess 1: the source's 4 MiB reads delay its flushes.** Single 5 s runs on a shared machine, with nothing being trimmed, seemed to agree:
+
+| `dr2` in | Variant | MB/s | p50 / p99, ms |
+|---|---|---|---|
+| | No catch-up | | 5.2 / 8.4 |
+| Memory | Reads of 4 MiB | 632 | 6.9 / 11.9 |
+| Memory | Reads of 1 MiB | 630 | 6.1 / 7.7 |
+| `dr1`'s disk | Reads of 4 MiB | 497, 591 | 9.3 / 16.6, 9.1 / 15.0 |
+| `dr1`'s disk | Reads of 2 MiB | 498 | 10.1 / 17.0 |
+| `dr1`'s disk | Reads of 1 MiB | 374 | 11.6 / 18.6 |
+| `dr1`'s disk | Reads of 1 MiB, and a sync after each 512 KiB written | 361 | 5.9 / 8.1 |
+
+A fixed small read loses the rate on a busy disk. The source reads whatever has been granted, so the fetcher now grants in steps of
+512 KiB: reads are small while the disk keeps up, and grow when it does not. By itself, with a 5 GB gap on a quiet machine:
+
+| | Before | After |
+|---|---|---|
+| p50 / p99 in ms, `dr1` on the disk | 5.74 / 14.6, 5.70 / 15.3 | 5.54 / 16.0, 5.56 / 14.8 |
+| Both on the disk | 6.67 / 18.7 | 6.22 / 17.0 |
+
+It was kept for the median, but p99 did not move.
+
+**Guess 2: splitting each read and write into smaller system calls.** Pieces of 256 KiB to 1 MiB cut the rate to 305 to 354 MB/s and
+left p99 at 15 to 20 ms. Dropped.
+
+**The cause.** In the failover scenario, p99 during the same catch-up was 10.3 and 9.9 ms, not 15. The only difference on `dr1` is
+that a dead member stops it from trimming. The source of a catch-up deletes about nine segments a second, and the file system is
+mounted with `discard`. A probe that writes and syncs 48 KiB every 0.6 ms, while another process deletes nine 64 MiB files a second:
+
+| Deletion | p50 / p99 of the sync, ms |
+|---|---|
+| None | 0.58 / 1.2 |
+| Nine in a row, as the maintenance thread did | 0.60 / 20.4 |
+| Evenly spaced | 0.53 / 8.8 |
+| Truncated in steps of 4 MiB | 0.55 / 2.4 |
+| Truncated in steps of 1 MiB | 0.59 / 1.5 |
+
+`SpaceReclaimer` keeps a removed segment open and truncates it by 2 MiB every 2 ms. It never shortens a file that still has a name, and
+frees everything at once when space is low. Recycling segments was not tried: recovery relies on unwritten space reading as zeros.
+
+## The awaited copy
+
+With `dr2` in memory it ran at 1,118 MB/s, with the single thread of the link emulator and `dr2`'s core thread both polling. On the
+source's own disk it ran at 631 MB/s, and at 422 with reads of 16 MiB, which use half the window. One read and one synced write are in
+flight, where fio's limit has eight. More depth would need reads that do not start at a known frame boundary, and a larger window for
+torn writes. Neither was built.

@@ -21,6 +21,9 @@ The cost of option 4 is that the tail grows during the hold, and a full tail sta
 connections and waits for lagging nodes before it holds anything, and a node ends a hold by itself after 2 s. The
 hold has a random id, so that two concurrent commands cannot mix their steps.
 
+A flow control test then failed once: a standby that was still catching up stopped 104 bytes before the chosen LSN. Its 16 MiB of tail
+were full, and only applying could have emptied them. Once a node knows the chosen LSN, it now applies up to that LSN.
+
 ## Figures
 
 On a shared machine at a load average near 70, with data on tmpfs and 20,000 transfers/s running, two runs took

@@ -16,7 +16,7 @@ constexpr Duration kHoldTimeout = 10s;
 
 constexpr Duration kCatchUpTimeout = 30s;
 constexpr Duration kCatchUpPollInterval = 50ms;
-// Replay that a held node can finish before its hold expires or its tail fills.
+// Replay that a held node can finish before its hold expires.
 constexpr std::uint64_t kMaxReplayLagBytes = 8 * kMiB;
 
 // Returns when every node that answers is close to the highest commit LSN, or after kCatchUpTimeout.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-
 namespace sitelog::store {
 namespace {
 
@@ -43,7 +41,7 @@ Applier::Applier(const DatabaseOptions& options, Tail& tail, Storage& storage, c
       flushed_lsn_(tail.get_applied_mark().position.lsn) {}
 
 Result<bool> Applier::apply_step(bool force) {
-  if (hold_count_ != 0) return false;
+  if (max_lsn_.load() == Lsn{}) return false;
   const std::lock_guard lock(mutex_);
   const FrameMark begin = tail_.get_applied_mark();
   const std::optional<FrameMark> end = choose_batch_end(begin, force);
@@ -65,23 +63,19 @@ Result<bool> Applier::apply_step(bool force) {
   return true;
 }
 
-Position Applier::hold_position() {
-  ++hold_count_;
+Position Applier::hold_position(Lsn max_lsn) {
+  max_lsn_ = max_lsn;
   const std::lock_guard lock(mutex_);
   return tail_.get_applied_mark().position;
 }
 
-void Applier::release_position() {
-  const unsigned hold_count = hold_count_--;
-  SITELOG_CHECK(hold_count != 0, "release_apply without hold_apply");
-}
+void Applier::release_position() { max_lsn_ = Lsn::max(); }
 
 std::optional<FrameMark> Applier::choose_batch_end(const FrameMark& begin, bool force) const {
-  if (hold_count_ != 0) return std::nullopt;
   const FrameTracker& frames = tail_.get_frames();
   // The visible LSN is read first: truncation lowers the flushed LSN before the log above it can commit.
   const Lsn visible_lsn = frames.get_visible_position().lsn;
-  const FrameMark last = frames.find_mark(std::min(visible_lsn, flushed_lsn_.load()));
+  const FrameMark last = frames.find_mark(std::min({visible_lsn, flushed_lsn_.load(), max_lsn_.load()}));
   if (last.position == begin.position) return std::nullopt;
 
   const std::uint64_t max_payload_bytes = options_.keep_payloads_in_log

@@ -18,7 +18,7 @@ class Applier {
   Applier(const DatabaseOptions& options, Tail& tail, Storage& storage, const log::Log& log);
 
   Result<bool> apply_step(bool force);
-  Position hold_position();
+  Position hold_position(Lsn max_lsn);
   void release_position();
 
   Lsn get_flushed_lsn() const { return flushed_lsn_; }
@@ -34,7 +34,7 @@ class Applier {
   Storage& storage_;
   const log::Log& log_;
   std::atomic<Lsn> flushed_lsn_;
-  std::atomic<unsigned> hold_count_ = 0;
+  std::atomic<Lsn> max_lsn_ = Lsn::max();  // Lower during a hold.
 
   std::mutex mutex_;  // Held during a step; guards the buffers below.
   RowCollector collector_;

@@ -92,7 +92,7 @@ Result<std::shared_ptr<const Snapshot>> Database::create_snapshot_at(Lsn lsn) co
   return make_snapshot(*tail_, lsn, std::nullopt);
 }
 
-Position Database::hold_apply() { return applier_->hold_position(); }
+Position Database::hold_apply(Lsn max_lsn) { return applier_->hold_position(max_lsn); }
 
 void Database::release_apply() { applier_->release_position(); }
 

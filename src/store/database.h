@@ -64,9 +64,9 @@ class Database {
   // highest result, wait until it is visible, create the snapshot, then release_apply.
   Result<std::shared_ptr<const Snapshot>> create_snapshot_at(Lsn lsn) const;
 
-  // Waits for a running apply_step, suspends later ones and returns the applied position. Holds are counted.
-  // Keep them short: the tail fills meanwhile.
-  Position hold_apply();
+  // Waits for a running apply_step, stops later ones at `max_lsn` and returns the applied position. There is
+  // one holder, and a second call replaces its limit. Keep a hold short: the tail fills meanwhile.
+  Position hold_apply(Lsn max_lsn = {});
   void release_apply();
 
   Lsn get_replayed_lsn() const;

@@ -83,6 +83,7 @@ Result<std::shared_ptr<const store::Snapshot>> DigestWorker::wait_for_snapshot(
     }
   }
   const Lsn lsn{request_.lsn()};
+  database_.hold_apply(lsn);  // Otherwise a full tail could stop replay before `lsn`.
   while (database_.get_visible_lsn() < lsn) {
     if (stop_token.stop_requested() || std::chrono::steady_clock::now() >= deadline) {
       return make_error("the node is behind: its committed state ends at LSN {}, before LSN {}",

@@ -143,6 +143,17 @@ TEST_F(DatabaseTest, HoldKeepsAPositionAvailableForASnapshot) {
   EXPECT_FALSE(database_.create_snapshot_at(position.lsn));
 }
 
+TEST_F(DatabaseTest, HoldWithALimitAppliesUpToThatLimit) {
+  database_.hold_apply();
+  const Position position = replica_.put("a", "1");
+  replica_.commit_and_apply_all();
+  replica_.put("a", "2");
+  replica_.commit_and_apply_all();
+  EXPECT_EQ(database_.hold_apply(position.lsn), Position{});
+  replica_.commit_and_apply_all();
+  EXPECT_EQ(database_.get_applied_position(), position);
+}
+
 TEST_F(DatabaseTest, ReplayReportsAMalformedRecordAndKeepsItsFrameInvisible) {
   database_.stop_executing();
   replica_.open_frame();

@@ -13,6 +13,10 @@ namespace {
 
 // The most that one handler reads or writes, so that a catch-up delays other handlers by about 0.1 ms.
 constexpr std::size_t kMaxBytesPerCall = 256 * kKiB;
+// Below this, a write costs less than handing it to another thread. See journal/executor-throughput.md.
+constexpr std::size_t kMinBytesForPool = 96 * kKiB;
+// Lets the other connections' jobs take their turn.
+constexpr std::size_t kMaxBytesPerJob = 2 * kMiB;
 // Leaves half of BBR's 10 s interval to find a tick without a backlog.
 constexpr unsigned kBbrRenewalTicks = 50;
 
@@ -37,6 +41,22 @@ class GatherList {
   std::size_t byte_count_ = 0;
 };
 
+GatherList gather_queue(const std::deque<SharedBytes>& queue) {
+  GatherList list;
+  for (const SharedBytes& bytes : queue) {
+    if (!list.append(bytes.get_view())) break;
+  }
+  return list;
+}
+
+void remove_prefix(std::deque<SharedBytes>& queue, std::size_t byte_count) {
+  while (!queue.empty() && byte_count >= queue.front().size()) {
+    byte_count -= queue.front().size();
+    queue.pop_front();
+  }
+  if (!queue.empty()) queue.front() = queue.front().make_slice(byte_count);
+}
+
 }  // namespace
 
 Connection::Connection(Stream stream, ConnectionListener& listener)
@@ -53,6 +73,11 @@ void Connection::start() {
 void Connection::set_listener(ConnectionListener& listener, const ConnectionLimits& limits) {
   listener_ = &listener;
   limits_ = limits;
+}
+
+void Connection::set_write_pool(asio::thread_pool& pool) {
+  write_pool_ = &pool;
+  stream_.enable_concurrent_writes();
 }
 
 void Connection::close() {
@@ -129,8 +154,9 @@ void Connection::send_frame(FrameKind kind, std::string_view prefix, std::span<c
   send_idle_ticks_ = 0;
 
   const bool was_idle = queue_.empty();
+  const bool is_written_here = was_idle && !should_use_pool(body_size);
   std::size_t written_count = 0;
-  if (was_idle) {
+  if (is_written_here) {
     GatherList list;
     list.append(encode_header(header));
     list.append(prefix);
@@ -148,7 +174,11 @@ void Connection::send_frame(FrameKind kind, std::string_view prefix, std::span<c
   };
   enqueue_rest(SharedBytes(std::string(encode_header(header)).append(prefix)));
   for (const SharedBytes& part : parts) enqueue_rest(part);
-  if (was_idle) wait_until_writable();
+  if (was_idle) is_written_here ? wait_until_writable() : write_queue_on_pool();
+}
+
+bool Connection::should_use_pool(std::size_t byte_count) const {
+  return write_pool_ != nullptr && byte_count >= kMinBytesForPool;
 }
 
 std::size_t Connection::write_buffers(std::span<const asio::const_buffer> buffers) {
@@ -168,19 +198,39 @@ void Connection::wait_until_writable() {
 
 void Connection::write_queue() {
   if (listener_ == nullptr || has_failed_) return;
-  GatherList list;
-  for (const SharedBytes& bytes : queue_) {
-    if (!list.append(bytes.get_view())) break;
-  }
-  std::size_t written_count = write_buffers(list.get_buffers());
-  queued_bytes_ -= written_count;
-  while (!queue_.empty() && written_count >= queue_.front().size()) {
-    written_count -= queue_.front().size();
-    queue_.pop_front();
-  }
-  if (queue_.empty()) return;
-  queue_.front() = queue_.front().make_slice(written_count);
-  wait_until_writable();
+  if (should_use_pool(queued_bytes_)) return write_queue_on_pool();
+  remove_written_bytes(write_buffers(gather_queue(queue_).get_buffers()));
+  if (!queue_.empty()) wait_until_writable();
+}
+
+// The job writes a copy of the queue's head, so the queue itself stays with this thread.
+void Connection::write_queue_on_pool() {
+  std::deque<SharedBytes> head;
+  for (std::size_t byte_count = 0; head.size() < queue_.size() && byte_count < kMaxBytesPerJob;)
+    byte_count += head.emplace_back(queue_[head.size()]).size();
+
+  asio::post(*write_pool_, [this, self = shared_from_this(), executor = stream_.get_executor(),
+                            pending = std::move(head)]() mutable {
+    asio::error_code error;
+    std::size_t written_count = 0;
+    while (!pending.empty() && !error) {
+      const std::size_t byte_count = stream_.write_some(gather_queue(pending).get_buffers(), error);
+      remove_prefix(pending, byte_count);
+      written_count += byte_count;
+    }
+    // Moving the reference keeps the destructor off the pool.
+    asio::post(executor, [this, owner = std::move(self), error, written_count] {
+      if (listener_ == nullptr) return;
+      if (error && error != asio::error::would_block) return fail(error);
+      remove_written_bytes(written_count);
+      if (!queue_.empty()) error ? wait_until_writable() : write_queue();
+    });
+  });
+}
+
+void Connection::remove_written_bytes(std::size_t byte_count) {
+  queued_bytes_ -= byte_count;
+  remove_prefix(queue_, byte_count);
 }
 
 void Connection::maintain_congestion_control() {

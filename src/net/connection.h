@@ -1,5 +1,6 @@
 #pragma once
 
+#include <asio/thread_pool.hpp>
 #include <deque>
 #include <memory>
 #include <span>
@@ -39,6 +40,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Runs the TLS handshake and then reads frames.
   void start();
   void set_listener(ConnectionListener& listener, const ConnectionLimits& limits);
+  // Moves large writes to `pool`, which must exist until this connection is closed. Call it at most once.
+  void set_write_pool(asio::thread_pool& pool);
 
   // The frame's body is `prefix` followed by `parts`. Only the part of `prefix` that the socket does not
   // take at once is copied. A failure is reported later, through on_closed.
@@ -63,9 +66,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start_read();
   void reserve_receive_space();
   void dispatch_frames();
+  bool should_use_pool(std::size_t byte_count) const;
   std::size_t write_buffers(std::span<const asio::const_buffer> buffers);
   void wait_until_writable();
   void write_queue();
+  void write_queue_on_pool();
+  void remove_written_bytes(std::size_t byte_count);
   void fail(const asio::error_code& error);
 
   Stream stream_;
@@ -83,7 +89,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::size_t parsed_size_ = 0;
   std::size_t received_size_ = 0;
 
-  // A wait for the socket is pending exactly while the queue is not empty.
+  asio::thread_pool* write_pool_ = nullptr;
+  // Exactly while the queue is not empty, either a wait for the socket or a job on the pool is pending.
   std::deque<SharedBytes> queue_;
   std::size_t queued_bytes_ = 0;
 };

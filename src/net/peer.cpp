@@ -51,6 +51,8 @@ void Peer::open_session(ConnectionList connections) {
     }
   }
   if (is_closed_) return;
+  for (std::size_t index = 1; index < connections.size(); ++index)
+    connections[index]->set_write_pool(*local_.write_pool);
   session_ = std::make_shared<Session>(std::move(connections), get_live_connection_count(),
                                        config_.is_cross_site && local_.replication.compression, *this);
   last_failure_reason_.clear();

@@ -16,6 +16,7 @@ struct LocalEndpoint {
   config::ReplicationConfig replication;
   std::shared_ptr<TlsContext> tls;
   TransportHandler& handler;
+  std::unique_ptr<asio::thread_pool> write_pool;  // For the connections that carry bulks.
 };
 
 // Keeps a session with one peer. Not thread-safe.

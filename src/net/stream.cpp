@@ -78,6 +78,7 @@ void Stream::continue_handshake(asio::error_code& error) {
 
 std::size_t Stream::read_some(asio::mutable_buffer buffer, asio::error_code& error) {
   if (!tls_session_) return socket_.read_some(buffer, error);
+  const auto lock = lock_if_concurrent();
   if (!begin_tls_call(error)) return 0;
   std::size_t total_count = 0;
   while (total_count < buffer.size() && (total_count == 0 || has_buffered_input())) {
@@ -96,6 +97,7 @@ std::size_t Stream::read_some(asio::mutable_buffer buffer, asio::error_code& err
 }
 
 std::size_t Stream::write_some(std::span<const asio::const_buffer> buffers, asio::error_code& error) {
+  const auto lock = lock_if_concurrent();
   if (!tls_session_) return socket_.write_some(buffers, error);
   if (!begin_tls_call(error)) return 0;
   return is_staging_ ? write_staged_records(buffers, error)
@@ -157,6 +159,7 @@ void Stream::move_to_context(asio::io_context& io_context) {
 }
 
 void Stream::close() {
+  const auto lock = lock_if_concurrent();
   asio::error_code ignored;
   socket_.close(ignored);
 }

@@ -5,6 +5,8 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
+#include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <utility>
@@ -79,6 +81,9 @@ class Stream {
         std::forward<Handler>(handler));
   }
 
+  // From now on, write_some may run on another thread, concurrently with reads and with close().
+  void enable_concurrent_writes() { mutex_ = std::make_unique<std::mutex>(); }
+
   bool is_tls() const { return tls_session_ != nullptr; }
   // The common name in the other side's verified certificate; empty if it presented none.
   std::string get_certificate_name() const;
@@ -124,9 +129,14 @@ class Stream {
   std::size_t write_records(std::span<const asio::const_buffer> buffers, std::size_t max_bytes,
                             asio::error_code& error);
   std::size_t write_staged_records(std::span<const asio::const_buffer> buffers, asio::error_code& error);
+  std::unique_lock<std::mutex> lock_if_concurrent() {
+    return mutex_ ? std::unique_lock(*mutex_) : std::unique_lock<std::mutex>();
+  }
   bool begin_tls_call(asio::error_code& error);
   asio::error_code translate_tls_result(int result, Direction direction);
 
+  // Null unless writes are concurrent. Guards the TLS state, and keeps the descriptor open during a write.
+  std::unique_ptr<std::mutex> mutex_;
   Socket socket_;
   TlsSession tls_session_;
   // Between peers, a write collects its records in a buffer and sends them with one system call.

@@ -18,6 +18,7 @@ namespace {
 
 // Beyond this many unfinished handshakes, the oldest is closed.
 constexpr std::size_t kMaxInboundCount = 256;
+constexpr std::size_t kWriteThreadCount = 3;
 
 // Owns the peers, and accepted connections until their handshakes have finished.
 class TcpTransport final : public Transport, public ConnectionListener {
@@ -214,8 +215,9 @@ Result<std::unique_ptr<Transport>> Transport::create(asio::io_context& io_contex
   if (!tls) return tl::unexpected(tls.error());
   auto acceptor = open_listener(io_context, self.peer_address);
   if (!acceptor) return tl::unexpected(acceptor.error());
-  return std::make_unique<TcpTransport>(
-      LocalEndpoint{io_context, self, replication, std::move(*tls), handler}, std::move(*acceptor));
+  return std::make_unique<TcpTransport>(LocalEndpoint{io_context, self, replication, std::move(*tls), handler,
+                                                      std::make_unique<asio::thread_pool>(kWriteThreadCount)},
+                                        std::move(*acceptor));
 }
 
 }  // namespace sitelog::net

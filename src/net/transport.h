@@ -64,7 +64,8 @@ class Transport {
   // Unchanged peers keep their sessions. A removed or changed peer is reported as kDisconnected.
   virtual void set_peers(const std::vector<PeerConfig>& peers) = 0;
 
-  // Both write to the socket at once and never block. They drop the data unless `peer` is connected.
+  // Both start writing at once, large bulks on another thread, and never block. They drop the data unless
+  // `peer` is connected.
   virtual void send_message(std::string_view peer, std::string_view bytes) = 0;
   // The peer receives the concatenation of `parts`, at most kMaxBulkBytes.
   virtual void send_bulk(std::string_view peer, std::uint64_t stream_id,

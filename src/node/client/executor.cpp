@@ -13,9 +13,8 @@ namespace {
 
 using Outcome = Request::Outcome;
 
-// One handler seals at most one frame, so that acknowledgements are processed between frames. With its last
-// record, a full frame should fit in the 256 KiB that a connection writes in one call.
-constexpr std::uint64_t kFullFrameBytes = 248 * kKiB;
+// One handler seals at most one frame, so that acknowledgements are processed between frames.
+constexpr std::uint64_t kFullFrameBytes = 256 * kKiB;
 constexpr std::size_t kMaxBatchRequestCount = 2048;
 // Further reads share the barrier that starts when one of these completes.
 constexpr std::size_t kMaxStartedBarrierCount = 16;

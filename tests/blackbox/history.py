@@ -37,7 +37,7 @@ class Operation:
 
 @dataclass
 class LogRead:
-    """One LOG.READ reply, as [position, digest of the transaction] pairs."""
+    """One LOG.READ reply, as the [position, digest] pairs of its LogEntry records."""
 
     node: str
     after_position: str
@@ -48,11 +48,15 @@ class LogRead:
 
 @dataclass
 class LogEntry:
-    """One transaction of the reference log. `changes` omits those of other workloads."""
+    """One transaction of the reference log. `changes` omits those of other workloads.
+
+    `digest` also covers the `skipped_count` transactions of other workloads that precede it.
+    """
 
     position: str
     digest: str
     changes: list[Reply]
+    skipped_count: int = 0
 
 
 @dataclass
@@ -79,6 +83,25 @@ class StatusSample:
 
 
 @dataclass
+class Epoch:
+    """One epoch of `sitelog history`."""
+
+    epoch: int
+    primary: str
+    start_lsn: int
+
+
+@dataclass
+class Audit:
+    """The result of `sitelog audit` for a transfer of the reference log."""
+
+    transfer_id: str
+    exit_code: int
+    position: str | None
+    output: str
+
+
+@dataclass
 class Probe:
     """The result of a check that runs during the recording, such as `sitelog verify`."""
 
@@ -98,7 +121,7 @@ class Run:
     minimum_epoch_count: int
 
 
-Record = Operation | LogRead | LogEntry | Interval | Fault | StatusSample | Probe | Run
+Record = Operation | LogRead | LogEntry | Interval | Fault | StatusSample | Epoch | Audit | Probe | Run
 RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
 
 
@@ -111,6 +134,8 @@ class History:
     intervals: list[Interval]
     faults: list[Fault]
     status_samples: list[StatusSample]
+    epochs: list[Epoch]
+    audits: list[Audit]
     probes: list[Probe]
 
 
@@ -139,4 +164,5 @@ def load_history(history_directory: Path) -> History:
     if len(records[Run]) != 1:
         raise ValueError(f"{history_directory} has {len(records[Run])} Run records, expected 1")
     return History(records[Run][0], records[Operation], records[LogRead], records[LogEntry],
-                   records[Interval], records[Fault], records[StatusSample], records[Probe])
+                   records[Interval], records[Fault], records[StatusSample], records[Epoch], records[Audit],
+                   records[Probe])

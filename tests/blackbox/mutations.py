@@ -228,6 +228,32 @@ def stall_after_failover(history: History) -> None:
     interval.end_time = max(operation.return_time for operation in history.operations) + 30.1
 
 
+@expect_check("epoch_history")
+def omit_epoch_from_history(history: History) -> None:
+    del history.epochs[-1]
+
+
+@expect_check("epoch_history")
+def start_epoch_before_confirmed_write(history: History) -> None:
+    history.epochs[-1].start_lsn = parse_position(history.run.start_position)[1]
+
+
+@expect_check("epoch_history")
+def list_wrong_primary(history: History) -> None:
+    for epoch in history.epochs:
+        epoch.primary = history.epochs[0].primary
+
+
+@expect_check("audit")
+def report_unsatisfied_rule(history: History) -> None:
+    history.audits[0].exit_code = 1
+
+
+@expect_check("audit")
+def audit_wrong_position(history: History) -> None:
+    history.audits[0].position = history.run.start_position
+
+
 @expect_check("verify")
 def report_different_digests(history: History) -> None:
     history.probes.append(Probe("verify", False, "mutated"))

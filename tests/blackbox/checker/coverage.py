@@ -11,7 +11,7 @@ from .violation import Violation
 
 MINIMUM_COUNTS = {
     "committed transfers": 200, "declined transfers": 20, "retries": 10, "conflicts": 1, "resolves": 5,
-    "transactions": 10, "key writes": 20, "linearizable reads": 100, "scans": 3,
+    "transactions": 10, "key writes": 20, "linearizable reads": 100, "scans": 3, "audits": 3,
 }
 MINIMUM_NODE_COUNTS = {"AFTER reads": 10, "READONLY reads": 3, "log reads": 1}
 
@@ -43,8 +43,9 @@ def count_events(history: History, log: ReferenceLog, replay: Replay) -> Counter
     counts.update(f"log reads on {read.node}" for read in history.log_reads if read.entries)
     counts.update(f"{interval.expectation} intervals" for interval in history.intervals)
     counts["operations"] = len(history.operations)
+    counts["audits"] = len(history.audits)
     counts["faults"] = len(history.faults)
-    counts["log entries"] = log.last_index
+    counts["log entries"] = log.last_index + sum(entry.skipped_count for entry in history.log_entries)
     counts["epochs"] = len({log.get_epoch(index) for index in replay.origins})
     counts["unknown outcomes that landed"] = sum(
         not is_result(origin.reply) for origin in replay.origins.values())

@@ -8,6 +8,7 @@ from itertools import islice
 from ..history import History
 from .coverage import check_coverage, count_events, has_complete_log
 from .ledger_checks import check_conservation, check_error_codes, check_single_outcome
+from .operator_checks import check_audits, check_epoch_history
 from .reference_log import ReferenceLog
 from .replay import Replay
 from .replication_checks import (check_availability, check_deposed_primaries, check_prefix_logs,
@@ -51,6 +52,7 @@ def check_history(history: History) -> Verdict:
         check_conservation(history, log), check_single_outcome(history), check_error_codes(history),
         check_prefix_logs(history, log), check_deposed_primaries(history, log, replay),
         check_rule_unmet(history), check_availability(history, replay), check_probes(history),
+        check_epoch_history(history, log, replay), check_audits(history, log),
         check_coverage(history, log, counts)]
     violations = [violation for group in groups for violation in islice(group, MAXIMUM_VIOLATIONS_PER_GROUP)]
     gaps = sorted(measure_gaps(history, replay), key=lambda item: item[1])

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from ..history import Command, Reply
 
 CONNECTION_ERRORS = (OSError, EOFError, TimeoutError)
-READ_BUFFER_BYTES = 8 << 20
+READ_BUFFER_BYTES = 32 << 20
+END_TOKEN = "end of the undecoded reply"
 
 
 @dataclass(frozen=True)
@@ -20,6 +21,32 @@ class Security:
 
     def create_tls_context(self) -> ssl.SSLContext | None:
         return None if self.ca_file is None else ssl.create_default_context(cafile=self.ca_file)
+
+
+async def read_reply(reader: asyncio.StreamReader) -> Reply:
+    line = (await reader.readuntil(b"\r\n")).decode("latin-1")
+    marker, text = line[0], line[1:-2]
+    match marker:
+        case "+":
+            return text
+        case "-":
+            return {"error": text}
+        case ":":
+            return int(text)
+        case "$" | "*" if text == "-1":
+            return None
+        case "$":
+            return (await reader.readexactly(int(text) + 2))[:-2].decode("latin-1")
+        case "*":
+            return [await read_reply(reader) for _ in range(int(text))]
+    raise ValueError(f"invalid RESP2 line {line!r}")
+
+
+async def decode_reply(data: bytes) -> Reply:
+    reader = asyncio.StreamReader()
+    reader.feed_data(data)
+    reader.feed_eof()
+    return await read_reply(reader)
 
 
 class Connection:
@@ -35,26 +62,17 @@ class Connection:
         self._writer.write("".join(lines).encode("latin-1"))
 
     async def read_reply(self) -> Reply:
-        line = (await self._reader.readuntil(b"\r\n")).decode("latin-1")
-        marker, text = line[0], line[1:-2]
-        match marker:
-            case "+":
-                return text
-            case "-":
-                return {"error": text}
-            case ":":
-                return int(text)
-            case "$" | "*" if text == "-1":
-                return None
-            case "$":
-                return (await self._reader.readexactly(int(text) + 2))[:-2].decode("latin-1")
-            case "*":
-                return [await self.read_reply() for _ in range(int(text))]
-        raise ValueError(f"invalid RESP2 line {line!r}")
+        return await read_reply(self._reader)
 
     async def execute_command(self, command: Command) -> Reply:
         self.send_commands([command])
         return await self.read_reply()
+
+    async def execute_undecoded(self, command: Command) -> bytes:
+        """Returns the reply's bytes. The reply to a pipelined ECHO delimits them."""
+        self.send_commands([command, ["ECHO", END_TOKEN]])
+        delimiter = f"${len(END_TOKEN)}\r\n{END_TOKEN}\r\n".encode()
+        return (await self._reader.readuntil(delimiter)).removesuffix(delimiter)
 
     def is_closed(self) -> bool:
         return self._reader.at_eof() or self._writer.is_closing()

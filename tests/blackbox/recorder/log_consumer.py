@@ -1,26 +1,21 @@
 """LOG.READ consumers: one that stays on each node, and one that moves and records the reference log."""
 
 import asyncio
-import hashlib
 import itertools
-import marshal
 import multiprocessing
 import time
 from typing import Any
 
-from ..history import HistoryWriter, LogEntry, LogRead, Probe, Reply
+from ..history import HistoryWriter, LogEntry, LogRead, Probe
 from ..replies import decode_change, get_error_code, parse_map, parse_position
 from .client import Client
-from .connection import CONNECTION_ERRORS
+from .connection import CONNECTION_ERRORS, decode_reply
+from .log_cursor import LogCursor, SelectedTransaction, split_transactions
 
 STALL_TIMEOUT_SECONDS = 20
 MAXIMUM_POSITION_LENGTH = 64
-READ_COUNT = 200
-
-
-def compute_digest(transaction: Reply) -> str:
-    # Version 2 is the last whose output does not depend on object identity.
-    return hashlib.sha1(marshal.dumps(transaction, 2)).hexdigest()[:12]
+READ_COUNT = 4000
+FULL_REPLY_BYTES = 1 << 20
 
 
 class SharedPosition:
@@ -46,66 +41,73 @@ class LogRange:
 
 
 class LogConsumer:
-    def __init__(self, client: Client, writer: HistoryWriter, log_range: LogRange) -> None:
+    def __init__(self, client: Client, writer: HistoryWriter, log_range: LogRange, prefix: str) -> None:
         self._client = client
         self._writer = writer
         self._range = log_range
+        self._prefix = prefix
+        self._cursor = LogCursor(prefix, log_range.start)
 
-    async def record_reference_log(self, prefix: str, entry_writer: HistoryWriter) -> None:
+    async def record_reference_log(self, entry_writer: HistoryWriter) -> None:
         """Moves to the next node whenever a reply is not full, which includes every failure.
 
         If its position becomes void, it starts again, so that the checker can name the lost writes.
         """
         nodes = itertools.cycle(self._client.endpoints.node_addresses)
-        node, position = next(nodes), self._range.start
-        progress = Progress(self._range.end)
-        while not progress.has_finished(position):
-            transactions, error_code = await self._read_log(node, position, timeout_seconds=2)
+        node, progress = next(nodes), Progress(self._range.end)
+        while not progress.has_finished(self._cursor.position):
+            transactions, is_full, error_code = await self._read_log(node, timeout_seconds=2)
             if error_code == "BADPOSITION":
                 entry_writer.discard_records()
-                position = self._range.start
+                self._cursor.seek_position(self._range.start)
             for transaction in transactions:
-                fields = parse_map(transaction)
+                fields = parse_map(await decode_reply(transaction.encoded_map))
                 changes = [change for change in fields["changes"]
-                           if decode_change(change)[0][1].startswith(prefix)]
-                position = fields["position"]
-                entry_writer.append_record(LogEntry(position, compute_digest(transaction), changes))
-            self._range.reference.set_position(position)
-            node = node if len(transactions) == READ_COUNT else next(nodes)
+                           if decode_change(change)[0][1].startswith(self._prefix)]
+                entry_writer.append_record(
+                    LogEntry(transaction.position, transaction.digest, changes, transaction.skipped_count))
+            self._range.reference.set_position(self._cursor.selected_position)
+            node = node if is_full else next(nodes)
 
     async def follow_node(self, node: str) -> None:
         """Follows the node during the run, and then reads again what is on its disk."""
+        cursor = self._cursor
         for _ in range(2):
-            position = self._range.start
+            cursor.seek_position(self._range.start)
             progress = Progress(self._range.end)
-            while not progress.has_finished(position):
-                transactions, error_code = await self._read_log(node, position, timeout_seconds=10)
-                if error_code == "TRIMMED":
-                    reference_position = self._range.reference.get_position() or position
-                    position = max(position, reference_position, key=parse_position)
-                elif transactions:
-                    position = parse_map(transactions[-1])["position"]
-            self._writer.append_record(
-                Probe("readable_log", progress.has_reached_end(position), f"{node} stopped at {position}"))
+            while not progress.has_finished(cursor.position):
+                _, _, error_code = await self._read_log(node, timeout_seconds=10)
+                reference_position = self._range.reference.get_position() or cursor.position
+                if error_code == "TRIMMED" and parse_position(reference_position) > parse_position(
+                        cursor.position):
+                    cursor.seek_position(reference_position)
+            self._writer.append_record(Probe("readable_log", progress.has_reached_end(cursor.position),
+                                             f"{node} stopped at {cursor.position}"))
 
-    async def _read_log(self, node: str, position: str,
-                        timeout_seconds: float) -> tuple[list[Reply], str | None]:
-        """Returns the transactions, of which a failure gives none, and the error code."""
+    async def _read_log(self, node: str,
+                        timeout_seconds: float) -> tuple[list[SelectedTransaction], bool, str | None]:
+        """Advances the cursor. Returns its selection, whether the reply was full, and the error code."""
         try:
             async with self._client.borrow_session(node, timeout_seconds) as session:
-                reply = await session.connection.execute_command(
-                    ["LOG.READ", position, "COUNT", str(READ_COUNT), "BLOCK", "200"])
+                reply = await session.connection.execute_undecoded(
+                    ["LOG.READ", self._cursor.position, "COUNT", str(READ_COUNT), "BLOCK", "200"])
         except CONNECTION_ERRORS:
-            reply = []
-        error_code = get_error_code(reply)
-        transactions = [] if error_code or reply is None else reply
-        if error_code or transactions:
-            entries = [[parse_map(entry)["position"], compute_digest(entry)] for entry in transactions]
-            error = reply["error"] if error_code else None
-            self._writer.append_record(LogRead(node, position, entries, time.monotonic(), error))
-        if len(transactions) < READ_COUNT:
-            await asyncio.sleep(0.1 if error_code else 0.02)
-        return transactions, error_code
+            reply = b"*0\r\n"
+        if reply.startswith(b"-"):
+            error = await decode_reply(reply)
+            self._writer.append_record(
+                LogRead(node, self._cursor.position, [], time.monotonic(), error["error"]))
+            await asyncio.sleep(0.1)
+            return [], False, get_error_code(error)
+        after_position, transactions = self._cursor.selected_position, split_transactions(reply)
+        selected = self._cursor.consume_transactions(transactions)
+        if selected:
+            entries = [[transaction.position, transaction.digest] for transaction in selected]
+            self._writer.append_record(LogRead(node, after_position, entries, time.monotonic()))
+        is_full = len(transactions) == READ_COUNT or len(reply) >= FULL_REPLY_BYTES
+        if not is_full:
+            await asyncio.sleep(0.02)
+        return selected, is_full, None
 
 
 class Progress:

@@ -19,10 +19,13 @@ from .client import Client, Endpoints
 from .connection import CONNECTION_ERRORS, Security
 from .generator import KeySpace, OperationGenerator
 from .log_consumer import LogConsumer, LogRange
+from .log_cursor import MARKER_KEY
+from .operator_reports import record_audits, record_epochs
 from .workload import SharedState, Workload
 
 WRITE_TIMEOUT_SECONDS = 35
 BENCH_ROUND_SECONDS = 10
+ENTRIES_NAME = "entries"
 
 
 @dataclass(frozen=True)
@@ -90,6 +93,8 @@ class Recorder:
         self.writer.append_record(Probe("recorder", not any(exit_codes), f"exit codes {exit_codes}"))
         result = self._command_line.run_with_config("verify")
         self.writer.append_record(Probe("verify", result.returncode == 0, result.stdout + result.stderr))
+        record_epochs(self._command_line, self.writer)
+        record_audits(self._command_line, self.writer, self._history_directory / f"{ENTRIES_NAME}.jsonl")
         self.writer.append_record(Run(list(self._endpoints.node_addresses), self._log_range.start,
                                       end_position, minimum_fault_count, minimum_epoch_count))
 
@@ -108,7 +113,7 @@ class Recorder:
             for node in self._endpoints.node_addresses:
                 try:
                     async with client.borrow_session(node, 3) as session:
-                        if await session.connection.execute_command(["SET", "marker:check", "1"]) == "OK":
+                        if await session.connection.execute_command(["SET", MARKER_KEY, "1"]) == "OK":
                             return str(await session.connection.execute_command(["POSITION"]))
                 except CONNECTION_ERRORS:
                     pass
@@ -136,10 +141,10 @@ class Recorder:
         """`node` None records the reference log."""
         name = f"log-{node or 'reference'}"
         consumer = LogConsumer(self._create_client(name), HistoryWriter(self._history_directory, name),
-                               self._log_range)
+                               self._log_range, self._key_space.prefix)
         if node is None:
-            entry_writer = HistoryWriter(self._history_directory, "entries")
-            asyncio.run(consumer.record_reference_log(self._key_space.prefix, entry_writer))
+            entry_writer = HistoryWriter(self._history_directory, ENTRIES_NAME)
+            asyncio.run(consumer.record_reference_log(entry_writer))
         else:
             asyncio.run(consumer.follow_node(node))
 

@@ -1,0 +1,32 @@
+"""Compares the reports of `sitelog history` and `sitelog audit` with the log that clients read."""
+
+from collections.abc import Iterator
+
+from ..history import History
+from ..replies import parse_position
+from .reference_log import ReferenceLog
+from .replay import Replay
+from .replication_checks import get_confirmations
+from .violation import Violation, describe_operation
+
+
+def check_epoch_history(history: History, log: ReferenceLog, replay: Replay) -> Iterator[Violation]:
+    """Every entry lies inside a listed epoch, and only that epoch's primary confirmed it."""
+    epochs = {epoch.epoch: epoch for epoch in history.epochs}
+    end_lsns = {earlier.epoch: later.start_lsn for earlier, later in zip(history.epochs, history.epochs[1:])}
+    for position in log.positions:
+        epoch, lsn = parse_position(position)
+        if epoch not in epochs or not epochs[epoch].start_lsn < lsn <= end_lsns.get(epoch, lsn):
+            yield Violation("epoch_history", f"{position} is outside {epochs.get(epoch)}, which ends at "
+                                             f"{end_lsns.get(epoch)}")
+    for index, origin in get_confirmations(replay):
+        listed_epoch = epochs.get(log.get_epoch(index))
+        if listed_epoch and listed_epoch.primary != origin.node and len(replay.get_attempts(origin)) == 1:
+            yield Violation("epoch_history", f"{describe_operation(origin)} succeeded in {listed_epoch}")
+
+
+def check_audits(history: History, log: ReferenceLog) -> Iterator[Violation]:
+    for audit in history.audits:
+        positions = [log.positions[index] for index in log.get_versions(("transfer", audit.transfer_id))]
+        if audit.exit_code != 0 or [audit.position] != positions:
+            yield Violation("audit", f"{audit}, expected exit code 0 and a position in {positions}")

@@ -1,0 +1,42 @@
+"""The digests of the selected transactions cover the skipped ones."""
+
+import pytest
+
+from .recorder.log_cursor import TRANSACTION_START, LogCursor, split_transactions
+
+PREFIX = "!check1:"
+LOG = [("1-10", "other"), ("1-20", f"{PREFIX}a"), ("1-30", "other"), ("2-40", "other"), ("2-50", "other"),
+       ("2-60", "other"), ("2-70", f"{PREFIX}b")]
+
+
+def encode_reply(log):
+    return b"*%d\r\n" % len(log) + b"".join(
+        TRANSACTION_START + f"${len(position)}\r\n{position}\r\n+{key}\r\n".encode() for position, key in log)
+
+
+def select_transactions(*replies):
+    cursor = LogCursor(PREFIX, "1-0")
+    return [transaction for reply in replies
+            for transaction in cursor.consume_transactions(split_transactions(encode_reply(reply)))]
+
+
+@pytest.mark.parametrize("split_index", range(len(LOG)))
+def test_selection_is_independent_of_reply_boundaries(split_index):
+    selected = select_transactions(LOG[:split_index], LOG[split_index:])
+    assert selected == select_transactions(LOG)
+    assert [(entry.position, entry.skipped_count) for entry in selected] == [
+        ("1-20", 1), ("2-40", 1), ("2-70", 2)]
+
+
+@pytest.mark.parametrize("index", range(len(LOG)))
+def test_changed_or_missing_transaction_changes_a_digest(index):
+    position, key = LOG[index]
+    expected_digests = [entry.digest for entry in select_transactions(LOG)]
+    for replacement in ([], [(position, f"{key}x")]):
+        selected = select_transactions([*LOG[:index], *replacement, *LOG[index + 1:]])
+        assert [entry.digest for entry in selected] != expected_digests
+
+
+def test_wrong_transaction_count_is_an_error():
+    with pytest.raises(ValueError):
+        split_transactions(encode_reply(LOG) + TRANSACTION_START)

@@ -48,7 +48,7 @@ start one. A write that logs nothing uses the same numbers.
 One connection may have 4 MiB in flight, and is then not read, so that a bulk load gets backpressure and no
 errors. The node may have 128 MiB, and beyond that answers `BUSY` before it copies a request. A write that waits
 500 ms gets `BUSY` too. A much shorter delay would turn every brief storage stall into errors. These values were
-reasoned and not tuned; goodput at twice the peak rate has not been measured.
+reasoned and not tuned. `docs/performance.md` has the goodput at twice the peak rate.
 
 ## Profile
 

@@ -66,4 +66,4 @@ link learn about payloads from sizes.
 At 10,000/s, p99 was 17.0, 17.8 and 13.3 ms without TLS, and 16.1, 17.9 and 18.6 ms with it; the medians differ by 5%, less than
 the runs do. The primary used 0.85 to 0.88 cores without it and 1.02 to 1.05 with it, and 0.45 more at the closed loop's rate. The
 target of under 10% of p99 *at the peak* cannot be judged on this network. With TLS at 40,000/s of 1 KB, the primary's core thread
-was at 100%, which batching absorbs as latency. Encrypting on another thread is the next thing to try.
+was at 100%, which batching absorbs as latency. Large writes are [now encrypted on other threads](executor-throughput.md).

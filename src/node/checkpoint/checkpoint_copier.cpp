@@ -12,7 +12,6 @@
 
 #include "log/file_system.h"
 #include "node/checkpoint/checkpoint_server.h"
-#include "node/checkpoint/file_verifier.h"
 #include "node/node_call.h"
 
 namespace sitelog::node {
@@ -135,8 +134,9 @@ Result<> CheckpointCopier::copy_file(net::RpcClient& client, const CheckpointMan
                                      int file_index, const std::stop_token& stop_token) {
   const CheckpointFile& entry = manifest.files(file_index);
   const std::filesystem::path partial_path = directory_ / (entry.path() + ".partial");
-  SITELOG_RETURN_IF_ERROR(download_file(client, manifest, file_index, partial_path, stop_token));
-  if (const auto verified = verify_checkpoint_file(entry.path(), partial_path); !verified) {
+  FileVerifier verifier(entry.path());
+  SITELOG_RETURN_IF_ERROR(download_file(client, manifest, file_index, partial_path, verifier, stop_token));
+  if (const auto verified = verifier.verify_file(partial_path); !verified) {
     NodeRequest request;
     request.mutable_close_checkpoint()->set_checkpoint_id(manifest.checkpoint_id());
     request.mutable_close_checkpoint()->set_damaged_file_index(static_cast<std::uint32_t>(file_index));
@@ -150,7 +150,7 @@ Result<> CheckpointCopier::copy_file(net::RpcClient& client, const CheckpointMan
 
 Result<> CheckpointCopier::download_file(net::RpcClient& client, const CheckpointManifest& manifest,
                                          int file_index, const std::filesystem::path& path,
-                                         const std::stop_token& stop_token) {
+                                         FileVerifier& verifier, const std::stop_token& stop_token) {
   const CheckpointFile& entry = manifest.files(file_index);
   const auto file =
       log::get_posix_file_system().open_file(path, log::OpenMode::kCreate, log::Caching::kDirect);
@@ -171,6 +171,7 @@ Result<> CheckpointCopier::download_file(net::RpcClient& client, const Checkpoin
         XXH3_64bits(data.data(), data.size()) != response->checkpoint_chunk().checksum()) {
       return make_error("{} at offset {} arrived damaged", entry.path(), offset);
     }
+    verifier.add_chunk(data);
     std::memcpy(buffer->bytes.data(), data.data(), data.size());
     const std::size_t aligned_bytes =
         (data.size() + log::kBlockBytes - 1) / log::kBlockBytes * log::kBlockBytes;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "net/rpc_client.h"
+#include "node/checkpoint/file_verifier.h"
 #include "node/node_rpc.pb.h"
 
 namespace sitelog::node {
@@ -42,7 +43,8 @@ class CheckpointCopier {
   Result<> copy_file(net::RpcClient& client, const CheckpointManifest& manifest, int file_index,
                      const std::stop_token& stop_token);
   Result<> download_file(net::RpcClient& client, const CheckpointManifest& manifest, int file_index,
-                         const std::filesystem::path& path, const std::stop_token& stop_token);
+                         const std::filesystem::path& path, FileVerifier& verifier,
+                         const std::stop_token& stop_token);
   void wait_for_rate_limit(std::uint64_t byte_count, const std::stop_token& stop_token);
 
   std::filesystem::path directory_;

@@ -2,12 +2,35 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
 
 #include "base/result.h"
+#include "base/types.h"
 
 namespace sitelog::node {
 
-// Verifies every frame of a segment that was cut at its end, or a file of the store.
-Result<> verify_checkpoint_file(const std::filesystem::path& name, const std::filesystem::path& path);
+// Verifies one file of a checkpoint. A segment is verified as it arrives, because reading it back would be a
+// third of a copy's disk traffic. Holds at most one chunk and one frame.
+class FileVerifier {
+ public:
+  // `name` is the file's path in the manifest.
+  explicit FileVerifier(const std::filesystem::path& name);
+
+  void add_chunk(std::string_view bytes);
+  // Call it once the whole file is at `path`. A segment must end with a complete frame.
+  Result<> verify_file(const std::filesystem::path& path) const;
+
+ private:
+  // Returns the size of the frame at the start of `bytes`, or 0 if that is incomplete.
+  Result<std::size_t> verify_frame(std::string_view bytes) const;
+
+  std::filesystem::path extension_;
+  bool is_segment_ = false;
+  Lsn verified_lsn_;
+  std::string pending_bytes_;  // From `verified_lsn_`.
+  std::optional<Error> error_;
+};
 
 }  // namespace sitelog::node

@@ -33,7 +33,7 @@ All of these are fixed.
 | `sitelog stauts` printed "A subcommand is required"; usage errors exited with CLI11's codes above 100 | It now suggests the command, and exits with 64 |
 | A missing etcd, too large a `memory_bytes`, a bad `--set`, `--timeout` or negative number, and an example without arguments gave errors that did not name the cause | For example, `std::bad_alloc` |
 | A process named `etcd` loaded, and failed only at `sitelog certificates` | The reserved names were checked in two places |
-| The README's outputs were stale, and it lacked the screenshot and links to four pages | A test now checks the links, and that every option and key is documented |
+| The README's outputs were stale, and it lacked the screenshot and links to four pages | A test now checks that it links every page, and that every option and key is documented |
 | The link emulator's delay had no published figure | See [link-emulator.md](link-emulator.md) |
 
 ## Restructuring

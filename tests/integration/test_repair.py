@@ -219,6 +219,8 @@ def damage_table(cluster, name, content):
 def test_store_that_is_corrupt_at_a_read_is_replaced(make_cluster, start_load, name):
     cluster = make_cluster(settings=SMALL_SEGMENTS)
     positions = fill_cluster(cluster)
+    # These fill the damaged block, so that the lookups of the load's new accounts read a later one.
+    cluster.connect_primary().run_pipeline([("ACCOUNT.CREATE", f"dormant{index}") for index in range(500)])
     position = cluster.connect_primary().run_command("ACCOUNT.CREATE", "dormant", "BALANCE", 7)
     stop_with_applied_log(cluster)
     damage_table(cluster, name, b"dormant")  # No background job reads a single file of accounts.

@@ -10,8 +10,7 @@
 namespace sitelog::node {
 namespace {
 
-// Workers mostly wait for the disk, so these are queue depths rather than core counts.
-constexpr std::size_t kPrefetchThreadCount = 32;
+// Workers mostly wait for the disk, so this is a queue depth rather than a core count.
 constexpr std::size_t kReadThreadCount = 16;
 constexpr Duration kScanExpiryInterval = std::chrono::seconds(5);
 
@@ -30,6 +29,7 @@ struct ClientService::Components {
              store::Database& database, log::Log& log, PrimaryPort& primary_port)
       : authenticator(get_or_throw(net::Authenticator::load(config.users))),
         reader(database, log, published_state, scan_cursors),
+        prefetch_pool(config.clients.prefetch_thread_count),
         context{config, node,        authenticator, database,  published_state,
                 reader, connections, prefetch_pool, read_pool, std::chrono::steady_clock::now()},
         executor(std::make_shared<Executor>(Executor::Dependencies{
@@ -65,7 +65,7 @@ struct ClientService::Components {
   ScanCursors scan_cursors;
   ConnectionRegistry connections;
   const Reader reader;
-  asio::thread_pool prefetch_pool{kPrefetchThreadCount};
+  asio::thread_pool prefetch_pool;
   asio::thread_pool read_pool{kReadThreadCount};
   const ClientContext context;
   const std::shared_ptr<Executor> executor;

@@ -9,8 +9,6 @@
 namespace sitelog::node {
 namespace {
 
-// A job reads its keys one after another, so jobs stay small until all of them are running.
-constexpr std::size_t kMaxRunningJobCount = 16;
 constexpr std::size_t kMaxJobRequestCount = 32;
 // Smaller sets are covered by the bytes that each request is charged for its keys.
 constexpr std::size_t kMinTrackedBytes = 16 * kKiB;
@@ -53,9 +51,11 @@ void Prefetcher::start_cold_jobs(TimePoint now) {
     refuse_request(*cold_requests_.front(), Request::Outcome::kBusy, kQueueDelayError);
     cold_requests_.pop_front();
   }
-  while (!cold_requests_.empty() && running_job_count_ < kMaxRunningJobCount) {
+  // A job reads its keys one after another, so jobs stay small until this thread has half of the pool.
+  const std::size_t max_job_count = context_.config.clients.prefetch_thread_count / 2;
+  while (!cold_requests_.empty() && running_job_count_ < max_job_count) {
     std::size_t request_count =
-        std::clamp<std::size_t>(cold_requests_.size() / kMaxRunningJobCount, 1, kMaxJobRequestCount);
+        std::clamp<std::size_t>(cold_requests_.size() / max_job_count, 1, kMaxJobRequestCount);
     if (single_request_job_count_ > 0) {
       --single_request_job_count_;
       request_count = 1;

@@ -28,6 +28,7 @@ store::RocksDbOptions make_store_options(const config::StorageConfig& config,
                                          const std::filesystem::path& data_directory) {
   return {.directory = data_directory / "store",
           .memory_bytes = config.memory_bytes / 4 * 3,
+          .min_free_bytes = config.min_free_bytes,
           .use_direct_reads = config.direct_reads};
 }
 

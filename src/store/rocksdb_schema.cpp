@@ -68,7 +68,7 @@ rocksdb::ColumnFamilyOptions make_tiered_options(rocksdb::ColumnFamilyOptions fa
                                                  unsigned max_space_amplification_percent) {
   family.compaction_style = rocksdb::kCompactionStyleUniversal;
   family.level_compaction_dynamic_level_bytes = false;
-  // Each merged run gets a level, and so files of a bounded size. In level 0 it would be one file, whose
+  // A large run needs a level of its own to get files of a bounded size. In level 0 it is one file, whose
   // whole filter is in memory while the file is written, and is read when the store opens.
   family.num_levels = 50;
   family.level0_file_num_compaction_trigger = 12;

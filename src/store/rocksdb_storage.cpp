@@ -10,6 +10,7 @@
 #include <mutex>
 #include <system_error>
 
+#include "store/compaction_budget.h"
 #include "store/rocksdb_environment.h"
 #include "store/rocksdb_ingestion.h"
 #include "store/rocksdb_schema.h"
@@ -82,6 +83,7 @@ class RocksDbStorage final : public Storage {
   ~RocksDbStorage() override {
     if (!database_) return;
     transfer_filter_.reset();
+    budget_thread_ = {};
     rocksdb::CancelAllBackgroundWork(database_.get(), /*wait=*/true);  // Flushes first.
     for (rocksdb::ColumnFamilyHandle* family : families_) database_->DestroyColumnFamilyHandle(family);
   }
@@ -92,12 +94,15 @@ class RocksDbStorage final : public Storage {
     }
     Schema schema = make_schema(options_);
     schema.database.env = get_rocksdb_environment();
+    schema.database.sst_file_manager =
+        compaction_budget_.emplace(options_.directory, options_.min_free_bytes).get_file_manager();
     schema.database.listeners.push_back(durability_);
     rocksdb::DB* database = nullptr;
     const rocksdb::Status status =
         rocksdb::DB::Open(schema.database, options_.directory, schema.families, &families_, &database);
     if (!status.ok()) return convert_read_status(status, "open", options_.on_corruption);
     database_.reset(database);
+    budget_thread_ = compaction_budget_->start_updates(*database_);
     transfer_filter_.emplace(*database_, families_[static_cast<std::size_t>(KeySpace::kTransfer)],
                              write_mutex_, get_max_transfer_filter_bytes(options_), options_.on_corruption);
     return durability_->refresh(*database_).map([&] {
@@ -248,7 +253,9 @@ class RocksDbStorage final : public Storage {
 
   const RocksDbOptions options_;
   const std::shared_ptr<DurabilityListener> durability_ = std::make_shared<DurabilityListener>(options_);
+  std::optional<CompactionBudget> compaction_budget_;
   std::unique_ptr<rocksdb::DB> database_;
+  std::jthread budget_thread_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;
 
   // Excludes writes from flushes and checkpoints: RocksDB 7.8 chooses the column families of a manual atomic

@@ -23,7 +23,8 @@ struct RocksDbOptions {
   // Optional. Called on any thread after a failed background write, such as a flush to a full disk. Reads
   // still work, but no write does until the store is opened again, at its durable state.
   std::function<void()> on_write_failure;
-  bool use_direct_reads = false;  // Bypasses the page cache.
+  std::uint64_t min_free_bytes = 0;  // A compaction waits if it would leave less disk space.
+  bool use_direct_reads = false;     // Bypasses the page cache.
 };
 
 Result<std::unique_ptr<Storage>> open_rocksdb_storage(const RocksDbOptions& options);

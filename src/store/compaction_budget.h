@@ -1,0 +1,34 @@
+#pragma once
+
+#include <rocksdb/db.h>
+#include <rocksdb/sst_file_manager.h>
+
+#include <filesystem>
+#include <memory>
+#include <thread>
+
+namespace sitelog::store {
+
+// Defers each compaction whose inputs exceed the free disk space. Otherwise it would fill the disk, stop the
+// node's writes, and start again. RocksDB retries a deferred one every second. See
+// journal/large-databases.md.
+class CompactionBudget {
+ public:
+  // Compactions leave `reserved_bytes` of the file system of `directory` free.
+  CompactionBudget(std::filesystem::path directory, std::uint64_t reserved_bytes);
+
+  // For DBOptions::sst_file_manager.
+  const std::shared_ptr<rocksdb::SstFileManager>& get_file_manager() const { return file_manager_; }
+
+  // Keeps the budget current until the result is destroyed, which must be before `database` is. It needs its
+  // own thread, because a write may be waiting for a deferred compaction.
+  [[nodiscard]] std::jthread start_updates(rocksdb::DB& database) const;
+
+ private:
+  void update_budget(std::uint64_t live_bytes) const;
+
+  const std::filesystem::path directory_;
+  const std::shared_ptr<rocksdb::SstFileManager> file_manager_;
+};
+
+}  // namespace sitelog::store

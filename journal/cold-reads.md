@@ -1,0 +1,91 @@
+# Transfers between cold accounts
+
+## Problem
+
+The target is 40,000 transfers/s with p99 at most 10 ms, on 100,000,000 accounts and data ten times the memory limit.
+The accounts take 4.1 GiB, so `memory_bytes` is 400 MiB. `benchmarks/size.py cold-reads` runs a primary and one remote
+standby on one disk. `direct_reads` keeps the page cache out. The first run offered 10,000 transfers/s between uniformly
+chosen accounts, and 227/s were confirmed.
+
+## The limit
+
+A uniform transfer needs two random reads, so the target needs 80,000 reads/s. fio, `O_DIRECT`, one run each:
+
+| Machine | Read | Queue depth | Reads/s |
+|---|---|---|---|
+| 32 cores | 4 KiB, one thread for each | 1, 8, 32 | 8,300, 38,100, 50,300 |
+| 8 cores (four machines) | The same | 32 | 59,000 to 77,000 |
+| The same | 4 KiB, `libaio` | 128 | 104,000 to 137,000 |
+| 8 cores | 4.5 KiB unaligned, like a table's block; one thread for each | 32, 128 | 50,000, 62,100 |
+| The same | The same, `io_uring` in batches on 4 threads | 32, 128 | 52,100, 61,700 |
+
+These are virtual disks with one queue, which the log's flushes share. They cannot reach the target with uniform accounts.
+
+## Changes
+
+Each row adds to the first fix only, unless it says otherwise. 8-core virtual machines, no payloads, one run each.
+Their CPU steal of 1% to 15% made latency useless, so the measure is the primary's read calls for each transfer.
+
+| Change | Uniform, 10,000/s | Zipf 0.99, 20,000/s |
+|---|---|---|
+| None | Overloaded: 227/s confirmed | Overloaded: 174/s |
+| No disk reads on the I/O threads | 3.16 | 1.19 |
+| Block cache of 250 MiB instead of 200 | 2.61 | 1.00 |
+| No filter lookup in the accounts' oldest run | 2.40 | 0.97 |
+| That, with the newer runs at most 25% of the oldest instead of 200%, and 50 levels | 2.02 | 0.74 |
+| All of them, with a cache of 300 MiB that the write buffers borrow from (chosen) | 1.90 | |
+
+**Disk reads on the I/O threads.** An I/O thread first tries a lookup with `kBlockCacheTier`, and gives a miss to a pool
+of 32 workers. RocksDB 7.8's `MultiGet` ignores that option for data blocks, so two threads made nearly all reads, one at
+a time: 9,900/s. Using `Get` was not enough, because it ignores the option for index partitions; the test that counts a
+thread's reads found that. `Get` with an expired deadline reads nothing.
+
+**The third read** was a filter block. The accounts' filters took 175 MB, and data blocks displaced them. A lookup nearly
+always finds its account, so the oldest run now has none. The cost is one read for an unknown or a new account, and more
+compaction: loading the accounts took about 7 minutes instead of about 4, on different machines.
+
+**Levels.** With RocksDB's default of 7, only six runs are split into files. The others were single files of up to 915 MB
+in level 0. From the source: such a file's whole filter is in memory while it is written, and is read when it is opened.
+Both grow with the database. The gain of 50 levels was not measured by itself.
+
+**The cache search before the read.** At 40,000/s the profile showed the two I/O threads 75% busy, two thirds of it in
+lookups that missed and that a worker repeated. While most keys miss, they now try only one batch in 16. Uniform,
+10,000/s, alternating runs:
+
+| | Cores of the I/O threads | Cores of the primary |
+|---|---|---|
+| Always search | 0.77, 0.95, 0.98 | 3.01, 2.89, 3.04 |
+| Skip while most keys miss (chosen) | 0.57, 0.61, 0.56 | 2.75, 2.72, 2.81 |
+
+The executor's own repeated lookup never skips, because the executor stops while a worker does it.
+
+## Tried without gain
+
+| Option | Result |
+|---|---|
+| Asynchronous reads | Not built: at equal queue depth, fio gets the same rate from `io_uring` as from threads. It would save CPU time, 14 µs a read against 41 |
+| Huge pages for the heap (`MALLOC_CONF=thp:always`) | 2.76, 2.75 and 2.69 cores against 2.75, 2.72 and 2.81, and 110 MiB more memory |
+| 128 workers | Below. It is the setting `prefetch_thread_count`; 32 stays, because p99 is no better and each worker may hold a loaded batch |
+
+## The result
+
+A 32-core machine that ran nothing else, with 1,850-byte payloads. Its disk did 14,800, 94,900 and 107,000 reads/s at queue
+depths of 1, 32 and 128. Every run started from one saved database, in which a merge of all accounts happened to be due,
+so that merge ran on both nodes throughout. There is no figure from that machine without it.
+
+| Zipf 0.99, 40,000/s | p50 in ms | p99 in ms | Primary's cores | Disk reads in MB/s |
+|---|---|---|---|---|
+| As shipped, with `direct_reads` | 11.1, 10.4, 9.8 | 23.0, 20.4, 20.6 | 6.6 | 200 |
+| 128 workers | 6.8, 7.0, 7.4 | 22.0, 22.6, 25.2 | 7.3 | 198 |
+| Both logs on tmpfs | 7.2, 7.2, 7.9 | 18.4, 19.8, 21.5 | 6.8 | 203 |
+| Buffered reads, with the page cache evicted four times a second | 13.0 | 28.7 | 6.7 | 352 |
+| `memory_bytes = "2GiB"`, so 12,000 reads/s instead of 32,000 | 9.3 | 42.3 | 5.2 | 107 |
+| 1,000 accounts, so no cold reads | 5.2 | 11.0 | 2.8 | 54 |
+
+Uniform accounts saturate at 23,600 transfers/s with 32 workers and at 33,300 with 128. That is 68,000 reads/s, 64% of what
+the idle disk does, beside two logs and two merges.
+
+The target is missed. The guess was that the log's flushes delay the reads. That explains the median, which tmpfs and more
+workers each lower by 3 ms. It does not explain p99, which neither changes, and which fewer reads made worse. The merge alone
+takes p99 to 11 ms. The other 10 ms were not found. Suspects: the first use of fresh cache memory, which is slow on these
+machines and would explain the 2 GiB run; the merge's writes in the disk's one queue; and the pause for each ingested batch.

@@ -31,6 +31,9 @@ Every session now has `catch_up_connection_count` of them, and a bulk leaves the
 The first version looked only at the size of the bulk. A live stream on a flow of 57 MB/s then stayed on one connection for ever,
 32 MiB behind, because its frames were 256 KiB. Hence the queue.
 
+An awaited copy across the 4 ms link, in alternating 4 s samples: 204, 195 and 186 MB/s with one connection, and 208, 248 and 278 with
+four. The whole 20.6 GB took 65.9 s, at 312 MB/s; just before, the link had carried 196 MB/s in one flow and 314 in four.
+
 ## The latency: two wrong guesses, then `discard`
 
 **Guess 1: the source's 4 MiB reads delay its flushes.** Single 5 s runs on a shared machine, with nothing being trimmed, seemed to agree:
@@ -73,9 +76,31 @@ mounted with `discard`. A probe that writes and syncs 48 KiB every 0.6 ms, while
 `SpaceReclaimer` keeps a removed segment open and truncates it by 2 MiB every 2 ms. It never shortens a file that still has a name, and
 frees everything at once when space is low. Recycling segments was not tried: recovery relies on unwritten space reading as zeros.
 
+| p99 before and during the catch-up, ms | Without | With |
+|---|---|---|
+| `dr1` on the disk | 10.1, 16.0 and 9.3, 14.8 (5.8 GB) | 10.0, 10.1 (20.9 GB) |
+| Both on the disk, 5.8 GB | 7.5, 17.0 | 9.7, 12.9 |
+
+These are separate machines of one type, and other changes to the commit path landed in between. The catch-up now adds almost nothing on
+a disk of the source's own; what remains is the p99 of a commit path that has only one remote standby.
+
 ## The awaited copy
 
 With `dr2` in memory it ran at 1,118 MB/s, with the single thread of the link emulator and `dr2`'s core thread both polling. On the
 source's own disk it ran at 631 MB/s, and at 422 with reads of 16 MiB, which use half the window. One read and one synced write are in
 flight, where fio's limit has eight. More depth would need reads that do not start at a known frame boundary, and a larger window for
 torn writes. Neither was built.
+
+## Rebuild
+
+The receiver wrote each segment and then read it back to verify it, a third of the disk traffic. It now verifies frames as they arrive.
+The copy ran at 415 MB/s before (6 GB, on a shared machine) and 431 after (21 GB, on a quiet one), so the gain is not established.
+
+## Open: pacing has no feedback
+
+In the last runs with source and target on one disk, the rate of a catch-up alternated between the paced 630 MB/s and about 250, in phases
+of 10 to 20 s. The likely cause is the virtual disk, which a 3 GB run of fio does not show; that was not confirmed. The rebuild keeps six
+requests of 2 MiB in flight regardless, and for some 20 s commits fell behind the load, with a p99 of 13 s. Between virtual machines,
+a catch-up that filled the source's network had a worst second of 5.7 s. The heartbeat already carries the primary's end and commit LSNs,
+so a standby could lower its rate while their difference is large. It needs a floor, or a closed-loop load would starve the catch-up.
+That is the next thing to build.

@@ -42,11 +42,14 @@ thread's reads found that. `Get` with an expired deadline reads nothing.
 
 **The third read** was a filter block. The accounts' filters took 175 MB, and data blocks displaced them. A lookup nearly
 always finds its account, so the oldest run now has none. The cost is one read for an unknown or a new account, and more
-compaction: loading the accounts took about 7 minutes instead of about 4, on different machines.
+compaction: loading the accounts took about 7 minutes instead of about 4, on different machines. It also broke a test
+whose load created accounts next to a block that the test had damaged, and so found the damage early. Renaming the damaged
+account did not help: with one file, RocksDB does not check the key range. The test now fills that block with other accounts.
 
 **Levels.** With RocksDB's default of 7, only six runs are split into files. The others were single files of up to 915 MB
 in level 0. From the source: such a file's whole filter is in memory while it is written, and is read when it is opened.
-Both grow with the database. The gain of 50 levels was not measured by itself.
+Both grow with the database. The gain of 50 levels was not measured by itself. A run still lands in level 0 while an older
+one there is being merged: after a bulk load, one file had 786 MB.
 
 **The cache search before the read.** At 40,000/s the profile showed the two I/O threads 75% busy, two thirds of it in
 lookups that missed and that a worker repeated. While most keys miss, they now try only one batch in 16. Uniform,

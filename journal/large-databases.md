@@ -39,3 +39,15 @@ space returns.
 Restarted on the same disks with the change, the nodes deferred that merge and kept 8 GB free. Merges of new transfer runs
 are chosen first, so they continue. A deferred merge of all accounts is chosen before the smaller ones, so it stops writes
 once 48 runs wait.
+
+## Ids
+
+From 20,000,000 to 200,000,000 ids, a restart took 0.4 to 1.0 s at every size. The longest gap at a failover was 69 to 106 ms at
+the smallest size and 163 to 230 ms at the largest, where a deferred merge had left more runs and the CPU steal was higher.
+Two runs had gaps of 1.3 s. Their primary had restarted seconds before and had no id filter; when the test waited for the
+filter, the gaps did not recur. Memory rose from 0.7 to 1.8 GiB as the caches filled.
+
+Unexplained: three of six steady runs at 40,000/s paused for 50 to 430 ms about every 2 s. The guess was the benchmark's
+eviction of the page cache, but one run paused without it and the next did not with it. The machines' first access to fresh
+memory and the tunnel between them were not ruled out, and neither was the store. No run on one machine, with up to
+40,000,000 ids, showed it.

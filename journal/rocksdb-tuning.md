@@ -89,4 +89,5 @@ From RocksDB's source and issue tracker, not observed:
 ## Not measured
 
 A real disk, and so the effect of flushes and compactions on the log's flush latency; more than 20,000,000 ids;
-filters that exceed the block cache.
+filters that exceed the block cache. Later work measured the last two: [transfer-id-lookup.md](transfer-id-lookup.md) and
+[cold-reads.md](cold-reads.md).

@@ -66,7 +66,8 @@ than half would leave no block cache while the old and the new filter both exist
 
 ## Not done: storing the filter
 
-The scan reads 1.5 to 2.1 million ids/s on an idle node, so about 15 minutes at 3 TB. Meanwhile a lookup reads one filter
+The scan reads 1.2 to 2.1 million ids/s, so it takes 12 to 21 minutes at 3 TB. Meanwhile a lookup reads one filter
 block of each large run. That matters only on a primary that has just started, with `direct_reads` or too little RAM
-for the page cache to hold those blocks. A stored filter would remove that window. It needs a hash seed that survives
+for the page cache to hold those blocks. With 200,000,000 ids and the page cache evicted four times a second, such a primary
+confirmed 14,400 of 40,000 transfers/s; with 65,000,000 it kept up. This is the main cost that still grows with size. A stored filter would remove that window. It needs a hash seed that survives
 a restart, and proof of which ids were written after the save; a mistake in either pays a transfer twice. It was not built.

@@ -14,6 +14,7 @@ namespace sitelog::local_cluster {
 namespace {
 
 constexpr std::chrono::seconds kStartTimeout{60};
+constexpr int kMaxEtcdReplacementCount = 3;
 constexpr std::chrono::seconds kExitTimeout{30};
 
 // Serializes the commands that read and then replace a state file.
@@ -155,9 +156,27 @@ void Cluster::start_processes(Processes processes) const {
   }
   spawn_processes(link);
   spawn_processes(intact_processes);
-  for (const ProcessSpec& member : wiped_members) {
+  for (const ProcessSpec& member : wiped_members) replace_etcd_member(member);
+}
+
+// etcd 3.4 panics on a heartbeat that was addressed to the replaced member and is still in flight. That
+// heartbeat is then consumed, so another replacement succeeds.
+void Cluster::replace_etcd_member(const ProcessSpec& member) const {
+  for (int attempt_count = 1;; ++attempt_count) {
     get_or_throw(etcd_.replace_member(member));
-    spawn_processes({member});
+    try {
+      spawn_processes({member});
+      const auto has_joined = [&] {
+        check_running({member});
+        return etcd_.read_linearizably(member).has_value();
+      };
+      if (wait_until(has_joined, kStartTimeout)) return;
+      throw make_log_error(fmt::format("{} has not joined after {} s", member.name, kStartTimeout.count()),
+                           directory_.get_log_path(member.name));
+    } catch (const std::runtime_error&) {
+      if (attempt_count == kMaxEtcdReplacementCount || find_process(member)) throw;
+      std::filesystem::remove_all(directory_.get_data_directory(member.name) / "member");
+    }
   }
 }
 

@@ -61,6 +61,7 @@ class Cluster {
   void start_processes(Processes processes) const;
   void spawn_processes(const Processes& processes) const;
   void restart_etcd_generation(Processes& processes) const;
+  void replace_etcd_member(const ProcessSpec& member) const;
   bool is_listening(const ProcessSpec& process) const;
   void check_running(const Processes& processes) const;
   std::vector<Process> signal_processes(const Processes& processes, int signal_number) const;

@@ -38,6 +38,7 @@ class EtcdMembers {
 
   // Returns true if some member answers a linearizable read.
   bool has_quorum() const;
+  Result<nlohmann::json> read_linearizably(const ProcessSpec& member) const;
 
  private:
   std::filesystem::path get_start_marker_path(const ProcessSpec& member) const;
@@ -45,7 +46,6 @@ class EtcdMembers {
   int read_generation() const;
   Result<nlohmann::json> call_member(const ProcessSpec& member, const std::string& path,
                                      const nlohmann::json& request) const;
-  Result<nlohmann::json> read_linearizably(const ProcessSpec& member) const;
   Result<> replace_member_through(const ProcessSpec& peer, const ProcessSpec& member) const;
 
   Directory directory_;

@@ -77,3 +77,16 @@ then in `aside-<time>/`.
 - "Heartbeats can stand in for reports unchanged." Under load, one node's heartbeat shows a commit LSN beyond the log in
   another's older heartbeat, which would make the probe refuse a switchover at random. Found by reading; the probe
   clamps the commit LSN while the primary is committing. Real reports are never clamped.
+
+## A failover across a congested link
+
+The black-box check capped the link at 10 Mbit/s under 11 MB/s of log and killed the primary. No write was confirmed for
+36 and 38 s, although the 10 MB tail needs only 8 s. There were two causes:
+
+- Every member of the other site fetched the tail across the link, so four copies shared it. Now one member of each site
+  fetches and forwards. The relay stays fixed, because a new one would repeat the bytes in flight. It is replaced if it
+  fails or is more than a window behind, and relays are dropped after 10 s without progress.
+- A stream restarted after 2 s without a whole message, and each restart queued the same bytes again behind the first
+  copy. TCP loses nothing without a reconnect, which restarts the stream anyway, so the timeout is only a safety net.
+  Across sites it is now 10 s, unless the source has refused the request. A doubling timeout was the alternative, but
+  its first restart already doubles the bytes.

@@ -41,7 +41,8 @@ void LogFetcher::set_goal(std::optional<Goal> goal, TimePoint now) {
   trimmed_timer_.update(is_trimmed_, now);
   stall_detector_.update(storage_.get_end_lsn(), std::min(goal_->target_lsn, limit_lsn_), now);
   is_source_failing_ |= is_same_stream && stall_detector_.is_stalled();
-  if (!is_same_stream || stall_detector_.is_stalled()) {
+  const bool may_be_in_flight = goal_->is_cross_site && !is_stream_refused_;
+  if (!is_same_stream || stall_detector_.is_stalled(may_be_in_flight ? kLinkStallTimeout : kStallTimeout)) {
     restart_stream(now);
   } else {
     extend_limit(now);
@@ -76,6 +77,7 @@ void LogFetcher::extend_limit(TimePoint now) {
 void LogFetcher::restart_stream(TimePoint now) {
   ++stream_id_;
   limit_lsn_ = {};
+  is_stream_refused_ = false;
   stall_detector_.reset();
   limit_lsn_ = compute_limit(now);
   send_request(now);
@@ -123,6 +125,7 @@ std::optional<Lsn> LogFetcher::handle_frames(std::uint64_t stream_id, const std:
 
 void LogFetcher::handle_unavailable(const LogUnavailable& message) {
   if (message.stream_id() != stream_id_) return;
+  is_stream_refused_ = true;
   is_trimmed_ = message.is_trimmed();
   is_source_failing_ |= !is_trimmed_;
 }

@@ -71,6 +71,7 @@ class LogFetcher {
   StallDetector stall_detector_;
   DrainRateMeter drain_rate_;
   bool is_source_failing_ = false;
+  bool is_stream_refused_ = false;
   bool is_trimmed_ = false;
   ConditionTimer trimmed_timer_;
 };

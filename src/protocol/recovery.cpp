@@ -3,7 +3,6 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "protocol/epoch_list.h"
@@ -17,27 +16,6 @@ namespace {
 constexpr Duration kReportWait = 300ms;
 constexpr Duration kVoterWait = 20ms;
 constexpr Duration kCommitSetWait = 1s;
-
-// Returns a node that holds the planned log, preferably one that `name` reaches within its own site.
-std::string choose_log_source(const RecoveryContext& context, const RecoveryPlan& plan,
-                              const NodeReports& reports, const std::string& name) {
-  const Membership& membership = context.membership;
-  const auto get_site = [&](const std::string& node) {
-    return membership[membership.find_index(node).value()].site;
-  };
-  const NodeReport& receiver = reports.at(name);
-  return std::ranges::max_element(
-             reports, {},
-             [&](const auto& entry) {
-               const auto& [source_name, source] = entry;
-               return std::tuple(source.end_lsn >= plan.end_lsn,
-                                 contains_name(receiver.status->connected_peers(), source_name),
-                                 Lsn{source.status->log_start_lsn()} <= receiver.end_lsn,
-                                 !source.status->is_disk_stalled(), get_site(source_name) == get_site(name),
-                                 source_name == plan.get_primary());
-             })
-      ->first;
-}
 
 }  // namespace
 
@@ -135,9 +113,10 @@ void Recovery::track_progress(const NodeReports& reports, TimePoint now) {
 void Recovery::send_fetch_orders(const RecoveryContext& context, const RecoveryPlan& plan,
                                  const NodeReports& reports) {
   const TimePoint now = context.peers.get_time();
+  if (now - progress_time_ >= kLinkStallTimeout) router_.disable_relays();
   for (const auto& [name, report] : reports) {
     if (report.end_lsn >= plan.end_lsn || !plan.membership.find_index(name)) continue;
-    const std::string log_source = choose_log_source(context, plan, reports, name);
+    const std::string log_source = router_.choose_log_source(context, plan, reports, name);
     SentOrder& sent = sent_orders_[name];
     const bool is_due = now - sent.time >= context.config.timeouts.heartbeat_interval;
     if (!is_due && sent.end_lsn == plan.end_lsn && sent.log_source == log_source) continue;
@@ -148,6 +127,7 @@ void Recovery::send_fetch_orders(const RecoveryContext& context, const RecoveryP
     order.set_fence_epoch(context.record.fence_epoch());
     order.set_end_lsn(plan.end_lsn.get_offset());
     order.set_log_source(log_source);
+    order.set_is_cross_site(context.get_site(log_source) != context.get_site(name));
     host_.send_message(name, message);
   }
 }

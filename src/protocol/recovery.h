@@ -7,6 +7,7 @@
 
 #include "protocol/monitor_host.h"
 #include "protocol/recovery_plan.h"
+#include "protocol/recovery_routing.h"
 #include "protocol/timing.h"
 
 namespace sitelog::protocol {
@@ -58,6 +59,7 @@ class Recovery {
   std::uint64_t progress_sum_ = 0;
   ConditionTimer plan_timer_;
   ConditionTimer commit_set_timer_;
+  RecoveryRouter router_;
   std::map<std::string, SentOrder> sent_orders_;
 };
 

@@ -303,6 +303,7 @@ void Replica::update_fetch_goal() {
   } else if (fetch_order_ && is_active()) {
     const Lsn end_lsn{fetch_order_->end_lsn()};
     goal = {.source = fetch_order_->log_source(),
+            .is_cross_site = fetch_order_->is_cross_site(),
             .epoch = Epoch{get_record().epoch()},
             .target_lsn = end_lsn,
             .max_lsn = end_lsn};

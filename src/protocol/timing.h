@@ -20,6 +20,8 @@ inline constexpr Duration kPauseThreshold = 500ms;
 inline constexpr int kMissedHeartbeatLimit = 10;
 // A disk, a replay, a standby or a recovery that has work but makes no progress for this long is stalled.
 inline constexpr Duration kStallTimeout = 2s;
+// A congested link can take seconds to deliver one message, and asking again would add to its queue.
+inline constexpr Duration kLinkStallTimeout = 10s;
 
 constexpr std::uint64_t to_milliseconds(Duration duration) {
   return static_cast<std::uint64_t>(std::chrono::duration_cast<std::chrono::milliseconds>(duration).count());

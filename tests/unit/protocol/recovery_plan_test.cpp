@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/record.h"
+#include "protocol/recovery_routing.h"
 
 namespace sitelog::protocol {
 namespace {
@@ -147,6 +148,29 @@ TEST_F(RecoveryPlanTest, SiteLossRuleAppliesOnlyAfterItsTimeout) {
 TEST_F(RecoveryPlanTest, PauseOfTheMonitorIsNotSiteLoss) {
   peers_.advance_time(kStartTime + 2 * config_.timeouts.site_loss_timeout);
   EXPECT_FALSE(peers_.is_site_lost(Membership::load(record_)));
+}
+
+TEST_F(RecoveryPlanTest, LogCrossesTheLinkOnceUnlessTheRelayFails) {
+  add_report("main2", 900);
+  NodeStatus& relay = add_report("dr1", 200);
+  add_report("dr2", 300);
+  add_report("main3", 200);
+  add_report("main4", 200);
+  const RecoveryPlan plan = get_or_throw(make_plan());
+  const Membership membership = Membership::load(record_);
+  RecoveryRouter router;
+  const auto choose_source = [&](const std::string& name) {
+    return router.choose_log_source({config_, record_, membership, peers_, kKnownCommitLsn}, plan, reports_,
+                                    name);
+  };
+  EXPECT_EQ(choose_source("main3"), "main2");
+  EXPECT_EQ(choose_source("dr1"), "main2");
+  EXPECT_EQ(choose_source("dr2"), "dr1");
+  relay.set_disk_fault("its disk is full");
+  EXPECT_EQ(choose_source("dr2"), "main2");
+  EXPECT_EQ(choose_source("dr1"), "dr2");
+  router.disable_relays();
+  EXPECT_EQ(choose_source("dr1"), "main2");
 }
 
 }  // namespace

@@ -262,9 +262,11 @@ TEST_F(ReplicaTest, StreamRestartsAfterSilenceButNotWhileDuplicatesArrive) {
   const log::Frame duplicate = builder.seal({.epoch = Epoch{1}});
 
   const std::uint64_t stream_id = node_.stream_id;
-  advance_time(2 * kStallTimeout, [&] { standby.handle_frames(now_, stream_id, {duplicate}); });
+  advance_time(2 * kLinkStallTimeout, [&] { standby.handle_frames(now_, stream_id, {duplicate}); });
   EXPECT_EQ(node_.stream_id, stream_id);
-  advance_time(2 * kStallTimeout, [] {});
+  advance_time(kLinkStallTimeout - 1s, [] {});
+  EXPECT_EQ(node_.stream_id, stream_id);
+  advance_time(2s, [] {});
   EXPECT_GT(node_.stream_id, stream_id);
 }
 

@@ -104,3 +104,9 @@ requests of 2 MiB in flight regardless, and for some 20 s commits fell behind th
 a catch-up that filled the source's network had a worst second of 5.7 s. The heartbeat already carries the primary's end and commit LSNs,
 so a standby could lower its rate while their difference is large. It needs a floor, or a closed-loop load would starve the catch-up.
 That is the next thing to build.
+
+## Black-box runs
+
+Four seeds ran the catch-up, rebuild and retention scenarios for 150 s each on a virtual machine. Three failed because a killed node could
+not listen on its port again: that machine's ephemeral ports, 16384 to 32767, overlap the range that the check uses. In a network namespace
+with Linux's default range, the same three seeds passed unchanged.

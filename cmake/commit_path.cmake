@@ -1,8 +1,11 @@
 # The executor's files are optimized together at link time, which gains more than a tenth of its throughput
-# (journal/executor-throughput.md). The tests link the ordinary code in the same objects, which is faster.
+# (journal/executor-throughput.md).
 file(GLOB ledger_sources CONFIGURE_DEPENDS src/ledger/*.cpp)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   add_compile_options(-mprfchw)  # For prefetch_for_writing. GCC inlines only between files with equal -m options.
+endif()
+if(SITELOG_SANITIZER)
+  return()
 endif()
 set_source_files_properties(
   ${ledger_sources}
@@ -16,4 +19,4 @@ set_source_files_properties(
   src/store/tail_index.cpp
   src/store/transaction.cpp
   PROPERTIES COMPILE_OPTIONS "-flto;-ffat-lto-objects")
-add_link_options($<IF:$<STREQUAL:$<TARGET_PROPERTY:NAME>,sitelog>,-flto=auto,-fno-lto>)
+add_link_options(-flto=auto)

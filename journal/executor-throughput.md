@@ -21,7 +21,8 @@ just touched, and store-forwarding stalls where small structs were passed betwee
 - Hinting each request's key slots and key bytes cut `memcmp` from 5.3% to 1.9% of the samples. Its effect on the rate was below
   the noise. The hint for tail entries cut the lookup from 10.6% to 3.1%, but the hints themselves then took 11%, much of it
   probably in page walks under nested paging.
-- Slim LTO objects in static libraries failed to link with mold 1.10. Fat objects link everywhere, and let the tests skip the step.
+- Slim LTO objects in static libraries failed to link with mold 1.10. Fat objects link with it. Linking the tests with
+  `-fno-lto` to skip the step failed with GNU ld 2.40, which reported each symbol twice, so they are optimized too.
 - The filter over transfer ids (8913b58) takes work from the I/O threads, not from this one. It was not measured on a cluster.
 
 The target is missed. What remains is spread over a dozen functions. Reaching it needs a different executor, with fixed-size

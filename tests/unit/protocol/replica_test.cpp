@@ -270,6 +270,22 @@ TEST_F(ReplicaTest, StreamRestartsAfterSilenceButNotWhileDuplicatesArrive) {
   EXPECT_GT(node_.stream_id, stream_id);
 }
 
+TEST_F(ReplicaTest, RefusedStreamRestartsWithoutWaitingForTheLink) {
+  Replica& standby = start_replica("dr1");
+  PeerMessage message;
+  message.mutable_heartbeat()->set_epoch(1);
+  message.mutable_heartbeat()->set_end_lsn(2000);
+  standby.handle_message(kNow, "main1", message);
+  const std::uint64_t stream_id = node_.stream_id;
+  message.mutable_log_unavailable()->set_stream_id(stream_id);
+  standby.handle_message(kNow, "main1", message);
+
+  advance_time(kStallTimeout - 1s, [] {});
+  EXPECT_EQ(node_.stream_id, stream_id);
+  advance_time(2s, [] {});
+  EXPECT_GT(node_.stream_id, stream_id);
+}
+
 TEST_F(ReplicaTest, OnlyRegistrationsAndBarriersNeedALoggedRead) {
   Monitor& monitor = start_monitor("main1", 5);
   const auto find_next_read_order = [&](const NodeStatus& status) {

@@ -74,3 +74,11 @@ seconds behind, with no steal. Later runs on that machine were normal. I suspect
   target of two cores on the primary and one on a standby. Not built.
 
 9ef416d moved the first touch of the tail's huge pages off the core thread. Its gain was not measured alone.
+
+## Result
+
+Together: p50 5.53 to 5.58 ms and p99 8.3 to 9.5 ms, on another machine than the 5.9 to 6.1 and 10.1 to 10.4 ms at the top. Both targets
+are missed. Six bare logs on that disk, plus the round trip, already take 4.9 to 5.3 and 5.8 to 6.9 ms. Untried: a rate limit for
+RocksDB's compactions and for its deletion of files, and a cache or buffered reads for payloads.
+
+Four I/O threads do not help 10,000 connections: p99 8.53, 9.55 and 8.54 ms against 7.76, 8.45 and 9.15 with two, for 0.4 more cores.

@@ -2,15 +2,24 @@
 
 import re
 
+import pytest
+
 from .support.cluster import REPOSITORY_ROOT, run_sitelog
 
 MANUAL_PATHS = sorted(REPOSITORY_ROOT.glob("docs/*.md"))
+PAGE_PATHS = [*MANUAL_PATHS, *REPOSITORY_ROOT.glob("*.md"), *REPOSITORY_ROOT.glob("*/README.md"),
+              *REPOSITORY_ROOT.glob("tests/*/README.md")]
 
 
 def list_links(path):
     """Returns (path, anchor) for each relative link."""
     targets = [target.partition("#") for target in re.findall(r"\]\((?!https?:)([^)]+)\)", path.read_text())]
     return [((path.parent / name).resolve() if name else path, anchor) for name, _, anchor in targets]
+
+
+def list_anchors(path):
+    return [re.sub(r"[^\w\- ]", "", heading).lower().replace(" ", "-")
+            for heading in re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)]
 
 
 def list_command_words(*command):
@@ -20,6 +29,13 @@ def list_command_words(*command):
     for subcommand in re.findall(r"^  (\w\S*)", subcommands_text, re.MULTILINE):
         words |= {subcommand} | list_command_words(*command, subcommand)
     return words
+
+
+@pytest.mark.parametrize("path", sorted(PAGE_PATHS), ids=lambda path: str(path.relative_to(REPOSITORY_ROOT)))
+def test_links_resolve(path):
+    for target, anchor in list_links(path):
+        assert target.exists(), target
+        assert not anchor or anchor in list_anchors(target), f"{target}#{anchor}"
 
 
 def test_readme_links_every_page():

@@ -55,6 +55,9 @@ rule in `recovery.md`. The next 300,000 found two more, in 3 seeds:
    at 0, reset itself and copied again, for ever. My first guess was a flipped bit that the simulated copy does not
    verify; the trace showed that the flip had not happened. The real checkpoint code had the same fault.
 
+After those fixes, seeds 3,000,000 to 4,007,999 passed on 41b6be3, and seeds 1 to 1,008,000 on bc415bf. The simulator did
+not find the slow failover on a congested link (`recovery.md`), because it checks progress only after the faults end.
+
 ## What it leaves out on purpose
 
 Disk loss, forced promotion and the loss of etcd never meet in one seed, because each removes the evidence that

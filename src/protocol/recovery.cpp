@@ -127,7 +127,7 @@ void Recovery::send_fetch_orders(const RecoveryContext& context, const RecoveryP
     order.set_fence_epoch(context.record.fence_epoch());
     order.set_end_lsn(plan.end_lsn.get_offset());
     order.set_log_source(log_source);
-    order.set_is_cross_site(context.get_site(log_source) != context.get_site(name));
+    order.set_is_cross_site(context.membership.get_site(log_source) != context.membership.get_site(name));
     host_.send_message(name, message);
   }
 }

@@ -228,10 +228,6 @@ const PrimaryStatus* RecoveryContext::find_primary_status() const {
   return is_in_office ? &status->primary() : nullptr;
 }
 
-const std::string& RecoveryContext::get_site(const std::string& name) const {
-  return membership[membership.find_index(name).value()].site;
-}
-
 bool RecoveryContext::is_writable() const {
   const PrimaryStatus* primary = find_primary_status();
   return primary != nullptr && primary->is_serving() && primary->write_refusal().empty();

@@ -33,7 +33,6 @@ struct RecoveryContext {
   const NodeStatus* find_registered_node(const std::string& name) const;
   // Returns the primary's own status if the record's incarnation is reachable and has that role.
   const PrimaryStatus* find_primary_status() const;
-  const std::string& get_site(const std::string& name) const;  // Requires a member.
   bool is_writable() const;
 };
 

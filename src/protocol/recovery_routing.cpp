@@ -22,7 +22,7 @@ std::string choose_holder(const RecoveryContext& context, const RecoveryPlan& pl
     return std::tuple(source.end_lsn >= plan.end_lsn,
                       contains_name(reports.at(name).status->connected_peers(), source_name),
                       can_fetch_from(reports, name, source_name), !source.status->is_disk_stalled(),
-                      context.get_site(source_name) == context.get_site(name),
+                      context.membership.get_site(source_name) == context.membership.get_site(name),
                       source_name == plan.get_primary());
   };
   return std::ranges::max_element(reports, {}, rank_source)->first;
@@ -41,8 +41,8 @@ bool can_relay(const RecoveryContext& context, const RecoveryPlan& plan, const N
 std::string RecoveryRouter::choose_log_source(const RecoveryContext& context, const RecoveryPlan& plan,
                                               const NodeReports& reports, const std::string& name) {
   std::string holder = choose_holder(context, plan, reports, name);
-  const std::string& site = context.get_site(name);
-  if (!are_relays_enabled_ || context.get_site(holder) == site) return holder;
+  const std::string& site = context.membership.get_site(name);
+  if (!are_relays_enabled_ || context.membership.get_site(holder) == site) return holder;
 
   std::string& relay = relays_[site];
   const bool should_replace_relay =

@@ -75,8 +75,7 @@ void Standby::avoid_assigned_source(TimePoint now) {
 LogFetcher::Goal Standby::make_fetch_goal(TimePoint now) const {
   const std::string& source = now < source_retry_time_ ? primary_ : assigned_source_;
   return {.source = source,
-          .is_cross_site =
-              membership_[membership_.find_index(source).value()].site != membership_[identity_.index].site,
+          .is_cross_site = membership_.get_site(source) != membership_[identity_.index].site,
           .epoch = epoch_,
           .target_lsn = primary_end_lsn_,
           .is_paced = !is_awaited_};

@@ -17,7 +17,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -75,6 +75,11 @@ class Cluster:
     def switch_over(self, node: str) -> None:
         subprocess.run([self.binary, "switchover", "--config", self.config, "--to", node],
                        stdout=subprocess.DEVNULL, check=True)
+
+    def move_data_directory(self, node: str, parent_directory: Path) -> None:
+        self.run_command("kill", node)
+        (self.directory / node).symlink_to(shutil.move(self.directory / node, parent_directory))
+        self.run_command("up")
 
     def get_store_bytes(self, node: str) -> int:
         return int(subprocess.run(["du", "-sb", self.directory / node / "store"], capture_output=True,
@@ -153,7 +158,7 @@ def measure_load(cluster: Cluster, options: str, load_seconds: int) -> dict[str,
     return row
 
 
-def measure_cold_reads(cluster: Cluster, arguments: argparse.Namespace) -> None:
+def measure_account_loads(cluster: Cluster, arguments: argparse.Namespace) -> None:
     accounts = f"--accounts {arguments.accounts} --account-prefix big"
     if cluster.get_status()["primary"] != "main1":  # A kept cluster restarts with any primary.
         cluster.switch_over("main1")
@@ -164,6 +169,15 @@ def measure_cold_reads(cluster: Cluster, arguments: argparse.Namespace) -> None:
         with print_row(skew=skew, rate=int(rate)) as row:
             row.update(measure_load(cluster, f"{accounts} --skip-account-creation --skew {skew} --rate {rate}"
                                     f" --payload-bytes {arguments.payload_bytes}", arguments.seconds))
+
+
+def measure_cold_reads(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    with ExitStack() as stack:
+        if arguments.standby_dir:
+            directory = stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.standby_dir))
+            stack.callback(cluster.run_command, "kill", "dr1")
+            cluster.move_data_directory("dr1", Path(directory).resolve())
+        measure_account_loads(cluster, arguments)
 
 
 def measure_failover(cluster: Cluster, options: str) -> dict[str, Any]:
@@ -207,6 +221,7 @@ def parse_arguments() -> argparse.Namespace:
     cold_reads.set_defaults(measure=measure_cold_reads, sites="main=1,dr=1", rule="ANY 1 OF remote")
     cold_reads.add_argument("--accounts", type=int, default=100_000_000)
     cold_reads.add_argument("--skip-account-creation", action="store_true", help="After a run with --keep")
+    cold_reads.add_argument("--standby-dir", type=Path, help="Holds the standby's data during the run")
     cold_reads.add_argument("--loads", nargs="+", default=["zipf:40000", "uniform:40000"], help="SKEW:RATE")
     cold_reads.add_argument("--payload-bytes", type=int, default=1850)
     growth = commands.add_parser("growth")
@@ -219,6 +234,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.dir.exists() and not arguments.keep:
         parser.error(f"--dir {arguments.dir} already exists")
+    if arguments.keep and getattr(arguments, "standby_dir", None):
+        parser.error("--keep and --standby-dir exclude each other")
     return arguments
 
 

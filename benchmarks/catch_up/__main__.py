@@ -8,6 +8,7 @@ from .deployment import Deployment, Json, open_local_cluster
 from .machine_load import measure_disk_limit, measure_machine_load, read_cpu_ticks
 from .measurements import STEPS
 from .scenarios import SCENARIOS, list_up_options
+from .summary import format_summary
 
 
 def parse_options() -> argparse.Namespace:
@@ -28,6 +29,7 @@ def parse_options() -> argparse.Namespace:
             command.add_argument("--spare-mb-s", type=int, default=150, help="bandwidth of dr2 in a burst")
         else:
             command.add_argument("--config", type=pathlib.Path, required=True)
+        command.add_argument("--summary", action="store_true", help="print the main figures in one line")
         command.add_argument("--node", default="dr2", help="the lagging standby")
         command.add_argument("--rate", type=int, default=40_000, help="live transfers per second")
         command.add_argument("--gap-gb", type=float, default=20, help="log that the standby misses")
@@ -62,4 +64,8 @@ def measure_limit(options: argparse.Namespace) -> Json:
 parsed_options = parse_options()
 start_ticks = read_cpu_ticks()
 figures = run_benchmark(parsed_options) | measure_machine_load(start_ticks)
-print(json.dumps(figures | measure_limit(parsed_options), separators=(",", ":")))
+figures |= measure_limit(parsed_options)
+if parsed_options.summary:
+    print(parsed_options.command, format_summary(figures))
+else:
+    print(json.dumps(figures, separators=(",", ":")))

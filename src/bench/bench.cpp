@@ -134,9 +134,9 @@ class Run {
 
   void run_load() {
     LoadTimes times{.start = get_now() + kThreadStartDelay};
-    times.measurement_start = times.start + convert_to_duration(options_.warmup_seconds);
-    times.end = times.measurement_start + convert_to_duration(options_.seconds);
-    times.deadline = times.end + convert_to_duration(options_.drain_seconds);
+    times.measurement_start = times.start + from_seconds(options_.warmup_seconds);
+    times.end = times.measurement_start + from_seconds(options_.seconds);
+    times.deadline = times.end + from_seconds(options_.drain_seconds);
     context_.gap_tracker.reset_start_time(times.measurement_start);
     const std::uint64_t initial_failover_count = context_.discovery.get_failover_count();
     const auto stage = [&](Worker& worker) {
@@ -169,7 +169,7 @@ class Run {
     report_.confirmed_per_second = static_cast<double>(report_.confirmed_count) / seconds;
     report_.log_bytes_per_second = static_cast<double>(sum.last_lsn - sum.first_lsn) / seconds;
     report_.latency = sum.latency.compute_summary();
-    report_.max_gap_ms = convert_to_milliseconds(context_.gap_tracker.get_max_gap());
+    report_.max_gap_ms = to_fractional_milliseconds(context_.gap_tracker.get_max_gap());
     report_.read_count = sum.read_latency.get_count();
     report_.reads_per_second = static_cast<double>(report_.read_count) / seconds;
     report_.read_latency = sum.read_latency.compute_summary();
@@ -178,7 +178,7 @@ class Run {
   }
 
   Result<> verify_results() {
-    const TimePoint check_time = get_now() + convert_to_duration(options_.check_delay_seconds);
+    const TimePoint check_time = get_now() + from_seconds(options_.check_delay_seconds);
     while (get_now() < check_time && !context_.stop_token.stop_requested()) std::this_thread::sleep_for(2ms);
     if (auto checked = read_back_writes(); !checked) return checked;
     if (count_checked_balances() == 0) return {};

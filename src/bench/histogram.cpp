@@ -50,8 +50,9 @@ Duration Histogram::compute_percentile(double fraction) const {
 }
 
 LatencySummary Histogram::compute_summary() const {
-  return {convert_to_milliseconds(compute_percentile(0.5)), convert_to_milliseconds(compute_percentile(0.99)),
-          convert_to_milliseconds(compute_percentile(0.999)), convert_to_milliseconds(max_duration_)};
+  return {to_fractional_milliseconds(compute_percentile(0.5)),
+          to_fractional_milliseconds(compute_percentile(0.99)),
+          to_fractional_milliseconds(compute_percentile(0.999)), to_fractional_milliseconds(max_duration_)};
 }
 
 }  // namespace sitelog::bench

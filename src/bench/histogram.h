@@ -26,11 +26,4 @@ class Histogram {
   Duration max_duration_{};
 };
 
-inline double convert_to_milliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
-}
-inline Duration convert_to_duration(double seconds) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
-}
-
 }  // namespace sitelog::bench

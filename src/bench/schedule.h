@@ -29,7 +29,7 @@ class Schedule {
   // Returns about when `request_count` requests will be due, but no later than the end of the schedule.
   TimePoint estimate_due_time(unsigned request_count) const {
     if (is_finished()) return next_time_;
-    return std::min(end_time_, next_time_ + convert_to_duration((request_count - 1) * period_seconds_));
+    return std::min(end_time_, next_time_ + from_seconds((request_count - 1) * period_seconds_));
   }
   bool is_finished() const { return next_time_ == TimePoint::max(); }
 
@@ -47,7 +47,7 @@ class Schedule {
 
  private:
   void update_next_time() {
-    next_time_ = start_time_ + convert_to_duration((period_count_ + phase_) * period_seconds_);
+    next_time_ = start_time_ + from_seconds((period_count_ + phase_) * period_seconds_);
     if (next_time_ >= end_time_) next_time_ = TimePoint::max();
   }
 

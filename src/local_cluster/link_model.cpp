@@ -3,16 +3,9 @@
 #include <algorithm>
 
 namespace sitelog::local_cluster {
-namespace {
-
-Duration convert_seconds(double seconds) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
-}
-
-}  // namespace
 
 void LinkModel::set_conditions(const LinkConditions& conditions, std::shared_ptr<Transmitter> transmitter) {
-  delay_ = convert_seconds(conditions.delay_ms / 1e3);
+  delay_ = from_seconds(conditions.delay_ms / 1e3);
   is_cut_ = conditions.is_cut || conditions.loss_percent >= 100;
   loss_probability_ = is_cut_ ? 0 : conditions.loss_percent / 100;
   bytes_per_second_ = conditions.bandwidth_mbit * 1e6 / 8;
@@ -28,7 +21,7 @@ Transmission LinkModel::schedule_chunk(TimePoint send_time, std::size_t byte_cou
   TimePoint departure_time = send_time;
   if (bytes_per_second_ > 0) {
     departure_time = std::max(send_time, transmitter_->busy_until) +
-                     convert_seconds(static_cast<double>(byte_count) / bytes_per_second_);
+                     from_seconds(static_cast<double>(byte_count) / bytes_per_second_);
     transmitter_->busy_until = departure_time;
   }
   return {departure_time, departure_time + delay_ + 2 * delay_ * draw_retransmission_count(byte_count)};

@@ -188,7 +188,8 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
       return shorter_plan;
   }
   // The rule may allow only a candidate of lower rank, such as a suspect, to form a commit set.
-  for (const auto& [name, report] : operation.primary().empty() ? reports : NodeReports{}) {
+  for (const auto& [name, report] : reports) {
+    if (!operation.primary().empty() && name != operation.primary()) continue;
     auto other_plan = planner.make_plan(name);
     if (other_plan && planner.can_activate(*other_plan, Lsn::max().get_offset())) return other_plan;
   }

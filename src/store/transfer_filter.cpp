@@ -38,10 +38,6 @@ std::uint64_t estimate_id_count(rocksdb::DB& database, rocksdb::ColumnFamilyHand
   return file_bytes / kEstimatedFileBytesPerId;
 }
 
-double get_seconds_since(TimePoint start_time) {
-  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
-}
-
 }  // namespace
 
 Result<std::uint64_t> load_filter_seed(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family,
@@ -168,7 +164,7 @@ Result<> TransferFilter::load_filter(const std::stop_token& stop_token) {
   SITELOG_RETURN_IF_ERROR(dependencies_.files.replay_journal(*filter, set_pending_filter(filter)));
   if (*byte_count >= kMinLoggedIdCount * kMinFilterBytesPerId) {
     spdlog::info("loaded the transfer id filter: filter_bytes={} seconds={:.2f}", *byte_count,
-                 get_seconds_since(start_time));
+                 to_seconds(std::chrono::steady_clock::now() - start_time));
   }
   return {};
 }
@@ -185,7 +181,7 @@ Result<> TransferFilter::build_filter(const std::stop_token& stop_token) {
   SITELOG_RETURN_IF_ERROR(scanned_count);
   if (*scanned_count >= kMinLoggedIdCount) {
     spdlog::info("built the transfer id filter: id_count={} filter_bytes={} seconds={:.1f}", *scanned_count,
-                 byte_count, get_seconds_since(start_time));
+                 byte_count, to_seconds(std::chrono::steady_clock::now() - start_time));
   }
   dependencies_.files.reset_parts(*filter);
   lock.lock();

@@ -48,11 +48,11 @@ Finding check_disk(const config::NodeConfig& node, const config::StorageConfig& 
 
   const std::uint64_t free_bytes = file_system.f_bavail * file_system.f_frsize;
   const auto make_finding = [&](Severity severity, const std::string& problem) {
-    return Finding{severity, node.name,
-                   fmt::format("{}: {} free, flush {:.2f} ms{}{}", directory.string(),
-                               format_rounded_byte_count(free_bytes),
-                               std::chrono::duration<double, std::milli>(*flush_duration).count(),
-                               problem.empty() ? "" : "; ", problem)};
+    return Finding{
+        severity, node.name,
+        fmt::format("{}: {} free, flush {:.2f} ms{}{}", directory.string(),
+                    format_rounded_byte_count(free_bytes), to_fractional_milliseconds(*flush_duration),
+                    problem.empty() ? "" : "; ", problem)};
   };
   if (free_bytes < storage.min_free_bytes) return make_finding(Severity::kFailure, "below min_free_bytes");
   if (file_system.f_type == TMPFS_MAGIC)

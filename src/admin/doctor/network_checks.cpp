@@ -11,9 +11,7 @@ namespace sitelog::admin {
 namespace {
 
 std::string format_time_since(TimePoint start_time) {
-  return fmt::format(
-      "{:.1f} ms",
-      std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start_time).count());
+  return fmt::format("{:.1f} ms", to_fractional_milliseconds(std::chrono::steady_clock::now() - start_time));
 }
 
 Finding check_process(const ClusterClient& client, const config::ProcessConfig& process) {

@@ -137,6 +137,10 @@ a failed direct write is treated as partly done; no node forks.
 The list never expires and a missing one is tolerated, because either would otherwise stop a cluster whose keys are safe.
 Certificates that were replaced before this change are not on record; replace the CA if one of those is still valid.
 
+At first the list applied only to new connections, and the runbook asked for a rolling restart. Peer sessions last for months, so a
+missed restart left a thief connected. Closing every session when the list changes would be shorter, but interrupts commits.
+Instead each process checks the files' times every second, and looks up each session's certificate on each tick and each caller's on each call.
+
 ## Changes to tests
 
 | Change | Verdict |
@@ -153,5 +157,5 @@ Certificates that were replaced before this change are not on record; replace th
 - If the segment with the oldest unexpired payloads is deleted by hand, start-up does not notice. Reads of them fail.
 - The history ends at about 500,000 epochs, and a recovery takes seconds long before that.
 - Without birth times (`statx` then returns a dummy), only the inode number reveals a copied data directory.
-- Revocation does not close open connections, and `sitelog bench` does not check a server's host name.
+- etcd keeps the open connections of a revoked key until it restarts.
 - Debian's RocksDB keeps its assertions, so a write error can still end the process.

@@ -32,10 +32,12 @@ void Connection::connect_socket(const std::string& address) {
   const auto endpoints = net::resolve_address(address);
   if (!endpoints) return post_failure(endpoints.error().message);
   asio::async_connect(socket_, *endpoints,
-                      [this, self = shared_from_this()](asio::error_code error, const auto& /*endpoint*/) {
+                      [this, self = shared_from_this(), host = endpoints->begin()->host_name()](
+                          asio::error_code error, const auto& /*endpoint*/) {
                         if (error || listener_ == nullptr) return report_failure(error.message());
                         stream_.emplace(std::move(socket_), credentials_.tls.get(),
                                         net::Stream::Side::kClient);
+                        stream_->require_host(host);
                         stream_->async_handshake([this, self](asio::error_code result) {
                           if (result || listener_ == nullptr) return report_failure(result.message());
                           start_session();

@@ -62,6 +62,10 @@ void Peer::open_session(ConnectionList connections) {
 
 void Peer::handle_tick() {
   has_redialed_this_tick_ = false;
+  if (session_ && local_.tls && local_.tls->is_revoked(*session_->get_certificate())) {
+    session_->close();
+    return on_session_failed("its certificate is revoked");
+  }
   if (session_) return session_->handle_tick();
   if (attempt_) attempt_->handle_tick();
   start_dial();

@@ -26,8 +26,8 @@ void enable_tcp_keepalive(int descriptor) {
 
 }  // namespace
 
-RpcServer::RpcServer(RequestHandler on_request)
-    : on_request_(std::move(on_request)), thread_([this] {
+RpcServer::RpcServer(std::shared_ptr<TlsContext> tls, RequestHandler on_request)
+    : tls_(std::move(tls)), on_request_(std::move(on_request)), thread_([this] {
         pthread_setname_np(pthread_self(), "rpc");
         const auto work = asio::make_work_guard(*io_context_);
         io_context_->run();
@@ -63,6 +63,7 @@ void RpcServer::on_frame(Connection& connection, FrameKind kind, SharedBytes bod
   if (kind != FrameKind::kRpcRequest || std::exchange(client.has_pending_call, true)) {
     return on_closed(connection, {});
   }
+  if (tls_ && tls_->is_revoked(*connection.get_stream().get_certificate())) return on_closed(connection, {});
   on_request_(client.caller, std::move(body),
               [this, io_context = io_context_, weak = connection.weak_from_this()](SharedBytes response) {
                 SITELOG_CHECK(response.size() <= kMaxRpcBytes, "response size={}", response.size());

@@ -19,7 +19,8 @@ class RpcServer final : private ConnectionListener {
   // Called on the server's thread.
   using RequestHandler = std::function<void(std::string caller, SharedBytes request, RpcResponder respond)>;
 
-  explicit RpcServer(RequestHandler on_request);
+  // `tls` is null for plain TCP.
+  RpcServer(std::shared_ptr<TlsContext> tls, RequestHandler on_request);
   ~RpcServer() override;
 
   // Takes over a stream whose Hello has been checked, and replies to it. Thread-safe.
@@ -37,6 +38,7 @@ class RpcServer final : private ConnectionListener {
   void on_closed(Connection& connection, const asio::error_code& error) override;
   void send_response(Connection* connection, const SharedBytes& response);
 
+  const std::shared_ptr<TlsContext> tls_;
   const RequestHandler on_request_;
   // Shared with the responders. Once it is stopped, what they post is destroyed without being run.
   const std::shared_ptr<asio::io_context> io_context_ = std::make_shared<asio::io_context>(1);

@@ -36,6 +36,7 @@ class Session final : public ConnectionListener, public std::enable_shared_from_
   void handle_tick();
   // No callback follows.
   void close();
+  X509* get_certificate() const { return connections_.front()->get_stream().get_certificate(); }
 
  private:
   struct Bulk {

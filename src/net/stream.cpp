@@ -96,6 +96,11 @@ Stream::Stream(Socket socket, TlsContext* tls, Side side) : socket_(std::move(so
   (side == Side::kClient ? SSL_set_connect_state : SSL_set_accept_state)(tls_session_.get());
 }
 
+void Stream::require_host(const std::string& host) {
+  SITELOG_CHECK(!tls_session_ || SSL_set1_host(tls_session_.get(), host.c_str()) == 1, "SSL_set1_host: {}",
+                take_tls_error());
+}
+
 void Stream::continue_handshake(asio::error_code& error) {
   error.clear();
   if (!tls_session_ || !begin_tls_call(error)) return;
@@ -169,8 +174,12 @@ bool Stream::has_buffered_input() const {
   return tls_session_ && (fatal_error_ || is_input_ended_ || SSL_has_pending(tls_session_.get()) == 1);
 }
 
+X509* Stream::get_certificate() const {
+  return tls_session_ ? SSL_get0_peer_certificate(tls_session_.get()) : nullptr;
+}
+
 std::string Stream::get_certificate_name() const {
-  const X509* certificate = tls_session_ ? SSL_get0_peer_certificate(tls_session_.get()) : nullptr;
+  const X509* certificate = get_certificate();
   if (certificate == nullptr) return {};
   std::array<char, 256> name{};
   const int size =

@@ -30,6 +30,9 @@ class Stream {
   // A null `tls` selects plain TCP. With TLS, finish the handshake before reading or writing.
   Stream(Socket socket, TlsContext* tls, Side side);
 
+  // Makes the handshake fail unless the certificate names `host`, a DNS name or an IP address.
+  void require_host(const std::string& host);
+
   // These three never block: they set `error` to asio::error::would_block instead.
   void continue_handshake(asio::error_code& error);
   // The end of the stream is asio::error::eof.
@@ -87,7 +90,9 @@ class Stream {
   void enable_concurrent_writes() { mutex_ = std::make_unique<std::mutex>(); }
 
   bool is_tls() const { return tls_session_ != nullptr; }
-  // The common name in the other side's verified certificate; empty if it presented none.
+  // The other side's verified certificate; null if it presented none.
+  X509* get_certificate() const;
+  // The common name in that certificate, or an empty string.
   std::string get_certificate_name() const;
   Socket& get_socket() { return socket_; }
   executor_type get_executor() { return socket_.get_executor(); }

@@ -115,11 +115,31 @@ Result<std::shared_ptr<TlsContext>> TlsContext::create(const std::optional<confi
   return context->reload_if_changed().map([&] { return context; });
 }
 
-TlsSession TlsContext::create_session() {
+void TlsContext::refresh_certificates() {
   const std::lock_guard lock(mutex_);
-  if (const auto result = reload_if_changed(); !result) {
-    spdlog::warn("keeping the previous certificates: {}", result.error().message);
+  const Result<> result = reload_if_changed();
+  const std::string error = result ? "" : result.error().message;
+  if (std::exchange(reload_error_, error) != error && !result)
+    spdlog::warn("keeping the previous certificates: {}", error);
+}
+
+bool TlsContext::is_revoked(X509& certificate) {
+  const std::lock_guard lock(mutex_);
+  X509_STORE* const store = SSL_CTX_get_cert_store(context_.get());
+  X509_STORE_lock(store);  // A handshake on another thread may sort the objects.
+  const auto* const objects = X509_STORE_get0_objects(store);
+  X509_REVOKED* entry = nullptr;
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    if (X509_CRL* const list = X509_OBJECT_get0_X509_CRL(sk_X509_OBJECT_value(objects, index)))
+      X509_CRL_get0_by_cert(list, &entry, &certificate);
   }
+  X509_STORE_unlock(store);
+  return entry != nullptr;
+}
+
+TlsSession TlsContext::create_session() {
+  refresh_certificates();
+  const std::lock_guard lock(mutex_);
   TlsSession session(SSL_new(context_.get()));
   SITELOG_CHECK(session, "SSL_new: {}", take_tls_error());
   return session;

@@ -48,8 +48,12 @@ class TlsContext {
   static Result<std::shared_ptr<TlsContext>> create(const std::optional<config::TlsConfig>& tls, TlsMode mode,
                                                     std::string_view name = {});
 
-  // Reloads the files first if they have changed. Keeps the previous ones while the new ones are invalid.
+  // Reloads the files if they have changed. Keeps the previous ones while the new ones are invalid.
+  void refresh_certificates();
+  // Calls refresh_certificates first.
   TlsSession create_session();
+  // Whether the loaded revocation list names `certificate`.
+  bool is_revoked(X509& certificate);
   TlsMode get_mode() const { return mode_; }
 
  private:
@@ -63,6 +67,7 @@ class TlsContext {
   std::mutex mutex_;  // Guards the members below.
   std::vector<std::filesystem::file_time_type> modification_times_;
   std::shared_ptr<SSL_CTX> context_;
+  std::string reload_error_;  // Of the last reload, so that it is logged once.
 };
 
 }  // namespace sitelog::net

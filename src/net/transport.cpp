@@ -19,18 +19,21 @@ namespace {
 // Beyond this many unfinished handshakes, the oldest is closed.
 constexpr std::size_t kMaxInboundCount = 256;
 constexpr std::size_t kWriteThreadCount = 3;
+// A new revocation list must close open connections even if no new connection loads it.
+constexpr unsigned kCertificateRefreshTicks = 10;
 
 // Owns the peers, and accepted connections until their handshakes have finished.
 class TcpTransport final : public Transport, public ConnectionListener {
  public:
   TcpTransport(LocalEndpoint local, asio::ip::tcp::acceptor acceptor)
       : local_(std::move(local)),
-        rpc_server_([this](std::string caller, SharedBytes request, RpcResponder respond) {
-          post_to_handler([name = std::move(caller), bytes = std::move(request),
-                           responder = std::move(respond)](TransportHandler& handler) {
-            handler.on_rpc(name, bytes, responder);
-          });
-        }),
+        rpc_server_(local_.tls,
+                    [this](std::string caller, SharedBytes request, RpcResponder respond) {
+                      post_to_handler([name = std::move(caller), bytes = std::move(request),
+                                       responder = std::move(respond)](TransportHandler& handler) {
+                        handler.on_rpc(name, bytes, responder);
+                      });
+                    }),
         accept_loop_(std::move(acceptor),
                      [this](Stream::Socket socket) { accept_socket(std::move(socket)); }),
         timer_(local_.io_context, kTickInterval, [this] { handle_tick(); }) {}
@@ -89,6 +92,7 @@ class TcpTransport final : public Transport, public ConnectionListener {
   }
 
   void handle_tick() {
+    if (local_.tls && ++tick_count_ % kCertificateRefreshTicks == 0) local_.tls->refresh_certificates();
     for (Inbound& inbound : inbounds_) ++inbound.age_ticks;
     close_inbounds_if([](const Inbound& inbound) { return inbound.age_ticks > kAcceptTimeoutTicks; });
     // Iterates over a copy, because a callback may call set_peers.
@@ -191,6 +195,7 @@ class TcpTransport final : public Transport, public ConnectionListener {
   std::map<std::string, std::shared_ptr<Peer>, std::less<>> peers_;
   std::list<Inbound> inbounds_;  // Oldest first. Each session's source is in `peers_`.
   TimePoint next_rejection_log_time_;
+  unsigned tick_count_ = 0;
   RpcServer rpc_server_;
   AcceptLoop accept_loop_;
   PeriodicTimer timer_;

@@ -124,6 +124,13 @@ def test_stock_client_follows_a_failover_over_tls(cluster):
     cluster.verify_replicas()
 
 
+def test_bench_rejects_a_certificate_for_another_host(cluster):
+    for name in ("monitor1", "monitor2", "monitor3", "main1", "main2", "main3", "main4", "dr1", "dr2"):
+        copy_identity(cluster.directory / "tls", "admin", name)
+    result = cluster.run_admin_command("bench", "--rate", 100, "--seconds", 1, check=False)
+    assert result.returncode != 0 and "certificate verify failed" in result.stderr
+
+
 def test_node_cannot_acknowledge_under_another_name(cluster):
     cluster.kill_processes("dr1", "dr2")
     copy_identity(cluster.directory / "tls", "main4", "dr1")

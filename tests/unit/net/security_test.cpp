@@ -117,6 +117,28 @@ TEST_F(SecurityTest, RevocationRejectsEveryCertificateOfAStolenKey) {
       << "a damaged list must not be replaced by a shorter one";
 }
 
+TEST_F(SecurityTest, RevocationClosesOnlyTheOpenConnectionsOfThatKey) {
+  connect_processes();
+  const RpcTarget target = make_rpc_target();
+  const auto client = get_or_throw(run_with([&] { return RpcClient::connect(target, kTestTimeout); }));
+  const auto is_call_answered = [&] {
+    return run_with([&] { return client->call({}, kTestTimeout); }).has_value();
+  };
+  ASSERT_TRUE(is_call_answered());
+
+  get_or_throw(revoke_certificates(*config_.tls, "admin"));
+  const fs::path path = get_revocation_list_path(*config_.tls);
+  fs::last_write_time(path, fs::last_write_time(path) - std::chrono::hours(1));
+  EXPECT_TRUE(run_until([&] { return !is_call_answered(); }));
+  run_for(std::chrono::milliseconds(300));
+  EXPECT_THAT(acceptor_.states, testing::ElementsAre(PeerState::kConnected));
+
+  get_or_throw(revoke_certificates(*config_.tls, "a"));
+  EXPECT_TRUE(run_until([&] { return acceptor_.states.size() > 1; }));
+  get_or_throw(issue_certificates(*config_.tls, {{"a"}}));
+  EXPECT_TRUE(run_until_connected());
+}
+
 TEST_F(SecurityTest, CallerRejectsRevokedServer) {
   acceptor_.start(config_, dialer_);
   get_or_throw(revoke_certificates(*config_.tls, "b"));

@@ -122,5 +122,5 @@ client path or the `io_uring` reads.
 | An error of `RangeSync` was dropped | Fixed |
 | Two memory bounds of the client path doubled, but not in the manual | The manual is corrected |
 | The first start on a store without a filter seed needs free disk space | Open |
-| The store's scrubber does not pass a file that it cannot open | Open; it warns every second |
+| The store's scrubber does not pass a file that it cannot open | [Fixed](store-scrubbing.md#a-file-that-cannot-be-opened) |
 | The absence of a rebuilding relay also defers a standby that needs only the log, for up to an eighth of the copy's time | Fixed in e8e0b69 |

@@ -274,6 +274,30 @@ def test_scrubber_finds_damage_in_a_store_file_that_nothing_reads(make_cluster, 
     assert not list(cluster.directory.glob("main*/aside-*"))
 
 
+def test_scrubber_skips_a_store_file_that_it_cannot_open_and_finds_a_missing_one(make_cluster):
+    cluster = make_cluster(settings=FAST_SCRUBBER | {"storage.payload_storage": "blob"})
+    positions = fill_cluster(cluster)
+    stop_with_applied_log(cluster)
+    blob_path = find_store_file(cluster, "dr1", "*.blob", make_payload(OLD_ID))
+    restart_cluster(cluster)
+    positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    stop_with_applied_log(cluster)
+    table_path = find_store_file(cluster, "dr1", "*.sst", b"new-0")
+    assert int(blob_path.stem) < int(table_path.stem)
+    restart_cluster(cluster)
+
+    link_path = blob_path.with_name("link")
+    link_path.symlink_to(blob_path.name)
+    link_path.replace(blob_path)  # A link to itself gives ELOOP; permissions would not stop root.
+    wait_until(lambda: f"the scrubber skips {blob_path}" in cluster.read_log("dr1"), "dr1 has skipped it")
+    assert "corrupt" not in cluster.read_log("dr1")
+
+    table_path.unlink()  # RocksDB keeps it open, and so does not notice.
+    assert_store_is_replaced(cluster, "dr1", positions)
+    assert "the store is corrupt: RocksDB verification failed" in cluster.read_log("dr1")
+    assert f"{table_path}: No such file" in cluster.read_log("dr1")
+
+
 @pytest.mark.parametrize("settings", [FAST_SCRUBBER, NO_SCRUBBER], ids=["scrubber", "client"])
 def test_store_is_replaced_for_an_unreadable_file_but_not_for_an_unreadable_disk(make_cluster, settings):
     cluster = make_cluster(settings=settings, has_disk_faults=True)

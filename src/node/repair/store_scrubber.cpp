@@ -14,6 +14,7 @@ namespace sitelog::node {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::seconds(1);
+constexpr int kMaxOpenAttemptCount = 3;
 
 // Returns false if a stop was requested.
 bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
@@ -46,6 +47,7 @@ void StoreScrubber::run(const std::stop_token& stop_token) {
       progress.advance_pass(get_unix_time_ms(), progress.get_end_position());
     } else if (verify_file(file->first, file->second, stop_token)) {
       progress.advance_pass(get_unix_time_ms(), file->first + 1);
+      open_attempt_count_ = 0;
       delay = {};
     }
   }
@@ -54,14 +56,19 @@ void StoreScrubber::run(const std::stop_token& stop_token) {
 bool StoreScrubber::verify_file(std::uint64_t file_number, const std::filesystem::path& path,
                                 const std::stop_token& stop_token) {
   bool is_corrupt = false;
-  const store::ScrubHooks hooks{
-      .before_read =
-          [&](std::uint64_t byte_count) {
-            return sleep_unless_stopped(stop_token, Duration(std::chrono::seconds(1)) *
-                                                        static_cast<std::int64_t>(byte_count) /
-                                                        static_cast<std::int64_t>(config_.scrub_rate));
-          },
-      .on_read_error = [&](const store::FileRange& range) { directory_.report_store_read_error(range); }};
+  bool has_read_error = false;
+  const store::ScrubHooks hooks{.before_read =
+                                    [&](std::uint64_t byte_count) {
+                                      return sleep_unless_stopped(
+                                          stop_token, Duration(std::chrono::seconds(1)) *
+                                                          static_cast<std::int64_t>(byte_count) /
+                                                          static_cast<std::int64_t>(config_.scrub_rate));
+                                    },
+                                .on_read_error =
+                                    [&](const store::FileRange& range) {
+                                      has_read_error = true;
+                                      directory_.report_store_read_error(range);
+                                    }};
   const Result<> result = store::verify_store_file(
       path, path.extension(), [&](const std::string&) { is_corrupt = true; }, &hooks);
   if (stop_token.stop_requested()) return false;
@@ -69,9 +76,15 @@ bool StoreScrubber::verify_file(std::uint64_t file_number, const std::filesystem
   if (result || !directory_.get_store().list_data_files().contains(file_number)) return true;
   if (is_corrupt) {
     directory_.report_store_corruption(result.error().message);
-  } else {
-    spdlog::warn("cannot scrub {}: {}", path.native(), result.error().message);
+    return false;
   }
+  // ReadErrorTracker needs a failed read to be repeated. A file that cannot be opened, as with wrong
+  // permissions, may be intact: it causes no reset, and must not keep the later files from being verified.
+  if (!has_read_error && ++open_attempt_count_ >= kMaxOpenAttemptCount) {
+    spdlog::error("the scrubber skips {} until its next pass: {}", path.native(), result.error().message);
+    return true;
+  }
+  spdlog::warn("cannot scrub {}: {}", path.native(), result.error().message);
   return false;
 }
 

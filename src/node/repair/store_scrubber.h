@@ -22,6 +22,7 @@ class StoreScrubber {
 
   const config::StorageConfig& config_;
   DataDirectory& directory_;
+  int open_attempt_count_ = 0;  // Failed attempts to open the current file.
   std::jthread thread_;
 };
 

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <condition_variable>
+#include <mutex>
 #include <random>
 
 namespace sitelog {
@@ -17,6 +19,13 @@ std::uint64_t make_random_id() {
 std::int64_t get_unix_time_ms() {
   const auto time = std::chrono::system_clock::now().time_since_epoch();
   return std::chrono::floor<std::chrono::milliseconds>(time).count();
+}
+
+bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+  return !stop_token.stop_requested();
 }
 
 std::uint64_t get_physical_memory_bytes() {

@@ -2,6 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <stop_token>
+
+#include "base/types.h"
 
 namespace sitelog {
 
@@ -9,6 +12,9 @@ namespace sitelog {
 std::uint64_t make_random_id();
 
 std::int64_t get_unix_time_ms();
+
+// Returns false, as early as possible, if `stop_token` is triggered.
+bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token);
 
 std::uint64_t get_physical_memory_bytes();
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/system.h"
-#include "node/checkpoint/rebuild.h"
+#include "node/checkpoint/rebuild_directory.h"
 #include "node/identity_file.h"
 
 namespace sitelog::node {
@@ -38,21 +38,21 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
     : path_(std::move(path)),
       lock_(path_),
       read_errors_(log::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "CURRENT") {
-  install_rebuilt_data(path_);
+  const Lsn verified_lsn = install_rebuilt_data(path_);
   const std::filesystem::path identity_path = path_ / "identity";
   const bool is_original = has_valid_identity(identity_path);
   const bool is_copy = !is_original && std::filesystem::exists(path_ / "state");
   const std::string suspect_reason = is_copy ? "its data directory is a copy" : "";
-  if (const auto reset_reason = try_open(config, suspect_reason)) {
+  if (const auto reset_reason = try_open(config, suspect_reason, verified_lsn)) {
     move_data_aside(*reset_reason);
-    if (const auto reason = try_open(config, suspect_reason))
+    if (const auto reason = try_open(config, suspect_reason, Lsn{}))
       throw std::runtime_error(fmt::format("cannot start with an empty log and store: {}", *reason));
   }
   if (!is_original) write_identity(identity_path);
 }
 
 std::optional<std::string> DataDirectory::try_open(const config::StorageConfig& config,
-                                                   const std::string& suspect_reason) {
+                                                   const std::string& suspect_reason, Lsn verified_lsn) {
   log::FileSystem& file_system = log::get_posix_file_system();
   const std::filesystem::path corruption_path = path_ / kCorruptionFileName;
   if (!std::filesystem::exists(corruption_path)) {
@@ -74,6 +74,7 @@ std::optional<std::string> DataDirectory::try_open(const config::StorageConfig& 
   NodeStorage::Options options = make_storage_options(config, path_);
   options.log.can_repair = true;
   options.suspect_reason = suspect_reason;
+  options.verified_lsn = verified_lsn;
   auto result = get_or_throw(NodeStorage::open(file_system, *store_, options));
   if (const auto* reset = std::get_if<NodeStorage::NeedsReset>(&result)) {
     store_.reset();

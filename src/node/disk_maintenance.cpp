@@ -5,7 +5,7 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "node/checkpoint/rebuild.h"
+#include "node/checkpoint/rebuild_directory.h"
 #include "node/log_retention.h"
 #include "node/payload_clock.h"
 
@@ -24,9 +24,11 @@ constexpr Duration kLowSpaceFlushDelay = std::chrono::seconds(1);
 
 }  // namespace
 
-DiskMaintenance::DiskMaintenance(const config::StorageConfig& config, DataDirectory& directory)
+DiskMaintenance::DiskMaintenance(const config::StorageConfig& config, DataDirectory& directory,
+                                 const CheckpointServer& checkpoints)
     : config_(config),
       directory_(directory),
+      checkpoints_(checkpoints),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
 std::optional<Lsn> DiskMaintenance::take_payload_expiry() {
@@ -86,7 +88,8 @@ Result<> DiskMaintenance::free_log_space(bool is_space_low) {
   const auto limits =
       is_space_low ? RetentionLimits{} : RetentionLimits{config_.min_log_bytes, config_.max_log_bytes};
   NodeStorage& storage = directory_.get_storage();
-  const Result<> trimmed = trim_log(storage, retain_lsn_, limits, [&](Lsn start_lsn, Lsn /*end_lsn*/) {
+  const Result<> trimmed = trim_log(storage, retain_lsn_, limits, [&](Lsn start_lsn, Lsn end_lsn) {
+    if (end_lsn > checkpoints_.get_pinned_lsn(retain_lsn_)) return true;
     if (is_space_low) return false;
     if (reclaimer_.is_full()) return true;
     if (const auto segment = storage.get_log().find_segment(start_lsn)) reclaimer_.hold_file(segment->path);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "config/config.h"
+#include "node/checkpoint/checkpoint_server.h"
 #include "node/data_directory.h"
 #include "node/space_reclaimer.h"
 
@@ -13,8 +14,9 @@ namespace sitelog::node {
 // The thread that watches free disk space, removes the log that nobody needs, and ages payloads.
 class DiskMaintenance {
  public:
-  // Both arguments must outlive this object.
-  DiskMaintenance(const config::StorageConfig& config, DataDirectory& directory);
+  // The arguments must outlive this object.
+  DiskMaintenance(const config::StorageConfig& config, DataDirectory& directory,
+                  const CheckpointServer& checkpoints);
 
   // Any thread. Every member has flushed the log below `lsn`.
   void set_retain_lsn(Lsn lsn) { retain_lsn_ = lsn; }
@@ -32,6 +34,7 @@ class DiskMaintenance {
 
   const config::StorageConfig& config_;
   DataDirectory& directory_;
+  const CheckpointServer& checkpoints_;
   std::atomic<Lsn> retain_lsn_;
   std::atomic<bool> is_flush_failing_ = false;
   std::atomic<bool> should_reopen_store_ = false;

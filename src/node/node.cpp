@@ -9,6 +9,8 @@
 #include <utility>
 
 #include "base/system.h"
+#include "node/checkpoint/committed_log.h"
+#include "node/checkpoint/rebuild_directory.h"
 
 namespace sitelog::node {
 namespace {
@@ -31,7 +33,7 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
       database_driver_(storage_.get_database(), make_driver_callbacks()),
       checkpoint_server_(config.storage, directory_),
       admin_(storage_.get_database(), storage_.get_log(), checkpoint_server_, make_admin_callbacks()),
-      maintenance_(config.storage, directory_),
+      maintenance_(config.storage, directory_, checkpoint_server_),
       repair_(config, node_config, storage_),
       store_scrubber_(config.storage, directory_),
       log_writer_(storage_.get_log(), [this](const auto& completion) { handle_flush(completion); }),
@@ -63,7 +65,16 @@ AdminService::Callbacks Node::make_admin_callbacks() {
               [this](const std::string& name) {
                 return std::ranges::count(replica_.get_record().configuration().members(), name,
                                           &protocol::Member::name) != 0;
-              }};
+              },
+          .get_status = [this] { return replica_.make_status(); },
+          .get_history_id = [this] { return get_history_id(); }};
+}
+
+const HistoryId& Node::get_history_id() {
+  const protocol::ClusterRecord& record = replica_.get_record();
+  if (std::exchange(history_id_version_, record.version()) != record.version())
+    history_id_ = make_history_id(record);
+  return history_id_;
 }
 
 Node::Exit Node::run() {
@@ -186,7 +197,7 @@ void Node::resume_writes() { clients_.resume_writes(); }
 void Node::request_rebuild(const std::string& source, std::uint64_t rate_limit) {
   if (!rebuild_) {
     rebuild_base_lsn_ = storage_.get_end_lsn();
-    rebuild_.emplace(config_, node_config_, *rebuild_base_lsn_);
+    rebuild_.emplace(config_, node_config_, *rebuild_base_lsn_, get_history_id());
   }
   const auto& members = replica_.get_record().configuration().members();
   const auto member =
@@ -202,6 +213,8 @@ void Node::supervise_rebuild() {
   if (storage_.get_end_lsn() > *rebuild_base_lsn_) {
     rebuild_.reset();
     if (discard_rebuild(directory_.get_path())) rebuild_base_lsn_.reset();
+  } else if (rebuild_ && !is_same_history(rebuild_->get_history_id(), get_history_id())) {
+    rebuild_.reset();
   } else if (rebuild_ && rebuild_->try_commit()) {
     request_restart();
   }

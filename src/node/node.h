@@ -73,6 +73,7 @@ class Node final : private protocol::ReplicaHost, private PrimaryPort, private P
   void handle_tick();
   void append_evidence_frame();
   void supervise_rebuild();
+  const HistoryId& get_history_id();
   void handle_flush(const Result<log::FlushCompletion>& completion);  // On the flush thread.
   void post_storage_progress();                                       // Any thread.
   store::DatabaseDriver::Callbacks make_driver_callbacks();
@@ -90,6 +91,8 @@ class Node final : private protocol::ReplicaHost, private PrimaryPort, private P
   std::atomic<bool> is_progress_posted_ = false;
   std::atomic<bool> needs_replay_progress_ = true;
   WriteLoadMeter write_load_meter_;
+  HistoryId history_id_;  // Of the record with the next member's version.
+  std::uint64_t history_id_version_ = 0;
 
   protocol::Replica replica_;
   PeerNetwork network_;

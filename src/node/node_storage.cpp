@@ -27,7 +27,8 @@ Result<NodeStorage::OpenResult> NodeStorage::open(log::FileSystem& file_system, 
   SITELOG_RETURN_IF_ERROR(has_state_file);
   const store::StorageState applied_state = storage.get_applied_state();
   const Position applied_position = applied_state.position;
-  auto log = log::Log::open(file_system, options.directory / "log", options.log, applied_position.lsn);
+  auto log = log::Log::open(file_system, options.directory / "log", options.log,
+                            std::max(applied_position.lsn, options.verified_lsn));
   SITELOG_RETURN_IF_ERROR(log);
   node->log_ = std::move(*log);
   const log::OpenReport& report = node->log_->get_open_report();

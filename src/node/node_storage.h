@@ -21,6 +21,9 @@ class NodeStorage final : public protocol::ReplicaStorage {
     store::DatabaseOptions database;
     // Nonempty makes the node suspect, for a reason that the caller found, such as a copied directory.
     std::string suspect_reason;
+    // A frame boundary below which a rebuild has just verified and synced the log. Scanning it again would
+    // delay the start by a time that grows with the store, while the peers trim the log that follows it.
+    Lsn verified_lsn;
   };
 
   // The log and the store cannot be used. The node is durably suspect; move both aside and open again.

@@ -5,28 +5,13 @@ import re
 import pytest
 
 from .support.polling import wait_until
-from .support.storage import (MIB, SHORT_LOG, TRIM_TIMEOUT, assert_payloads, damage_payload, flip_bit,
-                              get_lsn, list_segments, measure_files, run_on_primary, write_transfers)
+from .support.rebuild import (BLOB_PAYLOADS, LOG_PAYLOADS, finish_rebuild, wait_for_copy,
+                              write_beyond_retention)
+from .support.storage import (MIB, assert_payloads, damage_payload, flip_bit, get_lsn, list_segments,
+                              measure_files, run_on_primary, write_transfers)
 
-BLOB_PAYLOADS = SHORT_LOG | {"storage.payload_storage": "blob"}
-LOG_PAYLOADS = SHORT_LOG | {"storage.payload_storage": "log", "storage.scrub_rate": "0B"}
 MAIN_NODES = ("main1", "main2", "main3", "main4")
 SLOW_COPY = {"replication.catch_up_rate": "3MiB"}
-
-
-def write_beyond_retention(cluster, absent_name, mebibytes=12):
-    """Returns the positions of transfers, after every other node has trimmed the log that follows them."""
-    connection = cluster.connect_primary()
-    positions = write_transfers(connection, "old", mebibytes)
-    # These have no payload, so their segments are removed under either payload_storage.
-    replies = connection.run_pipeline([("SET", "filler", bytes(MIB // 4))] * 96, batch_size=4)
-    assert set(replies) == {b"OK"}
-    lsn = get_lsn(list(positions.values())[-1])
-    cluster.wait_for_status(
-        lambda status: all(node["log_start_lsn"] > lsn for node in status["nodes"]
-                           if node["name"] != absent_name),
-        "the log is trimmed", TRIM_TIMEOUT)
-    return positions
 
 
 def wait_for_copy_progress(cluster, name):
@@ -37,19 +22,6 @@ def wait_for_copy_progress(cluster, name):
         return has_files and catch_up and catch_up["rebuilding"] and catch_up["remaining_bytes"] and catch_up
 
     return wait_until(get_progress, f"{name} is rebuilding", interval=0.1)
-
-
-def wait_for_copy(cluster, name):
-    wait_until(lambda: "bytes of the checkpoint" in cluster.read_log(name), f"{name} has copied a checkpoint",
-               TRIM_TIMEOUT)
-
-
-def finish_rebuild(cluster, load, name, positions):
-    wait_for_copy(cluster, name)
-    load.finish_and_verify()
-    load.assert_readable(name)
-    assert_payloads(cluster.open_connection(name), positions)
-    assert not list((cluster.directory / name).glob("rebuil*"))
 
 
 @pytest.mark.parametrize("settings", [BLOB_PAYLOADS, LOG_PAYLOADS], ids=["blob", "log"])

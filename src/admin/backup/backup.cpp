@@ -60,8 +60,7 @@ node::CheckpointCopier::Copy update_mirror(const ClusterClient& client, const pr
                                            Lsn min_lsn, node::CheckpointCopier& copier) {
   const net::RpcTarget target = client.make_target(source.name(), source.peer_address());
   for (int attempt_count = 1;; ++attempt_count) {
-    auto copy = copier.copy_checkpoint(target, min_lsn, {});
-    copier.close_checkpoint(target);
+    auto copy = copier.copy_checkpoint(target, min_lsn);
     if (copy) return *copy;
     if (attempt_count == kMaxAttemptCount) {
       throw std::runtime_error(fmt::format("cannot copy from {}: {}. Run the command again to resume",
@@ -159,8 +158,9 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
   const std::vector<protocol::NodeState> nodes = fetch_node_states(client);
   const protocol::Member source =
       choose_source(state, nodes, options.source, previous == nullptr ? "" : previous->manifest.source());
-  node::CheckpointCopier copier(mirror_path);
-  copier.set_rate_limit(options.rate_limit.value_or(client.get_config().replication.catch_up_rate));
+  node::CopyPacer pacer;
+  node::CheckpointCopier copier(mirror_path, pacer);
+  pacer.set_rate_limit(options.rate_limit.value_or(client.get_config().replication.catch_up_rate));
   const auto copy = update_mirror(client, source, find_commit_lsn(state, nodes), copier);
 
   BackupManifest manifest;

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "net/tls.h"
 #include "node/admin/transfer_audit.h"
+#include "node/checkpoint/committed_log.h"
 
 namespace sitelog::node {
 namespace {
@@ -23,10 +24,18 @@ Result<NodeResponse> read_log(const log::Log& log, Lsn lsn) {
   });
 }
 
+const HistoryId* find_history_id(const NodeRequest& request) {
+  if (request.has_list_log()) return &request.list_log().history_id();
+  if (request.has_read_log_chunk()) return &request.read_log_chunk().history_id();
+  const OpenCheckpointRequest& open_request = request.open_checkpoint();
+  return open_request.has_rebuild_history_id() ? &open_request.rebuild_history_id() : nullptr;
+}
+
 Responder make_responder(net::RpcResponder respond) {
   return [respond = std::move(respond)](const Result<NodeResponse>& result) {
-    NodeResponse response = result.value_or(NodeResponse());
-    if (!result) response.set_error(make_printable(result.error().message));
+    if (result) return respond(SharedBytes(result->SerializeAsString()));
+    NodeResponse response;
+    response.set_error(make_printable(result.error().message));
     respond(SharedBytes(response.SerializeAsString()));
   };
 }
@@ -49,10 +58,14 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
     return send_result(make_error("the request is malformed"));
   }
   const bool is_copy_request = request.has_open_checkpoint() || request.has_read_checkpoint() ||
-                               request.has_close_checkpoint() || request.has_read_log();
+                               request.has_close_checkpoint() || request.has_read_log() ||
+                               request.has_renew_checkpoint() || request.has_list_log() ||
+                               request.has_read_log_chunk() || request.has_report_log_damage();
   if (caller != net::kAdminName && !(is_copy_request && callbacks_.is_member(caller))) {
     return send_result(make_error("caller {} is not {}", caller, net::kAdminName));
   }
+  const auto committed_lsn = check_copy_request(request);
+  if (!committed_lsn) return send_result(tl::unexpected(committed_lsn.error()));
   NodeResponse response;
   switch (request.body_case()) {
     case NodeRequest::kGetState:
@@ -71,15 +84,20 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
     case NodeRequest::kAudit:
       return start_audit(request.audit().transfer_id(), send_result);
     case NodeRequest::kOpenCheckpoint:
-      if (const auto status = callbacks_.get_state().status();
-          !status.is_registered() || !status.suspect_reason().empty()) {
-        return send_result(make_error("this node is unregistered or suspect, so it offers no checkpoint"));
-      }
       return checkpoints_.open_checkpoint(caller, request.open_checkpoint(), send_result);
     case NodeRequest::kReadCheckpoint:
       return checkpoints_.read_checkpoint(request.read_checkpoint(), send_result);
     case NodeRequest::kCloseCheckpoint:
       return checkpoints_.close_checkpoint(request.close_checkpoint(), send_result);
+    case NodeRequest::kRenewCheckpoint:
+      return checkpoints_.renew_checkpoint(request.renew_checkpoint(), send_result);
+    case NodeRequest::kListLog:
+      return checkpoints_.list_log(request.list_log(), *committed_lsn, send_result);
+    case NodeRequest::kReadLogChunk:
+      return checkpoints_.read_log_chunk(request.read_log_chunk(), *committed_lsn, send_result);
+    case NodeRequest::kReportLogDamage:
+      log_.report_damage(Lsn{request.report_log_damage().lsn()});
+      return send_result(response);
     case NodeRequest::kReadLog:
       if (request.read_log().cluster_id() != callbacks_.get_state().status().cluster_id())
         return send_result(make_error("this node is empty or belongs to another cluster"));
@@ -88,6 +106,17 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
     default:
       return send_result(make_error("this node does not support the request"));
   }
+}
+
+Result<Lsn> AdminService::check_copy_request(const NodeRequest& request) const {
+  const HistoryId* history_id = find_history_id(request);
+  if (history_id == nullptr && !request.has_open_checkpoint()) return Lsn{};
+  const protocol::NodeStatus status = callbacks_.get_status();
+  if (!status.is_registered() || !status.suspect_reason().empty())
+    return make_error("this node is unregistered or suspect, so it offers no checkpoint");
+  if (history_id != nullptr && !is_same_history(*history_id, callbacks_.get_history_id()))
+    return make_error("this node has another cluster id or another last forced promotion");
+  return Lsn{std::min(status.commit_lsn(), status.flushed_lsn())};
 }
 
 void AdminService::start_audit(const std::string& transfer_id, Responder respond) {

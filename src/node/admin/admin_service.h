@@ -23,6 +23,8 @@ class AdminService {
     std::function<GetStateResponse()> get_state;
     std::function<void(bool is_paused)> set_replay_paused;
     std::function<bool(const std::string& name)> is_member;
+    std::function<protocol::NodeStatus()> get_status;  // Unlike get_state, copies no record.
+    std::function<HistoryId()> get_history_id;
   };
 
   // The references must outlive the service, whose destructor cancels and joins its threads.
@@ -33,6 +35,9 @@ class AdminService {
   void start_read(std::function<Result<NodeResponse>()> read, Responder respond);
 
  private:
+  // If `request` asks for a new checkpoint or for committed log, returns the end of the committed log that
+  // this node may offer, or why it may offer nothing.
+  Result<Lsn> check_copy_request(const NodeRequest& request) const;
   void start_audit(const std::string& transfer_id, Responder respond);
 
   const store::Database& database_;

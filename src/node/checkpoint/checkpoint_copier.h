@@ -1,22 +1,25 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <cstdint>
 #include <filesystem>
 #include <mutex>
+#include <set>
 #include <stop_token>
 #include <vector>
 
-#include "net/rpc_client.h"
-#include "node/checkpoint/file_verifier.h"
-#include "node/node_rpc.pb.h"
+#include "node/checkpoint/copy_pacer.h"
+#include "node/checkpoint/download.h"
 
 namespace sitelog::node {
 
-// Copies a running node's checkpoint into `<directory>/store` and `<directory>/log`, over several
-// connections. Files that an earlier copy from the same store completed are kept, so a copy resumes after a
-// crash of either side, and a repeated one transfers only what is new.
+// Asks `source` for a new checkpoint, and validates its manifest.
+Result<CheckpointManifest> request_checkpoint(const net::RpcTarget& source,
+                                              const OpenCheckpointRequest& options,
+                                              const std::stop_token& stop_token);
+
+// Copies the files of a running node's checkpoint into `<directory>/store` and `<directory>/log`. Files that
+// an earlier copy from the same store completed are kept, so a repeated copy transfers only what is new.
 class CheckpointCopier {
  public:
   struct Copy {
@@ -24,45 +27,37 @@ class CheckpointCopier {
     std::uint64_t transferred_bytes = 0;
   };
 
-  // Each connection has one chunk in flight.
-  static constexpr std::size_t kDefaultConnectionCount = 6;
+  // `pacer` must outlive the copier.
+  CheckpointCopier(std::filesystem::path directory, CopyPacer& pacer)
+      : directory_(std::move(directory)), pacer_(pacer) {}
 
-  explicit CheckpointCopier(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  // For a backup. Blocks. On success the directory durably holds exactly one checkpoint, with its log, at or
+  // beyond `min_lsn`.
+  Result<Copy> copy_checkpoint(const net::RpcTarget& source, Lsn min_lsn);
 
-  // Blocks. On success the directory durably holds exactly one checkpoint, at or beyond `min_lsn`.
-  Result<Copy> copy_checkpoint(const net::RpcTarget& source, Lsn min_lsn, const std::stop_token& stop_token);
-  // Lets `source` trim its log before the last checkpoint expires. Best effort.
-  void close_checkpoint(const net::RpcTarget& source) const;
+  // Removes the files that do not belong to `manifest`, and makes it the subject of the next functions.
+  // `is_resumed` states that no file of another checkpoint was copied since the last call for this one.
+  Result<> prepare_directory(const CheckpointManifest& manifest, bool is_resumed);
+  // Blocks. On success every file is durable. Repeat it after an error.
+  Result<> copy_missing_files(const CopySource& source, const std::stop_token& stop_token);
+  // Any thread. Makes the complete files durable, and returns the indexes of the others.
+  Result<std::vector<int>> sync_complete_files();
 
-  void set_connection_count(std::size_t count) { connection_count_ = count; }
-  // Any thread. 0 means no limit.
-  void set_rate_limit(std::uint64_t bytes_per_second) { rate_limit_ = bytes_per_second; }
-  std::uint64_t get_remaining_bytes() const { return remaining_bytes_; }
-  std::uint64_t get_checkpoint_bytes() const { return checkpoint_bytes_; }  // Including files that were kept.
+  std::uint64_t get_remaining_bytes() const { return remaining_bytes_; }                // Any thread.
+  std::uint64_t get_complete_bytes() const { return total_bytes_ - remaining_bytes_; }  // With kept files.
 
  private:
-  // Removes what does not belong to `manifest`, and returns the indexes of the files that are missing,
-  // those with the most chunks first, so that the copy does not end with one connection.
-  std::vector<int> prepare_directory(const CheckpointManifest& manifest);
-  Result<> copy_files(const net::RpcTarget& source, const CheckpointManifest& manifest,
-                      const std::vector<int>& file_indexes, const std::stop_token& stop_token);
-  Result<> copy_file(net::RpcClient& client, const CheckpointManifest& manifest, int file_index,
-                     const std::stop_token& stop_token);
-  Result<> download_file(net::RpcClient& client, const CheckpointManifest& manifest, int file_index,
-                         const std::filesystem::path& path, FileVerifier& verifier,
-                         const std::stop_token& stop_token);
-  void wait_for_rate_limit(std::uint64_t byte_count, const std::stop_token& stop_token);
+  Result<> copy_file(net::RpcClient& client, int file_index, const std::stop_token& stop_token);
+  // A rebuild's checkpoint has no log files, and `log` then belongs to LogCopier.
+  std::vector<std::filesystem::path> list_subdirectories() const;
 
   std::filesystem::path directory_;
-  std::size_t connection_count_ = kDefaultConnectionCount;
-  std::uint64_t checkpoint_id_ = 0;
-  std::atomic<std::uint64_t> rate_limit_ = 0;
+  CopyPacer& pacer_;
+  CheckpointManifest manifest_;
   std::atomic<std::uint64_t> remaining_bytes_ = 0;
-  std::atomic<std::uint64_t> checkpoint_bytes_ = 0;
-  std::mutex pacing_mutex_;
-  std::condition_variable_any pacing_stopped_;
-  TimePoint last_chunk_time_;  // Guarded by pacing_mutex_, as is the next member.
-  std::uint64_t last_chunk_bytes_ = 0;
+  std::uint64_t total_bytes_ = 0;
+  std::mutex mutex_;
+  std::set<int> missing_file_indexes_;  // Guarded by mutex_.
 };
 
 }  // namespace sitelog::node

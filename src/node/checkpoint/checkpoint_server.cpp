@@ -1,60 +1,36 @@
 #include "node/checkpoint/checkpoint_server.h"
 
-#include <xxhash.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <asio/post.hpp>
-#include <atomic>
-#include <fstream>
 #include <thread>
-#include <vector>
+#include <utility>
 
-#include "base/system.h"
-#include "log/segment_file.h"
-#include "store/file_verification.h"
+#include "node/checkpoint/committed_log.h"
 
 namespace sitelog::node {
 namespace {
 
 constexpr std::size_t kThreadCount = 4;
-// Long enough for the caller to restart on the checkpoint and subscribe to the log that follows it.
-constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 constexpr Duration kExpiryInterval = std::chrono::seconds(1);
+constexpr Duration kPauseThreshold = std::chrono::seconds(10);
 constexpr Duration kApplyTimeout = std::chrono::seconds(15);
 constexpr Duration kApplyPollInterval = std::chrono::milliseconds(20);
+// A rebuild's checkpoint survives low disk space if removing it would free less than this part of
+// `min_free_bytes`.
+constexpr std::uint64_t kNegligibleSpaceDivisor = 4;
 
 }  // namespace
 
-struct CheckpointServer::Checkpoint {
-  ~Checkpoint() {
-    std::error_code ignored;
-    std::filesystem::remove_all(store_path, ignored);
-  }
-
-  CheckpointFile& add_file(std::string_view directory, const std::filesystem::path& path,
-                           std::uint64_t byte_count, bool is_immutable) {
-    CheckpointFile& file = *manifest.add_files();
-    file.set_path(directory / path.filename());
-    file.set_byte_count(byte_count);
-    file.set_is_immutable(is_immutable);
-    source_paths.push_back(path);
-    return file;
-  }
-
-  log::Log::Pin log_pin;
-  std::filesystem::path store_path;
-  CheckpointManifest manifest;
-  std::vector<std::filesystem::path> source_paths;  // By file index.
-  std::atomic<TimePoint> access_time = std::chrono::steady_clock::now();
-};
-
 CheckpointServer::CheckpointServer(const config::StorageConfig& config, DataDirectory& directory)
-    : config_(config),
-      directory_(directory),
-      root_path_(directory.get_path() / "checkpoints"),
-      pool_(kThreadCount),
-      expiry_timer_(pool_) {
-  std::filesystem::remove_all(root_path_);
+    : config_(config), directory_(directory), pool_(kThreadCount), expiry_timer_(pool_) {
+  std::error_code ignored;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(Checkpoint::get_root_path(directory), ignored)) {
+    if (const auto checkpoint = Checkpoint::load(directory, entry.path()))
+      checkpoints_[checkpoint->get_caller()] = checkpoint;
+  }
   schedule_expiry();
 }
 
@@ -62,28 +38,48 @@ CheckpointServer::~CheckpointServer() {
   is_stopping_ = true;
   pool_.stop();
   pool_.join();
+  for (const auto& [caller, checkpoint] : checkpoints_) {
+    if (checkpoint->is_for_rebuild()) checkpoint->keep_files();
+  }
 }
 
 void CheckpointServer::schedule_expiry() {
   expiry_timer_.expires_after(kExpiryInterval);
   expiry_timer_.async_wait([this](const asio::error_code& /*error*/) {
-    const TimePoint now = std::chrono::steady_clock::now();
-    const bool must_release = is_space_low();
-    std::vector<std::shared_ptr<Checkpoint>> expired;  // Their files are removed after the lock is released.
-    const std::lock_guard lock(mutex_);
-    std::erase_if(checkpoints_, [&](const auto& entry) {
-      const bool has_expired = must_release || now - entry.second->access_time.load() > kIdleTimeout;
-      if (has_expired) expired.push_back(entry.second);
-      return has_expired;
-    });
+    // After a pause of this process, the receivers get one interval to resume.
+    if (std::chrono::steady_clock::now() - expiry_timer_.expiry() < kPauseThreshold)
+      remove_expired_checkpoints();
     schedule_expiry();
   });
 }
 
-// A checkpoint keeps files from being removed, so it is released before `min_free_bytes` stops this node.
+void CheckpointServer::remove_expired_checkpoints() {
+  std::unique_lock lock(mutex_);
+  const CheckpointMap checkpoints = checkpoints_;
+  lock.unlock();
+  for (const auto& [caller, checkpoint] : checkpoints) {
+    const bool needs_space = is_space_low() && (!checkpoint->is_for_rebuild() ||
+                                                checkpoint->measure_exclusive_bytes() >
+                                                    config_.min_free_bytes / kNegligibleSpaceDivisor);
+    if (needs_space) spdlog::warn("removing the checkpoint of {} to free disk space", caller);
+    if (needs_space || checkpoint->has_expired(std::chrono::steady_clock::now()))
+      remove_checkpoint(checkpoint);
+  }
+}
+
+// A checkpoint keeps files from being removed, so it releases them before `min_free_bytes` stops this node.
 bool CheckpointServer::is_space_low() const {
   std::error_code ignored;
   return std::filesystem::space(directory_.get_path(), ignored).available < 2 * config_.min_free_bytes;
+}
+
+Lsn CheckpointServer::get_pinned_lsn(Lsn retain_lsn) const {
+  Lsn pinned_lsn = Lsn::max();
+  std::unique_lock lock(mutex_);
+  for (const auto& [caller, checkpoint] : checkpoints_)
+    pinned_lsn = std::min(pinned_lsn, checkpoint->get_pinned_lsn(retain_lsn));
+  lock.unlock();
+  return pinned_lsn == Lsn::max() || is_space_low() ? Lsn::max() : pinned_lsn;
 }
 
 Result<> CheckpointServer::wait_until_applied(Lsn lsn) const {
@@ -96,86 +92,61 @@ Result<> CheckpointServer::wait_until_applied(Lsn lsn) const {
   return {};
 }
 
-Result<std::shared_ptr<CheckpointServer::Checkpoint>> CheckpointServer::create_checkpoint() try {
+Result<NodeResponse> CheckpointServer::create_checkpoint(const std::string& caller,
+                                                         const OpenCheckpointRequest& request) {
+  SITELOG_RETURN_IF_ERROR(wait_until_applied(Lsn{request.min_lsn()}));
   if (is_space_low()) return make_error("this node has less than twice min_free_bytes of free disk space");
-  log::Log& log = directory_.get_storage().get_log();
-  auto checkpoint = std::make_shared<Checkpoint>();
-  CheckpointManifest& manifest = checkpoint->manifest;
-  manifest.set_checkpoint_id(make_random_id());
-  checkpoint->log_pin = log.pin_segments();
-  checkpoint->store_path = root_path_ / std::to_string(manifest.checkpoint_id());
-  std::filesystem::create_directories(root_path_);
-  const auto state = directory_.get_store().create_checkpoint(checkpoint->store_path);
-  SITELOG_RETURN_IF_ERROR(state);
-  manifest.set_epoch(get_number(state->position.epoch));
-  manifest.set_lsn(state->position.lsn.get_offset());
-  // RocksDB never reuses the number of a live file within one identity.
-  if (!(std::ifstream(directory_.get_path() / "store" / "IDENTITY") >> *manifest.mutable_store_id())) {
-    return make_error("cannot read the store's IDENTITY file");
-  }
-
-  for (const auto& entry : std::filesystem::directory_iterator(checkpoint->store_path)) {
-    const std::filesystem::path extension = entry.path().extension();
-    const auto time = std::chrono::file_clock::to_sys(entry.last_write_time());
-    checkpoint
-        ->add_file("store", entry.path(), entry.file_size(), extension == ".sst" || extension == ".blob")
-        .set_modification_time_ns(std::chrono::nanoseconds(time.time_since_epoch()).count());
-  }
-  for (const log::SegmentInfo& segment : log.list_segments()) {
-    // An empty last segment tells the receiver where the log ends if the one before it was trimmed.
-    if (segment.start_lsn > state->position.lsn) break;
-    const std::uint64_t byte_count = std::min(segment.end_lsn, state->position.lsn) - segment.start_lsn;
-    checkpoint->add_file("log", segment.path, byte_count, /*is_immutable=*/true);
-  }
-  return checkpoint;
-} catch (const std::filesystem::filesystem_error& error) {
-  return make_error("cannot create a checkpoint: {}", error.what());
+  const auto checkpoint = Checkpoint::create(directory_, caller, request.has_rebuild_history_id());
+  SITELOG_RETURN_IF_ERROR(checkpoint);
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Checkpoint> previous = std::exchange(checkpoints_[caller], *checkpoint);
+  lock.unlock();
+  if ((*checkpoint)->is_for_rebuild()) (*checkpoint)->unpin_whole_log();
+  NodeResponse response;
+  *response.mutable_checkpoint_manifest() = (*checkpoint)->get_manifest();
+  return response;
 }
 
 void CheckpointServer::open_checkpoint(const std::string& caller, const OpenCheckpointRequest& request,
                                        const Responder& respond) {
-  asio::post(pool_, [this, caller, request, respond] {
-    auto created = wait_until_applied(Lsn{request.min_lsn()}).and_then([&] { return create_checkpoint(); });
-    respond(std::move(created).map([&](std::shared_ptr<Checkpoint> checkpoint) {
-      NodeResponse response;
-      *response.mutable_checkpoint_manifest() = checkpoint->manifest;
-      const std::lock_guard lock(mutex_);
-      checkpoints_[caller].swap(checkpoint);
-      return response;
-    }));
+  asio::post(pool_, [this, caller, request, respond] { respond(create_checkpoint(caller, request)); });
+}
+
+void CheckpointServer::renew_checkpoint(const RenewCheckpointRequest& request, const Responder& respond) {
+  asio::post(pool_, [this, request, respond] {
+    const std::shared_ptr<Checkpoint> checkpoint = find_checkpoint(request.checkpoint_id(), 0);
+    if (checkpoint) checkpoint->renew(request);
+    NodeResponse response;
+    response.set_is_checkpoint_open(checkpoint != nullptr);
+    respond(response);
   });
 }
 
 void CheckpointServer::close_checkpoint(const CloseCheckpointRequest& request, const Responder& respond) {
   asio::post(pool_, [this, request, respond] {
     if (const auto checkpoint = find_checkpoint(request.checkpoint_id(), request.damaged_file_index())) {
-      if (request.has_damaged_file_index()) verify_file(*checkpoint, request.damaged_file_index());
-      const std::lock_guard lock(mutex_);
-      std::erase_if(checkpoints_, [&](const auto& entry) { return entry.second == checkpoint; });
+      if (request.has_damaged_file_index())
+        checkpoint->verify_file(static_cast<int>(request.damaged_file_index()));
+      remove_checkpoint(checkpoint);
     }
     respond(NodeResponse());
   });
 }
 
-void CheckpointServer::verify_file(const Checkpoint& checkpoint, std::uint32_t file_index) {
-  const std::filesystem::path& path = checkpoint.source_paths[file_index];
-  if (const auto name = log::parse_segment_name(path.filename().native())) {
-    directory_.get_storage().get_log().report_damage(name->start_lsn);
-  } else {
-    std::ignore = store::verify_store_file(path, path.extension(), [&](const std::string& description) {
-      directory_.report_store_corruption(description);
-    });
-  }
-}
-
-std::shared_ptr<CheckpointServer::Checkpoint> CheckpointServer::find_checkpoint(std::uint64_t checkpoint_id,
-                                                                                std::uint32_t file_index) {
+std::shared_ptr<Checkpoint> CheckpointServer::find_checkpoint(std::uint64_t checkpoint_id,
+                                                              std::uint32_t file_index) const {
   const std::lock_guard lock(mutex_);
   for (const auto& [caller, checkpoint] : checkpoints_) {
-    if (checkpoint->manifest.checkpoint_id() == checkpoint_id && file_index < checkpoint->source_paths.size())
+    const CheckpointManifest& manifest = checkpoint->get_manifest();
+    if (manifest.checkpoint_id() == checkpoint_id && std::cmp_less(file_index, manifest.files_size()))
       return checkpoint;
   }
   return nullptr;
+}
+
+void CheckpointServer::remove_checkpoint(const std::shared_ptr<Checkpoint>& checkpoint) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(checkpoints_, [&](const auto& entry) { return entry.second == checkpoint; });
 }
 
 void CheckpointServer::read_checkpoint(const ReadCheckpointRequest& request, const Responder& respond) {
@@ -189,27 +160,24 @@ Result<NodeResponse> CheckpointServer::read_chunk(const ReadCheckpointRequest& r
     return make_error("checkpoint {} has expired or has no file {}", request.checkpoint_id(),
                       request.file_index());
   }
-  checkpoint->access_time = std::chrono::steady_clock::now();
-  const std::uint64_t file_bytes =
-      checkpoint->manifest.files(static_cast<int>(request.file_index())).byte_count();
-  const std::uint64_t byte_count =
-      std::min(kCheckpointChunkBytes, file_bytes - std::min(file_bytes, request.offset()));
-  return log::get_posix_file_system()
-      .open_file(checkpoint->source_paths[request.file_index()], log::OpenMode::kRead, log::Caching::kDirect)
-      .and_then(
-          [&](const std::shared_ptr<log::File>& file) { return file->read(request.offset(), byte_count); })
-      .and_then([&](SharedBytes bytes) -> Result<SharedBytes> {
-        if (bytes.size() == byte_count) return bytes;
-        return make_error("{} ends before offset {}", checkpoint->source_paths[request.file_index()].string(),
-                          request.offset() + byte_count);
-      })
-      .or_else([&](const Error&) { verify_file(*checkpoint, request.file_index()); })
-      .map([](const SharedBytes& bytes) {
-        NodeResponse response;
-        response.mutable_checkpoint_chunk()->set_data(bytes.data(), bytes.size());
-        response.mutable_checkpoint_chunk()->set_checksum(XXH3_64bits(bytes.data(), bytes.size()));
-        return response;
-      });
+  const auto file_index = static_cast<int>(request.file_index());
+  return checkpoint->read_chunk(file_index, request.offset()).or_else([&](const Error&) {
+    checkpoint->verify_file(file_index);
+    remove_checkpoint(checkpoint);
+  });
+}
+
+void CheckpointServer::list_log(const ListLogRequest& request, Lsn committed_lsn, const Responder& respond) {
+  asio::post(pool_, [this, request, committed_lsn, respond] {
+    respond(list_committed_log(directory_.get_storage().get_log(), committed_lsn, request));
+  });
+}
+
+void CheckpointServer::read_log_chunk(const ReadLogChunkRequest& request, Lsn committed_lsn,
+                                      const Responder& respond) {
+  asio::post(pool_, [this, request, committed_lsn, respond] {
+    respond(read_committed_log(directory_.get_storage().get_log(), committed_lsn, request));
+  });
 }
 
 }  // namespace sitelog::node

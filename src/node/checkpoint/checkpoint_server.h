@@ -4,21 +4,18 @@
 #include <asio/thread_pool.hpp>
 #include <atomic>
 #include <cstdint>
-#include <filesystem>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <string>
 
 #include "node/admin/digest_worker.h"
-#include "node/data_directory.h"
-#include "node/node_rpc.pb.h"
+#include "node/checkpoint/checkpoint.h"
 
 namespace sitelog::node {
 
-inline constexpr std::uint64_t kCheckpointChunkBytes = 2 * kMiB;
-
-// Serves checkpoints to nodes that rebuild and to `sitelog backup`. Thread-safe; it works on its own threads.
+// Serves checkpoints and committed log to nodes that rebuild and to `sitelog backup`. Thread-safe; it works
+// on its own threads.
 class CheckpointServer {
  public:
   // Both arguments must outlive the server.
@@ -27,27 +24,36 @@ class CheckpointServer {
 
   void open_checkpoint(const std::string& caller, const OpenCheckpointRequest& request,
                        const Responder& respond);
+  void renew_checkpoint(const RenewCheckpointRequest& request, const Responder& respond);
   void close_checkpoint(const CloseCheckpointRequest& request, const Responder& respond);
   void read_checkpoint(const ReadCheckpointRequest& request, const Responder& respond);
+  // The log is committed and flushed below `committed_lsn`.
+  void list_log(const ListLogRequest& request, Lsn committed_lsn, const Responder& respond);
+  void read_log_chunk(const ReadLogChunkRequest& request, Lsn committed_lsn, const Responder& respond);
+
+  // Returns the LSN from which rebuilds need this node's log, or Lsn::max(). Every member has flushed the log
+  // below `retain_lsn`.
+  Lsn get_pinned_lsn(Lsn retain_lsn) const;
 
  private:
-  struct Checkpoint;
+  using CheckpointMap = std::map<std::string, std::shared_ptr<Checkpoint>>;  // By caller.
 
-  Result<std::shared_ptr<Checkpoint>> create_checkpoint();
+  Result<NodeResponse> create_checkpoint(const std::string& caller, const OpenCheckpointRequest& request);
   Result<> wait_until_applied(Lsn lsn) const;
   bool is_space_low() const;
   // Returns null if it has expired or has no such file.
-  std::shared_ptr<Checkpoint> find_checkpoint(std::uint64_t checkpoint_id, std::uint32_t file_index);
-  void verify_file(const Checkpoint& checkpoint, std::uint32_t file_index);
+  std::shared_ptr<Checkpoint> find_checkpoint(std::uint64_t checkpoint_id, std::uint32_t file_index) const;
+  // The files are removed when the caller's reference ends, outside the lock.
+  void remove_checkpoint(const std::shared_ptr<Checkpoint>& checkpoint);
   Result<NodeResponse> read_chunk(const ReadCheckpointRequest& request);
+  void remove_expired_checkpoints();
   void schedule_expiry();
 
   const config::StorageConfig& config_;
   DataDirectory& directory_;
   std::atomic<bool> is_stopping_ = false;
-  std::filesystem::path root_path_;
-  std::mutex mutex_;
-  std::map<std::string, std::shared_ptr<Checkpoint>> checkpoints_;  // By caller. Guarded by mutex_.
+  mutable std::mutex mutex_;
+  CheckpointMap checkpoints_;  // Guarded by mutex_.
   asio::thread_pool pool_;
   asio::steady_timer expiry_timer_;
 };

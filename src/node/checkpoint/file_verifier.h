@@ -21,6 +21,8 @@ class FileVerifier {
   void add_chunk(std::string_view bytes);
   // Call it once the whole file is at `path`. A segment must end with a complete frame.
   Result<> verify_file(const std::filesystem::path& path) const;
+  // For a segment, returns the end of the valid frames that have arrived.
+  Lsn get_verified_lsn() const { return verified_lsn_; }
 
  private:
   // Returns the size of the frame at the start of `bytes`, or 0 if that is incomplete.

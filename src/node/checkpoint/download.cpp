@@ -1,0 +1,98 @@
+#include "node/checkpoint/download.h"
+
+#include <fmt/ranges.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstring>
+#include <future>
+#include <set>
+
+#include "log/file_system.h"
+#include "node/node_call.h"
+
+namespace sitelog::node {
+namespace {
+
+constexpr std::uint64_t kResumeStepBytes = 4 * kChunkBytes;
+
+struct alignas(log::kBlockBytes) ChunkBuffer {
+  std::array<char, kChunkBytes> bytes;
+};
+
+}  // namespace
+
+Result<> run_download_jobs(const CopySource& source, std::size_t job_count, const std::stop_token& stop_token,
+                           const std::function<Result<>(net::RpcClient&, std::size_t index)>& run_job) {
+  std::atomic<std::size_t> next_index = 0;
+  const auto run_next_jobs = [&](net::RpcClient& client) -> Result<> {
+    for (std::size_t index = next_index++; index < job_count; index = next_index++) {
+      SITELOG_RETURN_IF_ERROR(run_job(client, index).or_else([&](const Error&) { next_index = job_count; }));
+    }
+    return {};
+  };
+  std::vector<std::future<Result<>>> workers(std::min(source.connection_count, job_count));
+  for (auto& worker : workers) {
+    worker = std::async(std::launch::async,
+                        [&] { return use_connection(source.target, stop_token, run_next_jobs); });
+  }
+  std::set<std::string> errors;
+  for (auto& worker : workers) {
+    if (const Result<> result = worker.get(); !result) errors.insert(result.error().message);
+  }
+  if (!errors.empty()) return make_error("{}", fmt::join(errors, "; "));
+  return {};
+}
+
+// The file grows beyond a multiple of kResumeStepBytes only after it was synced there.
+std::uint64_t find_resume_offset(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::uint64_t byte_count = std::filesystem::file_size(path, error);
+  return error || byte_count == 0 ? 0 : (byte_count - 1) / kResumeStepBytes * kResumeStepBytes;
+}
+
+Result<> download_file(net::RpcClient& client, const FileDownload& download) {
+  const std::uint64_t start_offset = download.is_resumable ? find_resume_offset(download.path) : 0;
+  const auto file = log::get_posix_file_system().open_file(
+      download.path, start_offset == 0 ? log::OpenMode::kCreate : log::OpenMode::kReadWrite,
+      log::Caching::kDirect);
+  SITELOG_RETURN_IF_ERROR(file);
+  const auto buffer = std::make_unique<ChunkBuffer>();
+  for (std::uint64_t offset = start_offset; offset < download.byte_count; offset += kChunkBytes) {
+    if (download.is_resumable && offset != start_offset && offset % kResumeStepBytes == 0) (*file)->sync();
+    const std::uint64_t byte_count = std::min(kChunkBytes, download.byte_count - offset);
+    const auto response = call_node(client, download.make_request(offset, byte_count), kCopyCallTimeout);
+    SITELOG_RETURN_IF_ERROR(response);
+    const std::string& data = response->checkpoint_chunk().data();
+    if (data.size() != byte_count ||
+        XXH3_64bits(data.data(), data.size()) != response->checkpoint_chunk().checksum()) {
+      return make_error("{} at offset {} arrived damaged", download.path.string(), offset);
+    }
+    std::memcpy(buffer->bytes.data(), data.data(), data.size());
+    const std::size_t aligned_bytes =
+        (data.size() + log::kBlockBytes - 1) / log::kBlockBytes * log::kBlockBytes;
+    SITELOG_RETURN_IF_ERROR((*file)->write(offset, {buffer->bytes.data(), aligned_bytes}));
+    download.on_chunk_written(offset, data);
+  }
+  SITELOG_RETURN_IF_ERROR((*file)->truncate(download.byte_count));
+  (*file)->sync();
+  return {};
+}
+
+Result<NodeResponse> read_file_chunk(const std::filesystem::path& path, std::uint64_t offset,
+                                     std::uint64_t byte_count) {
+  const auto file = log::get_posix_file_system().open_file(path, log::OpenMode::kRead, log::Caching::kDirect);
+  SITELOG_RETURN_IF_ERROR(file);
+  const Result<SharedBytes> bytes = (*file)->read(offset, byte_count);
+  SITELOG_RETURN_IF_ERROR(bytes);
+  if (bytes->size() != byte_count)
+    return make_error("{} ends before offset {}", path.string(), offset + byte_count);
+  NodeResponse response;
+  response.mutable_checkpoint_chunk()->set_data(bytes->data(), bytes->size());
+  response.mutable_checkpoint_chunk()->set_checksum(XXH3_64bits(bytes->data(), bytes->size()));
+  return response;
+}
+
+}  // namespace sitelog::node

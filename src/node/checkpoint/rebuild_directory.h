@@ -1,0 +1,25 @@
+// The life cycle of a rebuild's copy inside a data directory.
+#pragma once
+
+#include <filesystem>
+
+#include "base/types.h"
+
+namespace sitelog::node {
+
+// Returns the directory of the copy in progress.
+std::filesystem::path get_rebuild_path(const std::filesystem::path& data_directory);
+
+// Durably marks a complete copy for install_rebuilt_data. Returns false if it must be repeated.
+bool commit_rebuild(const std::filesystem::path& data_directory);
+
+// Renames the copy of a Rebuild that no longer exists, which is quick. Returns false if it must be repeated.
+bool discard_rebuild(const std::filesystem::path& data_directory);
+// Deletes what discard_rebuild renamed. Blocks.
+void remove_discarded_rebuild(const std::filesystem::path& data_directory);
+
+// Moves a committed rebuild into place. Call it before opening the storage; it resumes after a crash.
+// Returns a frame boundary below which the installed log was verified on arrival, or 0.
+Lsn install_rebuilt_data(const std::filesystem::path& data_directory);
+
+}  // namespace sitelog::node

@@ -1,0 +1,182 @@
+"""A rebuild keeps what it has copied when nodes fail, and needs no log retention for its duration."""
+
+import os
+import re
+import time
+
+import pytest
+
+from .support.polling import wait_until
+from .support.rebuild import (BLOB_PAYLOADS, LOG_PAYLOADS, finish_rebuild, wait_for_copy,
+                              write_beyond_retention)
+from .support.storage import MIB, TRIM_TIMEOUT, assert_payloads, get_lsn, measure_files, write_transfers
+
+LAYOUT = ("--sites", "main=3,dr=1", "--rule", "ANY 1 OF standbys")
+RECEIVER = "main3"
+SOURCE = "main2"  # The only other standby of the receiver's site.
+RESUME_STEP_BYTES = 8 * MIB
+# A power loss repeats the unsynced step and at most one before it.
+MAX_REPEATED_BYTES = 2 * RESUME_STEP_BYTES
+
+
+def prepare_rebuild(make_cluster, settings, mebibytes, rate, **options):
+    """Returns a cluster whose RECEIVER is stopped and empty, and the positions of its transfers."""
+    cluster = make_cluster(*LAYOUT, settings=settings | {"replication.catch_up_rate": rate}, **options)
+    cluster.wipe_processes(RECEIVER)
+    return cluster, write_beyond_retention(cluster, RECEIVER, mebibytes)
+
+
+def link_copied_files(cluster, pattern):
+    """Returns hard links to the receiver's files, so that no second copy can get their inode numbers."""
+    link_directory = cluster.directory / "links"
+    link_directory.mkdir()
+    for path in (cluster.directory / RECEIVER / "rebuild").glob(pattern):
+        os.link(path, link_directory / path.name.removesuffix(".partial"))
+    return list(link_directory.iterdir())
+
+
+def list_checkpoint_sources(cluster):
+    """Returns the source of each checkpoint that the receiver has opened."""
+    return re.findall(r"rebuilding from (\w+)", cluster.read_log(RECEIVER))
+
+
+def wait_for_blob_progress(cluster):
+    directory = cluster.directory / RECEIVER / "rebuild/store"
+    wait_until(lambda: any(measure_files(directory, path.name) > MAX_REPEATED_BYTES
+                           for path in directory.glob("*.blob.partial")),
+               "a part of a blob file is durable", TRIM_TIMEOUT)
+
+
+def cut_power(cluster, *names):
+    cluster.kill_processes(*names)
+    for name in names:
+        cluster.disks.drop_unsynced_writes(name)
+    cluster.start_processes(*names)
+
+
+def fill_source_disk(cluster):
+    cluster.disks.set_fault("full", SOURCE)
+    wait_until(lambda: cluster.get_node_status(SOURCE)["disk_fault"], f"the disk of {SOURCE} is full")
+    time.sleep(2)  # The source checks its checkpoints once a second.
+    cluster.disks.clear_fault(SOURCE)
+
+
+def fail_over(cluster):
+    status = cluster.get_status()
+    cluster.kill_processes(status["primary"])
+    cluster.wait_for_new_epoch(status["epoch"])
+    cluster.start_processes(status["primary"])
+
+
+FAULTS = {"source": lambda cluster: cut_power(cluster, SOURCE),
+          "receiver": lambda cluster: cut_power(cluster, RECEIVER),
+          "all": lambda cluster: cut_power(cluster, "main1", "main2", "main3", "dr1"),
+          "failover": fail_over,
+          "full-source": fill_source_disk}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_store_files_are_copied_once(make_cluster, start_load, fault):
+    settings = BLOB_PAYLOADS | {"storage.max_log_bytes": "16MiB"}
+    cluster, positions = prepare_rebuild(make_cluster, settings, 48, "8MiB", has_power_loss=True)
+    load = start_load(cluster)
+    cluster.start_processes(RECEIVER)
+    wait_for_blob_progress(cluster)
+    cluster.pause_processes(RECEIVER)
+    links = [path for path in link_copied_files(cluster, "store/*.blob*")
+             if path.stat().st_size > MAX_REPEATED_BYTES]
+    assert links and "bytes of the checkpoint" not in cluster.read_log(RECEIVER)
+    FAULTS[fault](cluster)
+    cluster.resume_processes(RECEIVER)
+
+    def is_copied_without_truncation():
+        assert all(path.stat().st_size > RESUME_STEP_BYTES for path in links)
+        return "bytes of the checkpoint" in cluster.read_log(RECEIVER)
+
+    wait_until(is_copied_without_truncation, "the checkpoint is copied", TRIM_TIMEOUT)
+    finish_rebuild(cluster, load, RECEIVER, positions)
+    assert list_checkpoint_sources(cluster) == [SOURCE]
+    assert all(path.samefile(cluster.directory / RECEIVER / "store" / path.name) for path in links)
+
+
+@pytest.mark.parametrize("mebibytes", [32, 112], ids=["with-checkpoint", "before-checkpoint"])
+def test_log_is_copied_once_if_the_source_is_lost(make_cluster, start_load, mebibytes):
+    cluster, positions = prepare_rebuild(make_cluster, LOG_PAYLOADS, mebibytes, f"{mebibytes // 8}MiB")
+    load = start_load(cluster)
+    cluster.start_processes(RECEIVER)
+    wait_until(lambda: measure_files(cluster.directory / RECEIVER, "rebuild/log/*.log") > 6 * MIB,
+               "some segments are copied")
+    cluster.wipe_processes(SOURCE)
+    assert list_checkpoint_sources(cluster) == ([SOURCE] if mebibytes == 32 else [])
+    links = [path for path in link_copied_files(cluster, "log/*.log")
+             if int(path.name[:20]) < get_lsn(positions["old-900"])]
+    wait_for_copy(cluster, RECEIVER)
+    cluster.start_processes(SOURCE)
+    finish_rebuild(cluster, load, RECEIVER, positions)
+    assert list_checkpoint_sources(cluster)[-1] == "main1"
+    assert links and all(path.samefile(cluster.directory / RECEIVER / "log" / path.name) for path in links)
+    cluster.verify_log_files(RECEIVER)
+
+
+def test_source_releases_log_and_files_during_a_long_rebuild(make_cluster, start_load):
+    cluster, positions = prepare_rebuild(make_cluster, BLOB_PAYLOADS, 24, "8MiB", has_disk_faults=True)
+    blob_name = min(cluster.directory.glob(f"{SOURCE}/store/*.blob")).name
+    cluster.disks.set_fault("stall", RECEIVER, path_prefix=f"rebuild/store/{blob_name}")
+    load = start_load(cluster)
+    cluster.start_processes(RECEIVER)
+    wait_until(lambda: {path.name for path in cluster.directory.glob(f"{SOURCE}/checkpoints/*/*")}
+               == {blob_name, "checkpoint-manifest"}, "the source holds only the incomplete file")
+
+    new_positions = write_transfers(cluster.connect_primary(), "new", mebibytes=24)
+    lsn = get_lsn(list(new_positions.values())[-1])
+    cluster.wait_for_status(
+        lambda status: all(node["log_start_lsn"] > lsn for node in status["nodes"]
+                           if node["name"] != RECEIVER),
+        "every peer has trimmed the log that follows the checkpoint", TRIM_TIMEOUT)
+    cluster.disks.clear_fault(RECEIVER)
+    finish_rebuild(cluster, load, RECEIVER, positions | new_positions)
+    assert list_checkpoint_sources(cluster) == [SOURCE]
+
+
+def test_source_retains_the_log_for_an_absent_receiver(make_cluster):
+    cluster, positions = prepare_rebuild(make_cluster, BLOB_PAYLOADS, 48, "8MiB")
+    cluster.start_processes(RECEIVER)
+    wait_for_blob_progress(cluster)
+    cluster.kill_processes(RECEIVER)
+    new_positions = write_transfers(cluster.connect_primary(), "new", mebibytes=24)
+    wait_until(lambda: cluster.get_node_status("main1")["log_start_lsn"] > get_lsn(new_positions["new-400"]),
+               "the primary has trimmed the log that follows the checkpoint", TRIM_TIMEOUT, interval=0.1)
+    cluster.run_admin_command("switchover", "--to", SOURCE)  # The receiver is then assigned to main1.
+    cluster.start_processes(RECEIVER)
+    cluster.verify_replicas()
+    assert_payloads(cluster.open_connection(RECEIVER), positions | new_positions)
+    assert list_checkpoint_sources(cluster) == [SOURCE]
+
+
+def test_forced_promotion_discards_the_copied_log(make_cluster):
+    settings = LOG_PAYLOADS | {"replication.catch_up_rate": "8MiB"}
+    cluster = make_cluster(*LAYOUT, settings=settings)
+    positions = write_beyond_retention(cluster, absent_name=None, mebibytes=2)
+    cluster.verify_replicas()
+    cluster.kill_processes("dr1")
+    cluster.wipe_processes(RECEIVER)
+    void_positions = write_transfers(cluster.connect_primary(), "void", mebibytes=48)
+    cluster.start_processes(RECEIVER)
+    wait_until(lambda: any(int(path.name[:20]) > get_lsn(void_positions["void-0"])
+                           for path in cluster.directory.glob(f"{RECEIVER}/rebuild/log/*.log")),
+               "log that dr1 lacks is copied")
+    cluster.kill_processes(RECEIVER)
+    assert (cluster.directory / RECEIVER / "rebuild").exists()
+
+    cluster.wipe_processes("main1", SOURCE)
+    cluster.start_processes("dr1")
+    cluster.wait_for_status(lambda status: "promote" in status["next_command"]
+                            and status["nodes"][3]["role"] == "standby", "status suggests a promotion")
+    cluster.run_admin_command("promote", "--to", "dr1", "--accept-data-loss")
+    cluster.start_processes("main1", SOURCE)
+    cluster.wait_until_writable()
+    positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=16)
+    cluster.start_processes(RECEIVER)
+    cluster.verify_replicas()
+    assert_payloads(cluster.open_connection(RECEIVER), positions)
+    assert not re.search("damaged|invalid", cluster.read_log(RECEIVER))

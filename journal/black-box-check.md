@@ -32,6 +32,21 @@ A run of 30 minutes at 40,000 transfers/s of 2 KB has 144 GB of log, which seven
 | One `LOG.READ` at a time read 40 MB/s between machines | Pausing the load; concurrent ranges | Both. Confirmed positions are valid range boundaries. With pauses alone, a run confirmed a median of 21,900/s and paused for 553 of 1,864 s; with six ranges, 39,700/s and 4 of 1,373 s (that run also compressed XML payloads) |
 | The checker's time and memory grow with the run | Checking rounds separately; fewer recorded operations | One history, with a third of the client rate, so that ids of the first minute are still retried in the last. 1.5 million operations take 2 minutes and 3 million about 3, with garbage collection off. It is linear, not bounded |
 
+## Rejoining while faults continue
+
+On separate machines the faults follow a schedule and never wait for the cluster. A wiped node stayed out for 29 minutes, and the run passed.
+
+| Limit | Result |
+|---|---|
+| 90 s of wall-clock time, as on one machine | Rejected. It blames the product for the time in which the node or its source is down, and no constant fits a growing database |
+| Time since the last fault | Rejected. With a fault every 15 s it never expires, and that is the case to catch |
+| Undisturbed time, summed across faults, against 90 s plus the time for a copy | Chosen, before any run of the fixed build |
+
+The copy is the retained log and twice the 115 bytes of each id, because a merge may rewrite them. Its rate is the target of 400 MB/s less the
+80 MB/s of live log, shared among concurrent rebuilds. That gives 100 s at the start of a run and 140 s after 57 million transfers. The check
+samples `sitelog status` every second and judges every absence, whatever its cause, so it needs no clock that is shared with the hosts.
+A run of over ten minutes must be undisturbed for a fifth of its time, or the check would be vacuous.
+
 ## Evidence that it can fail
 
 Edited copies of a recorded history cover each check. As an end-to-end test, a cluster was started with

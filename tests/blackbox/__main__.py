@@ -54,7 +54,8 @@ def run_local(arguments: argparse.Namespace) -> bool:
         layout.settings += arguments.set
         layout.has_tls, layout.restores_round_trip = arguments.tls, arguments.restore_round_trip
         print(f"seed {seed} in {directory}: {layout.format_arguments()}", flush=True)
-        volumes = {node: Volume(parent / f"{directory.name}-{node}.img", arguments.volume_bytes)
+        volumes = {node: Volume(parent / f"{directory.name}-{node}.img", arguments.volume_bytes,
+                                arguments.discard)
                    for node, parent in zip(sorted(NODES), itertools.cycle(arguments.volume_directory))}
         names = [name for name in SCENARIOS if volumes or name not in VOLUME_SCENARIO_NAMES]
         scenarios = generate_scenarios(arguments.scenario or names, seed, arguments.seconds)
@@ -130,6 +131,8 @@ def parse_arguments() -> argparse.Namespace:
                      help="return to 4 ms after each scenario; by default a raised round trip stays")
     run.add_argument("--volume-directory", action="append", default=[], type=Path,
                      help="repeatable; holds the nodes' volumes, for power loss and full disks; needs root")
+    run.add_argument("--discard", action="store_true",
+                     help="release a volume's freed blocks, so that the volumes can overcommit their disk")
     run.set_defaults(handler=run_local)
 
     record = commands.add_parser("record", parents=[common, load, external],

@@ -19,10 +19,13 @@ def get_default_binary() -> Path:
     return Path(os.environ.get("SITELOG_BINARY", Path(__file__).parents[2] / "build/sitelog")).resolve()
 
 
+def get_joined_nodes(status: Status) -> list[str]:
+    return [node["name"] for node in status["nodes"]
+            if (node["voter"] or node["name"] == status["primary"]) and not node["suspect"]]
+
+
 def is_healthy(status: Status) -> bool:
-    return status["writable"] and all(
-        (node["voter"] or node["name"] == status["primary"]) and not node["suspect"]
-        for node in status["nodes"])
+    return bool(status["writable"]) and len(get_joined_nodes(status)) == len(status["nodes"])
 
 
 @dataclass(frozen=True)

@@ -83,6 +83,20 @@ class StatusSample:
 
 
 @dataclass
+class MemberSample:
+    """One `sitelog status` under load. `joined_nodes` are the primary and the voters, unless suspect.
+
+    `retained_log_bytes` is the least log that one of them retains.
+    """
+
+    time: float
+    joined_nodes: list[str]
+    is_undisturbed: bool
+    rebuild_count: int
+    retained_log_bytes: int
+
+
+@dataclass
 class Epoch:
     """One epoch of `sitelog history`."""
 
@@ -152,8 +166,8 @@ class Run:
     payload_retention_seconds: float | None = None
 
 
-Record = (Operation | LogRead | LogEntry | Interval | Fault | StatusSample | Epoch | Audit | BenchRound
-          | Backup | RestoredRead | Probe | Run)
+Record = (Operation | LogRead | LogEntry | Interval | Fault | StatusSample | MemberSample | Epoch | Audit
+          | BenchRound | Backup | RestoredRead | Probe | Run)
 RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
 
 
@@ -166,6 +180,7 @@ class History:
     intervals: list[Interval]
     faults: list[Fault]
     status_samples: list[StatusSample]
+    member_samples: list[MemberSample]
     epochs: list[Epoch]
     audits: list[Audit]
     bench_rounds: list[BenchRound]
@@ -199,5 +214,6 @@ def load_history(history_directory: Path) -> History:
     if len(records[Run]) != 1:
         raise ValueError(f"{history_directory} has {len(records[Run])} Run records, expected 1")
     return History(records[Run][0], records[Operation], records[LogRead], records[LogEntry],
-                   records[Interval], records[Fault], records[StatusSample], records[Epoch], records[Audit],
-                   records[BenchRound], records[Backup], records[RestoredRead], records[Probe])
+                   records[Interval], records[Fault], records[StatusSample], records[MemberSample],
+                   records[Epoch], records[Audit], records[BenchRound], records[Backup],
+                   records[RestoredRead], records[Probe])

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 
+from .checker.coverage import has_large_value
 from .history import Backup, History, LogEntry, Operation, Probe, Reply, RestoredRead, StatusSample
 from .replies import get_error_code, is_result, parse_map, parse_position
 
@@ -120,6 +121,17 @@ def return_stale_read(history: History) -> None:
 
 
 @expect_check("strict_serializability")
+def lose_large_value(history: History) -> None:
+    list(filter(has_large_value, find_linearizable_reads(history, "GET")))[-1].reply = None
+
+
+@expect_check("committed_reads")
+def corrupt_end_of_large_value(history: History) -> None:
+    read = list(filter(has_large_value, find_linearizable_reads(history, "GET")))[-1]
+    read.reply = read.reply[:-1] + "x"
+
+
+@expect_check("strict_serializability")
 def hide_confirmed_transfer_from_next_read(history: History) -> None:
     transfer = find_single_transfers(history)[0]
     history.operations.append(Operation(
@@ -228,6 +240,15 @@ def stall_after_failover(history: History) -> None:
     interval.end_time = max(operation.return_time for operation in history.operations) + 30.1
 
 
+@expect_check("rejoin_under_faults")
+def restart_rebuild_after_each_fault(history: History) -> None:
+    """One node stays out for five minutes, in which a fault takes 5 s of every 15 s."""
+    last = history.member_samples[-1]
+    history.member_samples += [
+        replace(last, time=last.time + second, joined_nodes=history.run.nodes[1:], rebuild_count=1,
+                is_undisturbed=second % 15 >= 5) for second in range(1, 300)]
+
+
 @expect_check("epoch_history")
 def omit_epoch_from_history(history: History) -> None:
     del history.epochs[-1]
@@ -315,6 +336,17 @@ def remove_all_operations(history: History) -> None:
 @expect_check("coverage")
 def truncate_reference_log(history: History) -> None:
     del history.log_entries[-100:]
+
+
+@expect_check("coverage")
+def remove_linearizable_reads_of_large_values(history: History) -> None:
+    for read in filter(has_large_value, find_linearizable_reads(history, "GET")):
+        history.operations.remove(read)
+
+
+@expect_check("coverage")
+def remove_member_samples(history: History) -> None:
+    history.member_samples = []
 
 
 @expect_check("coverage")

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from ..history import History, Operation
 from ..replies import TRANSFER_COMMANDS, get_error_code, is_result, parse_position
 from .reference_log import ReferenceLog
+from .rejoin_check import measure_undisturbed_seconds
 from .replay import Replay
 from .storage_checks import get_expired_transfers
 from .violation import Violation
@@ -13,10 +14,18 @@ from .violation import Violation
 MINIMUM_COUNTS = {
     "committed transfers": 200, "declined transfers": 20, "retries": 10, "conflicts": 1, "resolves": 5,
     "transactions": 10, "key writes": 20, "linearizable reads": 100, "scans": 3, "audits": 3,
+    "large key writes": 20, "large linearizable reads": 20, "member samples": 3,
 }
-MINIMUM_NODE_COUNTS = {"AFTER reads": 10, "READONLY reads": 3, "log reads": 1}
+MINIMUM_NODE_COUNTS = {"AFTER reads": 10, "READONLY reads": 3, "log reads": 1, "large AFTER reads": 20}
 MINIMUM_RESTORED_READ_COUNT = 20
 EXPIRY_MARGIN_SECONDS = 60
+# docs/store-format.md: values of this size are stored in blob files.
+LARGE_VALUE_BYTES = 1024
+LONG_RUN_SECONDS = 600
+# More than the first writes and the final reads of three clients supply.
+MINIMUM_LONG_RUN_COUNTS = {"large key writes": 500, "large linearizable reads": 500}
+# `rejoin_under_faults` counts only undisturbed time, so a long run must have some.
+MINIMUM_UNDISTURBED_SHARE = 0.2
 
 
 def classify_operation(operation: Operation, replay: Replay) -> str:
@@ -41,10 +50,20 @@ def classify_operation(operation: Operation, replay: Replay) -> str:
             "ACCOUNT.UPDATE": "account writes"}.get(name, "linearizable reads")
 
 
+def has_large_value(operation: Operation) -> bool:
+    name, *arguments = operation.commands[0]
+    value = arguments[1] if name == "SET" else operation.reply
+    return isinstance(value, str) and len(value) >= LARGE_VALUE_BYTES and is_result(operation.reply)
+
+
 def count_events(history: History, log: ReferenceLog, replay: Replay) -> Counter[str]:
     counts = Counter(classify_operation(operation, replay) for operation in history.operations)
     counts.update(f"log reads on {read.node}" for read in history.log_reads if read.entries)
     counts.update(f"{interval.expectation} intervals" for interval in history.intervals)
+    counts.update(f"large {classify_operation(operation, replay)}"
+                  for operation in filter(has_large_value, history.operations))
+    counts["member samples"] = len(history.member_samples)
+    counts["undisturbed seconds"] = int(measure_undisturbed_seconds(history.member_samples))
     counts["operations"] = len(history.operations)
     counts["audits"] = len(history.audits)
     counts["backups"], counts["restored reads"] = len(history.backups), len(history.restored_reads)
@@ -71,6 +90,9 @@ def check_coverage(history: History, log: ReferenceLog, counts: Counter[str]) ->
     run_seconds, retention_seconds = max(invoke_times) - min(invoke_times), run.payload_retention_seconds
     if retention_seconds is not None and run_seconds > 3 * retention_seconds + EXPIRY_MARGIN_SECONDS:
         minimums["reads of expired payloads"] = 1
+    if run_seconds > LONG_RUN_SECONDS:
+        minimums.update(MINIMUM_LONG_RUN_COUNTS)
+        minimums["undisturbed seconds"] = int(run_seconds * MINIMUM_UNDISTURBED_SHARE)
     for node in run.nodes:
         minimums.update({f"{name} on {node}": count for name, count in MINIMUM_NODE_COUNTS.items()})
     for name, minimum in minimums.items():

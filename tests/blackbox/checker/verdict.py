@@ -11,6 +11,7 @@ from .ledger_checks import check_conservation, check_error_codes, check_single_o
 from .load_summary import summarize_load
 from .operator_checks import check_audits, check_epoch_history
 from .reference_log import ReferenceLog
+from .rejoin_check import check_rejoin_under_faults
 from .replay import Replay
 from .replication_checks import (check_availability, check_deposed_primaries, check_prefix_logs,
                                  check_rule_unmet, measure_gaps)
@@ -57,7 +58,7 @@ def check_history(history: History) -> Verdict:
         check_rule_unmet(history), check_availability(history, replay), check_probes(history),
         check_epoch_history(history, log, replay), check_audits(history, log),
         check_payload_expiry(history, log, replay), check_backups(history, log),
-        check_coverage(history, log, counts)]
+        check_rejoin_under_faults(history), check_coverage(history, log, counts)]
     violations = [violation for group in groups for violation in islice(group, MAXIMUM_VIOLATIONS_PER_GROUP)]
     gaps = sorted(measure_gaps(history, replay), key=lambda item: item[1])
     return Verdict(violations, counts, {interval.scenario: gap_seconds for interval, gap_seconds in gaps},

@@ -1,5 +1,6 @@
 """Damages the data directory of a stopped node."""
 
+import os
 import random
 import shutil
 import subprocess
@@ -42,6 +43,32 @@ def damage_id_filter(data_directory: Path, generator: random.Random) -> str:
     return f"{action} {path} at offset {offset}"
 
 
+def flip_bit(path: Path, offset: int, generator: random.Random) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        byte = file.read(1)[0] ^ (1 << generator.randrange(8))
+        file.seek(offset)
+        file.write(bytes([byte]))
+
+
+def list_store_files(data_directory: Path, suffix: str) -> list[Path]:
+    return [path for path in sorted((data_directory / "store").glob(f"*{suffix}")) if path.stat().st_size]
+
+
+def damage_store_file(path: Path, generator: random.Random) -> str:
+    """Deletes, truncates or flips a bit in a table or blob file, and says which."""
+    action, size = generator.choice(["delete", "truncate", "flip", "flip", "flip"]), path.stat().st_size
+    # The headers and footers have padding, in which a flip is harmless and undetectable.
+    offset = generator.randint(size // 4, size * 3 // 4)
+    if action == "flip":
+        flip_bit(path, offset, generator)
+    elif action == "truncate":
+        os.truncate(path, offset)
+    else:
+        path.unlink()
+    return f"{action} {path} at offset {offset} of {size}"
+
+
 def flip_log_bit(data_directory: Path, generator: random.Random) -> str:
     """Flips one bit in the written part of a log file and returns its location."""
     written_sizes = {path: len(path.read_bytes().rstrip(b"\0"))
@@ -50,9 +77,5 @@ def flip_log_bit(data_directory: Path, generator: random.Random) -> str:
     # Half of the flips are near the end, where recovery must distinguish damage from a torn write.
     first_offset = generator.choice([0, max(0, written_sizes[path] - 20_000)])
     offset = generator.randrange(first_offset, written_sizes[path])
-    with path.open("r+b") as file:
-        file.seek(offset)
-        byte = file.read(1)[0] ^ (1 << generator.randrange(8))
-        file.seek(offset)
-        file.write(bytes([byte]))
+    flip_bit(path, offset, generator)
     return f"{path} offset {offset} of {written_sizes[path]}"

@@ -4,6 +4,7 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from ..checker.rejoin_check import REJOIN_TIMEOUT_SECONDS
 from ..command_line import Status, is_healthy
 from ..history import Fault, Interval, Probe, StatusSample
 from ..recorder.recorder import Recorder
@@ -13,7 +14,6 @@ from .volume import Volume
 
 # Longer than the 30 s of promise 5, so that a missed deadline shows in the history.
 WRITE_TIMEOUT_SECONDS = 35
-HEALTH_TIMEOUT_SECONDS = 90
 # `site_loss_rule` may replace the rule 10 s after the last contact with a site.
 SITE_LOSS_MARGIN_SECONDS = 9
 # A signal takes effect shortly after the command that sent it returns.
@@ -118,7 +118,7 @@ class Injector:
         """Reverts all faults and waits until every node is a voter that has caught up."""
         self.revert_faults()
         self.expect_available(hold_seconds=0)
-        deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+        deadline = time.monotonic() + REJOIN_TIMEOUT_SECONDS
         target_lsn = None
         status = None
         while time.monotonic() < deadline:
@@ -134,7 +134,7 @@ class Injector:
                 self.cluster.delete_discarded_data()
                 return
             time.sleep(0.2)
-        self.record_probe("rejoin", False, f"not healthy after {HEALTH_TIMEOUT_SECONDS} s; status: {status}")
+        self.record_probe("rejoin", False, f"not healthy after {REJOIN_TIMEOUT_SECONDS} s; status: {status}")
         raise UnhealthyCluster
 
     def choose_standby(self) -> str:

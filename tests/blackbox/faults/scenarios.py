@@ -19,5 +19,5 @@ SCENARIOS: dict[str, Callable[[Injector], None]] = {scenario.__name__: scenario 
     operations.change_ack_level, operations.remove_and_add_member, operations.fail_over_with_replay_backlog,
     operations.mix_random_faults, operations.destroy_site_during_operator_command,
     catch_ups.lose_remote_during_catch_up, catch_ups.interrupt_rebuild, storage.interrupt_backup,
-    storage.fill_disks, storage.promote_with_damaged_id_filter]}
+    storage.fill_disks, storage.promote_with_damaged_id_filter, storage.promote_with_damaged_store]}
 VOLUME_SCENARIO_NAMES = {storage.fill_disks.__name__}

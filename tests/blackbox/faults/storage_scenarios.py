@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from threading import Event
 
 from ..history import Backup
-from .damage import damage_id_filter
+from .damage import damage_id_filter, damage_store_file, list_store_files
 from .failure_scenarios import choose_node, get_other_site
 from .injector import Injector
 from .operator_scenarios import run_required_command
@@ -15,6 +17,7 @@ from .volume import Volume
 
 # Writes fail, fail soon, or are refused because of `min_free_bytes`.
 FREE_BYTES_CHOICES = [0, 0, 1 << 20, 32 << 20]
+RESET_TIMEOUT_SECONDS = 30
 
 
 def keep_volumes_full(volumes: list[Volume], free_bytes: int, stop_event: Event) -> None:
@@ -57,6 +60,40 @@ def promote_with_damaged_id_filter(injector: Injector) -> None:
     injector.restore_health()
     run_required_command(injector, "switchover", "--to", node)
     injector.sleep_between(1, 2)
+
+
+def get_modification_time(path: Path) -> int | None:
+    try:
+        return path.stat().st_mtime_ns
+    except FileNotFoundError:
+        return None
+
+
+def promote_with_damaged_store(injector: Injector) -> None:
+    """The clients may read the damaged file. A backup then reads all of it, so the node must discard it."""
+    node, generator = injector.choose_standby(), injector.generator
+    injector.kill_targets(node)
+    data_directory = injector.cluster.get_data_directory(node)
+    groups = [paths for suffix in (".sst", ".blob") if (paths := list_store_files(data_directory, suffix))]
+    if not groups:
+        return
+    path = generator.choice(generator.choice(groups))
+    description = damage_store_file(path, generator)
+    injector.record_fault(description)
+    damage_time = get_modification_time(path)
+    injector.restore_health()
+    # Both commands fail if the node detects the damage meanwhile.
+    injector.run_admin_command("switchover", "--to", node)
+    injector.sleep_between(1, 3)
+    if damage_time is None or get_modification_time(path) != damage_time:
+        return
+    output_directory = injector.cluster.directory.with_name("damaged-backup")
+    injector.run_admin_command("backup", "--node", node, "--to", str(output_directory))
+    shutil.rmtree(output_directory, ignore_errors=True)
+    deadline = time.monotonic() + RESET_TIMEOUT_SECONDS
+    while get_modification_time(path) == damage_time and time.monotonic() < deadline:
+        time.sleep(0.1)
+    injector.record_probe("store_repair", get_modification_time(path) != damage_time, description)
 
 
 def run_backup(injector: Injector) -> bool:

@@ -16,9 +16,10 @@ UNMOUNT_TIMEOUT_SECONDS = 30
 
 
 class Volume:
-    """ext4 in `image_file`. `data_directory` lies inside it."""
+    """ext4 in `image_file`. `data_directory` lies inside it. With `discards`, the image stays sparse."""
 
-    def __init__(self, image_file: Path, size_bytes: int) -> None:
+    def __init__(self, image_file: Path, size_bytes: int, discards: bool = False) -> None:
+        self._mount_options = f"{MOUNT_OPTIONS},discard" if discards else MOUNT_OPTIONS
         self._image_file = image_file
         self._size_bytes = size_bytes
         self._mount_directory = image_file.with_suffix("")
@@ -82,7 +83,8 @@ class Volume:
         self._image_file.unlink()
 
     def _mount_image(self) -> None:
-        subprocess.run(["mount", "-o", MOUNT_OPTIONS, self._image_file, self._mount_directory], check=True)
+        subprocess.run(["mount", "-o", self._mount_options, self._image_file, self._mount_directory],
+                       check=True)
         self.release_space()
         if not self.data_directory.exists():
             self.data_directory.mkdir()

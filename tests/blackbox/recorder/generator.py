@@ -31,6 +31,11 @@ class KeySpace:
         self.counters = [f"{prefix}c{index}" for index in range(COUNTER_COUNT)]
 
 
+def create_large_write(key: str, unique_name: str, generator: random.Random) -> Operation:
+    padding = generator.randbytes(generator.choice(LARGE_VALUE_BYTES) // 2).hex()
+    return Operation([["SET", key, f"{unique_name}:{padding}"]])
+
+
 class OperationGenerator:
     def __init__(self, key_space: KeySpace, generator: random.Random, client_index: int,
                  client_count: int) -> None:
@@ -96,10 +101,8 @@ class OperationGenerator:
         command = self._transfers[-1 - age] if count else self.create_transfer()
         return Operation([self._generator.choice([command, command, command, ["TRANSFER.GET", command[1]]])])
 
-    def create_large_write(self) -> Operation:
-        padding = self._generator.randbytes(self._generator.choice(LARGE_VALUE_BYTES) // 2).hex()
-        key = self._generator.choice(self._key_space.large_keys)
-        return Operation([["SET", key, f"{self.create_unique_name()}:{padding}"]])
+    def create_large_write(self, key: str) -> Operation:
+        return create_large_write(key, self.create_unique_name(), self._generator)
 
     def choose_key(self) -> str:
         return self._generator.choice(self._key_space.keys)

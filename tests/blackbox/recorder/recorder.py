@@ -1,6 +1,7 @@
 """Starts and stops the recording processes. Needs only a cluster's configuration file."""
 
 import asyncio
+import itertools
 import multiprocessing
 import random
 import threading
@@ -15,9 +16,10 @@ from ..replies import get_error_code, parse_position
 from .background_load import BackgroundLoad, Load
 from .client import Client, Endpoints
 from .connection import CONNECTION_ERRORS, Security
-from .generator import PREFIX_STEM, KeySpace, OperationGenerator
+from .generator import PREFIX_STEM, KeySpace, OperationGenerator, create_large_write
 from .log_consumer import LogConsumer, LogRange
 from .log_cursor import END_MARKER_VALUE, MARKER_KEY
+from .member_sampler import record_member_samples
 from .operator_reports import record_audits, record_epochs
 from .reference_consumer import ReferenceConsumer
 from .shared_position import SharedPosition
@@ -55,6 +57,7 @@ class Recorder:
                            for node in [None, *(self._endpoints.node_addresses if follows_nodes else [])]]
         self._bench_stop_event = threading.Event()
         self._bench = threading.Thread(target=self._run_bench, daemon=True)
+        self._member_sampler = self._create_process(self._run_member_sampler)
 
     def get_confirmed_time(self) -> float:
         return self._shared_state.confirmed_time.value
@@ -67,8 +70,8 @@ class Recorder:
         if start_position is None:
             raise RuntimeError(f"no node accepted a write within {WRITE_TIMEOUT_SECONDS} s")
         self._log_range.start = start_position
-        asyncio.run(self._create_accounts())
-        for process in self._clients + self._consumers:
+        asyncio.run(self._create_initial_data())
+        for process in self._get_processes():
             process.start()
         self._bench.start()
 
@@ -78,7 +81,7 @@ class Recorder:
         self._bench_stop_event.set()
         self._bench.join()
         self._shared_state.stop_event.set()
-        for process in self._clients:
+        for process in [*self._clients, self._member_sampler]:
             process.join()
         end_position = asyncio.run(self._write_marker(END_MARKER_VALUE))
         self.writer.append_record(Probe("final_write", end_position is not None, f"position {end_position}"))
@@ -86,7 +89,7 @@ class Recorder:
         self._log_range.end.set_position(end_position)
         for process in self._consumers:
             process.join()
-        exit_codes = [process.exitcode for process in self._clients + self._consumers]
+        exit_codes = [process.exitcode for process in self._get_processes()]
         self.writer.append_record(Probe("recorder", not any(exit_codes), f"exit codes {exit_codes}"))
         result = self._command_line.run_with_config("verify")
         self.writer.append_record(Probe("verify", result.returncode == 0, result.stdout + result.stderr))
@@ -99,6 +102,9 @@ class Recorder:
     @staticmethod
     def _create_process(target: Callable[..., None], *arguments: object) -> multiprocessing.Process:
         return multiprocessing.Process(target=target, args=arguments, daemon=True)
+
+    def _get_processes(self) -> list[multiprocessing.Process]:
+        return [*self._clients, *self._consumers, self._member_sampler]
 
     def _create_client(self, name: str) -> Client:
         return Client(name, self._endpoints, HistoryWriter(self._history_directory, name))
@@ -118,15 +124,21 @@ class Recorder:
             await asyncio.sleep(0.2)
         return None
 
-    async def _create_accounts(self) -> None:
-        client = self._create_client("setup")
-        for node in self._endpoints.node_addresses:
-            operations = [Operation([["ACCOUNT.CREATE", account, "BALANCE", str(balance)]])
-                          for account, balance in self._key_space.initial_balances.items()]
+    async def _create_initial_data(self) -> None:
+        client, generator = self._create_client("setup"), random.Random(f"{self._seed}/setup")
+        deadline = time.monotonic() + WRITE_TIMEOUT_SECONDS
+        operations = [Operation([["ACCOUNT.CREATE", account, "BALANCE", str(balance)]])
+                      for account, balance in self._key_space.initial_balances.items()]
+        operations += [create_large_write(key, key, generator) for key in self._key_space.large_keys]
+        for node in itertools.cycle(self._endpoints.node_addresses):
             await client.execute_operations(node, operations, WRITE_TIMEOUT_SECONDS)
-            if not any(get_error_code(operation.reply) for operation in operations):
+            operations = [Operation(operation.commands) for operation in operations
+                          if get_error_code(operation.reply)]
+            if not operations:
                 return
-        raise RuntimeError("no node created the accounts")
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"no node accepted the initial data within {WRITE_TIMEOUT_SECONDS} s")
+            await asyncio.sleep(0.1)
 
     def _run_client(self, client_index: int) -> None:
         generator = random.Random(f"{self._seed}/{client_index}")
@@ -146,6 +158,10 @@ class Recorder:
             asyncio.run(consumer.record_reference_log(entry_writer, self.get_confirmed_position))
         else:
             asyncio.run(LogConsumer(*arguments).follow_node(node, self._command_line))
+
+    def _run_member_sampler(self) -> None:
+        record_member_samples(self._command_line, HistoryWriter(self._history_directory, "members"),
+                              self._shared_state.stop_event)
 
     def _get_reference_lag_bytes(self) -> int:
         reference_position = self._log_range.reference.get_position() or self._log_range.start

@@ -179,10 +179,13 @@ class Workload:
                 self._observe_operation(operation)
 
     async def _access_large_value(self, node: str, timeout: float) -> None:
-        read = Operation([["GET", self._generator.choice(self._key_space.large_keys)]],
-                         after_position=self._newest_position)
-        operation = self._operations.create_large_write() if node == self._primary else read
-        await self._execute(node, [operation], timeout)
+        key = self._generator.choice(self._key_space.large_keys)
+        operations = ([self._operations.create_large_write(key), Operation([["GET", key]])]
+                      if node == self._primary
+                      else [Operation([["GET", key]], after_position=self._newest_position)])
+        # A linearizable read of an older value, which a standby or a deposed primary must refuse.
+        operations.append(Operation([["GET", self._generator.choice(self._key_space.large_keys)]]))
+        await self._execute(node, operations, timeout)
 
     async def _retry_unresolved(self, node: str, timeout: float) -> None:
         if self._unresolved_transfers:
@@ -230,12 +233,14 @@ class Workload:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         indeterminate_ids = list(self._indeterminate_ids)
         resolves = [["TRANSFER.RESOLVE", transfer_id] for transfer_id in indeterminate_ids]
-        await self._execute_until_answered(None, [*resolves, self._operations.create_transfer()], None)
+        large_reads = [["GET", key] for key in self._key_space.large_keys]
+        await self._execute_until_answered(
+            None, [*resolves, *large_reads, self._operations.create_transfer()], None)
         transfer_ids = list(self._transfer_ids)
         for node_index, node in enumerate(self._nodes):
             commands = [["TRANSFER.GET", transfer_id]
                         for transfer_id in indeterminate_ids + transfer_ids[node_index::len(self._nodes)]]
             commands += [["ACCOUNT.GET", account] for account in self._key_space.accounts]
-            commands += [["GET", key] for key in self._key_space.large_keys]
+            commands += large_reads
             commands.append(["MGET", *self._key_space.keys, *self._key_space.counters])
             await self._execute_until_answered(node, commands, self._newest_position)

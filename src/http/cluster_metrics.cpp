@@ -81,6 +81,9 @@ MetricSet make_cluster_metrics(const Json& status) {
                     status.value("site_loss_rule_active", false));
   metrics.add_gauge("cluster_flow_controlled", "1 while writes are limited to guaranteed_rate.",
                     status.at("flow_controlled").get<bool>());
+  metrics.add_gauge("cluster_granted_catch_up_bytes_per_second",
+                    "The rate limit of each catch-up that commits do not wait for; 0 without one.",
+                    status.at("granted_catch_up_rate"));
   add_margin_metrics(status, metrics);
   add_clause_metrics(status.at("clauses"), metrics);
   for (const Json& node : status.at("nodes")) add_member_metrics(node, metrics);

@@ -33,6 +33,7 @@ class CatchUpThrottle {
 
   // In bytes per second. Unless `max_rate` is lower, it exceeds the log's own rate, so every catch-up ends.
   std::uint64_t get_rate() const;
+  bool has_demand() const { return demand_ != Demand::kNone; }
 
  private:
   struct TimedFrame {

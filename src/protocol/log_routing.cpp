@@ -48,10 +48,9 @@ LogSurvey LogRouting::make_survey(const StandbyTable& standbys, Lsn start_lsn, L
                              .end_lsn = received_lsn,
                              .has_disk_fault = standbys.has_disk_fault(index),
                              .checkpoint_bytes = standbys.get_checkpoint_bytes(index)};
-    // It returns to the primary at a much smaller lag than it left at, so that it does not alternate.
     const bool has_peer_source = routes_[index].source != primary_index_;
     const bool is_lagging =
-        end_lsn - received_lsn > (has_peer_source ? config_.window_bytes / 2 : config_.max_voter_lag_bytes);
+        has_peer_source ? !standbys.has_caught_up(received_lsn) : standbys.is_lagging(received_lsn);
     if (is_lagging || received_lsn < start_lsn) {
       survey.receivers |= rule::make_node_set(index);
     } else if (!has_peer_source && rule::contains(standbys.get_healthy(), index)) {

@@ -28,7 +28,12 @@ Monitor::Monitor(const config::Config& config, std::string name, MonitorHost& ho
       registrar_(host, peers_, etcd_) {}
 
 RecoveryContext Monitor::make_context() const {
-  return {config_, *etcd_.get_record(), etcd_.get_membership(), peers_, registrar_.get_known_commit_lsn()};
+  return {config_,
+          *etcd_.get_record(),
+          etcd_.get_membership(),
+          peers_,
+          registrar_.get_known_commit_lsn(),
+          commits_.get_commit_lsn(kMaxCurrentDelay)};
 }
 
 bool Monitor::is_active() const {
@@ -179,6 +184,8 @@ void Monitor::broadcast_status() {
 }
 
 void Monitor::start_due_work() {
+  if (etcd_.get_record() != nullptr)
+    commits_.record_commit(registrar_.get_known_commit_lsn(), peers_.get_time());
   if (etcd_.get_record() != nullptr) {
     failure_detector_.update_timers(make_context());
     update_recovery();

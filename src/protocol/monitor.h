@@ -5,6 +5,7 @@
 #include <string>
 
 #include "config/config.h"
+#include "protocol/commit_timeline.h"
 #include "protocol/etcd_view.h"
 #include "protocol/failure_detector.h"
 #include "protocol/monitor_host.h"
@@ -74,6 +75,7 @@ class Monitor {
   PeerTable peers_;
   EtcdView etcd_;
   Registrar registrar_;
+  CommitTimeline commits_;
   FailureDetector failure_detector_;
   std::optional<Recovery> recovery_;
   std::optional<PendingOperation> operation_;

@@ -20,6 +20,11 @@ Result<> check_base_epoch(const ClusterRecord& record, const Operation& operatio
   return {};
 }
 
+bool is_healthy_voter(const RecoveryContext& context, const std::string& name) {
+  const PrimaryStatus* primary = context.find_primary_status();
+  return primary != nullptr && contains_name(primary->healthy_voters(), name);
+}
+
 // The nodes' heartbeats differ in age, which under load looks like megabytes of lag. The primary's own
 // heartbeat compares its standbys at one instant, so both functions below also accept its evidence.
 std::uint64_t find_replay_backlog(const RecoveryContext& context, const std::string& name,
@@ -27,7 +32,7 @@ std::uint64_t find_replay_backlog(const RecoveryContext& context, const std::str
   const std::uint64_t backlog_bytes = context.known_commit_lsn - Lsn{status.replayed_lsn()};
   const PrimaryStatus* primary = context.find_primary_status();
   const auto index = context.membership.find_index(name);
-  if (primary == nullptr || !index || !contains_name(primary->healthy_voters(), name) ||
+  if (!index || !is_healthy_voter(context, name) ||
       std::cmp_greater_equal(*index, primary->acked_logs_size())) {
     return backlog_bytes;
   }
@@ -44,9 +49,16 @@ rule::NodeSet find_ready_nodes(const RecoveryContext& context, const RecoveryPla
     const NodeStatus* status = context.find_registered_node(name);
     return status != nullptr && status->disk_fault().empty() &&
            (index == plan.primary_index || contains_name(peers, name)) &&
-           (name == context.record.primary() ||
-            contains_name(context.find_primary_status()->healthy_voters(), name));
+           (name == context.record.primary() || is_healthy_voter(context, name));
   });
+}
+
+// Writes pause while the target replays its backlog. A healthy voter has that log, so `max_voter_lag`, which
+// limits the log that is missing, does not apply to it.
+std::uint64_t get_max_replay_backlog(const RecoveryContext& context, const std::string& name) {
+  const config::ReplicationConfig& replication = context.config.replication;
+  return is_healthy_voter(context, name) ? replication.max_replay_lag_bytes / 4
+                                         : replication.max_voter_lag_bytes;
 }
 
 Result<> check_target(const RecoveryContext& context, const std::string& name) {
@@ -56,7 +68,9 @@ Result<> check_target(const RecoveryContext& context, const std::string& name) {
     return make_error("node {} is suspect until it has caught up: {}", name, status->suspect_reason());
   }
   const std::uint64_t backlog_bytes = find_replay_backlog(context, name, *status);
-  if (status->is_replay_stalled() || backlog_bytes > context.config.replication.max_voter_lag_bytes) {
+  const bool is_lagging = backlog_bytes > get_max_replay_backlog(context, name) &&
+                          !context.is_keeping_pace(name, Lsn{status->replayed_lsn()});
+  if (status->is_replay_stalled() || is_lagging) {
     return make_error("node {} has {} bytes of log left to replay; wait until it has caught up", name,
                       backlog_bytes);
   }

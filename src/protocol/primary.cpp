@@ -85,16 +85,11 @@ void Primary::restart_timers(TimePoint now) {
 
 void Primary::supervise(const ClusterRecord& record, const std::string& disk_fault, bool can_change_voters,
                         TimePoint now) {
-  standbys_.update_health(storage_.get_end_lsn(), now);
+  standbys_.update_health(storage_.get_end_lsn(), progress_.commit_lsn, now);
   commit_stall_detector_.update(progress_.commit_lsn, storage_.get_end_lsn(), now);
   barrier_stall_detector_.update(Lsn{confirmed_barrier_}, Lsn{sent_barrier_}, now);
   flow_control_.update(standbys_, progress_.commit_lsn, now);
-  const config::ReplicationConfig& replication = config_.replication;
-  if (can_change_voters) {
-    needs_status_ |=
-        voters_.follow_standbys(standbys_, progress_.commit_lsn,
-                                std::min(replication.window_bytes, replication.max_voter_lag_bytes / 2));
-  }
+  if (can_change_voters) needs_status_ |= voters_.follow_standbys(standbys_, progress_.commit_lsn);
   rule::NodeSet recipients =
       routing_.update(standbys_, storage_.get_start_lsn(), storage_.get_end_lsn(), now);
   recipients |= update_throttle(now);
@@ -215,6 +210,7 @@ PrimaryStatus Primary::make_status() const {
   status.set_expected_stall_ms(flow_control_.get_expected_stall_ms());
   status.set_is_awaiting_catch_up(is_awaiting_catch_up_);
   status.set_is_flow_controlled(flow_control_.is_limiting());
+  if (throttle_.has_demand()) status.set_catch_up_rate(throttle_.get_rate());
   for (const rule::AckedLsns& lsns : standbys_.get_acked_lsns()) {
     AckedLog& acked_log = *status.add_acked_logs();
     acked_log.set_received_lsn(lsns.received_lsn.get_offset());

@@ -63,12 +63,23 @@ class Planner {
                         .is_log_protected = is_log_protected(holders)};
   }
 
-  // Whether step 6 can complete once every node that lags by at most `max_lag_bytes` has fetched the log.
-  bool can_activate(const RecoveryPlan& plan, std::uint64_t max_lag_bytes) const {
-    const NodeSet future_holders = find_future_holders(max_lag_bytes);
+  // Whether step 6 can complete once `fetching_nodes` have fetched the log.
+  bool can_activate(const RecoveryPlan& plan, NodeSet fetching_nodes) const {
+    const NodeSet future_holders = find_future_holders(fetching_nodes);
     return contains(future_holders, plan.primary_index) &&
            (is_log_protected(future_holders) ||
             membership_.get_rule().is_satisfied(plan.primary_index, future_holders));
+  }
+
+  // Returns the reporters that do not lag. Uncommitted log is no lag.
+  NodeSet find_current_nodes() const {
+    const Lsn commit_lsn = std::min(end_lsn_, context_.known_commit_lsn);
+    return membership_.select_nodes([&](std::size_t index) {
+      const NodeReport* report = find_report(index);
+      return report != nullptr &&
+             (commit_lsn - report->end_lsn <= context_.config.replication.max_voter_lag_bytes ||
+              context_.is_keeping_pace(membership_[index].name, report->end_lsn));
+    });
   }
 
  private:
@@ -86,17 +97,17 @@ class Planner {
   }
 
   // The log spreads only over the connections between nodes. A node that leaves the cluster can be a source.
-  NodeSet find_future_holders(std::uint64_t max_lag_bytes) const {
+  NodeSet find_future_holders(NodeSet fetching_nodes) const {
     NameList sources;
     for (const auto& [name, report] : reports_) {
       if (report.end_lsn >= end_lsn_) *sources.Add() = name;
     }
     NodeSet holders = membership_.find_nodes(sources);
     for (int index = 0; index < sources.size(); ++index) {
-      const NodeSet receivers = ~holders & select_reporters([&](const NodeReport& report) {
-        return report.status->disk_fault().empty() && end_lsn_ - report.end_lsn <= max_lag_bytes &&
-               contains_name(report.status->connected_peers(), sources[index]);
-      });
+      const NodeSet receivers = fetching_nodes & ~holders & select_reporters([&](const NodeReport& report) {
+                                  return report.status->disk_fault().empty() &&
+                                         contains_name(report.status->connected_peers(), sources[index]);
+                                });
       sources.MergeFrom(membership_.get_names(receivers));
       holders |= receivers;
     }
@@ -116,10 +127,8 @@ class Planner {
     const NodeSet connected_nodes =
         membership_.find_nodes(find_report(primary_index)->status->connected_peers()) |
         rule::make_node_set(primary_index);
-    return connected_nodes & select_reporters([&](const NodeReport& report) {
-             return report.status->disk_fault().empty() &&
-                    end_lsn_ - report.end_lsn <= context_.config.replication.max_voter_lag_bytes;
-           });
+    return connected_nodes & find_current_nodes() &
+           select_reporters([&](const NodeReport& report) { return report.status->disk_fault().empty(); });
   }
 
   bool can_meet_rule(std::size_t primary_index) const {
@@ -174,11 +183,11 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
     return make_error("the longest reachable log ends at LSN {}, but LSN {} is committed", longest_lsn,
                       context.known_commit_lsn);
   }
-  if (planner.can_activate(*plan, context.config.replication.max_voter_lag_bytes)) return plan;
+  if (planner.can_activate(*plan, planner.find_current_nodes())) return plan;
   if (const auto commit_lsn = find_exact_commit_lsn(context, reports)) {
     return Planner(context, reports, membership, *commit_lsn).make_plan(operation.primary());
   }
-  if (planner.can_activate(*plan, Lsn::max().get_offset())) return plan;
+  if (planner.can_activate(*plan, membership.get_all_nodes())) return plan;
 
   // Any quorum holds every confirmed write, so the other reports may decide as if these nodes were silent.
   NodeReports shorter_reports = reports;
@@ -191,7 +200,7 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
   for (const auto& [name, report] : reports) {
     if (!operation.primary().empty() && name != operation.primary()) continue;
     auto other_plan = planner.make_plan(name);
-    if (other_plan && planner.can_activate(*other_plan, Lsn::max().get_offset())) return other_plan;
+    if (other_plan && planner.can_activate(*other_plan, membership.get_all_nodes())) return other_plan;
   }
   return make_error("the log up to LSN {} cannot be copied to a commit set or to another site", longest_lsn);
 }
@@ -237,6 +246,10 @@ const PrimaryStatus* RecoveryContext::find_primary_status() const {
 bool RecoveryContext::is_writable() const {
   const PrimaryStatus* primary = find_primary_status();
   return primary != nullptr && primary->is_serving() && primary->write_refusal().empty();
+}
+
+bool RecoveryContext::is_keeping_pace(const std::string& name, Lsn lsn) const {
+  return lsn >= earlier_commit_lsn && contains_name(record.voters(), name);
 }
 
 NodeReports collect_fence_reports(const RecoveryContext& context) {

@@ -28,12 +28,15 @@ struct RecoveryContext {
   const Membership& membership;  // Of `record`.
   const PeerTable& peers;
   Lsn known_commit_lsn;  // The highest that any node or monitor has seen; at least the epoch's start LSN.
+  Lsn earlier_commit_lsn = known_commit_lsn;  // The same, kMaxCurrentDelay ago.
 
   // Returns the status of `name` if it is reachable and registered with this cluster.
   const NodeStatus* find_registered_node(const std::string& name) const;
   // Returns the primary's own status if the record's incarnation is reachable and has that role.
   const PrimaryStatus* find_primary_status() const;
   bool is_writable() const;
+  // Whether `name` is a voter, and its `lsn` covers what was committed kMaxCurrentDelay ago.
+  bool is_keeping_pace(const std::string& name, Lsn lsn) const;
 };
 
 // Returns the answers to the fence that `context.record` claims.

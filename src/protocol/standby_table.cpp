@@ -28,7 +28,7 @@ StandbyTable::StandbyTable(const config::Config& config, const Membership& membe
     standbys_[index].heard_time = now;
     standbys_[index].assumed_lsn = start_lsn;
   }
-  update_health(start_lsn, now);
+  update_health(start_lsn, start_lsn, now);
 }
 
 bool StandbyTable::record_ack(std::size_t index, const Ack& ack, TimePoint now) {
@@ -73,31 +73,55 @@ Lsn StandbyTable::get_lsn_at_own_level(std::size_t index) const {
   return membership_[index].ack_level == AckLevel::kFlushed ? acked.flushed_lsn : acked.replayed_lsn;
 }
 
-void StandbyTable::update_health(Lsn end_lsn, TimePoint now) {
+void StandbyTable::update_health(Lsn end_lsn, Lsn commit_lsn, TimePoint now) {
+  commits_.record_commit(commit_lsn, now);
   const Duration silence_limit = config_.timeouts.heartbeat_interval * kMissedHeartbeatLimit;
   heard_ = alive_ = 0;
   for (std::size_t index = 0; index < standbys_.size(); ++index) {
     if (index == primary_index_) continue;
     Standby& standby = standbys_[index];
-    const Lsn acked_lsn = std::max(get_lsn_at_own_level(index), standby.assumed_lsn);
+    standby.lsn = std::max(get_lsn_at_own_level(index), standby.assumed_lsn);
     const bool is_heard =
         standby.heard_time && now - *standby.heard_time < silence_limit && !standby.is_refusing;
-    standby.lag_bytes = end_lsn - acked_lsn;
-    standby.stall_detector.update(acked_lsn, end_lsn, now);
-    standby.drain_rate.update(standby.lag_bytes, now);
+    standby.backlog_bytes = end_lsn - standby.lsn;
+    standby.stall_detector.update(standby.lsn, end_lsn, now);
+    standby.drain_rate.update(standby.backlog_bytes, now);
     standby.rebuild_stall_detector.update(standby.checkpoint_bytes, now);
     standby.rebuild_rate.update(standby.checkpoint_bytes.value_or(0), now);
     if (is_heard) heard_ |= rule::make_node_set(index);
     const bool is_alive = is_heard && !standby.stall_detector.is_stalled();
     if (is_alive) alive_ |= rule::make_node_set(index);
-    standby.unhealthy_timer.update(!is_alive || standby.lag_bytes > config_.replication.max_voter_lag_bytes,
-                                   now);
+    standby.unhealthy_timer.update(!is_alive || is_lagging(standby.lsn), now);
   }
 }
 
-rule::NodeSet StandbyTable::get_alive_within(std::uint64_t max_lag_bytes) const {
+bool StandbyTable::is_within(Lsn lsn, std::uint64_t max_lag_bytes, Duration max_delay) const {
+  return commits_.get_commit_lsn() - lsn <= max_lag_bytes || lsn >= commits_.get_commit_lsn(max_delay);
+}
+
+bool StandbyTable::is_lagging(Lsn lsn) const {
+  return !is_within(lsn, config_.replication.max_voter_lag_bytes, kMaxCurrentDelay);
+}
+
+bool StandbyTable::has_caught_up(Lsn lsn) const {
+  const config::ReplicationConfig& replication = config_.replication;
+  return is_within(lsn, std::min(replication.window_bytes, replication.max_voter_lag_bytes) / 2,
+                   kMaxCurrentDelay / 2);
+}
+
+rule::NodeSet StandbyTable::get_healthy() const {
+  return alive_ &
+         membership_.select_nodes([&](std::size_t index) { return !is_lagging(standbys_[index].lsn); });
+}
+
+rule::NodeSet StandbyTable::get_caught_up() const {
+  return alive_ &
+         membership_.select_nodes([&](std::size_t index) { return has_caught_up(standbys_[index].lsn); });
+}
+
+rule::NodeSet StandbyTable::get_alive_within(std::uint64_t max_backlog_bytes) const {
   return alive_ & membership_.select_nodes(
-                      [&](std::size_t index) { return standbys_[index].lag_bytes <= max_lag_bytes; });
+                      [&](std::size_t index) { return standbys_[index].backlog_bytes <= max_backlog_bytes; });
 }
 
 rule::NodeSet StandbyTable::get_unhealthy_for(Duration duration) const {
@@ -114,10 +138,10 @@ std::string StandbyTable::describe_standby(std::size_t index) const {
                        is_rebuild_stalled(index) ? "stalled while " : "", round_up_to_mib(*byte_count),
                        describe_time_left(*byte_count, standby.rebuild_rate));
   }
-  const std::uint64_t lag_mib = round_up_to_mib(standby.lag_bytes);
-  if (!rule::contains(alive_, index)) return fmt::format("{} is stalled {} MiB behind", name, lag_mib);
-  return fmt::format("{} is {} MiB behind{}", name, lag_mib,
-                     describe_time_left(standby.lag_bytes, standby.drain_rate));
+  const std::uint64_t backlog_mib = round_up_to_mib(standby.backlog_bytes);
+  if (!rule::contains(alive_, index)) return fmt::format("{} is stalled {} MiB behind", name, backlog_mib);
+  return fmt::format("{} is {} MiB behind{}", name, backlog_mib,
+                     describe_time_left(standby.backlog_bytes, standby.drain_rate));
 }
 
 }  // namespace sitelog::protocol

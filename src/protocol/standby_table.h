@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "protocol/commit_timeline.h"
 #include "protocol/membership.h"
 #include "protocol/messages.pb.h"
 #include "protocol/rate_meter.h"
@@ -28,7 +29,7 @@ class StandbyTable {
   void set_refusing(std::size_t index, bool is_refusing) { standbys_[index].is_refusing = is_refusing; }
   void restart_timers(TimePoint now);
   // Recomputes the sets and the lags below.
-  void update_health(Lsn end_lsn, TimePoint now);
+  void update_health(Lsn end_lsn, Lsn commit_lsn, TimePoint now);
 
   std::span<const rule::AckedLsns> get_acked_lsns() const { return acked_lsns_; }
   // The acknowledged read barriers, as LSNs, so that the rule evaluates them like the log.
@@ -45,14 +46,22 @@ class StandbyTable {
     return standbys_[index].rebuild_stall_detector.is_stalled();
   }
 
+  // Whether `lsn` trails the commit LSN by more than both `max_voter_lag` and kMaxCurrentDelay.
+  bool is_lagging(Lsn lsn) const;
+  // Has at most half the limits of is_lagging, so that a standby does not alternate between the two.
+  bool has_caught_up(Lsn lsn) const;
+
   // Have acknowledged in this epoch.
   rule::NodeSet get_acknowledging() const { return acknowledging_; }
   rule::NodeSet get_heard() const { return heard_; }
   // Were heard recently and are not stalled.
   rule::NodeSet get_alive() const { return alive_; }
-  // Are alive and lag by at most `max_lag_bytes`.
-  rule::NodeSet get_alive_within(std::uint64_t max_lag_bytes) const;
-  rule::NodeSet get_healthy() const { return get_alive_within(config_.replication.max_voter_lag_bytes); }
+  // Are alive and at most `max_backlog_bytes` behind the end of the log, committed or not.
+  rule::NodeSet get_alive_within(std::uint64_t max_backlog_bytes) const;
+  // Are alive and do not lag at their own level.
+  rule::NodeSet get_healthy() const;
+  // Are alive and have caught up at their own level.
+  rule::NodeSet get_caught_up() const;
   rule::NodeSet get_unhealthy_for(Duration duration) const;
 
   // Says why a standby is not healthy.
@@ -68,7 +77,8 @@ class StandbyTable {
     bool is_refusing = false;
     bool has_disk_fault = false;
     std::optional<std::uint64_t> checkpoint_bytes;
-    std::uint64_t lag_bytes = 0;
+    Lsn lsn;  // At its own level, as of the last update_health.
+    std::uint64_t backlog_bytes = 0;
     StallDetector stall_detector;
     ConditionTimer unhealthy_timer;
     DrainRateMeter drain_rate;
@@ -76,12 +86,15 @@ class StandbyTable {
     DrainRateMeter rebuild_rate;
   };
 
+  bool is_within(Lsn lsn, std::uint64_t max_lag_bytes, Duration max_delay) const;
+
   const config::Config& config_;
   const Membership& membership_;
   std::size_t primary_index_;
   std::vector<Standby> standbys_;
   std::vector<rule::AckedLsns> acked_lsns_;
   std::vector<rule::AckedLsns> acked_barriers_;
+  CommitTimeline commits_;
   rule::NodeSet acknowledging_ = 0;
   rule::NodeSet heard_ = 0;
   rule::NodeSet alive_ = 0;

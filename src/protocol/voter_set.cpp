@@ -28,12 +28,10 @@ rule::NodeSet VoterSet::find_removable(const StandbyTable& standbys, Lsn commit_
   return is_drained ? unhealthy : 0;
 }
 
-bool VoterSet::follow_standbys(const StandbyTable& standbys, Lsn commit_lsn,
-                               std::uint64_t max_joining_lag_bytes) {
+bool VoterSet::follow_standbys(const StandbyTable& standbys, Lsn commit_lsn) {
   if (request_) return false;
   const rule::NodeSet removed = find_removable(standbys, commit_lsn);
-  const rule::NodeSet added =
-      standbys.get_alive_within(max_joining_lag_bytes) & standbys.get_acknowledging() & ~counted_;
+  const rule::NodeSet added = standbys.get_caught_up() & standbys.get_acknowledging() & ~counted_;
   if (removed == 0 && added == 0) return false;
 
   // A removal takes effect before etcd knows of it, and an addition only afterwards.

@@ -24,7 +24,7 @@ class VoterSet {
   void adopt_record(const ClusterRecord& record);
 
   // Starts a request if the voters differ from the healthy standbys. Returns whether it did.
-  bool follow_standbys(const StandbyTable& standbys, Lsn commit_lsn, std::uint64_t max_joining_lag_bytes);
+  bool follow_standbys(const StandbyTable& standbys, Lsn commit_lsn);
 
  private:
   rule::NodeSet find_removable(const StandbyTable& standbys, Lsn commit_lsn) const;

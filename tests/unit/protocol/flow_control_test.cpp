@@ -36,7 +36,7 @@ class FlowControlTest : public testing::Test {
       end_lsn_ = end_lsn_ + byte_count;
       spare_lsn_ = std::min(end_lsn_, spare_lsn_ + spare_rate / kStepsPerSecond);
       for (std::size_t index = 1; index < membership_.size(); ++index) record_ack(index);
-      standbys_.update_health(end_lsn_, now_);
+      standbys_.update_health(end_lsn_, end_lsn_, now_);
       control_.update(standbys_, end_lsn_, now_);
       max_lag_bytes_ = std::max(max_lag_bytes_, end_lsn_ - spare_lsn_);
     }

@@ -102,6 +102,59 @@ TEST_F(RecoveryPlanTest, SwitchoverDoesNotTakeOlderHeartbeatsForLag) {
   EXPECT_THAT(check_switchover({"main3", "dr1"}), HasSubstr("left to replay"));
 }
 
+TEST_F(RecoveryPlanTest, UncommittedLogIsNoLag) {
+  config_.replication.max_voter_lag_bytes = kMiB;
+  for (const char* name : {"main2", "main3", "dr2"}) add_report(name, kKnownCommitLsn.get_offset());
+  add_report("dr1", 8 * kMiB);
+  const RecoveryPlan plan = get_or_throw(make_plan());
+  EXPECT_EQ(plan.get_primary(), "main2");
+  EXPECT_TRUE(plan.can_meet_rule);
+}
+
+TEST_F(RecoveryPlanTest, VoterThatKeepsPaceRemainsACandidate) {
+  constexpr Lsn kCommitLsn{8 * kMiB};
+  config_.replication.max_voter_lag_bytes = kMiB;
+  add_report("main2", 4 * kMiB);
+  for (const char* name : {"dr1", "dr2"}) add_report(name, kCommitLsn.get_offset());
+  const Membership membership = Membership::load(record_);
+  const auto choose_primary = [&](Lsn earlier_commit_lsn) {
+    const RecoveryContext context{config_, record_, membership, peers_, kCommitLsn, earlier_commit_lsn};
+    return get_or_throw(plan_recovery(context, reports_, {})).get_primary();
+  };
+  EXPECT_EQ(choose_primary(Lsn{4 * kMiB}), "main2");
+  EXPECT_EQ(choose_primary(Lsn{4 * kMiB + 1}), "dr1");
+}
+
+TEST_F(RecoveryPlanTest, ReplayBacklogOfASwitchoverIsLimitedByMaxReplayLag) {
+  constexpr Lsn kCommitLsn{kGiB};
+  config_.replication.max_voter_lag_bytes = kMiB;
+  const auto check_switchover = [&](std::uint64_t backlog_bytes, Lsn earlier_commit_lsn) {
+    for (const config::NodeConfig& node : config_.nodes) {
+      NodeStatus& status = add_report(node.name, kCommitLsn.get_offset() - backlog_bytes);
+      status.set_is_registered(true);
+      status.set_cluster_id(record_.cluster_id());
+      status.set_received_lsn(kCommitLsn.get_offset());
+      status.set_commit_lsn(kCommitLsn.get_offset());
+      if (node.name == "main1") {
+        status.mutable_primary()->set_is_serving(true);
+        *status.mutable_primary()->mutable_healthy_voters() = record_.voters();
+      }
+      status.set_sequence(status.sequence() + 1);
+      peers_.update_node(node.name, status);
+    }
+    Operation operation;
+    operation.set_primary("dr2");
+    const auto result = check_operation(
+        {config_, record_, Membership::load(record_), peers_, kCommitLsn, earlier_commit_lsn}, operation);
+    return result ? "accepted" : result.error().message;
+  };
+  EXPECT_EQ(check_switchover(256 * kMiB, kCommitLsn), "accepted");
+  EXPECT_THAT(check_switchover(257 * kMiB, kCommitLsn), HasSubstr("left to replay"));
+  config_.replication.max_replay_lag_bytes = kMiB;
+  EXPECT_EQ(check_switchover(9 * kMiB, Lsn{kGiB - 80 * kMiB}), "accepted");
+  EXPECT_THAT(check_switchover(9 * kMiB, kCommitLsn), HasSubstr("left to replay"));
+}
+
 TEST_F(RecoveryPlanTest, WaitsForASilentRemoteVoterButNotForARemovedOne) {
   add_report("dr1", 200);
   ASSERT_FALSE(make_plan());

@@ -5,13 +5,16 @@ import shutil
 import time
 from collections.abc import Callable
 
-from .deployment import Json, LocalCluster
+from .deployment import Json, LocalCluster, find_node
 from .machine_load import measure_machine_load, read_cpu_ticks
 from .measurements import (measure_burst, measure_catch_up, measure_replay, summarize_bench,
                            summarize_intervals, write_gap)
+from .observation import SAMPLE_INTERVAL
 
 KEEP_LOG = "storage.max_log_bytes=1TiB"
 PERIOD_COUNT = 10
+CRASH_INTERVAL = 10
+CRASH_DOWNTIME = 2
 
 
 def list_up_options(scenario: str) -> list[str]:
@@ -70,6 +73,36 @@ def run_empty(cluster: LocalCluster, options: argparse.Namespace) -> Json:
     return result | {"verified_position": cluster.run_command("verify")["position"]}
 
 
+def run_rebuild_faults(cluster: LocalCluster, options: argparse.Namespace) -> Json:
+    """--node is rebuilt with a store of --gap-gb, while each node of its site crashes in turn."""
+    cluster.run_cluster_command("wipe", options.node)
+    while cluster.measure_disk_mb("main1/store") < options.gap_gb * 1e3:
+        cluster.start_bench(options.fill_rate, 10, "--payload-bytes", 0, "--drain-seconds", 120).result()
+    store_mb = cluster.measure_disk_mb("main1/store")
+    status = cluster.get_status()
+    site = find_node(status, options.node)["site"]
+    victims = [node["name"] for node in status["nodes"] if node["site"] == site]
+    bench = cluster.start_bench(options.rate, options.seconds, "--drain-seconds", 120)
+    cluster.run_cluster_command("start", options.node)
+    start_time = time.monotonic()
+    crash_count = 0
+    is_voter = False
+    while not is_voter and not bench.done():
+        time.sleep(SAMPLE_INTERVAL)
+        if time.monotonic() - start_time >= (crash_count + 1) * CRASH_INTERVAL:
+            victim = victims[crash_count % len(victims)]
+            cluster.run_cluster_command("kill", victim)
+            time.sleep(CRASH_DOWNTIME)
+            cluster.run_cluster_command("start", victim)
+            crash_count += 1
+        is_voter = find_node(cluster.get_status(), options.node)["voter"]
+    seconds = round(time.monotonic() - start_time, 1)
+    log = (cluster.directory / "logs" / f"{options.node}.log").read_text()
+    return {"store_mb": store_mb, "rejoined_under_load": is_voter and seconds < options.seconds,
+            "seconds": seconds, "crash_count": crash_count, "copy_count": log.count("rebuilding from"),
+            "bench": summarize_bench(bench.result())}
+
+
 def run_burst(cluster: LocalCluster, options: argparse.Namespace) -> Json:
     """dr2 can take only --spare-mb-s during a burst, at whose end dr1 dies."""
     # The emulator limits only links between sites, so catch_up_rate limits a fetch from dr1.
@@ -102,4 +135,4 @@ def run_endurance(cluster: LocalCluster, options: argparse.Namespace) -> Json:
 SCENARIOS: dict[str, Callable[[LocalCluster, argparse.Namespace], Json]] = {
     "peer": run_peer, "awaited": run_awaited, "failover": run_failover, "site-loss": run_site_loss,
     "replay": measure_replay, "empty": run_empty, "rebuild": run_empty, "burst": run_burst,
-    "endurance": run_endurance}
+    "rebuild-faults": run_rebuild_faults, "endurance": run_endurance}

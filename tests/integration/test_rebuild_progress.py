@@ -7,23 +7,10 @@ import time
 import pytest
 
 from .support.polling import wait_until
-from .support.rebuild import (BLOB_PAYLOADS, LOG_PAYLOADS, finish_rebuild, wait_for_copy,
-                              write_beyond_retention)
+from .support.rebuild import (BLOB_PAYLOADS, LARGE_BLOB_FILES, LAYOUT, LOG_PAYLOADS, MAX_REPEATED_BYTES,
+                              RECEIVER, RESUME_STEP_BYTES, SOURCE, finish_rebuild, list_checkpoint_sources,
+                              prepare_rebuild, wait_for_blob_progress, wait_for_copy, write_beyond_retention)
 from .support.storage import MIB, TRIM_TIMEOUT, assert_payloads, get_lsn, measure_files, write_transfers
-
-LAYOUT = ("--sites", "main=3,dr=1", "--rule", "ANY 1 OF standbys")
-RECEIVER = "main3"
-SOURCE = "main2"  # The only other standby of the receiver's site.
-RESUME_STEP_BYTES = 8 * MIB
-# A power loss repeats the unsynced step and at most one before it.
-MAX_REPEATED_BYTES = 2 * RESUME_STEP_BYTES
-
-
-def prepare_rebuild(make_cluster, settings, mebibytes, rate, **options):
-    """Returns a cluster whose RECEIVER is stopped and empty, and the positions of its transfers."""
-    cluster = make_cluster(*LAYOUT, settings=settings | {"replication.catch_up_rate": rate}, **options)
-    cluster.wipe_processes(RECEIVER)
-    return cluster, write_beyond_retention(cluster, RECEIVER, mebibytes)
 
 
 def link_copied_files(cluster, pattern):
@@ -33,18 +20,6 @@ def link_copied_files(cluster, pattern):
     for path in (cluster.directory / RECEIVER / "rebuild").glob(pattern):
         os.link(path, link_directory / path.name.removesuffix(".partial"))
     return list(link_directory.iterdir())
-
-
-def list_checkpoint_sources(cluster):
-    """Returns the source of each checkpoint that the receiver has opened."""
-    return re.findall(r"rebuilding from (\w+)", cluster.read_log(RECEIVER))
-
-
-def wait_for_blob_progress(cluster):
-    directory = cluster.directory / RECEIVER / "rebuild/store"
-    wait_until(lambda: any(measure_files(directory, path.name) > MAX_REPEATED_BYTES
-                           for path in directory.glob("*.blob.partial")),
-               "a part of a blob file is durable", TRIM_TIMEOUT)
 
 
 def cut_power(cluster, *names):
@@ -77,7 +52,7 @@ FAULTS = {"source": lambda cluster: cut_power(cluster, SOURCE),
 
 @pytest.mark.parametrize("fault", FAULTS)
 def test_store_files_are_copied_once(make_cluster, start_load, fault):
-    settings = BLOB_PAYLOADS | {"storage.max_log_bytes": "16MiB"}
+    settings = LARGE_BLOB_FILES | {"storage.max_log_bytes": "16MiB"}
     cluster, positions = prepare_rebuild(make_cluster, settings, 48, "8MiB", has_power_loss=True)
     load = start_load(cluster)
     cluster.start_processes(RECEIVER)
@@ -118,7 +93,22 @@ def test_log_is_copied_once_if_the_source_is_lost(make_cluster, start_load, mebi
     cluster.verify_log_files(RECEIVER)
 
 
-def test_source_releases_log_and_files_during_a_long_rebuild(make_cluster, start_load):
+def test_source_that_returns_empty_is_not_asked_again(make_cluster):
+    cluster, positions = prepare_rebuild(make_cluster, LARGE_BLOB_FILES, 48, "8MiB")
+    cluster.start_processes(RECEIVER)
+    wait_for_blob_progress(cluster)
+    cluster.pause_processes(RECEIVER)
+    cluster.wipe_processes(SOURCE)
+    cluster.start_processes(SOURCE)
+    wait_until(lambda: cluster.get_node_status(SOURCE)["catch_up"], f"{SOURCE} has registered")
+    cluster.resume_processes(RECEIVER)
+    cluster.verify_replicas()
+    assert_payloads(cluster.open_connection(RECEIVER), positions)
+    assert list_checkpoint_sources(cluster) == [SOURCE, "main1"]
+
+
+def stall_rebuild_beyond_retention(make_cluster, start_load):
+    """Returns the cluster, its load and the positions, while the receiver cannot write one store file."""
     cluster, positions = prepare_rebuild(make_cluster, BLOB_PAYLOADS, 24, "8MiB", has_disk_faults=True)
     blob_name = min(cluster.directory.glob(f"{SOURCE}/store/*.blob")).name
     cluster.disks.set_fault("stall", RECEIVER, path_prefix=f"rebuild/store/{blob_name}")
@@ -133,13 +123,29 @@ def test_source_releases_log_and_files_during_a_long_rebuild(make_cluster, start
         lambda status: all(node["log_start_lsn"] > lsn for node in status["nodes"]
                            if node["name"] != RECEIVER),
         "every peer has trimmed the log that follows the checkpoint", TRIM_TIMEOUT)
+    return cluster, load, positions | new_positions
+
+
+def test_rebuild_outlasts_the_log_retention(make_cluster, start_load):
+    cluster, load, positions = stall_rebuild_beyond_retention(make_cluster, start_load)
     cluster.disks.clear_fault(RECEIVER)
-    finish_rebuild(cluster, load, RECEIVER, positions | new_positions)
+    finish_rebuild(cluster, load, RECEIVER, positions)
     assert list_checkpoint_sources(cluster) == [SOURCE]
 
 
+def test_full_receiver_replaces_its_log_with_a_newer_checkpoint(make_cluster, start_load):
+    cluster, load, positions = stall_rebuild_beyond_retention(make_cluster, start_load)
+    assert measure_files(cluster.directory / RECEIVER, "rebuild/log/*") > 24 * MIB
+    cluster.disks.set_fault("full", RECEIVER)
+    oldest_path = min(cluster.directory.glob(f"{RECEIVER}/rebuild/log/*.log"))
+    wait_until(lambda: not oldest_path.exists(), "the receiver has removed the log of its first checkpoint")
+    cluster.disks.clear_fault(RECEIVER)
+    finish_rebuild(cluster, load, RECEIVER, positions)
+    assert set(list_checkpoint_sources(cluster)) == {SOURCE}
+
+
 def test_source_retains_the_log_for_an_absent_receiver(make_cluster):
-    cluster, positions = prepare_rebuild(make_cluster, BLOB_PAYLOADS, 48, "8MiB")
+    cluster, positions = prepare_rebuild(make_cluster, LARGE_BLOB_FILES, 48, "8MiB")
     cluster.start_processes(RECEIVER)
     wait_for_blob_progress(cluster)
     cluster.kill_processes(RECEIVER)

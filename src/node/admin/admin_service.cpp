@@ -57,10 +57,10 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
   if (!request.ParseFromArray(request_bytes.data(), static_cast<int>(request_bytes.size()))) {
     return send_result(make_error("the request is malformed"));
   }
-  const bool is_copy_request = request.has_open_checkpoint() || request.has_read_checkpoint() ||
-                               request.has_close_checkpoint() || request.has_read_log() ||
-                               request.has_renew_checkpoint() || request.has_list_log() ||
-                               request.has_read_log_chunk() || request.has_report_log_damage();
+  const bool is_copy_request =
+      request.has_open_checkpoint() || request.has_read_checkpoint() || request.has_close_checkpoint() ||
+      request.has_read_log() || request.has_renew_checkpoint() || request.has_list_log() ||
+      request.has_read_log_chunk() || request.has_report_log_damage() || request.has_get_store_id();
   if (caller != net::kAdminName && !(is_copy_request && callbacks_.is_member(caller))) {
     return send_result(make_error("caller {} is not {}", caller, net::kAdminName));
   }
@@ -91,6 +91,8 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
       return checkpoints_.close_checkpoint(request.close_checkpoint(), send_result);
     case NodeRequest::kRenewCheckpoint:
       return checkpoints_.renew_checkpoint(request.renew_checkpoint(), send_result);
+    case NodeRequest::kGetStoreId:
+      return checkpoints_.send_store_id(send_result);
     case NodeRequest::kListLog:
       return checkpoints_.list_log(request.list_log(), *committed_lsn, send_result);
     case NodeRequest::kReadLogChunk:

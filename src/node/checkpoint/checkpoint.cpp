@@ -27,6 +27,12 @@ CheckpointFile& add_file(CheckpointManifest& manifest, const std::filesystem::pa
 
 }  // namespace
 
+Result<std::string> read_store_id(const DataDirectory& directory) {
+  std::string store_id;
+  if (std::ifstream(directory.get_path() / "store" / "IDENTITY") >> store_id) return store_id;
+  return make_error("cannot read the store's IDENTITY file");
+}
+
 std::filesystem::path Checkpoint::get_root_path(const DataDirectory& directory) {
   return directory.get_path() / "checkpoints";
 }
@@ -71,9 +77,9 @@ Result<> Checkpoint::add_store_files() {
   SITELOG_RETURN_IF_ERROR(state);
   manifest.set_epoch(get_number(state->position.epoch));
   manifest.set_lsn(state->position.lsn.get_offset());
-  // RocksDB never reuses the number of a live file within one identity.
-  if (!(std::ifstream(directory_.get_path() / "store" / "IDENTITY") >> *manifest.mutable_store_id()))
-    return make_error("cannot read the store's IDENTITY file");
+  const auto store_id = read_store_id(directory_);
+  SITELOG_RETURN_IF_ERROR(store_id);
+  manifest.set_store_id(*store_id);
 
   for (const auto& entry : std::filesystem::directory_iterator(path_)) {
     const std::filesystem::path extension = entry.path().extension();
@@ -135,9 +141,16 @@ std::filesystem::path Checkpoint::get_file_path(int file_index) const {
   return name.parent_path() == "store" ? path_ / name.filename() : directory_.get_path() / name;
 }
 
+// A rebuild whose own disk is full repeats its reads without progress.
+void Checkpoint::record_read(int file_index, std::uint64_t offset) {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t& max_offset = max_read_offsets_[file_index];
+  if (!is_for_rebuild() || offset > max_offset) progress_time_ = std::chrono::steady_clock::now();
+  max_offset = std::max(max_offset, offset);
+}
+
 Result<NodeResponse> Checkpoint::read_chunk(int file_index, std::uint64_t offset) {
-  // A rebuild whose own disk is full repeats its reads without progress.
-  if (!is_for_rebuild() || offset != 0) progress_time_ = std::chrono::steady_clock::now();
+  record_read(file_index, offset);
   const std::uint64_t file_bytes = get_manifest().files(file_index).byte_count();
   return read_file_chunk(get_file_path(file_index), offset,
                          std::min(kChunkBytes, file_bytes - std::min(file_bytes, offset)));

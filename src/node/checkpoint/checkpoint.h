@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -12,6 +13,9 @@
 #include "node/node_rpc.pb.h"
 
 namespace sitelog::node {
+
+// RocksDB never reuses the number of a live file under one id.
+Result<std::string> read_store_id(const DataDirectory& directory);
 
 // The files that a source keeps for one backup or rebuild: hard links to its store's files, in
 // `checkpoints/<id>`. The destructor removes them, unless keep_files was called. Thread-safe.
@@ -55,6 +59,7 @@ class Checkpoint {
   void add_log(bool is_for_rebuild);
   Result<> save_manifest() const;
   void find_held_files();
+  void record_read(int file_index, std::uint64_t offset);
   std::filesystem::path get_file_path(int file_index) const;
 
   DataDirectory& directory_;
@@ -66,7 +71,8 @@ class Checkpoint {
   std::atomic<Lsn> missing_lsn_;
   std::atomic<std::uint64_t> released_bytes_ = 0;  // 0 again once the receiver has every file.
   std::mutex mutex_;
-  std::set<int> held_file_indexes_;  // Guarded by mutex_.
+  std::set<int> held_file_indexes_;                // Guarded by mutex_, as is the next member.
+  std::map<int, std::uint64_t> max_read_offsets_;  // By file index.
 };
 
 }  // namespace sitelog::node

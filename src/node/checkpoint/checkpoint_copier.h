@@ -43,6 +43,7 @@ class CheckpointCopier {
   // Any thread. Makes the complete files durable, and returns the indexes of the others.
   Result<std::vector<int>> sync_complete_files();
 
+  const std::string& get_store_id() const { return manifest_.store_id(); }
   std::uint64_t get_remaining_bytes() const { return remaining_bytes_; }                // Any thread.
   std::uint64_t get_complete_bytes() const { return total_bytes_ - remaining_bytes_; }  // With kept files.
 

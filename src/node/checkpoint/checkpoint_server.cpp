@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "node/checkpoint/committed_log.h"
+#include "node/checkpoint/rebuild_directory.h"
 
 namespace sitelog::node {
 namespace {
@@ -67,11 +68,7 @@ void CheckpointServer::remove_expired_checkpoints() {
   }
 }
 
-// A checkpoint keeps files from being removed, so it releases them before `min_free_bytes` stops this node.
-bool CheckpointServer::is_space_low() const {
-  std::error_code ignored;
-  return std::filesystem::space(directory_.get_path(), ignored).available < 2 * config_.min_free_bytes;
-}
+bool CheckpointServer::is_space_low() const { return is_space_low_for_copy(config_, directory_.get_path()); }
 
 Lsn CheckpointServer::get_pinned_lsn(Lsn retain_lsn) const {
   Lsn pinned_lsn = Lsn::max();
@@ -164,6 +161,16 @@ Result<NodeResponse> CheckpointServer::read_chunk(const ReadCheckpointRequest& r
   return checkpoint->read_chunk(file_index, request.offset()).or_else([&](const Error&) {
     checkpoint->verify_file(file_index);
     remove_checkpoint(checkpoint);
+  });
+}
+
+void CheckpointServer::send_store_id(const Responder& respond) {
+  asio::post(pool_, [this, respond] {
+    respond(read_store_id(directory_).map([](const std::string& store_id) {
+      NodeResponse response;
+      response.set_store_id(store_id);
+      return response;
+    }));
   });
 }
 

@@ -27,6 +27,7 @@ class CheckpointServer {
   void renew_checkpoint(const RenewCheckpointRequest& request, const Responder& respond);
   void close_checkpoint(const CloseCheckpointRequest& request, const Responder& respond);
   void read_checkpoint(const ReadCheckpointRequest& request, const Responder& respond);
+  void send_store_id(const Responder& respond);
   // The log is committed and flushed below `committed_lsn`.
   void list_log(const ListLogRequest& request, Lsn committed_lsn, const Responder& respond);
   void read_log_chunk(const ReadLogChunkRequest& request, Lsn committed_lsn, const Responder& respond);

@@ -132,12 +132,22 @@ bool Rebuild::should_change_source() {
          store_copier_.get_remaining_bytes() > complete_bytes;
 }
 
+// A new checkpoint of the same store shares the files that no compaction has replaced.
+bool Rebuild::may_reuse_store_files(const std::stop_token& stop_token) const {
+  if (store_copier_.get_complete_bytes() == 0) return false;
+  NodeRequest request;
+  request.mutable_get_store_id();
+  const auto response = make_copy_source(progress_.source()).and_then([&](const CopySource& source) {
+    return call_node_once(source.target, request, kRenewTimeout, stop_token);
+  });
+  return !response || response->store_id() == store_copier_.get_store_id();
+}
+
 Result<> Rebuild::open_checkpoint(const std::stop_token& stop_token) {
   if (!progress_.has_manifest()) SITELOG_RETURN_IF_ERROR(log_follower_.copy_old_log(stop_token));
 
   RebuildProgress progress = progress_;
-  // A new checkpoint of the same store shares the files that no compaction has replaced.
-  const bool keeps_source = store_copier_.get_complete_bytes() != 0 && !should_change_source();
+  const bool keeps_source = !should_change_source() && may_reuse_store_files(stop_token);
   if (!keeps_source) *progress.mutable_source() = get_assigned_member();
   OpenCheckpointRequest request;
   request.set_min_lsn(base_lsn_.get_offset());
@@ -228,6 +238,12 @@ Result<> Rebuild::supervise_copy(const LogFollower::Checkpoint& checkpoint,
     if (is_open == false && !checkpoint.is_store_complete) {
       progress_.clear_manifest();
       return make_error("{} no longer has the checkpoint", name);
+    }
+    const Lsn missing_lsn = log_copier_.list_missing_ranges(checkpoint.required_ranges).at(0).begin;
+    if (missing_lsn - checkpoint.lsn > config_.storage.max_log_bytes &&
+        is_space_low_for_copy(config_.storage, path_)) {
+      progress_.clear_manifest();
+      return make_error("the disk has no space for more log, and a newer checkpoint needs less");
     }
     // On a congested link a renewal can time out while chunks arrive.
     const bool has_progressed = store_copier_.get_remaining_bytes() < remaining_bytes;

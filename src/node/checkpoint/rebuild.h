@@ -50,6 +50,7 @@ class Rebuild {
   // Reports the progress to the source, and returns whether it still has the checkpoint.
   Result<bool> renew_checkpoint(const LogFollower::Checkpoint& checkpoint, const std::stop_token& stop_token);
   bool should_change_source();
+  bool may_reuse_store_files(const std::stop_token& stop_token) const;
   Result<CopySource> make_copy_source(const protocol::Member& member) const;
   protocol::Member get_assigned_member();
   LogFollower::Assignment get_assignment();

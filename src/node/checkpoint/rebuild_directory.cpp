@@ -17,6 +17,11 @@ std::filesystem::path get_rebuild_path(const std::filesystem::path& data_directo
   return data_directory / kCopyName;
 }
 
+bool is_space_low_for_copy(const config::StorageConfig& config, const std::filesystem::path& directory) {
+  std::error_code ignored;
+  return std::filesystem::space(directory, ignored).available < 2 * config.min_free_bytes;
+}
+
 bool commit_rebuild(const std::filesystem::path& data_directory) {
   log::FileSystem& file_system = log::get_posix_file_system();
   if (!file_system.rename_file(data_directory / kCopyName, data_directory / kCommittedName)) return false;

@@ -4,11 +4,15 @@
 #include <filesystem>
 
 #include "base/types.h"
+#include "config/config.h"
 
 namespace sitelog::node {
 
 // Returns the directory of the copy in progress.
 std::filesystem::path get_rebuild_path(const std::filesystem::path& data_directory);
+
+// Whether a copy, on either side, must release disk space before `min_free_bytes` stops the node.
+bool is_space_low_for_copy(const config::StorageConfig& config, const std::filesystem::path& directory);
 
 // Durably marks a complete copy for install_rebuilt_data. Returns false if it must be repeated.
 bool commit_rebuild(const std::filesystem::path& data_directory);

@@ -14,7 +14,9 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <csignal>
 #include <cstdint>
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -166,6 +168,12 @@ int fallocate(int descriptor, int mode, off_t offset, off_t byte_count) {
 
 int fallocate64(int descriptor, int mode, off64_t offset, off64_t byte_count) {
   return fallocate(descriptor, mode, offset, byte_count);
+}
+
+int rename(const char* old_path, const char* new_path) noexcept {
+  const int status = GET_REAL(rename)(old_path, new_path);
+  if (status == 0 && NodeFile(old_path).has_fault("crash_after_rename")) kill(getpid(), SIGKILL);
+  return status;
 }
 
 int statvfs(const char* path, struct statvfs* result) noexcept {

@@ -1,10 +1,20 @@
 """Makes a node need a rebuild, and checks its result."""
 
+import re
+
 from .polling import wait_until
-from .storage import MIB, SHORT_LOG, TRIM_TIMEOUT, assert_payloads, get_lsn, write_transfers
+from .storage import MIB, SHORT_LOG, TRIM_TIMEOUT, assert_payloads, get_lsn, measure_files, write_transfers
 
 BLOB_PAYLOADS = SHORT_LOG | {"storage.payload_storage": "blob"}
 LOG_PAYLOADS = SHORT_LOG | {"storage.payload_storage": "log", "storage.scrub_rate": "0B"}
+LAYOUT = ("--sites", "main=3,dr=1", "--rule", "ANY 1 OF standbys")
+RECEIVER = "main3"
+SOURCE = "main2"  # The only other standby of the receiver's site.
+RESUME_STEP_BYTES = 8 * MIB
+# A power loss repeats the unsynced step and at most one before it.
+MAX_REPEATED_BYTES = 2 * RESUME_STEP_BYTES
+# A blob file has the size of a write buffer, which must be well above MAX_REPEATED_BYTES.
+LARGE_BLOB_FILES = BLOB_PAYLOADS | {"storage.memory_bytes": "1GiB"}
 
 
 def write_beyond_retention(cluster, absent_name, mebibytes=12):
@@ -20,6 +30,25 @@ def write_beyond_retention(cluster, absent_name, mebibytes=12):
                            if node["name"] != absent_name),
         "the log is trimmed", TRIM_TIMEOUT)
     return positions
+
+
+def prepare_rebuild(make_cluster, settings, mebibytes, rate, **options):
+    """Returns a cluster whose RECEIVER is stopped and empty, and the positions of its transfers."""
+    cluster = make_cluster(*LAYOUT, settings=settings | {"replication.catch_up_rate": rate}, **options)
+    cluster.wipe_processes(RECEIVER)
+    return cluster, write_beyond_retention(cluster, RECEIVER, mebibytes)
+
+
+def list_checkpoint_sources(cluster):
+    """Returns the source of each checkpoint that the receiver has opened."""
+    return re.findall(r"rebuilding from (\w+)", cluster.read_log(RECEIVER))
+
+
+def wait_for_blob_progress(cluster):
+    directory = cluster.directory / RECEIVER / "rebuild/store"
+    wait_until(lambda: any(measure_files(directory, path.name) > MAX_REPEATED_BYTES
+                           for path in directory.glob("*.blob.partial")),
+               "a part of a blob file is durable", TRIM_TIMEOUT)
 
 
 def wait_for_copy(cluster, name):

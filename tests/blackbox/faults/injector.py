@@ -14,6 +14,8 @@ from .volume import Volume
 
 # Longer than the 30 s of promise 5, so that a missed deadline shows in the history.
 WRITE_TIMEOUT_SECONDS = 35
+# A run that has failed `rejoin` continues if the cluster recovers within this further time.
+LATE_REJOIN_TIMEOUT_SECONDS = 210
 # `site_loss_rule` may replace the rule 10 s after the last contact with a site.
 SITE_LOSS_MARGIN_SECONDS = 9
 # A signal takes effect shortly after the command that sent it returns.
@@ -118,7 +120,23 @@ class Injector:
         """Reverts all faults and waits until every node is a voter that has caught up."""
         self.revert_faults()
         self.expect_available(hold_seconds=0)
-        deadline = time.monotonic() + REJOIN_TIMEOUT_SECONDS
+        start_time = time.monotonic()
+        has_rejoined, status = self._wait_for_rejoin(REJOIN_TIMEOUT_SECONDS)
+        if has_rejoined:
+            return
+        self.record_probe("rejoin", False, f"not healthy after {REJOIN_TIMEOUT_SECONDS} s; status: {status}")
+        has_rejoined, _ = self._wait_for_rejoin(LATE_REJOIN_TIMEOUT_SECONDS)
+        elapsed_seconds = time.monotonic() - start_time
+        self.record_probe("rejoin", False, f"{has_rejoined=} after {elapsed_seconds:.0f} s")
+        if not has_rejoined:
+            raise UnhealthyCluster
+
+    def choose_standby(self) -> str:
+        return self.generator.choice(sorted(NODES - {self.primary}))
+
+    def _wait_for_rejoin(self, timeout_seconds: float) -> tuple[bool, Status | None]:
+        """Returns whether every node became a caught-up voter, and the last status."""
+        deadline = time.monotonic() + timeout_seconds
         target_lsn = None
         status = None
         while time.monotonic() < deadline:
@@ -132,13 +150,9 @@ class Injector:
                 # An interrupted `rule set` may or may not have taken effect.
                 self.layout.rule = RULES_BY_TEXT[status["rule"]]
                 self.cluster.delete_discarded_data()
-                return
+                return True, status
             time.sleep(0.2)
-        self.record_probe("rejoin", False, f"not healthy after {REJOIN_TIMEOUT_SECONDS} s; status: {status}")
-        raise UnhealthyCluster
-
-    def choose_standby(self) -> str:
-        return self.generator.choice(sorted(NODES - {self.primary}))
+        return False, status
 
     def _apply_fault(self, command: tuple[str, ...], revert_command: tuple[str, ...] | None) -> None:
         self.cluster.run_command(*command)

@@ -54,7 +54,11 @@ Result<> SegmentWriter::reset_end(Lsn end_lsn) {
 std::uint64_t SegmentWriter::get_batch_bytes() const {
   const std::uint64_t free_bytes =
       segment_.start_lsn + options_.segment_bytes - (synced_lsn_ + sizeof(WriteMarker));
-  return std::clamp(free_bytes, options_.max_write_bytes / 4, options_.max_write_bytes);
+  const std::uint64_t min_bytes = options_.max_write_bytes / 4;
+  // A batch of `min_bytes` would start the next segment, so it may as well fill that one.
+  const std::uint64_t usable_bytes =
+      free_bytes < min_bytes ? options_.segment_bytes - sizeof(WriteMarker) : free_bytes;
+  return std::clamp(usable_bytes, min_bytes, options_.max_write_bytes);
 }
 
 Result<> SegmentWriter::write_frames(std::span<const Frame> frames) {

@@ -241,6 +241,23 @@ TEST_F(LogTest, ManySegmentsNeedFewDescriptorsAndLittleReadingAtOpen) {
   EXPECT_LE(file_system_.get_open_file_count(), options_.max_open_segment_count + 1);
 }
 
+TEST_F(LogTest, BacklogFillsASmallSegmentWithOneWrite) {
+  options_.max_write_bytes = 2 * options_.segment_bytes;
+  reopen_log();
+  for (int index = 0; index < 320; ++index) append_frame(1000);
+  std::size_t write_count = 0;
+  const std::function<void()> count_write = [&] {
+    ++write_count;
+    file_system_.intercept_next_write(count_write);
+  };
+  file_system_.intercept_next_write(count_write);
+  get_or_throw(log_->flush());
+  file_system_.intercept_next_write({});
+  EXPECT_EQ(log_->list_segments().size(), 10);
+  EXPECT_EQ(write_count, 10);
+  expect_log_range(0, 320'000);
+}
+
 TEST_F(LogTest, RefusesInvalidOptions) {
   EXPECT_THAT(get_error_message(Log::open(file_system_, "other", {.max_write_bytes = 1000}, Lsn{})),
               HasSubstr("max_write_bytes=1000"));

@@ -22,6 +22,13 @@ constexpr double kMinDecreaseFactor = 0.5;
 constexpr double kMaxDecreaseFactor = 0.95;
 constexpr double kUsualDelayStepFraction = 0.02;
 
+// The live load is an overload if the delay was too long at the minimum rate in this many of the last
+// intervals.
+constexpr std::size_t kMinOverloadIntervalCount = 20;
+constexpr std::size_t kOverloadWindowIntervalCount = 30;
+// After this long, the catch-up yields again to find out whether the overload remains.
+constexpr Duration kOverloadDuration = 5s;
+
 }  // namespace
 
 void CatchUpThrottle::record_append(Lsn end_lsn, TimePoint now) {
@@ -50,12 +57,30 @@ std::optional<Duration> CatchUpThrottle::take_interval_delay(TimePoint now) {
 }
 
 // Follows the median of the intervals, but drops at once after a long delay.
-void CatchUpThrottle::update_usual_delay(Duration delay, bool is_at_min_rate) {
+void CatchUpThrottle::update_usual_delay(Duration delay, bool has_other_cause) {
   Duration usual_delay = usual_delay_.value_or(delay);
   const auto step = std::chrono::duration_cast<Duration>(usual_delay * kUsualDelayStepFraction);
-  // A delay that remains at the minimum rate has another cause than the catch-up.
-  if (is_at_min_rate) usual_delay = std::clamp(delay, usual_delay - step, usual_delay + step);
+  if (has_other_cause) usual_delay = std::clamp(delay, usual_delay - step, usual_delay + step);
   usual_delay_ = std::min(usual_delay, delay + tolerated_delay_);
+}
+
+// The delay of an overload varies by far more than the tolerance, so the usual delay never settles at it.
+void CatchUpThrottle::detect_overload(Duration delay, bool is_at_min_rate, TimePoint now) {
+  if (excess_delays_.size() == kOverloadWindowIntervalCount) excess_delays_.pop_front();
+  excess_delays_.push_back(is_at_min_rate && delay > get_max_delay(now) ? delay : Duration{});
+  std::vector<Duration> delays(excess_delays_.begin(), excess_delays_.end());
+  std::erase(delays, Duration{});
+  if (delays.size() < kMinOverloadIntervalCount) return;
+  std::ranges::sort(delays);
+  overload_delay_ = delays[delays.size() * 3 / 4];
+  overload_end_time_ = now + kOverloadDuration;
+  excess_delays_.clear();
+  has_yielded_ = false;
+}
+
+Duration CatchUpThrottle::get_max_delay(TimePoint now) const {
+  const Duration overload_delay = now < overload_end_time_ ? overload_delay_ : Duration{};
+  return std::max(usual_delay_.value_or(Duration{}), overload_delay) + tolerated_delay_;
 }
 
 bool CatchUpThrottle::update(Demand demand, Lsn end_lsn, TimePoint now) {
@@ -71,11 +96,16 @@ bool CatchUpThrottle::update(Demand demand, Lsn end_lsn, TimePoint now) {
   interval_end_time_ = now + kInterval - kTickInterval / 2;  // A tick can be early.
 
   const std::optional<Duration> delay = take_interval_delay(now);
-  if (delay && demand != Demand::kAwaited) update_usual_delay(*delay, rate_ <= get_min_rate());
+  if (delay && demand != Demand::kAwaited) {
+    // A delay that remains at the minimum rate has another cause than the catch-up.
+    const bool is_at_min_rate = rate_ <= get_min_rate();
+    update_usual_delay(*delay, is_at_min_rate || now < overload_end_time_);
+    detect_overload(*delay, is_at_min_rate, now);
+  }
   if (!is_paced) return get_rate() < old_rate;
 
   const double rate = static_cast<double>(get_rate());
-  const Duration max_delay = usual_delay_.value_or(Duration{}) + tolerated_delay_;
+  const Duration max_delay = get_max_delay(now);
   if (delay > max_delay) {
     rate_ =
         rate * std::clamp(to_seconds(max_delay) / to_seconds(*delay), kMinDecreaseFactor, kMaxDecreaseFactor);

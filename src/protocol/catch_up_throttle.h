@@ -44,7 +44,9 @@ class CatchUpThrottle {
   double get_min_rate() const;
   // Ends the current interval. Returns its commit delay, or nothing if the primary was idle.
   std::optional<Duration> take_interval_delay(TimePoint now);
-  void update_usual_delay(Duration delay, bool is_at_min_rate);
+  void update_usual_delay(Duration delay, bool has_other_cause);
+  void detect_overload(Duration delay, bool is_at_min_rate, TimePoint now);
+  Duration get_max_delay(TimePoint now) const;
 
   double max_rate_;
   Duration tolerated_delay_;
@@ -58,6 +60,11 @@ class CatchUpThrottle {
   TimePoint next_sample_time_;
   TimePoint interval_end_time_;
   std::optional<Duration> usual_delay_;
+
+  // Of the last intervals: the delay if it was too long even at the minimum rate, and otherwise zero.
+  std::deque<Duration> excess_delays_;
+  Duration overload_delay_{};  // Replaces a lower usual delay until `overload_end_time_`.
+  TimePoint overload_end_time_;
 };
 
 }  // namespace sitelog::protocol

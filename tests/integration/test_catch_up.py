@@ -2,6 +2,7 @@
 
 import os
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -11,6 +12,7 @@ from .support.resp import get_error_code
 MIB = 2**20
 VALUE_BYTES = 32 * 1024
 PIPELINE_DEPTH = 8
+WRITER_COUNT = 16  # Their pipelines hold 4 MiB.
 SMALL_WINDOWS = {"replication.window_bytes": "4MiB", "replication.max_uncommitted_bytes": "4MiB"}
 # A paced catch-up of GAP_BYTES takes over 90 s, far longer than any wait in these tests.
 GAP_BYTES = 96 * MIB
@@ -59,6 +61,35 @@ def test_lagging_standby_fetches_from_its_site_and_is_paced(make_lagging_cluster
     start_load(cluster).assert_writes_flow(seconds=5)
     assert not cluster.get_node_status("dr2")["voter"]
     assert wait_for_source(cluster, "dr2", "dr1")["remaining_bytes"] > GAP_BYTES / 2
+
+
+def test_catch_up_yields_to_commits_and_resumes_if_their_delay_remains(make_cluster, start_load):
+    max_rate = 128 * MIB
+    cluster = make_cluster("--sites", "main=2,dr=1,far=1", "--rule", "ANY 1 OF site(dr)", settings=SLOW_CATCH_UP | {
+        "replication.catch_up_rate": "128MiB", "replication.max_catch_up_delay": "100ms"})
+    assert cluster.get_status()["granted_catch_up_rate"] == 0
+    cluster.change_link("main", "far1", "--bandwidth-mbit", 4, "--one-way")
+    write_values(cluster, GAP_BYTES)
+    load = start_load(cluster)
+    load.wait_for_confirmations()
+
+    def wait_for_rate(is_expected, description):
+        cluster.wait_for_status(lambda status: is_expected(status["granted_catch_up_rate"]), description)
+
+    wait_for_rate(lambda rate: rate == max_rate, "the granted rate is catch_up_rate")
+    cluster.change_link("main", "dr", "--rtt-ms", 400)
+    wait_for_rate(lambda rate: 0 < rate < max_rate / 8, "the granted rate is at its minimum")
+    wait_for_rate(lambda rate: rate == max_rate, "the granted rate is catch_up_rate again")
+    cluster.change_link("main", "far1", "--heal")
+    load.finish_and_verify()
+
+
+def test_uncommitted_log_does_not_stop_writes(make_cluster):
+    cluster = make_cluster(settings={"replication.max_voter_lag": "1MiB"})
+    cluster.change_link("main", "dr", "--rtt-ms", 400)
+    with ThreadPoolExecutor(WRITER_COUNT) as executor:  # write_values fails on NOQUORUM.
+        list(executor.map(lambda _: write_values(cluster, 2 * MIB), range(WRITER_COUNT)))
+    cluster.verify_replicas()
 
 
 def test_awaited_standby_is_not_paced(make_lagging_cluster, start_load):

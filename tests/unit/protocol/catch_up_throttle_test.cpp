@@ -108,6 +108,23 @@ TEST_F(CatchUpThrottleTest, StopsYieldingToADelayThatItDoesNotCause) {
   EXPECT_NEAR(run_load(5s, Demand::kPaced).catch_up_rate, kMaxRate, 1);
 }
 
+TEST_F(CatchUpThrottleTest, DoesNotStayAtTheMinimumDuringAnOverload) {
+  run_load(3s, Demand::kNone);
+  constexpr int kIntervalCount = 300;
+  double mean_rate = 0;
+  for (int index = 0; index < kIntervalCount; ++index) {
+    const bool is_load_paused = index % 100 >= 95;
+    base_delay_ = is_load_paused ? 5ms : 30ms + 1ms * static_cast<int>(random_() % 100);
+    mean_rate += run_load(100ms, Demand::kPaced).catch_up_rate / kIntervalCount;
+  }
+  EXPECT_GT(mean_rate, 3 * live_rate_);
+
+  base_delay_ = 5ms;
+  capacity_ = 400e6;
+  run_load(8s, Demand::kPaced);
+  EXPECT_LT(run_load(30s, Demand::kPaced).p99_delay, 3 * base_delay_);
+}
+
 TEST_F(CatchUpThrottleTest, OthersGetTheMinimumWhileCommitsWaitForACatchUp) {
   run_load(3s, Demand::kPaced);
   EXPECT_TRUE(throttle_.update(Demand::kAwaited, end_lsn_, now_));

@@ -9,12 +9,6 @@
 #include "base/text.h"
 #include "cli/commands.h"
 
-// jemalloc's options. Without a background thread, an arena returns freed memory only while it allocates, so
-// idle threads would keep the buffers of a past overload. See journal/large-databases.md.
-extern "C" {
-const char* malloc_conf = "background_thread:true,max_background_threads:1";
-}
-
 namespace sitelog::cli {
 namespace {
 

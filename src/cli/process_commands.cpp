@@ -1,9 +1,7 @@
 // sitelog node and monitor: the long-running processes.
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "base/json_log.h"
-#include "base/memory_holder.h"
 #include "base/scheduling.h"
 #include "base/system.h"
 #include "base/text.h"
@@ -24,8 +22,6 @@ struct ProcessOptions {
 
 void run_node(const config::Config& config, const ProcessOptions& options) try {
   const config::NodeConfig& node_config = *get_or_throw(config.find_node(options.name));
-  if (const Result<> started = start_memory_holder(); !started)
-    spdlog::warn("a crash of this node will be detected later: {}", started.error().message);
   request_short_time_slice();
   while (true) {
     node::Node node(config, node_config);

@@ -1,14 +1,11 @@
 """The primary fails under load. Every test ends by checking all confirmed transfers and all replicas."""
 
 import concurrent.futures
-import os
-import select
 import time
 
-import psutil
 import pytest
 
-from .support.cluster import RECOVERY_TIMEOUT, STANDBYS
+from .support.cluster import STANDBYS
 from .support.load import read_available_reply
 from .support.http import fetch_metrics
 from .support.polling import wait_until
@@ -29,19 +26,6 @@ def test_killed_primary_is_replaced_and_rejoins(cluster, load):
     cluster.start_processes("main1")
     load.finish_and_verify()
     load.assert_readable("main1")
-
-
-def test_memory_holder_keeps_no_socket_and_ends_with_its_node(cluster):
-    node = psutil.Process(cluster.list_processes()["main1"]["pid"])
-    if any("san.so" in mapping.path for mapping in node.memory_maps()):
-        pytest.skip("a sanitizer build has no memory holder")
-    [holder] = node.children()
-    assert holder.name() == "memory-holder"
-    assert node.connections() and not holder.connections()
-    holder_descriptor = os.pidfd_open(holder.pid)
-    cluster.kill_processes("main1")
-    assert select.select([holder_descriptor], [], [], RECOVERY_TIMEOUT)[0], "expected the holder to exit"
-    os.close(holder_descriptor)
 
 
 def test_bench_loses_nothing_when_primary_is_killed(cluster):

@@ -16,7 +16,7 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -38,6 +38,16 @@ def read_steal_seconds() -> float:
 
 def read_cpu_seconds(pid: int) -> float:
     return sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+
+
+def get_directory_bytes(directory: Path) -> int:
+    return int(subprocess.run(["du", "-sb", directory], capture_output=True, check=False).stdout.split()[0])
+
+
+def evict_files(paths: Iterable[Path]) -> None:
+    for path in paths:
+        with suppress(FileNotFoundError), path.open("rb") as file:  # A compaction may have removed it.
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 @contextmanager
@@ -81,10 +91,6 @@ class Cluster:
         (self.directory / node).symlink_to(shutil.move(self.directory / node, parent_directory))
         self.run_command("up")
 
-    def get_store_bytes(self, node: str) -> int:
-        return int(subprocess.run(["du", "-sb", self.directory / node / "store"], capture_output=True,
-                                  check=False).stdout.split()[0])
-
     def run_bench(self, options: str, on_second: Callable[[], None] = lambda: None) -> Any:
         """Calls `on_second` after each second of load. Raises unless every check of the bench passed."""
         with tempfile.TemporaryFile() as report_file, subprocess.Popen(
@@ -102,9 +108,7 @@ class Cluster:
         return report
 
     def evict_store_files(self, node_pattern: str = "*") -> None:
-        for path in self.directory.glob(f"{node_pattern}/store/*.sst"):
-            with suppress(FileNotFoundError), path.open("rb") as file:  # A compaction may have removed it.
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        evict_files(self.directory.glob(f"{node_pattern}/store/*.sst"))
 
     @contextmanager
     def exclude_page_cache(self) -> Iterator[None]:
@@ -150,7 +154,7 @@ def measure_load(cluster: Cluster, options: str, load_seconds: int) -> dict[str,
     seconds, *totals = (last - first for first, last in zip(samples[0], samples[-2]))  # Without the drain.
     row = {name: report[name] for name in ("confirmed_per_second", "p50_ms", "p99_ms", "error_count")}
     row.update(zip(("disk_read_mb_per_second", "primary_cores"), (total / seconds for total in totals)))
-    row.update(store_mib=cluster.get_store_bytes(primary) >> 20,
+    row.update(store_mib=get_directory_bytes(cluster.directory / primary / "store") >> 20,
                segment_count=len(list((cluster.directory / primary / "log").glob("*.log"))),
                descriptor_count=len(os.listdir(f"/proc/{pid}/fd")),
                peak_resident_mib=read_process_field(pid, "status", "VmHWM") >> 10,
@@ -192,6 +196,18 @@ def measure_failover(cluster: Cluster, options: str) -> dict[str, Any]:
             **cluster.restart_node(primary)}
 
 
+def measure_backups(cluster: Cluster, parent_directory: Path) -> dict[str, float]:
+    """Times a full backup, and then an incremental one, which also verifies the first."""
+    row = {}
+    with tempfile.TemporaryDirectory(dir=parent_directory) as directory:
+        for name in ("backup_seconds", "repeated_backup_seconds"):
+            start_seconds = time.monotonic()
+            subprocess.run([cluster.binary, "backup", "--config", cluster.config, "--to", directory],
+                           stdout=subprocess.DEVNULL, check=True)
+            row[name] = time.monotonic() - start_seconds
+    return row
+
+
 def measure_growth(cluster: Cluster, arguments: argparse.Namespace) -> None:
     payload = f"--payload-bytes {arguments.payload_bytes}"
     load = f"{payload} --rate {arguments.rate}"
@@ -205,6 +221,8 @@ def measure_growth(cluster: Cluster, arguments: argparse.Namespace) -> None:
             time.sleep(arguments.settle_seconds)
             row.update(measure_load(cluster, load, arguments.seconds))
             row.update(measure_failover(cluster, load))
+            if arguments.backup_dir:
+                row.update(measure_backups(cluster, arguments.backup_dir))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -230,6 +248,7 @@ def parse_arguments() -> argparse.Namespace:
     growth.add_argument("--fill-rate", type=int, default=0, help="0 is a closed loop")
     growth.add_argument("--rate", type=int, default=40000)
     growth.add_argument("--payload-bytes", type=int, default=0)
+    growth.add_argument("--backup-dir", type=Path, help="Also times backups, under this directory")
     growth.add_argument("--settle-seconds", type=int, default=10, help="For the compactions after a fill")
     arguments = parser.parse_args()
     if arguments.dir.exists() and not arguments.keep:

@@ -1,0 +1,1 @@
+"""Benchmarks on separate machines. Run `python3 -m benchmarks.machines --help`."""

@@ -1,0 +1,76 @@
+"""The cases behind the figures in docs/performance-network.md and docs/capacity.md."""
+
+from dataclasses import dataclass, field, replace
+
+RUN_COUNT = 3
+
+
+@dataclass(frozen=True)
+class Case:
+    name: str
+    bench_options: str = ""
+    seconds: int = 8
+    settings: dict[str, object] = field(default_factory=dict)  # By dotted configuration key.
+    has_tls: bool = False
+    is_baseline: bool = False
+    reuses_cluster: bool = False  # Continues with the processes and the data of the previous case.
+    primary: str = ""  # The target of a switchover before the load.
+    fault: str = ""  # An action of Host.apply_fault, followed by nodes or sites.
+
+
+def pair_with_baseline(*cases: Case) -> list[Case]:
+    return [replace(case, is_baseline=is_baseline) for case in cases for is_baseline in (True, False)]
+
+
+def list_load_cases() -> list[Case]:
+    striped: dict[str, object] = {"replication.cross_site_connection_count": 4}
+    return RUN_COUNT * [
+        *pair_with_baseline(Case("10000", "--rate 10000"), Case("40000"), Case("peak", "--rate 0")),
+        Case("10000-tls", "--rate 10000", has_tls=True),
+        Case("peak-tls", "--rate 0", has_tls=True),
+        Case("peak-4-connections", "--rate 0", settings=striped),
+        Case("40000-4-connections", settings=striped),
+        Case("40000-relay", settings={"replication.relay": True}),
+        Case("40000-compression", "--payload xml", settings={"replication.compression": True})]
+
+
+def list_fault_cases() -> list[Case]:
+    def make_case(name: str, fault: str, seconds: int, **settings: object) -> Case:
+        return Case(name, "--payload-bytes 850", seconds, settings, has_tls=True, fault=fault)
+
+    relay = {"replication.relay": True}
+    return RUN_COUNT * [
+        *pair_with_baseline(make_case("primary-crash", "kill main1", 6),
+                            make_case("primary-hang", "pause main1", 11)),
+        make_case("standby-crash", "kill dr1", 6),
+        make_case("site-hang", "pause main", 19, site_loss_rule="ANY 1 OF standbys"),
+        make_case("restart-all", "restart main dr witness", 9),
+        make_case("relay-crash", "kill dr1", 6, **relay),
+        make_case("relay-hang", "pause dr1", 7, **relay)]
+
+
+def list_growth_cases() -> list[Case]:
+    """For the nodes main1, main2 and dr1. Each fill adds 20,000,000 transfer ids.
+
+    A restart empties a node's caches, so each of the three runs of a fault has another primary.
+    """
+    nodes = ("main1", "main2", "dr1")
+    settings: dict[str, object] = {"rule": "ANY 1 OF standbys", "storage.min_log_bytes": "64MiB"}
+    fill = Case("fill", "--payload-bytes 0 --rate 400000", 48, settings, reuses_cluster=True)
+    load = replace(fill, bench_options="--payload-bytes 0", seconds=8)
+    failovers = [case for node in nodes for case in (
+        replace(load, name="failover", primary=node, fault=f"kill {node}"),
+        replace(load, name="restart", fault=f"promote {node}"))]
+    return [replace(fill, reuses_cluster=False), *failovers, *10 * [fill], *failovers,
+            *(replace(load, name="scan", seconds=150, fault=f"scan {node}") for node in nodes)]
+
+
+def list_site_cases() -> list[Case]:
+    """For nodes in four sites, of which two are main and dr."""
+    load = Case("sites", "--rate 10000 --payload-bytes 200", 15, {"rule": "ANY 2 SITES OF remote"})
+    return [load, replace(load, name="sites-primary-crash", fault="kill main1"),
+            replace(load, name="sites-site-hang", fault="pause main")]
+
+
+SUITES = {"load": list_load_cases, "faults": list_fault_cases, "growth": list_growth_cases,
+          "sites": list_site_cases}

@@ -87,6 +87,26 @@ had cost 110 MiB ([cold-reads.md](cold-reads.md)), and the core thread would tak
 About 0.7 GB was still in small pages: the rest of the heap, and huge pages that were split, presumably when jemalloc returned
 a part of one.
 
+### A process that holds the memory: removed
+
+Linux frees an address space when its last user exits. Commit e049d48 starts a child with `CLONE_VM` that has no sockets and sleeps until
+the node has ended, so the node's sockets close first. Three nodes of db07c93 on one 8-core machine, 30,000,000 accounts, a primary with
+1,970 to 1,980 MiB resident that is killed at 40,000 transfers/s; alternating runs:
+
+| | Longest gap in confirmations, ms | Restart, s |
+|---|---|---|
+| Without the child (chosen) | 139, 166, 181 | 0.46, 0.47, 0.40 |
+| With it | 44, 60, 65 | 0.45, 0.55, 0.47 |
+
+The gain is real, and 4e54740 removes it all the same:
+
+- It is 0.1 s of a target of 1 s, and the delay that it removes ends at `memory_bytes`, whatever the database's size.
+- The OOM killer kills every process that shares the victim's memory, and `systemctl kill` the whole unit. Either may then exit last. A
+  host that fails closes no socket at all. That leaves the node's own crashes, and the `kill -9` of a benchmark. These cases were not measured.
+- A sum of resident sizes counts the node twice, a restarted node overlaps the old memory, and sanitizer builds cannot run the code.
+
+It would be worth another look for a `memory_bytes` of tens of GiB, where freeing the memory could take the whole second.
+
 ## The pause every 2 s
 
 Three of six steady runs on separate machines had paused for 50 to 430 ms about every 2 s, and no run on one machine. The guess
@@ -109,7 +129,29 @@ The earlier runs had no trace, so their 430 ms is attributed by its period and c
 Nothing was changed for it. The pages are the file system's cache, and dropping them early would slow cold reads. The remedy is on
 the host, and [docs/capacity.md](../docs/capacity.md#virtual-machines) names it.
 
-## Memory over thirty minutes
+## Memory beyond `memory_bytes`
 
-With `memory_bytes = "512MiB"` a node now levels off at 0.68 to 0.74 GB; an earlier run, with four nodes, had stayed at 0.56 GB. The difference was not attributed. The
-huge pages, the payload cache and the log's larger writes all arrived between the two.
+With `memory_bytes = "512MiB"` a primary levelled off at 0.68 to 0.74 GB in a run of thirty minutes. The guess was freed memory: a jemalloc arena
+returns it only while it allocates, so idle threads would keep the buffers of a past overload. Commit ddbdbd6 turns on the background thread that
+purges such arenas. The guess was wrong. A primary of db07c93 with 21,000,000 ids, alternating runs, in MiB:
+
+| | Without the thread (chosen) | With it |
+|---|---|---|
+| Resident at 40,000 transfers/s | 580, 537, 569 | 587, 598, 570 |
+| Resident 25 s after a burst of 250,000/s | 663, 676, 673 | 676, 664, 659 |
+| Resident after another 15 s, idle | 667, 677, 676 | 667, 653, 657 |
+| Of that, freed and not returned | 22, 25, 29 | 7, 7, 10 |
+| p99 in the first row, ms | 10.3, 7.6, 6.4 | 11.4, 10.7, 7.3 |
+
+It saves under 20 MiB, and nothing measurable under load, so 4e54740 removes it. jemalloc's statistics divide the first run's 667 MiB:
+
+| Part | MiB |
+|---|---|
+| The block cache's arena | 288 |
+| Other live allocations | 190 |
+| jemalloc's metadata, fragmentation and freed pages | 54 |
+| Code and libraries | 24 |
+| The rest, which jemalloc does not count: the id filter, the tail, stacks, and unused parts of huge pages | 111 |
+
+The standby stayed at 490 to 520 MiB, and the burst added about 100 MiB on the primary only. So the excess is memory for requests in flight, which does not
+depend on the database's size. The manual now tells operators to allow for it.

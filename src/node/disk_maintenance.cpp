@@ -107,9 +107,9 @@ Result<> DiskMaintenance::free_log_space(bool is_space_low) {
   if (now - flush_check_time_ < (is_space_low ? kLowSpaceFlushDelay : kIdleFlushDelay)) return {};
   flush_check_time_ = now;
   const store::StorageState applied_state = store.get_applied_state();
-  const bool should_flush = applied_state.payload_expiry_lsn > durable_state.payload_expiry_lsn ||
-                            (applied_state.position.lsn > durable_lsn &&
-                             would_flush_free_log(storage, applied_state, retain_lsn_, limits));
+  const bool should_flush =
+      applied_state.payload_expiry_lsn > durable_state.payload_expiry_lsn ||
+      (applied_state != durable_state && would_flush_free_log(storage, applied_state, retain_lsn_, limits));
   return should_flush ? store.flush() : Result<>{};
 }
 

@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "store/payload_reader.h"
+
 namespace sitelog::store {
 namespace {
 
-constexpr std::size_t kPayloadReadBytes = 4 * kMiB;
 // Payloads that are closer than this share a range; the log is trimmed in whole segments anyway.
 constexpr std::uint64_t kMinRangeGapBytes = 16 * kMiB;
 constexpr std::size_t kMaxRangeCount = 256;
@@ -44,22 +45,22 @@ Result<bool> Applier::apply_step(bool force) {
   if (max_lsn_.load() == Lsn{}) return false;
   const std::lock_guard lock(mutex_);
   const FrameMark begin = tail_.get_applied_mark();
-  const std::optional<FrameMark> end = choose_batch_end(begin, force);
-  if (!end) return false;
+  const std::optional<BatchPlan> plan = plan_batch(begin, force);
+  if (!plan) return false;
 
-  collector_.collect_rows(tail_.get_arena(), begin, *end, std::nullopt);
-  StorageState state = make_state(end->position);
-  Result<> result = options_.keep_payloads_in_log
-                        ? Result<>{}
-                        : read_payloads(begin.position.lsn, state.payload_expiry_lsn);
-  if (result) result = storage_.write({collector_.get_rows(), payloads_, std::move(state)});
-  payloads_.clear();
-  payload_frames_.clear();
+  collector_.collect_rows(tail_.get_arena(), begin, plan->end, std::nullopt);
+  StorageState state = make_state(plan->end.position);
+  const Result<LoggedPayloads> copied =
+      plan->copies_payloads ? take_oldest_payloads(log_, state.log_payload_ranges, options_.apply_batch_bytes)
+                            : LoggedPayloads{};
+  const Result<> result = copied.and_then([&](const LoggedPayloads& logged) {
+    return storage_.write({collector_.get_rows(), logged.payloads, std::move(state)});
+  });
   if (!result) {
-    return make_error("cannot apply the log from lsn={} to lsn={}: {}", begin.position.lsn, end->position.lsn,
-                      result.error().message);
+    return make_error("cannot apply the log from lsn={} to lsn={}: {}", begin.position.lsn,
+                      plan->end.position.lsn, result.error().message);
   }
-  tail_.set_applied_mark(*end, storage_.create_snapshot());
+  tail_.set_applied_mark(plan->end, storage_.create_snapshot());
   return true;
 }
 
@@ -71,21 +72,26 @@ Position Applier::hold_position(Lsn max_lsn) {
 
 void Applier::release_position() { max_lsn_ = Lsn::max(); }
 
-std::optional<FrameMark> Applier::choose_batch_end(const FrameMark& begin, bool force) const {
+std::optional<Applier::BatchPlan> Applier::plan_batch(const FrameMark& begin, bool force) const {
   const FrameTracker& frames = tail_.get_frames();
   // The visible LSN is read first: truncation lowers the flushed LSN before the log above it can commit.
   const Lsn visible_lsn = frames.get_visible_position().lsn;
   const FrameMark last = frames.find_mark(std::min({visible_lsn, flushed_lsn_.load(), max_lsn_.load()}));
-  if (last.position == begin.position) return std::nullopt;
+  FrameMark end = frames.find_mark(last.position.lsn, begin.address + options_.tail_bytes / 4);
+  const bool has_rows = last.position != begin.position;
+  const bool is_batch_full = end.position != last.position || (has_rows && tail_.is_full());
+  if (has_rows && end.position == begin.position)
+    end = frames.find_next_mark(begin.position.lsn);  // One large frame.
 
-  const std::uint64_t max_payload_bytes = options_.keep_payloads_in_log
-                                              ? FrameTracker::kNoLimit
-                                              : begin.payload_bytes + options_.apply_batch_bytes;
-  const FrameMark end =
-      frames.find_mark(last.position.lsn, begin.address + options_.tail_bytes / 4, max_payload_bytes);
-  if (end.position == begin.position) return frames.find_next_mark(begin.position.lsn);  // One large frame.
-  const bool is_batch_full = end.position != last.position;
-  return force || is_batch_full || tail_.is_full() ? std::optional(end) : std::nullopt;
+  // Copying costs several times as much as the rows, and only trimming waits for it, so a backlog defers it.
+  // See journal/standby-lag.md.
+  const bool is_replay_behind = flushed_lsn_.load() - frames.get_replayed_lsn() > options_.apply_batch_bytes;
+  const bool copies_payloads = !options_.keep_payloads_in_log && !is_batch_full && !is_replay_behind;
+  const bool is_copy_due =
+      copies_payloads && (end.payload_bytes - begin.payload_bytes >= options_.apply_batch_bytes / 2 ||
+                          !storage_.get_applied_state().log_payload_ranges.empty());
+  if (is_batch_full || is_copy_due || (has_rows && force)) return BatchPlan{end, copies_payloads};
+  return std::nullopt;
 }
 
 StorageState Applier::make_state(Position position) {
@@ -95,32 +101,12 @@ StorageState Applier::make_state(Position position) {
     if (row.key.space != KeySpace::kMeta) break;
     if (row.key == kPayloadExpiryKey) state.payload_expiry_lsn = decode_payload_expiry(row.version.value);
   }
-  if (const auto& payloads = collector_.get_payloads(); options_.keep_payloads_in_log && !payloads.empty()) {
+  if (const auto& payloads = collector_.get_payloads(); !payloads.empty()) {
     add_range(state.log_payload_ranges,
               {payloads.front().address, payloads.back().address + payloads.back().size});
   }
   remove_ranges_below(state.log_payload_ranges, state.payload_expiry_lsn);
   return state;
-}
-
-Result<> Applier::read_payloads(Lsn begin_lsn, Lsn expiry_lsn) {
-  std::size_t frame_index = 0;
-  for (const PayloadReference& payload : collector_.get_payloads()) {
-    if (payload.address < expiry_lsn) continue;
-    while (payload_frames_.empty() || payload_frames_.back().get_end_lsn() <= payload.address) {
-      const Lsn lsn = payload_frames_.empty() ? begin_lsn : payload_frames_.back().get_end_lsn();
-      auto frames = log_.read_frames(lsn, kPayloadReadBytes);
-      if (!frames) return tl::unexpected(frames.error());
-      if (frames->empty())
-        return make_error("the log ends at lsn={}, before the payload at {}", lsn, payload.address);
-      std::ranges::move(*frames, std::back_inserter(payload_frames_));
-    }
-    while (payload_frames_[frame_index].get_end_lsn() <= payload.address) ++frame_index;
-    const log::Frame& frame = payload_frames_[frame_index];
-    payloads_.push_back({payload.address, frame.get_bytes().get_view().substr(
-                                              payload.address - frame.get_lsn(), payload.size)});
-  }
-  return {};
 }
 
 }  // namespace sitelog::store

@@ -2,7 +2,7 @@
 
 #include <atomic>
 #include <mutex>
-#include <vector>
+#include <optional>
 
 #include "log/log.h"
 #include "store/database.h"
@@ -25,9 +25,13 @@ class Applier {
   void set_flushed_lsn(Lsn flushed_lsn) { flushed_lsn_ = flushed_lsn; }
 
  private:
-  std::optional<FrameMark> choose_batch_end(const FrameMark& begin, bool force) const;
+  struct BatchPlan {
+    FrameMark end;  // The applied mark, if the batch only copies payloads.
+    bool copies_payloads = false;
+  };
+
+  std::optional<BatchPlan> plan_batch(const FrameMark& begin, bool force) const;
   StorageState make_state(Position position);
-  Result<> read_payloads(Lsn begin_lsn, Lsn expiry_lsn);
 
   const DatabaseOptions options_;
   Tail& tail_;
@@ -36,10 +40,8 @@ class Applier {
   std::atomic<Lsn> flushed_lsn_;
   std::atomic<Lsn> max_lsn_ = Lsn::max();  // Lower during a hold.
 
-  std::mutex mutex_;  // Held during a step; guards the buffers below.
+  std::mutex mutex_;  // Held during a step; guards collector_.
   RowCollector collector_;
-  std::vector<log::Frame> payload_frames_;
-  std::vector<StoredPayload> payloads_;  // Views into payload_frames_.
 };
 
 }  // namespace sitelog::store

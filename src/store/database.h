@@ -23,10 +23,10 @@ struct DatabaseOptions {
   // Unapplied versions may take half of this; recently applied ones stay in the rest as a cache. The
   // tail's index takes another fifth.
   std::uint64_t tail_bytes = 256 * kMiB;
-  // A batch is full at a quarter of tail_bytes, or when it has this many payload bytes to copy.
+  // A batch has up to a quarter of tail_bytes of rows, and copies about this many payload bytes at most.
   std::uint64_t apply_batch_bytes = 16 * kMiB;
   std::uint64_t payload_cache_bytes = 0;  // For payloads that were read.
-  // True leaves new payloads in the log (config::PayloadStorage::kLog); false copies them to the Storage.
+  // True leaves new payloads in the log (config::PayloadStorage::kLog); false copies all to the Storage.
   bool keep_payloads_in_log = false;
 };
 

@@ -32,10 +32,9 @@ void FrameTracker::set_commit_lsn(Lsn commit_lsn) {
   publish_visible_position();
 }
 
-FrameMark FrameTracker::find_mark(Lsn max_lsn, TailAddress max_address,
-                                  std::uint64_t max_payload_bytes) const {
+FrameMark FrameTracker::find_mark(Lsn max_lsn, TailAddress max_address) const {
   const std::lock_guard lock(mutex_);
-  return find_mark_locked(max_lsn, max_address, max_payload_bytes);
+  return find_mark_locked(max_lsn, max_address);
 }
 
 FrameMark FrameTracker::find_next_mark(Lsn lsn) const {
@@ -62,17 +61,15 @@ void FrameTracker::limit_commit_lsn(Lsn lsn) {
   commit_lsn_ = std::min(commit_lsn_, lsn);
 }
 
-const FrameMark& FrameTracker::find_mark_locked(Lsn max_lsn, TailAddress max_address,
-                                                std::uint64_t max_payload_bytes) const {
+const FrameMark& FrameTracker::find_mark_locked(Lsn max_lsn, TailAddress max_address) const {
   return *std::prev(std::partition_point(std::next(marks_.begin()), marks_.end(), [&](const FrameMark& mark) {
-    return mark.position.lsn <= max_lsn && mark.address <= max_address &&
-           mark.payload_bytes <= max_payload_bytes;
+    return mark.position.lsn <= max_lsn && mark.address <= max_address;
   }));
 }
 
 void FrameTracker::publish_visible_position() {
   if (commit_lsn_ == visible_lsn_.load()) return;
-  const Position position = find_mark_locked(commit_lsn_, kNoLimit, kNoLimit).position;
+  const Position position = find_mark_locked(commit_lsn_, kNoLimit).position;
   if (position.epoch == visible_epoch_.load()) {
     visible_lsn_ = position.lsn;  // One field changes, so a reader cannot see a mixed pair.
     return;

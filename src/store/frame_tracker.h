@@ -31,8 +31,7 @@ class FrameTracker {
   void set_commit_lsn(Lsn commit_lsn);
 
   // Returns the last mark within all three limits, or else the applied mark.
-  FrameMark find_mark(Lsn max_lsn, TailAddress max_address = kNoLimit,
-                      std::uint64_t max_payload_bytes = kNoLimit) const;
+  FrameMark find_mark(Lsn max_lsn, TailAddress max_address = kNoLimit) const;
   // Returns the first mark above `lsn`, which must exist.
   FrameMark find_next_mark(Lsn lsn) const;
 
@@ -43,8 +42,7 @@ class FrameTracker {
   void limit_commit_lsn(Lsn lsn);
 
  private:
-  const FrameMark& find_mark_locked(Lsn max_lsn, TailAddress max_address,
-                                    std::uint64_t max_payload_bytes) const;
+  const FrameMark& find_mark_locked(Lsn max_lsn, TailAddress max_address) const;
   void publish_visible_position();
 
   mutable std::mutex mutex_;

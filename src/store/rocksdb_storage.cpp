@@ -151,7 +151,7 @@ class RocksDbStorage final : public Storage {
 
   Result<> write(const StorageBatch& batch) override {
     const std::lock_guard lock(write_mutex_);
-    transfer_filter_->add_batch(batch);
+    if (batch.state.position != get_applied_state().position) transfer_filter_->add_batch(batch);
     if (Result<> result = should_ingest(batch) ? ingest(batch) : write_to_memtables(batch); !result) {
       return result;
     }
@@ -266,13 +266,15 @@ class RocksDbStorage final : public Storage {
   }
 
   // RocksDB 7.8 deletes a blob file only once a newer one is in use, so the last payloads would never be
-  // deleted. The key is longer than any payload's, and expires like one.
+  // deleted. The key is longer than any payload's, and expires like one. It precedes the payloads that are
+  // not copied yet, so that files do not overlap.
   void add_blob_placeholder(const StorageBatch& batch) {
     rocksdb::ColumnFamilyHandle* family = families_[kPayloadFamilyIndex];
     std::uint64_t blob_bytes = 0;
     database_->GetIntProperty(family, rocksdb::DB::Properties::kLiveBlobFileSize, &blob_bytes);
-    if (blob_bytes > kMaxUnreclaimedBlobBytes)
-      write_batch_.Put(family, encode_payload_key(batch.state.position.lsn) + '\0', "-");
+    const std::vector<LsnRange>& ranges = batch.state.log_payload_ranges;
+    const Lsn lsn = ranges.empty() ? batch.state.position.lsn : Lsn{ranges.front().begin - Lsn{1}};
+    if (blob_bytes > kMaxUnreclaimedBlobBytes) write_batch_.Put(family, encode_payload_key(lsn) + '\0', "-");
   }
 
   Result<> flush_if_due() {

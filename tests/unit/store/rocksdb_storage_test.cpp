@@ -38,15 +38,6 @@ class RocksDbStorageTest : public testing::Test {
     }
   }
 
-  void trim_log() const {
-    const Lsn durable_lsn = replica_.database->get_durable_position().lsn;
-    const std::vector<LsnRange> ranges = replica_.database->get_log_payload_ranges();
-    ASSERT_TRUE(replica_.log->trim(durable_lsn, [&](Lsn begin, Lsn end) {
-      return std::ranges::any_of(ranges,
-                                 [&](LsnRange range) { return range.begin < end && begin < range.end; });
-    }));
-  }
-
   void expire_payloads(Lsn lsn) {
     ASSERT_TRUE(replica_.transaction->expire_payloads(replica_.prefetch(kPayloadExpiryKey), 0, lsn));
     ASSERT_TRUE(replica_.commit_transaction());
@@ -124,7 +115,7 @@ TEST_F(RocksDbStorageTest, PayloadsOfEitherModeSurviveTrimmingAndAChangeOfMode) 
   replica_.put("log", "", "in a segment");
   write_filler();
   reopen(path_, /*keep_payloads_in_log=*/false);
-  trim_log();
+  replica_.trim_log();
 
   const PayloadReference blob_payload = replica_.read("blob").get_version(0).payload;
   const PayloadReference log_payload = replica_.read("log").get_version(0).payload;
@@ -155,7 +146,7 @@ TEST_F(RocksDbStorageTest, ExpiryDeletesOnlyTheBlobFilesBelowIt) {
   ASSERT_EQ(count_blob_files(), 2);
   expire_payloads(expiry_lsn);
   while (count_blob_files() == 2) write_filler();  // Deletion follows a background move out of level 0.
-  trim_log();
+  replica_.trim_log();
   EXPECT_EQ(*replica_.read_payload("old"), std::nullopt);
   EXPECT_EQ(replica_.read_payload("new"), "new payload");
 }

@@ -1,6 +1,7 @@
 // A Database with its log and storage, driven step by step.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -92,6 +93,15 @@ struct TestReplica {
     database->set_commit_lsn(log->get_end_lsn());
     while (get_or_throw(database->replay_step()) || get_or_throw(database->apply_step(/*force=*/true))) {
     }
+  }
+
+  void trim_log() const {
+    const Lsn durable_lsn = database->get_durable_position().lsn;
+    const std::vector<LsnRange> ranges = database->get_log_payload_ranges();
+    get_or_throw(log->trim(durable_lsn, [&](Lsn begin, Lsn end) {
+      return std::ranges::any_of(ranges,
+                                 [&](LsnRange range) { return range.begin < end && begin < range.end; });
+    }));
   }
 
   ReadSet prefetch(Key key) const {

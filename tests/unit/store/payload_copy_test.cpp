@@ -1,0 +1,153 @@
+// When payloads move from the log to the storage, without DatabaseOptions::keep_payloads_in_log.
+#include <gmock/gmock.h>
+
+#include "support/temporary_directory.h"
+#include "test_replica.h"
+
+namespace sitelog::store {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr DatabaseOptions kOptions{.tail_bytes = kMiB, .apply_batch_bytes = 64 * kKiB};
+constexpr int kPayloadCount = 1000;  // Several steps of replay.
+constexpr std::size_t kPayloadBytes = 4 * kKiB;
+
+std::string make_payload_bytes(int index) { return fmt::format("{:{}}", index, kPayloadBytes); }
+
+class PayloadCopyTest : public testing::Test {
+ protected:
+  void reopen_database(const DatabaseOptions& options = kOptions) {
+    replica_.close_database();
+    replica_.open_database(*storage_, options);
+    commit_log();
+  }
+
+  void commit_log() {
+    replica_.flush_log();
+    replica_.database->set_commit_lsn(replica_.log->get_end_lsn());
+  }
+
+  void write_payloads(int count = kPayloadCount) {
+    replica_.start_executing();
+    for (int index = 0; index < count; ++index, ++payload_count_) {
+      if (index % 3 == 2) {
+        replica_.seal_frame();
+        replica_.flush_log();
+      }
+      replica_.put(std::to_string(payload_count_), "", make_payload_bytes(payload_count_));
+    }
+    replica_.seal_frame();
+    replica_.database->stop_executing();
+    commit_log();
+  }
+
+  bool apply_step(bool force) const { return get_or_throw(replica_.database->apply_step(force)); }
+
+  int count_copied_payloads() const {
+    int copied_count = 0;
+    for (int index = 0; index < payload_count_; ++index) {
+      const PayloadReference payload = replica_.read(std::to_string(index)).get_version(0).payload;
+      copied_count += get_or_throw(storage_->read_payload(payload.address)) == make_payload_bytes(index);
+    }
+    return copied_count;
+  }
+
+  void expect_readable_payloads() const {
+    for (int index = 0; index < payload_count_; ++index)
+      ASSERT_EQ(get_or_throw(replica_.read_payload(std::to_string(index))), make_payload_bytes(index));
+  }
+
+  test_support::TemporaryDirectory directory_;
+  std::filesystem::path path_ = directory_.get_path() / "store";
+  std::unique_ptr<Storage> storage_ = open_small_rocksdb(path_);
+  TestReplica replica_{*storage_, kOptions};
+  int payload_count_ = 0;
+};
+
+TEST_F(PayloadCopyTest, WaitsUntilReplayIsCurrentAndThenNeedsNoNewLog) {
+  write_payloads();
+  reopen_database();
+  ASSERT_TRUE(get_or_throw(replica_.database->replay_step()));
+  ASSERT_TRUE(apply_step(/*force=*/true));
+  EXPECT_FALSE(apply_step(/*force=*/true));
+  EXPECT_EQ(replica_.database->get_applied_position().lsn, replica_.database->get_replayed_lsn());
+  EXPECT_EQ(count_copied_payloads(), 0);
+
+  replica_.replay_all();
+  ASSERT_TRUE(apply_step(/*force=*/false));
+  EXPECT_EQ(replica_.database->get_applied_position().lsn, replica_.log->get_end_lsn());
+  EXPECT_EQ(count_copied_payloads(), kOptions.apply_batch_bytes / kPayloadBytes);
+  while (apply_step(/*force=*/false)) {
+  }
+  EXPECT_EQ(count_copied_payloads(), kPayloadCount);
+  EXPECT_THAT(storage_->get_applied_state().log_payload_ranges, IsEmpty());
+}
+
+TEST_F(PayloadCopyTest, WaitsForFullBatchesOfRows) {
+  reopen_database({.tail_bytes = 256 * kKiB, .apply_batch_bytes = kGiB});
+  write_payloads();
+  ASSERT_TRUE(apply_step(/*force=*/false));
+  EXPECT_EQ(count_copied_payloads(), 0);
+  replica_.commit_and_apply_all();
+  EXPECT_EQ(count_copied_payloads(), kPayloadCount);
+}
+
+TEST_F(PayloadCopyTest, SurvivesTrimmingAndACrashAfterEveryStep) {
+  write_payloads(100);
+  for (int step_index = 0; apply_step(/*force=*/true); ++step_index) {
+    if (step_index % 2 == 0) get_or_throw(storage_->flush());
+    replica_.trim_log();
+    const auto image_path = directory_.get_path() / std::to_string(step_index);
+    copy_crash_image(std::exchange(path_, image_path), image_path);
+    replica_.close_database();
+    storage_ = open_small_rocksdb(path_);
+    reopen_database();
+    replica_.replay_all();
+    expect_readable_payloads();
+    // A node discards its data at the start if this does not hold.
+    for (const LsnRange range : storage_->get_applied_state().log_payload_ranges)
+      EXPECT_TRUE(replica_.log->find_segment(range.begin));
+  }
+  EXPECT_EQ(count_copied_payloads(), 100);
+  EXPECT_THAT(replica_.log->list_segments(), SizeIs(1));
+}
+
+TEST_F(PayloadCopyTest, PassesTrimmedSegmentsInsideARange) {
+  reopen_database({.tail_bytes = kMiB, .keep_payloads_in_log = true});
+  write_payloads(1);
+  replica_.start_executing();
+  for (int index = 0; index < 4; ++index) {
+    replica_.put("filler", std::string(64 * kKiB, 'f'));
+    replica_.commit_and_apply_all();
+  }
+  replica_.database->stop_executing();
+  get_or_throw(storage_->flush());
+  replica_.trim_log();
+  ASSERT_GT(replica_.log->get_start_lsn(), Lsn{});
+  write_payloads(1);
+  replica_.commit_and_apply_all();
+  ASSERT_THAT(storage_->get_applied_state().log_payload_ranges, SizeIs(1));
+
+  reopen_database();
+  replica_.commit_and_apply_all();
+  EXPECT_EQ(count_copied_payloads(), 2);
+}
+
+TEST_F(PayloadCopyTest, StopsAtADamagedFrameAndReportsIt) {
+  write_payloads();
+  ASSERT_TRUE(apply_step(/*force=*/true));
+  const StorageState state = storage_->get_applied_state();
+  const log::SegmentInfo segment = replica_.log->find_segment(state.log_payload_ranges.at(0).begin).value();
+  const auto file = get_or_throw(
+      replica_.file_system.open_file(segment.path, log::OpenMode::kReadWrite, log::Caching::kBuffered));
+  get_or_throw(file->truncate(0));
+
+  EXPECT_FALSE(replica_.database->apply_step(/*force=*/true));
+  EXPECT_EQ(storage_->get_applied_state(), state);
+  EXPECT_THAT(replica_.log->take_damage_reports(), testing::ElementsAre(segment.start_lsn));
+}
+
+}  // namespace
+}  // namespace sitelog::store

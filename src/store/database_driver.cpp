@@ -6,7 +6,6 @@
 
 #include "base/scheduling.h"
 #include "base/system.h"
-#include "store/rocksdb_environment.h"
 
 namespace sitelog::store {
 namespace {
@@ -63,7 +62,6 @@ void DatabaseDriver::run_replay() {
     } else if (*has_replayed) {
       callbacks_.on_replayed();
     } else {
-      if (database_.is_tail_full()) report_apply_backlog(std::chrono::steady_clock::now());
       std::unique_lock lock(mutex_);
       replay_condition_.wait(lock, [&] { return has_replay_work_ || is_stopping_; });
       has_replay_work_ = false;

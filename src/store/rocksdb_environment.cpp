@@ -2,10 +2,9 @@
 
 #include <rocksdb/file_system.h>
 
-#include <atomic>
-
 #include "base/check.h"
 #include "base/scheduling.h"
+#include "base/types.h"
 #include "store/read_batch.h"
 
 namespace sitelog::store {
@@ -16,14 +15,6 @@ using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 
 constexpr std::size_t kWriteBackBytes = 256 * kKiB;
-// Each piece waits behind a flush of the log, so small ones limit the store on a disk with slow flushes.
-constexpr std::size_t kBacklogWriteBackBytes = 4 * kMiB;
-constexpr Duration kBacklogDuration = std::chrono::seconds(1);
-
-std::atomic<TimePoint>& get_backlog_end_time() {
-  static std::atomic<TimePoint> end_time;
-  return end_time;
-}
 
 void check_sync(const IOStatus& status) {
   SITELOG_CHECK(status.ok(), "cannot sync a file of the store: {}", status.ToString());
@@ -42,12 +33,9 @@ class StoreFile final : public rocksdb::FSWritableFileOwnerWrapper {
       bytes.remove_prefix(piece.size());
       size_ += piece.size();
       status = target()->Append(piece, options, context);
-      if (!status.ok() || size_ % kWriteBackBytes != 0) continue;
-      const std::uint64_t dirty_bytes = size_ - write_back_offset_;
-      if (dirty_bytes < get_write_back_bytes(std::chrono::steady_clock::now())) continue;
       // RangeSync consumes a write-back error, after which Sync would succeed.
-      check_sync(target()->RangeSync(write_back_offset_, dirty_bytes, options, context));
-      write_back_offset_ = size_;
+      if (status.ok() && size_ % kWriteBackBytes == 0)
+        check_sync(target()->RangeSync(size_ - kWriteBackBytes, kWriteBackBytes, options, context));
     }
     return status;
   }
@@ -59,7 +47,6 @@ class StoreFile final : public rocksdb::FSWritableFileOwnerWrapper {
 
  private:
   std::uint64_t size_ = 0;
-  std::uint64_t write_back_offset_ = 0;
 };
 
 class StoreFileSystem final : public rocksdb::FileSystemWrapper {
@@ -90,12 +77,6 @@ rocksdb::Env* get_rocksdb_environment() {
   static const std::unique_ptr<rocksdb::Env> environment =
       rocksdb::NewCompositeEnv(std::make_shared<StoreFileSystem>());
   return environment.get();
-}
-
-void report_apply_backlog(TimePoint now) { get_backlog_end_time() = now + kBacklogDuration; }
-
-std::size_t get_write_back_bytes(TimePoint now) {
-  return now < get_backlog_end_time().load() ? kBacklogWriteBackBytes : kWriteBackBytes;
 }
 
 std::shared_ptr<rocksdb::EventListener> make_priority_listener() {

@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "store/database_driver.h"
-#include "store/rocksdb_environment.h"
 #include "support/memory_storage.h"
 #include "support/temporary_directory.h"
 #include "test_replica.h"
@@ -140,35 +139,6 @@ TEST_P(ConcurrencyTest, EveryReadOnAPrimaryAndAStandbyConservesMoney) {
   for (ConcurrentReplica* target : {&primary, &standby}) target->commit(replica.log->get_end_lsn());
   wait_for_replay(standby.get_replica());
   EXPECT_EQ(standby.get_replica().compute_visible_digest(), replica.compute_visible_digest());
-}
-
-TEST(ApplyBacklogTest, WriteBackIsLargeOnlyWhileReplayWaitsForTheStore) {
-  test_support::MemoryStorage primary_storage;
-  test_support::MemoryStorage standby_storage;
-  TestReplica primary(primary_storage, {});
-  TestReplica standby(standby_storage, {.tail_bytes = 128 * kKiB});
-  DatabaseDriver driver(*standby.database,
-                        {[] {}, [] {}, [](const Error& error) { ADD_FAILURE() << error.message; }});
-  primary.start_executing();
-  const auto append_frame = [&] {
-    primary.put("key", std::string(kKiB, 'x'));
-    standby.log->append(primary.seal_frame());
-    driver.notify_log_appended();
-  };
-  report_apply_backlog(TimePoint{});  // Ends the backlog of an earlier test.
-  const TimePoint start_time = std::chrono::steady_clock::now();
-
-  for (int index = 0; index < 10; ++index) {
-    append_frame();
-    wait_for_replay(standby);
-  }
-  EXPECT_EQ(get_write_back_bytes(start_time), 256 * kKiB);
-
-  for (int index = 0; index < 200; ++index) append_frame();
-  for (int count = 0; count < 30'000 && get_write_back_bytes(start_time) != 4 * kMiB; ++count)
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  EXPECT_EQ(get_write_back_bytes(start_time), 4 * kMiB);
-  EXPECT_EQ(get_write_back_bytes(start_time + std::chrono::hours(1)), 256 * kKiB);
 }
 
 TEST_P(ConcurrencyTest, PausedReplayResumes) {

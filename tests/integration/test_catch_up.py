@@ -65,8 +65,9 @@ def test_lagging_standby_fetches_from_its_site_and_is_paced(make_lagging_cluster
 
 def test_catch_up_yields_to_commits_and_resumes_if_their_delay_remains(make_cluster, start_load):
     max_rate = 128 * MIB
-    cluster = make_cluster("--sites", "main=2,dr=1,far=1", "--rule", "ANY 1 OF site(dr)", settings=SLOW_CATCH_UP | {
-        "replication.catch_up_rate": "128MiB", "replication.max_catch_up_delay": "100ms"})
+    settings = SLOW_CATCH_UP | {"replication.catch_up_rate": "128MiB",
+                                "replication.max_catch_up_delay": "100ms"}
+    cluster = make_cluster("--sites", "main=2,dr=1,far=1", "--rule", "ANY 1 OF site(dr)", settings=settings)
     assert cluster.get_status()["granted_catch_up_rate"] == 0
     cluster.change_link("main", "far1", "--bandwidth-mbit", 4, "--one-way")
     write_values(cluster, GAP_BYTES)

@@ -125,6 +125,23 @@ TEST_F(CatchUpThrottleTest, DoesNotStayAtTheMinimumDuringAnOverload) {
   EXPECT_LT(run_load(30s, Demand::kPaced).p99_delay, 3 * base_delay_);
 }
 
+TEST_F(CatchUpThrottleTest, DoesNotStayAtTheMinimumIfTheUsualDelayVaries) {
+  constexpr int kIntervalCount = 600;
+  double mean_rate = 0;
+  for (int index = 0; index < kIntervalCount; ++index) {
+    base_delay_ = 7ms + std::chrono::microseconds(random_() % 10'000);
+    mean_rate += run_load(100ms, Demand::kPaced).catch_up_rate / kIntervalCount;
+  }
+  EXPECT_GT(mean_rate, 2.5 * live_rate_);
+}
+
+TEST_F(CatchUpThrottleTest, DoesNotTakeItsOwnQueueForAnOverload) {
+  run_load(3s, Demand::kNone);
+  capacity_ = 195e6;  // At the minimum rate, the queue drains at under 7 MB/s.
+  run_load(5s, Demand::kPaced);
+  EXPECT_LT(run_load(60s, Demand::kPaced).p99_delay, 3 * base_delay_);
+}
+
 TEST_F(CatchUpThrottleTest, OthersGetTheMinimumWhileCommitsWaitForACatchUp) {
   run_load(3s, Demand::kPaced);
   EXPECT_TRUE(throttle_.update(Demand::kAwaited, end_lsn_, now_));

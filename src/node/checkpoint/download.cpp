@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <cstring>
 #include <future>
 #include <set>
 
+#include "log/encoding.h"
 #include "log/file_system.h"
 #include "node/node_call.h"
 
@@ -18,9 +18,25 @@ namespace {
 
 constexpr std::uint64_t kResumeStepBytes = 4 * kChunkBytes;
 
-struct alignas(log::kBlockBytes) ChunkBuffer {
-  std::array<char, kChunkBytes> bytes;
+// A flush of the log queues behind each request, and a delayed commit lowers the copy's rate limit. See
+// journal/retention-and-rebuild.md.
+constexpr std::uint64_t kDiskRequestBytes = 256 * kKiB;
+
+struct alignas(log::kBlockBytes) WriteBuffer {
+  std::array<char, kDiskRequestBytes> bytes;
 };
+
+// Pads the last block of the file, which the caller truncates.
+Result<> write_chunk(log::File& file, const FileDownload& download, std::uint64_t offset,
+                     std::string_view chunk, WriteBuffer& buffer) {
+  for (std::size_t index = 0; index < chunk.size(); index += kDiskRequestBytes) {
+    const std::size_t byte_count = chunk.copy(buffer.bytes.data(), kDiskRequestBytes, index);
+    SITELOG_RETURN_IF_ERROR(
+        file.write(offset + index, {buffer.bytes.data(), log::align_up(byte_count, log::kBlockBytes)}));
+    download.on_bytes_written(offset + index, {buffer.bytes.data(), byte_count});
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -59,7 +75,7 @@ Result<> download_file(net::RpcClient& client, const FileDownload& download) {
       download.path, start_offset == 0 ? log::OpenMode::kCreate : log::OpenMode::kReadWrite,
       log::Caching::kDirect);
   SITELOG_RETURN_IF_ERROR(file);
-  const auto buffer = std::make_unique<ChunkBuffer>();
+  const auto buffer = std::make_unique<WriteBuffer>();
   for (std::uint64_t offset = start_offset; offset < download.byte_count; offset += kChunkBytes) {
     if (download.is_resumable && offset != start_offset && offset % kResumeStepBytes == 0) (*file)->sync();
     const std::uint64_t byte_count = std::min(kChunkBytes, download.byte_count - offset);
@@ -70,11 +86,7 @@ Result<> download_file(net::RpcClient& client, const FileDownload& download) {
         XXH3_64bits(data.data(), data.size()) != response->checkpoint_chunk().checksum()) {
       return make_error("{} at offset {} arrived damaged", download.path.string(), offset);
     }
-    std::memcpy(buffer->bytes.data(), data.data(), data.size());
-    const std::size_t aligned_bytes =
-        (data.size() + log::kBlockBytes - 1) / log::kBlockBytes * log::kBlockBytes;
-    SITELOG_RETURN_IF_ERROR((*file)->write(offset, {buffer->bytes.data(), aligned_bytes}));
-    download.on_chunk_written(offset, data);
+    SITELOG_RETURN_IF_ERROR(write_chunk(**file, download, offset, data, *buffer));
   }
   SITELOG_RETURN_IF_ERROR((*file)->truncate(download.byte_count));
   (*file)->sync();
@@ -85,13 +97,17 @@ Result<NodeResponse> read_file_chunk(const std::filesystem::path& path, std::uin
                                      std::uint64_t byte_count) {
   const auto file = log::get_posix_file_system().open_file(path, log::OpenMode::kRead, log::Caching::kDirect);
   SITELOG_RETURN_IF_ERROR(file);
-  const Result<SharedBytes> bytes = (*file)->read(offset, byte_count);
-  SITELOG_RETURN_IF_ERROR(bytes);
-  if (bytes->size() != byte_count)
-    return make_error("{} ends before offset {}", path.string(), offset + byte_count);
   NodeResponse response;
-  response.mutable_checkpoint_chunk()->set_data(bytes->data(), bytes->size());
-  response.mutable_checkpoint_chunk()->set_checksum(XXH3_64bits(bytes->data(), bytes->size()));
+  std::string& data = *response.mutable_checkpoint_chunk()->mutable_data();
+  data.reserve(byte_count);
+  while (data.size() < byte_count) {
+    const auto bytes =
+        (*file)->read(offset + data.size(), std::min(kDiskRequestBytes, byte_count - data.size()));
+    SITELOG_RETURN_IF_ERROR(bytes);
+    if (bytes->empty()) return make_error("{} ends before offset {}", path.string(), offset + byte_count);
+    data += bytes->get_view();
+  }
+  response.mutable_checkpoint_chunk()->set_checksum(XXH3_64bits(data.data(), data.size()));
   return response;
 }
 

@@ -33,7 +33,7 @@ struct FileDownload {
   std::uint64_t byte_count = 0;
   // Returns the request for a chunk, once the rate limit allows it.
   std::function<NodeRequest(std::uint64_t offset, std::uint64_t byte_count)> make_request;
-  std::function<void(std::uint64_t offset, std::string_view bytes)> on_chunk_written;
+  std::function<void(std::uint64_t offset, std::string_view bytes)> on_bytes_written;
   // Continues at find_resume_offset(path), and syncs the file often enough to make that valid.
   bool is_resumable = false;
 };
@@ -42,7 +42,7 @@ struct FileDownload {
 // absent.
 std::uint64_t find_resume_offset(const std::filesystem::path& path);
 
-// On success the file's content is durable. After an error the file holds the chunks that were reported.
+// On success the file's content is durable. After an error the file holds the bytes that were reported.
 Result<> download_file(net::RpcClient& client, const FileDownload& download);
 
 // The source's side. Returns an error unless `path` has `byte_count` bytes at `offset`.

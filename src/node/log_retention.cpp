@@ -1,6 +1,7 @@
 #include "node/log_retention.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace sitelog::node {
 namespace {
@@ -38,6 +39,11 @@ Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits,
   return storage.get_log().trim(plan.get_trim_lsn(), [&](Lsn start_lsn, Lsn end_lsn) {
     return plan.should_keep(start_lsn, end_lsn) || (should_defer && should_defer(start_lsn, end_lsn));
   });
+}
+
+log::Log::KeepPredicate make_keep_predicate(const store::StorageState& state, std::uint64_t min_bytes) {
+  const Lsn lsn = state.position.lsn;
+  return std::bind_front(&TrimPlan::should_keep, TrimPlan(state, lsn, lsn, {.min_bytes = min_bytes}));
 }
 
 bool would_flush_free_log(NodeStorage& storage, const store::StorageState& applied_state, Lsn retain_lsn,

@@ -6,10 +6,12 @@ import time
 
 import pytest
 
+from .support.cluster import BINARY
 from .support.polling import wait_until
 from .support.rebuild import (BLOB_PAYLOADS, LARGE_BLOB_FILES, LAYOUT, LOG_PAYLOADS, MAX_REPEATED_BYTES,
                               RECEIVER, RESUME_STEP_BYTES, SOURCE, finish_rebuild, list_checkpoint_sources,
-                              prepare_rebuild, wait_for_blob_progress, wait_for_copy, write_beyond_retention)
+                              prepare_rebuild, wait_for_blob_progress, wait_for_copy, wait_for_trimmed_log,
+                              write_beyond_retention)
 from .support.storage import MIB, TRIM_TIMEOUT, assert_payloads, get_lsn, measure_files, write_transfers
 
 
@@ -118,11 +120,7 @@ def stall_rebuild_beyond_retention(make_cluster, start_load):
                == {blob_name, "checkpoint-manifest"}, "the source holds only the incomplete file")
 
     new_positions = write_transfers(cluster.connect_primary(), "new", mebibytes=24)
-    lsn = get_lsn(list(new_positions.values())[-1])
-    cluster.wait_for_status(
-        lambda status: all(node["log_start_lsn"] > lsn for node in status["nodes"]
-                           if node["name"] != RECEIVER),
-        "every peer has trimmed the log that follows the checkpoint", TRIM_TIMEOUT)
+    wait_for_trimmed_log(cluster, RECEIVER, get_lsn(list(new_positions.values())[-1]))
     return cluster, load, positions | new_positions
 
 
@@ -157,6 +155,40 @@ def test_source_retains_the_log_for_an_absent_receiver(make_cluster):
     cluster.verify_replicas()
     assert_payloads(cluster.open_connection(RECEIVER), positions | new_positions)
     assert list_checkpoint_sources(cluster) == [SOURCE]
+
+
+def test_log_that_is_retained_only_for_the_receiver_is_not_copied(make_cluster):
+    settings = BLOB_PAYLOADS | {"storage.min_log_bytes": "4MiB", "storage.max_log_bytes": "128MiB"}
+    cluster = make_cluster(*LAYOUT, settings=settings)
+    cluster.wipe_processes(RECEIVER)
+    cluster.connect_primary().run_pipeline([("SET", "filler", bytes(MIB // 4))] * 640, batch_size=1)
+    wait_for_trimmed_log(cluster, RECEIVER, lsn=0)
+    cluster.start_processes(RECEIVER)
+    cluster.verify_replicas()
+    start_lsn, end_lsn = re.findall(r"started with the log from lsn=(\d+) to lsn=(\d+)",
+                                    cluster.read_log(RECEIVER))[-1]
+    assert 4 * MIB <= int(end_lsn) - int(start_lsn) < 8 * MIB
+    assert "bytes of log from" not in cluster.read_log(RECEIVER)
+
+
+def test_copy_does_not_follow_the_expiring_end_of_the_log(make_cluster, start_program):
+    """The rate limit is below the log's rate, so the oldest segments always expire before they arrive."""
+    settings = {"storage.payload_retention": "15s", "storage.memory_bytes": "64MiB",
+                "replication.catch_up_rate": "4MiB"}
+    cluster = make_cluster(*LAYOUT, settings=LOG_PAYLOADS | settings)
+    cluster.wipe_processes(RECEIVER)
+    start_program(cluster, BINARY, "bench", "--config", cluster.config_path, "--quiet", "--rate", 6000,
+                  "--seconds", 4 * TRIM_TIMEOUT)
+    wait_for_trimmed_log(cluster, RECEIVER, lsn=0)
+    cluster.start_processes(RECEIVER)
+
+    def has_segment_of_newer_half():
+        source = cluster.get_node_status(SOURCE)
+        return any(2 * int(path.name[:20]) > source["log_start_lsn"] + source["commit_lsn"]
+                   for path in cluster.directory.glob(f"{RECEIVER}/rebuild/log/*.log"))
+
+    wait_until(has_segment_of_newer_half, "the receiver copies recent log", interval=0.1)
+    assert list_checkpoint_sources(cluster) == []
 
 
 def test_forced_promotion_discards_the_copied_log(make_cluster):

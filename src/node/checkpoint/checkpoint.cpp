@@ -8,6 +8,7 @@
 #include "node/checkpoint/download.h"
 #include "node/checkpoint/lsn_ranges.h"
 #include "node/checkpoint/rebuild_timing.h"
+#include "node/log_retention.h"
 #include "store/file_verification.h"
 
 namespace sitelog::node {
@@ -38,18 +39,21 @@ std::filesystem::path Checkpoint::get_root_path(const DataDirectory& directory) 
 }
 
 Result<std::shared_ptr<Checkpoint>> Checkpoint::create(DataDirectory& directory, const std::string& caller,
-                                                       bool is_for_rebuild) try {
+                                                       bool is_for_rebuild, std::uint64_t min_log_bytes) try {
   SITELOG_RETURN_IF_ERROR(log::get_posix_file_system().create_directory(get_root_path(directory)));
   const std::uint64_t id = make_random_id();
   auto checkpoint = std::make_shared<Checkpoint>(directory, get_root_path(directory) / std::to_string(id));
   checkpoint->saved_.set_caller(caller);
   checkpoint->saved_.mutable_manifest()->set_checkpoint_id(id);
   checkpoint->log_pin_ = directory.get_storage().get_log().pin_segments();
-  SITELOG_RETURN_IF_ERROR(checkpoint->add_store_files());
-  checkpoint->add_log(is_for_rebuild);
+  const auto state = checkpoint->add_store_files();
+  SITELOG_RETURN_IF_ERROR(state);
   if (is_for_rebuild) {
+    checkpoint->add_log_ranges(*state, min_log_bytes);
     SITELOG_RETURN_IF_ERROR(checkpoint->save_manifest());
     checkpoint->find_held_files();
+  } else {
+    checkpoint->add_log_files();
   }
   return checkpoint;
 } catch (const std::filesystem::filesystem_error& error) {
@@ -71,9 +75,9 @@ Checkpoint::~Checkpoint() {
   if (!should_keep_files_) std::filesystem::remove_all(path_, ignored);
 }
 
-Result<> Checkpoint::add_store_files() {
+Result<store::StorageState> Checkpoint::add_store_files() {
   CheckpointManifest& manifest = *saved_.mutable_manifest();
-  const auto state = directory_.get_store().create_checkpoint(path_);
+  auto state = directory_.get_store().create_checkpoint(path_);
   SITELOG_RETURN_IF_ERROR(state);
   manifest.set_epoch(get_number(state->position.epoch));
   manifest.set_lsn(state->position.lsn.get_offset());
@@ -88,23 +92,30 @@ Result<> Checkpoint::add_store_files() {
              extension == ".sst" || extension == ".blob")
         .set_modification_time_ns(std::chrono::nanoseconds(time.time_since_epoch()).count());
   }
-  return {};
+  return state;
 }
 
-void Checkpoint::add_log(bool is_for_rebuild) {
+void Checkpoint::add_log_files() {
   CheckpointManifest& manifest = *saved_.mutable_manifest();
   const Lsn lsn{manifest.lsn()};
   for (const log::SegmentInfo& segment : directory_.get_storage().get_log().list_segments()) {
+    // An empty last segment tells the receiver where the log ends if the one before it was trimmed.
     if (segment.start_lsn > lsn) break;
-    const Lsn end_lsn = std::min(segment.end_lsn, lsn);
-    if (!is_for_rebuild) {
-      // An empty last segment tells the receiver where the log ends if the one before it was trimmed.
-      add_file(manifest, "log" / segment.path.filename(), end_lsn - segment.start_lsn, /*is_immutable=*/true);
-    } else if (segment.start_lsn < end_lsn) {
-      append_range(*manifest.mutable_log_ranges(), {segment.start_lsn, end_lsn});
-    }
+    add_file(manifest, "log" / segment.path.filename(), std::min(segment.end_lsn, lsn) - segment.start_lsn,
+             /*is_immutable=*/true);
   }
-  if (is_for_rebuild) append_range(*manifest.mutable_log_ranges(), {lsn, Lsn::max()});
+}
+
+// Omits the log that is retained only for members that lag, such as the receiver itself.
+void Checkpoint::add_log_ranges(const store::StorageState& state, std::uint64_t min_log_bytes) {
+  LogRangeList& ranges = *saved_.mutable_manifest()->mutable_log_ranges();
+  const Lsn lsn = state.position.lsn;
+  const log::Log::KeepPredicate should_keep = make_keep_predicate(state, min_log_bytes);
+  for (const log::SegmentInfo& segment : directory_.get_storage().get_log().list_segments()) {
+    if (segment.start_lsn < lsn && should_keep(segment.start_lsn, segment.end_lsn))
+      append_range(ranges, {segment.start_lsn, std::min(segment.end_lsn, lsn)});
+  }
+  append_range(ranges, {lsn, Lsn::max()});
 }
 
 // The manifest is written last, so a directory without one is incomplete.

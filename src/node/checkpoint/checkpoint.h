@@ -27,7 +27,7 @@ class Checkpoint {
   static std::filesystem::path get_root_path(const DataDirectory& directory);
   // Pins the whole log. For a rebuild, call unpin_whole_log once trimming respects get_pinned_lsn.
   static Result<std::shared_ptr<Checkpoint>> create(DataDirectory& directory, const std::string& caller,
-                                                    bool is_for_rebuild);
+                                                    bool is_for_rebuild, std::uint64_t min_log_bytes);
   // Returns null, and removes `path`, unless that holds a rebuild's checkpoint.
   static std::shared_ptr<Checkpoint> load(DataDirectory& directory, const std::filesystem::path& path);
 
@@ -55,8 +55,9 @@ class Checkpoint {
   std::uint64_t measure_exclusive_bytes() const;
 
  private:
-  Result<> add_store_files();
-  void add_log(bool is_for_rebuild);
+  Result<store::StorageState> add_store_files();
+  void add_log_files();
+  void add_log_ranges(const store::StorageState& state, std::uint64_t min_log_bytes);
   Result<> save_manifest() const;
   void find_held_files();
   void record_read(int file_index, std::uint64_t offset);

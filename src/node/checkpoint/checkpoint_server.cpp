@@ -9,6 +9,7 @@
 
 #include "node/checkpoint/committed_log.h"
 #include "node/checkpoint/rebuild_directory.h"
+#include "node/log_retention.h"
 
 namespace sitelog::node {
 namespace {
@@ -93,7 +94,8 @@ Result<NodeResponse> CheckpointServer::create_checkpoint(const std::string& call
                                                          const OpenCheckpointRequest& request) {
   SITELOG_RETURN_IF_ERROR(wait_until_applied(Lsn{request.min_lsn()}));
   if (is_space_low()) return make_error("this node has less than twice min_free_bytes of free disk space");
-  const auto checkpoint = Checkpoint::create(directory_, caller, request.has_rebuild_history_id());
+  const auto checkpoint =
+      Checkpoint::create(directory_, caller, request.has_rebuild_history_id(), config_.min_log_bytes);
   SITELOG_RETURN_IF_ERROR(checkpoint);
   std::unique_lock lock(mutex_);
   const std::shared_ptr<Checkpoint> previous = std::exchange(checkpoints_[caller], *checkpoint);
@@ -176,7 +178,10 @@ void CheckpointServer::send_store_id(const Responder& respond) {
 
 void CheckpointServer::list_log(const ListLogRequest& request, Lsn committed_lsn, const Responder& respond) {
   asio::post(pool_, [this, request, committed_lsn, respond] {
-    respond(list_committed_log(directory_.get_storage().get_log(), committed_lsn, request));
+    log::Log::KeepPredicate should_list;
+    if (request.omits_trimmable())
+      should_list = make_keep_predicate(directory_.get_store().get_applied_state(), /*min_bytes=*/0);
+    respond(list_committed_log(directory_.get_storage().get_log(), committed_lsn, request, should_list));
   });
 }
 

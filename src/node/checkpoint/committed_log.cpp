@@ -21,14 +21,16 @@ bool is_same_history(const HistoryId& left, const HistoryId& right) {
   return left.cluster_id() == right.cluster_id() && left.forced_epoch() == right.forced_epoch();
 }
 
-NodeResponse list_committed_log(const log::Log& log, Lsn committed_lsn, const ListLogRequest& request) {
+NodeResponse list_committed_log(const log::Log& log, Lsn committed_lsn, const ListLogRequest& request,
+                                const log::Log::KeepPredicate& should_list) {
   NodeResponse response;
   if (const auto oldest = log.find_segment_from(Lsn{}))
     response.mutable_log_listing()->set_oldest_lsn(oldest->start_lsn.get_offset());
   LogRangeList& ranges = *response.mutable_log_listing()->mutable_segments();
   for (auto segment = log.find_segment_from(Lsn{request.from_lsn()});
        segment && segment->start_lsn < committed_lsn; segment = log.find_segment_from(segment->end_lsn)) {
-    append_range(ranges, {segment->start_lsn, std::min(segment->end_lsn, committed_lsn)});
+    if (!should_list || should_list(segment->start_lsn, segment->end_lsn))
+      append_range(ranges, {segment->start_lsn, std::min(segment->end_lsn, committed_lsn)});
     if (segment->end_lsn >= committed_lsn) break;
   }
   return response;

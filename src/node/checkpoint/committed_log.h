@@ -12,7 +12,8 @@ HistoryId make_history_id(const protocol::ClusterRecord& record);
 bool is_same_history(const HistoryId& left, const HistoryId& right);
 
 // `log` is committed and flushed below `committed_lsn`. Both block.
-NodeResponse list_committed_log(const log::Log& log, Lsn committed_lsn, const ListLogRequest& request);
+NodeResponse list_committed_log(const log::Log& log, Lsn committed_lsn, const ListLogRequest& request,
+                                const log::Log::KeepPredicate& should_list = {});
 Result<NodeResponse> read_committed_log(const log::Log& log, Lsn committed_lsn,
                                         const ReadLogChunkRequest& request);
 

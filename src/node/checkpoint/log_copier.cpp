@@ -51,11 +51,12 @@ void LogCopier::set_progress_goal(const LsnRanges& required_ranges, Lsn end_lsn)
 }
 
 Result<LogCopier::Plan> LogCopier::plan_copy(const CopySource& source, const LsnRanges& required_ranges,
-                                             const std::stop_token& stop_token) const {
+                                             bool omits_trimmable, const std::stop_token& stop_token) const {
   const LsnRanges missing_ranges = list_missing_ranges(required_ranges);
   NodeRequest request;
   *request.mutable_list_log()->mutable_history_id() = history_id_;
   request.mutable_list_log()->set_from_lsn(missing_ranges.at(0).begin.get_offset());
+  request.mutable_list_log()->set_omits_trimmable(omits_trimmable);
   const auto response = call_node_once(source.target, request, kCopyCallTimeout, stop_token);
   SITELOG_RETURN_IF_ERROR(response);
   const auto offered_ranges = parse_ranges(response->log_listing().segments());
@@ -69,7 +70,7 @@ Result<LogCopier::Plan> LogCopier::plan_copy(const CopySource& source, const Lsn
               .has_gap = count_bytes(subtract_ranges(missing_ranges, *offered_ranges), end_lsn) != 0};
 }
 
-Result<> LogCopier::copy_ranges(const CopySource& source, const LsnRanges& ranges,
+Result<> LogCopier::copy_ranges(const CopySource& source, std::span<const store::LsnRange> ranges,
                                 const std::stop_token& stop_token) {
   return run_download_jobs(source, ranges.size(), stop_token, [&](net::RpcClient& client, std::size_t index) {
     return copy_range(client, ranges[index], stop_token);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <mutex>
+#include <span>
 #include <stop_token>
 
 #include "node/checkpoint/copy_pacer.h"
@@ -30,11 +31,13 @@ class LogCopier {
   // Finds the segments of an earlier copy, and removes all other files. Throws filesystem_error.
   Result<> load_directory();
 
-  // Asks `source` for its segments. `required_ranges` must end with Lsn::max().
-  Result<Plan> plan_copy(const CopySource& source, const LsnRanges& required_ranges,
+  // Asks `source` for its segments. `required_ranges` must end with Lsn::max(). ListLogRequest defines
+  // `omits_trimmable`.
+  Result<Plan> plan_copy(const CopySource& source, const LsnRanges& required_ranges, bool omits_trimmable,
                          const std::stop_token& stop_token) const;
-  // Blocks. Verified frames are kept after an error too.
-  Result<> copy_ranges(const CopySource& source, const LsnRanges& ranges, const std::stop_token& stop_token);
+  // Blocks. Starts with the first of `ranges`. Verified frames are kept after an error too.
+  Result<> copy_ranges(const CopySource& source, std::span<const store::LsnRange> ranges,
+                       const std::stop_token& stop_token);
   // Removes the segments that end at or below `lsn`.
   Result<> remove_segments_below(Lsn lsn);
   // Makes the directory durable as a log that ends at `end_lsn`.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/system.h"
@@ -39,13 +40,16 @@ Result<> LogFollower::copy_old_log(const std::stop_token& stop_token) {
   return use_assigned_source(
       stop_token, [&](const CopySource& source, const std::stop_token& token) -> Result<> {
         while (true) {
-          const auto plan = copier_.plan_copy(source, whole_log, token);
+          auto plan = copier_.plan_copy(source, whole_log, /*omits_trimmable=*/true, token);
           SITELOG_RETURN_IF_ERROR(plan);
           if (plan->ranges.size() <= kMaxPinnedSegmentCount) return {};
           SITELOG_RETURN_IF_ERROR(copier_.remove_segments_below(plan->start_lsn));
           copier_.set_progress_goal(plan->ranges, plan->end_lsn);
           const std::uint64_t byte_count = count_bytes(plan->ranges);
           spdlog::info("copying {} bytes of log from {} for a rebuild", byte_count, source.target.name);
+          // While payloads expire, the oldest segment can be trimmed before it arrives, which ends the pass.
+          if (std::exchange(peer_start_lsn_, plan->start_lsn) < plan->start_lsn)
+            std::ranges::reverse(plan->ranges);
           SITELOG_RETURN_IF_ERROR(copier_.copy_ranges(source, plan->ranges, token));
           if (!record_pass(byte_count)) return {};
         }
@@ -82,7 +86,7 @@ void LogFollower::follow_log(Checkpoint& checkpoint, const std::stop_token& stop
 Result<LogFollower::State> LogFollower::copy_new_log(const Checkpoint& checkpoint, const CopySource& source,
                                                      const std::stop_token& stop_token) {
   const bool is_store_complete = checkpoint.is_store_complete;
-  auto plan = copier_.plan_copy(source, checkpoint.required_ranges, stop_token);
+  auto plan = copier_.plan_copy(source, checkpoint.required_ranges, /*omits_trimmable=*/false, stop_token);
   SITELOG_RETURN_IF_ERROR(plan);
   // Copying the peer's last segment while it grows would split it into many files.
   if (!is_store_complete && !plan->ranges.empty() && plan->ranges.back().begin >= checkpoint.lsn &&

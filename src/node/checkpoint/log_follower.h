@@ -31,7 +31,8 @@ class LogFollower {
   LogFollower(LogCopier& copier, std::function<Assignment()> get_assignment)
       : copier_(copier), get_assignment_(std::move(get_assignment)) {}
 
-  // Before there is a checkpoint. Blocks until little of the assigned peer's log is missing.
+  // Before there is a checkpoint. Blocks until little is missing of the log that the assigned peer's store
+  // needs.
   Result<> copy_old_log(const std::stop_token& stop_token);
 
   struct Checkpoint {
@@ -58,6 +59,7 @@ class LogFollower {
   LogCopier& copier_;
   std::function<Assignment()> get_assignment_;
   std::optional<std::uint64_t> last_pass_bytes_;
+  Lsn peer_start_lsn_ = Lsn::max();  // In the last pass of copy_old_log.
 };
 
 }  // namespace sitelog::node

@@ -17,6 +17,13 @@ MAX_REPEATED_BYTES = 2 * RESUME_STEP_BYTES
 LARGE_BLOB_FILES = BLOB_PAYLOADS | {"storage.memory_bytes": "1GiB"}
 
 
+def wait_for_trimmed_log(cluster, absent_name, lsn):
+    cluster.wait_for_status(
+        lambda status: all(node["log_start_lsn"] > lsn for node in status["nodes"]
+                           if node["name"] != absent_name),
+        "the log is trimmed", TRIM_TIMEOUT)
+
+
 def write_beyond_retention(cluster, absent_name, mebibytes=12):
     """Returns the positions of transfers, after every other node has trimmed the log that follows them."""
     connection = cluster.connect_primary()
@@ -24,11 +31,7 @@ def write_beyond_retention(cluster, absent_name, mebibytes=12):
     # These have no payload, so their segments are removed under either payload_storage.
     replies = connection.run_pipeline([("SET", "filler", bytes(MIB // 4))] * 96, batch_size=4)
     assert set(replies) == {b"OK"}
-    lsn = get_lsn(list(positions.values())[-1])
-    cluster.wait_for_status(
-        lambda status: all(node["log_start_lsn"] > lsn for node in status["nodes"]
-                           if node["name"] != absent_name),
-        "the log is trimmed", TRIM_TIMEOUT)
+    wait_for_trimmed_log(cluster, absent_name, get_lsn(list(positions.values())[-1]))
     return positions
 
 

@@ -1,5 +1,7 @@
 """Log retention, payload expiry and full disks."""
 
+import time
+
 import pytest
 
 from .support.cluster import NODES
@@ -43,6 +45,22 @@ def test_log_is_kept_for_an_absent_standby_until_it_returns(make_cluster):
     cluster.start_processes("dr2")
     wait_for_log_size(cluster, NODES, max_mebibytes=4)
     assert_payloads(cluster.open_connection("dr2"), old_positions | positions)
+    assert "rebuilding" not in cluster.read_log("dr2")
+
+
+def test_idle_nodes_copy_old_payloads_to_blob_files_and_trim_their_logs(make_cluster):
+    cluster = make_cluster(settings=SHORT_LOG | {"storage.payload_storage": "log"})
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=40)
+    cluster.verify_replicas()
+    time.sleep(2)  # Each store applies the rest of its log, so that only the copy changes it afterwards.
+    cluster.stop_cluster()
+
+    cluster.start_cluster(settings={"storage.payload_storage": "blob"})
+    wait_for_log_size(cluster, NODES, max_mebibytes=12)
+    cluster.kill_processes("dr2")
+    cluster.start_processes("dr2")
+    cluster.wait_until_healthy()
+    assert_payloads(cluster.open_connection("dr2"), positions)
     assert "rebuilding" not in cluster.read_log("dr2")
 
 

@@ -4,7 +4,7 @@ The emulator is on the path of every commit, and the latency budget above the li
 were under 0.1 ms added at p99 at 160 MB/s, 1 GB/s of capacity, and no busy core when idle.
 
 **The delay goal was missed, and the capacity goal is unconfirmed.** On the idle machine the emulator adds 0.155 to
-0.164 ms at p99 at 160 MB/s, of which loopback itself takes 0.06; docs/local-cluster.md has the runs. All figures below
+0.164 ms at p99 at 160 MB/s, of which loopback itself takes 0.06; docs/local-cluster.md has later runs. All figures below
 come from the same 32-core virtual machine with a load average of 4 to 60 and up to 39% CPU steal. There, loopback alone
 (`link_benchmark --direct`) had a p99 between 0.08 and 19 ms.
 

@@ -21,10 +21,80 @@ showed that the table file was gone and only the blob file remained. The unit te
 payload: RocksDB 7.8 evidently drops old blob files only while some newer one is referenced. So a batch that advances
 the expiry also writes a one-byte placeholder blob, if there is anything to free, and the idle flush makes it a file.
 
-## Left as it is
+## A rebuild that never ended
 
-A copy resumes by file, and each file uses one connection. Tiered compaction can make a table file very large, and a
-crash then repeats all of it.
+In the [audit](promise-audit.md), a wiped node did not rejoin for 29 minutes while some node failed every 15 s. It began 44 copies. The
+first design copied a whole checkpoint, with its log as files, and repeated that until a pass was small. It had three faults:
+
+- Compaction replaced the store's files between passes, so a pass of 5 to 10 GB was followed by one nearly as large.
+- A checkpoint ended with the source's process, and another source meant another copy of everything.
+- It resumed by file, and a table file can be very large.
+
+| Option | Verdict |
+|---|---|
+| One checkpoint, with the source pinning the log until the end | Not built. Two hours at 80 MB/s are 576 GB on a healthy node, unless payloads keep that log anyway |
+| Durable checkpoints, and still several passes | Not built. Compaction still defeats the passes |
+| Copy rows by key range, so that any peer can continue | Not built. Ranges from different positions need their own replay, and the receiver rewrites every table |
+| Copy the store once from a durable checkpoint, and committed log by LSN from any peer meanwhile | Chosen (`88b7f41`). Logs are byte-identical and about 90% of the data, so losing the source repeats at most the other tenth |
+
+Only a forced promotion voids committed log, so the cluster id and the last forced epoch identify a history, and a failover needs no
+handling. A segment's name states its range, so the directory is the copy's whole state.
+
+### What was wrong with it
+
+| Finding | How it was found | Fix |
+|---|---|---|
+| The receiver kept asking a source that had returned empty, to reuse files that it no longer had | Review | It compares the store's id first |
+| The log beyond the checkpoint could fill the receiver's disk | Review; a fault run then reached 17 GB, with 5 GB on each peer | At low space it takes a newer checkpoint |
+| A receiver with a full disk repeated one read, which counted as progress, so the source never released its log | Review | Only a new highest offset counts |
+| It copied all retained log, up to `max_log_bytes` that the peers kept only for this node | 37 s of a rebuild at a 200 ms round trip went into log that was then discarded | Only payload segments and `min_log_bytes`. The test's copy fell from 135 MB to under 8 MiB |
+| It began with the oldest segment, which the peer trimmed before it arrived. Five passes failed in a row | The same run | Newest first, once the peer's oldest segment has changed |
+
+The review found no way to a wrong answer or a lost write. `test_rebuild_safety.py` cuts the receiver's power after every rename of a
+rebuild, and covers early reads and votes, void log on the source, damage and a full source.
+
+Two proposals were not built:
+
+- **Wait until a freshly rebuilt source has applied its backlog.** One run took a checkpoint 1.6 GB behind its source's log. Unless payloads
+  expire, those bytes must be copied either way.
+- **Restart as soon as the store is complete, and stream the rest.** That overlaps the replay with the transfer, but if the gap then leaves
+  the retention, the whole rebuild is repeated.
+
+No design ends while the copy is slower than the log. The run that reached 17 GB got 27 to 50 MiB/s, as did two ordinary catch-ups from the
+same source.
+
+## The rebuild's rate
+
+The first guess was the copier: a profile shows about 3 core-seconds for each GB on both sides together, 27% of it in `memmove` and
+`memset`. But the rate followed the primary's `granted_catch_up_rate` in every run. The copy delays commits, because it shares the source's
+disk and processors, and so it [yields](catch-up-yielding.md). The way to a higher rate is less delay for each byte.
+
+With fio, an 80 KiB write and sync had a p99 of 0.4 to 0.7 ms on the two quieter of four machines. Beside a copy at 520 MB/s:
+
+| The copy's requests | p99 of the write and sync, ms |
+|---|---|
+| 2 MiB | 6.2, 5.7, 4.0, 4.3 |
+| 2 MiB, into preallocated files | 5.6, 6.8, 4.3, 4.9 |
+| 512 KiB | 3.4, 3.2, 2.7, 2.4 |
+| 128 KiB, into preallocated files | 1.2, 2.4, 1.9, 1.7 |
+
+Preallocation was a wrong guess. Then a rebuild of 4.5 GB at 40,000 transfers/s, with four nodes on each 8-core machine, source and receiver on
+one disk, and the sizes alternating. The figures are MB/s of log; `*` marks a run that outlasted its load, which flatters it.
+
+| Machine | Live p99 before the rebuild, ms | 2 MiB | 256 KiB | 128 KiB |
+|---|---|---|---|---|
+| 1 | 9 to 15 | 294, 319 | 399, 433 | 357, 431 |
+| 2 | 10 to 21 | 438, 268* | 436, 273* | 367, 373 |
+| 3 | 13 to 20 | 329, 310 | 251*, 300 | 246*, 353 |
+| 4 | 21 to 32 | 235*, 237* | 223*, 226* | 228*, 259* |
+
+Small requests gained a third on machine 1, and as much on machine 2 in an earlier round (342 against 442). They gained nothing, or lost
+up to a quarter, where the live load alone nearly saturated the processors. 256 KiB was kept. Chunks of 512 KiB on the wire gave 410 in that
+earlier round, but would need four times the connections across the link.
+
+Without yielding (`max_catch_up_delay = "60s"`), machines 1 to 4 copied 324*, 475, 415 and 362 MB/s, against 235*, 493, 263* and 287* with
+it, and 243*, 489, 401 and 400 at `"3ms"`. Machine 1 had 14 to 18% CPU steal by then. Removing the copies in the RPC layer would save
+an estimated quarter of a core, which is below this noise, so it was not built.
 
 ## Thirty minutes: a leak, or a cache?
 

@@ -19,6 +19,8 @@ constexpr double kMinReplacementRateRatio = 2;
 constexpr Duration kRestartTimeout = 3s;
 // Another relay starts its checkpoint from nothing, so both timeouts grow with the time already spent on one.
 constexpr int kCopyTimePerTimeout = 8;
+// A holder is slow if it delivers at most this multiple of the log's rate. CatchUpThrottle grants more.
+constexpr double kMinHolderRateOverLogRate = 1.125;
 
 std::vector<std::size_t> list_indexes(rule::NodeSet nodes) {
   std::vector<std::size_t> indexes;
@@ -34,14 +36,37 @@ std::uint64_t get_remaining_bytes(const LogSurvey& survey, std::size_t index) {
 
 void SourceSelector::update(const Membership& membership, const LogSurvey& survey, TimePoint now) {
   routes_.resize(membership.size());
+  receivers_.resize(membership.size());
+  for (const std::size_t index : list_indexes(membership.get_all_nodes() & ~survey.receivers))
+    receivers_[index] = {};
   std::map<std::string, rule::NodeSet> crossing_nodes;  // By site.
   for (const std::size_t index : list_indexes(survey.receivers)) {
     routes_[index] = choose_holder(membership, survey, index);
-    if (are_relays_enabled_ && membership[routes_[index].source].site != membership[index].site)
+    const bool is_same_site = membership[routes_[index].source].site == membership[index].site;
+    if (is_same_site && !routes_[index].needs_checkpoint) {
+      measure_holder(survey, index, now);
+    } else {
+      receivers_[index].trial.reset();
+    }
+    if (are_relays_enabled_ && !is_same_site)
       crossing_nodes[membership[index].site] |= rule::make_node_set(index);
   }
   std::erase_if(sites_, [&](const auto& entry) { return !crossing_nodes.contains(entry.first); });
   for (const auto& [name, nodes] : crossing_nodes) route_site(sites_[name], nodes, survey, now);
+}
+
+// The receiver itself may be the limit, so a slow holder only yields its turn to the others.
+void SourceSelector::measure_holder(const LogSurvey& survey, std::size_t index, TimePoint now) {
+  auto& [trial, failed_trial_counts] = receivers_[index];
+  const std::size_t holder = routes_[index].source;
+  const Lsn end_lsn = survey.members[index].end_lsn;
+  if (trial && trial->holder == holder) {
+    if (now - trial->start_time < kTrialDuration) return;
+    const auto logged_bytes = static_cast<double>(survey.target_lsn - trial->start_target_lsn);
+    if (static_cast<double>(end_lsn - trial->start_end_lsn) <= logged_bytes * kMinHolderRateOverLogRate)
+      ++failed_trial_counts[holder];
+  }
+  trial = {holder, now, end_lsn, survey.target_lsn};
 }
 
 Route SourceSelector::choose_holder(const Membership& membership, const LogSurvey& survey,
@@ -53,8 +78,10 @@ Route SourceSelector::choose_holder(const Membership& membership, const LogSurve
   // Inside a site, a standby spares the primary. Across the link, the primary saves a hop.
   const auto rank_holder = [&](std::size_t holder) {
     const bool is_same_site = membership[holder].site == membership[index].site;
+    const auto& counts = receivers_[index].failed_trial_counts;
+    const int failed_trial_count = counts.contains(holder) ? counts.at(holder) : 0;
     return std::tuple(rule::contains(receiver.reachable_nodes, holder), retains_log(holder),
-                      !survey.members[holder].is_disk_stalled, is_same_site,
+                      !survey.members[holder].is_disk_stalled, is_same_site, -failed_trial_count,
                       is_same_site != (holder == survey.primary_index), holder == routes_[index].source);
   };
   const std::size_t source = std::ranges::max(list_indexes(survey.holders), {}, rank_holder);

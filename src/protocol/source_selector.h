@@ -47,7 +47,7 @@ struct Route {
 // stream the relay's log as it arrives, or wait and then copy its checkpoint. See journal/site-relay.md.
 class SourceSelector {
  public:
-  // A relay's rate is judged over at least this long.
+  // A source's rate is judged over at least this long.
   static constexpr Duration kTrialDuration = kLinkStallTimeout;
 
   explicit SourceSelector(const config::ReplicationConfig& config) : config_(config) {}
@@ -73,7 +73,19 @@ class SourceSelector {
     std::optional<Relay> relay;
     std::map<std::size_t, double> slow_rates;  // Bytes per second, of the relays whose last trial failed.
   };
+  // A receiver's progress in fetching log from a holder in its own site.
+  struct HolderTrial {
+    std::size_t holder = 0;
+    TimePoint start_time;
+    Lsn start_end_lsn;
+    Lsn start_target_lsn;
+  };
+  struct Receiver {
+    std::optional<HolderTrial> trial;
+    std::map<std::size_t, int> failed_trial_counts;  // By holder.
+  };
 
+  void measure_holder(const LogSurvey& survey, std::size_t index, TimePoint now);
   Route choose_holder(const Membership& membership, const LogSurvey& survey, std::size_t index) const;
   void route_site(Site& site, rule::NodeSet crossing_nodes, const LogSurvey& survey, TimePoint now);
   // Returns the relay's rate if a trial has just ended and that rate is too low.
@@ -85,6 +97,7 @@ class SourceSelector {
   const config::ReplicationConfig& config_;
   bool are_relays_enabled_ = true;
   std::vector<Route> routes_;
+  std::vector<Receiver> receivers_;
   std::map<std::string, Site> sites_;
 };
 

@@ -138,5 +138,45 @@ TEST_F(SourceSelectorTest, StuckRelaysAreRetriedUntilOneRecovers) {
   EXPECT_EQ(find_relay(), kDr3);
 }
 
+// dr1 is the primary and logs 80 MiB/s, dr2 is current, and dr3 catches up.
+class SlowHolderTest : public SourceSelectorTest {
+ protected:
+  SlowHolderTest() {
+    survey_.primary_index = kDr1;
+    survey_.holders = 0b01111;
+    survey_.receivers = 0b10000;
+    survey_.awaited = 0;
+  }
+
+  // Returns dr3's successive sources.
+  std::vector<std::size_t> run_catch_up(std::uint64_t primary_rate, std::uint64_t standby_rate) {
+    std::vector<std::size_t> sources;
+    for (int second = 0; second < 40; ++second, now_ += 1s) {
+      const std::size_t source = get_route(kDr3).source;
+      if (sources.empty() || sources.back() != source) sources.push_back(source);
+      Lsn& end_lsn = survey_.members[kDr3].end_lsn;
+      end_lsn = end_lsn + (source == kDr1 ? primary_rate : standby_rate);
+      survey_.target_lsn = survey_.target_lsn + 80 * kMiB;
+    }
+    return sources;
+  }
+};
+
+TEST_F(SlowHolderTest, StandbyThatDeliversTheMinimumGrantStaysTheSource) {
+  EXPECT_EQ(run_catch_up(400 * kMiB, 100 * kMiB), std::vector{kDr2});
+}
+
+TEST_F(SlowHolderTest, SlowStandbyIsReplacedUntilTheCatchUpEnds) {
+  EXPECT_EQ(run_catch_up(400 * kMiB, 85 * kMiB), (std::vector{kDr2, kDr1}));
+  survey_.receivers = 0;
+  selector_.update(membership_, survey_, now_);
+  survey_.receivers = 0b10000;
+  EXPECT_EQ(get_route(kDr3).source, kDr2);
+}
+
+TEST_F(SlowHolderTest, SlowReceiverTriesEachHolderOfItsSiteInTurn) {
+  EXPECT_EQ(run_catch_up(40 * kMiB, 40 * kMiB), (std::vector{kDr2, kDr1, kDr2, kDr1}));
+}
+
 }  // namespace
 }  // namespace sitelog::protocol

@@ -40,9 +40,16 @@ last column names files in `tests/integration`. For those, the audit matched tes
 | configuration | A pause shorter than `failure_timeout` changes nothing | `brief_pause` | `test_primary_failure` |
 | runbooks | Commits continue without monitors and etcd | `availability` in `kill_monitors_and_etcd` | `test_monitor_failure` |
 | storage | An empty, old or damaged node returns unattended | `rejoin`, `readable_log` | `test_rebuild`, `test_repair` |
+| storage | A damaged table or blob file gives no wrong answer, and is replaced | **`store_repair`**, `ledger_model` | `test_repair` |
+| rebuild | A rebuild keeps its progress through crashes and failovers, and may outlast the log's retention | **`rejoin_under_faults`**, for its duration only | `test_rebuild_progress` |
+| rebuild | An incomplete copy counts for no commit, failover or read | `no_lost_write` and `fresh_reads` in `interrupt_rebuild` | `test_rebuild_safety` |
+| catch-up | A standby acknowledges nothing past a gap | `rule_unmet` in `lose_remote_during_catch_up` | `test_catch_up` |
+| catch-up | A catch-up ends under load, and uncommitted log is no lag | `rejoin`, **`rejoin_under_faults`** | `test_catch_up` |
+| catch-up | A slow source gives way to another node of its site | None: no scenario slows one machine | Unit tests only |
 | storage | A full disk refuses writes and loses nothing; expiry keeps ids and outcomes | `no_lost_write` and `rejoin` in `fill_disks`; **`payload_expiry`** | `test_disk_space` |
 | backup | A backup holds every earlier confirmed write, and restores to a position | **`backup`**, for the backup's own position | `test_backup` |
-| security | Roles limit commands, and no node acknowledges under another's name | None; the runs on separate machines use TLS | `test_security` |
+| security | Roles limit commands, and no node acknowledges under another's name | None; the runs use TLS | `test_security` |
+| security | A revoked key is refused, and its open connections end | None | `test_security`; a unit test for open connections |
 
 ## Method
 
@@ -115,6 +122,23 @@ was 12.6 s. Three runs were stopped unfinished, to move to a newer commit or ano
 
 After their `rejoin` failure, three runs also failed `coverage` for having only one fault. One failed `recorder`, and one lost its reference log (9114).
 
+## Rehearsals of the third pass
+
+| Commit | Where | Seed | Seconds | Confirmed of 40,000/s | Verdict |
+|---|---|---|---|---|---|
+| `db07c93` | Separate machines, one of them slow | 9601 | 739 | 20.4 M in all | **Failed** `rejoin_under_faults`: 248 s against 111, and twice 190 against 115. Stopped before the final reads |
+| `4f5de67` | The same machines | 9601 | About 440 | | **Stopped**: two standbys were 3 GiB behind and losing ground |
+| `d6aafba` | The slow machine replaced | 9601 | 729 | 39,850 | Passed; four wiped nodes rejoined in 11 to 37 s |
+| `db07c93` | One machine | 9514 | 166 | 39,900 | Passed |
+| `4f5de67` | One machine, blob | 9504 | 294 | 8.8 M in all | Stopped at the rehearsal's memory limit of 20 GB; not checked |
+| `d6aafba` | One machine; four scenarios | 9510 | 360 | 39,900 | Passed |
+
+In seed 9601, three standbys fetched from `main2` at 27 to 50 MiB/s each, even after the load had ended. I blamed the throttle, wrongly:
+the grant was mostly 600 MiB/s. Plain TCP left `main2`'s machine at 60 to 95 MB/s, and its neighbours at 310 to 410. The product's fault was that
+every standby stayed with that source, although the primary had bandwidth to spare. `e865370` replaces a slow source of log. **A rebuild still keeps
+a slow source**, as the catch-up page says; this one had collected 19 GB of log. The pass on `d6aafba` came from replacing the machine, so it says
+nothing about that fix.
+
 ## Not checked
 
 - An unbroken hour at 40,000/s, or on `e8e0b69`. Six replicas' ids fill one machine's disk in about 6 minutes at that rate.
@@ -161,5 +185,11 @@ Model-labelled, each by a reviewer who had not written the change.
 | `e7f2835`, expired payloads, retries of old ids, pauses of the background load | As strict or stricter. A result must give the paused time and the confirmed rate |
 | `7967c2d`, the link cap grows with the load; concurrent reference reads; `--restore-round-trip` | Approved, but **weaker** above 12.5 MB/s. So seed 9100 counts as a limit of promise 5, and seed 3712 is judged without the new option |
 | `8cdd457`, the clients outlast the background load | As strict: no check or limit changes |
+| `88b7f41`, `d6aafba`: helper functions of the rebuild tests move to `support/rebuild.py` | As strict: the same conditions and timeouts |
+| `db07c93`, `FlowControlTest`; `d6aafba`, `CheckpointTest`: a new argument | As strict: no assertion changes |
+| `2e8103f`, `memory_bytes = "1GiB"` in two rebuild tests; a third is split and renamed | As strict: no assertion changes, and the larger blob files make the awaited partial file possible |
+| `ae75aa5`, `trim_log` moves to `TestReplica` | As strict: an error now throws |
+| `8f839c3`, the simulator's test list becomes a loop | As strict: `simulator_site_return` still runs |
+| `f0dcbc6`, `rejoin_under_faults`, `store_repair` and large values | Stricter. It changes each seed's order of scenarios, so old seeds are repeated with the check of `fef9d2e` |
 
 `e07fe6e` only adds large values to the workload, and had no review.

@@ -33,7 +33,8 @@ What changed after the first version:
 | Checkpoint requests reserved their send times in advance | With 16 requests, a new rate would apply seconds late | Each waiting request reads the current rate |
 
 At the floor the usual delay rises by 2% in each interval. So a delay that the catch-up does not cause, such as a longer route, slows it
-only for seconds, and a new primary needs no history.
+only for seconds, and a new primary needs no history. That failed for a delay that varies, as under overload, and the rate stayed at the floor.
+[Another entry](standby-lag.md#2-the-throttle-stayed-at-its-floor) has the detection that was added, its alternatives and their numbers.
 
 ## Against the fixed rate
 
@@ -54,5 +55,6 @@ a few seconds, which flatters their rates. Yielding costs a third to a half of t
 
 - **The tail.** It controls the median. A disk that stalls for 100 ms at a time still gives a bad second; the worst of a 21 GB rebuild with
   source and target on one disk had a p99 of 232 ms, where it had been 13 s on another machine of the same type.
+  In twelve later runs of the capped log case above, p99 was 17 to 28 ms in seven and 39 to 55 ms in five, so the table shows its better mode.
 - **Freeing segments.** The source discards as fast as it sends. Not trimming on the source gave no clear gain in four pairs of runs on busy
   machines (p99 9.9 against 10.5, 14.5 against 12.1, 16 against 32, and 80 against 73 ms), so deferring it was not built.

@@ -7,7 +7,7 @@ On `e8e0b69`, 3 of 15 black-box runs at 40,000 transfers/s passed on 8-core virt
 confirms 12,000 to 27,000 transfers/s. `main2`'s volume lies behind two loop devices; it was 96% busy at about 100 MB/s of writes and 150 flushes/s.
 
 The first guess was that the test machine is too slow. Sampling each node's flush lag and replay lag, the granted rate and the disks every 3 s
-showed five causes in the product, and a sixth in the rebuild (`d6aafba`). All measurements below are on such machines, with the variants alternating.
+pointed to the product instead. Five causes follow; a sixth was in the rebuild (`d6aafba`). All measurements below are on such machines, with the variants alternating.
 
 ## 1. Uncommitted log counted as lag
 
@@ -20,7 +20,7 @@ lagged, and writes alternated with `NOQUORUM`.
 | Measure from the commit LSN | The standbys that commits use can no longer lag. A spare on a longer route still does: 15 ms is over 1 MiB |
 | Also require a delay of over a second | Chosen (`db07c93`). A voter that lags by a second costs a failover at most a second of log |
 
-`standby_lag_test.cpp` has a case for each half. No later run failed in this way, but five of the seeds then failed for cause 3.
+`standby_lag_test.cpp` has a case for each half. No later run failed in this way, but four of those seeds then failed for causes 2 and 3.
 
 ## 2. The throttle stayed at its floor
 
@@ -41,7 +41,7 @@ The queue model of the unit test, with a live log of 80 MB/s, a floor of 108 MB/
 After an overload is detected, the limit is the 75th percentile of those delays for 5 s.
 
 - The higher floor removes code, so I expected to keep it. But it overloads any path below three times the live rate, and rebuilds already had it.
-  In seed 9416, two rebuilds in turn took over 95 s with it and about 45 s with the detection. It changes one constant and was not committed.
+  In seed 9416, two rebuilds in turn took 95 s with it and about 45 s with the detection. It changes one constant and was not committed.
 - A looser trigger takes the catch-up's own queue for an overload, and the higher limit then sustains that queue. The same holds for any design
   that learns a high percentile without expiry.
 - If the usual delay stays fixed during an overload, a longer route is never learned.

@@ -56,7 +56,7 @@ def list_growth_cases() -> list[Case]:
     """
     nodes = ("main1", "main2", "dr1")
     settings: dict[str, object] = {"rule": "ANY 1 OF standbys", "storage.min_log_bytes": "64MiB"}
-    fill = Case("fill", "--payload-bytes 0 --rate 400000", 48, settings, reuses_cluster=True)
+    fill = Case("fill", "--payload-bytes 0 --rate 400000 --threads 2", 48, settings, reuses_cluster=True)
     load = replace(fill, bench_options="--payload-bytes 0", seconds=8)
     failovers = [case for node in nodes for case in (
         replace(load, name="failover", primary=node, fault=f"kill {node}"),

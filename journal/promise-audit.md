@@ -122,6 +122,32 @@ was 12.6 s. Three runs were stopped unfinished, to move to a newer commit or ano
 
 After their `rejoin` failure, three runs also failed `coverage` for having only one fault. One failed `recorder`, and one lost its reference log (9114).
 
+## The formerly failed seeds on `e865370`
+
+Each ran once, on a virtual machine of 8 cores, with the check of `fef9d2e` and the README's command for the peak load (9421: 15,000/s). Three images
+of 7 GB were in memory and three on the disk, as before. The earlier command lines were not kept, so their TLS, bursts and duration may have differed.
+The load saturates these machines.
+
+| Seed | Seconds | Confirmed/s | Paused, s | Faults | Epochs | Verdict |
+|---|---|---|---|---|---|---|
+| 9100 | 334 | 15,700 | 73 | 77 | 14 | Passed |
+| 9111 | 316 | 26,300 | 31 | 47 | 15 | Passed |
+| 9113 | 310 | 18,500 | 69 | 86 | 22 | Passed |
+| 9114 | 342 | 13,000 | 60 | 57 | 14 | Passed |
+| 9115 | 330 | 14,700 | 49 | 46 | 14 | Passed |
+| 9121 | 327 | 15,200 | 91 | 77 | 21 | Passed |
+| 9123 | 324 | 13,300 | 134 | 37 | 10 | Passed |
+| 9410 | 321 | 16,100 | 36 | 89 | 21 | Passed |
+| 9411 | 353 | 14,100 | 155 | 61 | 21 | Passed |
+| 9412 | 335 | 20,800 | 97 | 68 | 16 | Passed |
+| 9413 | 345 | 23,800 | 81 | 69 | 22 | Passed |
+| 9414 | 318 | 18,500 | 44 | 99 | 23 | Passed |
+| 9415 | 148 | 16,300 | 46 | 12 | 5 | **Failed** |
+| 9416 | 319 | 20,800 | 108 | 45 | 18 | Passed |
+| 9421 | 318 | 14,800 | 5 | 89 | 20 | Passed |
+
+In 9415 the primary aborted when its disk filled: RocksDB's `RollbackMemtableFlush` asserts `!mems.empty()`.
+
 ## Rehearsals of the third pass
 
 | Commit | Where | Seed | Seconds | Confirmed of 40,000/s | Verdict |

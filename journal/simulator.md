@@ -58,6 +58,9 @@ rule in `recovery.md`. The next 300,000 found two more, in 3 seeds:
 After those fixes, seeds 3,000,000 to 4,007,999 passed on 41b6be3, and seeds 1 to 1,008,000 on bc415bf. The simulator did
 not find the slow failover on a congested link (`recovery.md`), because it checks progress only after the faults end.
 
+On e8e0b69, seeds 1 to 720,000 passed except [88694](recovery.md#a-suspect-is-the-only-possible-primary), in which writes did not
+resume. On e865370, which has its fix, seeds 1 to 360,000 and 2,000,001 to 2,030,000 pass.
+
 ## What it leaves out on purpose
 
 Disk loss, forced promotion and the loss of etcd never meet in one seed, because each removes the evidence that

@@ -51,7 +51,8 @@ handling. A segment's name states its range, so the directory is the copy's whol
 | It began with the oldest segment, which the peer trimmed before it arrived. Five passes failed in a row | The same run | Newest first, once the peer's oldest segment has changed |
 
 The review found no way to a wrong answer or a lost write. `test_rebuild_safety.py` cuts the receiver's power after every rename of a
-rebuild, and covers early reads and votes, void log on the source, damage and a full source.
+rebuild, and covers early reads and votes, void log on the source, damage and a full source. Four deliberate bugs each failed
+their test: serving uncommitted log, an installation that does not resume, no verification, and clearing the suspicion early.
 
 Two proposals were not built:
 
@@ -95,6 +96,20 @@ earlier round, but would need four times the connections across the link.
 Without yielding (`max_catch_up_delay = "60s"`), machines 1 to 4 copied 324*, 475, 415 and 362 MB/s, against 235*, 493, 263* and 287* with
 it, and 243*, 489, 401 and 400 at `"3ms"`. Machine 1 had 14 to 18% CPU steal by then. Removing the copies in the RPC layer would save
 an estimated quarter of a core, which is below this noise, so it was not built.
+
+Finally `e865370` against `db07c93`, alternating on three new machines. The newer build also has a changed throttle.
+
+| Machine | `db07c93`, MB/s | `e865370`, MB/s |
+|---|---|---|
+| 1 | 361, 466, 492 | 433, 504, 499 |
+| 2 | 441, 340, 254* | 322, 535, 343 |
+| 3 | 221*, 233*, 242* | 232*, 243*, 231* |
+
+The newer build won seven of nine pairs, but the medians are 340 and 343, so this shows no gain beyond the noise.
+
+Under crashes ([rebuild.md](../docs/rebuild.md#measurements)), the first three runs rejoined after 27, 47 and 18 s, but opened 2, 3 and 2
+checkpoints where one was expected. Their source was the only other remote standby, so commits waited, and the timeout was about 1 s. That
+gained nothing against an outage of 2 s, but the receiver cannot know an outage's length, and the timeout grows with what it would repeat.
 
 ## Thirty minutes: a leak, or a cache?
 

@@ -58,7 +58,7 @@ def run_load(host: Host, case: Case, load_time: float, deadline: float, row: dic
     row.update({key: report[key] for key in ("confirmed_count", "confirmed_per_second", "p50_ms", "p99_ms",
                                              "max_gap_ms", "error_count", "wrong_count", "verified")})
     row["p99_ms_by_second"] = [round(second["p99_ms"]) for second in report["timeline"]]
-    if not (case.reuses_cluster or case.fault or case.is_baseline):  # The baseline has no `verify`.
+    if case.compares_replicas and not (case.fault or case.is_baseline):  # The baseline has no `verify`.
         row["replicas_equal"] = host.run_command(deadline, "verify").returncode == 0
 
 

@@ -13,6 +13,7 @@ class Case:
     settings: dict[str, object] = field(default_factory=dict)  # By dotted configuration key.
     has_tls: bool = False
     is_baseline: bool = False
+    compares_replicas: bool = True  # `verify` of a large database would overrun the schedule.
     reuses_cluster: bool = False  # Continues with the processes and the data of the previous case.
     primary: str = ""  # The target of a switchover before the load.
     fault: str = ""  # An action of Host.apply_fault, followed by nodes or sites.
@@ -56,13 +57,14 @@ def list_growth_cases() -> list[Case]:
     """
     nodes = ("main1", "main2", "dr1")
     settings: dict[str, object] = {"rule": "ANY 1 OF standbys", "storage.min_log_bytes": "64MiB"}
-    fill = Case("fill", "--payload-bytes 0 --rate 400000 --threads 2", 48, settings, reuses_cluster=True)
+    fill = Case("fill", "--payload-bytes 0 --rate 400000 --threads 2", 48, settings,
+                compares_replicas=False, reuses_cluster=True)
     load = replace(fill, bench_options="--payload-bytes 0", seconds=8)
     failovers = [case for node in nodes for case in (
         replace(load, name="failover", primary=node, fault=f"kill {node}"),
         replace(load, name="restart", fault=f"promote {node}"))]
     return [replace(fill, reuses_cluster=False), *failovers, *10 * [fill], *failovers,
-            *(replace(load, name="scan", seconds=150, fault=f"scan {node}") for node in nodes)]
+            *(replace(load, name="scan", seconds=300, fault=f"scan {node}") for node in nodes)]
 
 
 def list_site_cases() -> list[Case]:

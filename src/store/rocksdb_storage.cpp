@@ -6,9 +6,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <cerrno>
 #include <mutex>
 #include <system_error>
+#include <thread>
 
 #include "store/account_merge_policy.h"
 #include "store/blob_collection.h"
@@ -24,6 +26,7 @@ namespace sitelog::store {
 namespace {
 
 constexpr std::uint64_t kMaxUnreclaimedBlobBytes = 64 * kKiB;
+constexpr Duration kFlushPollInterval = std::chrono::milliseconds(1);
 
 // Tracks the state that the flushed files hold, and reports the failures of background jobs.
 class DurabilityListener final : public rocksdb::EventListener {
@@ -36,6 +39,7 @@ class DurabilityListener final : public rocksdb::EventListener {
     // A compaction that found no space is merely repeated.
     if (status->severity() < rocksdb::Status::kHardError) return;
     *status = rocksdb::Status(*status, rocksdb::Status::kFatalError);
+    has_write_failed_ = true;
     if (on_write_failure_) on_write_failure_();
   }
 
@@ -71,9 +75,12 @@ class DurabilityListener final : public rocksdb::EventListener {
     return state_;
   }
 
+  bool has_write_failed() const { return has_write_failed_; }
+
  private:
   const CorruptionHandler on_corruption_;
   const std::function<void()> on_write_failure_;
+  std::atomic<bool> has_write_failed_ = false;
   mutable std::mutex mutex_;
   StorageState state_;
 };
@@ -242,6 +249,7 @@ class RocksDbStorage final : public Storage {
   Result<> write_to_memtables(const StorageBatch& batch) {
     if (auto result = flush_if_due(); !result) return result;
     fill_write_batch(batch);
+    wait_for_flush_start();  // The write requests a flush if a memtable is full.
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     return convert_status(database_->Write(options, &write_batch_), "write");
@@ -280,7 +288,6 @@ class RocksDbStorage final : public Storage {
   Result<> flush_if_due() {
     const Lsn applied_lsn = get_applied_state().position.lsn;
     const Lsn durable_lsn = get_durable_state().position.lsn;
-    // If a flush fails with several requests queued, RocksDB 7.8 can fail an assertion.
     if (durable_lsn < flush_request_lsn_ || applied_lsn - durable_lsn < options_.max_unflushed_log_bytes)
       return {};
     flush_request_lsn_ = applied_lsn;
@@ -296,7 +303,20 @@ class RocksDbStorage final : public Storage {
                       get_durable_state().position.lsn, get_applied_state().position.lsn);
   }
 
+  // Keeps at most one flush request queued. With two, the first can include a column family whose only
+  // memtable belongs to the second, and RocksDB 7.8 fails an assertion if that flush then fails. Every batch
+  // writes the state, so its family shows whether a request is queued.
+  void wait_for_flush_start() const {
+    std::uint64_t is_pending = 0;
+    while (database_->GetIntProperty(families_[kStateFamilyIndex],
+                                     rocksdb::DB::Properties::kMemTableFlushPending, &is_pending) &&
+           is_pending != 0 && !durability_->has_write_failed()) {
+      std::this_thread::sleep_for(kFlushPollInterval);
+    }
+  }
+
   Result<> request_flush(bool should_wait) {
+    wait_for_flush_start();
     rocksdb::FlushOptions options;
     options.wait = should_wait;
     options.allow_write_stall = true;

@@ -166,5 +166,30 @@ TEST_P(FullDiskDeathTest, WritesFailCleanlyAndResumeWhenSpaceReturns) {
 INSTANTIATE_TEST_SUITE_P(WritePaths, FullDiskDeathTest,
                          testing::Values(kMinIngestedRowCount / 2, kMinIngestedRowCount * 2));
 
+// Each batch fills a memtable, so flush requests queue up. Only every second one has an account.
+void overfill_disk(const std::filesystem::path& directory) {
+  const auto storage =
+      get_or_throw(open_rocksdb_storage({.directory = directory, .memory_bytes = 24 * kMiB}));
+  const std::string value(2 * kMiB, 'x');
+  for (std::uint64_t offset = 1;; ++offset) {
+    const std::string name = fmt::format("{:08}", offset);
+    const Row rows[] = {{{KeySpace::kAccount, name}, {"1"}}, {{KeySpace::kTransfer, name}, {value}}};
+    if (!storage->write({.rows = std::span(rows).last(1 + offset % 2), .state = {{Epoch{1}, Lsn{offset}}}}))
+      return;
+    SITELOG_CHECK(offset < 1000, "writes succeed on a full disk");
+  }
+}
+
+TEST(QueuedFlushDeathTest, FailsWithoutEndingTheProcess) {
+  test_support::run_on_private_disk([](const std::filesystem::path& directory) {
+    std::ofstream filler(directory / "filler");
+    for (int round = 0; round < 20; ++round) {
+      filler << std::string(5 * kMiB, 'x') << std::flush;
+      overfill_disk(directory / "store");
+      std::filesystem::remove_all(directory / "store");
+    }
+  });
+}
+
 }  // namespace
 }  // namespace sitelog::store

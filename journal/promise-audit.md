@@ -53,76 +53,42 @@ last column names files in `tests/integration`. For those, the audit matched tes
 
 ## Method
 
-Recorded clients send about 850 operations/s beside `sitelog bench`. Unless stated, its payloads are 1,850 bytes and expire after 10 or
-20 s, and 1% of its transfers are duplicates. Rates are medians over its 10 s rounds; "paused" is the time for which it waited for the
-check's log consumer. Each node has an ext4 image that loses unsynced writes and can fill up. The [README](../tests/blackbox/README.md)
-has the commands, and [another entry](black-box-check.md#long-runs-at-the-full-payload) the design. `e8e0b69` is the last change to `src/`.
+Recorded clients send about 900 operations/s beside `sitelog bench`. Its payloads are 1,850 bytes and expire after 10 or 20 s, and 1% of its
+transfers are duplicates. It offers 40,000/s in rounds of 10 s, and 120,000/s in 3 to 10% of them. "Median" is the confirmed rate of the rounds
+at 40,000/s. "Mean" is log entries divided by the whole run, so it includes the outages and each round's own checks. "Paused" is the time for which
+the load waited for the check's log consumer. Every run has TLS. Each node has an ext4 image that loses unsynced writes and can fill up. The
+[README](../tests/blackbox/README.md) has the commands, and [another entry](black-box-check.md#long-runs-at-the-full-payload) the design.
 
-**No run lost a confirmed write, gave a wrong answer, or left replicas that differ.** Every [failure](#failures) is a wait or a refusal.
+## Results
+
+This is the third pass. It began on `e865370` and found one crash; `5707c1d` fixes that, and is the last change to `src/`.
+
+**No run of any pass lost a confirmed write, gave a wrong answer, or left replicas that differ.**
 
 ### Separate machines
 
-Six nodes of 6 cores, a witness and a client; 4 ms between the sites; TLS; `relay`. Every 15 s, a seeded schedule hits the primary, a
-node, a pair, a site or every host with a power loss, kill, pause, full disk, wipe or switchover. In the first and the last two runs, a
-partition, 0.1 to 3% packet loss or a power loss of the virtual machine was also added about once a minute; in the second, for the first
-10 minutes. All runs passed. `rule_unmet`, `availability` and `rejoin` do not apply, so gaps are reported and not judged.
+Six virtual machines of 6 cores, a witness and a client; 4 ms between the sites; `relay`. Every 15 s, a seeded schedule hits the primary, a node, a
+pair, a site or every host with a power loss, kill, pause, full disk, wipe or switchover. About every 90 s, a partition, 0.1 to 3% packet loss or a
+power loss of one site's virtual machines was added, at times chosen away from the wipes. `rule_unmet`, `availability` and `rejoin` do not
+apply, so gaps are reported and not judged. Eight of 20 machines sent under 120 MiB/s of plain TCP, and were left out before the runs.
 
-| Commit | Levels of `main1` to `dr2`¹ | Settings | Seconds | Of 40,000/s | Of 120,000/s | Paused, s | Log entries | Operations | Faults² | Epochs | Longest gap, s |
-|---|---|---|---|---|---|---|---|---|---|---|---|
-| `4160b30` | `frpf rf` | `site_loss_rule` | 1,864 | 21,900 | 22,200 | 553 | 38.4 M | 1.53 M | 203 | 64 | 59.0 |
-| `d3c36a6` | `frpf fp` | XML, compression | 1,373 | 39,700 | 53,500 | 4 | 44.2 M | 1.23 M | 143 | 43 | 14.8 |
-| `b3f0a95` | `rffp pf` | XML, compression, blob | 599 | 39,900 | | 0 | 19.9 M | 0.51 M | 66 | 23 | 8.3 |
-| **`e8e0b69`** | `frpf rf` | `site_loss_rule` | 1,895 | 39,700 | 46,900 | 9 | 56.2 M | 1.69 M | 178 | 63 | 64.0 |
-| **`e8e0b69`** | `rffp pf` | XML, compression, blob | 1,876 | 39,800 | 43,100 | 25 | 57.0 M | 1.97 M | 190 | 60 | 14.6 |
+| Commit | Seed | Levels¹ | Settings | Seconds | Median/s | Mean/s | Paused, s | Operations | Faults² | Epochs | Wiped nodes | Slowest rejoin³, s | Longest gap, s | Verdict |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `e865370` | 9610 | `frpf rf` | `site_loss_rule` | 1,892 | 39,700 | 32,800 | 18 | 1.71 M | 196 + 21 | 64 | 8 | 79 of 128 | 23.7 | Passed |
+| `e865370` | 9611 | `rffp pf` | XML, compression, blob | 1,894 | 39,500 | 28,700 | 21 | 1.66 M | 207 + 21 | 68 | 13 | 122 of 204 | 30.5 | Passed |
+| `e865370` | 9612 | `fprf rf` | `site_loss_rule`; no images⁴ | 432 | 39,500 | 31,300 | 12 | 0.39 M | 2 + 21 | 12 | 0 | 18 of 99 | 3.4 | Passed |
 
-¹ `r` received, `f` flushed, `p` replayed. ² Scheduled faults, counted on each host that they hit. In the second run, `dr2`'s machine was
-also lost, unplanned, and replaced by an empty one; its records until then were lost with it.
+¹ Of `main1` to `dr2`: `r` received, `f` flushed, `p` replayed. ² Scheduled faults, counted on each host that they hit, and added ones.
+³ Undisturbed time, and its [limit](black-box-check.md#rejoining-while-faults-continue). ⁴ The machines' own power loss covers only 8 GiB. In
+the long runs that held etcd, and a node's image lost its unsynced writes when the host restarted. This run kept the nodes' data there too, and all its added faults were such power losses.
 
-The three longest gaps of the fourth run, 64, 43 and 25 s, each began when both `dr` nodes were wiped and returned before
-`site_loss_timeout`. Writes waited for one copy of the database (7.3 GB in the longest), as the guarantees say; 461,433 requests of
-`sitelog bench` in that run got no final answer.
+Every gap over 20 s followed the wipe of a whole site. Writes then wait for one copy of the database, as the guarantees say.
 
 ### One machine
 
-Virtual machines of 8 cores. Three images are in memory and three share the one disk, `main2`'s through a second loop device. A run at
-40,000/s saturates the machine, and a `rejoin` failure ends it early. At 15,000/s and 40,000/s, 3 to 10% of the rounds offer 120,000/s,
-except in the 15,000/s runs before `e8e0b69`; at most 45,000/s were confirmed.
+Two runs of 30 minutes are in progress.
 
-| Commit | Seeds | Seconds each | Offered/s | Confirmed/s | Paused, s | Passed |
-|---|---|---|---|---|---|---|
-| `4160b30` | 9010: TLS, 1,295 faults, 287 epochs, 2.98 M operations | **3,654** | 1,500; 40,000 in 8 rounds | 1,430; 8,000 | 0 | 1 of 1 |
-| `d2452ee` to `d3c36a6` | 9200 to 9208: TLS, 200 bytes, no expiry | 300 | 8,000 | 7,500 to 7,900 | 0 to 3 | 9 of 9 |
-| `cee9ad5` to `d3c36a6` | 9300 to 9307: mostly wipes and rebuilds | 240 | 15,000 | 12,600 to 15,000 | 0 to 3 | 8 of 8 |
-| `d2452ee` to `bdc404d` | 9000, 9100 to 9124 (16 seeds), and 13 repeats of failed ones | 200 to 300 | 40,000 | 16,500 to 39,900 | 0 to 121 | **10 of 29** |
-| **`e8e0b69`** | 9401: TLS, mixed levels, 694 faults, 169 epochs, 1.87 M operations | **2,117** | 1,500; 40,000 in 10 rounds | 1,470; 11,100 | 2 | 1 of 1 |
-| **`e8e0b69`** | 9402: 788 faults, 189 epochs, 1.88 M operations | **2,112** | 4,000; 40,000 in 4 rounds | 3,990; 21,300 | 0 | 1 of 1 |
-| **`e8e0b69`** | 9420 to 9424: TLS | 300 | 15,000 | 14,900 | 0 to 6 | **4 of 5** |
-| **`e8e0b69`** | 9410 to 9416, and 8 repeats of failed seeds | 300 | 40,000 | 16,200 to 37,600 | 0 to 66 | **3 of 15** |
-| **`e8e0b69`** | 9100, 9111 and twice 9114, with all six images in memory | 300 | 40,000 | 15,100 to 27,500 | 22 to 104 | **3 of 4** |
-| **`e8e0b69`** | 3712 twice and 7816, as in the first pass: 100 bytes, no images | 150 | 40,000 | 24,000 (7816) | 0 | 3 of 3 |
-
-The two long runs on `e8e0b69` each had about 100 power losses and restored their last backup. Their longest gap while writes were promised
-was 12.6 s. Three runs were stopped unfinished, to move to a newer commit or another seed, and are not counted. Four short trials on
-`d2452ee`, one of them on separate machines, passed.
-
-## Failures
-
-| Seeds | What happened | Outcome |
-|---|---|---|
-| 3712 | `main` returned with empty disks, and writes waited 34 to 35 s for four copies across the link. With one copy (`4160b30`) it failed three more times: an earlier scenario had left a 200 ms round trip, and the copy ran at 45 MB/s | **Fixed** by a wider window. 13 to 18 s in five runs of the unchanged check, two on `e8e0b69` |
-| 7816 | `verify` met an injected bit flip first, because the check's second log pass skipped a trimmed log | **Fixed in the check** (`cd36785`). Passes twice |
-| 9113, 9102 | A rebuild restarted whenever its source lagged, 19 times in 92 s, and ended only when the load stopped | **Fixed** (`bdc404d`). Since then 9102 passes twice and 9113 twice in three runs; the third is in the next row |
-| 9115, 9121, 9123; on `e8e0b69` 9113, 9115, 9121, 9410, 9411, 9416 | `rejoin`, with `max_voter_lag = "1MiB"` under overload. Every standby is 2 to 4 MiB behind, which is less than `max_uncommitted_bytes`, so writes alternate with `NOQUORUM`. For 9123, 9416 and one run of 9115 this cause is inferred: the last status was healthy | **Open.** Uncommitted log should not count as lag. The configuration page now says to keep the setting well above that limit, as the default is |
-| 9100, 9111, 9114; on `e8e0b69` those, 9414 and 9421 | `rejoin`: `main2` had not caught up after 90 s. I first blamed the catch-up, but it was always the node on the slowest image. With only that image moved to memory, 9111 and 9114 still failed after a site was wiped; in 9111 the source ended the copies, probably for lack of space | **Open.** The test machine's disk is the likely cause of most: with all images in memory, 3 of 4 runs passed, though at lower rates. In the fourth, a rebuild's checkpoints expired and it did not end in 90 s |
-| 9415, on `e8e0b69` | `rejoin` after a rule change at 40,000/s. The last status was healthy | **Open; cause not found** |
-| 9102 | A switchover was refused on a healthy cluster, because heartbeats of different ages looked like lag | **Fixed**: the check uses the primary's view |
-| 9113; on `e8e0b69` 9412 | A switchover was refused: its target had 4 to 9 MB to replay, with `max_voter_lag = "1MiB"` | The refusal is documented. The check is unchanged, and fails |
-| 9100 | No write for 39 s, with the link capped at 10 Mbit/s under 83 MB/s of load | **A documented limit of promise 5**, not a pass. The cap is now a tenth of such a load |
-| Separate machines, last run | `main1` was wiped in the second minute and **did not rejoin until the load stopped**, 29 minutes later. It began 44 copies. A pass of 5 to 10 GB took a minute or more, and the next one was nearly as large. A crash of the source, or its full disk, meant a new copy; some node failed every 15 s. An empty node had needed 11 minutes on `d3c36a6` | **Open.** No check judges it, and writes continued. A rebuild under load needs a source that stays up for all its passes, which at 3 TB is hours |
-
-After their `rejoin` failure, three runs also failed `coverage` for having only one fault. One failed `recorder`, and one lost its reference log (9114).
-
-## The formerly failed seeds on `e865370`
+### The formerly failed seeds
 
 Each ran once, on a virtual machine of 8 cores, with the check of `fef9d2e` and the README's command for the peak load (9421: 15,000/s). Three images
 of 7 GB were in memory and three on the disk, as before. The earlier command lines were not kept, so their TLS, bursts and duration may have differed.
@@ -148,7 +114,7 @@ The load saturates these machines.
 
 In 9415 the primary aborted when its disk filled: RocksDB's `RollbackMemtableFlush` asserts `!mems.empty()`.
 
-## Rehearsals of the third pass
+### Rehearsals
 
 | Commit | Where | Seed | Seconds | Confirmed of 40,000/s | Verdict |
 |---|---|---|---|---|---|
@@ -165,13 +131,45 @@ every standby stayed with that source, although the primary had bandwidth to spa
 a slow source**, as the catch-up page says; this one had collected 19 GB of log. The pass on `d6aafba` came from replacing the machine, so it says
 nothing about that fix.
 
+## Failures
+
+Of the second and third passes. All but the first were waits or refusals.
+
+| Seeds | What happened | Outcome |
+|---|---|---|
+| 9415, on `e865370` | The primary aborted when its disk filled, on RocksDB's assertion `!mems.empty()`: a failed atomic flush rolled back a column family that had picked no memtable. The failover worked. Nothing restarts a local node, so `rejoin`, `verify` and the final reads of that node failed | **Fixed** (`5707c1d`): at most one flush is queued |
+| 9601, on `db07c93` and `4f5de67` | Three standbys stayed with one slow source; see [above](#rehearsals) | **Fixed for the log** (`e865370`), with unit tests only. **Open for a rebuild** |
+| Separate machines, on `e8e0b69` | A wiped node did not rejoin until the load stopped, 29 minutes later. It began 44 copies: each pass over the store was nearly as large as the last, and each failure of the source meant a new copy. No check judged it | **Fixed** (`88b7f41`, `d6aafba`). `rejoin_under_faults` now judges it, and fails `fef9d2e` with 269 s against 155 |
+| 9113, 9115, 9121, 9123, 9410, 9411, 9416 | `rejoin`, with `max_voter_lag = "1MiB"` under overload. Uncommitted log counted as lag, so writes alternated with `NOQUORUM`. For 9123, 9416 and one run of 9115 this cause is inferred | **Fixed** (`db07c93`) |
+| 9113, 9412 | A switchover was refused: its target had 4 to 9 MB to replay, with `max_voter_lag = "1MiB"` | **Fixed** (`db07c93`) |
+| 9100, 9111, 9114, 9414, 9421 | `rejoin`: the node on the slowest image had not caught up after 90 s. I blamed the test machine's disk, which was only half right | **Fixed** in the product: the throttle yielded to an overload (`bb037dd`), replay waited for blob files (`ae75aa5`), and a rebuild copied log that it then discarded (`d6aafba`) |
+| 9415, on `e8e0b69` | `rejoin` after a rule change. The last status was healthy | **Cause not found** |
+| 3712 | `main` returned with empty disks, and writes waited 34 to 35 s for four copies across the link. With one copy (`4160b30`) it failed three more times: an earlier scenario had left a 200 ms round trip, and the copy ran at 45 MB/s | **Fixed** by a wider window. 13 to 18 s in five runs of the unchanged check, two on `e8e0b69` |
+| 7816 | `verify` met an injected bit flip first, because the check's second log pass skipped a trimmed log | **Fixed in the check** (`cd36785`). Passes twice |
+| 9113, 9102 | A rebuild restarted whenever its source lagged, 19 times in 92 s, and ended only when the load stopped | **Fixed** (`bdc404d`). Since then 9102 passes twice and 9113 twice in three runs; the third is in the next row |
+| 9102 | A switchover was refused on a healthy cluster, because heartbeats of different ages looked like lag | **Fixed**: the check uses the primary's view |
+| 9100 | No write for 39 s, with the link capped at 10 Mbit/s under 83 MB/s of load | **A documented limit of promise 5**, not a pass. The cap is now a tenth of such a load |
+
 ## Not checked
 
-- An unbroken hour at 40,000/s, or on `e8e0b69`. Six replicas' ids fill one machine's disk in about 6 minutes at that rate.
-- A burst that is confirmed at 120,000/s: these machines reached 73,000/s. A database beyond 57 million transfers.
+- An unbroken hour at 40,000/s, and a whole hour on `5707c1d`. Six replicas of an hour's ids take about 80 GB, and twice that in a merge.
+- Blob payloads in a long run on one machine, whose disk does not carry three such nodes, or in a long run on `5707c1d`.
+- A burst that is confirmed at 120,000/s: these machines reached 72,000/s. A database beyond 62 million transfers.
+- A machine that is much slower than its peers, since the fix for that.
 - Torn writes inside a 4 KiB block, and a failing `fdatasync`. The simulator and the scenario tests inject those.
-- Damage to the store's table and blob files, late expiry, a restore to a position between backups, and the promises with "None" in the
-  first table.
+- Late expiry, a restore to a position between backups, and the promises with "None" in the first table.
+
+## The second pass
+
+It ended on `e8e0b69`, without `rejoin_under_faults`; `607e7e6` has a row for each group of runs.
+
+| Commits | Where | Load | Passed |
+|---|---|---|---|
+| `4160b30` to `e8e0b69` | Separate machines, 10 to 30 minutes | 40,000/s | 5 of 5 |
+| `4160b30`, `e8e0b69` | 8 cores, 35 to 60 minutes | 1,500 to 4,000/s | 3 of 3 |
+| `d2452ee` to `e8e0b69` | 8 cores, 4 to 5 minutes | 8,000 to 15,000/s | 21 of 22 |
+| `d2452ee` to `bdc404d` | 8 cores, 3 to 5 minutes | 40,000/s | **10 of 29** |
+| `e8e0b69` | The same; with all images in memory; with 100 bytes and no images | 40,000/s | **3 of 15**; 3 of 4; 3 of 3 |
 
 ## The first pass
 
@@ -217,5 +215,6 @@ Model-labelled, each by a reviewer who had not written the change.
 | `ae75aa5`, `trim_log` moves to `TestReplica` | As strict: an error now throws |
 | `8f839c3`, the simulator's test list becomes a loop | As strict: `simulator_site_return` still runs |
 | `f0dcbc6`, `rejoin_under_faults`, `store_repair` and large values | Stricter. It changes each seed's order of scenarios, so old seeds are repeated with the check of `fef9d2e` |
+| `e837849`, a run continues after it has failed `rejoin` | As strict: the same limit and verdict |
 
 `e07fe6e` only adds large values to the workload, and had no review.

@@ -69,6 +69,9 @@ The second pass wrote long histories into a local cluster's etcd. One run each, 
 | 3,000 KiB | 307,000 | 10 MiB | 1.5 to 1.9 s | 1.8 s | 27% |
 | 4,900 KiB | 502,000 | 10 MiB | 3.2 to 4.0 s | 3.2 s | 40% |
 
+`python3 -m tests.benchmarks.long_history EPOCH_COUNT` repeats the switchovers. On e865370 and 8 cores they took 0.47, 0.55 and 0.46 s at
+75,000 epochs, and 4.03, 3.53 and 3.47 s at 500,000.
+
 So the way out works, but nothing led to it. Up to the limit, `status` said "Failover: available"; beyond it, only
 "recovery is in progress". And a claim is smaller than an activation, so a switchover could fence a healthy primary that
 no epoch could then replace. Now `status`, `doctor` and an alert warn at half. At 750 KiB, online changes are refused while

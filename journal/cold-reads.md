@@ -157,3 +157,20 @@ Uniform accounts now sustain 40,000/s, where they had saturated at 23,600 with b
 depths. Judging by the files, the newer runs had by then reached a quarter of the oldest, so each lookup probed more filters, and the full merge was reading and writing too.
 The disk was at about 85,000 of its 115,000 to 135,000 reads/s, and `iostat` showed it 99% busy in an earlier run. A cold key also costs a worker about
 43 µs, half of the primary's CPU time. The target needs a faster disk or fewer reads; a cache of rows would help only skewed loads. The chosen job size was not compared with the others in this state.
+
+## On 8 cores
+
+No 32-core machine was free for e865370, so the case ran with both nodes and the client on 8 cores. Neither machine below meets the target.
+
+| Load | db07c93; disk not measured | e865370; another machine, 46,000 to 53,000 reads/s |
+|---|---|---|
+| Zipf, 40,000/s | All confirmed; p99 29 and 15 ms | 30,700, 28,100, 29,300/s |
+| Uniform, 20,000/s | All confirmed; p99 11 ms | 16,400, 18,500, 16,900/s |
+| Uniform, 40,000/s | 36,300 and 30,700/s | 13,200, 12,500, 11,900/s |
+| Disk reads in that row | 350 and 279 MB/s | 131 to 146 MB/s, of the 190 to 217 that fio got |
+
+The first machine read more than the second's disk can deliver, so the hardware probably explains the difference. The two commits never ran on one machine, so a
+regression is not excluded. A run of e865370 on a third machine was stopped for lack of machine time while it was still creating accounts.
+
+Overload costs throughput here: the second machine confirmed a quarter less when it was offered 40,000/s than at 20,000/s, with about as many reads. Requests that time out after
+their keys were read would explain it, as in the table of queue depths. Not fixed.

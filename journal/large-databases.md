@@ -153,5 +153,26 @@ It saves under 20 MiB, and nothing measurable under load, so 4e54740 removes it.
 | Code and libraries | 24 |
 | The rest, which jemalloc does not count: the id filter, the tail, stacks, and unused parts of huge pages | 111 |
 
-The standby stayed at 490 to 520 MiB, and the burst added about 100 MiB on the primary only. So the excess is memory for requests in flight, which does not
-depend on the database's size. The manual now tells operators to allow for it.
+The burst added about 100 MiB on the primary only, and the standby stayed at 490 to 520 MiB. That suggested requests in flight as the whole cause, which was
+wrong too: in three runs of thirty minutes on e865370 the standby also reached 0.68 to 0.73 GB. Both nodes gained about 0.2 GB between minutes 9 and 15, and at most
+0.03 GB afterwards. The id filter's growth to its largest size is the suspect; no statistics were taken at that size. The manual tells operators to allow for the excess.
+
+## Twelve times the ids, on e865370
+
+Three 8-core machines with 24 GB of disk each were filled at 400,000 ids/s. The suite did not go as planned, and the manual lists both passes.
+
+- The host took 12 to 43% of one standby's CPU time during the fill. That standby was still 1.4 GiB behind in replay two minutes later, with 40 to 45 sorted runs,
+  because its merges did not fit on the disk. Switchovers to it did not succeed, which cost one of three failovers and one of three restarts.
+- In the other two failovers it was the only remaining voter, and the gaps were 719 and 674 ms. In the first, the monitor took 225 ms to claim the epoch and 356 ms
+  to activate it. In the second, both took 124 ms together, and the rest was not found.
+- Ten minutes later, after a restart of all three and with 240,000,000 ids, both steps took 26 to 37 ms, and the gaps were 136, 124 and 111 ms.
+- The 110, 96 and 145 ms at 20,000,000 ids had up to 20% steal, so they flatter the comparison: quieter machines gave 53 to 61 ms above. Failover does grow by up to
+  0.1 s until the caches are full.
+- Scans for the id filter took 283 and 250 s, against 142 s earlier, and overran the 150 s that the suite then allowed; the third was cut off. The first node confirmed
+  15,700 of 40,000 transfers/s and left 3,500,000 requests unanswered.
+- A deferred merge logs `Compaction too large` as an error every second. That is noisy, and was not changed.
+
+Afterwards `verify` found the three replicas equal, with 242,910,806 keys.
+
+The estimate for 3 TB had used 83 bytes for a row, from runs without payloads. With payloads in the log, four runs of 72,000,000 transfers took 113 to 114 bytes each, so the
+manual's rows, indexes and merges were scaled up by that ratio.

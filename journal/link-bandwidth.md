@@ -67,3 +67,9 @@ At 10,000/s, p99 was 17.0, 17.8 and 13.3 ms without TLS, and 16.1, 17.9 and 18.6
 the runs do. The primary used 0.85 to 0.88 cores without it and 1.02 to 1.05 with it, and 0.45 more at the closed loop's rate. The
 target of under 10% of p99 *at the peak* cannot be judged on this network. With TLS at 40,000/s of 1 KB, the primary's core thread
 was at 100%, which batching absorbs as latency. Large writes are [now encrypted on other threads](executor-throughput.md).
+
+## Again on e865370
+
+[The manual](../docs/performance-network.md#on-separate-machines) has every run. At 40,000/s the primary sent 392 to 414 MB/s by default, 324 to 330 with the relay, and 288 to 293
+with compressed XML. A stream is 82 MB/s, so the relay saves one of the two that cross the link, and compression about 70% of both. A relay's crash stopped commits for 106 to 117 ms
+at this rate, against 15 to 18 ms for a direct standby, so it stays off. The closed loop is no faster than the baseline's, because the tunnel limits both; the primary uses half the CPU time.

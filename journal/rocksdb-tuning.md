@@ -77,6 +77,13 @@ megabyte of each file, so the store now [starts the write-backs itself](commit-l
   source shows that the wait ends early, with OK, while a recovery error is recorded. Ingestion after such a flush
   would have made a later state durable without the earlier rows. Now the state that is read back from the files
   decides whether a flush finished: 0 of 32 runs failed.
+- **A full disk aborted the process again**, in black-box seed 9415 on `e865370`. An atomic flush request lists a column family
+  even if an earlier request is flushing its only memtable. If a third request then adds one, the second picks none, and its
+  rollback asserts that it has some. An earlier guard covered only sitelog's own requests, not those for a full memtable.
+  - Writing to every family in each batch would add files to every flush, and two write buffers would only narrow the race.
+  - Chosen (`5707c1d`): a write or a flush waits until the queued request has started. Its test aborts in 10 of 10 runs without
+    that, and in 0 of 10 with it. With blob files, `memory_bytes = "128MiB"` and a slow volume, a replay backlog closed at 241, 266
+    and 249 MB/s, against 136, 290 and 307 before: about 14% less in the median. Ingested batches do not wait.
 
 From RocksDB's source and issue tracker, not observed:
 

@@ -79,40 +79,43 @@ apply, so gaps are reported and not judged. Eight of 20 machines sent under 120 
 | `e865370` | 9612 | `fprf rf` | `site_loss_rule`; no images⁴ | 432 | 39,500 | 31,300 | 12 | 0.39 M | 2 + 21 | 12 | 0 | 18 of 99 | 3.4 | Passed |
 
 ¹ Of `main1` to `dr2`: `r` received, `f` flushed, `p` replayed. ² Scheduled faults, counted on each host that they hit, and added ones.
-³ Undisturbed time, and its [limit](black-box-check.md#rejoining-while-faults-continue). ⁴ The machines' own power loss covers only 8 GiB. In
+³ The undisturbed time that came closest to its [limit](black-box-check.md#rejoining-while-faults-continue). ⁴ The machines' own power loss covers only 8 GiB. In
 the long runs that held etcd, and a node's image lost its unsynced writes when the host restarted. This run kept the nodes' data there too, and all its added faults were such power losses.
 
 Every gap over 20 s followed the wipe of a whole site. Writes then wait for one copy of the database, as the guarantees say.
 
 ### One machine
 
-Two runs of 30 minutes are in progress.
+32 cores, with three images in memory and three on the one disk; the default rule, `relay`, payloads in the log, all scenarios, and
+`--restore-round-trip`. An hour's ids do not fit, so the hour is two consecutive runs on new clusters. The fix landed between them.
+
+| Commit | Seed | Levels | Settings | Seconds | Median/s | Mean/s | Paused, s | Operations | Faults | Epochs | Slowest rejoin, s | Longest promised gap, s | Verdict |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `e865370` | 9549 | `prff fp` | | 1,834 | 39,900 | 29,100 | 117 | 1.65 M | 435 | 100 | 44 of 130 | 9.5 | Passed |
 
 ### The formerly failed seeds
 
-Each ran once, on a virtual machine of 8 cores, with the check of `fef9d2e` and the README's command for the peak load (9421: 15,000/s). Three images
-of 7 GB were in memory and three on the disk, as before. The earlier command lines were not kept, so their TLS, bursts and duration may have differed.
-The load saturates these machines.
+Each ran once on each commit, on a virtual machine of 8 cores, with the check of `fef9d2e` and the README's command for the peak load (9421:
+15,000/s). Three images of 7 GB were in memory and three on the disk, as before. The second pass's command lines were not kept, so their TLS, bursts
+and duration may have differed. The load saturates these machines, and the second pass confirmed more, 16,200 to 37,600/s. A cell gives `e865370`, then `5707c1d`.
 
-| Seed | Seconds | Confirmed/s | Paused, s | Faults | Epochs | Verdict |
+| Seed | Seconds | Median/s | Paused, s | Faults | `e865370` | `5707c1d` |
 |---|---|---|---|---|---|---|
-| 9100 | 334 | 15,700 | 73 | 77 | 14 | Passed |
-| 9111 | 316 | 26,300 | 31 | 47 | 15 | Passed |
-| 9113 | 310 | 18,500 | 69 | 86 | 22 | Passed |
-| 9114 | 342 | 13,000 | 60 | 57 | 14 | Passed |
-| 9115 | 330 | 14,700 | 49 | 46 | 14 | Passed |
-| 9121 | 327 | 15,200 | 91 | 77 | 21 | Passed |
-| 9123 | 324 | 13,300 | 134 | 37 | 10 | Passed |
-| 9410 | 321 | 16,100 | 36 | 89 | 21 | Passed |
-| 9411 | 353 | 14,100 | 155 | 61 | 21 | Passed |
-| 9412 | 335 | 20,800 | 97 | 68 | 16 | Passed |
-| 9413 | 345 | 23,800 | 81 | 69 | 22 | Passed |
-| 9414 | 318 | 18,500 | 44 | 99 | 23 | Passed |
-| 9415 | 148 | 16,300 | 46 | 12 | 5 | **Failed** |
-| 9416 | 319 | 20,800 | 108 | 45 | 18 | Passed |
-| 9421 | 318 | 14,800 | 5 | 89 | 20 | Passed |
-
-In 9415 the primary aborted when its disk filled: RocksDB's `RollbackMemtableFlush` asserts `!mems.empty()`.
+| 9100 | 334; 381 | 15,700; 30,700 | 73; 69 | 77; 85 | Passed | Passed |
+| 9111 | 316; 314 | 26,300; 26,300 | 31; 37 | 47; 52 | Passed | Passed |
+| 9113 | 310; 341 | 18,500; 20,800 | 69; 74 | 86; 89 | Passed | Passed |
+| 9114 | 342; 315 | 13,000; 19,400 | 60; 50 | 57; 61 | Passed | Passed |
+| 9115 | 330; 330 | 14,700; 18,900 | 49; 55 | 46; 46 | Passed | Passed |
+| 9121 | 327; 313 | 15,200; 15,900 | 91; 95 | 77; 72 | Passed | Passed |
+| 9123 | 324; 317 | 13,300; 19,700 | 134; 116 | 37; 48 | Passed | Passed |
+| 9410 | 321; 321 | 16,100; 18,000 | 36; 25 | 89; 89 | Passed | Passed |
+| 9411 | 353; 321 | 14,100; 16,000 | 155; 134 | 61; 61 | Passed | Passed |
+| 9412 | 335; 333 | 20,800; 21,700 | 97; 101 | 68; 73 | Passed | Passed |
+| 9413 | 345; 329 | 23,800; 20,000 | 81; 72 | 69; 69 | Passed | Passed |
+| 9414 | 318; 344 | 18,500; 15,800 | 44; 43 | 99; 85 | Passed | Passed |
+| 9415 | 148; 327 | 16,300; 19,300 | 46; 61 | 12; 69 | **Failed** | Passed |
+| 9416 | 319; 323 | 20,800; 20,700 | 108; 108 | 45; 54 | Passed | Passed |
+| 9421 | 318; 325 | 14,800; 14,800 | 5; 3 | 89; 94 | Passed | Passed |
 
 ### Rehearsals
 

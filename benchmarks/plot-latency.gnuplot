@@ -7,12 +7,18 @@ set output "docs/images/latency-against-load.svg"
 set xlabel "Offered transfers per second, in thousands"
 set ylabel "Confirmation latency, ms"
 set logscale y
-set yrange [3.5:1000]
+set yrange [3.5:5000]
 set xrange [0:125]
-set ytics (4, 6, 10, 20, 50, 100, 200, 500, 1000)
+set ytics (4, 10, 30, 100, 300, 1000, 3000)
 set grid
 set key top left reverse Left
 
-plot rows using ($1 / 1000):4 with points pointtype 7 pointsize 0.6 linecolor "#d55e00" title "p99 of each run", \
-     rows using ($1 / 1000):3 with points pointtype 5 pointsize 0.6 linecolor "#0072b2" title "p50 of each run", \
+has_steal(steal_percent) = steal_percent > 3
+set style line 1 pointsize 0.6 linecolor "#d55e00"
+set style line 2 pointsize 0.6 linecolor "#0072b2"
+
+plot rows using ($1 / 1000):(has_steal($11) ? NaN : $4) with points linestyle 1 pointtype 7 title "p99 of each run", \
+     rows using ($1 / 1000):(has_steal($11) ? NaN : $3) with points linestyle 2 pointtype 5 title "p50 of each run", \
+     rows using ($1 / 1000):(has_steal($11) ? $4 : NaN) with points linestyle 1 pointtype 6 title "p99, over 3% CPU steal", \
+     rows using ($1 / 1000):(has_steal($11) ? $3 : NaN) with points linestyle 2 pointtype 4 title "p50, over 3% CPU steal", \
      4 with lines dashtype 2 linecolor "#555555" title "Round trip of the link"

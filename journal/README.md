@@ -11,7 +11,7 @@ time; [the manual](../docs/performance.md) has the current ones.
 | Log | [Writes](log-write-path.md), [torn writes](log-recovery.md), [repair](log-repair.md) |
 | Store | [Payloads](payload-storage.md), [RocksDB](rocksdb-tuning.md), [large values](large-values.md), [transfer ids](transfer-id-lookup.md), [cold accounts](cold-reads.md), [large databases](large-databases.md), [scrubbing](store-scrubbing.md) |
 | Network | [Transport](peer-transport.md), [packet loss](link-packet-loss.md), [relay, compression and TLS](link-bandwidth.md) |
-| Catch-up | [Bandwidth](catch-up.md), [yielding](catch-up-yielding.md), [flow control](flow-control.md), [site relay](site-relay.md), [retention and rebuild](retention-and-rebuild.md) |
+| Catch-up | [Bandwidth](catch-up.md), [yielding](catch-up-yielding.md), [lag](standby-lag.md), [flow control](flow-control.md), [site relay](site-relay.md), [retention and rebuild](retention-and-rebuild.md) |
 | Operation | [Backup](backup-and-restore.md), [verification](online-verification.md), [metrics and status](visibility.md) |
 | Test tools | [Simulator](simulator.md), [black-box check](black-box-check.md), [local cluster](local-cluster.md), [link emulator](link-emulator.md), [load generator](load-generator.md) |
 | Audits | [Promises](promise-audit.md), [assumptions](assumption-audit.md), [design](design-review.md), [separate machines](faults-on-separate-machines.md) |

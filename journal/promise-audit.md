@@ -62,6 +62,7 @@ the load waited for the check's log consumer. Every run has TLS. Each node has a
 ## Results
 
 This is the third pass. It began on `e865370` and found one crash; `5707c1d` fixes that, and is the last change to `src/`.
+**One [failure](#failures) is open on that commit:** a node can exit while its disk is full.
 
 **No run of any pass lost a confirmed write, gave a wrong answer, or left replicas that differ.**
 
@@ -117,6 +118,15 @@ and duration may have differed. The load saturates these machines, and the secon
 | 9416 | 319; 323 | 20,800; 20,700 | 108; 108 | 45; 54 | Passed | Passed |
 | 9421 | 318; 325 | 14,800; 14,800 | 5; 3 | 89; 94 | Passed | Passed |
 
+### Repeated full disks
+
+Seed 9415 fills a disk only once, so its pass says little about the fix. It therefore ran three times on each commit with `--scenario fill_disks`.
+
+| Commit | Fills in each run | Verdicts |
+|---|---|---|
+| `e865370` | 22, 3, 17 | **All failed**, on the same assertion |
+| `5707c1d` | 10, 22, 7 | **Failed**, passed, **failed**. None aborted; a node exited for [another reason](#failures) |
+
 ### Rehearsals
 
 | Commit | Where | Seed | Seconds | Confirmed of 40,000/s | Verdict |
@@ -136,10 +146,11 @@ nothing about that fix.
 
 ## Failures
 
-Of the second and third passes. All but the first were waits or refusals.
+Of the second and third passes. All but the first two were waits or refusals.
 
 | Seeds | What happened | Outcome |
 |---|---|---|
+| 9415 with only `fill_disks`, on `5707c1d` | A standby's flush failed, space appeared briefly, and the node restarted within its process. The disk was full again when RocksDB wrote its manifest, and **the process exited** with `cannot open the store`. The storage page promises that a node resumes by itself | **Open.** The node should retry the open. Started again, both nodes caught up and passed `verify`, and the packaged unit restarts a node every second |
 | 9415, on `e865370` | The primary aborted when its disk filled, on RocksDB's assertion `!mems.empty()`: a failed atomic flush rolled back a column family that had picked no memtable. The failover worked. Nothing restarts a local node, so `rejoin`, `verify` and the final reads of that node failed | **Fixed** (`5707c1d`): at most one flush is queued |
 | 9601, on `db07c93` and `4f5de67` | Three standbys stayed with one slow source; see [above](#rehearsals) | **Fixed for the log** (`e865370`), with unit tests only. **Open for a rebuild** |
 | Separate machines, on `e8e0b69` | A wiped node did not rejoin until the load stopped, 29 minutes later. It began 44 copies: each pass over the store was nearly as large as the last, and each failure of the source meant a new copy. No check judged it | **Fixed** (`88b7f41`, `d6aafba`). `rejoin_under_faults` now judges it, and fails `fef9d2e` with 269 s against 155 |

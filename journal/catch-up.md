@@ -150,3 +150,19 @@ That was [built later](catch-up-yielding.md), on another signal.
 Four seeds ran the catch-up, rebuild and retention scenarios for 150 s each on a virtual machine. Three failed because a killed node could
 not listen on its port again: that machine's ephemeral ports, 16384 to 32767, overlap the range that the check uses. In a network namespace
 with Linux's default range, the same three seeds passed unchanged.
+
+## All cases at 21 GB, and a suspected regression
+
+Replay, failover and the empty node had run only at 3.7 to 5.7 GB on 8 cores, where the gap closed at 620 to 927, 300 to 452 and 408 to 507 MB/s.
+At 21 GB on 32 cores without CPU steal, replay is slower (502, 662), and the others are not. The resumable rebuild cost no speed: one run each
+copied 375 MB/s on 0a9325c and 414 on db07c93.
+
+`peer` closed the gap at 530 MB/s with a p99 of 8.4 ms on db07c93. On 4f5de67, whose throttle [stops yielding to an overload](standby-lag.md), it had
+297 MB/s and 159 ms, but at 18% steal. Six alternating runs each at 3.7 GB on two 8-core machines, with up to 10% steal, showed no difference:
+
+| Commit | The gap closes at, MB/s | p99, ms |
+|---|---|---|
+| db07c93 | 325, 152, 161, 139, 163, 156 | 11.1, 20.4, 19.5, 36.4, 16.1, 20.9 |
+| d6aafba, with that throttle | 155, 149, 155, 230, 154, 177 | 21.2, 19.7, 21.0, 14.5, 23.5, 17.8 |
+
+Ten of the twelve outlasted their load. e865370 then had 471 MB/s and 9.0 ms without steal. Whether the throttle added to the 159 ms is unknown.

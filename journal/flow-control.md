@@ -29,3 +29,8 @@ The token bucket held 40 ms. During a catch-up the limit is always in force, so 
 between the load and `guaranteed_rate`. The bucket now holds one second, and every append spends from it, so a burst has used the credit
 before the lag reaches its limit. With a primary killed during a 5 GB catch-up, one run each, p99 over the whole 24 s fell from 17.9 to
 11.5 ms, at gaps of 113 and 108 ms. That run also had the [smaller grants](catch-up.md), which did not change p99 by themselves.
+
+## A machine that is too small hides the difference
+
+With four nodes on 8 cores, the stall was 0.89 to 0.90 s with flow control and only 2.0 to 9.3 s without. The burst saturated the machine, with a p99
+of over a second in both variants, so the lag stayed at 700 to 1,350 MB. The manual's figures are from 32 cores.

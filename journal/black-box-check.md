@@ -47,6 +47,9 @@ The copy is the retained log and twice the 115 bytes of each id, because a merge
 samples `sitelog status` every second and judges every absence, whatever its cause, so it needs no clock that is shared with the hosts.
 A run of over ten minutes must be undisturbed for a fifth of its time, or the check would be vacuous.
 
+On one machine, `rejoin` keeps its fixed 90 s. I expected a database of several gigabytes to exceed that, and a failure used to end the run. Raising
+the limit would have weakened every short run, so the run now records the failure and continues. Seed 9550 thus kept its last eight minutes of faults.
+
 ## Evidence that it can fail
 
 Edited copies of a recorded history cover each check. As an end-to-end test, a cluster was started with

@@ -62,7 +62,7 @@ the load waited for the check's log consumer. Every run has TLS. Each node has a
 ## Results
 
 This is the third pass. It began on `e865370` and found one crash; `5707c1d` fixes that, and is the last change to `src/`.
-**One [failure](#failures) is open on that commit:** a node can exit while its disk is full.
+**Two [failures](#failures) are open on that commit:** a node can exit while its disk is full, and a wiped site took 126 s to rejoin, against 90.
 
 **No run of any pass lost a confirmed write, gave a wrong answer, or left replicas that differ.**
 
@@ -78,21 +78,26 @@ apply, so gaps are reported and not judged. Eight of 20 machines sent under 120 
 | `e865370` | 9610 | `frpf rf` | `site_loss_rule` | 1,892 | 39,700 | 32,800 | 18 | 1.71 M | 196 + 21 | 64 | 8 | 79 of 128 | 23.7 | Passed |
 | `e865370` | 9611 | `rffp pf` | XML, compression, blob | 1,894 | 39,500 | 28,700 | 21 | 1.66 M | 207 + 21 | 68 | 13 | 122 of 204 | 30.5 | Passed |
 | `e865370` | 9612 | `fprf rf` | `site_loss_rule`; no images⁴ | 432 | 39,500 | 31,300 | 12 | 0.39 M | 2 + 21 | 12 | 0 | 18 of 99 | 3.4 | Passed |
+| `5707c1d` | 9613 | `frpf rf` | `site_loss_rule` | 1,885 | 39,700 | 30,600 | 9 | 1.73 M | 199 + 19 | 66 | 13 | 87 of 136 | 39.6 | Passed |
 
 ¹ Of `main1` to `dr2`: `r` received, `f` flushed, `p` replayed. ² Scheduled faults, counted on each host that they hit, and added ones.
 ³ The undisturbed time that came closest to its [limit](black-box-check.md#rejoining-while-faults-continue). ⁴ The machines' own power loss covers only 8 GiB. In
 the long runs that held etcd, and a node's image lost its unsynced writes when the host restarted. This run kept the nodes' data there too, and all its added faults were such power losses.
 
-Every gap over 20 s followed the wipe of a whole site. Writes then wait for one copy of the database, as the guarantees say.
+Every gap over 20 s followed the wipe of a whole site. Writes then wait for one copy of the database, as the guarantees say. In the three
+long runs, 75,000, 1,040,000 and 95,000 requests of `sitelog bench` got no final answer; in the first two, nearly all were in bursts.
 
 ### One machine
 
-32 cores, with three images in memory and three on the one disk; the default rule, `relay`, payloads in the log, all scenarios, and
+32 cores, with three images in memory and three on the one disk; the default rule at the start, `relay`, payloads in the log, all scenarios, and
 `--restore-round-trip`. An hour's ids do not fit, so the hour is two consecutive runs on new clusters. The fix landed between them.
 
 | Commit | Seed | Levels | Settings | Seconds | Median/s | Mean/s | Paused, s | Operations | Faults | Epochs | Slowest rejoin, s | Longest promised gap, s | Verdict |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|
 | `e865370` | 9549 | `prff fp` | | 1,834 | 39,900 | 29,100 | 117 | 1.65 M | 435 | 100 | 44 of 130 | 9.5 | Passed |
+| `5707c1d` | 9550 | `pppr pf` | `site_loss_rule`, no witness | 1,821 | 39,900 | 31,300 | 113 | 1.65 M | 381 | 105 | 126 of 190 | 14.6 | **Failed** `rejoin`, once |
+
+Together they had 106 power losses, 45 wipes, 6 periods of packet loss and 6 full disks, and each restored its last backup.
 
 ### The formerly failed seeds
 
@@ -146,12 +151,13 @@ nothing about that fix.
 
 ## Failures
 
-Of the second and third passes. All but the first two were waits or refusals.
+Of the second and third passes. The first two ended a process; the others were waits or refusals.
 
 | Seeds | What happened | Outcome |
 |---|---|---|
 | 9415 with only `fill_disks`, on `5707c1d` | A standby's flush failed, space appeared briefly, and the node restarted within its process. The disk was full again when RocksDB wrote its manifest, and **the process exited** with `cannot open the store`. The storage page promises that a node resumes by itself | **Open.** The node should retry the open. Started again, both nodes caught up and passed `verify`, and the packaged unit restarts a node every second |
 | 9415, on `e865370` | The primary aborted when its disk filled, on RocksDB's assertion `!mems.empty()`: a failed atomic flush rolled back a column family that had picked no memtable. The failover worked. Nothing restarts a local node, so `rejoin`, `verify` and the final reads of that node failed | **Fixed** (`5707c1d`): at most one flush is queued |
+| 9550, on `5707c1d` | `rejoin`: `main` was wiped with a store of 4.5 GB, and took 126 s against 90. The relay copied for 32 s, the other three then copied about 11 GB each in 56 to 68 s, and the last 20 s were probably replay. No copy was repeated. Writes continued, at a p99 of 977 ms in the one status that was kept | **Open.** The others wait for the relay's whole copy, and about half of their bytes were log that arrived meanwhile. The limit ignores the database's size, and `rejoin_under_faults` passed; I left it unchanged |
 | 9601, on `db07c93` and `4f5de67` | Three standbys stayed with one slow source; see [above](#rehearsals) | **Fixed for the log** (`e865370`), with unit tests only. **Open for a rebuild** |
 | Separate machines, on `e8e0b69` | A wiped node did not rejoin until the load stopped, 29 minutes later. It began 44 copies: each pass over the store was nearly as large as the last, and each failure of the source meant a new copy. No check judged it | **Fixed** (`88b7f41`, `d6aafba`). `rejoin_under_faults` now judges it, and fails `fef9d2e` with 269 s against 155 |
 | 9113, 9115, 9121, 9123, 9410, 9411, 9416 | `rejoin`, with `max_voter_lag = "1MiB"` under overload. Uncommitted log counted as lag, so writes alternated with `NOQUORUM`. For 9123, 9416 and one run of 9115 this cause is inferred | **Fixed** (`db07c93`) |

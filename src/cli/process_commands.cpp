@@ -1,5 +1,10 @@
 // sitelog node and monitor: the long-running processes.
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
+
+#include <memory>
+#include <system_error>
+#include <thread>
 
 #include "base/json_log.h"
 #include "base/scheduling.h"
@@ -15,18 +20,34 @@
 namespace sitelog::cli {
 namespace {
 
+constexpr Duration kOpenRetryDelay = std::chrono::seconds(1);
+
 struct ProcessOptions {
   std::filesystem::path config_path;
   std::string name;
 };
 
+// Opening the store and the log writes to the disk, so this waits while the disk is full.
+std::unique_ptr<node::Node> open_node(const config::Config& config, const config::NodeConfig& node_config) {
+  while (true) {
+    try {
+      return std::make_unique<node::Node>(config, node_config);
+    } catch (const std::runtime_error& error) {
+      const std::string_view message = error.what();
+      if (message.find(std::generic_category().message(ENOSPC)) == std::string_view::npos) throw;
+      spdlog::error("waiting for disk space to start: {}", message);
+    }
+    std::this_thread::sleep_for(kOpenRetryDelay);
+  }
+}
+
 void run_node(const config::Config& config, const ProcessOptions& options) try {
   const config::NodeConfig& node_config = *get_or_throw(config.find_node(options.name));
   request_short_time_slice();
   while (true) {
-    node::Node node(config, node_config);
-    const http::Server http_server(config, node_config, http::make_node_routes(node));
-    if (node.run() == node::Node::Exit::kStop) return;
+    const std::unique_ptr<node::Node> node = open_node(config, node_config);
+    const http::Server http_server(config, node_config, http::make_node_routes(*node));
+    if (node->run() == node::Node::Exit::kStop) return;
   }
 } catch (const std::bad_alloc&) {
   throw std::runtime_error(

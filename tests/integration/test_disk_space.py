@@ -1,6 +1,7 @@
 """Log retention, payload expiry and full disks."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -149,4 +150,19 @@ def test_store_resumes_after_a_failed_flush(make_cluster, start_load, fault, nam
     wait_until(lambda: cluster.run_admin_command(*backup_command, check=False).returncode == 0,
                f"{name} flushes its store", interval=0.5)
     load.finish_and_verify()
+    assert not list(cluster.directory.glob("*/aside-*"))
+
+
+def test_node_waits_for_space_to_open_its_store(make_cluster):
+    cluster = make_cluster(settings=SMALL_SEGMENTS, has_disk_faults=True)
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=2)
+    cluster.kill_processes("dr1")
+    cluster.disks.set_fault("full", "dr1")
+    with ThreadPoolExecutor() as executor:
+        started = executor.submit(cluster.start_processes, "dr1")
+        wait_until(lambda: cluster.read_log("dr1").count("waiting for disk space") >= 2, "dr1 has retried")
+        cluster.disks.clear_all_faults()
+        started.result()
+    cluster.verify_replicas()
+    assert_payloads(cluster.open_connection("dr1"), positions)
     assert not list(cluster.directory.glob("*/aside-*"))

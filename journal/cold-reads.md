@@ -169,8 +169,17 @@ No 32-core machine was free for e865370, so the case ran with both nodes and the
 | Uniform, 40,000/s | 36,300 and 30,700/s | 13,200, 12,500, 11,900/s |
 | Disk reads in that row | 350 and 279 MB/s | 131 to 146 MB/s, of the 190 to 217 that fio got |
 
-The first machine read more than the second's disk can deliver, so the hardware probably explains the difference. The two commits never ran on one machine, so a
-regression is not excluded. A run of e865370 on a third machine was stopped for lack of machine time while it was still creating accounts.
+The first machine read more than the second's disk can deliver, so the hardware probably explains the difference. To test that, the builds took turns on one
+store of a third machine: 50,000,000 Zipf accounts, `memory_bytes = "200MiB"`, both nodes on the disk.
+
+| | db07c93 | e865370 | 5707c1d |
+|---|---|---|---|
+| p99 at 20,000/s, ms | 12.7, 20.2, 18.4, 26.1 | | 10.7, 19.6, 21.4 |
+| Thousands confirmed of 40,000/s, in the same runs | 40.0, 36.7, 34.1, 33.2 | | 38.9, 32.0, 30.8 |
+| The same in a second series, in mixed order | 36.5, 36.1, 28.4, 28.8 | 40.0, 32.8, 26.7, 25.0 | 40.0, 26.2, 23.4, 28.1 |
+
+Below saturation they are equal. In overload every build slowed from run to run, by more than they differ. Still, 5707c1d's median is 12% below db07c93's, so a
+small regression there is not excluded.
 
 Overload costs throughput here: the second machine confirmed a quarter less when it was offered 40,000/s than at 20,000/s, with about as many reads. Requests that time out after
 their keys were read would explain it, as in the table of queue depths. Not fixed.

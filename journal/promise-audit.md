@@ -61,8 +61,8 @@ the load waited for the check's log consumer. Every run has TLS. Each node has a
 
 ## Results
 
-This is the third pass. It began on `e865370` and found one crash; `5707c1d` fixes that, and is the last change to `src/`.
-**Two [failures](#failures) are open on that commit:** a node can exit while its disk is full, and a wiped site took 126 s to rejoin, against 90.
+This is the third pass. It began on `e865370` and found two ways in which a full disk ended a node. `5707c1d` and `1998814` fix them. The latter is the last change to
+`src/`, and has had only [short runs](#repeated-full-disks). **One [failure](#failures) is open:** a wiped site took 126 s to rejoin, against 90.
 
 **No run of any pass lost a confirmed write, gave a wrong answer, or left replicas that differ.**
 
@@ -125,12 +125,19 @@ and duration may have differed. The load saturates these machines, and the secon
 
 ### Repeated full disks
 
-Seed 9415 fills a disk only once, so its pass says little about the fix. It therefore ran three times on each commit with `--scenario fill_disks`.
+Seed 9415 fills a disk only once, so its pass says little about the fix. It therefore ran three or four times on each commit with `--scenario fill_disks`.
 
 | Commit | Fills in each run | Verdicts |
 |---|---|---|
 | `e865370` | 22, 3, 17 | **All failed**, on the same assertion |
 | `5707c1d` | 10, 22, 7 | **Failed**, passed, **failed**. None aborted; a node exited for [another reason](#failures) |
+| `1998814` | 23, 22, 22, 23 | All passed |
+
+The runs on `1998814` were started by the author of that fix, with the check unchanged. A passing run deletes its logs, so they do not show whether a node had to wait;
+`test_node_waits_for_space_to_open_its_store` does, and fails without the fix.
+
+Seeds 9415 and 9416 also ran on `1998814` with all scenarios, and **both failed through a mistake in the set-up**. Three sparse images of 7 GB had filled their 16 GB tmpfs, so
+the loop devices failed writes. In 9416 those three nodes stopped, as a failed sync requires. In 9415 a rebuild could not write, and the run was ended.
 
 ### Rehearsals
 
@@ -155,7 +162,7 @@ Of the second and third passes. The first two ended a process; the others were w
 
 | Seeds | What happened | Outcome |
 |---|---|---|
-| 9415 with only `fill_disks`, on `5707c1d` | A standby's flush failed, space appeared briefly, and the node restarted within its process. The disk was full again when RocksDB wrote its manifest, and **the process exited** with `cannot open the store`. The storage page promises that a node resumes by itself | **Open.** The node should retry the open. Started again, both nodes caught up and passed `verify`, and the packaged unit restarts a node every second |
+| 9415 with only `fill_disks`, on `5707c1d` | A standby's flush failed, space appeared briefly, and the node restarted within its process. The disk was full again when RocksDB wrote its manifest, and **the process exited** with `cannot open the store`. The storage page promises that a node resumes by itself | **Fixed** (`1998814`): every start that fails for lack of space is repeated after a second. Leaving that to systemd would not help a node that runs without it |
 | 9415, on `e865370` | The primary aborted when its disk filled, on RocksDB's assertion `!mems.empty()`: a failed atomic flush rolled back a column family that had picked no memtable. The failover worked. Nothing restarts a local node, so `rejoin`, `verify` and the final reads of that node failed | **Fixed** (`5707c1d`): at most one flush is queued |
 | 9550, on `5707c1d` | `rejoin`: `main` was wiped with a store of 4.5 GB, and took 126 s against 90. The relay copied for 32 s, the other three then copied about 11 GB each in 56 to 68 s, and the last 20 s were probably replay. No copy was repeated. Writes continued, at a p99 of 977 ms in the one status that was kept | **Open.** The others wait for the relay's whole copy, and about half of their bytes were log that arrived meanwhile. The limit ignores the database's size, and `rejoin_under_faults` passed; I left it unchanged |
 | 9601, on `db07c93` and `4f5de67` | Three standbys stayed with one slow source; see [above](#rehearsals) | **Fixed for the log** (`e865370`), with unit tests only. **Open for a rebuild** |
@@ -172,7 +179,7 @@ Of the second and third passes. The first two ended a process; the others were w
 
 ## Not checked
 
-- An unbroken hour at 40,000/s, and a whole hour on `5707c1d`. Six replicas of an hour's ids take about 80 GB, and twice that in a merge.
+- An unbroken hour at 40,000/s, a whole hour on `5707c1d`, and any long run on `1998814`. Six replicas of an hour's ids take about 80 GB, and twice that in a merge.
 - Blob payloads in a long run on one machine, whose disk does not carry three such nodes, or in a long run on `5707c1d`.
 - A burst that is confirmed at 120,000/s: these machines reached 72,000/s. A database beyond 62 million transfers.
 - A machine that is much slower than its peers, since the fix for that.

@@ -137,7 +137,7 @@ The runs on `1998814` were started by the author of that fix, with the check unc
 `test_node_waits_for_space_to_open_its_store` does, and fails without the fix.
 
 Seeds 9415 and 9416 also ran on `1998814` with all scenarios, and **both failed through a mistake in the set-up**. Three sparse images of 7 GB had filled their 16 GB tmpfs, so
-the loop devices failed writes. In 9416 those three nodes stopped, as a failed sync requires. In 9415 a rebuild could not write, and the run was ended.
+the loop devices failed writes. In 9416 those three nodes stopped, as a failed sync requires. In 9415 a rebuild could not write, and the run was ended. With a tmpfs of 22 GiB and nothing else changed, both passed.
 
 ### Rehearsals
 

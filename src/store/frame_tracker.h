@@ -30,7 +30,7 @@ class FrameTracker {
   void add_frame(const FrameMark& mark);
   void set_commit_lsn(Lsn commit_lsn);
 
-  // Returns the last mark within all three limits, or else the applied mark.
+  // Returns the last mark within both limits, or else the applied mark.
   FrameMark find_mark(Lsn max_lsn, TailAddress max_address = kNoLimit) const;
   // Returns the first mark above `lsn`, which must exist.
   FrameMark find_next_mark(Lsn lsn) const;

@@ -25,6 +25,7 @@ from typing import Any
 HEADER = "case writes/s p50 p99 p99.9 gap errors/wrong cores:primary/standby/all MiB flushes/s steal%"
 FAULT_AFTER_SECONDS = 2
 REUSE_CLUSTER = ["+"]
+GENERATOR = "generator"  # Sampled like a node.
 
 
 @dataclass
@@ -91,11 +92,13 @@ def format_resources(samples: list[Sample], has_threads: bool) -> str:
     cores = compute_cores(first, last)
     totals = {node: sum(threads.values()) for node, threads in cores.items()}
     primary_cores = totals.pop("main1", 0.0)
+    generator_cores = totals.pop(GENERATOR, 0.0)
     standby = max(totals, key=lambda node: totals[node])
     text = (f"{primary_cores:.2f}/{totals[standby]:.2f}/{primary_cores + sum(totals.values()):.2f}"
             f" {max(sample.resident_bytes for sample in samples) >> 20}"
             f" {(last.disk_flush_count - first.disk_flush_count) / seconds:.0f}"
-            f" {100 * (last.steal_seconds - first.steal_seconds) / seconds / (os.cpu_count() or 1):.1f}")
+            f" {100 * (last.steal_seconds - first.steal_seconds) / seconds / (os.cpu_count() or 1):.1f}"
+            f" generator_cores={generator_cores:.2f}")
     if has_threads:
         for node in ("main1", standby):
             busy_threads = [f"{name}={used:.2f}" for name, used in cores.get(node, {}).items() if used > 0.03]
@@ -110,7 +113,7 @@ def format_report(report: dict[str, Any]) -> str:
 
 
 def format_details(report: dict[str, Any], has_fault: bool, has_timeline: bool) -> str:
-    text = ""
+    text = f" send_lag_p99={report['send_lag_p99_ms']:.2f}"
     if report["read_count"]:
         text += (f" reads/s={report['reads_per_second']:.0f}"
                  f" p50={report['read_p50_ms']:.2f} p99={report['read_p99_ms']:.2f}")
@@ -163,7 +166,7 @@ class Runner:
             for line in bench.stderr:
                 if " confirmed " not in line:
                     continue
-                samples.append(take_sample(node_pids, self.directory))
+                samples.append(take_sample(node_pids | {GENERATOR: bench.pid}, self.directory))
                 if case.fault and len(samples) == FAULT_AFTER_SECONDS:
                     fault = self.fault_executor.submit(self.inject_fault, case.fault)
         if fault:

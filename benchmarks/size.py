@@ -18,6 +18,7 @@ import subprocess
 import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -29,6 +30,7 @@ KILL_AFTER_SECONDS = 4
 WARMUP_SECONDS = 5
 CLUSTER_PORT_COUNT = 200
 RESTART_LOAD_SECONDS = 35
+MIN_REPORTED_CORES = 0.02
 ACCOUNT_PREFIX = "0123456789"  # As long as the default.
 
 
@@ -45,8 +47,19 @@ def read_cpu_seconds(pid: int) -> float:
     return sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
 
 
-def list_thread_names(pid: int) -> list[str]:
-    return subprocess.check_output(["ps", "-T", "-p", str(pid), "-o", "comm="], text=True).split()
+def read_thread_seconds(pid: int) -> dict[str, float]:
+    """Returns the CPU time of the live threads by their name without its number."""
+    nanoseconds: Counter[str] = Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):  # The thread may have ended.
+            name = (task / "comm").read_text().rstrip("0123456789_-\n")
+            nanoseconds[name] += int((task / "schedstat").read_text().split()[0])
+    return {name: count / 1e9 for name, count in nanoseconds.items()}
+
+
+def format_thread_cores(first: dict[str, float], last: dict[str, float], seconds: float) -> str:
+    cores = {name: (total - first.get(name, 0)) / seconds for name, total in last.items()}
+    return " ".join(f"{name}={count:.2f}" for name, count in cores.items() if count >= MIN_REPORTED_CORES)
 
 
 def get_directory_bytes(directory: Path) -> int:
@@ -143,7 +156,7 @@ class Cluster:
 
     def wait_for_account_table(self, node: str) -> float | None:
         """Returns the seconds that the running process took to load it, or None if it loads none."""
-        while any(name == "account_load" for name in list_thread_names(self.get_pid(node))):
+        while "account_load" in read_thread_seconds(self.get_pid(node)):
             time.sleep(0.2)
         log = (self.directory / "logs" / f"{node}.log").read_text()
         durations = re.findall(r"loaded the account table.* seconds=([0-9.]+)", log)
@@ -200,19 +213,26 @@ def measure_load(cluster: Cluster, options: str, load_seconds: int) -> dict[str,
     pid = cluster.get_pid(primary)
     standby_pid = cluster.get_pid([node["name"] for node in status["nodes"] if node["name"] != primary][-1])
     samples: list[tuple[float, ...]] = []
+    thread_samples: list[tuple[dict[str, float], ...]] = []
+
+    def add_sample() -> None:
+        samples.append((time.monotonic(), read_process_field(pid, "io", "read_bytes") / 1e6,
+                        read_cpu_seconds(pid), read_cpu_seconds(standby_pid)))
+        thread_samples.append((read_thread_seconds(pid), read_thread_seconds(standby_pid)))
+
     options += f" --seconds {load_seconds} --warmup-seconds {WARMUP_SECONDS}"
     with cluster.exclude_page_cache():
-        report = cluster.run_bench(options, lambda: samples.append((
-            time.monotonic(), read_process_field(pid, "io", "read_bytes") / 1e6, read_cpu_seconds(pid),
-            read_cpu_seconds(standby_pid))))
-    samples = samples[WARMUP_SECONDS - 1:WARMUP_SECONDS + load_seconds - 1]
-    seconds, *totals = (last - first for first, last in zip(samples[0], samples[-1]))
+        report = cluster.run_bench(options, add_sample)
+    first_index, last_index = WARMUP_SECONDS - 1, min(WARMUP_SECONDS + load_seconds - 1, len(samples)) - 1
+    seconds, *totals = (last - first for first, last in zip(samples[first_index], samples[last_index]))
     row = summarize_report(report)
     # By the time of the reply: under overload, the report's own rate omits the backlog of the warm-up.
     intervals = report["timeline"][WARMUP_SECONDS:WARMUP_SECONDS + load_seconds]
     row["confirmed_per_second"] = sum(interval["confirmed_count"] for interval in intervals) // load_seconds
     row.update(zip(("disk_read_mb_per_second", "primary_cores", "standby_cores"),
                    (total / seconds for total in totals)))
+    for role, first, last in zip(("primary", "standby"), thread_samples[first_index], thread_samples[last_index]):
+        row[f"{role}_threads"] = format_thread_cores(first, last, seconds)
     row.update(store_mib=get_directory_bytes(cluster.directory / primary / "store") >> 20,
                segment_count=len(list((cluster.directory / primary / "log").glob("*.log"))),
                descriptor_count=len(os.listdir(f"/proc/{pid}/fd")),

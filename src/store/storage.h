@@ -88,6 +88,9 @@ class Storage {
   virtual StorageState get_applied_state() const = 0;
   virtual StorageState get_durable_state() const = 0;
 
+  // Returns whether lookups are slow because a large account table or id filter is not in memory yet.
+  virtual bool is_loading() const { return false; }
+
   // Atomic. After an error the state is unchanged, and the write may be repeated.
   virtual Result<> write(const StorageBatch& batch) = 0;
 

@@ -8,6 +8,7 @@
 #include <array>
 
 #include "base/encoding.h"
+#include "base/prefetch.h"
 #include "base/scheduling.h"
 #include "base/system.h"
 #include "base/text.h"
@@ -25,6 +26,7 @@ constexpr std::uint64_t kMinFilterBytesPerId = 2;
 constexpr std::uint64_t kEstimatedFileBytesPerId = 80;
 // An iterator keeps compacted files on the disk, so the scan replaces it after this many ids.
 constexpr std::uint64_t kIteratorIdCount = 1 << 20;
+constexpr std::uint64_t kPacingStepBytes = 256 * kKiB;
 constexpr std::uint64_t kScanRangeCount = 64;
 constexpr std::uint64_t kMinScanRangeBytes = 256 * kKiB;
 // With fewer ids a scan takes under a second, so nothing about the filter is logged.
@@ -67,6 +69,7 @@ TransferFilter::TransferFilter(Dependencies dependencies, std::uint64_t max_byte
                        ->block_cache),
       shared_byte_count_(block_cache_->GetCapacity()),
       id_count_(estimate_id_count(dependencies_.database, dependencies_.family)),
+      is_loading_(id_count_ >= kMinLoggedIdCount),
       thread_([this](const std::stop_token& stop_token) { run_maintenance(stop_token); }) {}
 
 void TransferFilter::add_batch(const StorageBatch& batch) {
@@ -74,7 +77,7 @@ void TransferFilter::add_batch(const StorageBatch& batch) {
   batch_hashes_.clear();
   for (std::size_t index = 0; index < rows.size(); ++index) {
     if (index + kHintBatchSize < rows.size())
-      __builtin_prefetch(rows[index + kHintBatchSize].key.name.data());
+      prefetch_for_reading(std::span(rows[index + kHintBatchSize].key.name));
     batch_hashes_.push_back(hash_id(rows[index].key.name));
   }
   const Result<> appended = dependencies_.files.append_batch(
@@ -209,7 +212,10 @@ Position TransferFilter::set_pending_filter(std::shared_ptr<KeyFilter> filter) {
 
 void TransferFilter::finish_pending_filter(bool is_complete) {
   std::unique_lock lock(mutex_);
-  if (is_complete) complete_filter_.swap(pending_filter_);
+  if (is_complete) {
+    complete_filter_.swap(pending_filter_);
+    is_loading_ = false;
+  }
   const std::shared_ptr<KeyFilter> unused_filter = std::move(pending_filter_);  // Freed without the lock.
   const std::uint64_t byte_count = complete_filter_ ? complete_filter_->get_byte_count() : 0;
   lock.unlock();
@@ -239,6 +245,9 @@ Result<std::uint64_t> TransferFilter::insert_id_range(KeyFilter& filter, const K
   const rocksdb::ReadOptions options = make_scan_options();
   std::vector<std::uint64_t> hashes;
   std::uint64_t id_count = 0;
+  const bool is_paced = get_complete_filter() != nullptr;
+  BackgroundPacer::Job job(dependencies_.pacer, KeySpace::kTransfer, get_time());
+  std::uint64_t unpaced_bytes = 0;
   for (std::string start_id(range.start_name);; hashes.clear()) {
     const std::unique_ptr<rocksdb::Iterator> iterator(
         dependencies_.database.NewIterator(options, dependencies_.family));
@@ -248,6 +257,9 @@ Result<std::uint64_t> TransferFilter::insert_id_range(KeyFilter& filter, const K
     for (iterator->Seek(start_id); is_in_range() && hashes.size() < kIteratorIdCount; iterator->Next()) {
       if (stop_token.stop_requested()) return make_error("the store is closing");
       hashes.push_back(hash_id(iterator->key().ToStringView()));
+      unpaced_bytes += iterator->key().size() + iterator->value().size();
+      if (is_paced && unpaced_bytes >= kPacingStepBytes)
+        std::this_thread::sleep_for(job.add_progress(std::exchange(unpaced_bytes, 0), get_time()));
     }
     filter.insert_hashes(hashes);
     id_count += hashes.size();

@@ -4,6 +4,7 @@
 
 #include <rocksdb/db.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -13,6 +14,7 @@
 #include "store/id_filter/filter_files.h"
 #include "store/id_filter/key_filter.h"
 #include "store/key_ranges.h"
+#include "store/rocksdb/background_pacer.h"
 #include "store/rocksdb/rocksdb_storage.h"
 
 namespace sitelog::store {
@@ -36,6 +38,7 @@ class TransferFilter {
     std::mutex& write_mutex;
     FilterFiles& files;
     CorruptionHandler on_corruption;
+    std::shared_ptr<const BackgroundPacer> pacer = std::make_shared<BackgroundPacer>();
   };
 
   // The filter grows to at most `max_byte_count`, and the block cache of the family shrinks by its size.
@@ -52,6 +55,9 @@ class TransferFilter {
   // Returns the filter that came from the stored copy, or null. It contains the hash_id of every id in each
   // snapshot that was created before get_complete_filter returned a filter.
   std::shared_ptr<const KeyFilter> get_loaded_filter() const;
+
+  // Returns whether there is no filter yet, and so many ids that a scan takes over a second.
+  bool is_loading() const { return is_loading_; }
 
  private:
   void run_maintenance(const std::stop_token& stop_token);
@@ -85,6 +91,7 @@ class TransferFilter {
   std::shared_ptr<KeyFilter> pending_filter_;
   std::uint64_t id_count_ = 0;  // An estimate, which only chooses the size.
 
+  std::atomic<bool> is_loading_;
   std::jthread thread_;
 };
 

@@ -13,6 +13,7 @@ Result<> update_account_merges(rocksdb::DB& database, rocksdb::ColumnFamilyHandl
   const rocksdb::Options options = database.GetOptions(family);
   const MergePolicy current_policy{options.level0_file_num_compaction_trigger,
                                    options.compaction_options_universal.min_merge_width,
+                                   options.compaction_options_universal.max_merge_width,
                                    options.compaction_options_universal.max_size_amplification_percent};
   const bool is_suspended = current_policy.max_new_run_percent == kUnlimitedNewRunPercent;
   // The margin keeps the log's changing size from switching the state at every call.
@@ -29,6 +30,7 @@ Result<> update_account_merges(rocksdb::DB& database, rocksdb::ColumnFamilyHandl
           family,
           {{"level0_file_num_compaction_trigger", fmt::to_string(policy.trigger_run_count)},
            {"compaction_options_universal.min_merge_width", fmt::to_string(policy.min_merged_run_count)},
+           {"compaction_options_universal.max_merge_width", fmt::to_string(policy.max_merged_run_count)},
            {"compaction_options_universal.max_size_amplification_percent",
             fmt::to_string(policy.max_new_run_percent)}}),
       "change of the account merges");

@@ -11,14 +11,18 @@
 namespace sitelog::store {
 namespace {
 
-constexpr std::uint64_t kMinLoggedAccountCount = 1 << 20;
+constexpr std::uint64_t kMinSlowLoadBytes = 40 * kMiB;  // About a million accounts.
 
 }  // namespace
 
 std::jthread start_account_warm_up(AccountTable& table, rocksdb::DB& database,
                                    rocksdb::ColumnFamilyHandle* family,
-                                   std::shared_ptr<const StorageSnapshot> snapshot, Lsn snapshot_lsn) {
-  return std::jthread([&table, &database, family, source = std::move(snapshot),
+                                   std::shared_ptr<const StorageSnapshot> snapshot, Lsn snapshot_lsn,
+                                   std::atomic<bool>& is_loading) {
+  std::uint64_t file_bytes = 0;
+  database.GetIntProperty(family, rocksdb::DB::Properties::kLiveSstFilesSize, &file_bytes);
+  is_loading = file_bytes >= kMinSlowLoadBytes;
+  return std::jthread([&table, &is_loading, &database, family, source = std::move(snapshot),
                        snapshot_lsn](const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), "account_load");
     // With a smaller share of the CPU, the cold lookups that this load ends would starve it.
@@ -28,10 +32,11 @@ std::jthread start_account_warm_up(AccountTable& table, rocksdb::DB& database,
         load_accounts(table, *source, snapshot_lsn, split_key_range(database, family), stop_token);
     if (!account_count) {
       spdlog::warn("cannot load the account table: {}", account_count.error().message);
-    } else if (*account_count >= kMinLoggedAccountCount && !stop_token.stop_requested()) {
+    } else if (is_loading && !stop_token.stop_requested()) {
       spdlog::info("loaded the account table: account_count={} table_bytes={} seconds={:.1f}", *account_count,
                    table.get_used_bytes(), to_seconds(get_time() - start_time));
     }
+    is_loading = false;
   });
 }
 

@@ -2,10 +2,15 @@
 
 #include <rocksdb/file_system.h>
 
+#include <optional>
+#include <thread>
+
 #include "base/check.h"
 #include "base/scheduling.h"
+#include "base/system.h"
 #include "base/types.h"
 #include "store/rocksdb/read_batch.h"
+#include "store/rocksdb/rocksdb_schema.h"
 
 namespace sitelog::store {
 namespace {
@@ -16,6 +21,10 @@ using rocksdb::IOStatus;
 
 constexpr std::size_t kWriteBackBytes = 256 * kKiB;
 
+// The last job that this thread began, if it is paced. Without subcompactions, one thread calls the listeners
+// of a job and writes its files.
+thread_local std::optional<BackgroundPacer::Job> paced_compaction;
+
 void check_sync(const IOStatus& status) {
   SITELOG_CHECK(status.ok(), "cannot sync a file of the store: {}", status.ToString());
 }
@@ -23,7 +32,9 @@ void check_sync(const IOStatus& status) {
 class StoreFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
   using FSWritableFileOwnerWrapper::Append;
-  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+
+  StoreFile(std::unique_ptr<rocksdb::FSWritableFile> file, bool is_table)
+      : FSWritableFileOwnerWrapper(std::move(file)), is_table_(is_table) {}
 
   // With strict_bytes_per_sync, RangeSync first waits for the previous piece.
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, IODebugContext* context) override {
@@ -36,6 +47,8 @@ class StoreFile final : public rocksdb::FSWritableFileOwnerWrapper {
       // RangeSync consumes a write-back error, after which Sync would succeed.
       if (status.ok() && size_ % kWriteBackBytes == 0)
         check_sync(target()->RangeSync(size_ - kWriteBackBytes, kWriteBackBytes, options, context));
+      if (is_table_ && paced_compaction)
+        std::this_thread::sleep_for(paced_compaction->add_progress(piece.size(), get_time()));
     }
     return status;
   }
@@ -46,6 +59,7 @@ class StoreFile final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
  private:
+  const bool is_table_;  // A compaction also writes the manifest, for which batches wait.
   std::uint64_t size_ = 0;
 };
 
@@ -58,17 +72,30 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* context) override {
     IOStatus status = FileSystemWrapper::NewWritableFile(path, options, file, context);
-    if (status.ok()) *file = std::make_unique<StoreFile>(std::move(*file));
+    if (status.ok()) *file = std::make_unique<StoreFile>(std::move(*file), path.ends_with(".sst"));
     return status;
   }
 };
 
-class PriorityListener final : public rocksdb::EventListener {
+class SchedulingListener final : public rocksdb::EventListener {
  public:
-  void OnFlushBegin(rocksdb::DB*, const rocksdb::FlushJobInfo&) override { lower_thread_priority(); }
-  void OnCompactionBegin(rocksdb::DB*, const rocksdb::CompactionJobInfo&) override {
+  explicit SchedulingListener(std::shared_ptr<const BackgroundPacer> pacer) : pacer_(std::move(pacer)) {}
+
+  void OnFlushBegin(rocksdb::DB*, const rocksdb::FlushJobInfo&) override {
     lower_thread_priority();
+    paced_compaction.reset();
   }
+
+  void OnCompactionBegin(rocksdb::DB*, const rocksdb::CompactionJobInfo& info) override {
+    lower_thread_priority();
+    paced_compaction.reset();
+    if (info.cf_name == kAccountFamilyName) paced_compaction.emplace(pacer_, KeySpace::kAccount, get_time());
+    if (info.cf_name == kTransferFamilyName)
+      paced_compaction.emplace(pacer_, KeySpace::kTransfer, get_time());
+  }
+
+ private:
+  const std::shared_ptr<const BackgroundPacer> pacer_;
 };
 
 }  // namespace
@@ -79,8 +106,9 @@ rocksdb::Env* get_rocksdb_environment() {
   return environment.get();
 }
 
-std::shared_ptr<rocksdb::EventListener> make_priority_listener() {
-  return std::make_shared<PriorityListener>();
+std::shared_ptr<rocksdb::EventListener> make_scheduling_listener(
+    std::shared_ptr<const BackgroundPacer> pacer) {
+  return std::make_shared<SchedulingListener>(std::move(pacer));
 }
 
 }  // namespace sitelog::store

@@ -5,6 +5,8 @@
 
 #include <memory>
 
+#include "store/rocksdb/background_pacer.h"
+
 namespace sitelog::store {
 
 // RocksDB's default environment, with two differences:
@@ -14,7 +16,9 @@ namespace sitelog::store {
 //   flushes. RocksDB's own bytes_per_sync leaves the last megabyte of each file to one large write.
 rocksdb::Env* get_rocksdb_environment();
 
-// Lowers the CPU priority of RocksDB's flush and compaction threads. For DBOptions::listeners.
-std::shared_ptr<rocksdb::EventListener> make_priority_listener();
+// Lowers the CPU priority of RocksDB's flush and compaction threads, and paces the compactions of accounts
+// and transfers. For DBOptions::listeners.
+std::shared_ptr<rocksdb::EventListener> make_scheduling_listener(
+    std::shared_ptr<const BackgroundPacer> pacer);
 
 }  // namespace sitelog::store

@@ -4,6 +4,7 @@
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 
+#include "base/prefetch.h"
 #include "store/rocksdb/rocksdb_schema.h"
 #include "store/stored_format.h"
 
@@ -29,9 +30,9 @@ rocksdb::Status add_rows(rocksdb::SstFileWriter& writer, std::span<const Row> ro
   rocksdb::Status status;
   for (std::size_t index = 0; index < rows.size() && status.ok(); ++index) {
     if (index + kHintDistance < rows.size()) {
-      const std::string_view name = rows[index + kHintDistance].key.name;
-      __builtin_prefetch(name.data());
-      __builtin_prefetch(name.data() + name.size() + 16);  // In the tail, the value follows the key.
+      const Row& later_row = rows[index + kHintDistance];
+      prefetch_for_reading(std::span(later_row.key.name));
+      prefetch_for_reading(std::span<const char>(later_row.version.value.value_or("")));
     }
     const Row& row = rows[index];
     status = row.version.value ? writer.Put(row.key.name, encode_version(row.version, value))

@@ -77,11 +77,13 @@ rocksdb::ColumnFamilyOptions make_tiered_options(rocksdb::ColumnFamilyOptions fa
   family.level0_file_num_compaction_trigger = policy.trigger_run_count;
   family.level0_slowdown_writes_trigger = 2 * policy.trigger_run_count + 16;
   family.level0_stop_writes_trigger = family.level0_slowdown_writes_trigger + 8;
-  family.compaction_options_universal.size_ratio = 20;
+  // With any tolerance, the next merge of small runs would rewrite the output of the last one.
+  family.compaction_options_universal.size_ratio = 0;
   family.compaction_options_universal.min_merge_width = policy.min_merged_run_count;
-  // Otherwise each new run joins a merge that CompactionBudget has deferred, until writes stop.
-  family.compaction_options_universal.max_merge_width = 12;
+  family.compaction_options_universal.max_merge_width = policy.max_merged_run_count;
   family.compaction_options_universal.max_size_amplification_percent = policy.max_new_run_percent;
+  // Otherwise RocksDB runs one compaction at a time until it is behind, and a paced one would block the rest.
+  family.soft_pending_compaction_bytes_limit = 0;
 
   family.ttl = 0;
   family.periodic_compaction_seconds = 0;
@@ -131,7 +133,8 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& options,
   database.write_buffer_manager = std::make_shared<rocksdb::WriteBufferManager>(
       plan_memory(options.memory_bytes).write_buffer_bytes, block_cache);
   database.use_direct_reads = options.use_direct_reads;
-  database.max_background_jobs = 4;
+  database.max_background_flushes = 1;
+  database.max_background_compactions = 8;  // Paced ones mostly sleep.
   // get_rocksdb_environment starts the write-backs.
   database.writable_file_max_buffer_size = 256 * kKiB;
   database.strict_bytes_per_sync = true;
@@ -159,8 +162,8 @@ Schema make_schema(const RocksDbOptions& options) {
   const rocksdb::ColumnFamilyOptions rows = make_row_options(options, block_cache);
   return {make_database_options(options, block_cache),
           {{"meta", rows},
-           {"account", make_account_options(rows)},
-           {"transfer", make_tiered_options(rows, kTransferMerges)},
+           {kAccountFamilyName, make_account_options(rows)},
+           {kTransferFamilyName, make_tiered_options(rows, kTransferMerges)},
            {"key_value", make_key_value_options(rows, block_cache)},
            {"payload", make_payload_options(rows)},
            {rocksdb::kDefaultColumnFamilyName, rows}}};

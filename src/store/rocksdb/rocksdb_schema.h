@@ -16,6 +16,8 @@ inline constexpr auto kAccountFamilyIndex = static_cast<std::size_t>(KeySpace::k
 inline constexpr auto kKeyValueFamilyIndex = static_cast<std::size_t>(KeySpace::kKeyValue);
 inline constexpr std::size_t kPayloadFamilyIndex = kKeySpaceCount;
 inline constexpr std::size_t kStateFamilyIndex = kKeySpaceCount + 1;
+inline constexpr char kAccountFamilyName[] = "account";
+inline constexpr char kTransferFamilyName[] = "transfer";
 inline constexpr std::string_view kStateKey = "state";
 // A row of the key-value space of at least this size is stored in a blob file.
 inline constexpr std::size_t kMinBlobValueBytes = 1 * kKiB;
@@ -24,6 +26,8 @@ inline constexpr rocksdb::CompressionType kValueBlobCompression = rocksdb::kLZ4C
 struct MergePolicy {
   int trigger_run_count = 0;
   unsigned min_merged_run_count = 0;
+  // Without a limit, each new run joins a merge that CompactionBudget has deferred, until writes stop.
+  unsigned max_merged_run_count = 0;
   // All runs are merged when the newer ones reach this share of the oldest's size.
   unsigned max_new_run_percent = 0;
   bool operator==(const MergePolicy&) const = default;
@@ -31,11 +35,11 @@ struct MergePolicy {
 
 inline constexpr unsigned kUnlimitedNewRunPercent = 100000;
 // A transfer is written once, so merging all its runs frees no space.
-inline constexpr MergePolicy kTransferMerges{12, 6, kUnlimitedNewRunPercent};
+inline constexpr MergePolicy kTransferMerges{24, 10, 12, kUnlimitedNewRunPercent};
 // The filters of the newer runs stay cached, so that a cold account costs one read.
-inline constexpr MergePolicy kColdAccountMerges{12, 6, 25};
+inline constexpr MergePolicy kColdAccountMerges{12, 6, 12, 25};
 // Only a start reads accounts that fit in the account table, so fewer merges are enough.
-inline constexpr MergePolicy kResidentAccountMerges{24, 10, 50};
+inline constexpr MergePolicy kResidentAccountMerges{24, 14, 16, 50};
 
 struct Schema {
   rocksdb::DBOptions database;

@@ -31,6 +31,14 @@ namespace {
 constexpr std::uint64_t kMaxUnreclaimedBlobBytes = 64 * kKiB;
 constexpr Duration kFlushPollInterval = std::chrono::milliseconds(1);
 
+std::uint64_t estimate_file_bytes(std::span<const Row> rows) {
+  constexpr std::size_t kRowOverheadBytes = 16;
+  std::uint64_t byte_count = 0;
+  for (const Row& row : rows)
+    byte_count += row.key.name.size() + row.version.value.value_or("").size() + kRowOverheadBytes;
+  return byte_count;
+}
+
 // Tracks the state that the flushed files hold, and reports the failures of background jobs.
 class DurabilityListener final : public rocksdb::EventListener {
  public:
@@ -132,7 +140,7 @@ class RocksDbStorage final : public Storage {
         compaction_budget_.emplace(options_.directory, options_.min_free_bytes).get_file_manager();
     schema.database.listeners.push_back(durability_);
     schema.database.listeners.push_back(std::make_shared<ReadErrorListener>(options_.on_read_error));
-    schema.database.listeners.push_back(make_priority_listener());
+    schema.database.listeners.push_back(make_scheduling_listener(pacer_));
     rocksdb::DB* database = nullptr;
     const rocksdb::Status status =
         rocksdb::DB::Open(schema.database, options_.directory, schema.families, &families_, &database);
@@ -151,8 +159,9 @@ class RocksDbStorage final : public Storage {
     applied_state_ = durability_->get_state();
     flush_request_lsn_ = applied_state_.position.lsn;
     SITELOG_RETURN_IF_ERROR(start_transfer_filter());
-    warm_up_thread_ = start_account_warm_up(accounts_, *database_, families_[kAccountFamilyIndex],
-                                            create_rocksdb_snapshot(), applied_state_.position.lsn);
+    warm_up_thread_ =
+        start_account_warm_up(accounts_, *database_, families_[kAccountFamilyIndex],
+                              create_rocksdb_snapshot(), applied_state_.position.lsn, is_loading_accounts_);
     return {};
   }
 
@@ -163,8 +172,11 @@ class RocksDbStorage final : public Storage {
 
   StorageState get_durable_state() const override { return durability_->get_state(); }
 
+  bool is_loading() const override { return is_loading_accounts_ || transfer_filter_->is_loading(); }
+
   Result<> write(const StorageBatch& batch) override {
     const std::lock_guard lock(write_mutex_);
+    update_pacer(batch);
     if (batch.state.position != get_applied_state().position) transfer_filter_->add_batch(batch);
     if (Result<> result = should_ingest(batch) ? ingest(batch) : write_to_memtables(batch); !result) {
       return result;
@@ -252,17 +264,30 @@ class RocksDbStorage final : public Storage {
     filter_files_.emplace(env::get_posix_file_system(), options_.directory, *seed);
     transfer_filter_.emplace(
         TransferFilter::Dependencies{*database_, families_[static_cast<std::size_t>(KeySpace::kTransfer)],
-                                     *this, write_mutex_, *filter_files_, options_.on_corruption},
+                                     *this, write_mutex_, *filter_files_, options_.on_corruption, pacer_},
         plan_memory(options_.memory_bytes).transfer_filter_bytes);
     return {};
   }
 
+  bool has_property(const std::string& name) const {
+    std::uint64_t value = 0;
+    return database_->GetIntProperty(name, &value) && value != 0;
+  }
+
+  void update_pacer(const StorageBatch& batch) {
+    for (const KeySpace space : {KeySpace::kAccount, KeySpace::kTransfer})
+      pacer_->record_write(space, estimate_file_bytes(get_space_rows(batch, space)), get_time());
+    const bool is_compaction_behind = has_property(rocksdb::DB::Properties::kActualDelayedWriteRate) ||
+                                      has_property(rocksdb::DB::Properties::kIsWriteStopped);
+    pacer_->set_paced(KeySpace::kTransfer, !is_compaction_behind);
+    // A cold lookup searches every input of an unfinished merge.
+    pacer_->set_paced(KeySpace::kAccount, !is_compaction_behind && !accounts_.has_overflowed());
+  }
+
   // Ingestion ignores write stalls, so a batch takes the other path, and waits, when compaction is behind.
   bool should_ingest(const StorageBatch& batch) const {
-    std::uint64_t is_write_stopped = 0;
-    database_->GetIntProperty(rocksdb::DB::Properties::kIsWriteStopped, &is_write_stopped);
-    return batch.rows.size() >= options_.min_ingested_row_count && is_write_stopped == 0 &&
-           suits_ingestion(batch);
+    return batch.rows.size() >= options_.min_ingested_row_count &&
+           !has_property(rocksdb::DB::Properties::kIsWriteStopped) && suits_ingestion(batch);
   }
 
   Result<> ingest(const StorageBatch& batch) {
@@ -360,6 +385,7 @@ class RocksDbStorage final : public Storage {
 
   const RocksDbOptions options_;
   const std::shared_ptr<DurabilityListener> durability_ = std::make_shared<DurabilityListener>(options_);
+  const std::shared_ptr<BackgroundPacer> pacer_ = std::make_shared<BackgroundPacer>();
   std::optional<CompactionBudget> compaction_budget_;
   std::unique_ptr<rocksdb::DB> database_;
   std::jthread budget_thread_;
@@ -377,6 +403,7 @@ class RocksDbStorage final : public Storage {
 
   mutable CacheMissTracker cache_misses_;
   mutable AccountTable accounts_{plan_memory(options_.memory_bytes).account_table_bytes, make_random_id()};
+  std::atomic<bool> is_loading_accounts_ = false;
   std::jthread warm_up_thread_;
 
   mutable std::mutex state_mutex_;

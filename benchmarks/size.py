@@ -31,6 +31,7 @@ WARMUP_SECONDS = 5
 CLUSTER_PORT_COUNT = 200
 RESTART_LOAD_SECONDS = 35
 MIN_REPORTED_CORES = 0.02
+FIO_FILE_COUNT = 8
 ACCOUNT_PREFIX = "0123456789"  # As long as the default.
 
 
@@ -240,6 +241,20 @@ def measure_load(cluster: Cluster, options: str, load_seconds: int) -> dict[str,
     return row
 
 
+def measure_disk_reads(cluster: Cluster) -> float:
+    """Returns the random reads per second that fio gets from the files of main1, while its process is paused."""
+    cluster.run_command("pause", "main1")
+    try:
+        paths = sorted(cluster.directory.glob("main1/store/*.sst"), key=lambda path: -path.stat().st_size)
+        report = subprocess.check_output([
+            "fio", "--name=reads", f"--filename={':'.join(map(str, paths[:FIO_FILE_COUNT]))}", "--readonly",
+            "--rw=randread", "--direct=1", "--ioengine=io_uring", "--iodepth=256", "--runtime=2", "--time_based",
+            "--output-format=json"])
+    finally:
+        cluster.run_command("resume", "main1")
+    return float(json.loads(report)["jobs"][0]["read"]["iops"])
+
+
 def measure_failover(cluster: Cluster, options: str) -> dict[str, Any]:
     """Kills the primary under load, and restarts it afterwards."""
     primary = cluster.get_status()["primary"]
@@ -284,6 +299,8 @@ def measure_account_loads(cluster: Cluster, arguments: argparse.Namespace) -> No
                 row.update(measure_event(cluster, options))
             else:
                 row.update(measure_load(cluster, options, arguments.seconds))
+            if arguments.direct_reads:
+                row.update(fio_reads_per_second=measure_disk_reads(cluster))
 
 
 def measure_backups(cluster: Cluster, parent_directory: Path) -> dict[str, float]:
@@ -306,7 +323,7 @@ def add_transfers(cluster: Cluster, target_count: int, options: str) -> None:
 
 
 def measure_stored_ids(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    add_transfers(cluster, arguments.transfers, "--payload-bytes 0 --rate 0")
+    add_transfers(cluster, arguments.transfers, "--payload-bytes 0 --rate 0 --threads 6")
     empty_arguments = vars(arguments) | {"dir": Path(f"{arguments.dir}-empty"), "keep": False,
                                          "base_port": arguments.base_port + CLUSTER_PORT_COUNT}
     with run_cluster(argparse.Namespace(**empty_arguments)) as empty_cluster:

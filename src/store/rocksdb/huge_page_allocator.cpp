@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <new>
+#include <utility>
 
 // Tests and sanitizer builds do not link jemalloc.
 #pragma weak dallocx
@@ -24,20 +25,40 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* requested_address, std::s
   return address;
 }
 
+// Selects this thread's cache of blocks; its automatic cache would mix the blocks of several arenas. Without
+// any, each block of one page is an extent that all threads allocate and free under one mutex.
+int get_thread_cache_flags() {
+  thread_local int flags = MALLOCX_TCACHE_NONE;  // Stays valid while the thread exits.
+  struct ThreadCache {
+    ThreadCache() {
+      std::size_t size = sizeof(index);
+      if (mallctl("tcache.create", &index, &size, nullptr, 0) == 0) flags = MALLOCX_TCACHE(index);
+    }
+    ThreadCache(const ThreadCache&) = delete;
+    ThreadCache& operator=(const ThreadCache&) = delete;
+    ~ThreadCache() {
+      if (std::exchange(flags, MALLOCX_TCACHE_NONE) != MALLOCX_TCACHE_NONE)
+        mallctl("tcache.destroy", nullptr, nullptr, &index, sizeof(index));
+    }
+    unsigned index = 0;
+  };
+  thread_local ThreadCache cache;
+  return flags;
+}
+
 class ArenaAllocator final : public rocksdb::MemoryAllocator {
  public:
-  // A thread's cache would mix the blocks of several arenas.
-  explicit ArenaAllocator(unsigned arena_index) : flags_(MALLOCX_ARENA(arena_index) | MALLOCX_TCACHE_NONE) {}
+  explicit ArenaAllocator(unsigned arena_index) : flags_(MALLOCX_ARENA(arena_index)) {}
 
   const char* Name() const override { return "HugePageAllocator"; }
 
   void* Allocate(std::size_t byte_count) override {
-    void* address = mallocx(std::max<std::size_t>(byte_count, 1), flags_);
+    void* address = mallocx(std::max<std::size_t>(byte_count, 1), flags_ | get_thread_cache_flags());
     if (address == nullptr) throw std::bad_alloc();
     return address;
   }
 
-  void Deallocate(void* address) override { dallocx(address, flags_); }
+  void Deallocate(void* address) override { dallocx(address, flags_ | get_thread_cache_flags()); }
 
   std::size_t UsableSize(void* address, std::size_t /*byte_count*/) const override {
     return sallocx(address, 0);

@@ -84,6 +84,7 @@ rocksdb::ColumnFamilyOptions make_tiered_options(rocksdb::ColumnFamilyOptions fa
   family.compaction_options_universal.max_size_amplification_percent = policy.max_new_run_percent;
   // Otherwise RocksDB runs one compaction at a time until it is behind, and a paced one would block the rest.
   family.soft_pending_compaction_bytes_limit = 0;
+  family.hard_pending_compaction_bytes_limit = 0;  // RocksDB replaces a soft limit of 0 by this one.
 
   family.ttl = 0;
   family.periodic_compaction_seconds = 0;

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "net/tls/key_exchange.h"
 
 namespace sitelog::net {
 namespace {
@@ -64,7 +65,9 @@ Result<std::shared_ptr<SSL_CTX>> load_context(const config::TlsConfig& tls, TlsM
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   }
   if (mode == TlsMode::kClient) return owner;
-  return load_identity(context, tls, name).map([&] { return owner; });
+  SITELOG_RETURN_IF_ERROR(load_identity(context, tls, name));
+  if (mode == TlsMode::kServer) prefer_fast_key_exchange(*context);
+  return owner;
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "tools/bench/worker.h"
 
+#include <sys/prctl.h>
+
 #include <algorithm>
 
 #include "base/system.h"
@@ -60,7 +62,14 @@ void Worker::finish_step(TimePoint wake_time) {
   write_pool_.flush_requests();
   read_pool_.flush_requests();
   const TimePoint now = get_time();
-  if (wake_time > now) {
+  static const Duration kSpinDuration =
+      std::chrono::microseconds(atoi(getenv("SITELOG_BENCH_SPIN_US") ?: "0"));
+  static const Duration kMaxPlainSleep =
+      std::chrono::microseconds(atoi(getenv("SITELOG_BENCH_SLEEP_US") ?: "0"));
+  if (wake_time > now && wake_time < now + kMaxPlainSleep) {
+    prctl(PR_SET_TIMERSLACK, 1);
+    std::this_thread::sleep_until(wake_time);
+  } else if (wake_time > now + kSpinDuration) {
     wake_time = std::min(wake_time, now + kMaxSleep);
     if (wake_time < timer_expiry_) {
       timer_expiry_ = wake_time;

@@ -40,6 +40,7 @@ void Executor::set_serving_state(std::shared_ptr<const consensus::ServingState> 
     reply_gate_.end_epoch([this](const HeldReply& reply) {
       refuse_held_reply(reply, "UNKNOWN this node stopped being the primary before the write was confirmed");
     });
+    sliced_write_.restore_requests(queue_);
     refuse_queued_requests(TimePoint::max(), Outcome::kReadOnly, format_read_only_error(*state_));
     flush_returned_requests();
     payload_expiry_.reset();
@@ -83,7 +84,9 @@ void Executor::run(TimePoint now) {
     refuse_queued_requests(TimePoint::max(), Outcome::kReadOnly, format_read_only_error(*state_));
   }
   refuse_queued_requests(now_ - kMaxQueueDelay, Outcome::kBusy, kQueueDelayError);
+  if (can_run_slice()) sliced_write_.run_slice(queue_);
   if (!queue_.empty() || payload_expiry_) execute_batch();
+  if (can_run_slice()) dependencies_.host.schedule_run();
   start_requested_barrier();
   release_replies();
 }
@@ -117,7 +120,7 @@ void Executor::execute_batch() {
   for (std::size_t count = 0; count < kMaxBatchRequestCount && !queue_.empty(); ++count) {
     if (frame_builder_.is_open() && frame_builder_.get_byte_count() >= budget) break;
     if (count % kHintRequestCount == 0) hint_next_requests();
-    if (!execute_request(*queue_.front())) break;
+    if (!sliced_write_.take_request(*queue_.front()) && !execute_request(*queue_.front())) break;
     queue_.pop_front();
   }
   if (frame_builder_.is_open()) seal_frame();
@@ -151,13 +154,17 @@ void Executor::execute_payload_expiry() {
   const PayloadExpiry expiry = *std::exchange(payload_expiry_, std::nullopt);
   if (state_->write_refusal.empty() && transaction_.expire_payloads(*expiry.keys, 0, expiry.lsn) &&
       transaction_.has_writes()) {
-    const Result<Position> position = commit_transaction();
+    const Result<Position> position = commit_transaction(transaction_);
     SITELOG_CHECK(position.has_value(), "payload expiry failed: {}", position.error().message);
   }
   transaction_.abort();
 }
 
 bool Executor::execute_request(Request& request) {
+  if (request.slicing == Request::Slicing::kPrepared) {
+    finish_request(request, sliced_write_.get_summary(), sliced_write_.get_transaction());
+    return true;
+  }
   if (held_reply_bytes_ > kMaxHeldReplyBytes && request.may_read_large_values()) {
     refuse_request(request, Outcome::kBusy, "BUSY too many reply bytes are waiting for a commit");
     return true;
@@ -168,25 +175,28 @@ bool Executor::execute_request(Request& request) {
     if (!repeat_prefetch(request)) return false;
     summary = run_request(request, transaction_);
   }
-
-  if (summary->reply_bytes > kMaxReplyBytes) {
-    refuse_request(request, Outcome::kFailed, format_reply_limit_error());
-  } else if (!transaction_.has_writes() || !state_->write_refusal.empty()) {
-    finish_without_record(request, *summary);
-  } else if (const Result<Position> position = commit_transaction()) {
-    request.position = *position;
-    request.is_logged = true;
-    hold_reply(request, {.lsn = position->lsn}, summary->reply_bytes);
-    return true;
-  } else {
-    refuse_request(request, Outcome::kFailed, "ERR " + position.error().message);
-  }
-  transaction_.abort();
+  finish_request(request, *summary, transaction_);
   return true;
 }
 
-void Executor::finish_without_record(Request& request, const RunSummary& summary) {
-  request.position = transaction_.get_dependency();
+void Executor::finish_request(Request& request, const RunSummary& summary, store::Transaction& transaction) {
+  if (summary.reply_bytes > kMaxReplyBytes) {
+    refuse_request(request, Outcome::kFailed, format_reply_limit_error());
+  } else if (!transaction.has_writes() || !state_->write_refusal.empty()) {
+    finish_without_record(request, summary, transaction);
+  } else if (const Result<Position> position = commit_transaction(transaction)) {
+    request.position = *position;
+    request.is_logged = true;
+    return hold_reply(request, {.lsn = position->lsn}, summary.reply_bytes);
+  } else {
+    refuse_request(request, Outcome::kFailed, "ERR " + position.error().message);
+  }
+  transaction.abort();
+}
+
+void Executor::finish_without_record(Request& request, const RunSummary& summary,
+                                     const store::Transaction& transaction) {
+  request.position = transaction.get_dependency();
   ReleaseCondition condition{.lsn = request.position.lsn};
   if (state_->write_refusal.empty()) {
     if (summary.has_mutable_reply) {
@@ -195,7 +205,7 @@ void Executor::finish_without_record(Request& request, const RunSummary& summary
       condition.barrier_sequence = dependencies_.published_state.get_next_ticket();
       request_barrier(condition.barrier_sequence);
     }
-  } else if (transaction_.has_writes() || summary.has_mutable_reply || !reply_gate_.is_met(condition)) {
+  } else if (transaction.has_writes() || summary.has_mutable_reply || !reply_gate_.is_met(condition)) {
     // NOQUORUM would suggest that the id is unused, although its record may still be confirmed.
     if (summary.has_retry) {
       return refuse_request(
@@ -230,12 +240,12 @@ bool Executor::repeat_prefetch(Request& request) {
   return false;
 }
 
-Result<Position> Executor::commit_transaction() {
+Result<Position> Executor::commit_transaction(store::Transaction& transaction) {
   if (!frame_builder_.is_open()) {
     frame_header_ = dependencies_.port.make_frame_header();
     frame_builder_.start_frame(frame_header_.lsn, frame_header_.acked_lsns.size());
   }
-  return transaction_.commit(frame_builder_);
+  return transaction.commit(frame_builder_);
 }
 
 void Executor::seal_frame() {

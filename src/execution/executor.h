@@ -10,6 +10,7 @@
 #include "execution/primary_port.h"
 #include "execution/published_state.h"
 #include "execution/reply_gate.h"
+#include "execution/sliced_write.h"
 #include "execution/transaction_runner.h"
 #include "store/database.h"
 
@@ -89,14 +90,17 @@ class Executor {
 
   void start_requested_barrier();
   std::uint64_t get_batch_budget();
+  bool can_run_slice() const { return sliced_write_.is_running() && pending_prefetch_id_ == 0; }
   void execute_batch();
   void hint_next_requests() const;
   void execute_payload_expiry();
   // Returns false if `request`, the head of the queue, must wait for a worker to repeat its prefetch.
   bool execute_request(Request& request);
-  void finish_without_record(Request& request, const RunSummary& summary);
+  void finish_request(Request& request, const RunSummary& summary, store::Transaction& transaction);
+  void finish_without_record(Request& request, const RunSummary& summary,
+                             const store::Transaction& transaction);
   bool repeat_prefetch(Request& request);
-  Result<Position> commit_transaction();
+  Result<Position> commit_transaction(store::Transaction& transaction);
   void seal_frame();
 
   void hold_reply(Request& request, ReleaseCondition condition, std::size_t reply_bytes);
@@ -118,6 +122,7 @@ class Executor {
   std::uint64_t last_prefetch_id_ = 0;
   std::optional<PayloadExpiry> payload_expiry_;
   store::Transaction transaction_;
+  SlicedWrite sliced_write_{dependencies_.database};
   log::FrameBuilder frame_builder_;
   log::FrameHeader frame_header_;  // Of the open frame.
   ReplyGate<HeldReply> reply_gate_;

@@ -28,12 +28,12 @@ bool Request::has_missing_payload() const {
          });
 }
 
-bool Request::may_read_large_values() const {
+bool Request::is_lone_ledger_write() const {
   using enum ledger::CommandKind;
-  if (is_exec) return true;
+  if (is_exec) return false;
   const ledger::CommandKind command_kind = steps.front().command.kind;
-  return command_kind != kTransfer && command_kind != kTransferBatch && command_kind != kAccountCreate &&
-         command_kind != kAccountUpdate;
+  return command_kind == kTransfer || command_kind == kTransferBatch || command_kind == kAccountCreate ||
+         command_kind == kAccountUpdate;
 }
 
 std::size_t Request::count_reply_bytes() const {

@@ -82,6 +82,8 @@ struct Request {
     kLoadPayloads,  // A confirmed kWrite whose replies still lack stored payloads.
   };
   enum class Stage : std::uint8_t { kPrefetching, kQueued, kExecuting, kOnWorker, kDone };
+  // The result of SlicedWrite. After kStale, the request repeats its prefetch and runs in one piece.
+  enum class Slicing : std::uint8_t { kNone, kPrepared, kStale };
   // Every outcome but kSucceeded and kAborted has its serialized error in `reply`.
   enum class Outcome : std::uint8_t {
     kSucceeded,
@@ -98,8 +100,9 @@ struct Request {
   void add_keys(store::ReadSet& read_set);
   bool is_loaded(const store::ReadSet& read_set) const;
   bool has_missing_payload() const;
-  // False for a lone transfer or account command.
-  bool may_read_large_values() const;
+  // True for a transfer or an account command outside MULTI.
+  bool is_lone_ledger_write() const;
+  bool may_read_large_values() const { return !is_lone_ledger_write(); }
   std::size_t count_reply_bytes() const;  // Of the steps.
   void refuse(Outcome refusal, std::string_view error_line);
   // `session_position` is the newest position that the connection has written or read, this request included.
@@ -109,6 +112,7 @@ struct Request {
   Stage stage = Stage::kDone;
   Outcome outcome = Outcome::kSucceeded;
   resp::Version version = resp::Version::kResp2;
+  Slicing slicing = Slicing::kNone;
   bool is_exec = false;
   bool is_logged = false;  // `position` is that of this request's own record.
   bool is_large = false;   // It has too many keys or bytes for a thread that serves small requests.
@@ -122,7 +126,7 @@ struct Request {
   absl::InlinedVector<Step, 1> steps;
   Position expiry_position;  // Covers the expiry of each payload that a reply reports as expired.
 
-  node::Session* session = nullptr;  // Only for the owner.
+  node::Session* session = nullptr;  // Only the owner dereferences it.
   std::size_t byte_count = 0;        // Charged to the session while the request exists.
   TimePoint arrival_time;
   std::string reply;  // Serialized. If it is empty, the steps' replies are the answer.

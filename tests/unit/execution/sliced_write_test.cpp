@@ -1,0 +1,195 @@
+#include <gmock/gmock.h>
+
+#include <list>
+
+#include "consensus/record/record.pb.h"
+#include "execution/executor.h"
+#include "execution/limits.h"
+#include "support/memory_storage.h"
+#include "support/simulated_file_system.h"
+
+namespace sitelog::execution {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::StartsWith;
+using Words = std::vector<std::string>;
+
+constexpr std::size_t kKeyCount = 4 * SlicedWrite::kSliceKeyCount + 1;
+
+Words make_large_command(const std::string& name) {
+  Words words{name};
+  for (std::size_t index = 0; index < kKeyCount; ++index) {
+    words.push_back(fmt::format("k{}", index));
+    if (name == "MSET") words.push_back(std::to_string(index));
+  }
+  return words;
+}
+
+std::string format_reply(const Request* request) {
+  std::string reply;
+  request->write_reply(reply, {});
+  return reply;
+}
+
+// Drives the real Executor one run at a time, and confirms each frame after its run.
+class SlicedWriteTest : public testing::Test, private ExecutorHost, private PrimaryPort {
+ protected:
+  SlicedWriteTest() {
+    database_.start_executing(Epoch{1});
+    set_primary(true);
+    submit_write(0, {"ACCOUNT.CREATE", "a", "BALANCE", "100"});
+    submit_write(0, {"ACCOUNT.CREATE", "b"});
+    run_until_idle();
+    answered_requests_.clear();
+  }
+
+  void set_primary(bool is_primary) {
+    consensus::ClusterRecord record;
+    record.add_history()->set_epoch(1);
+    auto state = std::make_shared<consensus::ServingState>();
+    state->history = consensus::History(record);
+    state->is_primary = is_primary;
+    executor_.set_serving_state(std::move(state));
+  }
+
+  Request* submit_write(std::size_t connection_index, Words words, bool should_prefetch = true) {
+    const Words& stored_words = commands_.emplace_back(std::move(words));
+    const std::vector<std::string_view> arguments(stored_words.begin(), stored_words.end());
+    Request* const request = &requests_.emplace_back();
+    request->kind = Request::Kind::kWrite;
+    request->queue_time = now_;
+    request->session = reinterpret_cast<decltype(request->session)>(&connections_.at(connection_index));
+    request->steps.emplace_back().command =
+        get_or_throw(ledger::parse_command(*ledger::find_command_spec(arguments[0]), arguments));
+    const auto keys = std::make_shared<store::ReadSet>();
+    request->add_keys(*keys);
+    if (should_prefetch) get_or_throw(database_.prefetch(*keys, store::IoMode::kBlocking));
+    request->keys = keys;
+    executor_.add_requests({&request, 1});
+    return request;
+  }
+
+  void run_executor() {
+    is_run_scheduled_ = false;
+    executor_.run(now_);
+    executor_.set_confirmed_lsn(log_->get_end_lsn());
+  }
+
+  void run_until_idle() {
+    for (is_run_scheduled_ = true; is_run_scheduled_;) run_executor();
+  }
+
+  test_support::SimulatedFileSystem file_system_;
+  std::unique_ptr<log::Log> log_ =
+      get_or_throw(log::Log::open(file_system_, "/log", {.segment_bytes = kMiB}, Lsn{}));
+  test_support::MemoryStorage storage_;
+  store::Database database_{{}, storage_, *log_};
+  PublishedState published_state_;
+  config::Config config_;
+  Executor executor_{{*this, database_, *this, published_state_, config_}};
+  TimePoint now_{std::chrono::hours(1)};
+  std::uint64_t write_budget_ = kGiB;
+  std::vector<Request*> answered_requests_;
+
+ private:
+  void schedule_run() override { is_run_scheduled_ = true; }
+  void await_tail_space() override {}
+  void start_prefetch(std::shared_ptr<store::ReadSet>, PrefetchHandler) override {
+    FAIL() << "unexpected prefetch";
+  }
+  void return_requests(std::size_t, std::vector<Request*>& requests) override {
+    answered_requests_.insert(answered_requests_.end(), requests.begin(), requests.end());
+    requests.clear();
+  }
+  void notify_barrier_completed() override {}
+
+  log::FrameHeader make_frame_header() override { return {.epoch = Epoch{1}, .lsn = log_->get_end_lsn()}; }
+  void append_frame(log::Frame frame) override { log_->append(std::move(frame)); }
+  std::uint64_t get_write_budget() override { return write_budget_; }
+  std::uint64_t start_barrier() override { return ++barrier_count_; }
+
+  std::array<std::max_align_t, 3> connections_{};  // Only their addresses are used.
+  std::list<Words> commands_;
+  std::list<Request> requests_;
+  bool is_run_scheduled_ = false;
+  std::uint64_t barrier_count_ = 0;
+};
+
+TEST_F(SlicedWriteTest, OnlyPaymentsOfOtherConnectionsOvertake) {
+  Request* const large_write = submit_write(0, make_large_command("MSET"));
+  Request* const own_transfer = submit_write(0, {"TRANSFER", "t1", "a", "b", "1"});
+  run_executor();
+  run_executor();
+  Request* const increment = submit_write(1, {"INCRBY", fmt::format("k{}", kKeyCount - 1), "1"});
+  Request* const held_transfer = submit_write(1, {"TRANSFER", "t2", "a", "b", "1"});
+  Request* const other_transfer = submit_write(2, {"TRANSFER", "t3", "a", "b", "1"});
+  run_executor();
+  EXPECT_THAT(answered_requests_, ElementsAre(other_transfer));
+
+  run_until_idle();
+  EXPECT_THAT(answered_requests_,
+              ElementsAre(other_transfer, large_write, own_transfer, increment, held_transfer));
+  EXPECT_EQ(format_reply(large_write), "+OK\r\n");
+  EXPECT_EQ(format_reply(increment), fmt::format(":{}\r\n", kKeyCount));
+}
+
+TEST_F(SlicedWriteTest, CountsEachDeletedKeyOnceAcrossSlices) {
+  submit_write(0, make_large_command("MSET"));
+  Words words = make_large_command("DEL");
+  words.insert(words.end(), SlicedWrite::kSliceKeyCount, "k0");
+  const Request* deletion = submit_write(1, words);
+  run_until_idle();
+  EXPECT_EQ(format_reply(deletion), fmt::format(":{}\r\n", kKeyCount));
+  EXPECT_TRUE(deletion->is_logged);
+}
+
+TEST_F(SlicedWriteTest, DeletionOfAbsentKeysWaitsForBarrier) {
+  Request* const deletion = submit_write(0, make_large_command("DEL"));
+  run_until_idle();
+  EXPECT_THAT(answered_requests_, IsEmpty());
+  executor_.complete_barrier(1);
+  EXPECT_THAT(answered_requests_, ElementsAre(deletion));
+  EXPECT_EQ(format_reply(deletion), ":0\r\n");
+}
+
+TEST_F(SlicedWriteTest, RepeatsStalePrefetch) {
+  submit_write(0, {"SET", "k7", "1"});
+  const Request* deletion = submit_write(0, make_large_command("DEL"), /*should_prefetch=*/false);
+  run_until_idle();
+  EXPECT_EQ(format_reply(deletion), ":1\r\n");
+}
+
+TEST_F(SlicedWriteTest, DemotionRefusesRunningWriteAndHeldRequests) {
+  const Lsn end_lsn = log_->get_end_lsn();
+  Request* const large_write = submit_write(0, make_large_command("MSET"));
+  Request* const held_write = submit_write(1, {"SET", "k0", "1"});
+  run_executor();
+  run_executor();
+  set_primary(false);
+  ASSERT_THAT(answered_requests_, ElementsAre(large_write, held_write));
+  for (const Request* request : answered_requests_)
+    EXPECT_THAT(format_reply(request), StartsWith("-READONLY"));
+  run_until_idle();
+  EXPECT_EQ(log_->get_end_lsn(), end_lsn);
+}
+
+TEST_F(SlicedWriteTest, RefusedWriteLeavesNoKey) {
+  const Request* large_write = submit_write(0, make_large_command("MSET"));
+  run_executor();
+  write_budget_ = 0;
+  run_until_idle();
+  now_ += kMaxQueueDelay;
+  run_executor();
+  EXPECT_THAT(format_reply(large_write), StartsWith("-BUSY"));
+
+  write_budget_ = kGiB;
+  submit_write(0, {"SET", "k7", "1"});
+  const Request* deletion = submit_write(0, make_large_command("DEL"));
+  run_until_idle();
+  EXPECT_EQ(format_reply(deletion), ":1\r\n");
+}
+
+}  // namespace
+}  // namespace sitelog::execution

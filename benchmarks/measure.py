@@ -112,6 +112,13 @@ def format_report(report: dict[str, Any]) -> str:
             f" {report['error_count']}/{report['wrong_count']}{'' if report['verified'] else '/UNVERIFIED'}")
 
 
+def compute_reconnect_seconds(report: dict[str, Any]) -> float:
+    """Returns the time from the end of the longest gap to the last interval that lacked a connection."""
+    full_count = report["timeline"][0]["connection_count"]
+    return max([0.0] + [interval["end_seconds"] - report["max_gap_end_seconds"]
+                        for interval in report["timeline"] if interval["connection_count"] < full_count])
+
+
 def format_details(report: dict[str, Any], has_fault: bool, has_timeline: bool) -> str:
     text = f" send_lag_p99={report['send_lag_p99_ms']:.2f}"
     if report["read_count"]:
@@ -119,7 +126,8 @@ def format_details(report: dict[str, Any], has_fault: bool, has_timeline: bool) 
                  f" p50={report['read_p50_ms']:.2f} p99={report['read_p99_ms']:.2f}")
     text += "".join(f" {code}={count}" for code, count in report["retry_counts"].items())
     if has_fault:
-        text += f" recovery_seconds={report['recovery_seconds']}"
+        text += (f" recovery_seconds={report['recovery_seconds']}"
+                 f" reconnect_seconds={compute_reconnect_seconds(report):.1f}")
     for client in report.get("disturbances", []):
         text += (f" | {client['kind']}: connections={client['accepted_count']}"
                  f" replies={client['success_count']} p50={client['p50_ms']:.0f}"
@@ -164,15 +172,15 @@ class Runner:
                 stdout=report_file, stderr=subprocess.PIPE, text=True) as bench:
             assert bench.stderr is not None
             for line in bench.stderr:
-                if " confirmed " not in line:
+                if " confirmed  p50 " not in line:
                     continue
                 samples.append(take_sample(node_pids | {GENERATOR: bench.pid}, self.directory))
                 if case.fault and len(samples) == FAULT_AFTER_SECONDS:
                     fault = self.fault_executor.submit(self.inject_fault, case.fault)
         if fault:
             fault.result()
-        # The last progress line covers only the drain.
-        return json.loads(report_path.read_text()), samples[:-1]
+        # The last progress line may cover only the drain.
+        return json.loads(report_path.read_text()), samples[:max(2, len(samples) - 1)]
 
     def measure_case(self, case: Case, keeps_cluster: bool) -> str:
         is_kept = False

@@ -2,11 +2,9 @@
 
 #include <pthread.h>
 
-#include <future>
-
 #include "base/descriptor_budget.h"
-#include "base/scheduling.h"
 #include "net/periodic_timer.h"
+#include "net/thread_pool.h"
 #include "node/client/executor_driver.h"
 #include "node/client/io_thread.h"
 #include "node/client/listener.h"
@@ -54,16 +52,6 @@ std::vector<std::unique_ptr<IoThread>> start_io_threads(ThreadGroups& groups, co
   return io_threads;
 }
 
-// The workers inherit the name and the priority of the thread that starts them.
-std::unique_ptr<asio::thread_pool> start_pool(const char* name, unsigned thread_count, bool is_background) {
-  const auto start_workers = [&] {
-    pthread_setname_np(pthread_self(), name);
-    if (is_background) lower_thread_priority();
-    return std::make_unique<asio::thread_pool>(thread_count);
-  };
-  return std::async(std::launch::async, start_workers).get();
-}
-
 }  // namespace
 
 struct ClientService::Components {
@@ -73,10 +61,12 @@ struct ClientService::Components {
         authenticator(get_or_throw(net::Authenticator::load(config.users))),
         reader(database, log, published_state, scan_cursors),
         write_admission(config.replication.guaranteed_rate),
-        prefetch_pool(start_pool("prefetch", config.clients.prefetch_thread_count, /*is_background=*/false)),
-        read_pool(start_pool("read-worker", kReadThreadCount, /*is_background=*/false)),
-        bulk_pool(start_pool("bulk-worker", std::clamp(core_count / 2, 2U, kMaxAutomaticThreadCount),
-                             /*is_background=*/true)),
+        prefetch_pool(net::start_thread_pool("prefetch", config.clients.prefetch_thread_count,
+                                             /*is_background=*/false)),
+        read_pool(net::start_thread_pool("read-worker", kReadThreadCount, /*is_background=*/false)),
+        bulk_pool(net::start_thread_pool("bulk-worker",
+                                         std::clamp(core_count / 2, 2U, kMaxAutomaticThreadCount),
+                                         /*is_background=*/true)),
         groups(make_thread_groups(config, core_count)),
         context{config,
                 node,

@@ -30,7 +30,10 @@ void Prefetcher::add_request(Request& request, TimePoint now) {
 
 bool Prefetcher::pace_request(Request& request, std::size_t byte_count, TimePoint now) {
   if (byte_count < WriteAdmission::kMinPacedWriteBytes) return false;
-  const auto start_time = context_.write_admission.schedule_large_write(request.key_count, byte_count, now);
+  // A batch is not executed in slices, and its record names each leg's two accounts again.
+  std::size_t key_count = request.key_count;
+  for (const Step& step : request.steps) key_count += 2 * step.command.legs.size();
+  const auto start_time = context_.write_admission.schedule_large_write(key_count, byte_count, now);
   if (!start_time) {
     request.keys.reset();
     request.refuse(Request::Outcome::kBusy, "BUSY too many large writes are waiting");

@@ -35,6 +35,8 @@ void ThreadScaler::record_delay(Duration delay, std::size_t session_count, TimeP
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return;
   if (delay >= kLowDelay) last_busy_time_ = now;
+  // After a decrease that held, the next one needs no backoff.
+  const unsigned interval_count = last_decrease_time_ > last_increase_time_ ? 1 : backoff_factor_;
   if (delay >= kHighDelay && now >= last_increase_time_ + kIncreaseInterval) {
     if (last_decrease_time_ > last_increase_time_) {
       const bool was_wrong = now < last_decrease_time_ + kTrialDuration;
@@ -43,7 +45,7 @@ void ThreadScaler::record_delay(Duration delay, std::size_t session_count, TimeP
     load_count_ = std::min(max_count_, get_used_count(session_count) + 1);
     last_increase_time_ = now;
   } else if (load_count_ > min_count_ &&
-             now >= std::max(last_busy_time_, last_decrease_time_) + backoff_factor_ * kMinDecreaseInterval) {
+             now >= std::max(last_busy_time_, last_decrease_time_) + interval_count * kMinDecreaseInterval) {
     --load_count_;
     last_decrease_time_ = now;
   }

@@ -10,6 +10,7 @@
 #include "base/scheduling.h"
 #include "base/system.h"
 #include "net/authenticator.h"
+#include "net/thread_pool.h"
 #include "tools/bench/disturber.h"
 #include "tools/bench/ledger_guard.h"
 #include "tools/bench/worker.h"
@@ -21,13 +22,20 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::seconds kDiscoveryTimeout = 10s;
 constexpr Duration kThreadStartDelay = 20ms;
+constexpr unsigned kMaxHandshakeThreadCount = 10;
 constexpr std::size_t kMaxProblemCount = 10;
 constexpr std::int64_t kReservedDescriptorCount = 64;
 
 Result<Credentials> load_credentials(const config::Config& config, const std::string& user_name) {
   auto tls = net::TlsContext::create(config.tls, net::TlsMode::kClient);
   if (!tls) return tl::unexpected(tls.error());
-  if (config.users.empty() && user_name.empty()) return Credentials{*tls};
+  Credentials credentials{*tls};
+  if (credentials.tls) {
+    const unsigned thread_count =
+        std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaxHandshakeThreadCount);
+    credentials.handshake_pool = net::start_thread_pool("handshake", thread_count, /*is_background=*/true);
+  }
+  if (config.users.empty() && user_name.empty()) return credentials;
   const auto user = std::ranges::find_if(config.users, [&](const config::UserConfig& candidate) {
     return candidate.role >= config::Role::kWrite && (user_name.empty() || candidate.name == user_name);
   });
@@ -36,7 +44,7 @@ Result<Credentials> load_credentials(const config::Config& config, const std::st
                       user_name.empty() ? "" : fmt::format("\"{}\" ", user_name));
   }
   return net::read_password(*user).map([&](const std::string& password) {
-    return Credentials{*tls, user->name, password};
+    return Credentials{*tls, user->name, password, credentials.handshake_pool};
   });
 }
 

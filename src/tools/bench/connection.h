@@ -1,6 +1,8 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <asio/thread_pool.hpp>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,6 +17,8 @@ struct Credentials {
   std::shared_ptr<net::TlsContext> tls;  // Null without TLS.
   std::string user_name;                 // Empty without authentication.
   std::string password;
+  // Null without TLS. On a connection's own thread, a handshake would delay that thread's other connections.
+  std::shared_ptr<asio::thread_pool> handshake_pool;
 };
 
 // One pipelined RESP2 connection. Use it only on its io_context's thread. It cannot be reopened.
@@ -41,10 +45,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void flush_output();
   // Call it from the listener. Further replies, and the server's close, stay in the socket.
   void stop_reading() { is_reading_ = false; }
-  void close();
+  void close();  // Must precede the destruction of the io_context.
 
  private:
   void connect_socket(const std::string& address);
+  void continue_handshake();
+  void finish_handshake_step(asio::error_code error);
   void start_session();
   void read_input();
   void dispatch_replies();
@@ -56,6 +62,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   net::Stream::Socket socket_;  // Moves into stream_ once connected.
   asio::io_context::executor_type executor_;
   std::optional<net::Stream> stream_;
+  std::future<void> handshake_step_;  // Until it is ready, the handshake pool owns stream_.
   bool is_accepted_ = false;
   bool is_reading_ = true;
   bool is_write_blocked_ = false;

@@ -47,6 +47,9 @@ struct Options {
   double warmup_seconds = 0;
   double drain_seconds = 30;  // After the schedule ends, requests may take this long to be confirmed.
   bool is_poisson = false;
+  // Keeps the generator's own wake-ups out of the latency: 0.05 ms at p50. Off because each thread then uses
+  // a whole core; turn it on where cores are spare (journal/load-generator.md).
+  bool is_busy_polling = false;
 
   WorkloadKind workload = WorkloadKind::kTransfer;
   std::uint32_t leg_count = 4;  // Of a batch.

@@ -34,6 +34,7 @@ Json convert_options(const Options& options) {
           {"seconds", options.seconds},
           {"warmup_seconds", options.warmup_seconds},
           {"poisson", options.is_poisson},
+          {"busy_poll", options.is_busy_polling},
           {"workload", find_name(get_workload_names(), options.workload)},
           {"legs", options.workload == WorkloadKind::kBatch ? options.leg_count : 1},
           {"accounts", options.account_count},

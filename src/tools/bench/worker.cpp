@@ -1,7 +1,5 @@
 #include "tools/bench/worker.h"
 
-#include <sys/prctl.h>
-
 #include <algorithm>
 
 #include "base/system.h"
@@ -12,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaxSleep = 1ms;
+constexpr Duration kMaxBusyPollDuration = 300us;
 constexpr Duration kSilenceBeforePolling = 20ms;
 constexpr std::chrono::seconds kStageTimeout = 30s;   // Without progress; covers a failover.
 constexpr std::uint64_t kBulkTotalInFlight = 32'768;  // Commands.
@@ -62,14 +61,7 @@ void Worker::finish_step(TimePoint wake_time) {
   write_pool_.flush_requests();
   read_pool_.flush_requests();
   const TimePoint now = get_time();
-  static const Duration kSpinDuration =
-      std::chrono::microseconds(atoi(getenv("SITELOG_BENCH_SPIN_US") ?: "0"));
-  static const Duration kMaxPlainSleep =
-      std::chrono::microseconds(atoi(getenv("SITELOG_BENCH_SLEEP_US") ?: "0"));
-  if (wake_time > now && wake_time < now + kMaxPlainSleep) {
-    prctl(PR_SET_TIMERSLACK, 1);
-    std::this_thread::sleep_until(wake_time);
-  } else if (wake_time > now + kSpinDuration) {
+  if (wake_time > now + (options_.is_busy_polling ? kMaxBusyPollDuration : Duration::zero())) {
     wake_time = std::min(wake_time, now + kMaxSleep);
     if (wake_time < timer_expiry_) {
       timer_expiry_ = wake_time;

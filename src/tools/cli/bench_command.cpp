@@ -42,6 +42,8 @@ void add_load_options(CLI::App& command, bench::Options& options) {
   command.add_option("--drain-seconds", options.drain_seconds,
                      "Timeout for the replies after the schedule ends");
   command.add_flag("--poisson", options.is_poisson, "Random arrival times instead of even spacing");
+  command.add_flag("--busy-poll", options.is_busy_polling,
+                   "Poll between sends instead of sleeping; uses a core for each thread");
   command.add_option("--connections", options.connection_count, "Connections for writes");
   command.add_option("--read-connections", options.read_connection_count,
                      "Connections for reads; 0 is automatic");

@@ -33,6 +33,13 @@ TEST_F(ThreadScalerTest, FollowsSustainedLoadButNotOneLongPass) {
   EXPECT_EQ(run_passes(10s, 50us, 20us), 1U);
 }
 
+TEST_F(ThreadScalerTest, ReleasesAllThreadsAfterOneBackoff) {
+  // A load that needs all four threads makes each decrease fail, which raises the backoff to 6.4 s.
+  for (const TimePoint end_time = now_ + 30s; now_ < end_time;)
+    run_passes(20ms, scaler_.get_used_count(64) < 4 ? 600us : 100us, 0us);
+  EXPECT_EQ(run_passes(7500ms, 50us, 20us), 1U);
+}
+
 TEST_F(ThreadScalerTest, ManySessionsUseAllThreadsBeforeAnyLoad) {
   EXPECT_EQ(scaler_.get_used_count(10'000), 4U);
 }

@@ -7,9 +7,10 @@ import os
 import random
 import shlex
 import shutil
+import signal
 import sys
 import tempfile
-import time
+import threading
 from pathlib import Path
 
 from .checker.verdict import check_history
@@ -75,22 +76,26 @@ def run_local(arguments: argparse.Namespace) -> bool:
 
 
 def record_external(arguments: argparse.Namespace) -> bool:
-    if arguments.history.exists():
-        sys.exit(f"--history {arguments.history} already exists")
+    if (arguments.history / "run.jsonl").exists():
+        sys.exit(f"--history {arguments.history} already has a run")
     recorder = Recorder(CommandLine(arguments.binary, arguments.config), create_security(arguments),
                         arguments.history, arguments.seed, create_load(arguments), not arguments.hosts)
+    if arguments.hosts:
+        recorder.record_deployment()
     recorder.start_recording()
-    print(f"recording for {arguments.seconds} s", flush=True)
-    time.sleep(arguments.seconds)
+    stop_event = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
+    print(f"recording for {arguments.seconds} s, or until process {os.getpid()} gets SIGTERM", flush=True)
+    stop_event.wait(arguments.seconds)
     recorder.stop_recording(minimum_fault_count=0, minimum_epoch_count=arguments.minimum_epochs)
     return bool(arguments.hosts) or report_verdict(arguments.history)
 
 
 def run_host(arguments: argparse.Namespace) -> bool:
     command_line = CommandLine(arguments.binary, arguments.config)
-    volume = Volume(arguments.volume_file, arguments.volume_bytes) if arguments.node else None
+    volume = Volume(arguments.volume_file, arguments.volume_bytes) if arguments.volume_file else None
     host = Host(command_line, arguments.node, arguments.monitor, volume, arguments.history)
-    host.start_processes(create_security(arguments))
+    host.start_processes(create_security(arguments), arguments.heartbeat_port)
     sites = {node["name"]: node["site"] for node in command_line.load_config()["node"]}
     host.run_schedule(create_schedule(sites, arguments.seed, arguments.start_time, arguments.seconds))
     return True
@@ -153,6 +158,7 @@ def parse_arguments() -> argparse.Namespace:
     host.add_argument("--monitor")
     host.add_argument("--volume-file", type=Path, help="X.img; the node's data_directory must be X/data")
     host.add_argument("--start-time", type=float, required=True, help="Unix time of the first fault")
+    host.add_argument("--heartbeat-port", type=int, default=7420, help="UDP; the same on every host")
     host.set_defaults(handler=run_host)
 
     check = commands.add_parser("check", help="check a recorded history")

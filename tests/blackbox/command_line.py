@@ -35,7 +35,7 @@ class CommandLine:
 
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run([self.binary, *arguments], capture_output=True, text=True,
-                              timeout=COMMAND_TIMEOUT_SECONDS)
+                              stdin=subprocess.DEVNULL, timeout=COMMAND_TIMEOUT_SECONDS)
 
     def run_with_config(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return self.run_command(*arguments, "--config", str(self.config_file))

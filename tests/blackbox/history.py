@@ -1,7 +1,7 @@
 """The history format: a directory of JSON Lines files, one for each recording process.
 
-All times are CLOCK_MONOTONIC seconds of the recorder's machine. Only a node's log reads may be recorded on
-another machine, together with its ClockOffset.
+All times are CLOCK_MONOTONIC seconds of the recorder's machine. A file of another machine begins with its
+ClockOffset, by which `load_history` converts the times.
 """
 
 import json
@@ -17,6 +17,7 @@ Command = list[str]
 # The recorder's error code for a request that was sent, after which the connection closed or timed out.
 NO_REPLY = "NOREPLY"
 EXPIRED_DIGEST = "expired"
+TIME_FIELDS = frozenset(["time", "start_time", "end_time", "return_time"])
 
 
 @dataclass
@@ -84,7 +85,7 @@ class Fault:
 
 @dataclass
 class ClusterCommand:
-    """A `sitelog cluster` command that applied or reverted a fault."""
+    """A `sitelog cluster` command that applied or reverted a fault, or its equivalent on a host."""
 
     start_time: float
     end_time: float
@@ -92,8 +93,26 @@ class ClusterCommand:
 
 
 @dataclass
+class Silence:
+    """No heartbeat that host `source` sent between the two times reached host `destination`."""
+
+    source: str
+    destination: str
+    start_time: float
+    end_time: float
+
+
+@dataclass
+class HostProcesses:
+    """The node and the monitor that run on a separate machine."""
+
+    host: str
+    processes: list[str]
+
+
+@dataclass
 class Deployment:
-    """Present if every fault of the run is recorded as a ClusterCommand."""
+    """Present if every fault of the run is recorded as a ClusterCommand or a Silence."""
 
     node_sites: dict[str, str]
     monitor_sites: dict[str, str]
@@ -208,7 +227,8 @@ class Run:
 
 
 Record = (Operation | LogRead | LogEntry | Interval | Fault | StatusSample | MemberSample | Epoch | Audit
-          | BenchRound | Backup | RestoredRead | Probe | Run | ClusterCommand | Deployment | ClockOffset)
+          | BenchRound | Backup | RestoredRead | Probe | Run | ClusterCommand | Deployment | ClockOffset
+          | Silence | HostProcesses)
 RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
 
 
@@ -230,6 +250,8 @@ class History:
     probes: list[Probe]
     cluster_commands: list[ClusterCommand]
     deployments: list[Deployment]
+    silences: list[Silence]
+    hosts: list[HostProcesses]
 
 
 class HistoryWriter:
@@ -248,7 +270,7 @@ class HistoryWriter:
 
 def load_history(history_directory: Path) -> History:
     records: dict[type, list[Any]] = {record_type: [] for record_type in RECORD_TYPES.values()}
-    remote_reads: list[tuple[LogRead, float]] = []
+    remote_records: list[tuple[Record, float]] = []
     for path in sorted(history_directory.glob("*.jsonl")):
         clock_offset = None
         with path.open() as lines:
@@ -258,13 +280,15 @@ def load_history(history_directory: Path) -> History:
                 records[record_type].append(record := record_type(**fields))
                 if isinstance(record, ClockOffset):
                     clock_offset = record
-                elif isinstance(record, LogRead) and clock_offset is not None:
-                    remote_reads.append((record, clock_offset.seconds))
+                elif clock_offset is not None:
+                    remote_records.append((record, clock_offset.seconds))
     if len(records[Run]) != 1:
         raise ValueError(f"{history_directory} has {len(records[Run])} Run records, expected 1")
-    for read, offset_seconds in remote_reads:
-        read.return_time += offset_seconds - records[Run][0].clock_offset_seconds
+    for record, offset_seconds in remote_records:
+        for name in TIME_FIELDS.intersection(vars(record)):
+            vars(record)[name] += offset_seconds - records[Run][0].clock_offset_seconds
     return History(records[Run][0], records[Operation], records[LogRead], records[LogEntry],
                    records[Interval], records[Fault], records[StatusSample], records[MemberSample],
                    records[Epoch], records[Audit], records[BenchRound], records[Backup],
-                   records[RestoredRead], records[Probe], records[ClusterCommand], records[Deployment])
+                   records[RestoredRead], records[Probe], records[ClusterCommand], records[Deployment],
+                   records[Silence], records[HostProcesses])

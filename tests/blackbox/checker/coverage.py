@@ -70,6 +70,7 @@ def count_events(history: History, log: ReferenceLog, replay: Replay) -> Counter
     counts["reads of expired payloads"] = sum(map(bool, map(get_expired_transfers, history.operations)))
     counts["log passes"] = sum(probe.name == "readable_log" for probe in history.probes)
     counts["weakened epochs"] = sum(epoch.is_weakened for epoch in history.epochs)
+    counts["silences"] = len(history.silences)
     counts["faults"] = len(history.faults)
     counts["log entries"] = log.last_index + sum(entry.skipped_count for entry in history.log_entries)
     counts["epochs"] = len({log.get_epoch(index) for index in replay.origins})

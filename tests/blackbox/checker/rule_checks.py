@@ -1,6 +1,7 @@
 """Checks that the rule is weakened only by an operator, or after the real loss of a site.
 
-The injector's own commands, and no report of the cluster, decide whether a site was lost.
+The injector's own commands and the hosts' heartbeats decide whether a site was lost, and no report of the
+cluster does.
 """
 
 from collections.abc import Iterator
@@ -60,6 +61,19 @@ def find_outages(deployment: Deployment, commands: list[ClusterCommand]) -> list
             for period in subject_periods]
 
 
+def convert_silences(history: History) -> list[Outage]:
+    """A host's own outage also silences its links, but is no evidence that it lost the others."""
+    processes = {host.host: host.processes for host in history.hosts}
+    host_outages = [silence for silence in history.silences if silence.source == silence.destination]
+    cuts = [silence for silence in history.silences if not any(
+        outage.source in (silence.source, silence.destination)
+        and outage.start_time - HEARTBEAT_SECONDS < silence.start_time
+        and silence.end_time < outage.end_time + HEARTBEAT_SECONDS for outage in host_outages)]
+    return [Outage(frozenset(pair), silence.start_time, silence.end_time + RECONNECT_SECONDS)
+            for silence in host_outages + cuts
+            for pair in product(processes[silence.source], processes[silence.destination])]
+
+
 def is_any_site_lost(deployment: Deployment, outages: list[Outage], time: float) -> bool:
     """True if some monitor, and every node that it reached at `time`, had lost a site for the timeout."""
     start_time = time - deployment.site_loss_timeout_seconds + HEARTBEAT_SECONDS
@@ -79,7 +93,7 @@ def is_any_site_lost(deployment: Deployment, outages: list[Outage], time: float)
 
 def check_rule_changes(history: History) -> Iterator[Violation]:
     for deployment in history.deployments:
-        outages = find_outages(deployment, history.cluster_commands)
+        outages = find_outages(deployment, history.cluster_commands) + convert_silences(history)
         for earlier, later in pairwise(history.epochs):
             decision_times = (later.time - step * DECISION_STEP_SECONDS
                               for step in range(int(RECOVERY_SECONDS / DECISION_STEP_SECONDS)))

@@ -2,12 +2,13 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import islice
 
 from ..history import History
 from .coverage import check_coverage, count_events, has_complete_log
 from .epoch_checks import check_epoch_expectations
+from .host_intervals import derive_host_intervals
 from .ledger_checks import check_conservation, check_error_codes, check_single_outcome
 from .load_summary import summarize_load
 from .operator_checks import check_audits, check_epoch_history
@@ -49,6 +50,7 @@ def check_probes(history: History) -> Iterator[Violation]:
 
 
 def check_history(history: History) -> Verdict:
+    history = replace(history, intervals=[*history.intervals, *derive_host_intervals(history)])
     log = ReferenceLog(history)
     replay = Replay(log, history.operations)
     counts = count_events(history, log, replay)

@@ -7,10 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 from ..checker.rejoin_check import REJOIN_TIMEOUT_SECONDS
 from ..command_line import Status, is_healthy
-from ..history import ClusterCommand, Deployment, Fault, Interval, Probe, StatusSample
+from ..history import ClusterCommand, Fault, Interval, Probe, StatusSample
 from ..recorder.recorder import Recorder
 from .local_cluster import LocalCluster
-from .rules import NODE_SITES, NODES, RULES, select_nodes
+from .rules import NODES, RULES, select_nodes
 from .volume import Volume
 
 # Longer than the 30 s of promise 5, so that a missed deadline shows in the history.
@@ -19,7 +19,6 @@ WRITE_TIMEOUT_SECONDS = 35
 LATE_REJOIN_TIMEOUT_SECONDS = 210
 # `site_loss_rule` may replace the rule 10 s after the last contact with a site.
 SITE_LOSS_MARGIN_SECONDS = 9
-DEFAULT_SITE_LOSS_TIMEOUT_SECONDS = 10
 # Three periods of the slowest schedule of stalls.
 HANDOVER_TIMEOUT_SECONDS = 30
 # A second stall of a primary's process within this time is a recurring one.
@@ -50,9 +49,7 @@ class Injector:
         self._revert_commands: list[tuple[str, ...]] = []
         self._healthy_time = time.monotonic()
         self._stall_end_times: dict[str, float] = {}
-        timeout_seconds = cluster.command_line.get_duration_seconds("timeouts", "site_loss_timeout")
-        self.writer.append_record(Deployment(NODE_SITES, self.layout.get_monitor_sites(),
-                                             timeout_seconds or DEFAULT_SITE_LOSS_TIMEOUT_SECONDS))
+        recorder.record_deployment()
 
     def record_fault(self, description: str) -> None:
         print(f"{time.strftime('%T')} {self.scenario}: {description}", flush=True)

@@ -3,11 +3,13 @@
 from collections.abc import Callable
 
 from . import catch_up_scenarios as catch_ups
+from . import combined_scenarios as combinations
 from . import control_plane_scenarios as control_plane
 from . import degradation_scenarios as degradation
 from . import failure_scenarios as failures
 from . import mistake_scenarios as mistakes
 from . import operator_scenarios as operations
+from . import procedure_scenarios as procedures
 from . import storage_scenarios as storage
 from .injector import Injector
 
@@ -37,5 +39,13 @@ SCENARIO_GROUPS["control-plane"] = [
 SCENARIO_GROUPS["mistakes"] = [
     mistakes.swap_directories, mistakes.mount_foreign_directory, mistakes.promote_node_with_shorter_retention,
     mistakes.shorten_site_loss_timeout_on_monitors, mistakes.mistype_site, mistakes.restore_strict_rule]
+SCENARIO_GROUPS["procedures"] = [
+    procedures.send_invalid_commands, procedures.race_operator_commands, procedures.force_needless_promotion,
+    procedures.remove_remote_holder, procedures.rebuild_etcd_record, procedures.restore_etcd_snapshot,
+    procedures.seed_node_from_peer, procedures.delete_files_of_remote_holder,
+    procedures.stop_nodes_while_permitted]
+SCENARIO_GROUPS["combinations"] = [
+    combinations.impair_two_monitors_and_etcd, combinations.resume_monitor_in_old_recovery,
+    combinations.fail_over_among_stalling_processes]
 SCENARIOS = {scenario.__name__: scenario for group in SCENARIO_GROUPS.values() for scenario in group}
 VOLUME_SCENARIO_NAMES = {storage.fill_disks.__name__}

@@ -3,26 +3,31 @@
 import asyncio
 import multiprocessing
 import signal
+import socket
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
+from threading import Thread
 
 from ..command_line import CommandLine, Status, is_healthy
 from ..faults.volume import Volume
-from ..history import ClockOffset, Fault, HistoryWriter, Probe
+from ..history import ClockOffset, ClusterCommand, Fault, HistoryWriter, HostProcesses, Probe
 from ..recorder.client import Client, Endpoints
 from ..recorder.connection import Security
 from ..recorder.generator import PREFIX_STEM
 from ..recorder.log_consumer import LogConsumer, LogRange
+from .reachability import record_silences
 from .schedule import PRIMARY, WITNESS, ScheduledFault
 
 # `sitelog status` waits a second for a silent monitor.
 STATUS_LEAD_SECONDS = 1.5
 POLL_SECONDS = 0.1
+SIGNAL_VERBS = {signal.SIGKILL: "kill", signal.SIGSTOP: "pause", signal.SIGCONT: "resume"}
 
 
 class Host:
-    """A machine without a node has no `volume`, and is the schedule's WITNESS."""
+    """A machine without a node is the schedule's WITNESS. Without a `volume`, no fault changes its data."""
 
     def __init__(self, command_line: CommandLine, node: str | None, monitor: str | None,
                  volume: Volume | None, history_directory: Path) -> None:
@@ -33,11 +38,17 @@ class Host:
         self._volume = volume
         self._history_directory = history_directory
         self._writer = HistoryWriter(history_directory, f"host-{self._name}")
+        self._writer.append_record(ClockOffset())
+        self._writer.append_record(HostProcesses(self._name, list(self._process_names.values())))
 
-    def start_processes(self, security: Security) -> None:
+    def start_processes(self, security: Security, heartbeat_port: int) -> None:
         """After a restart of this program, the volume loses its unsynced writes."""
-        if self._volume is not None:
+        self._record_command("kill", time.monotonic(), *self._process_names.values())
+        multiprocessing.Process(target=record_silences, daemon=True, args=(
+            self._name, self._get_host_addresses(), heartbeat_port, self._history_directory)).start()
+        if "node" in self._process_names:
             multiprocessing.Process(target=self._follow_node, args=(security,), daemon=True).start()
+        if self._volume is not None:
             self._volume.open_volume()
         self._start_stopped_processes()
 
@@ -51,6 +62,16 @@ class Host:
                 if self._is_applicable(fault, status):
                     self._apply_fault(fault)
         self._supervise_until(float("inf"))
+
+    def _get_host_addresses(self) -> dict[str, str]:
+        config = self._command_line.load_config()
+        nodes, monitors = ({process["name"]: process["peer_address"].rpartition(":")[0]
+                            for process in config[kind]} for kind in ("node", "monitor"))
+        return nodes | {WITNESS: address for address in monitors.values() if address not in nodes.values()}
+
+    def _record_command(self, verb: str, start_time: float, *names: str) -> None:
+        for name in names:
+            self._writer.append_record(ClusterCommand(start_time, time.monotonic(), [verb, name]))
 
     def _is_applicable(self, fault: ScheduledFault, status: Status | None) -> bool:
         if self._name not in fault.targets and (status is None or status["primary"] != self._name):
@@ -92,9 +113,11 @@ class Host:
         time.sleep(max(0, end_time - time.time()))
         self._start_stopped_processes()
 
-    def _send_signal(self, signal_number: int) -> None:
+    def _send_signal(self, signal_number: signal.Signals) -> None:
+        start_time = time.monotonic()
         for process in self._processes.values():
             process.send_signal(signal_number)
+        self._record_command(SIGNAL_VERBS[signal_number], start_time, *self._process_names.values())
 
     def _supervise_until(self, end_time: float) -> None:
         while time.time() < end_time:
@@ -110,10 +133,21 @@ class Host:
     def _start_stopped_processes(self) -> None:
         for kind, name in self._process_names.items():
             if kind not in self._processes:
+                Thread(target=self._record_start, args=(kind, name, time.monotonic()), daemon=True).start()
                 with (self._history_directory / f"{name}.log").open("ab") as log_file:
                     self._processes[kind] = subprocess.Popen(
                         [self._command_line.binary, kind, "--config", self._command_line.config_file,
                          "--name", name], stdout=log_file, stderr=log_file)
+
+    def _record_start(self, kind: str, name: str, start_time: float) -> None:
+        """Like `cluster start`, the command ends when the process listens."""
+        host, _, port = next(process["peer_address"] for process in self._command_line.load_config()[kind]
+                             if process["name"] == name).rpartition(":")
+        while True:
+            with suppress(OSError), socket.create_connection((host, port), timeout=1):
+                break
+            time.sleep(POLL_SECONDS)
+        self._record_command("start", start_time, name)
 
     def _follow_node(self, security: Security) -> None:
         nodes = self._command_line.load_config()["node"]

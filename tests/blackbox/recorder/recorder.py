@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from ..command_line import CommandLine
-from ..history import HistoryWriter, Operation, Probe, Run
+from ..history import Deployment, HistoryWriter, Operation, Probe, Run
 from ..replies import get_error_code, parse_position
 from .background_load import BackgroundLoad, Load
 from .client import Client, Endpoints
@@ -26,6 +26,7 @@ from .shared_position import SharedPosition
 from .workload import SharedState, Workload
 
 WRITE_TIMEOUT_SECONDS = 35
+DEFAULT_SITE_LOSS_TIMEOUT_SECONDS = 10
 ENTRIES_NAME = "entries"
 
 
@@ -64,6 +65,14 @@ class Recorder:
 
     def get_confirmed_position(self) -> str:
         return self._shared_state.confirmed_position.get_position() or self._log_range.start
+
+    def record_deployment(self) -> None:
+        config = self._command_line.load_config()
+        node_sites, monitor_sites = ({process["name"]: process["site"] for process in config[kind]}
+                                     for kind in ("node", "monitor"))
+        timeout_seconds = self._command_line.get_duration_seconds("timeouts", "site_loss_timeout")
+        self.writer.append_record(
+            Deployment(node_sites, monitor_sites, timeout_seconds or DEFAULT_SITE_LOSS_TIMEOUT_SECONDS))
 
     def start_recording(self) -> None:
         start_position = asyncio.run(self._write_marker("start"))

@@ -21,6 +21,17 @@ class DegradedControlPlaneTest : public StandardClusterTest {
     run_for(3s);
   }
 
+  // Starts the stopped node `name`, and kills `main` before that node has flushed the log that it missed.
+  void lose_main_after_admission(const std::string& name) {
+    run_for(1s);
+    get_node(name).add_flush_stall(1);
+    start_processes(name);
+    EXPECT_TRUE(wait_until(3s, [&] { return get_node(name).get_replica().make_status().is_registered(); }));
+    kill_processes("main");
+    get_node(name).add_flush_stall(-1);
+    start_processes("monitor3");
+  }
+
   std::string get_write_refusal() {
     return get_node("main1").get_clients().get_serving_state().write_refusal;
   }
@@ -41,6 +52,69 @@ TEST_P(DegradedControlPlaneTest, PrimaryCrashesAsTheMonitorIsIsolated) {
   add_cut("monitor3", "all");
   kill_processes("main1");
   EXPECT_TRUE(wait_until(3s, [&] { return get_record().fence_epoch() > 1; }));
+}
+
+TEST_P(DegradedControlPlaneTest, PrimaryCrashesAsTheNodesStopHearingTheMonitor) {
+  start_cluster();
+  add_one_way_cut("main", "dr");  // The recovery will need fetch orders.
+  run_for(100ms);
+  for (const auto& node : get_cluster().get_nodes()) add_one_way_cut("monitor3", node->get_name());
+  kill_processes("main1");
+  add_one_way_cut("main", "dr", -1);
+  EXPECT_TRUE(wait_for_new_epoch(2s));
+}
+
+TEST_P(DegradedControlPlaneTest, NewLeaseHolderFinishesItsPredecessorsClaimAtOnce) {
+  start_cluster();
+  kill_processes("main1");
+  ASSERT_TRUE(wait_until(1s, [&] { return get_record().fence_epoch() > 1; }));
+  kill_processes("monitor3");
+  world_.etcd.lease_deadline = {};
+  EXPECT_TRUE(wait_for_confirmation(1s));
+}
+
+TEST_P(DegradedControlPlaneTest, ActivationIsTheNextCallAfterTheClaimOnASlowEtcd) {
+  start_cluster();
+  world_.etcd.call_delay = 900ms;
+  run_for(3s);
+  kill_processes("main1");
+  ASSERT_TRUE(wait_until(2s, [&] { return get_record().fence_epoch() > 1; }));
+  EXPECT_TRUE(wait_for_new_epoch(world_.etcd.call_delay + 300ms));
+}
+
+TEST_P(DegradedControlPlaneTest, MonitorsWithPendingOperationsTakeTurns) {
+  start_cluster();
+  world_.scenario.message_fault_percent = 0;
+  world_.scenario.has_competing_monitors = world_.are_faults_enabled = true;
+  run_for(1s);
+  // Each monitor learns of the others' claims before their recoveries can finish.
+  for (const auto& monitor : get_cluster().get_monitors()) {
+    for (const char* name : {"main1", "main2"}) world_.network.set_extra_delay(get_node(name), *monitor, 100ms);
+  }
+  consensus::Operation operation;
+  operation.set_primary("main2");
+  get_cluster().submit_operation(operation);
+  run_for(10s);
+  EXPECT_EQ(world_.statistics.operation_count, 3);
+  EXPECT_LE(get_record().fence_epoch(), 10);
+}
+
+TEST_P(DegradedControlPlaneTest, ForcedPromotionWaitsForTheRebuildOfItsTarget) {
+  world_.scenario.retained_log_bytes = 16 * kKiB;
+  start_cluster();
+  ASSERT_TRUE(wait_until(60s, [&] { return get_node("dr2").get_storage().get_start_lsn() != Lsn{}; }));
+  kill_processes("main");
+  get_node("dr1").replace_disk(std::make_unique<SimulatedDisk>(world_.random));
+  start_processes("dr1");
+  EXPECT_FALSE(wait_for_new_epoch(3s));
+  world_.network.set_extra_delay(get_node("dr2"), get_node("dr1"), 700ms);
+  consensus::Operation operation;
+  operation.set_primary("dr1");
+  operation.set_accept_data_loss(true);
+  get_cluster().submit_operation(operation);
+  ASSERT_TRUE(wait_for_new_epoch(30s));
+  EXPECT_EQ(get_record().primary(), "dr1");
+  EXPECT_GT(world_.statistics.rebuild_count, 0);
 }
 
 TEST_P(DegradedControlPlaneTest, MonitorWithAQuorumOutranksOneWithMoreNodes) {
@@ -216,6 +290,25 @@ TEST_P(DegradedControlPlaneTest, AdmittedStandbyRegistersBeforeItJoinsTheNextEpo
   kill_processes("main1");
   ASSERT_TRUE(wait_for_confirmation(5s));
   EXPECT_GT(get_start_count(), old_count);
+}
+
+TEST_P(DegradedControlPlaneTest, AdmittedStandbyThatIsCatchingUpDoesNotBlockAFailover) {
+  start_cluster();
+  kill_processes("monitors");
+  kill_processes("dr2");
+  lose_main_after_admission("dr2");
+  EXPECT_TRUE(wait_for_new_epoch(5s)) << get_view("monitor3").reason();
+}
+
+TEST_P(DegradedControlPlaneTest, AdmittedStandbyWithAnOldDiskIsNoEvidence) {
+  start_cluster();
+  auto old_disk = get_node("dr2").get_disk().make_copy(world_.random);
+  kill_processes("monitors");
+  run_for(1s);
+  get_node("dr2").replace_disk(std::move(old_disk));
+  lose_main_after_admission("dr2");
+  EXPECT_FALSE(wait_for_new_epoch(8s));
+  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("dr2"));
 }
 
 TEST_P(DegradedControlPlaneTest, StandbysThatRestartTogetherWaitForEtcd) {

@@ -67,7 +67,7 @@ void SimulatedMonitor::read_etcd(consensus::ReadOrder /*order*/) {
   }
   const Duration reply_delay = draw_call_fault() ? world_.random.draw_duration(0ms, world_.etcd.call_timeout)
                                                  : world_.random.draw_duration(1ms, 6ms);
-  schedule_step(reply_delay, [this, snapshot = world_.etcd.contents] {
+  schedule_step(world_.etcd.call_delay + reply_delay, [this, snapshot = world_.etcd.contents] {
     monitor_.value().handle_etcd_read(get_time(), snapshot);
   });
 }
@@ -82,7 +82,7 @@ void SimulatedMonitor::start_write(std::function<bool()> compare_and_swap) {
     return;
   }
   world_.scheduler.schedule(
-      random.draw_duration(1ms, 8ms), [this, compare_and_swap, generation = get_generation()] {
+      world_.etcd.call_delay + random.draw_duration(1ms, 8ms), [this, compare_and_swap, generation = get_generation()] {
         const auto revision = compare_and_swap() ? std::optional(world_.etcd.revision) : std::nullopt;
         if (generation != get_generation()) return;
         schedule_step(world_.random.draw_duration(1ms, 4ms),

@@ -51,6 +51,7 @@ struct Etcd {
   std::int64_t revision = 0;
   int outage_count = 0;
   Duration call_timeout = 500ms;
+  Duration call_delay{};  // Added to every call that succeeds.
   const Process* lease_holder = nullptr;
   TimePoint lease_deadline;
 };

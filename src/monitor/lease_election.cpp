@@ -74,6 +74,11 @@ void LeaseElection::run_rounds(const std::stop_token& stop_token) {
 }
 
 Result<> LeaseElection::run_round() {
+  // A takeover is a compare-and-swap, so it need not wait for another read.
+  if (const auto entry = std::exchange(last_entry_, std::nullopt);
+      entry && has_takeover_permit(entry->value)) {
+    if (acquire_key(*entry) && is_holder_) return {};
+  }
   const auto read = client_.read_keys({key_});
   SITELOG_RETURN_IF_ERROR(read);
   const EtcdEntry& entry = read->entries.front();
@@ -92,6 +97,7 @@ Result<> LeaseElection::run_round() {
   // The key has this monitor's name after a restart.
   if (entry.revision == 0 || entry.value == name_ || has_takeover_permit(entry.value))
     return acquire_key(entry);
+  last_entry_ = entry;
   return {};
 }
 

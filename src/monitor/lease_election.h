@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <thread>
@@ -69,6 +70,7 @@ class LeaseElection {
   // Used by `thread_` only.
   EtcdClient client_;
   bool is_holder_ = false;
+  std::optional<EtcdEntry> last_entry_;  // From the previous round.
   std::int64_t compaction_interval_index_ = 0;
   std::string alarm_;
   TimePoint next_alarm_check_time_;

@@ -40,6 +40,7 @@ bool ProgressTable::record_ack(std::size_t index, const Ack& ack, TimePoint now)
     // A restarted standby can hold less than it acknowledged before.
     standby = {.incarnation = ack.incarnation(),
                .start_count = ack.start_count(),
+               .earlier_acked_lsn = get_max_acked_lsn(index),
                .state = std::min(standby.state, kStalled),
                .unhealthy_timer = standby.unhealthy_timer};
     acked = {};
@@ -69,6 +70,10 @@ void ProgressTable::restart_timers(TimePoint now) {
     standby.stall_detector.reset();
     standby.unhealthy_timer.reset();
   }
+}
+
+Lsn ProgressTable::get_max_acked_lsn(std::size_t index) const {
+  return std::max(rows_[index].earlier_acked_lsn, get_lsn_at_own_level(index));
 }
 
 Lsn ProgressTable::get_lsn_at_own_level(std::size_t index) const {

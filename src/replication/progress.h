@@ -28,6 +28,7 @@ struct Progress {
   // From the last Ack.
   std::uint64_t incarnation = 0;
   std::uint64_t start_count = 0;
+  Lsn earlier_acked_lsn;  // The highest of its earlier incarnations.
   Lsn log_start_lsn;
   Lsn limit_lsn;
   std::vector<Duration> path_delays;
@@ -67,6 +68,8 @@ class ProgressTable {
   // The acknowledged read barriers, as LSNs, so that the rule evaluates them like the log.
   std::span<const rule::AckedLsns> get_acked_barriers() const { return acked_barriers_; }
   Lsn get_lsn_at_own_level(std::size_t index) const;
+  // The highest LSN at its own level that any process of the standby has acknowledged in this epoch.
+  Lsn get_max_acked_lsn(std::size_t index) const;
 
   // Whether `lsn` trails the commit LSN by more than both `max_voter_lag` and kMaxCurrentDelay.
   bool is_lagging(Lsn lsn) const;

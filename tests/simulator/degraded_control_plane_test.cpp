@@ -89,7 +89,8 @@ TEST_P(DegradedControlPlaneTest, MonitorsWithPendingOperationsTakeTurns) {
   run_for(1s);
   // Each monitor learns of the others' claims before their recoveries can finish.
   for (const auto& monitor : get_cluster().get_monitors()) {
-    for (const char* name : {"main1", "main2"}) world_.network.set_extra_delay(get_node(name), *monitor, 100ms);
+    for (const char* name : {"main1", "main2"})
+      world_.network.set_extra_delay(get_node(name), *monitor, 100ms);
   }
   consensus::Operation operation;
   operation.set_primary("main2");

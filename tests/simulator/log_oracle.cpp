@@ -107,7 +107,7 @@ void LogOracle::observe_amendment_message(const std::string& node, const consens
     facts.amendments.observe_ack(node, message.amendment_ack());
     facts.voters = facts.amendments.get_voters(facts.membership, facts.primary_index);
   }
-  if (const consensus::Admission& grant = message.admission_grant(); grant.epoch() != 0) {
+  if (const consensus::Admission& grant = message.admission_grant().request(); grant.epoch() != 0) {
     const EpochFacts& facts = epochs_.at(Epoch{grant.epoch()});
     CHECK_INVARIANT(facts.amendments.is_admitted(facts.membership, facts.primary_index, grant.incarnation()),
                     "{} admitted a process before a commit set had stored that", node);

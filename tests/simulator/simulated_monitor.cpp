@@ -82,7 +82,8 @@ void SimulatedMonitor::start_write(std::function<bool()> compare_and_swap) {
     return;
   }
   world_.scheduler.schedule(
-      world_.etcd.call_delay + random.draw_duration(1ms, 8ms), [this, compare_and_swap, generation = get_generation()] {
+      world_.etcd.call_delay + random.draw_duration(1ms, 8ms),
+      [this, compare_and_swap, generation = get_generation()] {
         const auto revision = compare_and_swap() ? std::optional(world_.etcd.revision) : std::nullopt;
         if (generation != get_generation()) return;
         schedule_step(world_.random.draw_duration(1ms, 4ms),

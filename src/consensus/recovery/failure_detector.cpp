@@ -19,10 +19,18 @@ Operation make_operation(std::string cause) {
   return operation;
 }
 
+// Returns `duration_ms` from the last status of `name`, assumed to continue until the next status is due.
+Duration extrapolate_duration(const RecoveryContext& context, const std::string& name,
+                              std::uint64_t duration_ms) {
+  const Duration status_interval = context.config.timeouts.heartbeat_interval + kTickInterval;
+  return std::chrono::milliseconds(duration_ms) + std::min(context.peers.get_silence(name), status_interval);
+}
+
 // A primary that still hears its standbys takes kStallTimeout to refuse writes that they do not receive.
 bool is_committing(const RecoveryContext& context) {
-  return context.is_writable() && context.find_primary_status()->commit_stall_ms() <
-                                      to_milliseconds(context.peers.get_reachability_timeout());
+  return context.is_writable() && extrapolate_duration(context, context.record.primary(),
+                                                       context.find_primary_status()->commit_stall_ms()) <
+                                      context.peers.get_reachability_timeout();
 }
 
 // A new primary saves its state and replays before it serves. Replacing it sooner could repeat for ever.
@@ -32,17 +40,13 @@ Duration get_failure_timeout(const RecoveryContext& context) {
   return status != nullptr && status->primary().is_serving() ? timeout : std::max(timeout, kStallTimeout);
 }
 
-// Returns the reachable standbys that have heard the primary within `timeout`. A silence is assumed to
-// continue until the standby's next status is due.
+// Returns the reachable standbys that have heard the primary within `timeout`.
 rule::NodeSet get_hearing_standbys(const RecoveryContext& context, Duration timeout) {
-  const Duration status_interval = context.config.timeouts.heartbeat_interval + kTickInterval;
   return context.membership.select_nodes([&](std::size_t index) {
     const std::string& name = context.membership[index].name;
     const NodeStatus* status = context.find_registered_node(name);
     return name != context.record.primary() && status != nullptr && !status->is_primary_refusing() &&
-           std::chrono::milliseconds(status->primary_silence_ms()) +
-                   std::min(context.peers.get_silence(name), status_interval) <
-               timeout;
+           extrapolate_duration(context, name, status->primary_silence_ms()) < timeout;
   });
 }
 
@@ -154,8 +158,9 @@ void FailureDetector::update_timers(const RecoveryContext& context) {
   } else if (!timers_.unwritable_time) {
     const PrimaryStatus* primary = context.find_primary_status();
     timers_.unwritable_time = now;
-    timers_.last_commit_time =
-        now - std::chrono::milliseconds(primary == nullptr ? 0 : primary->commit_stall_ms());
+    timers_.last_commit_time = primary == nullptr ? now
+                                                  : now - extrapolate_duration(context, record.primary(),
+                                                                               primary->commit_stall_ms());
   }
   const bool is_due = is_blocked_for(context, get_failure_timeout(context) - kImprovementDelay);
   timers_.improvement_time = is_due && find_improvement(context)
@@ -179,13 +184,20 @@ Duration FailureDetector::get_silence_timeout(const RecoveryContext& context) co
   return has_expired ? context.peers.get_reachability_timeout() : timeout;
 }
 
+// A monitor gives up its recovery with the lease, so a successor that could finish one need not wait.
+bool FailureDetector::is_claim_in_progress(const RecoveryContext& context) const {
+  const std::uint64_t fence_epoch = context.record.fence_epoch();
+  return fence_epoch > context.record.epoch() && !timers_.claim.has_held_for(kStallTimeout) &&
+         (fence_epoch != inherited_fence_epoch_ || !probe_recovery(context, {}));
+}
+
 std::optional<Operation> FailureDetector::find_needed_recovery(const RecoveryContext& context) const {
   const ClusterRecord& record = context.record;
   if (record.fence_epoch() == 0) return find_bootstrap(context);
 
   if (record.fence_epoch() > record.epoch()) {
     // The fence has already stopped the primary, so there is nothing to probe for.
-    if (!timers_.claim.has_held_for(kStallTimeout)) return std::nullopt;
+    if (is_claim_in_progress(context)) return std::nullopt;
     return make_operation(fmt::format("the claim of epoch {} was abandoned", record.fence_epoch()));
   }
   if (auto operation = is_committing(context) ? find_rule_restoration(context) : find_failover(context))

@@ -14,7 +14,10 @@ class FailureDetector {
  public:
   void update_timers(const RecoveryContext& context);
   void reset_timers() { timers_ = {}; }
+  void handle_lease_acquired(const ClusterRecord& record) { inherited_fence_epoch_ = record.fence_epoch(); }
 
+  // Whether the record has a claim that its monitor may still activate.
+  bool is_claim_in_progress(const RecoveryContext& context) const;
   // Returns the recovery to run, if one is needed and could finish.
   std::optional<Operation> find_needed_recovery(const RecoveryContext& context) const;
   std::string describe_slow_primary(const RecoveryContext& context) const {
@@ -37,6 +40,7 @@ class FailureDetector {
   std::optional<Operation> find_bootstrap(const RecoveryContext& context) const;
 
   Timers timers_;
+  std::uint64_t inherited_fence_epoch_ = 0;  // When this monitor last acquired the lease.
   SlowPrimaryDetector slow_primary_;
 };
 

@@ -53,10 +53,16 @@ void LeasePolicy::update(const RecoveryContext& context, bool is_holder) {
   *own_entry_.mutable_reachable_nodes() = peers_.get_reachable_nodes();
   NodeReports reports;
   for (const std::string& name : own_entry_.reachable_nodes()) {
-    // Half the timeout, because kResignationDelay follows.
-    if (peers_.get_silence(name) >= peers_.get_reachability_timeout() / 2) continue;
     const NodeStatus* status = peers_.find_node(name);
-    reports[name] = {.status = status, .is_suspect = status->is_suspect_in_epoch()};
+    Duration silence = peers_.get_silence(name);
+    // A recovery also needs the direction from this monitor to the node.
+    for (const Silence& entry : status->monitor_silences()) {
+      if (entry.node() == name_)
+        silence = std::max<Duration>(silence, std::chrono::milliseconds(entry.duration_ms()));
+    }
+    // Half the timeout, because kResignationDelay follows.
+    if (silence < peers_.get_reachability_timeout() / 2)
+      reports[name] = {status, Lsn{status->received_lsn()}, status->is_suspect_in_epoch()};
   }
   own_entry_.set_reaches_quorum(check_recovery_quorum(context, reports).has_value());
   const auto rank = rank_monitor(own_entry_);

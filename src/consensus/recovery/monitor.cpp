@@ -98,7 +98,8 @@ void Monitor::handle_peer_state(TimePoint now, const std::string& peer, PeerStat
 void Monitor::handle_lease(TimePoint now, bool is_holder) {
   advance_time(now);
   if (is_holder != is_lease_holder_) spdlog::info("this monitor is {}", is_holder ? "active" : "inactive");
-  is_lease_holder_ = is_holder;
+  if (!std::exchange(is_lease_holder_, is_holder) && is_holder && etcd_.get_record() != nullptr)
+    failure_detector_.handle_lease_acquired(*etcd_.get_record());
   start_due_work();
 }
 
@@ -124,6 +125,8 @@ void Monitor::handle_etcd_read(TimePoint now, std::optional<EtcdSnapshot> snapsh
 void Monitor::handle_etcd_write(TimePoint now, std::optional<std::int64_t> revision) {
   advance_time(now);
   etcd_.complete_write(revision);
+  // The activation would have to wait for a read that started now.
+  if (revision && recovery_) next_read_time_ = now + kEtcdReadInterval;
   if (etcd_.is_current()) answer_nodes();
   start_due_work();
 }
@@ -248,8 +251,10 @@ void Monitor::update_operation() {
   } else if (!etcd_.is_current() || !etcd_.is_idle()) {
     if (now >= operation_->deadline)
       finish_operation("etcd did not answer, so the outcome is unknown; check `sitelog history`");
-  } else if (recovery_ && recovery_->is_stalled(now)) {
+  } else if (recovery_ && recovery_->is_operation_stalled(make_context())) {
     finish_operation(fmt::format("the recovery made no progress: {}", recovery_->get_blocker()));
+  } else if (!recovery_ && now >= operation_->deadline) {
+    finish_operation("another monitor kept claiming newer epochs; run the command again");
   }
 }
 
@@ -264,6 +269,10 @@ void Monitor::start_recovery() {
   const RecoveryContext context = make_context();
   std::optional<Operation> operation;
   if (operation_ && !operation_->is_activated) {
+    // Only a request's first claim replaces one in progress, or two monitors could outbid each other for
+    // ever.
+    if (operation_->has_claimed && failure_detector_.is_claim_in_progress(context)) return;
+    operation_->has_claimed = true;
     // The record can have changed since the request was accepted.
     if (const auto result = check_operation(context, operation_->operation); !result) {
       finish_operation(result.error().message);

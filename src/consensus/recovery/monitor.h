@@ -57,6 +57,7 @@ class Monitor {
     Operation operation;
     TimePoint deadline;
     OperationResult result;
+    bool has_claimed = false;
     bool is_activated = false;  // It completes once the new primary serves.
   };
 

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kReportWait = 300ms;
 constexpr Duration kVoterWait = 20ms;
 constexpr Duration kCommitSetWait = 1s;
+// Covers a faulty relay, which is dropped after kLinkStallTimeout, and a restart on a copied checkpoint.
+constexpr Duration kCopyStallTimeout = 2 * kLinkStallTimeout;
 
 }  // namespace
 
@@ -57,11 +59,21 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
     blocker_ = plan.error().message;
     return std::nullopt;
   }
+  has_planned_ = true;
   blocker_ = fmt::format("the log up to LSN {} is being copied for the new primary {}", plan->end_lsn,
                          plan->get_primary());
   send_fetch_orders(context, *plan, reports);
   if (!can_activate(*plan, now) || is_awaiting_reports(context, *plan, reports)) return std::nullopt;
   return make_activation(context.record, *plan, reports);
+}
+
+// Dropping the request ends the outage only if the default choices have a plan. A forced promotion is
+// requested because they have none.
+bool Recovery::is_operation_stalled(const RecoveryContext& context) const {
+  const TimePoint now = context.peers.get_time();
+  return is_stalled(now) &&
+         (!has_planned_ || now - std::max(progress_time_, rebuild_progress_time_) >= kCopyStallTimeout ||
+          plan_recovery(context, collect_fence_reports(context), {}).has_value());
 }
 
 bool Recovery::is_waiting(TimePoint now) const {

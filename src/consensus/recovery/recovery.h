@@ -26,8 +26,8 @@ class Recovery {
   // Sends fetch orders, and returns the record to write by compare-and-swap if the next step is due.
   std::optional<ClusterRecord> run_next_step(const RecoveryContext& context);
 
-  // Whether the operator's request has made no progress for kStallTimeout.
-  bool is_stalled(TimePoint now) const { return now - progress_time_ >= kStallTimeout; }
+  // Whether the operator's request has made no progress for so long that it should be dropped.
+  bool is_operation_stalled(const RecoveryContext& context) const;
   // Whether the nodes that answer promptly have reported, and are not enough for a plan.
   bool is_waiting(TimePoint now) const;
   // Continues with the default choices, so that the fenced cluster gets a primary again.
@@ -36,6 +36,7 @@ class Recovery {
   const std::string& get_blocker() const { return blocker_; }
 
  private:
+  bool is_stalled(TimePoint now) const { return now - progress_time_ >= kStallTimeout; }
   ClusterRecord make_claim(const ClusterRecord& record) const;
   ClusterRecord make_activation(const ClusterRecord& record, const RecoveryPlan& plan,
                                 const NodeReports& reports) const;
@@ -58,6 +59,7 @@ class Recovery {
   std::uint64_t base_version_;  // The claim has the next version, and the activation the one after it.
   Phase phase_ = Phase::kClaiming;
   std::string blocker_;
+  bool has_planned_ = false;
   TimePoint progress_time_;
   std::uint64_t progress_sum_ = 0;
   TimePoint rebuild_progress_time_;

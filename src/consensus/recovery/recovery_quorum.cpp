@@ -13,7 +13,8 @@ namespace {
 using rule::NodeSet;
 
 // A standby that the primary admitted may have forgotten a fence. So the only reports of it that count are
-// from that process, or from a later one that has stored the admission.
+// from that process, if it holds what the earlier ones acknowledged, or from a later one that has stored the
+// admission.
 bool is_evidence(const std::string& name, const NodeReports& reports) {
   const auto report = reports.find(name);
   if (report == reports.end() || report->second.is_suspect) return false;
@@ -23,9 +24,11 @@ bool is_evidence(const std::string& name, const NodeReports& reports) {
     const Amendment& newest =
         amendment.sequence() > status.amendment().sequence() ? amendment : status.amendment();
     const Admission* admission = find_admission(newest, name);
-    return admission != nullptr && admission->incarnation() != status.incarnation() &&
-           (admission->sequence() > status.amendment().sequence() ||
-            admission->start_count() >= status.start_count());
+    if (admission == nullptr) return false;
+    if (admission->incarnation() == status.incarnation())
+      return report->second.end_lsn < Lsn{admission->acked_lsn()};
+    return admission->sequence() > status.amendment().sequence() ||
+           admission->start_count() >= status.start_count();
   });
 }
 

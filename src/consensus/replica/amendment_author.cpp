@@ -79,7 +79,8 @@ std::string AmendmentAuthor::describe_stuck_freeze() const {
 
 void AmendmentAuthor::handle_ack(const std::string& peer, const AmendmentAck& ack) {
   const auto index = membership_.find_index(peer);
-  if (!index || ack.epoch() != amendment_.epoch() || ack.incarnation() != standbys_[*index].incarnation)
+  if (!index || ack.epoch() != amendment_.epoch() || ack.incarnation() != standbys_[*index].incarnation ||
+      is_superseded(amendment_, peer, ack.incarnation(), standbys_[*index].start_count))
     return;
   stored_sequences_[*index] = std::max(stored_sequences_[*index], ack.sequence());
   if (is_commit_set(get_holders(voters_.get_proposal_sequence()))) voters_.count_proposed_voters();
@@ -112,6 +113,7 @@ bool AmendmentAuthor::handle_admission_request(const std::string& peer, const Ad
     admissions.erase(std::ranges::find(std::as_const(admissions), peer, &Admission::node));
   Admission& proposal = *admissions.Add() = request;
   proposal.set_node(peer);
+  proposal.set_acked_lsn(standbys_.get_max_acked_lsn(*index).get_offset());
   proposal.set_sequence(advance_sequence());
   return false;
 }

@@ -37,11 +37,14 @@ bool AmendmentFollower::handle_amendment(const Amendment& amendment) {
   return true;
 }
 
-void AmendmentFollower::handle_admission_grant(const Admission& grant) {
+void AmendmentFollower::handle_admission_grant(const AdmissionGrant& grant) {
   const auto request = local_state_.make_admission_request();
-  if (request && request->epoch() == grant.epoch() && request->incarnation() == grant.incarnation() &&
-      request->start_count() == grant.start_count()) {
-    local_state_.apply_admission();
+  const Admission* admission = find_admission(grant.amendment(), name_);
+  if (request && admission != nullptr && request->epoch() == admission->epoch() &&
+      request->incarnation() == admission->incarnation() &&
+      request->start_count() == admission->start_count()) {
+    local_state_.apply_admission(Lsn{admission->acked_lsn()});
+    handle_amendment(grant.amendment());
   }
 }
 

@@ -18,7 +18,7 @@ class AmendmentFollower {
 
   // `amendment` is from a heartbeat of the record's epoch. Returns whether it is new, and must be saved.
   bool handle_amendment(const Amendment& amendment);
-  void handle_admission_grant(const Admission& grant);
+  void handle_admission_grant(const AdmissionGrant& grant);
   void send_message_if_due(TimePoint now);
 
  private:

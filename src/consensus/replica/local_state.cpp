@@ -135,9 +135,10 @@ std::optional<Admission> LocalState::make_admission_request() const {
   return request;
 }
 
-void LocalState::apply_admission() {
+void LocalState::apply_admission(Lsn acked_lsn) {
+  const bool is_intact = !is_suspect_in_epoch() && is_log_conforming() && storage_.get_end_lsn() >= acked_lsn;
   mark_suspect("it restarted while no monitor could register it");
-  state_.set_first_intact_epoch(get_record().epoch() + 1);
+  state_.set_first_intact_epoch(is_intact ? get_record().epoch() : get_record().epoch() + 1);
   saved_start_count_ = state_.start_count();
   is_registered_ = is_admitted_ = needs_save_ = true;
 }

@@ -48,7 +48,8 @@ class LocalState {
   // Empty unless the node is an unregistered standby of its record's epoch, with a directory that names it.
   std::optional<Admission> make_admission_request() const;
   // Registers the node for this epoch. Its disk has not been compared with etcd, so it becomes suspect.
-  void apply_admission();
+  // It stays evidence for a recovery of this epoch if its log reaches `acked_lsn`; see Admission.
+  void apply_admission(Lsn acked_lsn);
   const Amendment& get_amendment() const { return state_.amendment(); }
   void set_amendment(const Amendment& amendment);
   void clear_suspect();

@@ -6,6 +6,10 @@
 
 namespace sitelog::consensus {
 
+MemberContacts::MemberContacts(const config::Config& config, TimePoint now) {
+  for (const config::ProcessConfig& monitor : config.monitors) monitor_contact_times_[monitor.name] = now;
+}
+
 void MemberContacts::set_members(const Configuration& configuration, const std::string& own_name,
                                  TimePoint now) {
   std::erase_if(contact_times_, [&](const auto& entry) {
@@ -17,11 +21,17 @@ void MemberContacts::set_members(const Configuration& configuration, const std::
 }
 
 void MemberContacts::record_message(const std::string& peer, TimePoint now) {
-  if (const auto entry = contact_times_.find(peer); entry != contact_times_.end()) entry->second = now;
+  for (auto* times : {&contact_times_, &monitor_contact_times_}) {
+    const auto entry = times->find(peer);
+    if (entry == times->end()) continue;
+    entry->second = now;
+    return;
+  }
 }
 
 void MemberContacts::skip_pause(Duration duration) {
   for (auto& [name, time] : contact_times_) time += duration;
+  for (auto& [name, time] : monitor_contact_times_) time += duration;
 }
 
 void MemberContacts::send_keepalives(ReplicaHost& host, const Keepalive& keepalive) const {
@@ -31,11 +41,13 @@ void MemberContacts::send_keepalives(ReplicaHost& host, const Keepalive& keepali
 }
 
 void MemberContacts::add_silences(NodeStatus& status, TimePoint now) const {
-  for (const auto& [name, time] : contact_times_) {
-    Silence& silence = *status.add_member_silences();
+  const auto set_silence = [&](Silence& silence, const std::string& name, TimePoint time) {
     silence.set_node(name);
     silence.set_duration_ms(to_milliseconds(now - time));
-  }
+  };
+  for (const auto& [name, time] : contact_times_) set_silence(*status.add_member_silences(), name, time);
+  for (const auto& [name, time] : monitor_contact_times_)
+    set_silence(*status.add_monitor_silences(), name, time);
 }
 
 }  // namespace sitelog::consensus

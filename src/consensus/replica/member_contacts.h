@@ -4,15 +4,19 @@
 #include <string>
 
 #include "base/types.h"
+#include "config/config.h"
 #include "consensus/messages.pb.h"
 #include "consensus/replica/replica_host.h"
 
 namespace sitelog::consensus {
 
 // When this node last heard each other member. The monitors need it, because a site that they cannot reach
-// may still reach this node.
+// may still reach this node. The same for each monitor, which cannot otherwise tell that its messages are
+// lost.
 class MemberContacts {
  public:
+  MemberContacts(const config::Config& config, TimePoint now);
+
   // Starts to measure the silence of the members that are new, and forgets those that have left.
   void set_members(const Configuration& configuration, const std::string& own_name, TimePoint now);
   void record_message(const std::string& peer, TimePoint now);
@@ -24,6 +28,7 @@ class MemberContacts {
 
  private:
   std::map<std::string, TimePoint> contact_times_;
+  std::map<std::string, TimePoint> monitor_contact_times_;
 };
 
 }  // namespace sitelog::consensus

@@ -213,7 +213,8 @@ void Replica::handle_admission_request(const std::string& peer, const Admission&
       !primary_->get_amendments().handle_admission_request(peer, request))
     return;
   PeerMessage message;
-  *message.mutable_admission_grant() = request;
+  *message.mutable_admission_grant()->mutable_request() = request;
+  *message.mutable_admission_grant()->mutable_amendment() = primary_->get_amendments().get_amendment();
   host_.send_message(peer, message);
 }
 

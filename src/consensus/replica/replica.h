@@ -133,7 +133,7 @@ class Replica {
 
   std::map<std::string, PeerState> peer_states_;
   std::optional<TimePoint> active_monitor_time_;
-  MemberContacts contacts_;
+  MemberContacts contacts_{config_, now_};
   HealthMeter health_;
   TimePoint next_keepalive_time_;
   StallDetector flush_stall_detector_;

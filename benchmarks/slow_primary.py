@@ -4,9 +4,12 @@ Usage: python3 -m benchmarks.slow_primary --help
 """
 
 import argparse
+import contextlib
 import datetime
 import json
+import os
 import pathlib
+import shutil
 import statistics
 import subprocess
 import tempfile
@@ -15,7 +18,7 @@ from typing import Any, NamedTuple
 
 
 class Case(NamedTuple):
-    commands: str  # `sitelog cluster` commands, or `switchover`, separated by ";".
+    commands: str  # `sitelog cluster` commands, `switchover`, `sleep` or `starve`, separated by ";".
     seconds: float  # Of load after the first command.
     up_options: str = ""
     bench_options: str = ""
@@ -30,6 +33,7 @@ CASES = {
     "stalls-2s": Case("disk main1 --stall-ms 2000 --every-ms 10000", 14),
     "stalls-6s": Case("disk main1 --stall-ms 6000 --every-ms 6500", 10),
     "rare-stalls": Case("disk main1 --stall-ms 100 --every-ms 4000", 6),
+    "starved-cpu": Case("starve main1", 7),
     "slow-candidate": Case("disk main2 --delay-ms 20; sleep 3; kill main1", 6),
     "hung-handover": Case("disk main1 --hang; switchover --to main2", 3),
     "one-pause": Case("pause main1 --for-ms 3000", 9),
@@ -45,11 +49,16 @@ CASES = {
     "lost-dr": Case("pause dr", 11, "--site-loss-rule=ANY 1 OF standbys"),
     "isolated-monitor": Case("kill monitor1 monitor2; sleep 0.5; start monitor1 monitor2; sleep 1; "
                              "link monitor3 all --cut; kill main1", 6),
+    "unheard-monitor": Case("kill monitor1 monitor2; sleep 0.5; start monitor1 monitor2; sleep 1; "
+                            "link monitor3 nodes --one-way; kill main1", 6),
     "silent": Case("pause main1", 3),
 }
 FAULT_AFTER_SECONDS = 2
 INTERVALS_PER_SECOND = 10
 TARGET_P99_MS = 10
+BUSY_LOOP = ["sh", "-c", "while :; do :; done"]
+STARVED_CORE_COUNT = 4
+STARVED_NICE_VALUE = 19
 REPORT_KEYS = ("confirmed_per_second", "max_gap_ms", "p99_ms", "p999_ms", "error_count", "wrong_count")
 
 
@@ -62,6 +71,23 @@ def find_settling_seconds(timeline: list[dict[str, Any]], start_seconds: float) 
     return None
 
 
+def start_busy_loop(cleanup: contextlib.ExitStack) -> int:
+    """Returns the id of a process that uses a whole core until `cleanup` ends."""
+    process = cleanup.enter_context(subprocess.Popen(BUSY_LOOP))
+    cleanup.callback(process.kill)
+    return process.pid
+
+
+def starve_process(process_id: int, cleanup: contextlib.ExitStack) -> None:
+    """Confines the process to a few cores, each of which also has a busy loop of a higher priority."""
+    cores = sorted(os.sched_getaffinity(0))[-STARVED_CORE_COUNT:]
+    for core in cores:
+        os.sched_setaffinity(start_busy_loop(cleanup), [core])
+    for thread_id in map(int, os.listdir(f"/proc/{process_id}/task")):
+        os.sched_setaffinity(thread_id, cores)
+        os.setpriority(os.PRIO_PROCESS, thread_id, STARVED_NICE_VALUE)
+
+
 def measure_case(options: argparse.Namespace, case: Case, directory: pathlib.Path) -> dict[str, Any]:
     config = f"--config={directory}/cluster.toml"
 
@@ -72,9 +98,12 @@ def measure_case(options: argparse.Namespace, case: Case, directory: pathlib.Pat
 
     seconds = options.seconds or case.seconds
     bench_options = case.bench_options or f"--rate {options.rate} {options.bench_options}"
+    cleanup = contextlib.ExitStack()
     try:
         run_command("up", f"--base-port={options.base_port}", "--slow-disks", *options.up_option,
                     *filter(None, [case.up_options]))
+        for _ in range(options.busy_loops):
+            start_busy_loop(cleanup)
         with (directory / "report.json").open("w") as report_file, subprocess.Popen(
                 [options.binary, "bench", config, "--json", f"--seconds={FAULT_AFTER_SECONDS + seconds}",
                  f"--interval-ms={1000 // INTERVALS_PER_SECOND}", *bench_options.split()],
@@ -86,19 +115,27 @@ def measure_case(options: argparse.Namespace, case: Case, directory: pathlib.Pat
             for name, *words in (command.split() for command in case.commands.split(";") if command):
                 if name == "sleep":
                     time.sleep(float(words[0]))
+                elif name == "starve":
+                    processes = json.loads(run_command("ps", "--json"))["processes"]
+                    starve_process(next(entry["pid"] for entry in processes if entry["name"] == words[0]),
+                                   cleanup)
                 else:
                     run_command(name, *words)
             bench.stderr.read()
         run_command("resume", "all")
         epochs = json.loads(run_command("history", "--json"))["epochs"][1:]
     finally:
+        cleanup.close()
         run_command("kill", "all")
         run_command("down")
+        if options.log_dir:
+            shutil.copytree(directory / "logs", options.log_dir / directory.name)
     report = json.loads((directory / "report.json").read_text())
     times = [datetime.datetime.fromisoformat(epoch["time"]).timestamp() - fault_time for epoch in epochs]
     last_second = report["timeline"][:int((FAULT_AFTER_SECONDS + seconds) * INTERVALS_PER_SECOND)][-10:]
     last_change_seconds = FAULT_AFTER_SECONDS + max([0, *times])
-    return {"settled_after_s": find_settling_seconds(report["timeline"], last_change_seconds),
+    return {"cluster": directory.name,
+            "settled_after_s": find_settling_seconds(report["timeline"], last_change_seconds),
             "final_p99_ms": round(statistics.median(interval["p99_ms"] for interval in last_second), 1),
             **{key: round(report[key], 1) for key in REPORT_KEYS},
             "epochs": [f"{start:.2f} s, {epoch['primary']}: {epoch['cause']}"
@@ -115,8 +152,11 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, help="Of load after the fault; each case has a default")
     parser.add_argument("--up-option", action="append", default=[], help="An option of `cluster up`")
     parser.add_argument("--bench-options", default="")
+    parser.add_argument("--repeat", type=int, default=1, help="Runs of each case, each on a new cluster")
+    parser.add_argument("--busy-loops", type=int, default=0, help="Processes that compete for the CPUs")
+    parser.add_argument("--log-dir", type=pathlib.Path, help="Keeps the logs of each cluster here")
     options = parser.parse_args()
-    for name in options.cases:
+    for name in options.cases * options.repeat:
         with tempfile.TemporaryDirectory(prefix="sitelog-slow-primary-", dir=options.dir) as directory:
             result = measure_case(options, CASES[name], pathlib.Path(directory))
         print(json.dumps({"case": name, **result}), flush=True)

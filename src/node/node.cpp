@@ -11,6 +11,7 @@
 
 #include "base/system.h"
 #include "net/tls/tls.h"
+#include "node/resource_share.h"
 
 namespace sitelog::node {
 namespace {
@@ -24,6 +25,7 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
       node_config_(node_config),
       directory_(config.storage, node_config.data_directory, node_config.name),
       storage_(directory_.get_storage()),
+      cpu_usage_reader_(compute_resource_share(config, node_config).core_count),
       replica_(config, node_config.name, make_random_id(), storage_.get_initial_state(), *this, storage_,
                get_time()),
       network_(io_context_, config, node_config, storage_.get_initial_state().owner().cluster_id(), *this,
@@ -106,6 +108,7 @@ Node::Exit Node::run() {
 }
 
 void Node::handle_tick() {
+  replica_.record_cpu_usage(get_time(), cpu_usage_reader_.read_usage());
   replica_.handle_tick(get_time());
   needs_replay_progress_ = replica_.needs_replay_progress();
   database_driver_.set_replay_paused(replica_.is_replay_paused());

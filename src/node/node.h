@@ -17,6 +17,7 @@
 #include "node/asio_copy_host.h"
 #include "node/client/client_service.h"
 #include "node/copy_service.h"
+#include "node/cpu_usage_reader.h"
 #include "node/data_directory.h"
 #include "node/disk_maintenance.h"
 #include "node/inline_flusher.h"
@@ -98,6 +99,7 @@ class Node final : private consensus::ReplicaHost,
   std::atomic<bool> is_progress_posted_ = false;
   std::atomic<bool> needs_replay_progress_ = true;
   WriteLoadMeter write_load_meter_;
+  CpuUsageReader cpu_usage_reader_;
 
   consensus::Replica replica_;
   PeerNetwork network_;

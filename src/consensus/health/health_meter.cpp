@@ -131,6 +131,7 @@ NodeHealth HealthMeter::make_health(TimePoint now) const {
   health.set_flush_us(to_microseconds(compute_median(&Slot::flush_delay)));
   for (const StallWindow& window : kStallWindows)
     *health.add_stalls() = stalls_.summarize_stalls(window, now);
+  *health.mutable_cpu() = cpu_.make_health();
   health.set_is_stalled(is_flush_stalled_);
   const auto is_slow = [](const Slot& slot) {
     return slot.is_primary && slot.flush_delay - slot.quorum_delay >=

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "consensus/health/cpu_meter.h"
 #include "consensus/health/stall_history.h"
 #include "consensus/record/membership.h"
 
@@ -20,6 +21,7 @@ class HealthMeter {
  public:
   // Call it first at every event.
   void record_activity(TimePoint now);
+  void record_cpu_usage(const CpuUsage& usage, TimePoint now) { cpu_.record_tick(usage, now); }
   // Forgets the appends in flight, which a new epoch may void.
   void restart_timing(bool is_primary);
   void record_append(Lsn end_lsn, TimePoint now);
@@ -78,6 +80,7 @@ class HealthMeter {
   Lsn flushed_lsn_;
   TimePoint flush_time_;
   bool is_flush_stalled_ = false;
+  CpuMeter cpu_;
   StallHistory stalls_;
   StallHistory pauses_;
   std::map<std::string, PeerFlush> peer_flushes_;

@@ -8,9 +8,15 @@
 
 namespace sitelog::consensus {
 
-// Returns the delay that a node's slowest commits would regularly have: its flush, or its recurring stalls.
+// A request, its execution, its flush, its acknowledgement and its reply each wake a thread of the primary.
+inline constexpr int kWakeUpsPerCommit = 5;
+
+// Returns the delay that a node's slowest commits would regularly have: its flush, its recurring stalls, or
+// its waits for a CPU.
 inline Duration estimate_tail_delay(const NodeHealth& health) {
   Duration delay = std::chrono::microseconds(health.flush_us());
+  if (health.cpu().is_starved())
+    delay = std::max<Duration>(delay, kWakeUpsPerCommit * std::chrono::microseconds(health.cpu().delay_us()));
   for (const StallSummary& stalls : health.stalls()) {
     if (stalls.count() > 1)
       delay =

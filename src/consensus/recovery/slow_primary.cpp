@@ -52,6 +52,13 @@ NameList select_better_nodes(const RecoveryContext& context, const NodeHealth& p
   }));
 }
 
+// A primary whose own threads take its cores is overloaded, and would be on a node of its size too.
+bool has_better_cpu(const CpuHealth& other, const CpuHealth& primary) {
+  return other.core_count() != 0 && 1000 * other.core_count() >= kDelayDivisor * primary.used_millicores() &&
+         other.wait_permille() <= primary.wait_permille() / kStallDivisor &&
+         other.delay_us() <= primary.delay_us() / kStallDivisor;
+}
+
 double convert_to_milliseconds(std::uint64_t microseconds) {
   return static_cast<double>(microseconds) / 1000;
 }
@@ -74,6 +81,15 @@ std::optional<SlowPrimaryDetector::Finding> SlowPrimaryDetector::find_slowness(
                    select_better_nodes(context, *health, [](const NodeHealth&) { return true; })};
   }
   std::optional<Finding> finding;
+  if (const CpuHealth& cpu = health->cpu(); cpu.is_starved()) {
+    finding = {estimate_tail_delay(*health),
+               fmt::format("it waited for a CPU {}% of the time, got {:.1f} cores, and ran {:.1f} ms late",
+                           cpu.wait_permille() / 10, static_cast<double>(cpu.used_millicores()) / 1000,
+                           convert_to_milliseconds(cpu.delay_us())),
+               select_better_nodes(context, *health, [&](const NodeHealth& other) {
+                 return has_better_cpu(other.cpu(), cpu);
+               })};
+  }
   for (int index = 0; index < health->stalls_size(); ++index) {
     const StallSummary& stalls = health->stalls(index);
     if (stalls.recurring_ms() == 0) continue;

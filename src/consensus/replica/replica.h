@@ -36,6 +36,8 @@ class Replica {
   ~Replica() { engine_.get_scheduler().disconnect_paths(); }
 
   void handle_tick(TimePoint now);  // Every kTickInterval.
+  // Call it before each handle_tick.
+  void record_cpu_usage(TimePoint now, const CpuUsage& usage) { health_.record_cpu_usage(usage, now); }
   void handle_message(TimePoint now, const std::string& peer, const PeerMessage& message);
   void handle_peer_state(TimePoint now, const std::string& peer, PeerState state);
   // The flushed or the replayed LSN advanced. Replay matters only if needs_replay_progress().

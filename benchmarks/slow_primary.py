@@ -57,8 +57,8 @@ FAULT_AFTER_SECONDS = 2
 INTERVALS_PER_SECOND = 10
 TARGET_P99_MS = 10
 BUSY_LOOP = ["sh", "-c", "while :; do :; done"]
-STARVED_CORE_COUNT = 4
-STARVED_NICE_VALUE = 19
+STARVED_CORE_COUNT = 2
+BUSY_LOOPS_PER_CORE = 2
 REPORT_KEYS = ("confirmed_per_second", "max_gap_ms", "p99_ms", "p999_ms", "error_count", "wrong_count")
 
 
@@ -73,19 +73,19 @@ def find_settling_seconds(timeline: list[dict[str, Any]], start_seconds: float) 
 
 def start_busy_loop(cleanup: contextlib.ExitStack) -> int:
     """Returns the id of a process that uses a whole core until `cleanup` ends."""
-    process = cleanup.enter_context(subprocess.Popen(BUSY_LOOP))
+    # Linux can divide a core among sessions first.
+    process = cleanup.enter_context(subprocess.Popen(BUSY_LOOP, start_new_session=True))
     cleanup.callback(process.kill)
     return process.pid
 
 
 def starve_process(process_id: int, cleanup: contextlib.ExitStack) -> None:
-    """Confines the process to a few cores, each of which also has a busy loop of a higher priority."""
+    """Confines the process to a few cores, which it shares with busy loops."""
     cores = sorted(os.sched_getaffinity(0))[-STARVED_CORE_COUNT:]
-    for core in cores:
+    for core in cores * BUSY_LOOPS_PER_CORE:
         os.sched_setaffinity(start_busy_loop(cleanup), [core])
     for thread_id in map(int, os.listdir(f"/proc/{process_id}/task")):
         os.sched_setaffinity(thread_id, cores)
-        os.setpriority(os.PRIO_PROCESS, thread_id, STARVED_NICE_VALUE)
 
 
 def measure_case(options: argparse.Namespace, case: Case, directory: pathlib.Path) -> dict[str, Any]:

@@ -26,6 +26,7 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
                                  {"replay pause", &FaultInjector::pause_replay},
                                  {"monitor outage", &FaultInjector::stop_monitors},
                                  {"slow disk", &FaultInjector::slow_disks},
+                                 {"starved CPU", &FaultInjector::starve_cpus},
                                  {"repeated pauses", &FaultInjector::pause_repeatedly},
                                  {"full disk", &FaultInjector::fill_disks},
                                  {"misplaced disk", &FaultInjector::misplace_disks},
@@ -301,6 +302,13 @@ void FaultInjector::stop_monitors(const Targets& /*targets*/) {
       links.insert(links.end(), {{monitor.get(), node.get()}, {node.get(), monitor.get()}});
   }
   cut_links(links, kDuration);
+}
+
+void FaultInjector::starve_cpus(const Targets& targets) {
+  for_each_node(targets, [&](SimulatedNode& node) {
+    node.set_cpu_load(SimulatedCpu::kStarved);
+    schedule_undo([&node] { node.set_cpu_load(SimulatedCpu::kIdle); }, 2s);
+  });
 }
 
 void FaultInjector::slow_disks(const Targets& targets) {

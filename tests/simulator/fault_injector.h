@@ -60,6 +60,7 @@ class FaultInjector {
   void stall_storage(const Targets& targets);
   void pause_replay(const Targets& targets);
   void slow_disks(const Targets& targets);
+  void starve_cpus(const Targets& targets);
   void fill_disks(const Targets& targets);
   void stop_monitors(const Targets& targets);
   void stop_etcd(const Targets& targets);

@@ -58,7 +58,7 @@ void Process::run_step(const Scheduler::Action& action) {
 }
 
 void Process::schedule_tick() {
-  schedule_step(kTickInterval, [this] {
+  schedule_step(kTickInterval + tick_delay_, [this] {
     schedule_tick();
     handle_tick();
   });

@@ -43,6 +43,7 @@ class Process {
 
  protected:
   TimePoint get_time() const { return scheduler_.get_time(); }
+  void set_tick_delay(Duration delay) { tick_delay_ = delay; }
 
   virtual void open() = 0;
   virtual void close() = 0;
@@ -57,6 +58,7 @@ class Process {
   bool is_running_ = false;
   bool is_paused_ = false;
   std::uint64_t generation_ = 0;
+  Duration tick_delay_{};
   std::vector<Scheduler::Action> deferred_steps_;
 };
 

@@ -7,6 +7,7 @@
 #include "simulator/process.h"
 #include "simulator/simulated_clients.h"
 #include "simulator/simulated_copy_host.h"
+#include "simulator/simulated_cpu.h"
 #include "simulator/simulated_disk.h"
 #include "simulator/world.h"
 
@@ -38,6 +39,10 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void add_replay_stall(int count) { replay_stall_count_ += count; }
   void add_flush_delay(Duration delay) { flush_delay_ += delay; }
   void add_full_disk(int count);
+  void set_cpu_load(const SimulatedCpu::Load& load) {
+    cpu_.set_load(load);
+    set_tick_delay(load.tick_delay);
+  }
 
   // These require is_open().
   bool is_open() const { return replica_.has_value(); }
@@ -84,6 +89,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   int flush_stall_count_ = 0;
   int replay_stall_count_ = 0;
   int full_disk_count_ = 0;
+  SimulatedCpu cpu_;
   Duration flush_delay_{};
 
   std::unique_ptr<node::NodeStorage> storage_;

@@ -17,25 +17,38 @@ class SlowPrimaryTest : public StandardClusterTest {
     }
   }
 
+  void set_cpu_loads(const std::string& target, const SimulatedCpu::Load& load) {
+    for (Process* process : find_processes(target)) {
+      if (auto* node = dynamic_cast<SimulatedNode*>(process)) node->set_cpu_load(load);
+    }
+  }
+
   void pause_for(const std::string& target, Duration duration) {
     pause_processes(target);
     run_for(duration);
     resume_processes(target);
   }
 
-  // `timeout` counts from the last confirmation, because log can pass a cut on a detour for a while.
-  void expect_failover_at(Duration timeout) {
-    const std::uint64_t epoch = get_record().epoch();
+  // Returns the time from the last confirmation until `predicate` holds; log can pass a cut on a detour.
+  // Time in which every write is confirmed is the clients' idle time, and no gap.
+  template <class Predicate>
+  double measure_gap_seconds(Duration timeout, Predicate predicate) {
     std::uint64_t answer_count = 0;
     TimePoint answer_time;
-    EXPECT_TRUE(wait_until(2 * timeout, [&] {
-      if (get_record().epoch() > epoch) return true;
-      if (std::exchange(answer_count, world_.ledger_oracle.get_answers().size()) !=
-          world_.ledger_oracle.get_answers().size())
+    EXPECT_TRUE(wait_until(timeout, [&] {
+      if (predicate()) return true;
+      const auto& answers = world_.ledger_oracle.get_answers();
+      if (std::exchange(answer_count, answers.size()) != answers.size() ||
+          answers.contains(get_cluster().get_write_count() - 1))
         answer_time = world_.scheduler.get_time();
       return false;
     }));
-    const double gap_seconds = to_seconds(world_.scheduler.get_time() - answer_time);
+    return to_seconds(world_.scheduler.get_time() - answer_time);
+  }
+
+  void expect_failover_at(Duration timeout) {
+    const std::uint64_t epoch = get_record().epoch();
+    const double gap_seconds = measure_gap_seconds(2 * timeout, [&] { return get_record().epoch() > epoch; });
     EXPECT_GT(gap_seconds, to_seconds(timeout - 200ms));
     EXPECT_LT(gap_seconds, to_seconds(timeout + 300ms));
     EXPECT_TRUE(wait_for_confirmation(1s));
@@ -56,6 +69,33 @@ TEST_P(SlowPrimaryTest, FlushesThatAreTooShortForStallsAlsoReplaceThePrimary) {
   slow_disks("main1", 20ms);
   ASSERT_TRUE(wait_for_new_epoch(4s));
   EXPECT_THAT(get_last_cause(), StartsWith("primary main1 was slow: its flushes took"));
+}
+
+TEST_P(SlowPrimaryTest, StarvedPrimaryIsReplacedByANodeWithSpareCpu) {
+  start_cluster();
+  for (const char* name : {"main1", "main2", "main3"}) set_cpu_loads(name, SimulatedCpu::kStarved);
+  ASSERT_TRUE(wait_for_new_epoch(3s));
+  EXPECT_EQ(get_record().primary(), "main4");
+  EXPECT_THAT(get_last_cause(), StartsWith("primary main1 was slow: it waited for a CPU"));
+  EXPECT_FALSE(wait_for_new_epoch(10s));
+}
+
+TEST_P(SlowPrimaryTest, NoSwitchoverForCpuUnlessAnotherNodeWouldDoBetter) {
+  start_cluster();
+  const auto expect_no_switchover = [&](const std::string& target, SimulatedCpu::Load load,
+                                        Duration duration) {
+    set_cpu_loads(target, load);
+    EXPECT_FALSE(wait_for_new_epoch(duration)) << get_last_cause();
+    set_cpu_loads(target, SimulatedCpu::kIdle);
+    EXPECT_FALSE(wait_for_new_epoch(3s)) << get_last_cause();
+  };
+  // Overload saturates the core thread, or makes it compete with the node's other threads.
+  expect_no_switchover(
+      "main1", {.tick_delay = 8ms, .run_percent = 80, .wait_percent = 20, .process_percent = 300}, 5s);
+  expect_no_switchover(
+      "main1", {.tick_delay = 8ms, .run_percent = 40, .wait_percent = 60, .process_percent = 780}, 5s);
+  expect_no_switchover("all", SimulatedCpu::kStarved, 5s);
+  expect_no_switchover("main1", SimulatedCpu::kStarved, 1s);
 }
 
 TEST_P(SlowPrimaryTest, CrashPromotesNoSlowStandby) {
@@ -172,6 +212,15 @@ TEST_P(SlowPrimaryTest, ShortFailureTimeoutNeedsNoOtherSetting) {
   start_cluster();
   pause_processes("main1");
   EXPECT_TRUE(wait_until(330ms, [&] { return get_record().fence_epoch() > 1; }));
+}
+
+TEST_P(SlowPrimaryTest, InboundCutIsClaimedWithinATickOfAShortFailureTimeout) {
+  config_.timeouts.failure_timeout = 300ms;
+  world_.scenario.mean_request_interval = 2ms;
+  start_cluster();
+  add_one_way_cut("all", "main1");
+  EXPECT_LE(measure_gap_seconds(1s, [&] { return get_record().fence_epoch() > 1; }),
+            to_seconds(300ms + kTickInterval));
 }
 
 TEST_P(SlowPrimaryTest, SiteLossCostsTheSiteLossTimeout) {

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kEtcdReadInterval = 250ms;
 constexpr Duration kOperationTimeout = 20s;
+// After another monitor's activation, the nodes' heartbeats of the new epoch are still on their way.
+constexpr Duration kRecheckTimeout = 500ms;
 
 }  // namespace
 
@@ -98,7 +100,8 @@ void Monitor::handle_peer_state(TimePoint now, const std::string& peer, PeerStat
 void Monitor::handle_lease(TimePoint now, bool is_holder) {
   advance_time(now);
   if (is_holder != is_lease_holder_) spdlog::info("this monitor is {}", is_holder ? "active" : "inactive");
-  if (!std::exchange(is_lease_holder_, is_holder) && is_holder && etcd_.get_record() != nullptr)
+  if (std::exchange(is_lease_holder_, is_holder) != is_holder) is_lease_new_ = is_holder;
+  if (is_lease_new_ && etcd_.get_record() != nullptr)
     failure_detector_.handle_lease_acquired(*etcd_.get_record());
   start_due_work();
 }
@@ -110,6 +113,7 @@ void Monitor::handle_etcd_read(TimePoint now, std::optional<EtcdSnapshot> snapsh
   if (etcd_.is_reachable() && etcd_.get_fault().empty()) freshness_.handle_read_succeeded(etcd_.get_record());
   const auto barrier = std::exchange(reading_barrier_, std::nullopt);
   if (etcd_.is_current()) {
+    if (std::exchange(is_lease_new_, false)) failure_detector_.handle_lease_acquired(*etcd_.get_record());
     registrar_.handle_read_succeeded();
     lease_policy_.handle_read(etcd_.get_observations());
     if (barrier && etcd_.get_record()->fence_epoch() == barrier->grant.epoch()) {
@@ -274,8 +278,11 @@ void Monitor::start_recovery() {
     if (operation_->has_claimed && failure_detector_.is_claim_in_progress(context)) return;
     operation_->has_claimed = true;
     // The record can have changed since the request was accepted.
-    if (const auto result = check_operation(context, operation_->operation); !result) {
-      finish_operation(result.error().message);
+    const auto result = check_operation(context, operation_->operation);
+    operation_->failed_check_timer.update(!result, peers_.get_time());
+    if (!result) {
+      if (operation_->failed_check_timer.has_held_for(kRecheckTimeout))
+        finish_operation(result.error().message);
       return;
     }
     operation = operation_->operation;

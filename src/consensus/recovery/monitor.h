@@ -58,6 +58,7 @@ class Monitor {
     TimePoint deadline;
     OperationResult result;
     bool has_claimed = false;
+    ConditionTimer failed_check_timer;
     bool is_activated = false;  // It completes once the new primary serves.
   };
 
@@ -98,6 +99,7 @@ class Monitor {
 
   std::string etcd_alarm_;
   bool is_lease_holder_ = false;
+  bool is_lease_new_ = false;  // No read has succeeded since it was acquired.
   bool is_campaigning_ = true;
   LeasePolicy lease_policy_{name_, peers_};
   TimePoint next_heartbeat_time_;

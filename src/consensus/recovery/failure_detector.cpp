@@ -128,7 +128,11 @@ std::optional<Operation> find_site_loss(const RecoveryContext& context) {
 std::optional<Operation> find_improvement(const RecoveryContext& context) {
   const std::string& primary = context.record.primary();
   if (context.peers.find_node(primary) == nullptr) return std::nullopt;
-  const auto plan = probe_recovery(context, {});
+  // The heartbeats differ in age. With half the timeout, all of them show a cut by the time that it counts,
+  // whether it affects the primary alone or the other candidates too.
+  RecoveryContext probe_context = context;
+  probe_context.max_connection_silence /= 2;
+  const auto plan = probe_recovery(probe_context, {});
   if (!plan || !plan->can_meet_rule) return std::nullopt;
   Operation operation = make_operation(fmt::format("primary {} could not commit", primary));
   if (plan->get_primary() == primary) {
@@ -136,11 +140,6 @@ std::optional<Operation> find_improvement(const RecoveryContext& context) {
                                !plan->membership.get_configuration().is_site_loss_rule_active();
     return restores_rule ? std::optional(operation) : std::nullopt;
   }
-  // A cut that affects both nodes must not count merely because the primary noticed it first.
-  const rule::NodeSet connected_nodes =
-      find_connected_nodes(plan->membership, *context.peers.find_node(plan->get_primary()),
-                           context.peers.get_reachability_timeout() / 2);
-  if (!plan->membership.get_rule().is_satisfied(plan->primary_index, connected_nodes)) return std::nullopt;
   operation.set_replaced_primary(primary);
   return operation;
 }

@@ -159,7 +159,8 @@ bool Recovery::is_awaiting_reports(const RecoveryContext& context, const Recover
   return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
     const NodeStatus* status = context.peers.find_node(member.name());
     return status != nullptr && status->disk_fault().empty() && status->site_conflict().empty() &&
-           !reports.contains(member.name());
+           !reports.contains(member.name()) &&
+           !(plan.can_meet_rule && member.name() == operation_.replaced_primary());
   });
 }
 

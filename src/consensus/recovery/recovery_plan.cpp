@@ -30,6 +30,11 @@ NodeSet find_silent_nodes(const Membership& membership, const NodeStatus& status
   return nodes;
 }
 
+// Returns the members that the node of `status` is connected to, and has heard within `timeout`.
+NodeSet find_connected_nodes(const Membership& membership, const NodeStatus& status, Duration timeout) {
+  return membership.find_nodes(status.connected_peers()) & ~find_silent_nodes(membership, status, timeout);
+}
+
 // Plans for one end LSN and one configuration.
 class Planner {
  public:
@@ -120,7 +125,7 @@ class Planner {
   }
 
   NodeSet get_ready_nodes(std::size_t primary_index) const {
-    const Duration timeout = context_.peers.get_reachability_timeout();
+    const Duration timeout = context_.max_connection_silence;
     const NodeSet connected_nodes =
         find_connected_nodes(membership_, *find_report(primary_index)->status, timeout) |
         rule::make_node_set(primary_index);
@@ -273,10 +278,6 @@ bool RecoveryContext::is_writable() const {
 
 bool RecoveryContext::is_within_lag_limit(const std::string& name, Lsn lsn) const {
   return lsn >= earlier_commit_lsn && contains_name(record.voters(), name);
-}
-
-NodeSet find_connected_nodes(const Membership& membership, const NodeStatus& status, Duration timeout) {
-  return membership.find_nodes(status.connected_peers()) & ~find_silent_nodes(membership, status, timeout);
 }
 
 NodeReports collect_fence_reports(const RecoveryContext& context) {

@@ -30,6 +30,8 @@ struct RecoveryContext {
   Lsn known_commit_lsn;  // The highest that any node or monitor has seen; at least the epoch's start LSN.
   Lsn earlier_commit_lsn = known_commit_lsn;  // The same, kMaxCurrentDelay ago.
   bool has_better_monitor = false;            // See LeasePolicy.
+  // A plan uses no connection between two nodes that has been silent for this long in either direction.
+  Duration max_connection_silence = peers.get_reachability_timeout();
 
   // Returns the status of `name` if it is reachable and registered with this cluster.
   const NodeStatus* find_registered_node(const std::string& name) const;
@@ -41,9 +43,6 @@ struct RecoveryContext {
   // Whether `name` is a voter, and its `lsn` covers what was committed kMaxCurrentDelay ago.
   bool is_within_lag_limit(const std::string& name, Lsn lsn) const;
 };
-
-// Returns the members that the node of `status` is connected to, and has heard within `timeout`.
-rule::NodeSet find_connected_nodes(const Membership& membership, const NodeStatus& status, Duration timeout);
 
 // Returns the answers to the fence that `context.record` claims.
 NodeReports collect_fence_reports(const RecoveryContext& context);

@@ -120,6 +120,7 @@ void Node::handle_tick() {
   if (const TimePoint now = get_time(); write_load_meter_.is_due(now))
     replica_.set_write_load(write_load_meter_.measure_load(clients_.get_metrics(), now));
   log_scrubber_.set_commit_lsn(std::min(storage_.get_commit_lsn(), storage_.get_flushed_lsn()));
+  replica_.set_store_loading(directory_.get_store().is_loading());
   replica_.set_log_health(copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms()));
   if (directory_.is_store_corrupt() || maintenance_.should_reopen_store()) request_restart();
   const auto expiry_lsn = maintenance_.take_payload_expiry(replica_.get_config().storage.payload_retention);

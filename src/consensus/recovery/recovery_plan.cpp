@@ -155,7 +155,7 @@ class Planner {
   }
 
   // Higher is better. A suspect comes last, because its host or disk has just failed.
-  std::tuple<bool, bool, bool, bool, bool, bool, bool, bool, int, Lsn> rank_candidate(
+  std::tuple<bool, bool, bool, bool, bool, bool, bool, bool, bool, int, Lsn> rank_candidate(
       std::size_t index) const {
     const NodeReport& report = *find_report(index);
     const config::ReplicationConfig& replication = context_.config.replication;
@@ -169,6 +169,8 @@ class Planner {
     return {report.status->suspect_reason().empty(),
             can_meet_rule(index),
             is_ready,
+            !report.status->is_store_loading() ||
+                report.status->incarnation() == context_.record.primary_incarnation(),
             membership_[index].name == context_.record.primary(),
             contains(fast_nodes, index) && membership_.get_rule().is_satisfied(index, fast_nodes),
             membership_[index].site == membership_.get_configuration().preferred_site(),

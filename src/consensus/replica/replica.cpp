@@ -517,6 +517,7 @@ NodeStatus Replica::make_status() const {
   contacts_.add_silences(status, now_);
   *status.mutable_health() = health_.make_health(now_);
   status.set_is_replay_paused(is_replay_paused_);
+  status.set_is_store_loading(is_store_loading_);
   if (local_state_.get_amendment().sequence() != 0)
     *status.mutable_amendment() = local_state_.get_amendment();
   status.set_primary_silence_ms(standby_ ? to_milliseconds(standby_->get_primary_silence(now_)) : UINT32_MAX);

@@ -71,6 +71,7 @@ class Replica {
   }
   // Replaces the catch-up status while the host copies a checkpoint.
   void set_rebuild_status(std::optional<CatchUpStatus> status) { rebuild_status_ = std::move(status); }
+  void set_store_loading(bool is_loading) { is_store_loading_ = is_loading; }
   void set_write_load(const WriteLoad& write_load) { write_load_ = write_load; }
   void set_log_health(LogHealth health) { log_health_ = std::move(health); }
 
@@ -126,6 +127,7 @@ class Replica {
   std::optional<Standby> standby_;
   bool is_executing_ = false;
   bool is_replay_paused_ = false;
+  bool is_store_loading_ = false;
   std::uint64_t last_barrier_ = 0;
 
   // The highest known in the record's history. It can exceed this node's log.

@@ -70,6 +70,16 @@ TEST_F(RecoveryPlanTest, PromotesInThePreferredSiteWithTheLongestLog) {
   EXPECT_TRUE(plan.can_meet_rule);
 }
 
+TEST_F(RecoveryPlanTest, PrefersALoadedStoreUnlessThatMovesARunningPrimary) {
+  for (const char* name : {"main2", "dr1", "dr2"}) add_report(name, 100).set_is_store_loading(true);
+  EXPECT_EQ(get_or_throw(make_plan()).get_primary(), "main2");
+  add_report("main3", 100);
+  add_report("main1", 100).set_is_store_loading(true);
+  EXPECT_EQ(get_or_throw(make_plan()).get_primary(), "main3");
+  statuses_.at("main1").set_incarnation(kPrimaryIncarnation);
+  EXPECT_EQ(get_or_throw(make_plan()).get_primary(), "main1");
+}
+
 TEST_F(RecoveryPlanTest, SwitchoverDoesNotTakeOlderHeartbeatsForLag) {
   constexpr std::uint64_t kEndLsn = 8 * kMiB;
   config_.replication.max_voter_lag_bytes = kMiB;

@@ -1,10 +1,33 @@
 #include "env/buffer_pool.h"
 
+#include <pthread.h>
+#include <sys/mman.h>
+
 #include <new>
 
+#include "base/scheduling.h"
+#include "base/types.h"
 #include "env/file_system.h"
 
 namespace sitelog::env {
+namespace {
+
+constexpr std::size_t kHugePageBytes = 2 * kMiB;
+constexpr std::size_t kPrefaultedBufferCount = 3;
+constexpr std::size_t kMaxFreeBufferCount = 16;
+
+// Returns null if there is no memory.
+std::shared_ptr<char> map_prefaulted_buffer(std::size_t byte_count) {
+  void* address = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) return nullptr;
+  madvise(address, byte_count, MADV_HUGEPAGE);
+  // Unlike MADV_POPULATE_WRITE, page faults do not hold the process's mmap_lock.
+  for (std::size_t offset = 0; offset < byte_count; offset += kBlockBytes)
+    static_cast<volatile char*>(address)[offset] = 0;
+  return {static_cast<char*>(address), [byte_count](char* memory) { munmap(memory, byte_count); }};
+}
+
+}  // namespace
 
 std::shared_ptr<char> allocate_aligned(std::size_t byte_count) {
   constexpr std::align_val_t kAlignment{kBlockBytes};
@@ -13,16 +36,39 @@ std::shared_ptr<char> allocate_aligned(std::size_t byte_count) {
 }
 
 std::shared_ptr<char> BufferPool::acquire_buffer() {
+  const bool is_prefaulting = buffer_bytes_ % kHugePageBytes == 0;
   std::shared_ptr<char> buffer;
-  if (const std::lock_guard lock(mutex_); !free_buffers_.empty()) {
-    buffer = std::move(free_buffers_.back());
-    free_buffers_.pop_back();
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_prefaulting && ++acquisition_count_ == 2)
+      prefault_thread_ = std::jthread([this](const std::stop_token& token) { prefault_buffers(token); });
+    if (!free_buffers_.empty()) {
+      buffer = std::move(free_buffers_.back());
+      free_buffers_.pop_back();
+    }
+    if (free_buffers_.size() < kPrefaultedBufferCount) buffer_taken_.notify_one();
   }
+  // Small pages spread the faults over the buffer's use. A buffer with huge pages will replace this one.
+  if (!buffer && is_prefaulting) return allocate_aligned(buffer_bytes_);
   if (!buffer) buffer = allocate_aligned(buffer_bytes_);
   return {buffer.get(), [pool = shared_from_this(), buffer](char* /*memory*/) {
             const std::lock_guard lock(pool->mutex_);
             if (pool->free_buffers_.size() < kMaxFreeBufferCount) pool->free_buffers_.push_back(buffer);
           }};
+}
+
+void BufferPool::prefault_buffers(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "prefault");
+  lower_thread_priority();
+  std::unique_lock lock(mutex_);
+  while (buffer_taken_.wait(lock, stop_token,
+                            [this] { return free_buffers_.size() < kPrefaultedBufferCount; })) {
+    lock.unlock();
+    std::shared_ptr<char> buffer = map_prefaulted_buffer(buffer_bytes_);
+    if (!buffer) return;
+    lock.lock();
+    free_buffers_.push_back(std::move(buffer));
+  }
 }
 
 }  // namespace sitelog::env

@@ -43,8 +43,8 @@ struct Log::State {
       : options(log_options),
         loss_record(file_system, directory),
         segments(file_system, directory, names, options.max_open_segment_count),
-        spare(file_system, directory, options.segment_bytes),
-        writer(segments, spare, options) {}
+        spares(file_system, directory, options.segment_bytes),
+        writer(segments, spares, options) {}
 
   Result<> recover(bool has_segments, Lsn scan_from_lsn);
   Result<> complete_truncation();
@@ -62,7 +62,7 @@ struct Log::State {
   const LogOptions options;
   LossRecord loss_record;
   SegmentSet segments;
-  SpareSegment spare;
+  SpareSegments spares;
   BoundaryIndex boundaries;
   OpenReport open_report;
   std::unique_ptr<FrameCache> cache;
@@ -110,8 +110,8 @@ Result<> Log::State::recover(bool has_segments, Lsn scan_from_lsn) {
 
   if (!has_segments) {
     end_lsn = scan_from_lsn;
-    SITELOG_RETURN_IF_ERROR(spare.take().and_then(
-        [&](const SpareSegment::Spare& first) { return segments.add_segment(first.path, end_lsn); }));
+    SITELOG_RETURN_IF_ERROR(spares.take_spare().and_then(
+        [&](const SpareSegments::Spare& first) { return segments.add_segment(first.path, end_lsn); }));
   }
   cache = std::make_unique<FrameCache>(end_lsn, options.cache_bytes);
   return writer.reset_end(end_lsn);
@@ -230,9 +230,13 @@ bool Log::wait_for_unflushed_frames(const std::stop_token& stop_token) {
   return state_->cache->wait_for_unflushed_frames(stop_token);
 }
 
-Result<> Log::prepare_segment() { return state_->spare.prepare(); }
+Result<> Log::prepare_segment(std::size_t max_spare_count) {
+  return state_->spares.prepare_spare(max_spare_count);
+}
 
-bool Log::has_prepared_segment() const { return state_->spare.is_prepared(); }
+std::size_t Log::get_spare_segment_count() const { return state_->spares.get_count(); }
+
+std::uint64_t Log::get_segment_bytes() const { return state_->options.segment_bytes; }
 
 std::vector<Frame> Log::read_cached_frames(Lsn from_lsn, std::size_t max_bytes) const {
   return state_->cache->read_frames(from_lsn, max_bytes);

@@ -60,9 +60,11 @@ class Log {
   Result<FlushCompletion> flush(bool may_prewrite = true);
   // Blocks until there is something to flush. Returns false if `stop_token` is triggered first.
   bool wait_for_unflushed_frames(const std::stop_token& stop_token);
-  // Creates the next segment's file in advance. Optional: otherwise flush does it when it needs one.
-  Result<> prepare_segment();
-  bool has_prepared_segment() const;
+  // Creates a later segment's file in advance, unless `max_spare_count` exist or are being created. Optional:
+  // otherwise flush does it when it needs one.
+  Result<> prepare_segment(std::size_t max_spare_count = 1);
+  std::size_t get_spare_segment_count() const;  // Includes those that are being created.
+  std::uint64_t get_segment_bytes() const;
 
   // The read functions for frames start at the frame boundary `from_lsn`, include unflushed frames, and
   // return at most `max_bytes`, except that the first frame is returned whatever its size. They may return

@@ -3,7 +3,6 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include "base/scheduling.h"
 #include "base/system.h"
 
 namespace sitelog::log {
@@ -12,21 +11,15 @@ namespace {
 constexpr std::chrono::milliseconds kRetryInterval{100};
 // With a flush interval of at least this, a faster flush gains nothing.
 constexpr std::chrono::microseconds kMinIdleInterval{500};
-
-// Logs the first of a series of errors.
-template <class Value>
-void report_first_error(std::string_view action, const Result<Value>& result, bool& was_failing) {
-  if (!result && !was_failing) spdlog::error("cannot {}, retrying: {}", action, result.error().message);
-  was_failing = !result;
-}
+// A flush this fast waits for no metadata, so writing zeros ahead would only slow it.
+constexpr std::chrono::microseconds kMinFlushDurationForPrewrite{100};
 
 }  // namespace
 
 LogWriter::LogWriter(Log& log, FlushCallback on_flush, std::uint64_t max_jitter_bytes)
     : log_(log),
       on_flush_(std::move(on_flush)),
-      max_jitter_bytes_(max_jitter_bytes),
-      prepare_thread_([this](const std::stop_token& stop_token) { run_prepare_loop(stop_token); }),
+      preparer_(log, max_jitter_bytes),
       flush_thread_([this](const std::stop_token& stop_token) { run_flush_loop(stop_token); }) {}
 
 void LogWriter::set_paused(bool is_paused) {
@@ -42,20 +35,13 @@ bool LogWriter::wait_until_resumed(const std::stop_token& stop_token) {
 
 Result<FlushCompletion> LogWriter::flush_log() {
   const TimePoint start_time = std::chrono::steady_clock::now();
-  Result<FlushCompletion> completion = log_.flush(/*may_prewrite=*/get_flush_interval() < kMinIdleInterval);
+  const bool may_prewrite =
+      get_flush_interval() < kMinIdleInterval && get_mean_flush_duration() >= kMinFlushDurationForPrewrite;
+  Result<FlushCompletion> completion = log_.flush(may_prewrite);
   const Duration duration = completion ? std::chrono::steady_clock::now() - start_time : kRetryInterval;
   mean_flush_duration_ = (15 * get_mean_flush_duration() + duration) / 16;
-  if (!log_.has_prepared_segment()) schedule_prepare();
+  preparer_.handle_flush(start_time);
   return completion;
-}
-
-void LogWriter::schedule_prepare() {
-  const std::lock_guard lock(mutex_);
-  if (is_prepare_due_) return;
-  if (!prepare_lsn_) prepare_lsn_ = log_.get_flushed_lsn() + make_random_id() % (max_jitter_bytes_ + 1);
-  if (log_.get_flushed_lsn() < *prepare_lsn_) return;
-  is_prepare_due_ = true;
-  segment_consumed_.notify_all();
 }
 
 void LogWriter::run_flush_loop(const std::stop_token& stop_token) {
@@ -65,29 +51,12 @@ void LogWriter::run_flush_loop(const std::stop_token& stop_token) {
     const TimePoint next_time = std::chrono::steady_clock::now() + get_flush_interval();
     const Result<FlushCompletion> completion = flush_log();
     on_flush_(completion);
-    report_first_error("flush the log", completion, was_failing);
-    if (!completion) wait_before_retry(stop_token);
+    if (!completion && !was_failing)
+      spdlog::error("cannot flush the log, retrying: {}", completion.error().message);
+    was_failing = !completion;
+    if (was_failing) sleep_unless_stopped(kRetryInterval, stop_token);
     std::this_thread::sleep_until(next_time);
   }
-}
-
-void LogWriter::run_prepare_loop(const std::stop_token& stop_token) {
-  pthread_setname_np(pthread_self(), "log-prepare");
-  lower_thread_priority();
-  bool was_failing = false;
-  while (!stop_token.stop_requested()) {
-    report_first_error("prepare a log segment", log_.prepare_segment(), was_failing);
-    if (was_failing) wait_before_retry(stop_token);
-    std::unique_lock lock(mutex_);
-    is_prepare_due_ = !log_.has_prepared_segment();
-    prepare_lsn_.reset();
-    segment_consumed_.wait(lock, stop_token, [this] { return is_prepare_due_; });
-  }
-}
-
-void LogWriter::wait_before_retry(const std::stop_token& stop_token) {
-  std::unique_lock lock(mutex_);
-  segment_consumed_.wait_for(lock, stop_token, kRetryInterval, [] { return false; });
 }
 
 }  // namespace sitelog::log

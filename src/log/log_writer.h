@@ -7,10 +7,11 @@
 #include <thread>
 
 #include "log/log.h"
+#include "log/segment_preparer.h"
 
 namespace sitelog::log {
 
-// Owns the thread that flushes a Log as soon as it has unflushed frames, and the thread that prepares
+// Owns the thread that flushes a Log as soon as it has unflushed frames, and those that prepare
 // segments. Frames that arrive during one flush form the next one.
 class LogWriter {
  public:
@@ -19,10 +20,7 @@ class LogWriter {
   using FlushCallback = std::function<void(const Result<FlushCompletion>& completion)>;
 
   // `log` must outlive the writer. The destructor waits for a flush in flight and starts no other.
-  //
-  // All replicas start a segment at about the same LSN. So that they do not all prepare the next one at once,
-  // which would slow every flush that a commit could use, each first writes a random part of
-  // `max_jitter_bytes`.
+  // `max_jitter_bytes` is that of the SegmentPreparer.
   LogWriter(Log& log, FlushCallback on_flush, std::uint64_t max_jitter_bytes = 0);
 
   // Sets the least time from the start of one flush to the start of the next; initially zero. Thread-safe.
@@ -38,24 +36,16 @@ class LogWriter {
 
  private:
   void run_flush_loop(const std::stop_token& stop_token);
-  void run_prepare_loop(const std::stop_token& stop_token);
-  void schedule_prepare();
   bool wait_until_resumed(const std::stop_token& stop_token);
-  void wait_before_retry(const std::stop_token& stop_token);
 
   Log& log_;
   FlushCallback on_flush_;
-  const std::uint64_t max_jitter_bytes_;
   std::atomic<Duration> flush_interval_{};
   std::atomic<Duration> mean_flush_duration_{std::chrono::milliseconds(1)};
   std::mutex mutex_;
-  // These three are guarded by mutex_.
-  bool is_paused_ = false;
-  std::optional<Lsn> prepare_lsn_;
-  bool is_prepare_due_ = false;
+  bool is_paused_ = false;  // Guarded by mutex_.
   std::condition_variable_any resumed_;
-  std::condition_variable_any segment_consumed_;
-  std::jthread prepare_thread_;
+  SegmentPreparer preparer_;
   std::jthread flush_thread_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "log/spare_segment.h"
+#include "log/spare_segments.h"
 
 namespace sitelog::log {
 namespace {
@@ -63,7 +63,7 @@ Result<> recover_spares(env::FileSystem& file_system, const std::filesystem::pat
   const auto names = file_system.list_directory(directory);
   SITELOG_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
-    if (!name.starts_with(SpareSegment::kNamePrefix)) continue;
+    if (!name.starts_with(SpareSegments::kNamePrefix)) continue;
     SITELOG_RETURN_IF_ERROR(recover_spare(file_system, directory / name, loss_record));
   }
   return file_system.sync_directory(directory);

@@ -20,9 +20,9 @@ std::uint64_t get_max_prewrite_bytes(const LogOptions& options) {
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(SegmentSet& segments, SpareSegment& spare, const LogOptions& options)
+SegmentWriter::SegmentWriter(SegmentSet& segments, SpareSegments& spares, const LogOptions& options)
     : segments_(segments),
-      spare_(spare),
+      spares_(spares),
       options_(options),
       buffer_(env::allocate_aligned(options.max_write_bytes + 2 * env::kBlockBytes +
                                     get_max_prewrite_bytes(options))) {}
@@ -83,7 +83,7 @@ Result<> SegmentWriter::write_frames(std::span<const Frame> frames) {
 }
 
 Result<> SegmentWriter::start_next_segment() {
-  const auto spare = spare_.take();
+  const auto spare = spares_.take_spare();
   SITELOG_RETURN_IF_ERROR(spare);
   SITELOG_RETURN_IF_ERROR(segments_.add_segment(spare->path, synced_lsn_));
   segment_ = {spare->file, synced_lsn_, Lsn::max()};

@@ -4,7 +4,7 @@
 
 #include "log/log_types.h"
 #include "log/segment_set.h"
-#include "log/spare_segment.h"
+#include "log/spare_segments.h"
 
 namespace sitelog::log {
 
@@ -16,7 +16,7 @@ namespace sitelog::log {
 // - A segment gets its name only after all earlier frames are synced.
 class SegmentWriter {
  public:
-  SegmentWriter(SegmentSet& segments, SpareSegment& spare, const LogOptions& options);
+  SegmentWriter(SegmentSet& segments, SpareSegments& spares, const LogOptions& options);
 
   // Durably erases everything from `end_lsn` and continues there. Must succeed before write_frames.
   Result<> reset_end(Lsn end_lsn);
@@ -35,7 +35,7 @@ class SegmentWriter {
   std::size_t choose_prewrite_bytes(std::uint64_t end_offset) const;
 
   SegmentSet& segments_;
-  SpareSegment& spare_;
+  SpareSegments& spares_;
   const LogOptions options_;
 
   SegmentFile segment_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/system.h"
 #include "net/transport/congestion_control.h"
 
 namespace sitelog::net {
@@ -10,10 +11,8 @@ namespace {
 
 // The most that one handler reads or writes, so that a catch-up delays other handlers by about 0.1 ms.
 constexpr std::size_t kMaxBytesPerCall = 256 * kKiB;
-// Below this, a write costs less than handing it to another thread. See journal/executor-throughput.md.
-constexpr std::size_t kMinBytesForPool = 40 * kKiB;
 // Lets the other connections' jobs take their turn.
-constexpr std::size_t kMaxBytesPerJob = 2 * kMiB;
+constexpr int kMaxWritesPerJob = 8;
 // Leaves half of BBR's 10 s interval to find a tick without a backlog.
 constexpr unsigned kBbrRenewalTicks = 50;
 
@@ -37,14 +36,6 @@ class GatherList {
   std::size_t buffer_count_ = 0;
   std::size_t byte_count_ = 0;
 };
-
-GatherList gather_queue(const std::deque<SharedBytes>& queue) {
-  GatherList list;
-  for (const SharedBytes& bytes : queue) {
-    if (!list.append(bytes.get_view())) break;
-  }
-  return list;
-}
 
 void remove_prefix(std::deque<SharedBytes>& queue, std::size_t byte_count) {
   while (!queue.empty() && byte_count >= queue.front().size()) {
@@ -93,16 +84,19 @@ void Connection::finish_handshake() {
 void Connection::set_listener(ConnectionListener& listener, const ConnectionLimits& limits) {
   listener_ = &listener;
   limits_ = limits;
+  if (flow_resources_ == nullptr) arena_ = std::make_shared<ReceiveArena>(limits.receive_buffer_bytes);
 }
 
-void Connection::set_write_pool(asio::thread_pool& pool) {
-  write_pool_ = &pool;
+void Connection::set_flow_resources(FlowResources& resources) {
+  flow_resources_ = &resources;
+  arena_ = resources.receive_arena;
   stream_.enable_concurrent_writes();
 }
 
 void Connection::close() {
   listener_ = nullptr;
   stream_.close();
+  const std::lock_guard lock(queue_mutex_);
   queue_.clear();
   queued_bytes_ = 0;
 }
@@ -123,52 +117,68 @@ void Connection::fail(const asio::error_code& error) {
 
 void Connection::start_read() {
   if (listener_ == nullptr || has_failed_) return;
-  reserve_receive_space();
-  const auto space = asio::buffer(buffer_.get() + received_size_,
-                                  std::min(buffer_capacity_ - received_size_, kMaxBytesPerCall));
-  stream_.async_read_some(
-      space, [this, self = shared_from_this()](const asio::error_code& error, std::size_t byte_count) {
-        if (error) return fail(error);
-        receive_idle_ticks_ = 0;
-        received_size_ += byte_count;
-        dispatch_frames();
-        start_read();
-      });
+  auto handler = [this, self = shared_from_this()](const asio::error_code& error = {}) {
+    error ? fail(error) : read_frames();
+  };
+  if (stream_.has_buffered_input()) return asio::post(stream_.get_executor(), std::move(handler));
+  stream_.get_socket().async_wait(stream_.get_read_wait_type(), std::move(handler));
 }
 
-// Ensures that the incomplete frame will be contiguous. The allocator recycles the released buffers.
-void Connection::reserve_receive_space() {
-  const std::size_t pending_size = received_size_ - parsed_size_;
-  std::size_t required_size = limits_.receive_buffer_bytes / 16;
-  if (pending_size >= sizeof(FrameHeader)) {
-    required_size = sizeof(FrameHeader) + decode_header<FrameHeader>(buffer_.get() + parsed_size_).body_size;
+void Connection::read_frames() {
+  for (std::size_t budget = kMaxBytesPerCall; budget > 0 && listener_ != nullptr && !has_failed_;) {
+    const std::shared_ptr<ReceiveArena> arena = arena_;  // The listener may replace it.
+    const bool is_inside_frame = incoming_frame_.memory != nullptr;
+    const std::span<char> space = is_inside_frame
+                                      ? std::span(incoming_frame_.memory.get(), incoming_frame_.byte_count)
+                                      : arena->get_free_space();
+    const std::size_t offset = is_inside_frame ? incoming_frame_.received_bytes : partial_header_.size();
+    const std::size_t max_bytes = std::min(space.size() - offset, budget);
+    asio::error_code error;
+    const std::size_t byte_count = stream_.read_some(asio::buffer(space.data() + offset, max_bytes), error);
+    if (error == asio::error::would_block) break;
+    if (error) return fail(error);
+    receive_idle_ticks_ = 0;
+    budget -= byte_count;
+    if (is_inside_frame) {
+      incoming_frame_.received_bytes += byte_count;
+      dispatch_complete_frame();
+    } else {
+      std::ranges::copy(partial_header_, space.data());
+      split_frames(*arena, space.first(offset + byte_count));
+    }
+    if (byte_count < max_bytes) break;
   }
-  if (parsed_size_ + required_size <= buffer_capacity_) return;
-
-  buffer_capacity_ = std::max(required_size, limits_.receive_buffer_bytes);
-  auto buffer = std::make_shared_for_overwrite<char[]>(buffer_capacity_);
-  std::copy_n(buffer_.get() + parsed_size_, pending_size, buffer.get());
-  buffer_ = std::move(buffer);
-  parsed_size_ = 0;
-  received_size_ = pending_size;
+  start_read();
 }
 
-void Connection::dispatch_frames() {
-  while (listener_ != nullptr && received_size_ - parsed_size_ >= sizeof(FrameHeader)) {
-    const auto header = decode_header<FrameHeader>(buffer_.get() + parsed_size_);
+// `bytes` start at a frame boundary, in the free space of `arena`.
+void Connection::split_frames(ReceiveArena& arena, std::span<char> bytes) {
+  while (bytes.size() >= sizeof(FrameHeader)) {
+    const auto header = decode_header<FrameHeader>(bytes.data());
     if (header.body_size > limits_.max_frame_bytes) return fail(asio::error::message_size);
-    const std::size_t body_offset = parsed_size_ + sizeof(FrameHeader);
-    if (body_offset + header.body_size > received_size_) return;
-    parsed_size_ = body_offset + header.body_size;
-    listener_->on_frame(*this, header.kind,
-                        SharedBytes(buffer_, {buffer_.get() + body_offset, header.body_size}));
+    const std::size_t frame_bytes = sizeof(FrameHeader) + header.body_size;
+    const std::span<char> received = bytes.first(std::min(bytes.size(), frame_bytes));
+    bytes = bytes.subspan(received.size());
+    incoming_frame_ = {arena.allocate_frame(received, frame_bytes), frame_bytes, received.size()};
+    dispatch_complete_frame();
+    if (listener_ == nullptr) return;
   }
+  partial_header_.assign(bytes.data(), bytes.size());
+}
+
+void Connection::dispatch_complete_frame() {
+  if (incoming_frame_.received_bytes < incoming_frame_.byte_count) return;
+  IncomingFrame frame = std::exchange(incoming_frame_, {});
+  const auto header = decode_header<FrameHeader>(frame.memory.get());
+  const std::string_view body(frame.memory.get() + sizeof(FrameHeader), header.body_size);
+  listener_->on_frame(*this, header.kind, SharedBytes(std::move(frame.memory), body));
 }
 
 void Connection::send_frame(FrameKind kind, std::string_view prefix, std::span<const SharedBytes> parts) {
   if (listener_ == nullptr || has_failed_) return;
   std::size_t body_size = prefix.size();
   for (const SharedBytes& part : parts) body_size += part.size();
+  std::unique_lock lock(queue_mutex_);
   if (queued_bytes_ + body_size > limits_.max_queued_bytes) return fail(asio::error::no_buffer_space);
   const FrameHeader header{kind, static_cast<std::uint32_t>(body_size)};
   send_idle_ticks_ = 0;
@@ -177,12 +187,14 @@ void Connection::send_frame(FrameKind kind, std::string_view prefix, std::span<c
   const bool is_written_here = was_idle && !should_use_pool(body_size);
   std::size_t written_count = 0;
   if (is_written_here) {
+    lock.unlock();
     GatherList list;
     list.append(encode_header(header));
     list.append(prefix);
     for (const SharedBytes& part : parts) list.append(part.get_view());
     written_count = write_buffers(list.get_buffers());
     if (written_count == sizeof(header) + body_size || has_failed_) return;
+    lock.lock();
   }
 
   const auto enqueue_rest = [&](const SharedBytes& bytes) {
@@ -194,11 +206,13 @@ void Connection::send_frame(FrameKind kind, std::string_view prefix, std::span<c
   };
   enqueue_rest(SharedBytes(std::string(encode_header(header)).append(prefix)));
   for (const SharedBytes& part : parts) enqueue_rest(part);
+  lock.unlock();
   if (was_idle) is_written_here ? wait_until_writable() : write_queue_on_pool();
 }
 
-bool Connection::should_use_pool(std::size_t byte_count) const {
-  return write_pool_ != nullptr && byte_count >= kMinBytesForPool;
+bool Connection::should_use_pool(std::size_t byte_count) {
+  return flow_resources_ != nullptr &&
+         flow_resources_->offload_policy.should_offload(byte_count, stream_.is_tls(), get_time());
 }
 
 std::size_t Connection::write_buffers(std::span<const asio::const_buffer> buffers) {
@@ -218,39 +232,46 @@ void Connection::wait_until_writable() {
 
 void Connection::write_queue() {
   if (listener_ == nullptr || has_failed_) return;
-  if (should_use_pool(queued_bytes_)) return write_queue_on_pool();
-  remove_written_bytes(write_buffers(gather_queue(queue_).get_buffers()));
-  if (!queue_.empty()) wait_until_writable();
+  std::unique_lock lock(queue_mutex_);
+  const std::size_t byte_count = std::min(queued_bytes_, kMaxBytesPerCall);
+  lock.unlock();
+  if (should_use_pool(byte_count)) return write_queue_on_pool();
+  asio::error_code error;
+  if (!write_queue_head(error)) return;
+  error&& error != asio::error::would_block ? fail(error) : wait_until_writable();
 }
 
-// The job writes a copy of the queue's head, so the queue itself stays with this thread.
-void Connection::write_queue_on_pool() {
-  std::deque<SharedBytes> head;
-  for (std::size_t byte_count = 0; head.size() < queue_.size() && byte_count < kMaxBytesPerJob;)
-    byte_count += head.emplace_back(queue_[head.size()]).size();
-
-  asio::post(*write_pool_, [this, self = shared_from_this(), executor = stream_.get_executor(),
-                            pending = std::move(head)]() mutable {
-    asio::error_code error;
-    std::size_t written_count = 0;
-    while (!pending.empty() && !error) {
-      const std::size_t byte_count = stream_.write_some(gather_queue(pending).get_buffers(), error);
-      remove_prefix(pending, byte_count);
-      written_count += byte_count;
-    }
-    // Moving the reference keeps the destructor off the pool.
-    asio::post(executor, [this, owner = std::move(self), error, written_count] {
-      if (listener_ == nullptr) return;
-      if (error && error != asio::error::would_block) return fail(error);
-      remove_written_bytes(written_count);
-      if (!queue_.empty()) error ? wait_until_writable() : write_queue();
-    });
-  });
-}
-
-void Connection::remove_written_bytes(std::size_t byte_count) {
-  queued_bytes_ -= byte_count;
+// Makes one write, on any thread. Returns true if bytes remain, for which the caller stays responsible.
+bool Connection::write_queue_head(asio::error_code& error) {
+  GatherList list;
+  std::vector<SharedBytes> head;  // Outlives a concurrent close().
+  std::unique_lock lock(queue_mutex_);
+  for (const SharedBytes& bytes : queue_) {
+    if (!list.append(bytes.get_view())) break;
+    head.push_back(bytes);
+  }
+  lock.unlock();
+  const std::size_t byte_count = stream_.write_some(list.get_buffers(), error);
+  lock.lock();
+  queued_bytes_ -= std::min(byte_count, queued_bytes_);
   remove_prefix(queue_, byte_count);
+  return !queue_.empty();
+}
+
+// The job also writes what is queued meanwhile, and wakes the event loop only if bytes remain.
+void Connection::write_queue_on_pool() {
+  asio::post(flow_resources_->write_pool,
+             [this, self = shared_from_this(), executor = stream_.get_executor()] {
+               asio::error_code error;
+               for (int count = 0; count < kMaxWritesPerJob && !error; ++count) {
+                 if (!write_queue_head(error)) return;
+               }
+               asio::post(executor, [this, self, error] {
+                 if (listener_ == nullptr) return;
+                 if (error && error != asio::error::would_block) return fail(error);
+                 error ? wait_until_writable() : write_queue();
+               });
+             });
 }
 
 void Connection::maintain_congestion_control() {

@@ -3,11 +3,14 @@
 #include <asio/thread_pool.hpp>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/shared_bytes.h"
 #include "net/stream.h"
+#include "net/transport/flow_resources.h"
 #include "net/transport/wire.h"
 
 namespace sitelog::net {
@@ -29,7 +32,7 @@ class ConnectionListener {
 struct ConnectionLimits {
   std::size_t max_frame_bytes = 4 * kMaxHelloBytes;
   std::size_t max_queued_bytes = 16 * kMaxHelloBytes;
-  std::size_t receive_buffer_bytes = kMaxHelloBytes;  // A larger frame gets a buffer of its own.
+  std::size_t receive_buffer_bytes = kMaxHelloBytes;  // Unless the connection has FlowResources.
 };
 
 // Sends and receives frames on one stream. Not thread-safe. Pending operations keep it alive.
@@ -43,8 +46,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // For a stream that needs no handshake, or has finished it.
   void start();
   void set_listener(ConnectionListener& listener, const ConnectionLimits& limits);
-  // Moves large writes to `pool`, which must exist until this connection is closed. Call it at most once.
-  void set_write_pool(asio::thread_pool& pool);
+  // `resources` must exist until this connection is closed. Call it at most once.
+  void set_flow_resources(FlowResources& resources);
 
   // The frame's body is `prefix` followed by `parts`. Only the part of `prefix` that the socket does not
   // take at once is copied. A failure is reported later, through on_closed.
@@ -65,17 +68,25 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Stream release_stream();
 
  private:
+  // A frame whose header has arrived.
+  struct IncomingFrame {
+    std::shared_ptr<char> memory;
+    std::size_t byte_count = 0;  // With the header.
+    std::size_t received_bytes = 0;
+  };
+
   void continue_handshake(asio::thread_pool& pool);
   void finish_handshake();
   void start_read();
-  void reserve_receive_space();
-  void dispatch_frames();
-  bool should_use_pool(std::size_t byte_count) const;
+  void read_frames();
+  void split_frames(ReceiveArena& arena, std::span<char> bytes);
+  void dispatch_complete_frame();
+  bool should_use_pool(std::size_t byte_count);
   std::size_t write_buffers(std::span<const asio::const_buffer> buffers);
   void wait_until_writable();
   void write_queue();
   void write_queue_on_pool();
-  void remove_written_bytes(std::size_t byte_count);
+  bool write_queue_head(asio::error_code& error);
   void fail(const asio::error_code& error);
 
   Stream stream_;
@@ -87,14 +98,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   unsigned bbr_age_ticks_ = 0;
   std::uint32_t lost_packet_count_ = 0;
 
-  // [0, parsed_size_) has been handed out in slices and is immutable; [parsed_size_, received_size_) is
-  // an incomplete frame.
-  std::shared_ptr<char[]> buffer_;
-  std::size_t buffer_capacity_ = 0;
-  std::size_t parsed_size_ = 0;
-  std::size_t received_size_ = 0;
+  FlowResources* flow_resources_ = nullptr;
+  std::shared_ptr<ReceiveArena> arena_ = std::make_shared<ReceiveArena>(limits_.receive_buffer_bytes);
+  // At most one of these two is not empty.
+  std::string partial_header_;
+  IncomingFrame incoming_frame_;
 
-  asio::thread_pool* write_pool_ = nullptr;
+  // Guards the two members below, which a job on the pool uses too. Never held during a write.
+  std::mutex queue_mutex_;
   // Exactly while the queue is not empty, either a wait for the socket or a job on the pool is pending.
   std::deque<SharedBytes> queue_;
   std::size_t queued_bytes_ = 0;

@@ -52,7 +52,7 @@ void Peer::open_session(ConnectionList connections) {
     configure_peer_socket(
         connections[index]->get_stream().get_socket().native_handle(),
         index <= kLossTolerantFlowCount ? local_.replication.congestion_control : kUnpacedCongestionControl);
-    if (index != 0) connections[index]->set_write_pool(*local_.write_pool);
+    if (index != 0) connections[index]->set_flow_resources(*local_.flow_resources);
   }
   session_ = std::make_shared<Session>(std::move(connections),
                                        config_.is_cross_site && local_.replication.compression, *this);

@@ -16,7 +16,7 @@ struct LocalEndpoint {
   config::ReplicationConfig replication;
   std::shared_ptr<TlsContext> tls;
   TransportHandler& handler;
-  std::unique_ptr<asio::thread_pool> write_pool;  // For the connections that carry bulks.
+  std::unique_ptr<FlowResources> flow_resources;
   PeerIdentity identity;
   std::unique_ptr<asio::thread_pool> handshake_pool = std::make_unique<asio::thread_pool>(tls ? 2 : 0);
 };

@@ -17,7 +17,7 @@ constexpr Timeouts kMessageTimeouts{3, 15};
 constexpr Timeouts kBulkTimeouts{15, 55};
 
 constexpr ConnectionLimits kMessageLimits{kMaxMessageBytes, 2 * kMaxMessageBytes, 64 * kKiB};
-constexpr ConnectionLimits kBulkLimits{kMaxBulkBytes, 16 * kMaxBulkBytes, kMaxBulkBytes};
+constexpr ConnectionLimits kBulkLimits{kMaxBulkBytes, 16 * kMaxBulkBytes};
 
 }  // namespace
 

@@ -17,7 +17,6 @@
 namespace sitelog::net {
 namespace {
 
-constexpr std::size_t kWriteThreadCount = 3;
 // A new revocation list must close open connections even if no new connection loads it.
 constexpr unsigned kCertificateRefreshTicks = 10;
 
@@ -235,7 +234,7 @@ Result<std::unique_ptr<Transport>> Transport::create(asio::io_context& io_contex
           replication,
           std::move(*tls),
           handler,
-          std::make_unique<asio::thread_pool>(kWriteThreadCount),
+          std::make_unique<FlowResources>(),
           {.name = self.name, .peer_address = self.peer_address, .passwords = std::move(*passwords)}},
       std::move(*acceptor));
 }

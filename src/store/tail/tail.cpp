@@ -43,6 +43,14 @@ Tail::Tail(std::uint64_t max_bytes, Position applied_position, std::shared_ptr<c
       applied_mark_{applied_position},
       base_(std::move(base)) {}
 
+void Tail::prepare_memory() {
+  std::call_once(index_prefault_flag_, [this] {
+    const std::shared_lock lock(mutex_);
+    if (use_huge_pages_) index_.prefault_memory();
+  });
+  arena_.prepare_chunks();
+}
+
 std::uint64_t Tail::get_unapplied_bytes() const {
   const TailAddress applied_address = applied_address_;  // First, so that it cannot exceed the end.
   return arena_.get_end_address() - applied_address;

@@ -61,7 +61,8 @@ class Tail {
   FrameTracker& get_frames() { return frames_; }
   const FrameTracker& get_frames() const { return frames_; }
   const TailArena& get_arena() const { return arena_; }
-  void prepare_memory() { arena_.prepare_chunks(); }
+  // Takes the page faults that the writer would otherwise take. For one background thread.
+  void prepare_memory();
   FrameMark get_applied_mark() const { return Reader(*this).get_applied_mark(); }
   std::uint64_t get_unapplied_bytes() const;
   bool is_full() const { return get_unapplied_bytes() >= max_bytes_ / 2; }
@@ -113,6 +114,7 @@ class Tail {
   // Read by every lookup and rarely written.
   const std::uint64_t max_bytes_;
   const bool use_huge_pages_;
+  std::once_flag index_prefault_flag_;
   TailIndex index_;
   std::atomic<TailAddress> begin_address_ = TailArena::kFirstAddress;
   std::atomic<Lsn> evicted_lsn_;

@@ -95,7 +95,7 @@ class Schedule {
     } else if (choice < 89) {
       trim_log();
     } else if (choice < 95) {
-      EXPECT_TRUE(log_->prepare_segment() || is_disk_full_);
+      EXPECT_TRUE(log_->prepare_segment(/*max_spare_count=*/6) || is_disk_full_);
     } else if (choice < 99) {
       is_disk_full_ = !is_disk_full_;
     } else {

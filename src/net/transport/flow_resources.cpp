@@ -1,0 +1,25 @@
+#include "net/transport/flow_resources.h"
+
+#include <algorithm>
+
+#include "base/timing.h"
+
+namespace sitelog::net {
+namespace {
+
+// See journal/executor-throughput.md and journal/commit-path-cpu.md.
+constexpr std::size_t kMinOffloadedBytes = 40 * kKiB;
+constexpr double kMaxInlineBytesPerSecond = 300e6;  // About a tenth of the event loop's time.
+constexpr Duration kMaxInlineBurst = 3ms;
+
+}  // namespace
+
+bool WriteOffloadPolicy::should_offload(std::size_t byte_count, bool is_encrypted, TimePoint now) {
+  if (byte_count < kMinOffloadedBytes) return false;
+  if (is_encrypted) return true;
+  const Duration cost = from_seconds(static_cast<double>(byte_count) / kMaxInlineBytesPerSecond);
+  drain_time_ = std::min(std::max(drain_time_, now) + cost, now + 2 * kMaxInlineBurst);
+  return drain_time_ > now + kMaxInlineBurst;
+}
+
+}  // namespace sitelog::net

@@ -50,6 +50,15 @@ def may_have_written(operation: Operation) -> bool:
     return is_indeterminate(operation.reply) or (is_result(operation.reply) and operation.reply is not None)
 
 
+def sort_by_payload_evidence(requests: list[Operation]) -> list[Operation]:
+    """The replies show which arguments were logged. Attempts with equal arguments keep their order."""
+    conflicting = [request.commands for request in requests if get_error_code(request.reply) == "CONFLICT"]
+    accepted = [request.commands for request in requests
+                if is_result(request.reply) and get_error_code(request.reply) != "CONFLICT"]
+    return sorted(requests, key=lambda request: (request.commands not in accepted,
+                                                 request.commands in conflicting))
+
+
 class Replay:
     """`origins` maps each entry's index to the earliest request that can have produced it."""
 
@@ -85,8 +94,7 @@ class Replay:
         expired_keys = [key for key, value in log.changes[index].items()
                         if key[0] == "transfer" and isinstance(value.payload, ExpiredPayload)]
         if expired_keys:
-            candidates.sort(key=lambda request: (get_error_code(request.reply) == "CONFLICT",
-                                                 is_indeterminate(request.reply)))
+            candidates = sort_by_payload_evidence(candidates)
         origin = next((request for request in candidates if self._produces_entry(request, index)), None)
         if origin is None:
             refused = [request for request in requests if token[0] != "deletion" and not may_have_written(

@@ -115,22 +115,6 @@ Result<Frame> parse_first_frame(const SharedBytes& bytes) {
   return Frame(bytes.make_slice(0, extent->byte_count), extent->lsn);
 }
 
-Result<std::vector<Frame>> parse_frames(const SharedBytes& bytes) {
-  std::vector<Frame> frames;
-  std::size_t offset = 0;
-  do {
-    auto frame = parse_first_frame(bytes.make_slice(offset));
-    if (!frame) return wrap_error(frame.error(), "at offset={}", offset);
-    if (!frames.empty() && frame->get_lsn() != frames.back().get_end_lsn()) {
-      return make_error("at offset={}: frame has lsn={}, expected {}", offset, frame->get_lsn(),
-                        frames.back().get_end_lsn());
-    }
-    offset += frame->get_bytes().size();
-    frames.push_back(std::move(*frame));
-  } while (offset < bytes.size());
-  return frames;
-}
-
 FrameBuilder::FrameBuilder(std::size_t buffer_bytes)
     : pool_(std::make_shared<env::BufferPool>(buffer_bytes)) {}
 

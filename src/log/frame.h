@@ -105,9 +105,6 @@ Result<FrameExtent> parse_frame_extent(std::string_view bytes);
 // Verifies the version, bounds and checksums of the frame at the start of `bytes`, and ignores the rest.
 Result<Frame> parse_first_frame(const SharedBytes& bytes);
 
-// Verifies that `bytes` is exactly one or more frames with contiguous LSNs. The frames share `bytes`.
-Result<std::vector<Frame>> parse_frames(const SharedBytes& bytes);
-
 // Builds consecutive frames in place, in large buffers that are reused once their frames are destroyed.
 // Not thread-safe. Frames may outlive the builder and move to any thread.
 class FrameBuilder {

@@ -1,24 +1,43 @@
-// Frames that parse, with their own or with repaired checksums, are rebuilt to the same bytes.
+// Frames that a standby accepts, with their own or with repaired checksums, are rebuilt to the same bytes.
+#include "base/encoding.h"
 #include "frame_repair.h"
 #include "fuzz_target.h"
+#include "replication/frame_assembler.h"
 
 namespace sitelog::fuzz {
 namespace {
 
-void check_frames(const std::string& bytes) {
+// Returns the valid frames at the start of `bytes`, which arrive in parts of `part_bytes`.
+std::vector<log::Frame> assemble_frames(const std::string& bytes, std::size_t part_bytes) {
+  replication::FrameAssembler assembler(log::parse_frame_extent(bytes).value_or(log::FrameExtent{}).lsn);
+  std::vector<log::Frame> frames;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += part_bytes) {
+    assembler.append_bytes(SharedBytes(bytes.substr(offset, part_bytes)));
+    auto frame = assembler.take_frame();
+    for (; frame && *frame; frame = assembler.take_frame()) frames.push_back(frame->value());
+    if (!frame) break;
+  }
+  return frames;
+}
+
+// Returns the number of valid frames.
+std::size_t check_frames(const std::string& bytes) {
   static log::FrameBuilder builder;
-  const auto frames = log::parse_frames(SharedBytes(bytes));
-  if (!frames) return;
+  const std::size_t part_bytes = 1 + compute_checksum(bytes) % 100;
+  const std::vector<log::Frame> frames = assemble_frames(bytes, part_bytes);
+  SITELOG_CHECK(frames.size() == assemble_frames(bytes, bytes.size()).size(), "part_bytes={}", part_bytes);
   std::string rebuilt_bytes;
-  for (const log::Frame& frame : *frames) {
+  for (const log::Frame& frame : frames) {
     const log::FrameHeader header = frame.get_header();
+    SITELOG_CHECK(header.lsn == frames.front().get_lsn() + rebuilt_bytes.size(), "lsn={}", header.lsn);
     builder.start_frame(header.lsn, header.acked_lsns.size());
     for (const log::Record record : frame) {
       SITELOG_CHECK(builder.append_record(record.bytes) == record.end_lsn, "end_lsn={}", record.end_lsn);
     }
     rebuilt_bytes += builder.seal(header).get_bytes().get_view();
   }
-  SITELOG_CHECK(rebuilt_bytes == bytes, "{} bytes were rebuilt as {}", bytes.size(), rebuilt_bytes.size());
+  SITELOG_CHECK(bytes.starts_with(rebuilt_bytes), "the first {} bytes differ", rebuilt_bytes.size());
+  return frames.size();
 }
 
 }  // namespace
@@ -43,6 +62,7 @@ std::vector<std::string> make_seed_inputs() {
   std::string repaired_bytes = bytes;
   repair_frame_checksums(repaired_bytes);
   SITELOG_CHECK(repaired_bytes == bytes, "frame_repair.h does not match the frame format");
+  SITELOG_CHECK(check_frames(bytes) == 2, "the seed input must have 2 valid frames");
   return {bytes};
 }
 

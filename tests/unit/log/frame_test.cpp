@@ -8,9 +8,7 @@
 namespace sitelog::log {
 namespace {
 
-Result<std::vector<Frame>> parse_string(std::string bytes) {
-  return parse_frames(SharedBytes(std::move(bytes)));
-}
+Result<Frame> parse_string(std::string bytes) { return parse_first_frame(SharedBytes(std::move(bytes))); }
 
 // Overwrites a header field and restores the header's checksum, as a faulty or newer writer would.
 template <class Value>
@@ -30,7 +28,7 @@ TEST(FrameTest, RoundTripsHeaderAndRecordAddresses) {
   for (const std::string& record : expected_records) end_lsns.push_back(builder.append_record(record));
   const SharedBytes bytes = builder.seal(header).get_bytes();
 
-  const Frame frame = get_or_throw(parse_frames(bytes)).at(0);
+  const Frame frame = get_or_throw(parse_first_frame(bytes));
   EXPECT_EQ(frame.get_bytes().data(), bytes.data());
   EXPECT_EQ(frame.get_header(), header);
   EXPECT_EQ(frame.get_end_lsn(), end_lsns.back());
@@ -48,7 +46,7 @@ TEST(FrameTest, AcceptsFrameWithoutRecords) {
   builder.start_frame(Lsn{}, kMaxMemberCount);
   const Frame frame = builder.seal({.acked_lsns = AckedLsns(kMaxMemberCount)});
   EXPECT_EQ(frame.begin(), frame.end());
-  EXPECT_EQ(get_or_throw(parse_frames(frame.get_bytes())).size(), 1);
+  EXPECT_EQ(get_or_throw(parse_first_frame(frame.get_bytes())).get_end_lsn(), frame.get_end_lsn());
 }
 
 TEST(FrameTest, RejectsEveryFlippedBitAndEveryTruncation) {
@@ -75,13 +73,6 @@ TEST(FrameTest, RejectsInvalidFieldsThatHaveValidChecksum) {
   EXPECT_THAT(get_error(16, ~std::uint64_t{0}), HasSubstr("out of range"));
   EXPECT_THAT(get_error(48, std::uint32_t{0}), HasSubstr("record_count=0"));
   EXPECT_THAT(get_error(48, std::uint32_t{2}), HasSubstr("record_count=2"));
-}
-
-TEST(FrameTest, RequiresContiguousLsns) {
-  const Frame first = make_frame(Lsn{}, 100);
-  EXPECT_EQ(get_or_throw(parse_string(join_frames({first, make_frame(Lsn{100}, 70)}))).size(), 2);
-  EXPECT_THAT(get_error_message(parse_string(join_frames({first, make_frame(Lsn{101}, 70)}))),
-              HasSubstr("lsn=101, expected 100"));
 }
 
 TEST(FrameBuilderTest, ReusesBuffersButNeverOneWithLiveFrame) {

@@ -71,7 +71,8 @@ def convert_silences(history: History) -> list[Outage]:
         and silence.end_time < outage.end_time + HEARTBEAT_SECONDS for outage in host_outages)]
     return [Outage(frozenset(pair), silence.start_time, silence.end_time + RECONNECT_SECONDS)
             for silence in host_outages + cuts
-            for pair in product(processes.get(silence.source, []), processes[silence.destination])]
+            for pair in product(processes.get(silence.source, [silence.source]),
+                                processes[silence.destination])]
 
 
 def is_any_site_lost(deployment: Deployment, outages: list[Outage], time: float) -> bool:

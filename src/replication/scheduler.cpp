@@ -200,9 +200,9 @@ void Scheduler::resend_overdue_chunks(TimePoint now) {
       // A shared queue can silence a running peer too, for as long as that queue is.
       const bool is_route_clear =
           route.path != nullptr && !route.path->is_silent(now) &&
-          (!route.path->is_congested(now) || member.path->is_silent(now - route.flow.delay));
+          (!route.path->is_congested(now) || (KNOB("K_RACK", 2) && members_[get_first_index(chunk.header.destinations)].forwarders == 0 && route.path->get_delivered_send_time() > now - age + member.path->get_tolerance()) || member.path->is_silent(now - route.flow.delay));
       if (resend_debt_bytes_ >= window_bytes_ / kResendBurstsPerWindow || !is_route_clear ||
-          age <= 2 * route.flow.delay + member.path->get_tolerance() + kResendMargin) {
+          (age <= 2 * route.flow.delay + member.path->get_tolerance() + kResendMargin && !(KNOB("K_RACK", 2) == 2 && members_[get_first_index(chunk.header.destinations)].forwarders == 0 && route.path->get_delivered_send_time() > now - age + member.path->get_tolerance() + kResendMargin))) {
         return false;
       }
       resend_debt_bytes_ += chunk.header.get_byte_count();

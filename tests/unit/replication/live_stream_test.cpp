@@ -47,6 +47,7 @@ class LiveStreamTest : public EngineFixture {
     for (const auto& [end_lsn, time] : uncommitted_) delays_.push_back(get_now() - time);
     std::ranges::sort(delays_);
     const std::uint64_t sent_bytes = count_bytes([](const Flow& flow) { return flow.sender == 0; });
+    fmt::print("  p50={:.1f} p99={:.1f} max={:.1f} gap={:.1f} copies={:.3f}\n",to_fractional_milliseconds(delays_[delays_.size()/2]),to_fractional_milliseconds(delays_[delays_.size()*99/100]),to_fractional_milliseconds(delays_.back()),to_fractional_milliseconds(max_gap_),static_cast<double>(sent_bytes) / static_cast<double>(end_lsn_ - start_lsn)); //TMP
     return {to_fractional_milliseconds(delays_[delays_.size() * 99 / 100]),
             to_fractional_milliseconds(std::max(max_gap_, get_now() - commit_time_)),
             static_cast<double>(sent_bytes) / static_cast<double>(end_lsn_ - start_lsn)};
@@ -66,6 +67,12 @@ class LiveStreamTest : public EngineFixture {
     end_lsn_ = frame.get_end_lsn();
     uncommitted_.emplace_back(end_lsn_, get_now());
     stream_->send_frame(frame, get_now());
+  }
+
+  // The requests that a stall of `duration` has delayed.
+  void append_backlog(Duration duration) {
+    for (int index = 0; index < duration / kFrameInterval; ++index)
+      scheduler_.schedule(20us * index, [this] { append_frame(); });
   }
 
  private:
@@ -154,17 +161,45 @@ TEST_P(BottleneckTest, BypassesAKilledStandby) {
   expect_current_standbys();
 }
 
-TEST_F(LiveStreamTest, BurstOnANearlyFullLinkDrainsWithFewDuplicates) {
+// The parameter is the duration of the stall that causes the burst, in milliseconds.
+class BurstTest : public LiveStreamTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Stalls, BurstTest, testing::Values(20, 50, 100, 150, 200, 300));
+
+TEST_P(BurstTest, DrainsOnANearlyFullLinkWithFewDuplicates) {
   const auto is_on_link = [](const Flow& flow) { return flow.sender < kDr1 && flow.receiver >= kDr1; };
   limit_rate(750, is_on_link);
   start_cluster();
   scheduler_.run_for(1500ms);
-  constexpr std::size_t kBurstFrameCount = 100ms / kFrameInterval;
-  for (std::size_t count = 0; count < kBurstFrameCount; ++count)
-    scheduler_.schedule(20us * count, [this] { append_frame(); });
-  measure_load(1s);
-  EXPECT_LT(count_bytes(is_on_link), 1.05 * kFrameBytes * (kBurstFrameCount + 1s / kFrameInterval));
+  const Duration stall = 1ms * GetParam();
+  const Duration drain_time = 8 * stall;  // The link has 15% to spare, so the least is 6.7 stalls.
+  append_backlog(stall);
+  EXPECT_LT(measure_load(drain_time).p99_ms, to_fractional_milliseconds(stall + 10ms));
+  EXPECT_LT(count_bytes(is_on_link), 1.05 * kFrameBytes * ((stall + drain_time) / kFrameInterval));
   EXPECT_LT(measure_load(200ms).p99_ms, 10);
+}
+
+// The one flow in use is fast, so the slow ones have no samples when the first burst activates them.
+TEST_F(LiveStreamTest, BurstsAvoidSlowFlows) {
+  for (const bool is_slow : {false, true}) {
+    limit_rate(
+        is_slow ? 40 : 2000, [=](const Flow& flow) { return (flow.index % 4 == 3) == is_slow; },
+        /*is_per_flow=*/true);
+  }
+  start_cluster();
+  for (const Duration backlog : {40ms, 10ms, 80ms, 20ms}) {
+    scheduler_.run_for(1s);
+    append_backlog(backlog);
+    const Outcome outcome = measure_load(500ms);
+    EXPECT_LT(outcome.max_gap_ms, 10) << "backlog=" << backlog / 1ms;
+  }
+}
+
+TEST_F(LiveStreamTest, ChunksLeaveAFlowThatBecomesSlow) {
+  start_cluster();
+  scheduler_.run_for(500ms);
+  limit_rate(
+      40, [&](const Flow& flow) { return is_cross_site(flow) && flow.index % 4 == 0; }, /*is_per_flow=*/true);
+  EXPECT_LT(measure_load(500ms).p99_ms, 25);
 }
 
 TEST_F(LiveStreamTest, DetourEndsAndSecondCopyReturnsWhenThePathRecovers) {

@@ -88,7 +88,6 @@ void LiveStream::update_topology(TimePoint now) {
     site.send_interval = destinations == 0 ? Duration{} : Duration::max();
     for (const std::size_t index : list_indexes(destinations))
       site.send_interval = std::min(site.send_interval, get_send_interval_(index));
-    if (site.topology.mode != SiteTopology::Mode::kTwoCopies) site.send_interval = std::max<Duration>(site.send_interval, std::chrono::microseconds(KNOB("K_BATCH", 0)));
   }
 }
 

@@ -11,7 +11,7 @@ using std::chrono::microseconds;
 
 // An acknowledgement costs each side a system call, so a busy flow asks for one only this often.
 constexpr Duration kAckInterval = 1ms;
-constexpr std::uint64_t kAckIntervalBytes = 512 * kKiB;
+constexpr std::uint64_t kAckIntervalBytes = 512 * kKiB;  // Of all active flows together.
 constexpr Duration kIdleProbeInterval = 1s;
 constexpr Duration kRecoveryProbeInterval = 100ms;  // While an idle path's last samples were slow.
 
@@ -103,7 +103,7 @@ bool Path::is_one_flow_sufficient(TimePoint now) const {
 
 std::uint64_t Path::get_max_chunk_bytes() const {
   if (active_indexes_.size() == 1) return max_chunk_bytes_;
-  return std::clamp<std::uint64_t>(send_rate_.get_bytes_per_second() / (1s / microseconds(KNOB("K_CHUNK", kChunkDuration / microseconds(1)))),
+  return std::clamp<std::uint64_t>(send_rate_.get_bytes_per_second() / (1s / kChunkDuration),
                                    min_queue_bytes_ / 2, max_chunk_bytes_);
 }
 
@@ -127,8 +127,7 @@ Path::Choice Path::choose_flow(TimePoint now) const {
   for (const std::size_t index : active_indexes_) {
     const Flow& flow = flows_[index];
     const Duration delay = std::max(min_delay, estimate_delay(flow, now));
-    const Duration cost_per_kib = !KNOB("K_COST", 0) ? kCostPerKiB : flow.sample_time == TimePoint{} ? 4 * kCostPerKiB : std::max(kCostPerKiB, flow.delay_per_kib);
-    const Duration cost = delay + cost_per_kib * static_cast<Duration::rep>(flow.byte_count / kKiB);
+    const Duration cost = delay + kCostPerKiB * static_cast<Duration::rep>(flow.byte_count / kKiB);
     if (cost < best.cost) best = {index, delay, cost};
   }
   return best;
@@ -154,15 +153,15 @@ void Path::send_on_flow(std::size_t flow_index, ChunkHeader header, std::span<co
   in_flight_bytes_ += byte_count;
   sent_bytes_ += byte_count;
   header.sequence = ++last_sequence_;
-  header.needs_ack = header.kind == ChunkKind::kProbe || now - flow.last_request_time >= kAckInterval * KNOB("K_ACK", 1) ||
-                     flow.bytes_since_request >= (KNOB("K_FIX", 7) & 2 ? kAckIntervalBytes / active_indexes_.size() : kAckIntervalBytes);
+  header.needs_ack = header.kind == ChunkKind::kProbe || now - flow.last_request_time >= kAckInterval ||
+                     flow.bytes_since_request >= kAckIntervalBytes / active_indexes_.size();
   if (header.needs_ack != 0) {
     flow.bytes_since_request = 0;
     flow.last_request_time = now;
     flow.ack_request_times.push_back(now);
     if (awaited_ack_count_++ == 0) wait_start_time_ = now;
   }
-  flow.in_flight.push_back({header.sequence, byte_count, flow.byte_count, now});
+  flow.in_flight.push_back({header.sequence, byte_count, now});
   host_.send_chunk(peer_, flow_index, header, parts);
 }
 
@@ -171,10 +170,7 @@ void Path::handle_ack(std::size_t flow_index, std::uint32_t sequence, TimePoint 
   const auto last = std::ranges::find(flow.in_flight, sequence, &Sent::sequence);
   if (last == flow.in_flight.end() || flow.ack_request_times.empty()) return;
   record_sample(flow, now - last->time, now);
-  if (last->byte_count != 0) {
-    delivered_send_time_ = std::max(delivered_send_time_, last->time);
-    flow.delay_per_kib = (now - last->time - get_base_delay()) / (1 + last->queued_bytes / kKiB);
-  }
+  if (last->byte_count != 0) delivered_send_time_ = std::max(delivered_send_time_, last->time);
   for (auto count = last - flow.in_flight.begin(); count >= 0; --count) {
     flow.byte_count -= flow.in_flight.front().byte_count;
     in_flight_bytes_ -= flow.in_flight.front().byte_count;
@@ -211,7 +207,7 @@ void Path::record_sample(Flow& flow, Duration delay, TimePoint now) {
 void Path::activate_all_flows(TimePoint now) {
   if (is_lossy_ && (!queue_start_time_ || now - *queue_start_time_ < kMinLossyQueueDuration)) return;
   congestion_time_ = now;
-  const std::size_t flow_count = is_lossy_ ? kLossTolerantFlowCount : KNOB("K_FLOWS", kFlowCount);
+  const std::size_t flow_count = is_lossy_ ? kLossTolerantFlowCount : kFlowCount;
   if (active_indexes_.size() == flow_count) return;
   const bool is_caused_by_retirement = now - flow_change_time_ < kMinRetirementInterval;
   retirement_interval_ = is_caused_by_retirement ? std::min(retirement_interval_ * 4, kMaxRetirementInterval)

@@ -12,7 +12,6 @@
 #include "replication/messages.pb.h"
 
 namespace sitelog::replication {
-#define KNOB(name, value) ([] { static const long v = getenv(name) ? atol(getenv(name)) : (value); return v; }()) //TMP
 
 // The flows to one peer: what is in flight on each, its delay, and how many are in use.
 //
@@ -46,7 +45,7 @@ class Path {
   bool is_one_flow_sufficient(TimePoint now) const;
   // Returns the delay above the base that is no sign of congestion.
   Duration get_tolerance() const;
-  // Returns when the newest chunk that has arrived was sent.
+  // Returns when the newest acknowledged data was sent.
   TimePoint get_delivered_send_time() const { return delivered_send_time_; }
   std::uint64_t get_delivered_bytes() const { return sent_bytes_ - in_flight_bytes_; }
   std::uint64_t get_in_flight_bytes() const { return in_flight_bytes_; }
@@ -73,8 +72,8 @@ class Path {
       if (get_age(flow, now) <= get_base_delay() + get_tolerance()) continue;
       for (Sent& sent : flow.in_flight) {
         if (!sent.resendable) continue;
-        // A chunk cannot be late before an acknowledgement was requested for it.
-        if (!is_overdue(*sent.resendable, KNOB("K_FIX", 7) & 1 ? std::min(now - sent.time, get_age(flow, now)) : now - sent.time)) break;
+        // A chunk's age counts from the request for its acknowledgement.
+        if (!is_overdue(*sent.resendable, std::min(now - sent.time, get_age(flow, now)))) break;
         chunks.push_back(*std::exchange(sent.resendable, std::nullopt));
       }
     }
@@ -86,7 +85,6 @@ class Path {
   struct Sent {
     std::uint32_t sequence = 0;
     std::uint64_t byte_count = 0;
-    std::uint64_t queued_bytes = 0;  // In flight on its flow when it was sent, itself included.
     TimePoint time;
     std::optional<Chunk> resendable;
   };
@@ -97,7 +95,6 @@ class Path {
     std::uint64_t bytes_since_request = 0;
     TimePoint last_request_time;
     Duration delay{};
-    Duration delay_per_kib{};  // The last sample's delay above the base, for each KiB that was in flight.
     TimePoint sample_time;
   };
 

@@ -20,13 +20,25 @@ constexpr std::uint64_t kBurstsPerWindow = 16;
 constexpr std::uint64_t kMaxFlowBytes = 8 * kMiB;
 constexpr std::uint64_t kSubscriptionChunkBytes = 256 * kKiB;
 
-// A chunk is resent once it has taken twice the delay of the best route, plus this. When all routes queue,
-// none is, because a resend would only add to the queue.
+// A chunk is resent once it has taken twice the delay of the best route, plus this, or once a chunk that was
+// sent this much later has overtaken it there. When all routes share a queue, none is, because a resend would
+// only add to that queue.
 constexpr Duration kResendMargin = 3ms;
 constexpr Duration kResendCheckInterval = 1ms;
 // Resends add at most one part in this many to the live traffic, after a burst.
 constexpr std::uint64_t kBytesPerResentByte = 40;
 constexpr std::uint64_t kResendBurstsPerWindow = 6;
+
+// Prefers whole parts, because the recipient has to copy a frame that arrives in several chunks.
+std::uint64_t choose_prefix_bytes(const Parts& parts, std::uint64_t max_bytes) {
+  std::uint64_t byte_count = 0;
+  for (const SharedBytes& part : parts) {
+    if (byte_count + part.size() > max_bytes)
+      return byte_count != 0 ? byte_count : part.size() / ((part.size() + max_bytes - 1) / max_bytes);
+    byte_count += part.size();
+  }
+  return byte_count;
+}
 
 Chunk take_prefix(Chunk& chunk, std::uint64_t byte_count) {
   Chunk prefix{chunk.header};
@@ -103,7 +115,7 @@ Scheduler::Route Scheduler::choose_live_route(NodeSet destinations, bool is_tria
 
 bool Scheduler::send_item(Item& item, TimePoint now) {
   const ChunkHeader& header = item.chunk.header;
-  while (const std::uint64_t remaining_bytes = header.get_byte_count()) {
+  while (header.get_byte_count() != 0) {
     const auto [path, flow] = item.path != nullptr
                                   ? Route{item.path, item.path->choose_flow(now)}
                                   : choose_live_route(header.destinations, item.is_trial, now);
@@ -111,7 +123,7 @@ bool Scheduler::send_item(Item& item, TimePoint now) {
     if (!can_send(*path, flow, header.priority, window_bytes_)) return false;
     const std::uint64_t max_bytes =
         item.path != nullptr ? kSubscriptionChunkBytes : path->get_max_chunk_bytes();
-    const std::uint64_t byte_count = remaining_bytes / ((remaining_bytes + max_bytes - 1) / max_bytes);
+    const std::uint64_t byte_count = choose_prefix_bytes(item.chunk.parts, max_bytes);
     if (item.may_resend) resend_debt_bytes_ -= std::min(resend_debt_bytes_, byte_count / kBytesPerResentByte);
     path->send_data(flow.flow_index, take_prefix(item.chunk, byte_count), item.may_resend, now);
   }
@@ -191,18 +203,25 @@ void Scheduler::drain_queues(TimePoint now) {
   }
 }
 
+bool Scheduler::is_overdue(const Path& path, NodeSet destinations, Duration age, TimePoint now) const {
+  const Route route = choose_live_route(destinations, /*is_trial=*/false, now);
+  if (route.path == nullptr || route.path->is_silent(now)) return false;
+  const Duration excess_age = age - path.get_tolerance() - kResendMargin;
+  // A forwarder acknowledges a chunk before the chunk crosses the link.
+  const bool is_direct = members_[get_first_index(destinations)].forwarders == 0;
+  if (is_direct && route.path->get_delivered_send_time() > now - excess_age) return true;
+  // A shared queue can silence a running peer too, for as long as that queue is.
+  return excess_age > 2 * route.flow.delay &&
+         (!route.path->is_congested(now) || path.is_silent(now - route.flow.delay));
+}
+
 void Scheduler::resend_overdue_chunks(TimePoint now) {
   next_resend_time_ = now + kResendCheckInterval;
   std::vector<Chunk> chunks;
   for (const Member& member : members_) {
     member.path->take_overdue_chunks(now, chunks, [&](const Chunk& chunk, Duration age) {
-      const Route route = choose_live_route(chunk.header.destinations, /*is_trial=*/false, now);
-      // A shared queue can silence a running peer too, for as long as that queue is.
-      const bool is_route_clear =
-          route.path != nullptr && !route.path->is_silent(now) &&
-          (!route.path->is_congested(now) || (KNOB("K_RACK", 2) && members_[get_first_index(chunk.header.destinations)].forwarders == 0 && route.path->get_delivered_send_time() > now - age + member.path->get_tolerance()) || member.path->is_silent(now - route.flow.delay));
-      if (resend_debt_bytes_ >= window_bytes_ / kResendBurstsPerWindow || !is_route_clear ||
-          (age <= 2 * route.flow.delay + member.path->get_tolerance() + kResendMargin && !(KNOB("K_RACK", 2) == 2 && members_[get_first_index(chunk.header.destinations)].forwarders == 0 && route.path->get_delivered_send_time() > now - age + member.path->get_tolerance() + kResendMargin))) {
+      if (resend_debt_bytes_ >= window_bytes_ / kResendBurstsPerWindow ||
+          !is_overdue(*member.path, chunk.header.destinations, age, now)) {
         return false;
       }
       resend_debt_bytes_ += chunk.header.get_byte_count();

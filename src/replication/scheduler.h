@@ -77,6 +77,8 @@ class Scheduler {
   // Returns false if a part of the item has to wait.
   bool send_item(Item& item, TimePoint now);
   Queue* find_queue(const Item& item);
+  // Whether a live chunk of that `age` on `path` would arrive sooner if it were sent again.
+  bool is_overdue(const Path& path, NodeSet destinations, Duration age, TimePoint now) const;
   void resend_overdue_chunks(TimePoint now);
   void resend_chunks(std::vector<Chunk> chunks, TimePoint now);
   void drain_queues(TimePoint now);

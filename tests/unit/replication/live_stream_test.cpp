@@ -47,7 +47,6 @@ class LiveStreamTest : public EngineFixture {
     for (const auto& [end_lsn, time] : uncommitted_) delays_.push_back(get_now() - time);
     std::ranges::sort(delays_);
     const std::uint64_t sent_bytes = count_bytes([](const Flow& flow) { return flow.sender == 0; });
-    fmt::print("  p50={:.1f} p99={:.1f} max={:.1f} gap={:.1f} copies={:.3f}\n",to_fractional_milliseconds(delays_[delays_.size()/2]),to_fractional_milliseconds(delays_[delays_.size()*99/100]),to_fractional_milliseconds(delays_.back()),to_fractional_milliseconds(max_gap_),static_cast<double>(sent_bytes) / static_cast<double>(end_lsn_ - start_lsn)); //TMP
     return {to_fractional_milliseconds(delays_[delays_.size() * 99 / 100]),
             to_fractional_milliseconds(std::max(max_gap_, get_now() - commit_time_)),
             static_cast<double>(sent_bytes) / static_cast<double>(end_lsn_ - start_lsn)};
@@ -151,7 +150,7 @@ TEST_P(BottleneckTest, HoldsTheLatencyAndBypassesAPausedStandby) {
   EXPECT_LT(measure_load(2s).p99_ms, 10);
   expect_current_standbys();
   nodes_[std::get<1>(GetParam())].is_stopped = true;
-  EXPECT_LT(measure_load(500ms).max_gap_ms, 30);
+  EXPECT_LT(measure_load(500ms).max_gap_ms, 20);
   expect_current_standbys();
 }
 

@@ -77,7 +77,7 @@ void CopyService::request_rebuild(const std::string& source, std::uint64_t rate_
   };
   replication::CopySources sources{
       .own_site = node_.site,
-      .rate_limit = rate_limit,
+      .is_awaited = rate_limit == 0,
       .expected_rate = rate_limit != 0 ? rate_limit : config_.replication.catch_up_rate};
   for (const consensus::Member& member : members) {
     if (member.name() == node_.name) continue;

@@ -71,8 +71,6 @@ AdminService::Callbacks Node::make_admin_callbacks() {
             replica_.set_replay_paused(is_paused);
             database_driver_.set_replay_paused(is_paused);
           },
-      .handle_copy_request =
-          std::bind_front(&CopyService::handle_request, &copies_, std::string(net::kAdminName)),
       .find_expiry_lsn =
           [this](Duration retention) { return maintenance_.get_payload_clock().find_expiry_lsn(retention); }};
 }
@@ -164,13 +162,12 @@ void Node::handle_storage_progress() {
 
 void Node::handle_message(const std::string& peer, const consensus::PeerMessage& message) {
   if (message.has_copy_request()) {
+    // A backup that is run again replaces its checkpoint, whichever guest it is then.
     return copies_.handle_request(
-        peer, message.copy_request(),
+        PeerNetwork::is_guest(peer) ? std::string(net::kAdminName) : peer, message.copy_request(),
         std::bind_front(&PeerNetwork::send_copy_reply, &network_, peer, message.copy_request().request_id()));
   }
-  if (message.has_copy_response())
-    return copies_.get_client().handle_reply(peer, message.copy_response().request_id(),
-                                             decode_reply(message.copy_response()));
+  if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
   replica_.handle_message(get_time(), peer, message);
   if (message.has_registration() && replica_.get_record().version() != 0)
     network_.set_cluster_id(replica_.get_record().cluster_id());

@@ -29,6 +29,8 @@ void PeerNetwork::set_members(const consensus::Configuration& configuration) {
   for (const consensus::Member& member : configuration.members()) {
     peers.push_back({member.name(), member.peer_address(), member.site() != node_.site, /*needs_bulk=*/true});
   }
+  for (int number = 1; number <= kMaxGuestCount; ++number)
+    peers.push_back({.name = fmt::format("{}{}", kGuestPrefix, number), .needs_bulk = true});
   transport_->set_peers(peers);
 }
 
@@ -44,7 +46,7 @@ void PeerNetwork::send_copy_request(const std::string& peer, const replication::
 }
 
 void PeerNetwork::send_copy_reply(const std::string& peer, std::uint64_t request_id,
-                                  Result<replication::CopyReply> reply) {
+                                  Result<replication::CopyOffer> reply) {
   consensus::PeerMessage message;
   *message.mutable_copy_response() = replication::encode_reply(request_id, std::move(reply));
   send_message(peer, message);
@@ -60,11 +62,17 @@ void PeerNetwork::on_message(const std::string& peer, std::string_view bytes) {
     spdlog::warn("ignoring a malformed message of {} bytes from {}", bytes.size(), peer);
     return;
   }
-  handler_.handle_message(peer, received_message_);
+  if (!is_guest(peer) || received_message_.has_copy_request())
+    handler_.handle_message(peer, received_message_);
+}
+
+void PeerNetwork::on_bulk(const std::string& peer, std::size_t flow_index, SharedBytes bytes) {
+  if (!is_guest(peer) || bytes.size() == sizeof(replication::ChunkHeader))
+    engine_.handle_chunk(peer, flow_index, bytes);
 }
 
 void PeerNetwork::on_peer_state(const std::string& peer, PeerState state) {
-  handler_.handle_peer_state(peer, state);
+  is_guest(peer) ? engine_.handle_peer_state(peer, state) : handler_.handle_peer_state(peer, state);
 }
 
 void PeerNetwork::on_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) {

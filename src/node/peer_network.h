@@ -31,6 +31,9 @@ class PeerNetwork final : private net::TransportHandler {
   PeerNetwork(asio::io_context& io_context, const config::Config& config, const config::NodeConfig& node,
               std::uint64_t cluster_id, Handler& handler, replication::Engine& engine);
 
+  // A guest is a backup. It can only poll, and subscribe to bytes.
+  static bool is_guest(std::string_view peer) { return peer.starts_with(kGuestPrefix); }
+
   void set_cluster_id(std::uint64_t cluster_id) { transport_->set_cluster_id(cluster_id); }
   void set_members(const consensus::Configuration& configuration);
   void send_message(const std::string& peer, const consensus::PeerMessage& message);
@@ -38,13 +41,14 @@ class PeerNetwork final : private net::TransportHandler {
                   std::span<const SharedBytes> parts);
   void send_copy_request(const std::string& peer, const replication::CopyRequest& request);
   void send_copy_reply(const std::string& peer, std::uint64_t request_id,
-                       Result<replication::CopyReply> reply);
+                       Result<replication::CopyOffer> reply);
 
  private:
+  static constexpr std::string_view kGuestPrefix = "backup #";  // No process can have such a name.
+  static constexpr int kMaxGuestCount = 8;
+
   void on_message(const std::string& peer, std::string_view bytes) override;
-  void on_bulk(const std::string& peer, std::size_t flow_index, SharedBytes bytes) override {
-    engine_.handle_chunk(peer, flow_index, bytes);
-  }
+  void on_bulk(const std::string& peer, std::size_t flow_index, SharedBytes bytes) override;
   void on_packet_loss(const std::string& peer) override { engine_.handle_packet_loss(peer); }
   void on_peer_state(const std::string& peer, PeerState state) override;
   void on_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) override;

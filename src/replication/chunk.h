@@ -83,7 +83,7 @@ class EngineHost {
  public:
   virtual ~EngineHost() = default;
   virtual TimePoint read_clock() const = 0;
-  // Replaces the previous timer. LiveStream::handle_timer is due at `time`.
+  // Replaces the previous timer. LiveStream::handle_timer, or else Engine's, is due at `time`.
   virtual void set_engine_timer(TimePoint time) = 0;
   // Each of the kFlowCount flows to a peer delivers in order, or else both sides see a disconnect.
   virtual void send_chunk(const std::string& peer, std::size_t flow_index, const ChunkHeader& header,

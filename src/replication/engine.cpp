@@ -10,6 +10,8 @@ namespace {
 
 // A standby sends at most this many copies, so those of a large site form a tree.
 constexpr std::size_t kMaxForwardedCopyCount = 3;
+// Ticks alone would make paced requests come in bursts, which delay the holder's flushes.
+constexpr Duration kPacingInterval = 1ms;
 
 }  // namespace
 
@@ -120,7 +122,16 @@ void Engine::handle_packet_loss(const std::string& peer) {
 void Engine::handle_tick() {
   scheduler_.handle_tick(host_.read_clock());
   sender_.serve_subscriptions();
-  visit_receivers([](Receiver& receiver) { receiver.request_ranges(); });
+  visit_receivers(std::mem_fn(&Receiver::request_ranges));
+}
+
+void Engine::handle_timer() { visit_receivers(std::mem_fn(&Receiver::request_ranges)); }
+
+bool Engine::wait_for_rate_limit() {
+  const TimePoint now = host_.read_clock();
+  if (pacer_.get_burst_bytes() == 0 || pacer_.get_available_bytes(now) != 0) return false;
+  if (now >= timer_time_) host_.set_engine_timer(timer_time_ = now + kPacingInterval);
+  return true;
 }
 
 }  // namespace sitelog::replication

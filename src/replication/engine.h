@@ -36,6 +36,14 @@ class Engine {
   void handle_peer_state(const std::string& peer, PeerState state);
   void handle_packet_loss(const std::string& peer);
   void handle_tick();  // Every kTickInterval.
+  // Sends the requests that the rate limit has delayed. On a primary, the host's timer is LiveStream's.
+  void handle_timer();
+
+  // Limits the requests of all receivers from Priority::kCatchUp on together. 0 is no limit, which a primary
+  // must have.
+  void set_rate_limit(std::uint64_t bytes_per_second) { pacer_.set_rate(bytes_per_second); }
+  // Whether that limit delays a request now. If so, handle_timer follows.
+  bool wait_for_rate_limit();
 
   // Accepts and forwards the live log of `epoch`, as the member `own_index`, until leave_epoch.
   void join_epoch(Epoch epoch, std::span<const rule::Member> members, std::size_t own_index);
@@ -62,7 +70,10 @@ class Engine {
   std::optional<Object> live_object_;
   NodeSet own_node_ = 0;
   std::map<std::string, Holder> holders_;
-  std::map<std::uint64_t, Receiver*> receivers_;  // By id, so the oldest requests first.
+  // In the order in which they request: those of committed log, which its holders may trim, and then by age.
+  std::map<std::pair<bool, std::uint64_t>, Receiver*> receivers_;
+  TokenBucket pacer_{0, 3 * kTickInterval};  // A late timer on a busy machine must not lower the rate.
+  TimePoint timer_time_;
   std::uint64_t last_id_;
 };
 

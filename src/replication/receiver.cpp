@@ -50,18 +50,18 @@ Duration estimate_delay(const Engine::Holder& holder, std::uint64_t byte_count, 
 
 Receiver::Receiver(Engine& engine, const Object& object, std::uint64_t offset, std::function<void()> on_bytes)
     : engine_(engine),
-      id_(++engine.last_id_),
+      key_(object.kind != ObjectKind::kCommittedLog, ++engine.last_id_),
       object_(object),
       on_bytes_(std::move(on_bytes)),
       buffer_(offset),
       gap_offset_(offset),
       requested_offset_(offset) {
-  engine_.receivers_[id_] = this;
+  engine_.receivers_[key_] = this;
 }
 
 Receiver::~Receiver() {
   cancel_requests();
-  engine_.receivers_.erase(id_);
+  engine_.receivers_.erase(key_);
 }
 
 Receiver::Source& Receiver::get_source(const std::string& peer) {
@@ -74,11 +74,6 @@ void Receiver::set_sources(const Sources& sources) {
   for (const std::string& peer : sources.fallback_holders) get_source(peer).role = Source::Role::kFallback;
   for (const std::string& peer : sources.holders) get_source(peer).role = Source::Role::kPreferred;
   min_rate_ = sources.min_rate;
-}
-
-void Receiver::set_priority(Priority priority, TokenBucket* pacer) {
-  priority_ = priority;
-  pacer_ = pacer;
 }
 
 void Receiver::set_limits(std::uint64_t end_offset, std::uint64_t limit_offset) {
@@ -275,7 +270,8 @@ bool Receiver::send_next_request(TimePoint now) {
       (requests_.size() >= kMaxRequestCount && !is_first))
     return false;
   Source* source = choose_source(now);
-  if (source == nullptr || (pacer_ != nullptr && pacer_->get_available_bytes(now) == 0)) return false;
+  const bool is_paced = priority_ >= Priority::kCatchUp && engine_.pacer_.get_burst_bytes() != 0;
+  if (source == nullptr || (is_paced && engine_.wait_for_rate_limit())) return false;
 
   Engine::Holder& holder = source->holder;
   std::uint64_t max_bytes =
@@ -284,7 +280,7 @@ bool Receiver::send_next_request(TimePoint now) {
       std::clamp(has_rate(holder, now) ? count_bytes_in(kMaxBacklogDuration, holder, now) : 0, 2 * max_bytes,
                  kMaxBacklogBytes);
   max_bytes = std::min(max_bytes, engine_.window_bytes_ / 4);
-  if (pacer_ != nullptr) max_bytes = std::min(max_bytes, pacer_->get_burst_bytes());
+  if (is_paced) max_bytes = std::min(max_bytes, engine_.pacer_.get_burst_bytes());
   std::uint64_t end_offset = std::min({gap.end_offset, get_request_end(), gap.offset + max_bytes});
   if (next != requests_.end()) end_offset = std::min(end_offset, next->second.offset);
   // The limit rises in small steps, and following each would make the holder's reads small.
@@ -298,7 +294,7 @@ bool Receiver::send_next_request(TimePoint now) {
                            .offset = gap.offset,
                            .end_offset = end_offset};
   holder.requested_bytes += header.get_byte_count();
-  if (pacer_ != nullptr) pacer_->consume_tokens(header.get_byte_count());
+  if (is_paced) engine_.pacer_.consume_tokens(header.get_byte_count());
   requests_[end_offset] = {header.subscription_id, source, gap.offset, header.get_byte_count(),
                            holder.requested_bytes, now};
   holder.path.send_control(header, now);

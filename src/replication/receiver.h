@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "base/rate_meter.h"
 #include "replication/engine.h"
 #include "replication/gap_detector.h"
 #include "replication/reorder_buffer.h"
@@ -30,8 +29,7 @@ class Receiver {
   ~Receiver();
 
   void set_sources(const Sources& sources);
-  // `pacer` limits the rate of the requests. It may be null, or be shared with other receivers.
-  void set_priority(Priority priority, TokenBucket* pacer);
+  void set_priority(Priority priority) { priority_ = priority; }
   // Requests the missing bytes below `end_offset`, but none at or above `limit_offset`, which bounds the
   // memory.
   void set_limits(std::uint64_t end_offset, std::uint64_t limit_offset);
@@ -92,13 +90,12 @@ class Receiver {
   void cancel_requests();
 
   Engine& engine_;
-  const std::uint64_t id_;
+  const std::pair<bool, std::uint64_t> key_;  // In Engine::receivers_.
   const Object object_;
   const std::function<void()> on_bytes_;
   std::map<std::string, Source> sources_;
   std::uint64_t min_rate_ = 0;
   Priority priority_ = Priority::kBackground;
-  TokenBucket* pacer_ = nullptr;
   std::uint64_t end_offset_ = 0;
   std::uint64_t limit_offset_ = 0;
   std::uint64_t pushed_offset_ = 0;

@@ -120,7 +120,7 @@ void SimulatedCopyHost::send_request(const std::string& peer, const replication:
 }
 
 void SimulatedCopyHost::send_reply(const Process& peer, std::uint64_t request_id,
-                                   const Result<replication::CopyReply>& reply) {
+                                   const Result<replication::CopyOffer>& reply) {
   consensus::PeerMessage message;
   *message.mutable_copy_response() = replication::encode_reply(request_id, reply);
   world_.network.send_message(process_, peer.get_name(), message);
@@ -151,8 +151,7 @@ void SimulatedCopyHost::start_read(const replication::Object& object, std::uint6
 
 void SimulatedCopyHost::handle_message(const Process& peer, const consensus::PeerMessage& message) {
   if (message.has_copy_response()) {
-    return get_service().get_client().handle_reply(peer.get_name(), message.copy_response().request_id(),
-                                                   decode_reply(message.copy_response()));
+    return get_service().get_client().handle_response(peer.get_name(), message.copy_response());
   }
   get_service().handle_request(peer.get_name(), message.copy_request(),
                                std::bind_front(&SimulatedCopyHost::send_reply, this, std::cref(peer),

@@ -45,7 +45,7 @@ class SimulatedCopyHost final : private replication::CopyHost, private replicati
     get_service().get_server().report_damage(object, offset);
   }
 
-  void send_reply(const Process& peer, std::uint64_t request_id, const Result<replication::CopyReply>& reply);
+  void send_reply(const Process& peer, std::uint64_t request_id, const Result<replication::CopyOffer>& reply);
   Result<store::StorageState> create_checkpoint(SimulatedDisk& disk, const std::filesystem::path& directory);
   Result<const StoreSnapshot*> find_snapshot(env::FileSystem& file_system,
                                              const std::filesystem::path& directory) const;

@@ -6,24 +6,14 @@
 #include <utility>
 
 namespace sitelog::consensus {
-namespace {
-
-// Several ticks, so that late ticks on a busy machine do not lower the rate below the log's own.
-constexpr Duration kMaxPacedBurst = 3 * kTickInterval;
-
-}  // namespace
 
 LogFetcher::LogFetcher(const config::Config& config, const LocalState& state, replication::Engine& engine,
                        ReplicaStorage& storage, std::function<void(Lsn)> on_append)
-    : config_(config),
-      state_(state),
-      engine_(engine),
-      storage_(storage),
-      on_append_(std::move(on_append)),
-      pacer_(config.replication.catch_up_rate, kMaxPacedBurst) {}
+    : config_(config), state_(state), engine_(engine), storage_(storage), on_append_(std::move(on_append)) {}
 
 void LogFetcher::set_goal(std::optional<Goal> goal, TimePoint now) {
   goal_ = std::move(goal);
+  engine_.set_rate_limit(goal_ ? goal_->rate_limit : 0);
   if (!goal_) {
     receiver_.reset();
     trimmed_timer_.reset();
@@ -43,11 +33,9 @@ void LogFetcher::set_goal(std::optional<Goal> goal, TimePoint now) {
   };
   receiver_->set_sources({get_names(order.holders()), get_names(order.fallback_holders()),
                           order.is_relayed() ? 0 : goal_->min_rate});
-  const bool is_paced = goal_->rate_limit != 0 && get_backlog_bytes() > config_.replication.window_bytes;
-  pacer_.set_rate(goal_->rate_limit);
   using enum replication::Priority;
-  receiver_->set_priority(goal_->rate_limit == 0 ? kCommit : (is_paced ? kCatchUp : kSpare),
-                          is_paced ? &pacer_ : nullptr);
+  const bool has_backlog = get_backlog_bytes() > config_.replication.window_bytes;
+  receiver_->set_priority(goal_->rate_limit == 0 ? kCommit : (has_backlog ? kCatchUp : kSpare));
   receiver_->expect_pushed_bytes(goal_->target_lsn.get_offset());
   drain_rate_.update(get_backlog_bytes(), now);
   trimmed_timer_.update(receiver_->is_trimmed(), now);

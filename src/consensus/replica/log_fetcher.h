@@ -59,7 +59,6 @@ class LogFetcher {
   std::optional<Goal> goal_;
   std::optional<replication::Receiver> receiver_;  // Set with `goal_`.
   replication::FrameAssembler assembler_{Lsn{}};
-  TokenBucket pacer_;
   DrainRateMeter drain_rate_;
   ConditionTimer trimmed_timer_;
 };

@@ -253,7 +253,7 @@ void Replica::handle_storage_progress(TimePoint now) {
 }
 
 void Replica::handle_engine_timer(TimePoint now) {
-  if (primary_) primary_->handle_timer(now);
+  primary_ ? primary_->handle_timer(now) : engine_.handle_timer();
 }
 
 Result<> Replica::prepare_shutdown() {

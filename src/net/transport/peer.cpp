@@ -10,7 +10,7 @@
 namespace sitelog::net {
 
 void Peer::start_dial() {
-  if (is_closed_ || session_ || attempt_) return;
+  if (is_closed_ || session_ || attempt_ || config_.is_guest()) return;
   Hello hello =
       make_hello(is_dialer() ? Hello::PURPOSE_SESSION : Hello::PURPOSE_PROBE, local_.identity, config_.name);
   hello.set_connection_count(is_dialer() ? config_.count_connections() : 1);

@@ -23,8 +23,9 @@ struct LocalEndpoint {
 
 // Keeps a session with one peer. Not thread-safe.
 //
-// The process with the smaller name opens the session, so there is never a tie to break. The other one
-// sends probes while it has no session, so that it too learns when the peer's host refuses connections.
+// A guest, or else the process with the smaller name, opens the session, so there is never a tie to break.
+// The other one sends probes while it has no session, so that it too learns when the peer's host refuses
+// connections.
 class Peer final : public SessionListener, public std::enable_shared_from_this<Peer> {
  public:
   Peer(const LocalEndpoint& local, PeerConfig config) : local_(local), config_(std::move(config)) {}
@@ -44,7 +45,7 @@ class Peer final : public SessionListener, public std::enable_shared_from_this<P
   void close();
 
  private:
-  bool is_dialer() const { return local_.process.name < config_.name; }
+  bool is_dialer() const { return local_.process.peer_address.empty() || local_.process.name < config_.name; }
   void handle_dial_outcome(DialAttempt::Outcome outcome);
   void drop_connections();
   void set_state(PeerState state);

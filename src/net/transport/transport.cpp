@@ -23,7 +23,7 @@ constexpr unsigned kCertificateRefreshTicks = 10;
 // Owns the peers, and accepted connections until their handshakes have finished.
 class TcpTransport final : public Transport, public ConnectionListener {
  public:
-  TcpTransport(LocalEndpoint local, asio::ip::tcp::acceptor acceptor)
+  explicit TcpTransport(LocalEndpoint local)
       : local_(std::move(local)),
         rpc_server_(local_.tls,
                     [this](Hello caller, SharedBytes request, RpcResponder respond) {
@@ -34,12 +34,16 @@ class TcpTransport final : public Transport, public ConnectionListener {
                           handler.on_rpc(hello.source_name(), bytes, responder);
                       });
                     }),
-        accept_loop_(std::move(acceptor),
-                     [this](Stream::Socket socket) { accept_socket(std::move(socket)); }),
         timer_(local_.io_context, kTickInterval, [this] { handle_tick(); }) {}
 
   ~TcpTransport() override {
     for (const Inbound& inbound : inbounds_) inbound.connection->close();
+  }
+
+  Result<> start_listening() {
+    return open_listener(local_.io_context, local_.process.peer_address).map([this](auto acceptor) {
+      accept_loop_.emplace(std::move(acceptor), std::bind_front(&TcpTransport::accept_socket, this));
+    });
   }
 
   void set_peers(const std::vector<PeerConfig>& configs) override {
@@ -95,6 +99,15 @@ class TcpTransport final : public Transport, public ConnectionListener {
   Session* find_session(std::string_view name) {
     const auto peer = peers_.find(name);
     return peer == peers_.end() ? nullptr : peer->second->get_session();
+  }
+
+  Peer* find_source(const Hello& hello) const {
+    const auto peer = std::ranges::find_if(peers_, [&](const auto& entry) {
+      return entry.second->get_config().is_guest()
+                 ? hello.source_name() == kAdminName && entry.second->get_session() == nullptr
+                 : hello.source_name() == entry.first;
+    });
+    return peer == peers_.end() ? nullptr : peer->second.get();
   }
 
   // Thread-safe.
@@ -154,7 +167,7 @@ class TcpTransport final : public Transport, public ConnectionListener {
     // After a rejection or a probe the dialer closes first, so it never mistakes the close for a crash.
     connection.send_frame(FrameKind::kHelloReply, encode_hello_reply(outcome));
     if (!outcome) return log_rejection(outcome.error().message);
-    if (hello.purpose() == Hello::PURPOSE_PROBE) return peers_.at(hello.source_name())->start_dial();
+    if (hello.purpose() == Hello::PURPOSE_PROBE) return find_source(hello)->start_dial();
     inbound->hello = std::move(hello);
   }
 
@@ -163,9 +176,11 @@ class TcpTransport final : public Transport, public ConnectionListener {
     SITELOG_RETURN_IF_ERROR(check_hello(hello, stream, local_.identity));
     if (hello.purpose() == Hello::PURPOSE_RPC) return {};
 
-    const auto peer = peers_.find(hello.source_name());
-    if (peer == peers_.end()) return make_error("{:?} is not a peer of {}", hello.source_name(), own_name);
-    const PeerConfig& config = peer->second->get_config();
+    const Peer* peer = find_source(hello);
+    if (peer == nullptr && hello.source_name() == kAdminName)
+      return make_error("{} accepts no further session of {}", own_name, kAdminName);
+    if (peer == nullptr) return make_error("{:?} is not a peer of {}", hello.source_name(), own_name);
+    const PeerConfig& config = peer->get_config();
     SITELOG_RETURN_IF_ERROR(
         check_source_address(hello, local_.identity, config.peer_address, config.is_monitor));
     if (hello.purpose() == Hello::PURPOSE_PROBE) return {};
@@ -187,10 +202,13 @@ class TcpTransport final : public Transport, public ConnectionListener {
     for (const Inbound& inbound : inbounds_) {
       if (is_in_session(inbound)) connections[inbound.hello.connection_index()] = inbound.connection;
     }
-    if (std::ranges::count(connections, nullptr) != 0) return close_inbounds_if(is_in_session);
+    // A guest's peer may have been taken, or the cluster id may have changed, since its hello.
+    Peer* peer = check_cluster_id(hello, local_.identity) ? find_source(hello) : nullptr;
+    if (peer == nullptr || std::ranges::count(connections, nullptr) != 0)
+      return close_inbounds_if(is_in_session);
     inbounds_.remove_if(
         [&](const Inbound& inbound) { return std::ranges::count(connections, inbound.connection) != 0; });
-    peers_.at(hello.source_name())->open_session(std::move(connections));
+    peer->open_session(std::move(connections));
   }
 
   void log_rejection(const std::string& reason) {
@@ -203,11 +221,11 @@ class TcpTransport final : public Transport, public ConnectionListener {
   LocalEndpoint local_;
   const std::shared_ptr<const bool> lifetime_ = std::make_shared<bool>();
   std::map<std::string, std::shared_ptr<Peer>, std::less<>> peers_;
-  std::list<Inbound> inbounds_;  // Oldest first. Each session's source is in `peers_`.
+  std::list<Inbound> inbounds_;  // Oldest first.
   TimePoint next_rejection_log_time_;
   unsigned tick_count_ = 0;
   RpcServer rpc_server_;
-  AcceptLoop accept_loop_;
+  std::optional<AcceptLoop> accept_loop_;
   PeriodicTimer timer_;
 };
 
@@ -225,18 +243,16 @@ Result<std::unique_ptr<Transport>> Transport::create(asio::io_context& io_contex
   if (!tls) return tl::unexpected(tls.error());
   auto passwords = load_peer_passwords(config);
   SITELOG_RETURN_IF_ERROR(passwords);
-  auto acceptor = open_listener(io_context, self.peer_address);
-  if (!acceptor) return tl::unexpected(acceptor.error());
-  return std::make_unique<TcpTransport>(
-      LocalEndpoint{
-          io_context,
-          self,
-          replication,
-          std::move(*tls),
-          handler,
-          std::make_unique<FlowResources>(),
-          {.name = self.name, .peer_address = self.peer_address, .passwords = std::move(*passwords)}},
-      std::move(*acceptor));
+  auto transport = std::make_unique<TcpTransport>(LocalEndpoint{
+      io_context,
+      self,
+      replication,
+      std::move(*tls),
+      handler,
+      std::make_unique<FlowResources>(),
+      {.name = self.name, .peer_address = self.peer_address, .passwords = std::move(*passwords)}});
+  if (!self.peer_address.empty()) SITELOG_RETURN_IF_ERROR(transport->start_listening());
+  return transport;
 }
 
 }  // namespace sitelog::net

@@ -28,6 +28,8 @@ struct PeerConfig {
   bool needs_bulk = false;
   bool is_monitor = false;
 
+  // A guest is any process with the administrator's credentials. It takes the first such peer that is free.
+  bool is_guest() const { return peer_address.empty(); }
   unsigned count_connections() const { return needs_bulk ? 1 + kFlowCount : 1; }
   bool operator==(const PeerConfig&) const = default;
 };
@@ -59,7 +61,8 @@ class TransportHandler {
 // anything that was sent in state kConnected is lost, both sides leave that state.
 class Transport {
  public:
-  // Listens on `self.peer_address`. `io_context` and `handler` must outlive the transport.
+  // Listens on `self.peer_address`, or is a guest if that is empty. `io_context` and `handler` must outlive
+  // the transport.
   static Result<std::unique_ptr<Transport>> create(asio::io_context& io_context, const config::Config& config,
                                                    const config::ProcessConfig& self,
                                                    TransportHandler& handler);

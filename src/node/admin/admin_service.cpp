@@ -58,23 +58,9 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
       return digest_worker_.request_digest(request.get_digest(), send_result);
     case NodeRequest::kAudit:
       return start_audit(request.audit().transfer_id(), send_result);
-    case NodeRequest::kCopy:
-      return start_copy(request.copy(), send_result);
     default:
       return send_result(make_error("this node does not support the request"));
   }
-}
-
-// Encoding a reply copies its data, which the core thread has no time for.
-void AdminService::start_copy(const replication::CopyRequest& request, const Responder& respond) {
-  callbacks_.handle_copy_request(
-      request, [this, id = request.request_id(), respond](Result<replication::CopyReply> result) {
-        asio::post(read_pool_, [id, respond, reply = std::move(result)] {
-          Result<NodeResponse> response;
-          *response->mutable_copy() = replication::encode_reply(id, reply);
-          respond(response);
-        });
-      });
 }
 
 void AdminService::start_audit(const std::string& transfer_id, Responder respond) {

@@ -10,7 +10,6 @@
 #include "net/transport/transport.h"
 #include "node/admin/digest_worker.h"
 #include "node/node_rpc.pb.h"
-#include "replication/copy/copy_client.h"
 #include "store/database.h"
 
 namespace sitelog::node {
@@ -22,8 +21,6 @@ class AdminService {
   struct Callbacks {
     std::function<GetStateResponse()> get_state;
     std::function<void(bool is_paused)> set_replay_paused;
-    std::function<void(const replication::CopyRequest&, const replication::ReplyHandler&)>
-        handle_copy_request;
     std::function<Lsn(Duration retention)> find_expiry_lsn;
   };
 
@@ -35,7 +32,6 @@ class AdminService {
   void start_read(std::function<Result<NodeResponse>()> read, Responder respond);
 
  private:
-  void start_copy(const replication::CopyRequest& request, const Responder& respond);
   void start_audit(const std::string& transfer_id, Responder respond);
 
   const store::Database& database_;

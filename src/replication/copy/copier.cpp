@@ -176,11 +176,11 @@ void Copier::poll_holder(Holder& holder) {
   holder.is_polling = true;
   holder.poll_time = get_time();
   client_.send_request(holder.peer.name(), std::move(request), kPollTimeout,
-                       [this, &holder, generation = generation_](Result<CopyReply> reply) {
+                       [this, &holder, generation = generation_](Result<CopyOffer> reply) {
                          holder.is_polling = false;
                          if (generation != generation_) return;
                          holder.has_poll_result = true;
-                         holder.offer = reply ? std::optional(std::move(reply->offer)) : std::nullopt;
+                         holder.offer = reply ? std::optional(std::move(*reply)) : std::nullopt;
                          if (reply) return handle_offer(holder);
                          if (&holder == &holders_.get_assigned())
                            record_error(fmt::format("the copy from {}", holder.peer.name()), reply.error());

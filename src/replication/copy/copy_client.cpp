@@ -5,23 +5,15 @@
 
 namespace sitelog::replication {
 
-CopyResponse encode_reply(std::uint64_t request_id, Result<CopyReply> reply) {
+CopyResponse encode_reply(std::uint64_t request_id, Result<CopyOffer> reply) {
   CopyResponse response;
   response.set_request_id(request_id);
-  if (!reply) {
-    response.set_error(make_printable(reply.error().message));
-  } else if (reply->data.empty()) {
-    *response.mutable_offer() = std::move(reply->offer);
+  if (reply) {
+    *response.mutable_offer() = std::move(*reply);
   } else {
-    response.set_data(reply->data.data(), reply->data.size());
+    response.set_error(make_printable(reply.error().message));
   }
   return response;
-}
-
-Result<CopyReply> decode_reply(CopyResponse response) {
-  if (response.has_error()) return make_error("{}", response.error());
-  if (response.has_data()) return CopyReply{.data = SharedBytes(std::move(*response.mutable_data()))};
-  return CopyReply{.offer = std::move(*response.mutable_offer())};
 }
 
 void CopyClient::send_request(const std::string& peer, CopyRequest request, Duration timeout,
@@ -31,10 +23,11 @@ void CopyClient::send_request(const std::string& peer, CopyRequest request, Dura
   host_.send_request(peer, request);
 }
 
-void CopyClient::handle_reply(const std::string& peer, std::uint64_t request_id, Result<CopyReply> reply) {
-  const auto call = calls_.find(request_id);
-  if (call != calls_.end() && call->second.peer == peer)
-    calls_.extract(call).mapped().handler(std::move(reply));
+void CopyClient::handle_response(const std::string& peer, const CopyResponse& response) {
+  const auto call = calls_.find(response.request_id());
+  if (call == calls_.end() || call->second.peer != peer) return;
+  const ReplyHandler handler = std::move(calls_.extract(call).mapped().handler);
+  response.has_error() ? handler(make_error("{}", response.error())) : handler(response.offer());
 }
 
 void CopyClient::handle_peer_state(const std::string& peer, PeerState state) {

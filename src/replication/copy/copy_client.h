@@ -7,8 +7,7 @@
 
 namespace sitelog::replication {
 
-CopyResponse encode_reply(std::uint64_t request_id, Result<CopyReply> reply);
-Result<CopyReply> decode_reply(CopyResponse response);
+CopyResponse encode_reply(std::uint64_t request_id, Result<CopyOffer> reply);
 
 // Matches replies to requests. Each handler runs exactly once, and never from within send_request.
 class CopyClient {
@@ -20,7 +19,7 @@ class CopyClient {
   std::uint64_t make_id() { return ++last_id_; }
 
   void send_request(const std::string& peer, CopyRequest request, Duration timeout, ReplyHandler handler);
-  void handle_reply(const std::string& peer, std::uint64_t request_id, Result<CopyReply> reply);
+  void handle_response(const std::string& peer, const CopyResponse& response);
   // Fails the requests that await `peer`, because a session that starts or ends carries none of them.
   void handle_peer_state(const std::string& peer, PeerState state);
   // Call it every kTickInterval. Timeouts count ticks, so a pause of this process causes none.

@@ -54,11 +54,7 @@ struct CopyDisk {
 // Returns the operating system's files, with RocksDB as the store.
 const CopyDisk& get_posix_copy_disk();
 
-struct CopyReply {
-  CopyOffer offer;
-  SharedBytes data;  // Empty unless the request was a read.
-};
-using ReplyHandler = std::function<void(Result<CopyReply>)>;
+using ReplyHandler = std::function<void(Result<CopyOffer>)>;
 
 inline bool operator==(const HistoryId& left, const HistoryId& right) {
   return left.cluster_id() == right.cluster_id() && left.forced_epoch() == right.forced_epoch();

@@ -31,24 +31,10 @@ void CopyServer::handle_request(const std::string& caller, const CopyRequest& re
   if (pending_request_count_ >= kMaxPendingRequestCount)
     return respond(make_error("{} requests are waiting for its disk", kMaxPendingRequestCount));
   ++pending_request_count_;
-  const ReplyHandler finish = [this, respond](Result<CopyReply> reply) {
+  handle_poll(caller, request.poll(), [this, respond](Result<CopyOffer> reply) {
     --pending_request_count_;
     respond(std::move(reply));
-  };
-  switch (request.body_case()) {
-    case CopyRequest::kPoll:
-      return handle_poll(caller, request.poll(), finish);
-    case CopyRequest::kRead:
-      return start_read(make_object(state_.history_id, request.read()), request.read().offset(),
-                        request.read().byte_count(), [finish](const Result<SharedBytes>& bytes) {
-                          finish(bytes.map([](const SharedBytes& data) { return CopyReply{.data = data}; }));
-                        });
-    case CopyRequest::kDamage:
-      report_damage(make_object(state_.history_id, request.damage()), request.damage().offset());
-      return finish(CopyReply{});
-    default:
-      return finish(make_error("it does not support the request"));
-  }
+  });
 }
 
 std::string CopyServer::find_refusal(const OpenCheckpoint& request) const {
@@ -95,12 +81,12 @@ void CopyServer::handle_poll(const std::string& caller, const CopyPoll& poll, co
   // A large database has tens of thousands of segments.
   host_.run_job(
       [this, poll, offer = std::move(offer), segments = std::move(forwarded_segments)] {
-        CopyReply reply{offer};
+        CopyOffer reply = offer;
         const store::StorageState state = origin_.get_applied_state();
         describe_log(offer.is_forwarding() ? segments
                                            : list_segments(origin_.log, Lsn{offer.end_lsn()},
                                                            poll.omits_trimmable() ? &state : nullptr),
-                     poll, reply.offer);
+                     poll, reply);
         return reply;
       },
       respond);

@@ -6,16 +6,13 @@ namespace sitelog::replication {
 namespace {
 
 constexpr std::uint64_t kWindowChunkCount = 32;
-// Ticks alone would make the requests come in bursts, which delay the holder's flushes.
-constexpr Duration kPacingInterval = 2ms;
 
 }  // namespace
 
 void FileFetcher::start_download(const ByteRange& range, const std::filesystem::path& path) {
   const bool is_segment = range.checkpoint_id() == 0;
-  Download& download = *downloads_.insert(
-      is_segment ? std::ranges::find_if_not(downloads_, &Download::is_segment) : downloads_.end(),
-      Download{range, FileWriter(disk_, path, is_segment ? 0 : range.offset())});
+  Download& download =
+      downloads_.emplace_back(Download{range, FileWriter(disk_, path, is_segment ? 0 : range.offset())});
   download.receiver = std::make_unique<Receiver>(engine_, make_object(history_id_, range), range.offset(),
                                                  [this, &download] { advance_download(download); });
 }
@@ -29,35 +26,21 @@ void FileFetcher::cancel_downloads() {
 
 void FileFetcher::update_downloads() {
   const CopySources& copy_sources = holders_.get_sources();
-  const bool is_paced = copy_sources.rate_limit != 0;
-  pacer_.set_rate(copy_sources.rate_limit);
   for (Download& download : downloads_) {
     Receiver& receiver = *download.receiver;
     Sources sources = holders_.find_sources(download.range, receiver.get_offset());
     if (download.is_segment() && damaged_lsn_ == Lsn{download.range.offset()})
       sources = {{copy_sources.peers[damaged_attempt_count_ % copy_sources.peers.size()].name()}};
     receiver.set_sources(sources);
-    receiver.set_priority(is_paced ? Priority::kBackground : Priority::kCommit, is_paced ? &pacer_ : nullptr);
+    receiver.set_priority(copy_sources.is_awaited ? Priority::kCommit : Priority::kBackground);
     // A store file waits for its source. A segment may have been trimmed, which the next offers will show.
     if (download.is_segment() && download.status &&
         receiver.get_offset() < download.range.offset() + download.range.byte_count() &&
         (sources.holders.empty() || receiver.have_all_holders_failed())) {
       download.status = make_error("no peer supplies it");
     }
+    advance_download(download);
   }
-  request_ranges();
-}
-
-void FileFetcher::request_ranges() {
-  for (Download& download : downloads_) advance_download(download);
-  if (downloads_.empty() || holders_.get_sources().rate_limit == 0 ||
-      pacer_.get_available_bytes(host_.get_time()) != 0 || std::exchange(has_timer_, true)) {
-    return;
-  }
-  host_.set_timer(kPacingInterval, [this] {
-    has_timer_ = false;
-    request_ranges();
-  });
 }
 
 void FileFetcher::advance_download(Download& download) {
@@ -83,7 +66,7 @@ void FileFetcher::advance_download(Download& download) {
                   download.has_job = false;
                   download.written_bytes = download.receiver->get_offset() - download.range.offset();
                   if (!written) download.status = written;
-                  request_ranges();
+                  advance_download(download);
                 });
 }
 
@@ -114,10 +97,9 @@ LsnRanges FileFetcher::list_segment_downloads() const {
 }
 
 bool FileFetcher::is_waiting_for_store() {
-  return (holders_.get_sources().rate_limit == 0 || pacer_.get_available_bytes(host_.get_time()) != 0) &&
-         std::ranges::any_of(downloads_, [](const Download& download) {
-           return !download.is_segment() && !download.has_job;
-         });
+  return !engine_.wait_for_rate_limit() && std::ranges::any_of(downloads_, [](const Download& download) {
+    return !download.is_segment() && !download.has_job;
+  });
 }
 
 std::uint64_t FileFetcher::count_written_bytes(Lsn end_lsn) const {

@@ -7,7 +7,7 @@
 
 namespace sitelog::replication {
 
-// Downloads files, each through a Receiver of its own, within one rate limit.
+// Downloads files, each through a Receiver of its own.
 class FileFetcher {
  public:
   // `range` is the one that start_download was given.
@@ -31,7 +31,7 @@ class FileFetcher {
   void update_downloads();
 
   LsnRanges list_segment_downloads() const;
-  bool is_idle() const { return downloads_.empty() && !has_timer_; }
+  bool is_idle() const { return downloads_.empty(); }
   // Whether a store file waits for its holders, and neither for this disk nor for the rate limit.
   bool is_waiting_for_store();
   // Returns the bytes that unfinished downloads have written: those of store files, and of log below
@@ -50,7 +50,6 @@ class FileFetcher {
     Result<> status;
   };
 
-  void request_ranges();
   void advance_download(Download& download);
   void close_download(Download& download);
 
@@ -60,9 +59,7 @@ class FileFetcher {
   const HistoryId& history_id_;
   HolderSet& holders_;
   const FinishHandler on_finish_;
-  TokenBucket pacer_{0, 3 * kTickInterval};  // A late timer on a busy machine must not lower the rate.
-  std::list<Download> downloads_;  // Segments first: peers trim their log, whereas store files wait.
-  bool has_timer_ = false;
+  std::list<Download> downloads_;
   // The log here has arrived invalid. Its holder may be unable to repair it, so each peer is asked in turn.
   std::optional<Lsn> damaged_lsn_;
   std::size_t damaged_attempt_count_ = 0;

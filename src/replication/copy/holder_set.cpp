@@ -107,8 +107,7 @@ void HolderSet::finish_trial(const CheckpointState& state) {
   slow_duration_ = is_slow ? slow_duration_ + kTrialDuration : Duration{};
   faster_source_ = nullptr;
   // It takes at least two trials, so that a pause of the source does not cost its files.
-  if (slow_duration_ <=
-      kTrialDuration + estimate_copy_duration(state.complete_bytes, sources_.rate_limit == 0))
+  if (slow_duration_ <= kTrialDuration + estimate_copy_duration(state.complete_bytes, sources_.is_awaited))
     return;
   // If the link is the limit, each holder is tried once and proves equally slow.
   double best_rate = rate * kMinSpeedup * (1 + complete_bytes / remaining_bytes);
@@ -137,7 +136,7 @@ Holder* HolderSet::choose_new_source(const CheckpointState& state) {
     source_outage_ += kTickInterval;
   }
   Holder* const equivalent = find_holder_of_store(state, &source);
-  const bool is_awaited = sources_.rate_limit == 0;
+  const bool is_awaited = sources_.is_awaited;
   // The usual minimum covers a restart.
   if (source_outage_ >
       (is_awaited ? 1s : 10s) +

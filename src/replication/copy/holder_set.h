@@ -14,7 +14,7 @@ struct CopySources {
   std::vector<CopyPeer> peers;
   std::size_t initial_count = 1;  // The other peers are used only if these are slow.
   std::string own_site;
-  std::uint64_t rate_limit = 0;     // Bytes per second. 0 means that commits are waiting for the copy.
+  bool is_awaited = false;          // Commits are waiting for the copy.
   std::uint64_t expected_rate = 0;  // Bytes per second.
 };
 

@@ -3,87 +3,99 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include <asio/post.hpp>
-
+#include "base/encoding.h"
 #include "base/system.h"
 #include "base/timing.h"
 #include "net/periodic_timer.h"
+#include "net/transport/transport.h"
 #include "node/asio_copy_host.h"
-#include "replication/copy/rpc_engine.h"
 
 namespace sitelog::admin {
 namespace {
 
-constexpr std::size_t kConnectionCount = 24;
-constexpr Duration kCallTimeout = 10s;
 // A source first applies its log and flushes its store.
 constexpr Duration kIdleTimeout = 30s;
 // A source that finds damage in its log repairs it meanwhile.
 constexpr Duration kErrorTimeout = 5s;
 
-// Blocking calls to one node, each thread with a connection of its own.
-class CallPool {
- public:
-  CallPool(const ClusterClient& client, consensus::Member member)
-      : client_(client), member_(std::move(member)) {}
-
-  const consensus::Member& get_member() const { return member_; }
-
-  void start_call(const replication::CopyRequest& request, const replication::ReplyHandler& handle_reply) {
-    if (!threads_) threads_.emplace(kConnectionCount);
-    asio::post(*threads_, [this, request, handle_reply] {
-      thread_local Connection connection = make_error("not connected");
-      if (!connection) connection = client_.connect(member_.name(), member_.peer_address());
-      node::NodeRequest call;
-      *call.mutable_copy() = request;
-      Result<node::NodeResponse> response = call_node(connection, call, kCallTimeout);
-      if (response) return handle_reply(replication::decode_reply(std::move(*response->mutable_copy())));
-      connection = tl::unexpected(response.error());
-      handle_reply(tl::unexpected(response.error()));
-    });
+// The replication engine of this process, with a guest's session to each source.
+struct Guest final : net::TransportHandler, replication::EngineHost {
+  Guest(const ClusterClient& cluster, const std::vector<consensus::Member>& sources)
+      : engine(*this, cluster.get_config().replication.window_bytes, make_random_id()),
+        transport(get_or_throw(net::Transport::create(io_context, cluster.get_config(),
+                                                      {.name = std::string(net::kAdminName)}, *this))) {
+    std::vector<net::PeerConfig> peers;
+    for (const consensus::Member& member : sources)
+      peers.push_back({.name = member.name(), .peer_address = member.peer_address(), .needs_bulk = true});
+    transport->set_cluster_id(cluster.get_cluster_id());
+    transport->set_peers(peers);
   }
 
- private:
-  const ClusterClient& client_;
-  const consensus::Member member_;
-  std::optional<asio::thread_pool> threads_;
+  void send_request(const std::string& peer, const replication::CopyRequest& request) const {
+    consensus::PeerMessage message;
+    *message.mutable_copy_request() = request;
+    transport->send_message(peer, message.SerializeAsString());
+  }
+  void on_message(const std::string& peer, std::string_view bytes) override {
+    if (consensus::PeerMessage message; message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+      client.handle_response(peer, message.copy_response());
+  }
+  void on_bulk(const std::string& peer, std::size_t flow_index, SharedBytes bytes) override {
+    engine.handle_chunk(peer, flow_index, bytes);
+  }
+  void on_peer_state(const std::string& peer, PeerState state) override {
+    client.handle_peer_state(peer, state);
+    engine.handle_peer_state(peer, state);
+  }
+  void on_rpc(const std::string& /*caller*/, SharedBytes /*request*/,
+              net::RpcResponder /*respond*/) override {}
+
+  TimePoint read_clock() const override { return get_time(); }
+  void set_engine_timer(TimePoint time) override {
+    host.set_timer(time - get_time(), [this] { engine.handle_timer(); });
+  }
+  void send_chunk(const std::string& peer, std::size_t flow_index, const replication::ChunkHeader& header,
+                  std::span<const SharedBytes> parts) override {
+    transport->send_bulk(peer, flow_index, view_bytes(header), parts);
+  }
+
+  // Handles events until `is_done` returns true, for at most kProbeTimeout.
+  void wait_until(const std::function<bool()>& is_done) {
+    for (const TimePoint deadline = get_time() + kProbeTimeout; !is_done() && get_time() < deadline;)
+      io_context.run_one_until(deadline);
+  }
+
+  asio::io_context io_context;
+  node::AsioCopyHost host{io_context, std::bind_front(&Guest::send_request, this)};
+  replication::CopyClient client{host, make_random_id()};
+  replication::Engine engine;
+  std::unique_ptr<net::Transport> transport;
 };
 
 // A poll without a checkpoint lets `source` trim its log before the checkpoint expires.
-void release_checkpoint(const ClusterClient& client, const consensus::Member& source,
-                        const replication::HistoryId& history_id) {
-  node::NodeRequest request;
-  *request.mutable_copy()->mutable_history_id() = history_id;
-  request.mutable_copy()->mutable_poll();
-  std::ignore = client.call_member(source, request, kProbeTimeout);
+void release_checkpoint(Guest& guest, const std::string& source, const replication::HistoryId& history_id) {
+  replication::CopyRequest request;
+  *request.mutable_history_id() = history_id;
+  const auto is_answered = std::make_shared<bool>();
+  guest.client.send_request(source, request, kProbeTimeout,
+                            [=](const auto& /*reply*/) { *is_answered = true; });
+  guest.wait_until([=] { return *is_answered; });
 }
 
 }  // namespace
 
 MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copier::Options& options,
                            const std::vector<consensus::Member>& sources, std::uint64_t rate_limit) {
-  asio::io_context io_context;
-  std::map<std::string, CallPool> pools;
+  Guest guest(client, sources);
+  guest.engine.set_rate_limit(rate_limit);
+  guest.wait_until(
+      [&] { return guest.engine.get_scheduler().get_path(sources.front().name()).is_connected(); });
   replication::CopySources copy_sources{
-      .rate_limit = rate_limit,
       .expected_rate = rate_limit != 0 ? rate_limit : client.get_config().replication.catch_up_rate};
-  std::vector<std::string> names;
-  for (const consensus::Member& member : sources) {
-    names.push_back(member.name());
-    pools.try_emplace(member.name(), client, member);
-    copy_sources.peers.emplace_back().set_name(member.name());
-  }
-  std::optional<replication::CopyClient> copy_client;
-  node::AsioCopyHost host(io_context, [&](const std::string& peer, const replication::CopyRequest& request) {
-    pools.at(peer).start_call(
-        request, [&, peer, id = request.request_id()](const Result<replication::CopyReply>& reply) {
-          asio::post(io_context, [&, peer, id, reply] { copy_client.value().handle_reply(peer, id, reply); });
-        });
-  });
-  replication::RpcEngine engine(copy_client.emplace(host, make_random_id()), options.history_id, names);
-  replication::Copier copier(*copy_client, engine.get_engine(), replication::get_posix_copy_disk(), options,
+  for (const consensus::Member& member : sources) copy_sources.peers.emplace_back().set_name(member.name());
+  replication::Copier copier(guest.client, guest.engine, replication::get_posix_copy_disk(), options,
                              copy_sources);
-  const absl::Cleanup stop_jobs = [&] { host.stop_jobs(); };
+  const absl::Cleanup stop_jobs = [&] { guest.host.stop_jobs(); };
 
   std::string name;  // Of the source. The next three variables describe its last progress.
   std::uint64_t min_remaining_bytes = UINT64_MAX;
@@ -94,11 +106,11 @@ MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copie
     error_count = copier.get_error_count();
     idle_time = {};
   };
-  const net::PeriodicTimer timer(io_context, kTickInterval, [&] {
-    copy_client->handle_tick();
-    engine.get_engine().handle_tick();
+  const net::PeriodicTimer timer(guest.io_context, kTickInterval, [&] {
+    guest.client.handle_tick();
+    guest.engine.handle_tick();
     copier.handle_tick();
-    if (copier.is_complete()) return io_context.stop();
+    if (copier.is_complete()) return;
     if (!copier.is_using_disk()) idle_time += kTickInterval;
     if (std::exchange(name, copier.get_source_name()) != copier.get_source_name())
       record_progress(UINT64_MAX);
@@ -118,12 +130,12 @@ MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copie
     std::erase_if(copy_sources.peers, [&](const replication::CopyPeer& peer) { return peer.name() == name; });
     copier.set_sources(copy_sources);
   });
-  io_context.run();
+  while (!copier.is_complete()) guest.io_context.run_one();
 
   const replication::CopyProgress& progress = copier.find_directory()->progress;
-  const consensus::Member& source = pools.at(progress.source().name()).get_member();
-  release_checkpoint(client, source, options.history_id);
-  return {source, get_position(progress.manifest()), copier.get_copied_bytes()};
+  release_checkpoint(guest, progress.source().name(), options.history_id);
+  return {*std::ranges::find(sources, progress.source().name(), &consensus::Member::name),
+          get_position(progress.manifest()), copier.get_copied_bytes()};
 }
 
 }  // namespace sitelog::admin

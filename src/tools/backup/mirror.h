@@ -11,7 +11,7 @@ struct MirrorUpdate {
   std::uint64_t transferred_bytes = 0;
 };
 
-// Runs a Copier over RPCs until the mirror is complete. Starts with the first of `sources`, and turns to the
+// Runs a Copier until the mirror is complete. Starts with the first of `sources`, and turns to the
 // next whenever the copy stalls. Throws once all have failed. `rate_limit` is in bytes per second; 0 is no
 // limit.
 MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copier::Options& options,

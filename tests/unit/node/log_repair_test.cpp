@@ -1,8 +1,8 @@
 #include <future>
 
+#include "base/encoding.h"
 #include "node/repair/log_scrubber.h"
 #include "replication/copy/log_repairer.h"
-#include "replication/copy/rpc_engine.h"
 #include "unit/log/log_fixture.h"
 #include "unit/replication/fake_copy_host.h"
 
@@ -19,22 +19,34 @@ constexpr std::uint64_t kLogBytes = 100 * kFrameBytes;
 constexpr std::int64_t kTimeMs = 1'000'000;
 
 // The peer "intact" has the same log, "void" has that of another epoch, and any other is unreachable.
-class LogRepairTest : public log::LogFixture {
+class LogRepairTest : public log::LogFixture, public replication::EngineHost {
  protected:
-  LogRepairTest() { write_frames(kLogBytes / kFrameBytes, kFrameBytes); }
+  LogRepairTest() {
+    write_frames(kLogBytes / kFrameBytes, kFrameBytes);
+    for (const char* peer : {"intact", "void", "down"})
+      engine_.handle_peer_state(peer, PeerState::kConnected);
+  }
 
   void flip_bit(std::uint64_t lsn) {
     const log::SegmentInfo segment = log_->find_segment(Lsn{lsn}).value();
     file_system_.flip_bit(segment.path, Lsn{lsn} - segment.start_lsn);
   }
 
-  static void serve_request(const std::string& peer, const replication::CopyRequest& request,
-                            const replication::ReplyHandler& respond) {
-    if (peer != "intact" && peer != "void") return respond(make_error("unreachable"));
+  TimePoint read_clock() const override { return host_.time; }
+  void set_engine_timer(TimePoint /*time*/) override {}
+  void send_chunk(const std::string& peer, std::size_t flow_index, const replication::ChunkHeader& header,
+                  std::span<const SharedBytes> /*parts*/) override {
+    using enum replication::ChunkKind;
+    if (header.kind != kSubscribe) return;
     std::string bytes;
     for (Lsn lsn; lsn < Lsn{kLogBytes}; lsn = lsn + kFrameBytes)
       bytes += log::make_frame(lsn, kFrameBytes, Epoch{peer == "void" ? 2U : 1U}).get_bytes().get_view();
-    respond(replication::CopyReply{.data = SharedBytes(bytes.substr(request.read().offset()))});
+    bytes = bytes.substr(header.offset, peer == "down" ? 0 : header.get_byte_count());
+    replication::ChunkHeader answer = header;
+    answer.kind = bytes.empty() ? kUnavailable : kData;
+    answer.end_offset = header.offset + bytes.size();
+    host_.steps.emplace_back(std::bind_front(&replication::Engine::handle_chunk, &engine_, peer, flow_index,
+                                             SharedBytes(std::string(view_bytes(answer)) + bytes)));
   }
 
   const replication::LogRepairer::DamageMap& continue_repair() {
@@ -46,14 +58,13 @@ class LogRepairTest : public log::LogFixture {
 
   // Returns the number of repaired segments.
   std::uint64_t repair_log() {
-    host_.serve_request = serve_request;
-    repairer_.emplace(host_, engine_.get_engine(), *log_, context_);
+    repairer_.emplace(host_, engine_, *log_, context_);
     continue_repair();
     return repairer_->get_repaired_segment_count();
   }
 
   replication::FakeCopyHost host_;
-  replication::RpcEngine engine_{host_.client, {}, {"intact", "void", "down"}};
+  replication::Engine engine_{*this, kMiB, /*seed=*/0};
   replication::LogRepairer::Context context_{{}, [](Lsn) { return Epoch{1}; }, Lsn{kLogBytes}, {{"intact"}}};
   std::optional<replication::LogRepairer> repairer_;
 };

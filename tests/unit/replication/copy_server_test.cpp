@@ -13,25 +13,26 @@ class CopyServerTest : public log::LogFixture {
  protected:
   CopyServerTest() { write_frames(kLogBytes / kFrameBytes, kFrameBytes); }
 
-  Result<CopyReply> call_server(const CopyRequest& request) {
-    Result<CopyReply> result = make_error("no reply");
-    server_.handle_request("caller", request, [&](Result<CopyReply> reply) { result = std::move(reply); });
+  Result<CopyOffer> call_server(const CopyRequest& request) {
+    Result<CopyOffer> result = make_error("no reply");
+    server_.handle_request("caller", request, [&](Result<CopyOffer> reply) { result = std::move(reply); });
     host_.run_steps();
     return result;
   }
 
-  Result<CopyReply> read_log(Lsn lsn, std::uint64_t byte_count) {
-    CopyRequest request;
-    request.mutable_read()->set_offset(lsn.get_offset());
-    request.mutable_read()->set_byte_count(byte_count);
-    return call_server(request);
+  Result<SharedBytes> read_log(Lsn lsn, std::uint64_t byte_count) {
+    Result<SharedBytes> result = make_error("no result");
+    server_.start_read(make_object({}), lsn.get_offset(), byte_count,
+                       [&](Result<SharedBytes> bytes) { result = std::move(bytes); });
+    host_.run_steps();
+    return result;
   }
 
   CopyOffer poll_server(CopyPoll poll = {}) {
     *poll.mutable_missing_log() = encode_ranges({{Lsn{}, Lsn::max()}});
     CopyRequest request;
     *request.mutable_poll() = poll;
-    return get_or_throw(call_server(request)).offer;
+    return get_or_throw(call_server(request));
   }
 
   // Returns the checkpoint's id.
@@ -67,7 +68,7 @@ TEST_F(CopyServerTest, OffersExactlyTheCommittedBytes) {
        state_.committed_lsn = state_.committed_lsn + kFrameBytes) {
     std::string copy;
     for (const store::LsnRange range : get_or_throw(parse_ranges(poll_server().segments())))
-      copy += get_or_throw(read_log(range.begin, range.end - range.begin + 1)).data.get_view();
+      copy += get_or_throw(read_log(range.begin, range.end - range.begin + 1)).get_view();
     EXPECT_TRUE(copy == expected_bytes) << expected_bytes.size();
     EXPECT_FALSE(read_log(state_.committed_lsn, 1));
     expected_bytes += log::make_frame(state_.committed_lsn, kFrameBytes).get_bytes().get_view();
@@ -86,6 +87,7 @@ TEST_F(CopyServerTest, OmitsTrimmedSegments) {
 TEST_F(CopyServerTest, RefusesAnotherHistory) {
   state_.history_id.set_forced_epoch(2);
   EXPECT_FALSE(read_log(Lsn{}, 1));
+  EXPECT_FALSE(call_server({}));
 }
 
 TEST_F(CopyServerTest, NodeWithAConflictingLogServesNothing) {

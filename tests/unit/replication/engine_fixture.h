@@ -21,7 +21,9 @@ class EngineFixture : public testing::Test {
     Node(EngineFixture& owner, std::size_t own_index) : fixture(owner), index(own_index) {}
 
     TimePoint read_clock() const override { return fixture.get_now(); }
-    void set_engine_timer(TimePoint) override {}
+    void set_engine_timer(TimePoint time) override {
+      fixture.scheduler_.schedule(time - read_clock(), [this] { engine.handle_timer(); });
+    }
     void send_chunk(const std::string& peer, std::size_t flow_index, const ChunkHeader& header,
                     std::span<const SharedBytes> parts) override {
       std::string bytes(view_bytes(header));

@@ -7,19 +7,14 @@
 
 namespace sitelog::replication {
 
-// Runs jobs and requests in order, without threads. Only the test advances the time.
+// Runs jobs and timers in order, without threads. Only the test advances the time.
 struct FakeCopyHost final : CopyHost {
   TimePoint get_time() const override { return time; }
   void set_timer(Duration delay, Callback on_expiry) override {
     time += delay;
     steps.push_back(std::move(on_expiry));
   }
-  void send_request(const std::string& peer, const CopyRequest& request) override {
-    steps.emplace_back([=, this] {
-      serve_request(peer, request,
-                    std::bind_front(&CopyClient::handle_reply, &client, peer, request.request_id()));
-    });
-  }
+  void send_request(const std::string& /*peer*/, const CopyRequest& /*request*/) override {}
   void post_job(std::function<Callback()> job) override {
     steps.emplace_back([job = std::move(job)] { job()(); });
   }
@@ -34,9 +29,6 @@ struct FakeCopyHost final : CopyHost {
 
   TimePoint time{1000s};
   std::deque<Callback> steps;
-  CopyClient client{*this, /*seed=*/0};
-  std::function<void(const std::string& peer, const CopyRequest& request, const ReplyHandler& respond)>
-      serve_request;
 };
 
 }  // namespace sitelog::replication

@@ -77,11 +77,14 @@ TEST_F(ReceiverTest, ThinSharedLinkCarriesFewDuplicates) {
   EXPECT_GT(measure_megabytes_per_second(30s), 1.15);
 }
 
-TEST_F(ReceiverTest, PacerLimitsTheRate) {
-  TokenBucket pacer(40'000'000, 3 * kTickInterval);
-  receiver_->set_priority(Priority::kCatchUp, &pacer);
-  start_copy({{"node1", "node2"}}, {500, 500, 500});
-  EXPECT_NEAR(measure_megabytes_per_second(2s), 40, 2);
+TEST_F(ReceiverTest, RateLimitSpreadsTheRequestsBetweenTicks) {
+  nodes_[0].engine.set_rate_limit(600'000'000);
+  receiver_->set_priority(Priority::kCatchUp);
+  start_copy({{"node1", "node2"}}, {5000, 5000, 5000});
+  EXPECT_NEAR(measure_megabytes_per_second(1s), 600, 40);
+  for (int count = 0; count < 40; ++count) EXPECT_NEAR(measure_megabytes_per_second(5ms), 600, 450);
+  receiver_->set_priority(Priority::kCommit);
+  EXPECT_GT(measure_megabytes_per_second(100ms), 1200);
 }
 
 TEST_F(ReceiverTest, SubscriptionWaitsForBytesThatTheHolderStillLacks) {

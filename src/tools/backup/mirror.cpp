@@ -86,6 +86,7 @@ void release_checkpoint(Guest& guest, const std::string& source, const replicati
 
 MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copier::Options& options,
                            const std::vector<consensus::Member>& sources, std::uint64_t rate_limit) {
+  spdlog::set_level(spdlog::level::warn);  // The transport logs every session.
   Guest guest(client, sources);
   guest.engine.set_rate_limit(rate_limit);
   guest.wait_until(

@@ -45,6 +45,34 @@ TEST_F(SecurityTest, AcceptorCannotUseAnotherName) {
   expect_no_session();
 }
 
+TEST_F(SecurityTest, GuestNeedsTheAdminCertificateAndAFreePeer) {
+  const PeerConfig guest{.name = "guest", .needs_bulk = true};
+  const auto start_processes = [&](const std::string& dialer_name, const std::vector<PeerConfig>& peers) {
+    acceptor_.transport.reset();
+    dialer_.states = acceptor_.states = {};
+    dialer_.process = {.name = dialer_name};
+    dialer_.start(config_, acceptor_);
+    acceptor_.start(config_, acceptor_);
+    acceptor_.transport->set_peers(peers);
+  };
+  const auto expect_refusal = [&] {
+    run_for(std::chrono::milliseconds(500));
+    EXPECT_THAT(acceptor_.states, testing::IsEmpty());
+  };
+  start_processes("a", {guest});
+  expect_refusal();
+  start_processes("admin", {});
+  expect_refusal();
+  start_processes("admin", {guest});
+  ASSERT_TRUE(run_until_connected());
+  dialer_.states = {};
+  dialer_.start(config_, acceptor_);  // The next guest reuses the peer.
+  ASSERT_TRUE(run_until_connected());
+  replace_identity("admin", *config_.tls, "a");
+  start_processes("admin", {guest});
+  expect_refusal();
+}
+
 TEST_F(SecurityTest, NodeCannotCallAsAdmin) {
   acceptor_.start(config_, dialer_);
   RpcTarget target = make_rpc_target();

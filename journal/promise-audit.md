@@ -37,6 +37,12 @@ last column names files in `tests/integration`. For those, the audit matched tes
 | command line | `audit` shows how a transfer was confirmed | **`audit`** | `test_admin_commands` |
 | command line | Switchover and changes of the rule, levels and members work online | `admin_command` | `test_admin_commands` |
 | command line | Forced promotion and `store rebuild` report and record what they lose | None | `test_admin_commands` |
+| command line | With every member running, they lose nothing | `no_lost_write` in `force_needless_promotion`, `rebuild_etcd_record` | `test_admin_commands` |
+| command line | A second `init`, an impossible rule, an unconfirmed shorter retention and `store rebuild` without a member are refused | **`refused_command`** | `test_admin_commands` |
+| command line | Concurrent changes are safe; writes continue without the nodes that `member can-stop` approves | All checks in `race_operator_commands`; `availability` in `stop_nodes_while_permitted` | |
+| 1 | A confirmed write survives the loss of a site after a `member remove` too | `availability`, `no_lost_write` in `remove_remote_holder` | |
+| storage | A directory that was copied from a peer is refused; one that lacks files vouches for nothing | `wrong_directory` in `seed_node_from_peer`; `no_lost_write` in `delete_files_of_remote_holder` | |
+| 3, 5 | Safety depends on no lease; one working monitor is enough | The group `combinations` | |
 | configuration | A pause shorter than `failure_timeout` changes nothing | `brief_pause` | `test_primary_failure` |
 | runbooks | Commits continue without monitors and etcd | `availability` in `kill_monitors_and_etcd` | `test_monitor_failure` |
 | storage | An empty, old or damaged node returns unattended | `rejoin`, `readable_log` | `test_rebuild`, `test_repair` |
@@ -62,7 +68,7 @@ last column names files in `tests/integration`. For those, the audit matched tes
 | 2 | A retry of a logged id never gets `NOQUORUM` | None; one [query](#peak-load-on-separate-machines) for confirmed ids | |
 | 2, 5 | With a witness, a cut between the data sites blocks writes and moves nothing | `rule_unmet`, for the writes only | `test_link_failure` |
 | 5 | `status` names what a blocked failover awaits | None | Not matched |
-| assumptions | A failed `fdatasync` ends the process; an etcd that went backwards is not believed | None | `test_primary_failure`, `test_etcd_faults` |
+| assumptions | A failed `fdatasync` ends the process; an etcd that went backwards is not believed | `restore_etcd_snapshot`, for etcd | `test_primary_failure`, `test_etcd_faults` |
 | performance | Latency and throughput under caps, at scale and beside disturbing clients | None: benchmarks measure them | |
 | security | Roles limit commands, and no node acknowledges under another's name | None; the runs use TLS | `test_security` |
 | security | A revoked key is refused, and its open connections end | None | `test_security`; a unit test for open connections |
@@ -77,7 +83,39 @@ the load waited for the check's log consumer. Every run has TLS. Each node has a
 
 ## Results
 
-This is the fourth pass. Its auditor wrote the test tools, and read parts of `src/consensus` to explain failures. It added the groups
+This is the fifth pass. It added the groups `procedures` and `combinations`. On separate machines, the hosts now record their own faults and exchange
+heartbeats, so `rule_unmet`, `rule_weakened` and `availability` apply without intervals that are added by hand.
+
+### The repeat of seed 9710
+
+Both runs used `89cf7cc`, and the machines, settings and [commands](#peak-load-on-separate-machines) of the fourth pass, with `--burst-probability 0.1`. Each had three partitions:
+the data sites for 15 s, `main` from everything for 20 s, and `dr` one way for 7 s. Seed 9710 also had 50 s of 1% and 60 s of 0.1% packet loss, and a power loss of the machines of `main`.
+That is **fewer added faults than in the fourth pass**; none came after 460 s. Seed 9712 had `--seconds 0` on the hosts, `--seconds 330`, no images, 1 to 1.5 GiB of log, 45 s of 1% loss, and five power losses
+of the machines of one site or both.
+
+| Seed | Seconds | Median/s | Mean/s | Paused, s | Operations | Faults | Epochs | Slowest rejoin, s | Longest gap, s | Verdict |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 9710 | 973 | 39,700 | 32,700 | 44 | 0.86 M | 106 + 6 | 30 | **98 of 107** | 15.5, in the cut | **Failed** through a bug in the check; the same history passes after its fix |
+| 9712 | 342 | 39,600 | | 34 | | 9 | 9 | 18 of 101 | 15.7, in the cut | **Incomplete**: the machine of `main3` vanished, for an unknown reason, as the load ended. `verify`, `recorder` and `coverage` failed for that node, and nothing else did |
+
+Bursts were confirmed at only 41,000/s in the median, and 53,000/s at most, counting the time for which they waited for the check's log consumer. In the slowest rejoin, an empty node copied
+11.9 GB at 110 MB/s while the log grew by 80 MB/s.
+
+### Findings
+
+| Seeds | What happened | Outcome |
+|---|---|---|
+| 301, 303 | `member remove` of the only remote holder succeeded while the other remote standbys were paused. After the loss of the primary's site, no member had the last confirmed writes, and the removed node could not be added again | **Open** |
+| 304 | The active monitor was stopped for 900 ms of each second, and the primary hung. That monitor kept its lease, and its timeouts ran at a tenth of real time. No failover began in 37 s, although another monitor was healthy | **Open** |
+| 9710 | If the reference log was read after a payload's expiry, the check attributed the entry to an answered retry, and not to the earlier, equal attempt that got no reply. That gave 262 false reports | Fixed in the check (`fb84b82`), with a test that failed before. |
+| 9712 | `rule_weakened` ignored the silence of the host whose own records were lost | Fixed in the check (`9502d7a`) |
+
+Seeds 300 to 307 are `python3 -m tests.blackbox run --seed SEED --clients 2 --client-rate 60` with `--seconds` 60 to 75, on the new groups or some of their scenarios. All but 301, 303 and 304 passed. Seed 304 is `--seconds 75 --group combinations --bench-rate 3000 --bench-payload-bytes 1850`. Seed 303 is
+`--seconds 60 --group procedures --scenario remove_remote_holder --scenario force_needless_promotion --scenario stop_nodes_while_permitted`, and 301 `--seconds 65 --group procedures`.
+
+## The fourth pass
+
+Its auditor wrote the test tools, and read parts of `src/consensus` to explain failures. It added the groups
 `degradation`, `control-plane` and `mistakes`. **No completed run on a fixed product lost a confirmed write or gave a wrong answer.** These runs were short, and
 shared a machine with a load average of 35 to 90.
 
@@ -85,7 +123,7 @@ shared a machine with a load average of 35 to 90.
 
 A second auditor, who had written neither the product nor the check, then ran `fd8df47` on seven virtual machines of 8 cores: 4 ms between the sites, TLS
 (but for etcd's peers), `site_loss_rule = "ANY 1 OF standbys"`, `main2` and `dr1` at `received`, and `main3` at `replayed`. The witness also recorded.
-Payloads expired after 20 s, the log was kept to 2 to 3 GiB, and there were no bursts. **No confirmed write was lost, but one failure is open.**
+Payloads expired after 20 s, the log was kept to 2 to 3 GiB, and there were no bursts. **No confirmed write was lost.**
 
 ```sh
 COMMON="--config cluster.toml --history history --ca-file tls/ca.crt --user payments --seed 9710"
@@ -109,7 +147,7 @@ histories by hand, so that `availability` judged both runs, and `rule_unmet` fou
 - 55 reports said that `LOG.READ` returned an expired payload. For eight ids, `TRANSFER.RESOLVE` said `payload_expired`, and the next `POSITION` was
   the transfer's own, which precedes the expiry record. Those eight transfers were read with their payloads 55 times; in the one case that was traced, the read came
   266 s before that reply. So the position did not cover all that the reply showed. `052218d` fixes that, with a unit test that failed before.
-  The check is unchanged, and the run has not been repeated.
+  The fifth pass [repeated the run](#the-repeat-of-seed-9710).
 
 None of seed 9710's 10,541 `NOQUORUM` replies to single transfers was for an id that had been confirmed.
 

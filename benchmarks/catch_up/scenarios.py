@@ -7,9 +7,9 @@ from collections.abc import Callable
 
 from .deployment import Json, LocalCluster, find_node
 from .machine_load import measure_machine_load, read_cpu_ticks
-from .measurements import (measure_burst, measure_catch_up, measure_replay, summarize_bench,
+from .measurements import (LEAD_SECONDS, measure_burst, measure_catch_up, measure_replay, summarize_bench,
                            summarize_intervals, write_gap)
-from .observation import SAMPLE_INTERVAL
+from .observation import SAMPLE_INTERVAL, get_log_end
 
 KEEP_LOG = "storage.max_log_bytes=1TiB"
 PERIOD_COUNT = 10
@@ -22,7 +22,7 @@ def list_up_options(scenario: str) -> list[str]:
     options = [] if scenario == "burst" else ["--set=storage.max_log_bytes=1GiB"]
     if scenario not in ("empty", "rebuild"):
         options.append("--set=storage.payload_retention=10s")
-    if scenario == "site-loss":
+    if scenario in ("site-loss", "site-rejoin"):
         options.append("--site-loss-rule=ANY 1 OF standbys")
     return options
 
@@ -73,12 +73,38 @@ def run_empty(cluster: LocalCluster, options: argparse.Namespace) -> Json:
     return result | {"verified_position": cluster.run_command("verify")["position"]}
 
 
+def fill_store(cluster: LocalCluster, options: argparse.Namespace) -> int:
+    """Writes transfers without payloads until the store has --gap-gb. Returns its size in MB."""
+    while (store_mb := cluster.measure_disk_mb("main1/store")) < options.gap_gb * 1e3:
+        cluster.start_bench(options.fill_rate, 10, "--payload-bytes", 0, "--drain-seconds", 120).result()
+    return store_mb
+
+
+def run_site_rejoin(cluster: LocalCluster, options: argparse.Namespace) -> Json:
+    """The site main is wiped with a store of --gap-gb, and returns under a load that lasts --seconds."""
+    store_mb = fill_store(cluster, options)
+    names = [node["name"] for node in cluster.get_status()["nodes"] if node["site"] == "main"]
+    cluster.run_cluster_command("wipe", *names)
+    while not (status := cluster.get_status())["writable"] or status["primary"] in names:
+        time.sleep(SAMPLE_INTERVAL)
+    bench = cluster.start_bench(options.rate, LEAD_SECONDS + options.seconds, "--drain-seconds", 120)
+    time.sleep(LEAD_SECONDS)
+    start_time = time.monotonic()
+    cluster.run_cluster_command("start", *names)
+    cluster.wait_until_healthy()
+    end_lsn = get_log_end(cluster.get_status())
+    while (status := cluster.get_status())["site_loss_rule_active"] or any(
+            (node["replayed_lsn"] or 0) < end_lsn for node in status["nodes"]):
+        time.sleep(SAMPLE_INTERVAL)
+    seconds = round(time.monotonic() - start_time, 1)
+    return {"store_mb": store_mb, "seconds": seconds, "rejoined_under_load": seconds < options.seconds,
+            "bench": summarize_bench(bench.result())}
+
+
 def run_rebuild_faults(cluster: LocalCluster, options: argparse.Namespace) -> Json:
     """--node is rebuilt with a store of --gap-gb, while each node of its site crashes in turn."""
     cluster.run_cluster_command("wipe", options.node)
-    while cluster.measure_disk_mb("main1/store") < options.gap_gb * 1e3:
-        cluster.start_bench(options.fill_rate, 10, "--payload-bytes", 0, "--drain-seconds", 120).result()
-    store_mb = cluster.measure_disk_mb("main1/store")
+    store_mb = fill_store(cluster, options)
     status = cluster.get_status()
     site = find_node(status, options.node)["site"]
     victims = [node["name"] for node in status["nodes"] if node["site"] == site]
@@ -156,4 +182,5 @@ def run_endurance(cluster: LocalCluster, options: argparse.Namespace) -> Json:
 SCENARIOS: dict[str, Callable[[LocalCluster, argparse.Namespace], Json]] = {
     "peer": run_peer, "awaited": run_awaited, "failover": run_failover, "site-loss": run_site_loss,
     "replay": measure_replay, "empty": run_empty, "rebuild": run_empty, "burst": run_burst,
-    "rebuild-faults": run_rebuild_faults, "site-rebuild": run_site_rebuild, "endurance": run_endurance}
+    "rebuild-faults": run_rebuild_faults, "site-rebuild": run_site_rebuild, "site-rejoin": run_site_rejoin,
+    "endurance": run_endurance}

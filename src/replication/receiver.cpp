@@ -212,7 +212,9 @@ Receiver::Source* Receiver::find_best_source(Source::Role min_role, const Source
 Receiver::Source* Receiver::choose_source(TimePoint now) {
   Source* preferred = find_best_source(Source::Role::kPreferred, nullptr, now);
   if (preferred != nullptr) {
-    if (!has_rate(preferred->holder, now) || estimate_delay(preferred->holder, 0, now) < kSaturationDelay)
+    // A holder can be so slow that the next request alone saturates it.
+    if (!has_rate(preferred->holder, now) ||
+        estimate_delay(preferred->holder, kMinRequestBytes, now) < kSaturationDelay)
       return preferred;
     double total_rate = 0;
     for (const auto& [peer, source] : sources_)

@@ -100,6 +100,22 @@ TEST_P(SiteReturnTest, LogCrossesTheLinkOnce) {
   EXPECT_LT(world_.statistics.cross_site_frame_bytes, log_bytes * 5 / 4);
 }
 
+TEST_P(SiteReturnTest, HoldersTrimOnlyAfterTheCatchUp) {
+  world_.scenario.config.replication.catch_up_rate = 300 * kKiB;
+  ASSERT_NO_FATAL_FAILURE(lose_main(/*has_short_log=*/false));
+  cluster_.value().stop_load();
+  const auto get_retain_offset = [&] { return get_node("dr2").get_replica().get_retain_lsn().get_offset(); };
+  const std::uint64_t log_bytes = get_node("dr1").get_storage().get_commit_lsn().get_offset();
+  start_main();
+  ASSERT_TRUE(wait_until(30s, [&] {
+    return std::ranges::all_of(kMainNames, [&](const std::string& name) {
+      return get_node(name).is_open() && get_node(name).get_storage().get_flushed_lsn() > Lsn{log_bytes / 2};
+    });
+  }));
+  EXPECT_LT(get_retain_offset(), log_bytes / 8);
+  EXPECT_TRUE(wait_until(30s, [&] { return get_retain_offset() >= log_bytes; }));
+}
+
 TEST_P(SiteReturnTest, CheckpointCrossesTheLinkOnceAndStatusAdvisesWaiting) {
   ASSERT_NO_FATAL_FAILURE(lose_main(/*has_short_log=*/true));
   start_main();

@@ -147,6 +147,9 @@ rule::NodeSet Primary::update_throttle(TimePoint now) {
   auto demand = lagging != 0 ? kPaced : kNone;
   if (rebuilding != 0) demand = kPacedRebuild;
   if ((lagging & routing_.get_awaited()) != 0) demand = kAwaited;
+  const rule::NodeSet catching_up = lagging & ~standbys_.get_healthy();
+  held_retain_lsn_ = catching_up != 0 ? get_retain_lsn() : Lsn::max();
+  unawaited_nodes_ = catching_up & ~routing_.get_awaited();
   return throttle_.update(demand, storage_.get_end_lsn(), now) ? lagging : 0;
 }
 
@@ -186,7 +189,9 @@ std::string Primary::describe_unusable_standby(std::size_t index) const {
   return name + (rule::contains(voters_.get_counted(), index) ? " is not replaying" : " is not a voter yet");
 }
 
-Lsn Primary::get_retain_lsn() const {
+Lsn Primary::get_retain_lsn() const { return std::min(held_retain_lsn_, find_min_flushed_lsn()); }
+
+Lsn Primary::find_min_flushed_lsn() const {
   Lsn retain_lsn = progress_.commit_lsn;
   for (std::size_t index = 0; index < membership_.size(); ++index) {
     if (index != index_) retain_lsn = std::min(retain_lsn, standbys_.get_acked_lsns()[index].flushed_lsn);
@@ -206,9 +211,10 @@ void Primary::send_heartbeats(rule::NodeSet recipients) {
     *heartbeat.mutable_amendment() = amendments_.get_amendment();
   heartbeat.set_catch_up_rate(throttle_.get_rate());
   heartbeat.set_min_catch_up_rate(static_cast<std::uint64_t>(throttle_.get_min_rate()));
-  heartbeat.set_retain_lsn(get_retain_lsn().get_offset());
   for (std::size_t index = 0; index < membership_.size(); ++index) {
     if (!rule::contains(recipients, index)) continue;
+    heartbeat.set_retain_lsn(
+        (rule::contains(unawaited_nodes_, index) ? find_min_flushed_lsn() : get_retain_lsn()).get_offset());
     heartbeat.set_standby_incarnation(standbys_[index].incarnation);
     *heartbeat.mutable_sources() = routing_.make_order(index);
     heartbeat.set_pull_lsn(live_stream_.get_pull_lsn(index).get_offset());

@@ -65,6 +65,7 @@ class Primary {
   void record_commit_evidence();
   // Returns the standbys that must hear of a lower rate at once.
   rule::NodeSet update_throttle(TimePoint now);
+  Lsn find_min_flushed_lsn() const;
   void send_heartbeats(rule::NodeSet recipients);
   void send_pending_barrier(TimePoint now);
   void confirm_barrier(std::uint64_t sequence);
@@ -86,6 +87,11 @@ class Primary {
   FlowControl flow_control_;
   replication::LogRouting routing_;
   replication::CatchUpThrottle throttle_;
+  // Freeing log as fast as a catch-up releases it can occupy a disk as much as the copy. So until it ends,
+  // only `unawaited_nodes_`, which catch up without delaying commits, trim beyond this. See
+  // journal/catch-up-discards.md.
+  Lsn held_retain_lsn_ = Lsn::max();
+  rule::NodeSet unawaited_nodes_ = 0;
   FlushPacer flush_pacer_;
   replication::LiveStream live_stream_;
   std::optional<std::size_t> limiting_index_;

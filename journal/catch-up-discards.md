@@ -1,0 +1,33 @@
+# What a catch-up's disks do besides copying
+
+## The problem
+
+On `9b58283`, a gap of 21 GB [missed two targets](copy-engine.md#the-21-gb-gap): the live p99 was 11.3 ms against 10, and an awaited copy
+took 1.6 times gap / limit against 1.2.
+
+## The stall
+
+**Wrong guess: the transfer is the limit.** A gap of 3.3 GB closed at 1,144 MB/s on `89cf7cc`, where fio then copied 823 (one run).
+
+**Wrong guess: replay reads the log back.** Three passes in place of two would have explained the factor. The standby's `read_bytes` did not grow.
+
+`/sys/block/*/stat` showed another load, in one run with a gap of 9.6 GB, on a file system that is mounted with `discard`:
+
+```sh
+python3 -m benchmarks.catch_up awaited --dir /dev/shm --disk-dir /var/tmp --disk-nodes main1 dr2 \
+  --fill-rate 340000 --limit-gb 0 --gap-gb 8.5 --slowest-mb-s 5000
+```
+
+| Second of the copy | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Written, MB | 1,074 | 1,050 | 1,151 | 1,240 | 1,134 | 1,108 | 1,025 | 807 | 450 | 798 |
+| Time of all discards, ms | 206 | 704 | 648 | 666 | 849 | 895 | 1,335 | 1,748 | 1,759 | 1,556 |
+
+Source and target both trimmed what had been copied, which fio does not. The primary now holds the retained LSN while a standby lags
+and makes progress. Only a lagging standby that commits do not wait for trims meanwhile. `max_log_bytes` and low space still override that.
+The discards are postponed and not saved: they follow the catch-up, when writes flow and a second standby can hide a slow flush.
+
+## The latency
+
+Paced requests were sent only when a chunk, a flush or the 20 ms tick caused it. A fast source therefore got up to 12 MB of reads at once
+(found by reading the code). The engine now has the only token bucket, and a timer of 1 ms.

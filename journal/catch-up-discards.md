@@ -31,3 +31,9 @@ The discards are postponed and not saved: they follow the catch-up, when writes 
 
 Paced requests were sent only when a chunk, a flush or the 20 ms tick caused it. A fast source therefore got up to 12 MB of reads at once
 (found by reading the code). The engine now has the only token bucket, and a timer of 1 ms.
+
+## Not measured
+
+Neither change was timed against the code before it, or at 21 GB, so no gain is established and both misses stay open. The one run of `peer` with the
+timer (5.1 GB) was on a disturbed machine, with 6% steal: p99 was 14.5 ms before the catch-up and 13.9 during it, at 222 MB/s. After its load had ended,
+that copy stayed near 135 MB/s for 10 s. Too few acknowledgements on 16 flows are suspected; each flow now asks more often, but the run was not repeated.

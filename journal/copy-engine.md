@@ -66,3 +66,28 @@ at 560 and 691 MB/s. Whether the disk or the transfer limits it was not establis
 The result is not smaller. These directories grew by about 900 lines, of which the checks in [complete-copies.md](complete-copies.md) are a part.
 The threads and the chunk requests went, but forwarding and the replacement of a slow source came, and a state machine is longer than a
 blocking loop.
+
+## Backups as guests
+
+`c4088e8` reverses the choice of RPCs above. A node lists eight peers without an address, and the administrator's credentials open a session as a free one.
+A backup's reads thereby pass the node's sender and scheduler in the lowest class. The requests `read` and `damage`, their adapter, the pool of 24 blocking
+connections for each source, and two token buckets went: 97 lines fewer in `src/`. Its speed was not measured, and the throttle still does not lower a backup's rate.
+
+| Lines of C++ | `3b8567e` | `5dd7458` |
+|---|---|---|
+| Checkpoint copies and repair, without the backup command | 2,489 | About 2,900 |
+| Fetching and serving log, source selection, throttle | 1,114 | About 1,600 |
+
+The source selector stays because the engine elects no relay, and the throttle because the scheduler sees no disk. `Standby::avoid_assigned_source`,
+the timeouts in `mirror.cpp` and `HolderSet` each replace a checkpoint's stalled source, and could become one.
+
+`slow_source_test.cpp` gives each kind of copy a first source of 100 KB/s. The repair failed it: with only 256 KiB in flight, its holder never looked
+saturated. The estimate now includes the next request. By the same arithmetic, a repair still gives some work to a holder above 640 KB/s.
+
+## Black-box seeds
+
+Seed 264 passed once, with its [unchanged command](promise-audit.md#random-faults), on a working tree shortly before `c4088e8`. The run took about 95 s,
+and the longest promised gap was 13.2 s, for the failover on the 10 Mbit/s link. No change was aimed at it, so why it had timed out is not established.
+
+Seed 9550 was not repeated. The scenario `site-rejoin` of `benchmarks.catch_up` wipes `main` under load, but has run only with a store of 258 MB at 10,000/s
+(2.7 s), which says nothing about 4.5 GB.

@@ -1,7 +1,8 @@
-// A backup, a rebuild and a repair whose first source is slow. All times are simulated.
+// Every kind of copy, with a first source that is slow. All times are simulated.
 #include "engine_fixture.h"
 #include "replication/copy/copy_server.h"
 #include "replication/copy/log_repairer.h"
+#include "replication/source_selector.h"
 #include "unit/log/log_fixture.h"
 
 namespace sitelog::replication {
@@ -83,8 +84,28 @@ class SlowSourceTest : public EngineFixture {
     EXPECT_EQ(copier.get_source_name(), "node2");
   }
 
+  void expect_log_arrives(bool is_awaited, std::uint64_t min_rate) {
+    const ProgressSnapshot snapshot{.members = std::vector<ProgressSnapshot::Member>(members_.size()),
+                                    .holders = make_node_set(1) | make_node_set(2),
+                                    .receivers = make_node_set(0),
+                                    .awaited = is_awaited ? make_node_set(0) : 0};
+    const SourceOrder order = make_source_order(members_, snapshot, 0, {.source = 1});
+    Receiver receiver(nodes_[0].engine, make_object({}), 0, [] {});
+    receiver.set_sources({rule::get_node_names(order.holders(), members_),
+                          rule::get_node_names(order.fallback_holders(), members_), min_rate});
+    receiver.set_limits(kLogBytes, kLogBytes);
+    scheduler_.run_for(5s);
+    while (!receiver.take_bytes().empty()) {
+    }
+    EXPECT_EQ(receiver.get_offset(), kLogBytes);
+  }
+
   std::deque<Host> hosts_;
 };
+
+TEST_F(SlowSourceTest, CatchUpReplacesIt) { expect_log_arrives(/*is_awaited=*/false, kExpectedRate); }
+
+TEST_F(SlowSourceTest, RecoveryReplacesIt) { expect_log_arrives(/*is_awaited=*/true, /*min_rate=*/0); }
 
 TEST_F(SlowSourceTest, BackupReplacesIt) {
   expect_copy_from_node2({.directory = "/mirror", .is_for_backup = true});

@@ -8,6 +8,7 @@
 #include <asio/write.hpp>
 
 #include "net/tls/certificates.h"
+#include "net/transport/connection.h"
 #include "support/temporary_directory.h"
 
 namespace sitelog::net {
@@ -61,6 +62,35 @@ class TlsStreamTest : public testing::Test {
   TlsSession client_{SSL_new(client_context_.get())};
   std::optional<Stream> server_;
 };
+
+TEST_F(TlsStreamTest, ConnectionWaitsForRestOfPartialRecordWithoutSpinning) {
+  struct Listener final : ConnectionListener {
+    void on_frame(Connection&, FrameKind, SharedBytes body) override { frames.emplace_back(body.get_view()); }
+    void on_closed(Connection&, const asio::error_code& error) override { ADD_FAILURE() << error.message(); }
+    std::vector<std::string> frames;
+  } listener;
+  const std::string frame = std::string(encode_header(FrameHeader{FrameKind::kMessage, 4})) + "body";
+  BIO* const records = BIO_new(BIO_s_mem());
+  SSL_set0_wbio(client_.get(), records);
+  for (int index = 0; index < 2; ++index)
+    ASSERT_GT(SSL_write(client_.get(), frame.data(), static_cast<int>(frame.size())), 0);
+  char* bytes = nullptr;
+  const auto byte_count = static_cast<std::size_t>(BIO_get_mem_data(records, &bytes));
+  const auto connection = std::make_shared<Connection>(std::move(*server_), listener);
+  connection->start();
+
+  constexpr std::chrono::seconds kTimeout{30};
+  asio::write(client_socket_, asio::buffer(bytes, byte_count - 1));
+  while (listener.frames.empty()) ASSERT_EQ(io_context_.run_one_for(kTimeout), 1);
+  int handler_count = 0;
+  while (handler_count < 100 && io_context_.poll_one() == 1) ++handler_count;
+  EXPECT_LT(handler_count, 100);
+
+  asio::write(client_socket_, asio::buffer(bytes + byte_count - 1, 1));
+  while (listener.frames.size() < 2) ASSERT_EQ(io_context_.run_one_for(kTimeout), 1);
+  EXPECT_EQ(listener.frames.back(), "body");
+  connection->close();
+}
 
 TEST_F(TlsStreamTest, ReportsDamagedRecordThatFollowsData) {
   send_request([&](BIO* records) {

@@ -107,6 +107,7 @@ void Stream::continue_handshake(asio::error_code& error) {
   if (!tls_session_ || !begin_tls_call(error)) return;
   const int result = SSL_do_handshake(tls_session_.get());
   if (result != 1) error = translate_tls_result(result, Direction::kRead);
+  has_buffered_input_ = result == 1 && has_pending_tls_input();
 }
 
 std::size_t Stream::read_some(asio::mutable_buffer buffer, asio::error_code& error) {
@@ -114,18 +115,19 @@ std::size_t Stream::read_some(asio::mutable_buffer buffer, asio::error_code& err
   const auto lock = lock_if_concurrent();
   if (!begin_tls_call(error)) return 0;
   std::size_t total_count = 0;
-  while (total_count < buffer.size() && (total_count == 0 || has_buffered_input())) {
+  asio::error_code failure;
+  while (total_count < buffer.size() && (total_count == 0 || has_pending_tls_input())) {
     const asio::mutable_buffer rest = buffer + total_count;
     std::size_t byte_count = 0;
     const int result = SSL_read_ex(tls_session_.get(), rest.data(), rest.size(), &byte_count);
     if (result != 1) {
-      // After some data, the next call reports the error.
-      if (const auto failure = translate_tls_result(result, Direction::kRead); total_count == 0)
-        error = failure;
+      failure = translate_tls_result(result, Direction::kRead);
       break;
     }
     total_count += byte_count;
   }
+  if (total_count == 0) error = failure;  // After some data, the next call reports the error.
+  has_buffered_input_ = failure != asio::error::would_block && has_pending_tls_input();
   return total_count;
 }
 
@@ -171,8 +173,9 @@ std::size_t Stream::write_records(std::span<const asio::const_buffer> buffers, s
   return total_count;
 }
 
-bool Stream::has_buffered_input() const {
-  return tls_session_ && (fatal_error_ || is_input_ended_ || SSL_has_pending(tls_session_.get()) == 1);
+// Also true for a partial record, which no read can return yet.
+bool Stream::has_pending_tls_input() const {
+  return fatal_error_ || is_input_ended_ || SSL_has_pending(tls_session_.get()) == 1;
 }
 
 bool Stream::has_sent_finished() const {

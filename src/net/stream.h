@@ -46,7 +46,7 @@ class Stream {
   // What a handshake or read that would block is waiting for. A write waits for Socket::wait_write.
   Socket::wait_type get_read_wait_type() const { return read_wait_type_; }
   // True if read_some can return data, an error or the end of the stream although the socket is not readable.
-  bool has_buffered_input() const;
+  bool has_buffered_input() const { return has_buffered_input_; }
 
   // `handler(asio::error_code)`. Succeeds at once without TLS.
   template <class Handler>
@@ -154,6 +154,7 @@ class Stream {
   std::unique_lock<std::mutex> lock_if_concurrent() {
     return mutex_ ? std::unique_lock(*mutex_) : std::unique_lock<std::mutex>();
   }
+  bool has_pending_tls_input() const;
   bool begin_tls_call(asio::error_code& error);
   asio::error_code translate_tls_result(int result, Direction direction);
 
@@ -169,6 +170,7 @@ class Stream {
   // OpenSSL reports a fatal error once, and forbids further calls. Every later operation returns this.
   asio::error_code fatal_error_;
   bool is_input_ended_ = false;
+  bool has_buffered_input_ = false;  // No write changes it, so reading it needs no lock.
 };
 
 // True for a TLS protocol or certificate error, as opposed to a socket error.

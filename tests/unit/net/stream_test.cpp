@@ -119,6 +119,17 @@ TEST_F(TlsStreamTest, ReportsCloseNotifyThatFollowsDataAndStillWrites) {
   EXPECT_EQ(server_->write_some(asio::buffer("reply", 5), error), 5);
 }
 
+// Otherwise the owner would poll the stream until the rest of the record arrives.
+TEST_F(TlsStreamTest, PartialRecordIsNoBufferedInput) {
+  constexpr std::string_view kRecordPrefix = "\x17\x03\x03\x01\x01partial";  // Announces 257 bytes.
+  send_request([&](BIO* records) { BIO_write(records, kRecordPrefix.data(), kRecordPrefix.size()); });
+  asio::error_code error;
+  EXPECT_EQ(read_server(error), "request");
+  EXPECT_EQ(read_server(error), "");
+  EXPECT_EQ(error, asio::error::would_block);
+  EXPECT_FALSE(server_->has_buffered_input());
+}
+
 TEST_F(TlsStreamTest, ShutdownIsNoTruncationForTheClient) {
   asio::error_code error;
   server_->shut_down_output(error);

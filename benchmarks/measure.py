@@ -115,7 +115,7 @@ def format_report(report: dict[str, Any]) -> str:
 def compute_reconnect_seconds(report: dict[str, Any]) -> float:
     """Returns the time from the end of the longest gap to the last interval that lacked a connection."""
     full_count = report["timeline"][0]["connection_count"]
-    return max([0.0] + [interval["end_seconds"] - report["max_gap_end_seconds"]
+    return max([0.0] + [float(interval["end_seconds"] - report["max_gap_end_seconds"])
                         for interval in report["timeline"] if interval["connection_count"] < full_count])
 
 

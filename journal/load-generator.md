@@ -85,3 +85,18 @@ After a failover they reconnected at only 1,800/s, at 3 ms of CPU on each side. 
 its own library context. That gained nothing: 4,000 handshakes took 14.1, 13.4 and 13.6 s of user time, against 12.9, 11.6 and 13.2 s.
 The profile has 72% in `EC_POINT_mul`, because the host's OpenSSL configuration prefers P-384 for the key exchange. The
 generator follows the host's configuration, as other clients there would, so on such a host it needs more `--threads`.
+
+## Waiting between sends
+
+At 40,000/s the generator uses 1.15 cores, 81% of them in system calls: 46% in `sendto` and 15% in `timerfd_settime`. The primary's write threads use
+0.7 cores, 76% in system calls; 14% is waking the generator and 8% waking the core thread. So their own code leaves little to gain.
+Commit 6fd081f has two other ways to wait. Single runs of 1.3 s on one cluster:
+
+| Wait | p50, ms | p99, ms | p99 of the send lag, ms | Cores: generator | Write threads |
+|---|---|---|---|---|---|
+| For a timer or a reply; the default | 4.53, 4.50 | 5.12, 5.50 | 0.10, 0.11 | 1.13, 1.12 | 0.69, 0.70 |
+| `nanosleep` for up to 100 µs; removed | 4.52 | 5.24 | 0.11 | 1.09 | 0.64 |
+| Polling; kept as `--busy-poll` | 4.46 | 4.93 | 0.02 | 2.00 | 0.63 |
+
+Polling changes the measurement and not the server, so both sides of a comparison must use the same setting.
+TLS handshakes now run [on their own threads](tls-handshakes.md).

@@ -39,3 +39,20 @@ with the loads of `benchmarks/run-suite`. The disturbances followed the first ca
 | With 750,000/s offered and a 1 s timeout, which never expired | | 232, 231, 197 |
 
 So the tail at 40,000/s was worse than before, and 120,000/s missed a p99 of 10 ms. No run lasted 60 s.
+
+## Overload with timeouts
+
+The 71 to 84% above were blamed on reconnects and duplicates. A profile of such a run (135,000/s) showed the write threads at 2.8 of 6 cores, the
+generator at about 4 of 8, and each node's `log-prepare` thread at over 0.9 of one. The limit was [allocating segments in untouched memory](commit-stalls.md).
+Admission is unchanged. With `payload_retention = "1s"`, which reuses memory, and
+`bench --poisson --connections 10000 --pipeline 1 --max-in-flight 32 --timeout-ms 1000 --rate 750000`, one run each, in thousands/s:
+
+| Version | Closed loop before and after | Overload | Its seconds |
+|---|---|---|---|
+| One spare segment, 8 s | 235, 248 | 217 | 148 to 270 |
+| f262be6, 14 s | 248, 261 | 251 | 188 to 322 |
+
+In the second run 3.7 million attempts timed out. Four of its 14 seconds were below 90% of the peak: three at 87 to 89%, and the last at 74%, which is
+unexplained. The closed loop's own seconds ranged from 212 to 272.
+
+Giving each connection a whole turn in FIFO order was considered and not built: that queue would be longer than the timeout, so nearly every reply would be late.

@@ -6,7 +6,7 @@ ids       Adds transfers, then alternates a load between that cluster and an emp
 growth    Adds transfers in steps. After each step it kills the primary under load, and restarts it.
 
 The page cache can hide the disk. --direct-reads bypasses it, and --evict removes the stores' files from it
-four times a second.
+four times a second. With --direct-reads, `accounts` also measures the disk, which needs fio.
 """
 
 import argparse
@@ -232,7 +232,8 @@ def measure_load(cluster: Cluster, options: str, load_seconds: int) -> dict[str,
     row["confirmed_per_second"] = sum(interval["confirmed_count"] for interval in intervals) // load_seconds
     row.update(zip(("disk_read_mb_per_second", "primary_cores", "standby_cores"),
                    (total / seconds for total in totals)))
-    for role, first, last in zip(("primary", "standby"), thread_samples[first_index], thread_samples[last_index]):
+    for role, first, last in zip(("primary", "standby"), thread_samples[first_index],
+                                 thread_samples[last_index]):
         row[f"{role}_threads"] = format_thread_cores(first, last, seconds)
     row.update(store_mib=get_directory_bytes(cluster.directory / primary / "store") >> 20,
                segment_count=len(list((cluster.directory / primary / "log").glob("*.log"))),
@@ -242,14 +243,14 @@ def measure_load(cluster: Cluster, options: str, load_seconds: int) -> dict[str,
 
 
 def measure_disk_reads(cluster: Cluster) -> float:
-    """Returns the random reads per second that fio gets from the files of main1, while its process is paused."""
+    """Returns the random reads per second that fio gets from the files of main1, while it is paused."""
     cluster.run_command("pause", "main1")
     try:
         paths = sorted(cluster.directory.glob("main1/store/*.sst"), key=lambda path: -path.stat().st_size)
         report = subprocess.check_output([
             "fio", "--name=reads", f"--filename={':'.join(map(str, paths[:FIO_FILE_COUNT]))}", "--readonly",
-            "--rw=randread", "--direct=1", "--ioengine=io_uring", "--iodepth=256", "--runtime=2", "--time_based",
-            "--output-format=json"])
+            "--rw=randread", "--direct=1", "--ioengine=io_uring", "--iodepth=256", "--runtime=2",
+            "--time_based", "--output-format=json"])
     finally:
         cluster.run_command("resume", "main1")
     return float(json.loads(report)["jobs"][0]["read"]["iops"])
@@ -323,7 +324,7 @@ def add_transfers(cluster: Cluster, target_count: int, options: str) -> None:
 
 
 def measure_stored_ids(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    add_transfers(cluster, arguments.transfers, "--payload-bytes 0 --rate 0 --threads 6")
+    add_transfers(cluster, arguments.transfers, "--payload-bytes 0 --rate 0")
     empty_arguments = vars(arguments) | {"dir": Path(f"{arguments.dir}-empty"), "keep": False,
                                          "base_port": arguments.base_port + CLUSTER_PORT_COUNT}
     with run_cluster(argparse.Namespace(**empty_arguments)) as empty_cluster:

@@ -183,3 +183,28 @@ small regression there is not excluded.
 
 Overload costs throughput here: the second machine confirmed a quarter less when it was offered 40,000/s than at 20,000/s, with about as many reads. Requests that time out after
 their keys were read would explain it, as in the table of queue depths. Not fixed.
+
+## The block allocator's mutex
+
+With 25 million accounts and 256 MiB, a primary confirmed 57,400/s on a disk that did 184,000 reads/s: 62% at two reads for each transfer (one run, steal 0.5%).
+Mutexes were 15% of the workers' samples, and kernel spin locks another 15%. The profile had no call stacks. One suspect was the block cache's jemalloc arena,
+which all threads used without a thread cache; each now has one. The other is the cache's own shards.
+
+The comparison ran at 19 to 30% steal, and shows no gain from that change or from larger jobs. The builds alternated on one store.
+
+| Build | Requests in a job | Thousands confirmed each second | Share of fio's reads, measured after each run |
+|---|---|---|---|
+| 309fcb2 | 4 | 35.7, 30.5, 22.5 | 74, 53, 53% |
+| 94d78f8 | 4 (kept) | 35.6, 21.2, 19.9 | 62, 44, 45% |
+| 94d78f8 | 8 | 28.3, 30.5, 26.7 | 57, 64, 54% |
+| 94d78f8 | 16 | 28.6 | 53% |
+
+The second row's last two runs had the most steal, 28 and 30%, so a loss is neither shown nor excluded. The two fastest runs were the only ones without a
+large merge. Each run restarted the node, and so probably that merge.
+
+```sh
+benchmarks/size.py --dir /var/tmp/c --standby-dir /dev/shm --sites main=1,dr=1 --keep --set storage.payload_retention=2s \
+  --set storage.memory_bytes=256MiB --direct-reads --seconds 6 \
+  '--bench=--poisson --connections 4000 --max-in-flight 1 --drain-seconds 0.5 --sample-size 64' \
+  accounts --accounts 25000000 --skip-account-creation --loads uniform:150000
+```

@@ -100,6 +100,38 @@ These runs separate none of the variants. The choices rest on the bottleneck cas
 for each chunk with resends when a forwarder pauses. Resends show no gain between machines, and BBR on all flows is at least as good as the mix, which would be simpler. A fixed resend timeout
 was built but not run; it had made the prototype worse.
 
+## Bursts on a full link
+
+A search for the gaps with slow flows found something worse. On a 750 Mbit/s link, the backlog of a long stall did not drain. In a burst, only each flow's first
+chunk asked for an acknowledgement. The others looked lost and the path looked starved, so resends and a detour used up the link's 15% of headroom.
+Now the active flows share the 512 KiB between requests, and a chunk's age counts from its request. The two changes were measured only together.
+
+| Stall, ms (`BurstTest`, simulated time) | 50 | 100 | 200 | 300 |
+|---|---|---|---|---|
+| p99 after eight times the stall, before | 12.4 | 12.9 | 165 | 1,712 |
+| After | 4.8 | 4.7 | 4.8 | 4.8 |
+
+50b8f76 has these variants, and 9ce2252 keeps the first.
+
+| Variant | Result |
+|---|---|
+| Resend a chunk that a later one has overtaken | In simulated time, the gap when `dr1` pauses under a cap falls from 12.4-17.9 to 8.8-10.0 ms |
+| A measured cost per byte for each flow | No gain with slow flows, and it made the burst above worse |
+| A 16 times longer wait after a failed detour | No gain once the burst was fixed |
+| Batches of 400 or 700 us; CUBIC for clients | No gain above the noise, below |
+
+### On oversubscribed hosts
+
+Two clusters of seven machines, with 0 to 34% CPU steal on the primary. Each value is the median p50 / p99, in ms, of eight alternating runs of 4 s. The worst p99 was 2.2 s.
+
+| Series | Medians |
+|---|---|
+| 1 | Before the burst fix 33/383; after 17/82; CUBIC for clients 22/81; 400 us 33/151; both 25/149; 700 us 75/297; prototype 12/40 |
+| 2 | After 27/102; 400 us 19/68; the same bytes as 2,500 transfers/s 12/41; no payload 13/37; prototype 10/38 |
+
+With as few requests as the prototype has chunks, the engine is near the prototype. The primary then handles 22,000 packets/s and not 90,000. In one sample at 40,000/s, its core thread
+used 100% of a core and the tunnel 87%. So the bottleneck on such hosts is probably the cost of the clients' packets, together with the core thread, of which sending chunks takes 31%.
+
 ## Open problems
 
 - On freshly started machines, 6 of 9 runs on unlimited loopback had one gap of 26 to 49 ms, and none of 3 with one flow and two copies forced. So the first use of the other flows or of forwarding

@@ -113,6 +113,27 @@ Bursts were confirmed at only 41,000/s in the median, and 53,000/s at most, coun
 Seeds 300 to 307 are `python3 -m tests.blackbox run --seed SEED --clients 2 --client-rate 60` with `--seconds` 60 to 75, on the new groups or some of their scenarios. All but 301, 303 and 304 passed. Seed 304 is `--seconds 75 --group combinations --bench-rate 3000 --bench-payload-bytes 1850`. Seed 303 is
 `--seconds 60 --group procedures --scenario remove_remote_holder --scenario force_needless_promotion --scenario stop_nodes_while_permitted`, and 301 `--seconds 65 --group procedures`.
 
+### Peak load on one machine
+
+Two runs of `9b29ae0` shared 32 cores, which did not carry both loads. Five images were in memory, and one on the disk.
+
+```sh
+python3 -m tests.blackbox run --seed SEED --seconds 337 --tls --client-rate 100 --bench-rate 40000 --bench-payload-bytes 1850 \
+  --burst-probability 0.05 --max-reference-lag-bytes 200000000 --restore-round-trip --set storage.payload_retention=10s \
+  --set storage.min_log_bytes=512MiB --set storage.max_log_bytes=768MiB --set storage.min_free_bytes=128MiB \
+  --volume-bytes 12000000000 --discard --volume-directory DIRECTORY...
+```
+
+| Seed | Seconds | Median/s | Paused, s | Operations | Faults | Epochs | Verdict |
+|---|---|---|---|---|---|---|---|
+| 9790 | 360 | 20,500 | 63 | 0.27 M | 156 | 32 | Passed |
+| 9791 | 151 | 23,300 | 52 | 0.10 M | 31 | 10 | **Failed**: `dr1` could not start, because opening its `lock` file gave `Input/output error`. Only checks that need that node failed. The image may have stayed shut down, as in seed 261; that is not proven, and the run was not repeated |
+
+**Not done:** the hour on one machine, the 30 minutes on separate machines, any run after `9b29ae0`, and a power loss of the witness's machine.
+The two fixes of the check have had no independent review.
+
+A model-labelled review found the simulator's `measure_gap_seconds` as strict as before: it keeps its limits and seeds, and omits only time in which the newest write is confirmed.
+
 ## The fourth pass
 
 Its auditor wrote the test tools, and read parts of `src/consensus` to explain failures. It added the groups

@@ -118,6 +118,36 @@ TEST_P(DegradedControlPlaneTest, ForcedPromotionWaitsForTheRebuildOfItsTarget) {
   EXPECT_GT(world_.statistics.rebuild_count, 0);
 }
 
+TEST_P(DegradedControlPlaneTest, OnlyRemoteHolderIsNotRemoved) {
+  start_cluster();
+  consensus::Operation removal;
+  removal.set_base_epoch(get_record().epoch());
+  *removal.mutable_configuration() = get_record().configuration();
+  auto& members = *removal.mutable_configuration()->mutable_members();
+  members.erase(std::ranges::find(std::as_const(members), "dr1", &consensus::Member::name));
+  const auto is_removed = [&] { return get_record().configuration().members_size() == members.size(); };
+
+  pause_processes("dr2");
+  run_for(500ms);  // It still counts as healthy.
+  get_cluster().submit_operation(removal);
+  ASSERT_FALSE(wait_until(4s, is_removed));
+  EXPECT_TRUE(wait_for_confirmation(1s));
+
+  // With writes stopped already, the removal would not be what stops them.
+  for (const char* name : {"main2", "main3", "main4"}) kill_processes(name);
+  run_for(2s);
+  const std::uint64_t fence_epoch = get_record().fence_epoch();
+  get_cluster().submit_operation(removal);
+  ASSERT_FALSE(wait_until(4s, is_removed));
+  EXPECT_EQ(get_record().fence_epoch(), fence_epoch);
+
+  resume_processes("dr2");
+  start_processes("main");
+  run_for(2s);
+  get_cluster().submit_operation(removal);
+  EXPECT_TRUE(wait_until(4s, is_removed));
+}
+
 TEST_P(DegradedControlPlaneTest, MonitorWithAQuorumOutranksOneWithMoreNodes) {
   start_cluster();
   add_cut("monitor1", "dr");

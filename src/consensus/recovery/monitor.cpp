@@ -157,6 +157,9 @@ void Monitor::handle_operation(TimePoint now, std::uint64_t operation_id, const 
     result = *expected_result;
   } else {
     operation_ = PendingOperation{operation_id, operation, now + kOperationTimeout, *expected_result};
+    // The check used heartbeats, which can show a standby that has just failed as healthy.
+    operation_->needs_commit_set =
+        make_context().is_writable() && !operation.may_stop_writes() && !operation.accept_data_loss();
     recovery_.reset();  // The request replaces an automatic recovery, which may be waiting for lost nodes.
     start_due_work();
     return;
@@ -292,7 +295,7 @@ void Monitor::start_recovery() {
     if (operation_) finish_operation("");
   }
   spdlog::info("claiming epoch={} cause=\"{}\"", context.record.fence_epoch() + 1, operation->cause());
-  recovery_.emplace(host_, std::move(*operation), context);
+  recovery_.emplace(host_, std::move(*operation), operation_ && operation_->needs_commit_set, context);
 }
 
 std::optional<ClusterRecord> Monitor::find_voter_change() const {

@@ -21,9 +21,11 @@ constexpr Duration kCopyStallTimeout = 2 * kLinkStallTimeout;
 
 }  // namespace
 
-Recovery::Recovery(MonitorHost& host, Operation operation, const RecoveryContext& context)
+Recovery::Recovery(MonitorHost& host, Operation operation, bool needs_commit_set,
+                   const RecoveryContext& context)
     : host_(host),
       operation_(std::move(operation)),
+      needs_commit_set_(needs_commit_set),
       claim_id_(host.make_random_id()),
       base_version_(context.record.version()),
       progress_time_(context.peers.get_time()),
@@ -62,6 +64,11 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
   has_planned_ = true;
   blocker_ = fmt::format("the log up to LSN {} is being copied for the new primary {}", plan->end_lsn,
                          plan->get_primary());
+  if (needs_commit_set_ && !plan->can_meet_rule) {
+    blocker_ =
+        fmt::format("writes would stop with {} as the primary: {}", plan->get_primary(),
+                    plan->membership.get_rule().describe_unmet_clauses(plan->primary_index, plan->holders));
+  }
   send_fetch_orders(context, *plan, reports);
   if (!can_activate(*plan, now) || is_awaiting_reports(context, *plan, reports)) return std::nullopt;
   return make_activation(context.record, *plan, reports);
@@ -82,6 +89,7 @@ bool Recovery::is_waiting(TimePoint now) const {
 
 void Recovery::drop_operation() {
   const std::string cause = fmt::format("{} (not completed)", operation_.cause());
+  needs_commit_set_ = false;
   operation_.Clear();
   operation_.set_cause(cause);
 }
@@ -172,7 +180,9 @@ bool Recovery::can_activate(const RecoveryPlan& plan, TimePoint now) {
   commit_set_timer_.update(has_commit_set, now);
   if (has_commit_set)
     return (plan.ready_nodes & ~plan.holders) == 0 || commit_set_timer_.has_held_for(kVoterWait);
-  if (!is_primary_holder || (plan.can_meet_rule && !plan_timer_.has_held_for(kCommitSetWait))) return false;
+  if (!is_primary_holder || needs_commit_set_ ||
+      (plan.can_meet_rule && !plan_timer_.has_held_for(kCommitSetWait)))
+    return false;
   return plan.is_log_protected || operation_.accept_data_loss();
 }
 

@@ -18,7 +18,8 @@ class Recovery {
  public:
   enum class Phase : std::uint8_t { kClaiming, kClaimed, kActivated, kSuperseded };
 
-  Recovery(MonitorHost& host, Operation operation, const RecoveryContext& context);
+  // With `needs_commit_set`, `operation` takes effect only once a commit set of the new epoch holds the log.
+  Recovery(MonitorHost& host, Operation operation, bool needs_commit_set, const RecoveryContext& context);
 
   // Follows the record, which may show the result of a write whose outcome was unknown.
   Phase update_phase(const RecoveryContext& context);
@@ -54,6 +55,7 @@ class Recovery {
 
   MonitorHost& host_;
   Operation operation_;
+  bool needs_commit_set_;
   std::string expected_primary_;  // The probe's choice, if it had one.
   std::uint64_t claim_id_;
   std::uint64_t base_version_;  // The claim has the next version, and the activation the one after it.

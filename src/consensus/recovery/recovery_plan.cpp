@@ -72,6 +72,26 @@ class Planner {
             membership_.get_rule().is_satisfied(plan.primary_index, future_holders));
   }
 
+  // Returns a reporter that leaves the cluster with committed log that no remaining member of its site has,
+  // or an empty string. `holders` count as having the whole log.
+  std::string find_leaving_holder(NodeSet holders) const {
+    const Membership& old_membership = context_.membership;
+    for (const auto& [name, report] : reports_) {
+      const Lsn held_lsn = std::min(report.end_lsn, context_.known_commit_lsn);
+      if (membership_.find_index(name) || held_lsn == Lsn{}) continue;
+      const NodeSet copies =
+          holders | select_reporters([&](const NodeReport& other) { return other.end_lsn >= held_lsn; });
+      if ((copies &
+           membership_.get_site_nodes(old_membership[old_membership.find_index(name).value()].site)) == 0)
+        return name;
+    }
+    return "";
+  }
+
+  NodeSet get_reporters() const {
+    return select_reporters([](const NodeReport&) { return true; });
+  }
+
   // Returns the reporters that do not lag. Uncommitted log is no lag.
   NodeSet find_current_nodes() const {
     const Lsn commit_lsn = std::min(end_lsn_, context_.known_commit_lsn);
@@ -116,6 +136,7 @@ class Planner {
   }
 
   bool is_log_protected(NodeSet holders) const {
+    if (!find_leaving_holder(holders).empty()) return false;
     if (end_lsn_ <= context_.known_commit_lsn) return true;
     const Membership& old_membership = context_.membership;
     const auto old_primary_index = old_membership.find_index(context_.record.primary());
@@ -209,6 +230,13 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
   if (longest_lsn < context.known_commit_lsn) {
     return make_error("the longest reachable log ends at LSN {}, but LSN {} is committed", longest_lsn,
                       context.known_commit_lsn);
+  }
+  if (const std::string name = planner.find_leaving_holder(planner.get_reporters());
+      !name.empty() && !membership.get_rule().is_satisfied(plan->primary_index, planner.get_reporters())) {
+    return make_error(
+        "writes would stop without node {}, and it holds its site's only reachable copy of confirmed writes: "
+        "{}",
+        name, membership.get_rule().describe_unmet_clauses(plan->primary_index, planner.get_reporters()));
   }
   if (planner.can_activate(*plan, planner.find_current_nodes())) return plan;
   if (const auto commit_lsn = find_exact_commit_lsn(context, reports)) {

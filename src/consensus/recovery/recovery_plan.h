@@ -56,7 +56,8 @@ struct RecoveryPlan {
   rule::NodeSet holders = 0;      // Members that have flushed the log up to `end_lsn`.
   rule::NodeSet ready_nodes = 0;  // Members that the primary reaches and that can soon be holders.
   bool can_meet_rule = false;     // `ready_nodes` include a commit set.
-  // The log up to `end_lsn` is committed, or is flushed outside the old primary's site.
+  // The log up to `end_lsn` is committed, or is flushed outside the old primary's site, and no site loses its
+  // only copy of it with a member that leaves.
   bool is_log_protected = false;
 
   const std::string& get_primary() const { return membership[primary_index].name; }

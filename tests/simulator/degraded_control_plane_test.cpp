@@ -148,6 +148,18 @@ TEST_P(DegradedControlPlaneTest, OnlyRemoteHolderIsNotRemoved) {
   EXPECT_TRUE(wait_until(4s, is_removed));
 }
 
+TEST_P(DegradedControlPlaneTest, MonitorThatKeepsPausingDoesNotDelayAFailover) {
+  start_cluster();
+  pause_processes("main1");
+  for (Duration elapsed{}; elapsed < config_.timeouts.failure_timeout + 3s; elapsed += 1s) {
+    pause_processes("monitor3");
+    run_for(900ms);
+    resume_processes("monitor3");
+    run_for(100ms);
+  }
+  EXPECT_NE(get_record().primary(), "main1");
+}
+
 TEST_P(DegradedControlPlaneTest, MonitorWithAQuorumOutranksOneWithMoreNodes) {
   start_cluster();
   add_cut("monitor1", "dr");

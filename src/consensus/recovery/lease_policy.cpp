@@ -1,6 +1,7 @@
 #include "consensus/recovery/lease_policy.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "consensus/recovery/recovery_quorum.h"
@@ -15,8 +16,8 @@ constexpr Duration kEntryLifetime = 3s;
 
 // Higher is better. `Status` is a MonitorStatus or a MonitorObservation.
 template <class Status>
-std::pair<bool, int> rank_monitor(const Status& status) {
-  return {status.reaches_quorum(), status.reachable_nodes_size()};
+std::tuple<bool, bool, int> rank_monitor(const Status& status) {
+  return {status.reaches_quorum(), !status.is_pausing(), status.reachable_nodes_size()};
 }
 
 }  // namespace
@@ -48,9 +49,18 @@ bool LeasePolicy::is_current(const std::string& name, const StoredEntry& entry) 
   return !reaches_quorum() || entry.min_write_time > now - peers_.get_silence(name) + kResignationDelay;
 }
 
+// A monitor that is paused again before its timers expire may never detect a failure.
+void LeasePolicy::handle_pause(const config::TimeoutConfig& timeouts) {
+  const TimePoint now = peers_.get_time();
+  outranked_timer_.reset();
+  own_entry_.set_is_pausing(now < pause_expiry_time_);
+  pause_expiry_time_ = now + std::max(timeouts.failure_timeout, timeouts.site_loss_timeout);
+}
+
 void LeasePolicy::update(const RecoveryContext& context, bool is_holder) {
   const auto old_rank = rank_monitor(own_entry_);
   *own_entry_.mutable_reachable_nodes() = peers_.get_reachable_nodes();
+  if (peers_.get_time() >= pause_expiry_time_) own_entry_.set_is_pausing(false);
   NodeReports reports;
   for (const std::string& name : own_entry_.reachable_nodes()) {
     const NodeStatus* status = peers_.find_node(name);
@@ -86,7 +96,8 @@ void LeasePolicy::update(const RecoveryContext& context, bool is_holder) {
 }
 
 bool LeasePolicy::should_campaign() const {
-  return !outranked_timer_.has_held_for(is_holder_ || reaches_quorum() ? kResignationDelay : Duration{});
+  const bool can_act = (is_holder_ || reaches_quorum()) && !is_pausing();
+  return !outranked_timer_.has_held_for(can_act ? kResignationDelay : Duration{});
 }
 
 void LeasePolicy::add_entry(Observations& observations) {

@@ -22,9 +22,10 @@ class LeasePolicy {
   void handle_read(const Observations& observations);
   // Call it every tick.
   void update(const RecoveryContext& context, bool is_holder);
-  void reset_timers() { outranked_timer_.reset(); }
+  void handle_pause(const config::TimeoutConfig& timeouts);
 
   bool reaches_quorum() const { return own_entry_.reaches_quorum(); }
+  bool is_pausing() const { return own_entry_.is_pausing(); }
   bool has_better_monitor() const { return outranked_timer_.has_held_for({}); }
   bool should_campaign() const;
 
@@ -47,6 +48,7 @@ class LeasePolicy {
   std::map<std::string, StoredEntry> entries_;  // Of the other monitors.
   std::optional<TimePoint> read_time_;
   TimePoint next_entry_time_;
+  TimePoint pause_expiry_time_;  // When the timers that the last pause restarted have all expired.
   ConditionTimer outranked_timer_;
   bool is_holder_ = false;
   bool has_read_ = false;  // Since the last entry.

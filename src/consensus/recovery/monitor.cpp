@@ -45,7 +45,7 @@ bool Monitor::is_active() const {
 void Monitor::advance_time(TimePoint now) {
   if (!peers_.advance_time(now)) return;
   failure_detector_.reset_timers();
-  lease_policy_.reset_timers();
+  lease_policy_.handle_pause(config_.timeouts);
 }
 
 void Monitor::handle_tick(TimePoint now) {

@@ -36,7 +36,10 @@ covers the log. For the promise, a commit set of *other* nodes saves the admissi
 started, and any later one learns that the node's earlier reports are void. The start count is not raised: two registrars could give the
 same count to two processes.
 
-The cost: if `main` is lost while an admitted `dr` node is still catching up, that node is suspect, and the promotion must be forced.
+At first, losing `main` while an admitted `dr` node caught up needed a forced promotion. Comparing its log with etcd afterwards would
+not do: a partial catch-up can hide a rollback. But the primary knows exactly what it has received from the node's earlier processes, and
+ignores them from the admission on. So the admission carries that LSN, and a node whose log reaches it, with no other suspicion, is
+evidence at once. It still serves no reads until it has caught up. The grant carries the current amendment, which the node may have lost.
 
 ## What cannot proceed
 

@@ -45,10 +45,14 @@ which was not investigated. The slow cases include a claim and an activation of 
 
 With `--failure-timeout 100ms`, `paused-primary` took 0.173 and 0.175 s, and `paused-monitor` 0.169, 0.169 and 0.268 s.
 
-## Open
+## Failures of liveness
 
-The simulator showed two failures of liveness that have no fix and no directed test yet.
+Each has a scenario in `tests/simulator/degraded_control_plane_test.cpp` that failed before its change. The table above predates them.
 
-- Two monitors that each hold a pending operation can outbid each other: 900 claims in 12 s in one seed.
-- On commit b4b7f48, seed 24007 drops a forced promotion after 2 s while rebuilds wait for it. The seed passes on 7ade08c, but
-  any change to the code changes a seed's schedule, so that is no evidence of a fix.
+| Failure | Cause | Change |
+|---|---|---|
+| Three monitors with pending operations made about 880 claims in 10 s | A monitor whose claim was replaced claimed again at once | Only a request's first claim replaces one in progress |
+| A forced promotion was dropped after 2 s (seed 24007 on b4b7f48) | A rebuild was no progress, and a faulty relay is dropped only after 10 s | The 2 s apply only if the default choices have a plan, or the request never had one. Otherwise it is 20 s without progress. Why that seed's relay stalled for 9 s was not found |
+| A monitor that the nodes did not hear cost 3 s | It kept the lease until its sessions timed out, and its successor waited 2 s for its claim | Nodes report each monitor's silence. A new holder finishes its predecessor's claim at once |
+| A slow etcd cost one call too many | The periodic read began right after the claim, and the activation waited for it | A write during a recovery postpones that read. A takeover of the lease also skips its read, which has no scenario |
+| A monitor that ran for 100 ms of each second never failed over (black-box seed 304) | Each pause restarted its timers, and it kept the lease | From its second pause it ranks below the others, and resigns at once |

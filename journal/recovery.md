@@ -100,3 +100,14 @@ rule as primary. `node0` restarts with a damaged log and is suspect. The other t
 `rank_candidate` puts "not suspect" before "can meet the rule", so it chose `node1` or `node2`. That plan cannot be activated, and no other
 candidate was tried. It was the only failure in 720,000 seeds. Swapping the two criteria would prefer a host that has just failed in
 ordinary failovers too. So the planner tries the other candidates only as a last resort, under the same condition for activation.
+
+## Removing the only remote holder
+
+The black-box check (seeds 301 and 303) paused `dr2` for 0.5 s, removed `dr1` and destroyed `main`. No member held the last confirmed writes.
+The request was checked against heartbeats, in which `dr2` was still healthy, and step 6 accepts log that is "known to be committed",
+although the node that made it so was leaving. Fresher heartbeats would only narrow the race, so both changes use the fence reports:
+
+- A request that was accepted on the condition that writes continue is activated only on a commit set of the new epoch.
+- Without a commit set, a reachable node cannot leave with committed log that no remaining member of its site has.
+
+Removing an unreachable node is still the operator's statement that its log is not needed.

@@ -57,6 +57,28 @@ epoch. 40 runs at 40,000/s had no switchover for slowness, and two failovers: co
 378 ms with 300 ms. Their cause was not found. That is 10 minutes at the peak, not the intended hour, and runs this short hardly exercise the
 windows of 30 and 120 s.
 
+## The first write, and needless failovers
+
+A node now logs a late tick with its running and waiting time. With a timeout of 100 ms, one run at 40,000/s then had two failovers, both at
+the first writes and none in the next 70 s. Each node's core thread had run for 118 to 142 ms, and a profile showed the kernel clearing huge
+pages under `Executor::commit_transaction`. The two earlier failovers came from 40 fresh clusters and may have had that cause; that is not proved.
+At 10/s on tmpfs beside builds, with `memory_bytes` at 256 MiB, 100 ms gave no failover in 30 minutes on 89cf7cc and 40 minutes on later code.
+
+## A primary that is starved of CPU
+
+Execution time cannot tell starvation from overload. The scheduler can: an overloaded core thread runs, and a starved one waits
+(`/proc/thread-self/schedstat`). Many harmless wake-ups also add up to waiting, so the ticks must be late too. A node's own threads can make
+it wait, so the successor must have twice the cores that the primary got. Steal time is not in those counters.
+
+In one run of `starved-cpu` at 40,000/s, the primary waited 79% of the time, was replaced after 2.0 s, and p99 was under 10 ms after 2.2 s.
+At 10/s the same fault left p99 at 5.5 ms and moved nothing, in an earlier form with four cores. One run of `overload` had no new epoch.
+
+## A one-way cut with a short timeout
+
+It took 405 ms with a timeout of 300 ms. The stall was known only at the next heartbeat, the better plan appeared a heartbeat later and had to
+hold for as long again, and the recovery waited 20 ms for the replaced primary. Extrapolating the stall alone gave 350 ms inbound and 367 ms
+outbound, in one run each. The other two changes brought the simulated claim from up to 350 ms to at most 320 ms, and were not timed on real processes.
+
 ## Wrong guesses
 
 - "A successor that is slow within 8 s shows that the load is the cause, and every replacement should back off." The black-box check slowed a

@@ -32,8 +32,17 @@ The discards are postponed and not saved: they follow the catch-up, when writes 
 Paced requests were sent only when a chunk, a flush or the 20 ms tick caused it. A fast source therefore got up to 12 MB of reads at once
 (found by reading the code). The engine now has the only token bucket, and a timer of 1 ms.
 
-## Not measured
+## Results
 
-Neither change was timed against the code before it, or at 21 GB, so no gain is established and both misses stay open. The one run of `peer` with the
+`benchmarks/run-catch-up peer` on `9b29ae0`, with a gap of 21.1 GB. Neither run had an error or a wrong answer.
+
+| CPU steal, % | The gap closes at, MB/s | p99 before, ms | p99 during, ms | Worst second's p99, ms |
+|---|---|---|---|---|
+| 8 | 447 | 22.0 | 11.7 | 75 |
+| 0 | 508 | 15.7 | 9.7 | 49 |
+
+The one run of `awaited` lost its figures, because that machine lacked `fio` and the script prints only at its end.
+
+Neither change was timed against the code before it, so no gain is established and both misses stay open. An earlier run of `peer` with the
 timer (5.1 GB) was on a disturbed machine, with 6% steal: p99 was 14.5 ms before the catch-up and 13.9 during it, at 222 MB/s. After its load had ended,
 that copy stayed near 135 MB/s for 10 s. Too few acknowledgements on 16 flows are suspected; each flow now asks more often, but the run was not repeated.

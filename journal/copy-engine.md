@@ -89,5 +89,10 @@ saturated. The estimate now includes the next request. By the same arithmetic, a
 Seed 264 passed once, with its [unchanged command](promise-audit.md#random-faults), on a working tree shortly before `c4088e8`. The run took about 95 s,
 and the longest promised gap was 13.2 s, for the failover on the 10 Mbit/s link. No change was aimed at it, so why it had timed out is not established.
 
-Seed 9550 was not repeated. The scenario `site-rejoin` of `benchmarks.catch_up` wipes `main` under load, but has run only with a store of 258 MB at 10,000/s
-(2.7 s), which says nothing about 4.5 GB.
+Seed 9550 takes 30 minutes and was not repeated. In its place, `main` was wiped with a store of 5.5 GB under 40,000 transfers/s, and rejoined in 20.7 s
+against the limit of 90 (one run on `9b29ae0`; 6% steal, p99 37 ms, no error). Unlike the seed, this has no other faults, no ext4 images and default acknowledgement levels.
+
+```sh
+python3 -m benchmarks.catch_up site-rejoin --dir /dev/shm --disk-dir /var/tmp --disk-nodes dr1 main2 main3 \
+  --fill-rate 500000 --limit-gb 0 --gap-gb 4.5 --seconds 90 --up "--tls --set storage.min_log_bytes=512MiB"
+```

@@ -117,15 +117,11 @@ void Connection::fail(const asio::error_code& error) {
 
 void Connection::start_read() {
   if (listener_ == nullptr || has_failed_) return;
-  asio::post(stream_.get_executor(), [self = shared_from_this()] { self->read_frames(); });
-}
-
-void Connection::wait_until_readable() {
-  if (listener_ == nullptr || has_failed_) return;
-  stream_.get_socket().async_wait(stream_.get_read_wait_type(),
-                                  [this, self = shared_from_this()](const asio::error_code& error) {
-                                    error ? fail(error) : read_frames();
-                                  });
+  auto handler = [this, self = shared_from_this()](const asio::error_code& error = {}) {
+    error ? fail(error) : read_frames();
+  };
+  if (stream_.has_buffered_input()) return asio::post(stream_.get_executor(), std::move(handler));
+  stream_.get_socket().async_wait(stream_.get_read_wait_type(), std::move(handler));
 }
 
 void Connection::read_frames() {
@@ -139,7 +135,7 @@ void Connection::read_frames() {
     const std::size_t max_bytes = std::min(space.size() - offset, budget);
     asio::error_code error;
     const std::size_t byte_count = stream_.read_some(asio::buffer(space.data() + offset, max_bytes), error);
-    if (error == asio::error::would_block) return wait_until_readable();
+    if (error == asio::error::would_block) break;
     if (error) return fail(error);
     receive_idle_ticks_ = 0;
     budget -= byte_count;
@@ -150,8 +146,7 @@ void Connection::read_frames() {
       std::ranges::copy(partial_header_, space.data());
       split_frames(*arena, space.first(offset + byte_count));
     }
-    // With TLS, only would_block shows that no complete record is buffered.
-    if (byte_count < max_bytes && !stream_.is_tls()) return wait_until_readable();
+    if (byte_count < max_bytes) break;
   }
   start_read();
 }

@@ -78,7 +78,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void continue_handshake(asio::thread_pool& pool);
   void finish_handshake();
   void start_read();
-  void wait_until_readable();
   void read_frames();
   void split_frames(ReceiveArena& arena, std::span<char> bytes);
   void dispatch_complete_frame();

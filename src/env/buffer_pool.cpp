@@ -1,10 +1,10 @@
 #include "env/buffer_pool.h"
 
 #include <pthread.h>
-#include <sys/mman.h>
 
 #include <new>
 
+#include "base/mapped_memory.h"
 #include "base/scheduling.h"
 #include "base/types.h"
 #include "env/file_system.h"
@@ -18,13 +18,16 @@ constexpr std::size_t kMaxFreeBufferCount = 16;
 
 // Returns null if there is no memory.
 std::shared_ptr<char> map_prefaulted_buffer(std::size_t byte_count) {
-  void* address = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) return nullptr;
-  madvise(address, byte_count, MADV_HUGEPAGE);
+  MappedMemory memory;
+  try {
+    memory = map_memory(byte_count, /*use_huge_pages=*/true);
+  } catch (const std::bad_alloc&) {
+    return nullptr;
+  }
   // Unlike MADV_POPULATE_WRITE, page faults do not hold the process's mmap_lock.
   for (std::size_t offset = 0; offset < byte_count; offset += kBlockBytes)
-    static_cast<volatile char*>(address)[offset] = 0;
-  return {static_cast<char*>(address), [byte_count](char* memory) { munmap(memory, byte_count); }};
+    static_cast<volatile char*>(memory.get())[offset] = 0;
+  return memory;
 }
 
 }  // namespace

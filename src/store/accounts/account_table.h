@@ -5,8 +5,8 @@
 #include <mutex>
 #include <span>
 
+#include "base/mapped_memory.h"
 #include "store/accounts/account_page.h"
-#include "store/mapped_memory.h"
 #include "store/storage.h"
 
 namespace sitelog::store {

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "store/mapped_memory.h"
+#include "base/mapped_memory.h"
 
 namespace sitelog::store {
 

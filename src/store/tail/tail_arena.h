@@ -6,8 +6,8 @@
 #include <mutex>
 #include <vector>
 
+#include "base/mapped_memory.h"
 #include "store/change.h"
-#include "store/mapped_memory.h"
 
 namespace sitelog::store {
 

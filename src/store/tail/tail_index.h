@@ -5,7 +5,7 @@
 #include <bit>
 #include <cstdint>
 
-#include "store/mapped_memory.h"
+#include "base/mapped_memory.h"
 #include "store/tail/tail_arena.h"
 
 namespace sitelog::store {

@@ -1,10 +1,10 @@
-#include "store/mapped_memory.h"
+#include "base/mapped_memory.h"
 
 #include <sys/mman.h>
 
 #include <new>
 
-namespace sitelog::store {
+namespace sitelog {
 
 void Unmapper::operator()(char* address) const { munmap(address, byte_count); }
 
@@ -15,4 +15,4 @@ MappedMemory map_memory(std::size_t byte_count, bool use_huge_pages) {
   return {static_cast<char*>(address), Unmapper{byte_count}};
 }
 
-}  // namespace sitelog::store
+}  // namespace sitelog

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <memory>
 
-namespace sitelog::store {
+namespace sitelog {
 
 struct Unmapper {
   std::size_t byte_count = 0;
@@ -15,4 +15,4 @@ using MappedMemory = std::unique_ptr<char, Unmapper>;
 // and page faults, but make the first touch cost 2 MiB.
 MappedMemory map_memory(std::size_t byte_count, bool use_huge_pages);
 
-}  // namespace sitelog::store
+}  // namespace sitelog

@@ -231,12 +231,13 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
     return make_error("the longest reachable log ends at LSN {}, but LSN {} is committed", longest_lsn,
                       context.known_commit_lsn);
   }
-  if (const std::string name = planner.find_leaving_holder(planner.get_reporters());
-      !name.empty() && !membership.get_rule().is_satisfied(plan->primary_index, planner.get_reporters())) {
+  const NodeSet reporters = planner.get_reporters();
+  if (const std::string name = planner.find_leaving_holder(reporters);
+      !name.empty() && !membership.get_rule().is_satisfied(plan->primary_index, reporters)) {
     return make_error(
         "writes would stop without node {}, and it holds its site's only reachable copy of confirmed writes: "
         "{}",
-        name, membership.get_rule().describe_unmet_clauses(plan->primary_index, planner.get_reporters()));
+        name, membership.get_rule().describe_unmet_clauses(plan->primary_index, reporters));
   }
   if (planner.can_activate(*plan, planner.find_current_nodes())) return plan;
   if (const auto commit_lsn = find_exact_commit_lsn(context, reports)) {

@@ -108,6 +108,12 @@ TEST_F(TransportFixture, IdleSessionSurvivesAndOwnPauseIsNotSilence) {
 TEST_F(TransportFixture, QueueOverflowDisconnectsBothSidesWithoutReentry) {
   connect_processes();
   const SharedBytes bulk(std::string(kMaxBulkBytes, 'x'));
+  // The write pool drains the queue meanwhile, so no socket may have room for a whole bulk.
+  constexpr int kSendBufferBytes = 4096;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    if (const int descriptor = std::stoi(entry.path().filename()); descriptor > STDERR_FILENO)
+      setsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof kSendBufferBytes);
+  }
   // A flow queues at most 16 such bulks.
   for (unsigned index = 0; index < 18; ++index) dialer_.transport->send_bulk("b", 1, {}, {&bulk, 1});
   EXPECT_THAT(dialer_.states, ElementsAre(kConnected));

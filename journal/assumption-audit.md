@@ -199,3 +199,17 @@ RocksDB's read-only open, `SSL_get_finished` and the new `io_uring` flags were n
   that etcd went backwards and stops acting, and can keep preferring that endpoint. The runbook requires that they are stopped or gone.
 - A freeze whose witnesses have failed ends only with a new epoch, so in that case commits need a monitor.
 - The simulated file system makes the rename of a directory durable at once, so only review covers the syncs that install a rebuild.
+
+## Fourth pass
+
+Model-labelled. It read the Sentinel server, the HTTP routes, the store's inspection and batched reads, and most changes from 89cf7cc
+to f262be6 and the backup's move to the engine, largely before they were committed. It did not read later commits, 955b26c or 7d541da.
+It found no lost write or wrong answer.
+
+| Mismatch | Effect | State |
+|---|---|---|
+| RocksDB's `SanitizeOptions` replaces a `soft_pending_compaction_bytes_limit` of 0 by the hard limit | A paced merge could block the other families' compactions | Reported; 94d78f8 addresses it, and was not reviewed |
+| `SSL_has_pending` is true for a partial record | From 5b08327, a peer connection polled on the core thread until the rest arrived, and read the session without its writer's lock | 2ca3820; `PartialRecordIsNoBufferedInput` failed before |
+| The admission grant and the backup's messages changed within protocol version 2 | The handshake accepts 89cf7cc, but admissions and backups between the two builds would fail | Open, from reading. Do not mix these builds |
+
+RocksDB's read-only open, `SSL_get_finished` and the `io_uring` flags are still not checked against their sources.

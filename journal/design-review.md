@@ -162,3 +162,18 @@ Model-labelled, of the changes from 3b8567e to 7cdb9c9. The bugs are in the
   `store/rocksdb` and `store/id_filter`, `store/tail` and `store/`. Left as they are.
 - `replica.cpp` is the largest source file, at 560 lines. Building the status is a second job, and the next thing to move out.
 - Only tests use `log::parse_frames` and `Database::get_unapplied_tail_bytes`, and nothing uses `Membership::get_site`.
+
+## Fourth review
+
+Model-labelled, up to f262be6.
+
+- **First use.** As `nobody`, a fresh clone of f925664 built with `make`, from a warm compiler cache and with 6 jobs. On 2 cores the
+  README's session and the demo passed. `make test` was not run there. Of 29 rewritten configuration files, 12 loaded as the original
+  and 17 were refused with a message that names the cause.
+- **Dead code.** `log::parse_frames` is gone. The fuzzer and the test of contiguous LSNs now use `FrameAssembler`.
+  `get_unapplied_tail_bytes` stays: two tests use it to see that a refused write left nothing.
+- **Changed tests.** None is weaker, with one qualification: `expect_failover_at` now leaves out the clients' idle time, which
+  tightens its lower limit and loosens its upper one by that time. The simulator has one more kind of fault, so old seeds mean other runs.
+- **Include cycles remain.** Besides the known pairs, `consensus/` and `consensus/record` include each other, as do `node/` and each of
+  its three subdirectories. A trial removed all cycles by renames and compiled, but was not committed: `store/model`, `store/payload`,
+  `node/storage`, `node/client/{command,context,io}` and a top-level `admin/` were new, and `net/rpc` and `consensus/discovery` were dissolved.

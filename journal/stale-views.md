@@ -22,7 +22,7 @@ So a node must close connections, and a monitor must fail the handshake, with `L
 
 ## Design
 
-`consensus/discovery/` keeps the last time at which no newer epoch existed. Acks from a commit set, an etcd read, or
+`consensus/record/epoch_evidence` keeps the last time at which no newer epoch existed. Acks from a commit set, an etcd read, or
 heartbeats from all monitors set it. It is relayed with its age, so a site that is cut off cannot keep confirming itself, and all its processes
 expire together. These options were rejected by reasoning, and not built:
 

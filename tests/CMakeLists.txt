@@ -12,11 +12,11 @@ target_compile_definitions(test_support INTERFACE SITELOG_SOURCE_DIRECTORY="${PR
 add_library(unit_main STATIC unit_main.cpp)
 target_link_libraries(unit_main PUBLIC GTest::gmock)
 
-# unit/<module>/*.cpp becomes the executable <module>_test.
+# The files under unit/<module>/ become the executable <module>_test.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
 foreach(directory ${unit_directories})
   get_filename_component(module ${directory} NAME)
-  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
   add_executable(${module}_test ${sources})
   target_link_libraries(${module}_test PRIVATE sitelog_${module} test_support unit_main rapidcheck)
   add_test(NAME ${module}_test COMMAND ${module}_test)

@@ -98,7 +98,7 @@ struct StorageConfig {
   std::uint64_t max_log_bytes = 64 * kGiB;    // Cap on the log that is kept for an absent member.
   std::uint64_t min_free_bytes = 512 * kMiB;  // With less free disk space, a node accepts no more log.
   // The account table, caches, write buffers and the tail together. Unset is "auto": see
-  // node/storage_options.h.
+  // node/storage/storage_options.h.
   std::optional<std::uint64_t> memory_bytes;
   std::uint64_t scrub_rate =
       16 * kMiB;  // Bytes of log that are verified per second; 0 disables the scrubber.

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "admin/report.h"
 #include "http/metric_set.h"
-#include "tools/admin/report.h"
 
 namespace sitelog::http {
 

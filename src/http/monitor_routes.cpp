@@ -1,10 +1,10 @@
 #include "http/monitor_routes.h"
 
+#include "admin/status.h"
 #include "http/cluster_metrics.h"
 #include "http/core_query.h"
 #include "http/page_files.h"
 #include "http/process_metrics.h"
-#include "tools/admin/status.h"
 
 namespace sitelog::http {
 namespace {

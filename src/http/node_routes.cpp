@@ -2,10 +2,10 @@
 
 #include <limits>
 
+#include "admin/cluster_state.h"
 #include "http/core_query.h"
 #include "http/metric_set.h"
 #include "http/process_metrics.h"
-#include "tools/admin/cluster_state.h"
 
 namespace sitelog::http {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "store/storage.h"
+#include "store/model/storage.h"
 
 namespace sitelog::ledger {
 

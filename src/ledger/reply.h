@@ -11,7 +11,7 @@
 #include "base/result.h"
 #include "ledger/values.h"
 #include "resp/writer.h"
-#include "store/change.h"
+#include "store/model/change.h"
 
 namespace sitelog::ledger {
 

@@ -5,7 +5,7 @@
 
 #include "base/vector_xxhash.h"
 #include "resp/text.h"
-#include "store/coding.h"
+#include "store/model/coding.h"
 
 namespace sitelog::ledger {
 namespace {

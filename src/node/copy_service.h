@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "consensus/replica/replica.h"
-#include "node/node_storage.h"
+#include "node/storage/node_storage.h"
 #include "replication/copy/copy_server.h"
 #include "replication/copy/log_repairer.h"
 

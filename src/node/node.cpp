@@ -10,8 +10,8 @@
 #include <utility>
 
 #include "base/system.h"
+#include "config/resource_share.h"
 #include "net/tls/tls.h"
-#include "node/resource_share.h"
 
 namespace sitelog::node {
 namespace {
@@ -25,7 +25,7 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
       node_config_(node_config),
       directory_(config.storage, node_config.data_directory, node_config.name),
       storage_(directory_.get_storage()),
-      cpu_usage_reader_(compute_resource_share(config, node_config).core_count),
+      cpu_usage_reader_(config::compute_resource_share(config, node_config).core_count),
       replica_(config, node_config.name, make_random_id(), storage_.get_initial_state(), *this, storage_,
                get_time()),
       network_(io_context_, config, node_config, storage_.get_initial_state().owner().cluster_id(), *this,

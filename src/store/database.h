@@ -8,10 +8,10 @@
 #include "base/result.h"
 #include "log/frame.h"
 #include "log/log.h"
+#include "store/model/storage.h"
 #include "store/payload_cache.h"
 #include "store/read_set.h"
 #include "store/snapshot.h"
-#include "store/storage.h"
 
 namespace sitelog::store {
 

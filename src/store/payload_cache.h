@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "store/change.h"
+#include "store/model/change.h"
 
 namespace rocksdb {
 class Cache;

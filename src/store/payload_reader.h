@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "log/log.h"
-#include "store/storage.h"
+#include "store/model/storage.h"
 
 namespace sitelog::store {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "store/change.h"
+#include "store/model/change.h"
 
 namespace sitelog::store {
 

@@ -1,6 +1,6 @@
 #include "store/record.h"
 
-#include "store/coding.h"
+#include "store/model/coding.h"
 
 namespace sitelog::store {
 namespace {

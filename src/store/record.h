@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "store/change.h"
+#include "store/model/change.h"
 
 namespace sitelog::store {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "store/coding.h"
+#include "store/model/coding.h"
 
 namespace sitelog::store {
 namespace {

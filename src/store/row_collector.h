@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "store/frame_tracker.h"
-#include "store/storage.h"
+#include "store/model/storage.h"
+#include "store/tail/frame_tracker.h"
 
 namespace sitelog::store {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "store/storage.h"
+#include "store/model/storage.h"
 
 namespace sitelog::store {
 

@@ -5,8 +5,8 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
-#include "store/coding.h"
 #include "store/database.h"
+#include "store/model/coding.h"
 #include "store/record.h"
 #include "store/tail/tail.h"
 

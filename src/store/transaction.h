@@ -8,7 +8,7 @@
 
 #include "base/result.h"
 #include "log/frame.h"
-#include "store/change.h"
+#include "store/model/change.h"
 #include "store/read_set.h"
 
 namespace sitelog::store {

@@ -5,8 +5,8 @@
 #include <random>
 #include <thread>
 
-#include "net/rpc/rpc_client.h"
 #include "net/tls/certificates.h"
+#include "net/transport/rpc_client.h"
 #include "net/transport/transport.h"
 #include "support/reserved_address.h"
 #include "support/temporary_directory.h"

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "store/coding.h"
+#include "store/model/coding.h"
 
 namespace sitelog::fuzz {
 

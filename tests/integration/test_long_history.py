@@ -21,7 +21,7 @@ def call_etcd(cluster, method, **request):
 
 
 def convert_record(direction, data):
-    command = ["protoc", f"--{direction}=sitelog.consensus.ClusterRecord", "consensus/record/record.proto"]
+    command = ["protoc", f"--{direction}=sitelog.consensus.ClusterRecord", "consensus/record.proto"]
     return subprocess.run(command, input=data, cwd=REPOSITORY_ROOT / "src", capture_output=True,
                           check=True).stdout
 

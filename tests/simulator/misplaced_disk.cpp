@@ -1,6 +1,6 @@
 #include "simulator/misplaced_disk.h"
 
-#include "node/state_file.h"
+#include "node/storage/state_file.h"
 
 namespace sitelog::simulator {
 namespace {

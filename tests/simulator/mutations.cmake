@@ -60,7 +60,7 @@ add_mutation(late_fence src/consensus/replica/local_state.cpp
 add_mutation(trust_received src/consensus/replica/local_state.cpp "if (state_.may_ack_unflushed())" "if (false)")
 add_mutation(trust_suspect_early src/consensus/replica/local_state.cpp "get_record().epoch() + 1" "get_record().epoch()")
 add_mutation(trust_old_disk src/consensus/replica/local_state.cpp "storage_.get_end_lsn() < observed_lsn" "false")
-add_mutation(trust_any_directory src/node/state_file.cpp "owner.node_name() != node_name" "false")
+add_mutation(trust_any_directory src/node/storage/state_file.cpp "owner.node_name() != node_name" "false")
 add_mutation(clear_suspect_early src/consensus/replica/standby.cpp
   "catch_up_lsn_ = Lsn{heartbeat.end_lsn()}" "catch_up_lsn_ = Lsn{}")
 add_mutation(count_before_add src/consensus/replica/voter_set.cpp

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/types.h"
-#include "consensus/record/record.pb.h"
+#include "consensus/record.pb.h"
 #include "simulator/scenario.h"
 
 namespace sitelog::simulator {

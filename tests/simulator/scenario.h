@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "config/config.h"
-#include "node/node_storage.h"
+#include "node/storage/node_storage.h"
 #include "simulator/scheduler.h"
 
 namespace sitelog::simulator {

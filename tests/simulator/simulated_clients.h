@@ -8,7 +8,7 @@
 #include "consensus/replica/replica.h"
 #include "execution/executor.h"
 #include "execution/reader.h"
-#include "node/node_storage.h"
+#include "node/storage/node_storage.h"
 #include "simulator/world.h"
 
 namespace sitelog::simulator {

@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "base/encoding.h"
-#include "node/log_retention.h"
+#include "node/storage/log_retention.h"
 #include "simulator/host_configs.h"
 #include "simulator/violation.h"
 

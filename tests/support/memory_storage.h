@@ -5,7 +5,7 @@
 #include <mutex>
 #include <string>
 
-#include "store/storage.h"
+#include "store/model/storage.h"
 
 namespace sitelog::test_support {
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string>
 
-#include "consensus/record/record.pb.h"
+#include "consensus/record.pb.h"
 
 namespace sitelog::consensus {
 

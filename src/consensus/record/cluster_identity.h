@@ -11,7 +11,7 @@
 
 #include "base/result.h"
 #include "config/config.h"
-#include "consensus/record/record.pb.h"
+#include "consensus/record.pb.h"
 
 namespace sitelog::consensus {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "consensus/record/record.pb.h"
+#include "consensus/record.pb.h"
 
 namespace sitelog::consensus {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "consensus/record/record.pb.h"
+#include "consensus/record.pb.h"
 #include "rule/rule.h"
 
 namespace sitelog::consensus {

@@ -6,11 +6,11 @@
 
 #include "base/timing.h"
 #include "config/config.h"
-#include "consensus/discovery/monitor_freshness.h"
 #include "consensus/record/cluster_settings.h"
 #include "consensus/recovery/etcd_view.h"
 #include "consensus/recovery/failure_detector.h"
 #include "consensus/recovery/lease_policy.h"
+#include "consensus/recovery/monitor_freshness.h"
 #include "consensus/recovery/monitor_host.h"
 #include "consensus/recovery/peer_table.h"
 #include "consensus/recovery/recovery.h"

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "config/config.h"
-#include "consensus/discovery/node_freshness.h"
 #include "consensus/health/health_meter.h"
 #include "consensus/record/cluster_settings.h"
 #include "consensus/replica/amendment_follower.h"
@@ -15,6 +14,7 @@
 #include "consensus/replica/log_fetcher.h"
 #include "consensus/replica/log_source.h"
 #include "consensus/replica/member_contacts.h"
+#include "consensus/replica/node_freshness.h"
 #include "consensus/replica/primary.h"
 #include "consensus/replica/replica_host.h"
 #include "consensus/replica/standby.h"

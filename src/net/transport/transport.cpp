@@ -10,9 +10,9 @@
 #include "net/accept_loop.h"
 #include "net/address.h"
 #include "net/periodic_timer.h"
-#include "net/rpc/rpc_server.h"
 #include "net/transport/congestion_control.h"
 #include "net/transport/peer.h"
+#include "net/transport/rpc_server.h"
 
 namespace sitelog::net {
 namespace {

@@ -1,4 +1,4 @@
-// Answers the administrative calls of node/node_rpc.proto.
+// Answers the administrative calls of node/admin/node_rpc.proto.
 #pragma once
 
 #include <asio/thread_pool.hpp>
@@ -9,7 +9,7 @@
 #include "log/log.h"
 #include "net/transport/transport.h"
 #include "node/admin/digest_worker.h"
-#include "node/node_rpc.pb.h"
+#include "node/admin/node_rpc.pb.h"
 #include "store/database.h"
 
 namespace sitelog::node {

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "log/log.h"
-#include "node/node_rpc.pb.h"
+#include "node/admin/node_rpc.pb.h"
 #include "store/database.h"
 
 namespace sitelog::node {

@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "log/log.h"
-#include "node/node_rpc.pb.h"
+#include "node/admin/node_rpc.pb.h"
 #include "store/database.h"
 
 namespace sitelog::node {

@@ -3,12 +3,12 @@
 #include <pthread.h>
 
 #include "base/descriptor_budget.h"
+#include "config/resource_share.h"
 #include "net/periodic_timer.h"
 #include "net/thread_pool.h"
 #include "node/client/executor_driver.h"
 #include "node/client/io_thread.h"
 #include "node/client/listener.h"
-#include "node/resource_share.h"
 
 namespace sitelog::node {
 namespace {
@@ -57,7 +57,7 @@ std::vector<std::unique_ptr<IoThread>> start_io_threads(ThreadGroups& groups, co
 struct ClientService::Components {
   Components(const config::Config& config, const config::NodeConfig& node, asio::io_context& core_context,
              store::Database& database, log::Log& log, execution::PrimaryPort& primary_port)
-      : core_count(compute_resource_share(config, node).core_count),
+      : core_count(config::compute_resource_share(config, node).core_count),
         authenticator(get_or_throw(net::Authenticator::load(config.users))),
         reader(database, log, published_state, scan_cursors),
         write_admission(config.replication.guaranteed_rate),

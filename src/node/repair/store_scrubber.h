@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "config/config.h"
-#include "node/data_directory.h"
+#include "node/storage/data_directory.h"
 
 namespace sitelog::node {
 

@@ -8,7 +8,7 @@
 #include "env/file_system.h"
 #include "replication/chunk.h"
 #include "replication/copy/copy.pb.h"
-#include "store/storage.h"
+#include "store/model/storage.h"
 
 namespace sitelog::replication {
 

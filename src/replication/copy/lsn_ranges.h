@@ -5,7 +5,7 @@
 
 #include "base/result.h"
 #include "replication/copy/copy.pb.h"
-#include "store/storage.h"
+#include "store/model/storage.h"
 
 namespace sitelog::replication {
 

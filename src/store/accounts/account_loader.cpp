@@ -1,6 +1,6 @@
 #include "store/accounts/account_loader.h"
 
-#include "store/key_ranges.h"
+#include "store/model/key_ranges.h"
 
 namespace sitelog::store {
 namespace {

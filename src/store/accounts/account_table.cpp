@@ -7,7 +7,7 @@
 #include "base/encoding.h"
 #include "base/prefetch.h"
 #include "base/text.h"
-#include "store/stored_format.h"
+#include "store/model/stored_format.h"
 
 namespace sitelog::store {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/mapped_memory.h"
 #include "store/accounts/account_page.h"
-#include "store/storage.h"
+#include "store/model/storage.h"
 
 namespace sitelog::store {
 

@@ -3,7 +3,7 @@
 #include <charconv>
 
 #include "base/encoding.h"
-#include "store/coding.h"
+#include "store/model/coding.h"
 
 namespace sitelog::store {
 namespace {

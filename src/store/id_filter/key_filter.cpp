@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "base/types.h"
-#include "store/coding.h"
+#include "store/model/coding.h"
 #include "store/tail/tail_index.h"
 
 namespace sitelog::store {

@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "base/types.h"
-#include "store/change.h"
+#include "store/model/change.h"
 
 namespace sitelog::store {
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/encoding.h"
-#include "store/coding.h"
+#include "store/model/coding.h"
 
 namespace sitelog::store {
 namespace {

@@ -5,8 +5,8 @@
 #include <rocksdb/table.h>
 
 #include "base/prefetch.h"
+#include "store/model/stored_format.h"
 #include "store/rocksdb/rocksdb_schema.h"
-#include "store/stored_format.h"
 
 namespace sitelog::store {
 namespace {

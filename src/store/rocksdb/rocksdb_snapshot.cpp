@@ -1,8 +1,8 @@
 #include "store/rocksdb/rocksdb_snapshot.h"
 
+#include "store/model/stored_format.h"
 #include "store/rocksdb/read_batch.h"
 #include "store/rocksdb/rocksdb_schema.h"
-#include "store/stored_format.h"
 
 namespace sitelog::store {
 namespace {

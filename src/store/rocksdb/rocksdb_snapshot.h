@@ -6,9 +6,9 @@
 
 #include <span>
 
-#include "store/cache_miss_tracker.h"
-#include "store/id_filter/transfer_filter.h"
+#include "store/rocksdb/cache_miss_tracker.h"
 #include "store/rocksdb/rocksdb_storage.h"
+#include "store/rocksdb/transfer_filter.h"
 
 namespace sitelog::store {
 

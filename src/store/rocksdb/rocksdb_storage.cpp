@@ -13,7 +13,7 @@
 
 #include "base/system.h"
 #include "store/accounts/account_snapshot.h"
-#include "store/id_filter/transfer_filter.h"
+#include "store/model/stored_format.h"
 #include "store/rocksdb/account_merge_policy.h"
 #include "store/rocksdb/account_warm_up.h"
 #include "store/rocksdb/blob_collection.h"
@@ -23,7 +23,7 @@
 #include "store/rocksdb/rocksdb_ingestion.h"
 #include "store/rocksdb/rocksdb_schema.h"
 #include "store/rocksdb/rocksdb_snapshot.h"
-#include "store/stored_format.h"
+#include "store/rocksdb/transfer_filter.h"
 
 namespace sitelog::store {
 namespace {

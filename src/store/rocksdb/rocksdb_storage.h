@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/result.h"
-#include "store/storage.h"
+#include "store/model/storage.h"
 
 namespace sitelog::store {
 

@@ -1,7 +1,7 @@
 #include "store/rocksdb/store_inspection.h"
 
+#include "store/model/stored_format.h"
 #include "store/rocksdb/rocksdb_schema.h"
-#include "store/stored_format.h"
 
 namespace sitelog::store {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "base/result.h"
-#include "store/storage.h"
+#include "store/model/storage.h"
 
 namespace sitelog::store {
 

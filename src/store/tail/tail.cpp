@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "store/coding.h"
+#include "store/model/coding.h"
 
 namespace sitelog::store {
 namespace {

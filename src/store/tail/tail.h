@@ -7,8 +7,8 @@
 #include <shared_mutex>
 #include <vector>
 
-#include "store/frame_tracker.h"
-#include "store/storage.h"
+#include "store/model/storage.h"
+#include "store/tail/frame_tracker.h"
 #include "store/tail/tail_arena.h"
 #include "store/tail/tail_index.h"
 

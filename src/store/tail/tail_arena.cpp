@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
-#include "store/coding.h"
+#include "store/model/coding.h"
 
 namespace sitelog::store {
 

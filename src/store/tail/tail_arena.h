@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/mapped_memory.h"
-#include "store/change.h"
+#include "store/model/change.h"
 
 namespace sitelog::store {
 

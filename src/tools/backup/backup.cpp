@@ -12,7 +12,7 @@
 #include "consensus/record/history.h"
 #include "log/segment_set.h"
 #include "node/copy_service.h"
-#include "node/directory_lock.h"
+#include "node/storage/directory_lock.h"
 #include "tools/backup/backup_scrub.h"
 #include "tools/backup/backup_set.h"
 #include "tools/backup/backup_source.h"

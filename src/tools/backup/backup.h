@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <string>
 
-#include "tools/admin/cluster_state.h"
-#include "tools/admin/report.h"
+#include "admin/cluster_state.h"
+#include "admin/report.h"
 
 namespace sitelog::admin {
 

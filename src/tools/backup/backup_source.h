@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "tools/admin/cluster_state.h"
+#include "admin/cluster_state.h"
 
 namespace sitelog::admin {
 

@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
+#include "admin/report.h"
 #include "base/types.h"
 #include "config/config.h"
-#include "tools/admin/report.h"
 
 namespace sitelog::admin {
 

@@ -1,7 +1,7 @@
 #include "tools/backup/restored_configuration.h"
 
+#include "admin/sites.h"
 #include "consensus/record/cluster_settings.h"
-#include "tools/admin/sites.h"
 
 namespace sitelog::admin {
 

@@ -5,7 +5,7 @@
 
 #include "base/result.h"
 #include "config/config.h"
-#include "consensus/record/record.pb.h"
+#include "consensus/record.pb.h"
 
 namespace sitelog::admin {
 

@@ -3,12 +3,12 @@
 
 #include <thread>
 
+#include "admin/audit.h"
+#include "admin/history.h"
+#include "admin/status.h"
+#include "admin/verify.h"
+#include "admin/view_check.h"
 #include "base/text.h"
-#include "tools/admin/audit.h"
-#include "tools/admin/history.h"
-#include "tools/admin/status.h"
-#include "tools/admin/verify.h"
-#include "tools/admin/view_check.h"
 #include "tools/cli/report_options.h"
 
 namespace sitelog::cli {

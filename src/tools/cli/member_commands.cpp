@@ -1,6 +1,6 @@
 // sitelog switchover, promote, member and replay: changes to the roles of nodes.
-#include "tools/admin/operations.h"
-#include "tools/admin/status.h"
+#include "admin/operations.h"
+#include "admin/status.h"
 #include "tools/cli/report_options.h"
 
 namespace sitelog::cli {

@@ -12,12 +12,12 @@
 #include "base/system.h"
 #include "base/text.h"
 #include "config/config.h"
+#include "config/resource_share.h"
 #include "http/monitor_routes.h"
 #include "http/node_routes.h"
 #include "monitor/monitor_process.h"
 #include "node/node.h"
-#include "node/resource_share.h"
-#include "node/storage_options.h"
+#include "node/storage/storage_options.h"
 #include "tools/cli/commands.h"
 
 namespace sitelog::cli {
@@ -64,7 +64,7 @@ void run_node(const config::Config& file_config, const ProcessOptions& options) 
   const config::NodeConfig& node_config = *get_or_throw(config.find_node(options.name));
   if (!config.storage.memory_bytes) {
     config.storage.memory_bytes =
-        node::choose_memory_bytes(node::compute_resource_share(config, node_config).memory_bytes);
+        node::choose_memory_bytes(config::compute_resource_share(config, node_config).memory_bytes);
     spdlog::info("chose storage.memory_bytes={}", format_byte_count(*config.storage.memory_bytes));
   }
   run_until_stopped(config, node_config);

@@ -1,6 +1,6 @@
 #include "tools/cli/report_options.h"
 
-#include "tools/admin/operations.h"
+#include "admin/operations.h"
 
 namespace sitelog::cli {
 

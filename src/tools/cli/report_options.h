@@ -6,8 +6,8 @@
 #include <memory>
 #include <string>
 
-#include "tools/admin/cluster_state.h"
-#include "tools/admin/report.h"
+#include "admin/cluster_state.h"
+#include "admin/report.h"
 #include "tools/cli/commands.h"
 
 namespace sitelog::cli {

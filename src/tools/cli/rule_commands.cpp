@@ -1,6 +1,6 @@
 // sitelog rule explain and rule set.
-#include "tools/admin/explain.h"
-#include "tools/admin/operations.h"
+#include "admin/explain.h"
+#include "admin/operations.h"
 #include "tools/cli/report_options.h"
 
 namespace sitelog::cli {

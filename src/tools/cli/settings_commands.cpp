@@ -3,8 +3,8 @@
 
 #include <iostream>
 
-#include "tools/admin/operations.h"
-#include "tools/admin/settings.h"
+#include "admin/operations.h"
+#include "admin/settings.h"
 #include "tools/cli/report_options.h"
 
 namespace sitelog::cli {

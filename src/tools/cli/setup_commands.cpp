@@ -1,7 +1,7 @@
 // sitelog init, doctor and store rebuild.
-#include "tools/admin/doctor/doctor.h"
-#include "tools/admin/record_setup.h"
-#include "tools/admin/sites.h"
+#include "admin/doctor/doctor.h"
+#include "admin/record_setup.h"
+#include "admin/sites.h"
 #include "tools/cli/report_options.h"
 
 namespace sitelog::cli {

@@ -1,4 +1,4 @@
-#include "tools/admin/doctor/doctor.h"
+#include "admin/doctor/doctor.h"
 
 #include <gmock/gmock.h>
 

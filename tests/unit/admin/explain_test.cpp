@@ -1,4 +1,4 @@
-#include "tools/admin/explain.h"
+#include "admin/explain.h"
 
 #include <gmock/gmock.h>
 

@@ -1,14 +1,14 @@
 // Reports and operations, on constructed cluster states.
 #include <gmock/gmock.h>
 
-#include "tools/admin/audit.h"
-#include "tools/admin/explain.h"
-#include "tools/admin/history.h"
-#include "tools/admin/operations.h"
-#include "tools/admin/record_setup.h"
-#include "tools/admin/status.h"
-#include "tools/admin/verify.h"
-#include "tools/admin/view_check.h"
+#include "admin/audit.h"
+#include "admin/explain.h"
+#include "admin/history.h"
+#include "admin/operations.h"
+#include "admin/record_setup.h"
+#include "admin/status.h"
+#include "admin/verify.h"
+#include "admin/view_check.h"
 
 namespace sitelog::admin {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "consensus/record/record.pb.h"
+#include "consensus/record.pb.h"
 #include "execution/executor.h"
 #include "execution/limits.h"
 #include "support/memory_storage.h"

@@ -1,0 +1,129 @@
+#include "admin/audit.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/text.h"
+#include "consensus/record/epoch_list.h"
+#include "node/admin/transfer_audit.h"
+
+namespace sitelog::admin {
+namespace {
+
+constexpr Duration kAuditTimeout = 10s;
+
+using consensus::EpochView;
+using consensus::Membership;
+
+// Adds the standbys in `holders` to the report.
+void add_holders(const Membership& membership, rule::NodeSet holders, const std::string& label, Json& json,
+                 std::vector<TableRow>& rows) {
+  std::vector<std::string> descriptions;
+  for (std::size_t index = 0; index < membership.size(); ++index) {
+    if (!rule::contains(holders, index)) continue;
+    const consensus::Member& member = membership.get_member(index);
+    json["standbys"].push_back(
+        {{"name", member.name()}, {"site", member.site()}, {"ack", member.ack_level()}});
+    descriptions.push_back(fmt::format("{} ({}, {})", member.name(), member.site(), member.ack_level()));
+  }
+  rows.push_back({label, fmt::to_string(fmt::join(descriptions, ", "))});
+}
+
+// Adds how the transfer's outcome was decided. `epochs` starts with the transfer's epoch.
+void add_evidence(const ClusterState& state, std::span<const EpochView> epochs, const Membership& membership,
+                  const node::AuditResponse& audit, Report& report, std::vector<TableRow>& rows) {
+  const auto select_standbys = [&](const auto& get_lsn) {
+    return membership.select_nodes([&](std::size_t index) {
+      return membership[index].name != epochs.front().primary && get_lsn(index) >= audit.lsn();
+    });
+  };
+  if (std::cmp_equal(audit.acked_lsns_size(), membership.size())) {
+    const rule::NodeSet holders =
+        select_standbys([&](std::size_t index) { return audit.acked_lsns(static_cast<int>(index)); });
+    report.is_success =
+        membership.get_rule().is_satisfied(membership.find_index(epochs.front().primary).value(), holders);
+    report.json["evidence"] = "acknowledgements";
+    report.json["rule_satisfied"] = report.is_success;
+    add_holders(membership, holders, "Acknowledged by:", report.json, rows);
+    rows.push_back({"Evidence:", report.is_success
+                                     ? "the log records these acknowledgements, which satisfy the rule"
+                                     : "FAILED: the acknowledgements in the log do not satisfy the rule"});
+  } else if (audit.is_log_trimmed()) {
+    report.json["evidence"] = "trimmed";
+    rows.push_back({"Evidence:", "no reachable node retains that part of the log"});
+  } else if (epochs.size() > 1) {
+    report.json["evidence"] = "recovery";
+    report.json["recovery_epoch"] = get_number(epochs[1].epoch);
+    rows.push_back(
+        {"Evidence:",
+         fmt::format("among the epoch's last writes; the recovery that started epoch {} kept it ({})",
+                     epochs[1].epoch, epochs[1].cause)});
+  } else {
+    report.json["evidence"] = "current_state";
+    add_holders(membership, select_standbys([&](std::size_t index) {
+                  return state.get_node(membership[index].name).status().flushed_lsn();
+                }),
+                "Now flushed on:", report.json, rows);
+    rows.push_back({"Evidence:", "among the latest writes; the next write will record its acknowledgements"});
+  }
+}
+
+}  // namespace
+
+Result<node::AuditResponse> fetch_audit(const ClusterClient& client, const ClusterState& state,
+                                        const std::string& transfer_id) {
+  SITELOG_RETURN_IF_ERROR(node::check_transfer_id(transfer_id));
+  node::NodeRequest request;
+  request.mutable_audit()->set_transfer_id(transfer_id);
+  const auto responses = map_in_parallel(
+      state.view.record().configuration().members(),
+      [&](const consensus::Member& member) { return client.call_member(member, request, kAuditTimeout); });
+  const auto& best = *std::ranges::max_element(responses, {}, [](const Result<node::NodeResponse>& response) {
+    const node::AuditResponse& audit = response ? response->audit() : node::AuditResponse::default_instance();
+    return std::tuple(audit.is_found(), audit.acked_lsns_size(), !audit.is_log_trimmed());
+  });
+  if (best && best->audit().is_found()) return best->audit();
+
+  const auto primary_index = state.membership->find_index(state.view.serving_primary());
+  if (!primary_index)
+    return make_error(
+        "no reachable node has the transfer, and no primary is in service to confirm its absence");
+  return responses[*primary_index].map([](const node::NodeResponse& response) { return response.audit(); });
+}
+
+Result<Report> report_audit(const ClusterState& state, const std::string& transfer_id,
+                            const node::AuditResponse& audit) {
+  Report report{.json = {{"id", transfer_id}, {"found", audit.is_found()}}, .is_success = audit.is_found()};
+  if (!audit.is_found()) {
+    report.text = fmt::format("Transfer {} is absent so far. TRANSFER.RESOLVE makes that final.\n",
+                              make_printable(transfer_id));
+    return report;
+  }
+  const consensus::ClusterRecord& record = state.view.record();
+  const std::vector<EpochView> epochs = consensus::list_epochs(record);
+  const auto entry = std::ranges::find(epochs, Epoch{audit.epoch()}, &EpochView::epoch);
+  if (entry == epochs.end() || entry->configuration == nullptr)
+    return make_error("the transfer's epoch {} is not in the record of epoch {}; run the command again",
+                      audit.epoch(), record.epoch());
+  const Result<Membership> membership = Membership::parse(*entry->configuration);
+  if (!membership) return tl::unexpected(membership.error());
+
+  const std::string primary(entry->primary);
+  const std::string position = format_position({Epoch{audit.epoch()}, Lsn{audit.lsn()}});
+  const std::string time = audit.unix_time_us() == 0 ? "" : format_unix_time(audit.unix_time_us() / 1000);
+  report.json.update({{"status", audit.status()},
+                      {"position", position},
+                      {"epoch", audit.epoch()},
+                      {"time", make_optional_string(time)},
+                      {"primary", primary},
+                      {"rule", membership->get_rule().format()},
+                      {"standbys", Json::array()}});
+  std::vector<TableRow> rows{{"Transfer:", transfer_id}, {"Status:", audit.status()},
+                             {"Position:", position},    {"Time:", time.empty() ? "unknown" : time},
+                             {"Primary:", primary},      {"Rule:", membership->get_rule().format()}};
+  add_evidence(state, {entry, epochs.end()}, *membership, audit, report, rows);
+  report.text = format_table(rows);
+  return report;
+}
+
+}  // namespace sitelog::admin

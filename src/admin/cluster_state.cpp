@@ -1,0 +1,184 @@
+#include "admin/cluster_state.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/text.h"
+#include "consensus/record/cluster_identity.h"
+
+namespace sitelog::admin {
+namespace {
+
+using consensus::ClusterView;
+using consensus::NodeState;
+
+auto rank_view(const ClusterView& view, const std::string& monitor_name) {
+  const auto monitor = std::ranges::find(view.monitors(), monitor_name, &consensus::MonitorView::name);
+  const consensus::MonitorStatus status =
+      monitor == view.monitors().end() ? consensus::MonitorStatus() : monitor->status();
+  return std::tuple(view.record().fence_epoch(), view.record().epoch(), view.is_writable(),
+                    view.discovery_refusal().empty(), status.is_active() && status.is_etcd_reachable(),
+                    status.reachable_nodes_size());
+}
+
+consensus::ClusterRecord find_newest_record(const std::vector<NodeState>& nodes) {
+  const auto newest =
+      std::ranges::max_element(nodes, {}, [](const NodeState& node) { return node.record.version(); });
+  return newest == nodes.end() ? consensus::ClusterRecord() : newest->record;
+}
+
+bool is_foreign(const ClusterClient& client, const consensus::ClusterRecord& record) {
+  return record.version() != 0 && record.cluster_id() != client.get_cluster_id();
+}
+
+}  // namespace
+
+const consensus::NodeView& ClusterState::get_node(std::string_view name) const {
+  const auto node = std::ranges::find(view.nodes(), name, &consensus::NodeView::name);
+  return node == view.nodes().end() ? consensus::NodeView::default_instance() : *node;
+}
+
+const consensus::PrimaryStatus& ClusterState::get_primary_status() const {
+  return get_node(view.serving_primary()).status().primary();
+}
+
+std::vector<rule::AckedLsns> ClusterState::get_acked_lsns() const {
+  const auto& acked_logs = get_primary_status().acked_logs();
+  if (!membership || std::cmp_not_equal(acked_logs.size(), membership->size()) ||
+      get_node(view.serving_primary()).status().epoch() != view.record().epoch()) {
+    return {};
+  }
+  std::vector<rule::AckedLsns> acked_lsns;
+  for (const consensus::AckedLog& log : acked_logs)
+    acked_lsns.push_back({Lsn{log.received_lsn()}, Lsn{log.flushed_lsn()}, Lsn{log.replayed_lsn()}});
+  return acked_lsns;
+}
+
+Result<std::size_t> ClusterState::find_member_index(std::string_view name) const {
+  if (const auto index = membership->find_index(name)) return *index;
+  return make_error(
+      R"(the cluster has no member named "{}"{})", make_printable(name),
+      format_suggestion(name, rule::get_node_names(~rule::NodeSet{0}, membership->get_rule().get_members())));
+}
+
+rule::NodeSet ClusterState::get_reachable_nodes() const {
+  return membership->select_nodes(
+      [&](std::size_t index) { return get_node((*membership)[index].name).is_reachable(); });
+}
+
+rule::NodeSet ClusterState::get_healthy_voters() const {
+  return membership->find_nodes(get_primary_status().healthy_voters()) & get_reachable_nodes();
+}
+
+std::string find_health_problem(const consensus::NodeStatus& status) {
+  if (!status.site_conflict().empty()) return status.site_conflict();
+  if (!status.log_conflict().empty()) return "log conflict: " + status.log_conflict();
+  if (!status.suspect_reason().empty()) return "suspect: " + status.suspect_reason();
+  if (!status.is_registered()) return "not registered with a monitor";
+  if (!status.disk_fault().empty()) return "cannot flush: " + status.disk_fault();
+  if (status.catch_up().is_rebuilding()) return "rebuilding from " + status.catch_up().log_source();
+  if (!status.stale_reason().empty()) return "stale: " + status.stale_reason();
+  return "";
+}
+
+std::vector<NodeState> fetch_node_states(const ClusterClient& client) {
+  std::vector<consensus::Member> members;
+  std::set<std::string> known_names;
+  const auto add_member = [&](const consensus::Member& member) {
+    if (known_names.insert(member.name()).second) members.push_back(member);
+  };
+  for (const config::NodeConfig& node : client.get_config().nodes) add_member(consensus::make_member(node));
+
+  std::vector<NodeState> nodes;
+  while (!members.empty()) {
+    const auto responses = map_in_parallel(
+        members, [&](const consensus::Member& member) { return client.fetch_node_state(member); });
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      if (responses[index])
+        nodes.push_back({members[index].name(), responses[index]->status(), responses[index]->record()});
+    }
+    members.clear();
+    const consensus::ClusterRecord record = find_newest_record(nodes);
+    if (consensus::count_shared_members(record, client.get_config()) != 0)
+      std::ranges::for_each(record.configuration().members(), add_member);
+  }
+  return nodes;
+}
+
+ClusterView make_view_from_nodes(const std::vector<NodeState>& nodes) {
+  ClusterView view;
+  const consensus::ClusterRecord record = find_newest_record(nodes);
+  if (record.version() != 0) *view.mutable_record() = record;
+  view.set_failover_blocker("no monitor answered");
+  view.set_reason(nodes.empty() ? "no monitor or node answered"
+                                : "no primary is in service, and no monitor answered");
+  view.set_next_command(nodes.empty() ? "sitelog doctor" : "sitelog monitor --name MONITOR");
+  for (const NodeState& node : nodes) {
+    consensus::NodeView& entry = *view.add_nodes();
+    entry.set_name(node.name);
+    entry.set_is_reachable(true);
+    *entry.mutable_status() = node.status;
+    if (!node.status.primary().is_serving() || node.status.epoch() != record.fence_epoch()) continue;
+    view.set_serving_primary(node.name);
+    view.set_reason(node.status.primary().write_refusal());
+    view.set_is_writable(view.reason().empty());
+  }
+  return view;
+}
+
+Result<ClusterState> make_cluster_state(ClusterView view, std::string monitor_name) {
+  ClusterState state{std::move(view), std::move(monitor_name)};
+  if (state.view.record().version() == 0) return state;
+  return consensus::Membership::parse(state.view.record().configuration())
+      .map([&](consensus::Membership membership) {
+        state.membership = std::move(membership);
+        return state;
+      });
+}
+
+Result<ClusterState> fetch_cluster_state(const ClusterClient& client) {
+  const std::vector<config::ProcessConfig>& monitors = client.get_config().monitors;
+  const auto views = map_in_parallel(
+      monitors, [&](const config::ProcessConfig& monitor) { return client.fetch_view(monitor); });
+  consensus::ClusterSelector selector(client.get_config());
+  for (std::size_t index = 0; index < monitors.size(); ++index) {
+    if (views[index]) selector.add_record(views[index]->record(), monitors[index].name);
+  }
+  std::vector<NodeState> nodes;
+  if (!selector.has_majority_match()) nodes = fetch_node_states(client);
+  for (const NodeState& node : nodes) selector.add_record(node.record, node.name);
+  if (client.get_cluster_id() == 0) {
+    const Result<std::uint64_t> cluster_id = selector.select_cluster();
+    SITELOG_RETURN_IF_ERROR(cluster_id);
+    client.select_cluster(*cluster_id);
+  }
+  std::erase_if(nodes, [&](const NodeState& node) { return is_foreign(client, node.record); });
+
+  ClusterState state;
+  for (std::size_t index = 0; index < monitors.size(); ++index) {
+    if (!views[index] || is_foreign(client, views[index]->record())) continue;
+    if (state.monitor_name.empty() ||
+        rank_view(*views[index], monitors[index].name) > rank_view(state.view, state.monitor_name)) {
+      state.view = *views[index];
+      state.monitor_name = monitors[index].name;
+    }
+  }
+  if (state.monitor_name.empty()) {
+    state.view = make_view_from_nodes(nodes);
+    if (nodes.empty() && !views.front())
+      state.view.mutable_reason()->append("; " + views.front().error().message);
+  } else if (!state.view.has_record()) {
+    *state.view.mutable_record() = find_newest_record(nodes);
+  }
+  return make_cluster_state(std::move(state.view), std::move(state.monitor_name));
+}
+
+Result<ClusterState> fetch_initialized_state(const ClusterClient& client) {
+  Result<ClusterState> state = fetch_cluster_state(client);
+  if (state && !state->membership)
+    return make_error("cannot read the cluster record: {}", state->view.reason());
+  return state;
+}
+
+}  // namespace sitelog::admin

@@ -1,0 +1,52 @@
+// Finds out the cluster's state from the monitors, or else from the nodes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/cluster_client.h"
+#include "consensus/record/membership.h"
+#include "consensus/record/record.h"
+
+namespace sitelog::admin {
+
+struct ClusterState {
+  // Returns the node's entry in `view`, or an unreachable one with an empty status.
+  const consensus::NodeView& get_node(std::string_view name) const;
+  // Empty unless a primary is in service.
+  const consensus::PrimaryStatus& get_primary_status() const;
+  // By member index. Empty unless a primary is in service in the epoch of `membership`.
+  std::vector<rule::AckedLsns> get_acked_lsns() const;
+
+  // The following require `membership`.
+  Result<std::size_t> find_member_index(std::string_view name) const;
+  rule::NodeSet get_reachable_nodes() const;
+  // The reachable voters whose acknowledgements the primary is counting.
+  rule::NodeSet get_healthy_voters() const;
+
+  consensus::ClusterView view;
+  std::string monitor_name;                         // The source of `view`; empty if no monitor answered.
+  std::optional<consensus::Membership> membership;  // Of `view.record`; unset if nobody has a record.
+};
+
+// Returns an empty string if the node is healthy.
+std::string find_health_problem(const consensus::NodeStatus& status);
+
+// Asks the configured nodes, and the members that their records add. Returns those that answered.
+std::vector<consensus::NodeState> fetch_node_states(const ClusterClient& client);
+
+// Builds the view that a monitor would give, as far as the nodes know it.
+consensus::ClusterView make_view_from_nodes(const std::vector<consensus::NodeState>& nodes);
+
+// Fails only if the record is invalid.
+Result<ClusterState> make_cluster_state(consensus::ClusterView view, std::string monitor_name);
+
+// Selects the cluster that the file describes, for all later calls of `client`. Prefers the newest epoch,
+// then the active monitor. Fails if the record is invalid, or if only another cluster answers.
+Result<ClusterState> fetch_cluster_state(const ClusterClient& client);
+
+// Also fails if there is no record.
+Result<ClusterState> fetch_initialized_state(const ClusterClient& client);
+
+}  // namespace sitelog::admin

@@ -1,0 +1,104 @@
+#include <algorithm>
+
+#include "admin/doctor/doctor.h"
+#include "admin/record_setup.h"
+#include "admin/setting_differences.h"
+#include "admin/sites.h"
+#include "admin/view_check.h"
+#include "consensus/record/cluster_settings.h"
+
+namespace sitelog::admin {
+namespace {
+
+Finding check_rule(const rule::Rule& rule, std::string_view source) {
+  const std::string risk = find_site_loss_risk(rule);
+  return {risk.empty() ? Severity::kOk : Severity::kWarning, "rule",
+          fmt::format("{} ({}): {}", rule.format(), source,
+                      risk.empty() ? "confirmed writes survive the loss of any one site" : risk)};
+}
+
+// What `sitelog init` would create.
+Findings check_file(const config::Config& config) {
+  if (const Result<> result = check_first_primary(config); !result)
+    return {{Severity::kFailure, "rule", result.error().message}};
+  const std::vector<rule::Member> members = config.get_rule_members();
+  return {
+      check_rule(get_or_throw(rule::Rule::parse(config.rule, members)), "in the file; the record is unknown"),
+      {check_stated_sites(members, {}) ? Severity::kOk : Severity::kWarning, "sites", format_sites(members)}};
+}
+
+Finding make_finding(const std::string& subject, const std::string& problem,
+                     const std::string& success_message) {
+  return {problem.empty() ? Severity::kOk : Severity::kFailure, subject,
+          problem.empty() ? success_message : problem};
+}
+
+Findings compare_with_record(const config::Config& config, const consensus::Membership& membership) {
+  Findings findings;
+  for (const config::NodeConfig& node : config.nodes) {
+    const auto index = membership.find_index(node.name);
+    if (!index) {
+      findings.push_back({Severity::kWarning, node.name, "is in the file, but is not a member"});
+    } else if (membership.get_member(*index).SerializeAsString() !=
+               consensus::make_member(node).SerializeAsString()) {
+      findings.push_back({Severity::kWarning, node.name,
+                          "the file differs from the record, which decides: " +
+                              membership.get_member(*index).ShortDebugString()});
+    }
+  }
+  for (const consensus::Member& member : membership.get_configuration().members()) {
+    if (!config.find_node(member.name()))
+      findings.push_back({Severity::kWarning, member.name(), "is a member, but is not in the file"});
+  }
+  const auto compare_value = [&](const std::string& key, const std::string& file_value,
+                                 const std::string& record_value) {
+    if (file_value == record_value) return;
+    findings.push_back({Severity::kWarning, key,
+                        "the file differs from the record, which decides: " +
+                            (record_value.empty() ? "not set" : record_value)});
+  };
+  const auto format_rule = [&](const std::string& text) {
+    return rule::Rule::parse(text, membership.get_rule().get_members())
+        .map(&rule::Rule::format)
+        .value_or(text);
+  };
+  const consensus::Configuration& configuration = membership.get_configuration();
+  compare_value("rule", format_rule(config.rule), format_rule(configuration.rule()));
+  compare_value("site_loss_rule", format_rule(config.site_loss_rule),
+                format_rule(configuration.site_loss_rule()));
+  compare_value("preferred_site", config.preferred_site, configuration.preferred_site());
+  const config::Settings file_settings = config::list_settings(config);
+  for (const auto& [key, value] : consensus::get_cluster_settings(configuration))
+    compare_value(key, file_settings.at(key), value);
+  return findings;
+}
+
+}  // namespace
+
+Findings check_cluster(const config::Config& config) {
+  const Result<ClusterState> state =
+      ClusterClient::create_as(config, select_caller_name(config)).and_then(fetch_checked_state);
+  if (!state || !state->membership) return check_file(config);
+  const consensus::ClusterView& view = state->view;
+  const rule::Rule& rule = state->membership->get_rule();
+  Findings findings{make_finding("writes", view.is_writable() ? "" : "stopped: " + view.reason(), "accepted"),
+                    make_finding("failover", view.failover_blocker(), "available"),
+                    check_rule(rule, "in force"),
+                    {Severity::kOk, "sites", format_sites(rule.get_members())}};
+  if (!view.slow_primary().empty()) findings.push_back({Severity::kWarning, "latency", view.slow_primary()});
+  if (const auto size =
+          consensus::check_record_size(view.record(), config.etcd, consensus::kRecordWarningPercent);
+      !size)
+    findings.push_back({Severity::kWarning, "record", size.error().message});
+  for (const consensus::NodeView& node : view.nodes()) {
+    if (const std::string problem = find_health_problem(node.status());
+        node.is_reachable() && !problem.empty())
+      findings.push_back({Severity::kFailure, node.name(), problem});
+  }
+  for (const Json& difference : report_setting_differences(*state))
+    findings.push_back({Severity::kWarning, "settings", difference.at("message")});
+  std::ranges::move(compare_with_record(config, *state->membership), std::back_inserter(findings));
+  return findings;
+}
+
+}  // namespace sitelog::admin

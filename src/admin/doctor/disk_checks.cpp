@@ -1,0 +1,77 @@
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <system_error>
+
+#include "admin/doctor/doctor.h"
+#include "base/text.h"
+
+namespace sitelog::admin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::chrono::milliseconds kSlowFlushDuration{5};
+
+// Returns the median time to append 4 KiB to an unnamed file and flush it.
+Result<Duration> measure_flush(const fs::path& directory) {
+  const auto make_system_error = [&] {
+    return make_error("cannot write in {}: {}", directory.string(), std::generic_category().message(errno));
+  };
+  const int descriptor = open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600);
+  if (descriptor < 0) return make_system_error();
+  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  const std::string block(4 * kKiB, 'x');
+  std::array<Duration, 9> durations{};
+  for (Duration& duration : durations) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    if (write(descriptor, block.data(), block.size()) < 0 || fdatasync(descriptor) != 0)
+      return make_system_error();
+    duration = std::chrono::steady_clock::now() - start_time;
+  }
+  std::ranges::sort(durations);
+  return durations[durations.size() / 2];
+}
+
+Finding check_disk(const config::NodeConfig& node, const config::StorageConfig& storage) {
+  // The node creates its directory, so before the first start the nearest existing ancestor stands in.
+  fs::path directory = node.data_directory;
+  struct statfs file_system {};
+  while (statfs(directory.c_str(), &file_system) != 0 && errno == ENOENT) directory = directory.parent_path();
+  const Result<Duration> flush_duration = measure_flush(directory);
+  if (!flush_duration) return {Severity::kFailure, node.name, flush_duration.error().message};
+
+  const std::uint64_t free_bytes = file_system.f_bavail * file_system.f_frsize;
+  const auto make_finding = [&](Severity severity, const std::string& problem) {
+    return Finding{
+        severity, node.name,
+        fmt::format("{}: {} free, flush {:.2f} ms{}{}", directory.string(),
+                    format_rounded_byte_count(free_bytes), to_fractional_milliseconds(*flush_duration),
+                    problem.empty() ? "" : "; ", problem)};
+  };
+  if (free_bytes < storage.min_free_bytes) return make_finding(Severity::kFailure, "below min_free_bytes");
+  if (file_system.f_type == TMPFS_MAGIC)
+    return make_finding(Severity::kWarning, "tmpfs loses its data at a reboot");
+  if (*flush_duration > kSlowFlushDuration)
+    return make_finding(Severity::kWarning, "commits wait for this flush");
+  if (free_bytes < storage.max_log_bytes)
+    return make_finding(Severity::kWarning, "an absent member's log (max_log_bytes) can fill it");
+  return make_finding(Severity::kOk, "");
+}
+
+}  // namespace
+
+Findings check_disks(const config::Config& config) {
+  Findings findings;
+  for (const config::NodeConfig& node : config.nodes) {
+    if (is_on_this_host(node)) findings.push_back(check_disk(node, config.storage));
+  }
+  return findings;
+}
+
+}  // namespace sitelog::admin

@@ -1,0 +1,70 @@
+#include "admin/doctor/doctor.h"
+
+#include <algorithm>
+#include <array>
+
+#include "admin/cluster_client.h"
+
+namespace sitelog::admin {
+namespace {
+
+struct Check {
+  std::string_view name;
+  Findings (*run_check)(const config::Config&);
+};
+
+constexpr auto kChecks = std::to_array<Check>({{"cluster", check_cluster},
+                                               {"layout", check_layout},
+                                               {"certificate", check_certificates},
+                                               {"password", check_passwords},
+                                               {"disk", check_disks},
+                                               {"etcd", check_etcd},
+                                               {"process", check_processes}});
+constexpr auto kSeverityNames = std::to_array<std::string_view>({"ok", "warning", "failure"});
+
+}  // namespace
+
+Findings check_layout(const config::Config& config) {
+  Findings findings;
+  if (std::ranges::all_of(config.monitors, [&](const config::ProcessConfig& monitor) {
+        return monitor.site == config.monitors.front().site;
+      })) {
+    findings.push_back(
+        {Severity::kWarning, "monitors",
+         fmt::format("all are in site {}, so its loss prevents a failover", config.monitors.front().site)});
+  }
+  if (config.etcd.endpoints.size() < 3) {
+    findings.push_back(
+        {Severity::kWarning, "etcd", "with fewer than 3 members, the loss of one prevents a failover"});
+  }
+  if (config.insecure)
+    findings.push_back({Severity::kWarning, "insecure", "TLS and passwords are not enforced"});
+  return findings;
+}
+
+Report run_doctor(const config::Config& config) {
+  const std::vector<Findings> results =
+      map_in_parallel(kChecks, [&](const Check& check) { return check.run_check(config); });
+  std::array<int, kSeverityNames.size()> counts{};
+  Json findings = Json::array();
+  std::vector<TableRow> rows{{"RESULT", "CHECK", "SUBJECT", "DETAIL"}};
+  for (std::size_t index = 0; index < kChecks.size(); ++index) {
+    for (const Finding& finding : results[index]) {
+      const auto severity_index = static_cast<std::size_t>(finding.severity);
+      const std::string severity(kSeverityNames.at(severity_index));
+      ++counts.at(severity_index);
+      findings.push_back({{"result", severity},
+                          {"check", kChecks.at(index).name},
+                          {"subject", finding.subject},
+                          {"message", finding.message}});
+      rows.push_back({severity, std::string(kChecks.at(index).name), finding.subject, finding.message});
+    }
+  }
+  const auto [ok_count, warning_count, failure_count] = counts;
+  return {{{"ok", failure_count == 0}, {"findings", findings}},
+          fmt::format("{}\nPassed: {}. Warnings: {}. Failures: {}.\n", format_table(rows), ok_count,
+                      warning_count, failure_count),
+          failure_count == 0};
+}
+
+}  // namespace sitelog::admin

@@ -1,0 +1,46 @@
+// sitelog doctor: checks a deployment from this host. It changes nothing.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/report.h"
+#include "config/config.h"
+
+namespace sitelog::admin {
+
+enum class Severity : std::uint8_t { kOk, kWarning, kFailure };
+
+struct Finding {
+  Severity severity = Severity::kOk;
+  std::string subject;
+  std::string message;
+};
+using Findings = std::vector<Finding>;
+
+// Whether the process's peer address belongs to this host.
+bool is_on_this_host(const config::ProcessConfig& process);
+// The certificate for the network checks: the administrator's, or, on a host that runs a process and lacks
+// that key, the process's own.
+std::string select_caller_name(const config::Config& config);
+
+// Whether writes, a failover and the loss of a site would succeed, each node's health, and whether the files
+// match the record. Without a record, it checks the file's rule.
+Findings check_cluster(const config::Config& config);
+// Whether the monitors and etcd survive the loss of a site. Performs no I/O.
+Findings check_layout(const config::Config& config);
+// The certificates that are on this host, and those that this host's processes need.
+Findings check_certificates(const config::Config& config);
+// Whether every node and monitor accepts the passwords in this host's files.
+Findings check_passwords(const config::Config& config);
+// The data directories of this host's nodes.
+Findings check_disks(const config::Config& config);
+// Each etcd endpoint.
+Findings check_etcd(const config::Config& config);
+// Each node and monitor and, for the administrator, the connections between nodes.
+Findings check_processes(const config::Config& config);
+
+// Runs all checks. Succeeds unless a finding is a failure.
+Report run_doctor(const config::Config& config);
+
+}  // namespace sitelog::admin

@@ -1,0 +1,61 @@
+#include <algorithm>
+
+#include "admin/cluster_state.h"
+#include "admin/doctor/doctor.h"
+#include "base/system.h"
+#include "base/text.h"
+#include "monitor/etcd_client.h"
+
+namespace sitelog::admin {
+namespace {
+
+struct EndpointState {
+  std::string etcd_cluster_id;
+  bool has_record = false;
+  std::string alarm;
+  Duration read_latency{};
+};
+
+Result<EndpointState> probe_endpoint(config::Config config, const std::string& endpoint) {
+  config.etcd.endpoints = {endpoint};
+  monitor::EtcdClient client(config, {.name = select_caller_name(config)});
+  const TimePoint start_time = get_time();
+  const auto read = client.read_keys({monitor::get_record_key(config.etcd)});
+  SITELOG_RETURN_IF_ERROR(read);
+  const Duration read_latency = get_time() - start_time;
+  return client.read_alarm().map([&](const std::string& alarm) {
+    return EndpointState{read->etcd_cluster_id, read->entries.front().revision != 0, alarm, read_latency};
+  });
+}
+
+}  // namespace
+
+Findings check_etcd(const config::Config& config) {
+  const std::vector<std::string>& endpoints = config.etcd.endpoints;
+  const auto states = map_in_parallel(
+      endpoints, [&](const std::string& endpoint) { return probe_endpoint(config, endpoint); });
+  const auto reference = std::ranges::max_element(states, {}, [](const Result<EndpointState>& state) {
+    return std::pair(state.has_value(), state && state->has_record);
+  });
+  const auto find_problem = [&](const Result<EndpointState>& state) {
+    if (!state) return state.error().message;
+    if (state->etcd_cluster_id == (*reference)->etcd_cluster_id &&
+        state->has_record == (*reference)->has_record)
+      return state->alarm;
+    return fmt::format("belongs to another etcd cluster than {}; replace it as a lost etcd member",
+                       endpoints[static_cast<std::size_t>(reference - states.begin())]);
+  };
+  Findings findings;
+  for (std::size_t index = 0; index < endpoints.size(); ++index) {
+    if (const std::string problem = find_problem(states[index]); !problem.empty()) {
+      findings.push_back({Severity::kFailure, endpoints[index], problem});
+    } else {
+      findings.push_back({Severity::kOk, endpoints[index],
+                          fmt::format("answered a linearizable read in {:.1f} ms",
+                                      to_fractional_milliseconds(states[index]->read_latency))});
+    }
+  }
+  return findings;
+}
+
+}  // namespace sitelog::admin

@@ -1,0 +1,83 @@
+#include <algorithm>
+#include <asio/ip/udp.hpp>
+
+#include "admin/cluster_state.h"
+#include "admin/doctor/doctor.h"
+#include "consensus/record/record.h"
+#include "net/address.h"
+
+namespace sitelog::admin {
+namespace {
+
+std::string format_time_since(TimePoint start_time) {
+  return fmt::format("{:.1f} ms", to_fractional_milliseconds(std::chrono::steady_clock::now() - start_time));
+}
+
+Finding check_process(const ClusterClient& client, const config::ProcessConfig& process) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  const Connection connection = client.connect(process.name, process.peer_address);
+  if (!connection) return {Severity::kFailure, process.name, connection.error().message};
+  return {Severity::kOk, process.name,
+          fmt::format("{} accepted a connection in {}", process.peer_address, format_time_since(start_time))};
+}
+
+// Reports the pairs of running members that are not connected, as the nodes themselves see it.
+Findings check_links(const ClusterState& state, const std::vector<consensus::NodeState>& nodes) {
+  Findings findings;
+  const auto is_member = [&](const consensus::NodeState& node) {
+    return state.membership->find_index(node.name).has_value();
+  };
+  for (const consensus::NodeState& node : nodes) {
+    std::vector<std::string> missing_peers;
+    for (const consensus::NodeState& peer : nodes) {
+      if (&peer != &node && is_member(node) && is_member(peer) &&
+          !consensus::contains_name(node.status.connected_peers(), peer.name)) {
+        missing_peers.push_back(peer.name);
+      }
+    }
+    if (!missing_peers.empty())
+      findings.push_back({Severity::kFailure, node.name,
+                          fmt::format("has no connection to {}", fmt::join(missing_peers, ", "))});
+  }
+  if (findings.empty())
+    findings.push_back({Severity::kOk, "links", "the running members are connected to each other"});
+  return findings;
+}
+
+}  // namespace
+
+bool is_on_this_host(const config::ProcessConfig& process) {
+  const auto endpoints = net::resolve_address(process.peer_address);
+  if (!endpoints) return false;
+  const asio::ip::udp::endpoint endpoint(endpoints->begin()->endpoint().address(), 0);
+  asio::io_context io_context;
+  asio::ip::udp::socket socket(io_context);
+  asio::error_code error;
+  socket.open(endpoint.protocol(), error);
+  socket.bind(endpoint, error);
+  return !error;
+}
+
+Findings check_processes(const config::Config& config) {
+  const std::string caller_name = select_caller_name(config);
+  const Result<ClusterClient> client = ClusterClient::create_as(config, caller_name);
+  if (!client) return {{Severity::kFailure, caller_name, client.error().message}};
+  const Result<ClusterState> state = fetch_initialized_state(*client);  // Also selects the cluster.
+  Findings findings = map_in_parallel(config.list_processes(), [&](const config::ProcessConfig& process) {
+    return check_process(*client, process);
+  });
+
+  if (!state) {
+    findings.push_back({Severity::kFailure, "record", state.error().message});
+    return findings;
+  }
+  std::erase_if(findings, [&](const Finding& finding) {
+    return config.find_node(finding.subject) && !state->membership->find_index(finding.subject);
+  });
+  if (caller_name == net::kAdminName) {
+    std::ranges::move(check_links(*state, fetch_node_states(*client)), std::back_inserter(findings));
+  }
+  return findings;
+}
+
+}  // namespace sitelog::admin

@@ -1,0 +1,202 @@
+#include "admin/process_tables.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace sitelog::admin {
+namespace {
+
+using consensus::NodeStatus;
+using std::chrono::milliseconds;
+
+// Heartbeats are normally ten times as frequent.
+constexpr std::uint64_t kNotableSilenceMs = 1000;
+
+std::vector<consensus::Member> list_members(const ClusterState& state, const config::Config& config) {
+  const auto& members = state.view.record().configuration().members();
+  std::vector<consensus::Member> result(members.begin(), members.end());
+  if (!state.membership)
+    std::ranges::transform(config.nodes, std::back_inserter(result), consensus::make_member);
+  return result;
+}
+
+Json report_catch_up(const consensus::CatchUpStatus& catch_up, std::vector<std::string>& notes) {
+  Json json{{"source", catch_up.log_source()},
+            {"rebuilding", catch_up.is_rebuilding()},
+            {"waiting", catch_up.is_deferred()},
+            {"remaining_bytes", catch_up.remaining_bytes()},
+            {"bytes_per_second", catch_up.bytes_per_second()},
+            {"remaining_ms", nullptr}};
+  if (catch_up.is_deferred()) {
+    notes.push_back(
+        fmt::format("waiting to copy from {}, which is fetching for the site", catch_up.log_source()));
+    return json;
+  }
+  std::string estimate = "not gaining";
+  if (catch_up.bytes_per_second() > 0) {
+    const milliseconds remaining_time(catch_up.remaining_bytes() * 1000 / catch_up.bytes_per_second());
+    json["remaining_ms"] = remaining_time.count();
+    estimate = fmt::format("{}/s, {} left", format_rounded_byte_count(catch_up.bytes_per_second()),
+                           format_rounded_duration(remaining_time));
+  }
+  notes.push_back(fmt::format("{} from {}: {} to go, {}",
+                              catch_up.is_rebuilding() ? "rebuilding" : "catching up", catch_up.log_source(),
+                              format_rounded_byte_count(catch_up.remaining_bytes()), estimate));
+  return json;
+}
+
+Json report_log_health(const consensus::LogHealth& health, std::vector<std::string>& notes) {
+  const bool is_damaged = health.damaged_segment_count() != 0;
+  if (is_damaged) {
+    notes.push_back(fmt::format("LOG DAMAGED at LSN {}: {}", health.first_damaged_lsn(),
+                                health.repair_error().empty() ? "repairing" : health.repair_error()));
+  }
+  if (const std::uint64_t count = health.repaired_segment_count(); count != 0)
+    notes.push_back(fmt::format("repaired {} log segment{}", count, count == 1 ? "" : "s"));
+  return {
+      {"damaged_segment_count", health.damaged_segment_count()},
+      {"first_damaged_lsn", is_damaged ? Json(health.first_damaged_lsn()) : Json()},
+      {"repair_error", health.repair_error()},
+      {"repaired_segment_count", health.repaired_segment_count()},
+      {"scrub_time", health.scrub_time_ms() == 0 ? Json() : Json(format_unix_time(health.scrub_time_ms()))}};
+}
+
+std::vector<std::string> list_node_notes(const consensus::NodeView& node) {
+  const NodeStatus& status = node.status();
+  std::vector<std::string> notes;
+  if (node.has_status() && (!node.is_reachable() || node.silence_ms() >= kNotableSilenceMs)) {
+    notes.push_back("last heard " + format_rounded_duration(milliseconds(node.silence_ms())) + " ago");
+  }
+  if (!status.site_conflict().empty()) {
+    notes.push_back("NOT COUNTED: " + status.site_conflict());
+  } else if (node.is_reachable() && !status.is_registered()) {
+    notes.emplace_back("not registered with a monitor");
+  }
+  if (!node.identity_mismatch().empty()) notes.push_back("IDENTITY MISMATCH: " + node.identity_mismatch());
+  if (!status.log_conflict().empty()) notes.push_back("LOG CONFLICT: " + status.log_conflict());
+  if (!status.suspect_reason().empty()) notes.push_back("suspect: " + status.suspect_reason());
+  if (node.is_reachable() && !status.stale_reason().empty())
+    notes.push_back("refuses clients: " + status.stale_reason());
+  if (!status.disk_fault().empty()) notes.push_back("disk: " + status.disk_fault());
+  if (status.is_replay_stalled()) notes.emplace_back("replay is paused or stalled");
+  const auto& stalls = status.health().stalls();
+  const auto recurring = std::ranges::find_if(stalls, &consensus::StallSummary::recurring_ms);
+  if (node.is_reachable() && recurring != stalls.end()) {
+    notes.push_back(fmt::format("stalled {} times, for {}, in the last {} s", recurring->count(),
+                                format_rounded_duration(milliseconds(recurring->total_ms())),
+                                recurring->window_s()));
+  }
+  return notes;
+}
+
+// Returns the LSN that the lag is measured from.
+Lsn get_target_lsn(const ClusterState& state) {
+  const consensus::ClusterView& view = state.view;
+  // A stale node's log can be longer than the primary's, but is void.
+  if (!view.serving_primary().empty())
+    return Lsn{state.get_node(view.serving_primary()).status().received_lsn()};
+  Lsn longest_lsn;
+  for (const consensus::NodeView& other : view.nodes())
+    longest_lsn = std::max(longest_lsn, Lsn{other.status().received_lsn()});
+  return longest_lsn;
+}
+
+// Heartbeats of different nodes are up to an interval apart, which under load is megabytes of log. So a
+// healthy voter's progress is what it had acknowledged when the primary read its own LSNs.
+rule::AckedLsns get_progress(const ClusterState& state, const consensus::NodeView& node) {
+  const std::vector<rule::AckedLsns> acked_lsns = state.get_acked_lsns();
+  if (!acked_lsns.empty() &&
+      consensus::contains_name(state.get_primary_status().healthy_voters(), node.name())) {
+    if (const auto index = state.membership->find_index(node.name())) return acked_lsns[*index];
+  }
+  const NodeStatus& status = node.status();
+  return {Lsn{status.received_lsn()}, Lsn{status.flushed_lsn()}, Lsn{status.replayed_lsn()}};
+}
+
+// Appends the node's table row to `rows`.
+Json report_node(const ClusterState& state, const consensus::Member& member, std::vector<TableRow>& rows) {
+  const consensus::NodeView& node = state.get_node(member.name());
+  const NodeStatus& status = node.status();
+  const bool is_primary = member.name() == state.view.serving_primary();
+  const std::string role = is_primary ? "primary" : node.is_reachable() ? "standby" : "unreachable";
+  const bool is_voter = consensus::contains_name(state.view.record().voters(), member.name());
+  const Lsn target_lsn = get_target_lsn(state);
+  const rule::AckedLsns progress = get_progress(state, node);
+  const std::uint64_t lag_bytes = target_lsn - progress.flushed_lsn;
+  const std::uint64_t replay_lag_bytes = target_lsn - progress.replayed_lsn;
+  std::vector<std::string> notes = list_node_notes(node);
+  Json json{
+      {"name", member.name()},
+      {"site", member.site()},
+      {"role", role},
+      {"ack", member.ack_level()},
+      {"client_address", member.client_address()},
+      {"received_lsn", status.received_lsn()},
+      {"flushed_lsn", status.flushed_lsn()},
+      {"replayed_lsn", status.replayed_lsn()},
+      {"commit_lsn", status.commit_lsn()},
+      {"voter", is_voter},
+      {"healthy_voter",
+       node.is_reachable() &&
+           consensus::contains_name(state.get_primary_status().healthy_voters(), member.name())},
+      {"suspect", !status.suspect_reason().empty()},
+      {"suspect_reason", status.suspect_reason()},
+      {"log_conflict", status.log_conflict()},
+      {"identity_mismatch", node.identity_mismatch()},
+      {"reachable", node.is_reachable()},
+      {"epoch", status.epoch()},
+      {"priority", member.priority()},
+      {"log_start_lsn", status.log_start_lsn()},
+      {"lag_bytes", lag_bytes},
+      {"replay_lag_bytes", replay_lag_bytes},
+      {"disk_fault", status.disk_fault()},
+      {"flush_ms", make_optional_milliseconds(status.health().flush_us())},
+      {"log_health", report_log_health(status.log_health(), notes)},
+      {"catch_up",
+       node.is_reachable() && status.has_catch_up() ? report_catch_up(status.catch_up(), notes) : Json()}};
+  json["notes"] = notes;
+  TableRow& row = rows.emplace_back(TableRow{member.name(), member.site(), role, member.ack_level(),
+                                             is_primary ? "-"
+                                             : is_voter ? "yes"
+                                                        : "no"});
+  if (node.has_status()) {
+    row.insert(row.end(), {fmt::to_string(status.flushed_lsn()), format_rounded_byte_count(lag_bytes),
+                           format_rounded_byte_count(replay_lag_bytes)});
+  }
+  row.resize(rows.front().size() - 2, "-");
+  row.insert(row.end(), {member.client_address(), fmt::to_string(fmt::join(notes, "; "))});
+  return json;
+}
+
+}  // namespace
+
+void add_node_table(const ClusterState& state, const config::Config& config, Report& report) {
+  std::vector<TableRow> rows{
+      {"NODE", "SITE", "ROLE", "ACK", "VOTER", "FLUSHED LSN", "LAG", "REPLAY LAG", "CLIENT ADDRESS", ""}};
+  for (const consensus::Member& member : list_members(state, config))
+    report.json["nodes"].push_back(report_node(state, member, rows));
+  report.text += '\n' + format_table(rows);
+}
+
+void add_monitor_table(const ClusterState& state, const config::Config& config, Report& report) {
+  std::vector<TableRow> rows{{"MONITOR", "SITE", "ROLE", "ETCD", "CLIENT ADDRESS"}};
+  for (const config::ProcessConfig& monitor : config.monitors) {
+    const auto entry = std::ranges::find(state.view.monitors(), monitor.name, &consensus::MonitorView::name);
+    const consensus::MonitorView& view =
+        entry == state.view.monitors().end() ? consensus::MonitorView::default_instance() : *entry;
+    report.json["monitors"].push_back({{"name", monitor.name},
+                                       {"site", monitor.site},
+                                       {"client_address", monitor.client_address},
+                                       {"reachable", view.is_reachable()},
+                                       {"active", view.status().is_active()},
+                                       {"etcd_reachable", view.status().is_etcd_reachable()}});
+    const char* const role = view.status().is_active() ? "active" : "standby";
+    const char* const etcd_state = view.status().is_etcd_reachable() ? "reachable" : "unreachable";
+    rows.push_back({monitor.name, monitor.site, view.is_reachable() ? role : "unreachable",
+                    view.is_reachable() ? etcd_state : "-", monitor.client_address});
+  }
+  report.text += '\n' + format_table(rows);
+}
+
+}  // namespace sitelog::admin

@@ -1,0 +1,95 @@
+#include "admin/record_setup.h"
+
+#include <algorithm>
+
+#include "admin/cluster_state.h"
+#include "base/system.h"
+#include "base/text.h"
+#include "consensus/record/cluster_identity.h"
+#include "monitor/etcd_records.h"
+
+namespace sitelog::admin {
+namespace {
+
+bool has_record(monitor::EtcdRecords& etcd) {
+  const Result<consensus::EtcdSnapshot> snapshot = etcd.read_snapshot();
+  return snapshot && snapshot->record.has_value();
+}
+
+// Uses a client of its own, so that the caller's still reaches the nodes of any cluster and can name them.
+bool has_working_monitor(const config::Config& config) {
+  const Result<ClusterState> state = ClusterClient::create(config).and_then(fetch_cluster_state);
+  return state && std::ranges::any_of(state->view.monitors(), [](const consensus::MonitorView& monitor) {
+           return monitor.status().is_active() && monitor.status().is_etcd_reachable();
+         });
+}
+
+}  // namespace
+
+Result<> check_first_primary(const config::Config& config) {
+  const Result<rule::Rule> rule = rule::Rule::parse(config.rule, config.get_rule_members());
+  SITELOG_RETURN_IF_ERROR(rule);
+  const auto primary = std::ranges::max_element(config.nodes, {}, [&](const config::NodeConfig& node) {
+    return std::pair(node.site == config.preferred_site, node.priority);
+  });
+  const std::string unmet_clauses =
+      rule->describe_unmet_clauses(primary - config.nodes.begin(), ~rule::NodeSet{0});
+  if (unmet_clauses.empty()) return {};
+  return make_error(
+      "the rule cannot be met with {} as the first primary: {}; change rule, preferred_site or priority",
+      primary->name, unmet_clauses);
+}
+
+Result<Report> initialize_cluster(const ClusterClient& client) {
+  const config::Config& config = client.get_config();
+  SITELOG_RETURN_IF_ERROR(check_first_primary(config));
+  const Result<consensus::ClusterRecord> record = consensus::make_initial_record(config, make_random_id());
+  SITELOG_RETURN_IF_ERROR(record);
+
+  monitor::EtcdRecords etcd(config);
+  for (const consensus::NodeState& node : fetch_node_states(client)) {
+    if (node.status.cluster_id() == 0 || has_record(etcd)) continue;
+    return make_error(
+        "the cluster is already initialized: node {} has data; if etcd lost the record, run `sitelog store "
+        "rebuild`",
+        node.name);
+  }
+  const Result<bool> is_created = etcd.create_record(*record);
+  SITELOG_RETURN_IF_ERROR(is_created);
+  if (!*is_created)
+    return make_error("the cluster is already initialized: etcd has a record under key_prefix {}",
+                      config.etcd.key_prefix);
+
+  const std::string cluster_id = fmt::format("{:016x}", record->cluster_id());
+  return Report{
+      {{"cluster_id", cluster_id}, {"rule", config.rule}, {"member_count", config.nodes.size()}},
+      fmt::format(
+          "Created cluster {} with {} members. The monitors choose a primary once the nodes are running.\n",
+          cluster_id, config.nodes.size())};
+}
+
+Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::string>& destroyed_nodes) {
+  monitor::EtcdRecords etcd(client.get_config());
+  if (has_working_monitor(client.get_config()) && has_record(etcd)) {
+    return make_error("etcd has the cluster record and a monitor is active, so there is nothing to rebuild");
+  }
+  SITELOG_RETURN_IF_ERROR(etcd.begin_overwrite());
+  const auto contents =
+      consensus::rebuild_records(fetch_node_states(client), destroyed_nodes, make_random_id());
+  SITELOG_RETURN_IF_ERROR(contents);
+  const consensus::ClusterRecord& record = contents->record;
+  for (const std::string& name : destroyed_nodes) {
+    if (std::ranges::count(record.configuration().members(), name, &consensus::Member::name) > 0) continue;
+    return make_error(R"(--destroyed: the cluster has no member named "{}")", make_printable(name));
+  }
+  SITELOG_RETURN_IF_ERROR(consensus::check_record_matches_file(record, client.get_config(), "a node"));
+  SITELOG_RETURN_IF_ERROR(etcd.overwrite_contents(record, contents->observations));
+  return Report{{{"epoch", record.epoch()},
+                 {"fence_epoch", record.fence_epoch()},
+                 {"destroyed_nodes", destroyed_nodes}},
+                fmt::format("Rebuilt the record of epoch {} from the nodes. The monitors now run a recovery; "
+                            "follow it with `sitelog status`.\n",
+                            record.epoch())};
+}
+
+}  // namespace sitelog::admin

@@ -1,0 +1,22 @@
+// The two commands that write the cluster record to etcd without a monitor.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "admin/cluster_client.h"
+#include "admin/report.h"
+
+namespace sitelog::admin {
+
+// Fails if the rule cannot be met under the node that the monitors prefer: the first one with the highest
+// priority in `preferred_site`.
+Result<> check_first_primary(const config::Config& config);
+
+// Refuses if etcd or a reachable node already belongs to a cluster. Needs no running node or monitor.
+Result<Report> initialize_cluster(const ClusterClient& client);
+
+// Refuses while the monitors work from an intact record.
+Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::string>& destroyed_nodes);
+
+}  // namespace sitelog::admin

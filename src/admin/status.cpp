@@ -1,0 +1,190 @@
+#include "admin/status.h"
+
+#include <algorithm>
+#include <regex>
+
+#include "admin/commit_progress.h"
+#include "admin/explain.h"
+#include "admin/process_tables.h"
+#include "admin/setting_differences.h"
+#include "admin/sites.h"
+#include "admin/topology.h"
+#include "base/text.h"
+#include "consensus/record/cluster_settings.h"
+#include "consensus/record/record.h"
+
+namespace sitelog::admin {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Adds --config to each sitelog command in `text`.
+std::string add_config_option(const std::string& text, const std::filesystem::path& config_path) {
+  static const std::regex command_pattern(R"(sitelog (rule \w+|member [\w-]+|store \w+|settings \w+|\w+))");
+  static const std::regex plain_word_pattern(R"([\w./-]+)");
+  std::string path = config_path.string();
+  if (!std::regex_match(path, plain_word_pattern))
+    path = "'" + std::regex_replace(path, std::regex("'"), R"('\'')") + "'";
+  return std::regex_replace(text, command_pattern,
+                            "$& --config " + std::regex_replace(path, std::regex(R"(\$)"), "$$$$"));
+}
+
+void add_rules(const consensus::Membership& membership, Json& json, std::vector<TableRow>& rows) {
+  const consensus::Configuration& configuration = membership.get_configuration();
+  json["rule"] = membership.get_rule().format();
+  json["configured_rule"] = membership.get_normal_rule().format();
+  json["site_loss_rule"] = make_optional_string(configuration.site_loss_rule());
+  json["site_loss_rule_active"] = configuration.is_site_loss_rule_active();
+  json["site_loss_rule_suspended"] = configuration.is_site_loss_rule_suspended();
+  if (configuration.is_site_loss_rule_active()) {
+    rows.push_back({"Rule:", membership.get_rule().format() + "  (WEAKENED: site_loss_rule is in force)"});
+    rows.push_back({"Configured rule:", membership.get_normal_rule().format()});
+    return;
+  }
+  rows.push_back({"Rule:", membership.get_rule().format()});
+  if (!configuration.site_loss_rule().empty()) {
+    rows.push_back({"Site loss rule:", configuration.site_loss_rule() +
+                                           (configuration.is_site_loss_rule_suspended()
+                                                ? "  (SUSPENDED by `rule set` until the rule is met)"
+                                                : "")});
+  }
+}
+
+void add_site_loss_risk(const ClusterState& state, Json& json, std::vector<TableRow>& rows) {
+  const auto primary_index = state.membership->find_index(state.view.record().primary());
+  if (!primary_index) return;
+  const std::string risk =
+      find_site_loss_risk(state.membership->get_rule(), rule::make_node_set(*primary_index));
+  json["survives_site_loss"] = risk.empty();
+  json["site_loss_risk"] = risk;
+  rows.push_back({"Site loss:", risk.empty() ? "loses no confirmed write" : "AT RISK: " + risk});
+}
+
+void add_warnings(const ClusterState& state, const config::Config& config, Json& json,
+                  std::vector<TableRow>& rows) {
+  const consensus::ClusterRecord& record = state.view.record();
+  std::vector<std::string> warnings;
+  if (!state.view.discovery_refusal().empty())
+    warnings.push_back("this view may be partial or out of date: " + state.view.discovery_refusal());
+  if (const auto size = consensus::check_record_size(record, config.etcd, consensus::kRecordWarningPercent);
+      !size)
+    warnings.push_back(size.error().message);
+  if (state.membership &&
+      !consensus::get_cluster_settings(record.configuration()).contains(config::kPayloadRetentionKey))
+    warnings.emplace_back(
+        "the record gets its settings once every member is running; until then no payload expires");
+  json["setting_differences"] = report_setting_differences(state);
+  for (const Json& difference : json["setting_differences"]) warnings.push_back(difference.at("message"));
+  json["warnings"] = warnings;
+  for (const std::string& warning : warnings) rows.push_back({"Warning:", warning});
+}
+
+void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& rows) {
+  const auto primary_index = state.membership->find_index(state.view.serving_primary());
+  if (!state.view.is_writable() || !primary_index) return;
+  const rule::Rule& rule = state.membership->get_rule();
+  const auto blockers = rule::find_write_blockers(rule, *primary_index, state.get_healthy_voters());
+  // The count is 0 in the first heartbeat of an epoch, which can precede the standbys' acknowledgements.
+  json["failures_until_writes_stop"] = nullptr;
+  if (const std::size_t count = blockers ? rule::count_nodes(blockers->front()) : 0; count > 0) {
+    json["failures_until_writes_stop"] = count;
+    rows.push_back({"Writes stop after:",
+                    fmt::format("{} more standby failure{}, such as {}", count, count == 1 ? "" : "s",
+                                format_pattern(blockers->front(), rule.get_members()))});
+  }
+  const consensus::PrimaryStatus& primary = state.get_primary_status();
+  const rule::NodeSet reachable_nodes = state.get_reachable_nodes();
+  const rule::NodeSet irreplaceable_nodes = state.membership->select_nodes([&](std::size_t index) {
+    return index != *primary_index &&
+           !rule.is_satisfied(*primary_index, reachable_nodes & ~rule::make_node_set(index));
+  });
+  if (irreplaceable_nodes == 0) {
+    json["expected_stall_ms"] = primary.expected_stall_ms();
+    rows.push_back({"Expected stall:", format_rounded_duration(milliseconds(primary.expected_stall_ms())) +
+                                           " if the standby that commits depend on fails now"});
+  } else {
+    rows.push_back({"Expected stall:", "UNBOUNDED: there is no spare for " +
+                                           rule::format_node_set(irreplaceable_nodes, rule.get_members())});
+  }
+  if (primary.is_flow_controlled())
+    rows.push_back({"Flow control:", "limiting writes to guaranteed_rate until the standbys catch up"});
+}
+
+}  // namespace
+
+Report report_status(const ClusterState& state, const config::Config& config,
+                     const std::filesystem::path& config_path) {
+  const consensus::ClusterView& view = state.view;
+  const std::string next_command = add_config_option(view.next_command(), config_path);
+  Report report{.json = {{"epoch", view.record().epoch()},
+                         {"primary", make_optional_string(view.serving_primary())},
+                         {"writable", view.is_writable()},
+                         {"reason", view.reason()},
+                         {"cluster_id", view.record().version() == 0
+                                            ? Json()
+                                            : Json(fmt::format("{:016x}", view.record().cluster_id()))},
+                         {"fence_epoch", view.record().fence_epoch()},
+                         {"record_bytes", view.record().ByteSizeLong()},
+                         {"max_record_bytes", consensus::get_max_record_bytes(config.etcd)},
+                         {"next_command", next_command},
+                         {"failover_blocker", view.failover_blocker()},
+                         {"rule", config.rule},
+                         {"failures_until_writes_stop", 0},
+                         {"expected_stall_ms", nullptr},
+                         {"flow_controlled", state.get_primary_status().is_flow_controlled()},
+                         {"granted_catch_up_rate", state.get_primary_status().catch_up_rate()},
+                         {"clauses", report_clauses(state)},
+                         {"write_load", report_write_load(state)},
+                         {"commit_breakdown", report_commit_breakdown(state)},
+                         {"slow_primary", view.slow_primary()},
+                         {"reported_by", make_optional_string(state.monitor_name)}},
+                .is_success = view.is_writable()};
+  std::vector<TableRow> rows{{"Writes:", view.is_writable() ? "accepted" : "STOPPED: " + view.reason()}};
+  if (!next_command.empty()) rows.push_back({"Next:", next_command});
+  rows.push_back({"Primary:", fmt::format("{}, epoch {}",
+                                          view.serving_primary().empty() ? "none" : view.serving_primary(),
+                                          view.record().epoch())});
+  if (state.membership) {
+    add_rules(*state.membership, report.json, rows);
+    add_site_loss_risk(state, report.json, rows);
+    add_margins(state, report.json, rows);
+  }
+  if (!view.serving_primary().empty()) {
+    rows.push_back({"Failover:", view.failover_blocker().empty()
+                                     ? "available"
+                                     : "UNAVAILABLE: " + view.failover_blocker()});
+  }
+  add_latency_rows(state, rows);
+  add_warnings(state, config, report.json, rows);
+  report.text = format_table(rows);
+  add_node_table(state, config, report);
+  add_topology_tables(state, report);
+  add_monitor_table(state, config, report);
+  return report;
+}
+
+Result<Report> report_can_stop(const ClusterState& state, const std::vector<std::string>& names) {
+  rule::NodeSet stopped_nodes = 0;
+  for (const std::string& name : names) {
+    const Result<std::size_t> index = state.find_member_index(name);
+    if (!index) return tl::unexpected(index.error());
+    stopped_nodes |= rule::make_node_set(*index);
+  }
+  const auto primary_index = state.membership->find_index(state.view.serving_primary());
+  std::string reason;
+  if (!state.view.is_writable() || !primary_index) {
+    reason = "writes are already stopped: " + state.view.reason();
+  } else if (rule::contains(stopped_nodes, *primary_index)) {
+    reason = state.view.serving_primary() + " is the primary; run `sitelog switchover` first";
+  } else {
+    reason = state.membership->get_rule().describe_unmet_clauses(*primary_index,
+                                                                 state.get_healthy_voters() & ~stopped_nodes);
+    if (!reason.empty()) reason = "writes would stop: " + reason;
+  }
+  return Report{{{"nodes", names}, {"can_stop", reason.empty()}, {"reason", reason}},
+                reason.empty() ? fmt::format("Yes: writes continue without {}.\n", fmt::join(names, ", "))
+                               : fmt::format("No: {}.\n", reason),
+                reason.empty()};
+}
+
+}  // namespace sitelog::admin

@@ -1,0 +1,101 @@
+#include "admin/view_check.h"
+
+#include <algorithm>
+
+#include "monitor/etcd_records.h"
+
+namespace sitelog::admin {
+namespace {
+
+using consensus::ClusterRecord;
+using consensus::ClusterView;
+using consensus::NodeView;
+
+constexpr const char* kDiagnosticCommand = "sitelog doctor";
+// More than the age of a reachable node's status, so a crash does not look like a partition.
+constexpr std::uint64_t kSilenceMarginMs = 1000;
+
+// Whether a standby has heard the primary since the monitor last did.
+bool is_primary_hidden(const ClusterState& state) {
+  const NodeView& primary = state.get_node(state.view.record().primary());
+  return !primary.is_reachable() && std::ranges::any_of(state.view.nodes(), [&](const NodeView& node) {
+    return node.is_reachable() &&
+           node.status().primary_silence_ms() + kSilenceMarginMs < primary.silence_ms();
+  });
+}
+
+// `node_record` was read before `snapshot`, so an intact etcd has that version or a later one.
+std::string choose_record_command(const ClusterRecord& node_record,
+                                  const Result<consensus::EtcdSnapshot>& snapshot) {
+  if (!snapshot) return kDiagnosticCommand;
+  const std::optional<ClusterRecord>& record = snapshot->record;
+  if (node_record.version() == 0) return record ? kDiagnosticCommand : "sitelog init";
+  const bool is_lost =
+      !record ||
+      (record->cluster_id() == node_record.cluster_id() &&
+       (record->version() < node_record.version() || !consensus::is_successor(node_record, *record)));
+  return is_lost ? "sitelog store rebuild" : kDiagnosticCommand;
+}
+
+// Copies the nodes that answered this host but not the monitor into `view`, and returns their names.
+std::vector<std::string> add_hidden_nodes(const ClusterView& direct_view, ClusterView& view) {
+  std::vector<std::string> names;
+  for (NodeView& node : *view.mutable_nodes()) {
+    const auto direct_node = std::ranges::find(direct_view.nodes(), node.name(), &NodeView::name);
+    if (node.is_reachable() || direct_node == direct_view.nodes().end()) continue;
+    node = *direct_node;
+    names.push_back(node.name());
+  }
+  return names;
+}
+
+}  // namespace
+
+void check_view(const std::vector<consensus::NodeState>& nodes,
+                const std::function<Result<consensus::EtcdSnapshot>()>& read_etcd, ClusterView& view) {
+  const ClusterView direct_view = make_view_from_nodes(nodes);
+  const std::vector<std::string> hidden_names = add_hidden_nodes(direct_view, view);
+  if (direct_view.record().version() > view.record().version()) *view.mutable_record() = direct_view.record();
+  if (!hidden_names.empty()) {
+    const std::string problem = fmt::format("this host reaches {}, but the reporting monitor does not",
+                                            fmt::join(hidden_names, ", "));
+    if (view.serving_primary().empty() && !direct_view.serving_primary().empty() &&
+        direct_view.record().fence_epoch() == view.record().fence_epoch()) {
+      view.set_serving_primary(direct_view.serving_primary());
+      view.set_is_writable(direct_view.is_writable());
+      view.set_reason(direct_view.reason());
+      if (view.discovery_refusal().empty()) view.set_discovery_refusal(problem);
+    }
+    if (!view.is_writable()) view.mutable_reason()->append("; " + problem);
+  }
+
+  if (view.last_resort() == consensus::LAST_RESORT_CREATE_RECORD) {
+    view.set_next_command(choose_record_command(view.record(), read_etcd()));
+  } else if (!hidden_names.empty() || nodes.empty()) {
+    view.set_next_command(kDiagnosticCommand);
+  } else if (view.last_resort() == consensus::LAST_RESORT_FORCE_PROMOTION) {
+    view.set_next_command(
+        "start those nodes; if they are destroyed: sitelog promote --to NODE --accept-data-loss --dry-run");
+  } else if (view.last_resort() == consensus::LAST_RESORT_WEAKEN_RULE) {
+    view.set_next_command(
+        "start the missing standbys; if they are destroyed: sitelog member add NODE, or sitelog rule set "
+        "RULE");
+  }
+}
+
+Result<ClusterState> fetch_checked_state(const ClusterClient& client) {
+  Result<ClusterState> state = fetch_cluster_state(client);
+  if (!state || state->monitor_name.empty()) return state;
+  ClusterView& view = state->view;
+  const bool may_be_partial =
+      !view.discovery_refusal().empty() || is_primary_hidden(*state) ||
+      (view.record().epoch() != 0 && std::ranges::none_of(view.nodes(), &NodeView::is_reachable));
+  if (view.last_resort() == consensus::LAST_RESORT_NONE && (view.is_writable() || !may_be_partial))
+    return state;
+  check_view(
+      fetch_node_states(client), [&] { return monitor::EtcdRecords(client.get_config()).read_snapshot(); },
+      view);
+  return make_cluster_state(std::move(view), state->monitor_name);
+}
+
+}  // namespace sitelog::admin

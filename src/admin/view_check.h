@@ -1,0 +1,21 @@
+// Checks a monitor's view against what this host sees, before `status` or `doctor` reports it.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "admin/cluster_state.h"
+#include "consensus/recovery/monitor_host.h"
+
+namespace sitelog::admin {
+
+// Takes the primary from `nodes` if the monitor does not reach it. Turns `view.last_resort` into
+// `view.next_command` only if `nodes` and etcd confirm the need for it.
+void check_view(const std::vector<consensus::NodeState>& nodes,
+                const std::function<Result<consensus::EtcdSnapshot>()>& read_etcd,
+                consensus::ClusterView& view);
+
+// fetch_cluster_state, followed by check_view if the view gives a reason for it.
+Result<ClusterState> fetch_checked_state(const ClusterClient& client);
+
+}  // namespace sitelog::admin

@@ -1,0 +1,108 @@
+#include "node/storage/data_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/system.h"
+#include "node/storage/identity_file.h"
+#include "node/storage/state_file.h"
+#include "replication/copy/rebuild_directory.h"
+
+namespace sitelog::node {
+namespace {
+
+constexpr std::string_view kCorruptionFileName = "store-corrupt";
+constexpr std::string_view kReadErrorFileName = "store-read-error";
+constexpr std::uint32_t kCorruptionFormatVersion = 1;
+
+}  // namespace
+
+DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesystem::path path,
+                             std::string node_name)
+    : path_(std::move(path)),
+      node_name_(std::move(node_name)),
+      lock_(path_),
+      read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "CURRENT") {
+  get_or_throw(check_data_owner(env::get_posix_file_system(), path_, node_name_));
+  const Lsn verified_lsn =
+      get_or_throw(replication::install_rebuilt_data(replication::get_posix_copy_disk(), path_));
+  const std::filesystem::path identity_path = path_ / "identity";
+  const bool is_original = has_valid_identity(identity_path);
+  const bool is_copy = !is_original && std::filesystem::exists(path_ / "state");
+  const std::string suspect_reason = is_copy ? "its data directory is a copy" : "";
+  if (const auto reset_reason = try_open(config, suspect_reason, verified_lsn)) {
+    quarantine_data(*reset_reason);
+    if (const auto reason = try_open(config, suspect_reason, Lsn{}))
+      throw std::runtime_error(fmt::format("cannot start with an empty log and store: {}", *reason));
+  }
+  if (!is_original) write_identity(identity_path);
+}
+
+std::optional<std::string> DataDirectory::try_open(const config::StorageConfig& config,
+                                                   const std::string& suspect_reason, Lsn verified_lsn) {
+  env::FileSystem& file_system = env::get_posix_file_system();
+  const std::filesystem::path corruption_path = path_ / kCorruptionFileName;
+  if (!std::filesystem::exists(corruption_path)) {
+    store::RocksDbOptions store_options = make_store_options(config, path_);
+    store_options.on_corruption = [this](const std::string& text) { report_store_corruption(text); };
+    store_options.on_read_error = [this](const store::FileRange& range) { report_store_read_error(range); };
+    store_options.on_write_failure = [this] { has_store_failed_ = true; };
+    auto store = store::open_rocksdb_storage(store_options);
+    if (!is_store_corrupt_) store_ = get_or_throw(std::move(store));
+  }
+  if (!store_) {
+    const auto description =
+        env::read_checksummed_file(file_system, corruption_path, kCorruptionFormatVersion);
+    std::string reason = "its store was corrupt: " + description.value_or("").value_or("");
+    get_or_throw(NodeStorage::save_suspect_reason(file_system, path_, reason));
+    return reason;
+  }
+
+  NodeStorage::Options options = make_storage_options(config, path_);
+  options.node_name = node_name_;
+  options.log.can_repair = true;
+  options.suspect_reason = suspect_reason;
+  options.verified_lsn = verified_lsn;
+  auto result = get_or_throw(NodeStorage::open(file_system, *store_, options));
+  if (const auto* reset = std::get_if<NodeStorage::NeedsReset>(&result)) {
+    store_.reset();
+    return reset->reason;
+  }
+  storage_ = std::move(std::get<std::unique_ptr<NodeStorage>>(result));
+  return std::nullopt;
+}
+
+void DataDirectory::report_store_corruption(const std::string& description) {
+  const std::lock_guard lock(corruption_mutex_);
+  if (is_store_corrupt_) return;
+  spdlog::error("the store is corrupt: {}", description);
+  const auto saved = env::write_checksummed_file(env::get_posix_file_system(), path_ / kCorruptionFileName,
+                                                 kCorruptionFormatVersion, description);
+  if (!saved) spdlog::error("cannot record the corruption: {}", saved.error().message);
+  is_store_corrupt_ = saved.has_value();
+}
+
+void DataDirectory::report_store_read_error(const store::FileRange& range) {
+  if (const auto description = read_errors_.add_error(range, get_unix_time_ms()))
+    report_store_corruption(*description);
+}
+
+// After a crash between the renames, the next open moves the remaining half, or replays a complete log.
+void DataDirectory::quarantine_data(const std::string& reason) {
+  env::FileSystem& file_system = env::get_posix_file_system();
+  const std::filesystem::path aside_path = path_ / fmt::format("aside-{}", get_unix_time_ms());
+  spdlog::error("moving the log and the store to {}, which an operator may delete: {}", aside_path.string(),
+                reason);
+  get_or_throw(file_system.create_directory(aside_path));
+  for (const std::string_view name : std::initializer_list<std::string_view>{
+           "store", "log", replication::kReplacedName, kReadErrorFileName, kCorruptionFileName}) {
+    if (!std::filesystem::exists(path_ / name)) continue;
+    std::filesystem::rename(path_ / name, aside_path / name);
+    get_or_throw(file_system.sync_directory(aside_path));
+    get_or_throw(file_system.sync_directory(path_));
+  }
+  is_store_corrupt_ = has_store_failed_ = false;
+}
+
+}  // namespace sitelog::node

@@ -1,0 +1,54 @@
+#include "node/storage/log_retention.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace sitelog::node {
+namespace {
+
+// What may be removed once `state` is durable.
+class TrimPlan {
+ public:
+  TrimPlan(store::StorageState state, Lsn end_lsn, Lsn retain_lsn, RetentionLimits limits)
+      : payload_ranges_(std::move(state.log_payload_ranges)) {
+    const std::uint64_t retained_bytes =
+        std::max(limits.min_bytes, std::min(end_lsn - retain_lsn, limits.max_bytes));
+    trim_lsn_ = std::min(state.position.lsn, Lsn{end_lsn - Lsn{retained_bytes}});
+  }
+
+  Lsn get_trim_lsn() const { return trim_lsn_; }
+
+  bool should_keep(Lsn start_lsn, Lsn end_lsn) const {
+    const auto range = std::ranges::upper_bound(payload_ranges_, start_lsn, {}, &store::LsnRange::end);
+    return end_lsn > trim_lsn_ || (range != payload_ranges_.end() && range->begin < end_lsn);
+  }
+
+ private:
+  std::vector<store::LsnRange> payload_ranges_;
+  Lsn trim_lsn_;
+};
+
+}  // namespace
+
+Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits,
+                  const log::Log::KeepPredicate& should_defer) {
+  const store::Database& database = storage.get_database();
+  const TrimPlan plan(
+      {.position = database.get_durable_position(), .log_payload_ranges = database.get_log_payload_ranges()},
+      storage.get_end_lsn(), retain_lsn, limits);
+  return storage.get_log().trim(plan.get_trim_lsn(), [&](Lsn start_lsn, Lsn end_lsn) {
+    return plan.should_keep(start_lsn, end_lsn) || (should_defer && should_defer(start_lsn, end_lsn));
+  });
+}
+
+bool would_flush_free_log(NodeStorage& storage, const store::StorageState& applied_state, Lsn retain_lsn,
+                          RetentionLimits limits) {
+  const TrimPlan plan(applied_state, storage.get_end_lsn(), retain_lsn, limits);
+  std::vector<log::SegmentInfo> segments = storage.get_log().list_segments();
+  if (!segments.empty()) segments.pop_back();  // It is never removed.
+  return !std::ranges::all_of(segments, [&](const log::SegmentInfo& segment) {
+    return plan.should_keep(segment.start_lsn, segment.end_lsn);
+  });
+}
+
+}  // namespace sitelog::node

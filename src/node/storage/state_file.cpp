@@ -1,0 +1,102 @@
+#include "node/storage/state_file.h"
+
+#include <array>
+#include <vector>
+
+#include "base/text.h"
+#include "consensus/record/record.h"
+
+namespace sitelog::node {
+namespace {
+
+using consensus::DataOwner;
+using consensus::DurableState;
+using std::filesystem::path;
+
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::array kOwnedDirectoryNames{"log", "store"};
+
+template <class Message>
+Result<std::optional<Message>> read_message_file(env::FileSystem& file_system, const path& file_path) {
+  const auto content = env::read_checksummed_file(file_system, file_path, kFormatVersion);
+  SITELOG_RETURN_IF_ERROR(content);
+  if (!*content) return std::nullopt;
+  Message message;
+  if (message.ParseFromString(**content)) return message;
+  return make_error(ErrorCode::kUnsupportedVersion, "{} has a valid checksum, but is no {}",
+                    file_path.string(), message.GetTypeName());
+}
+
+template <class Message>
+Result<std::optional<Message>> ignore_damage(Result<std::optional<Message>> result) {
+  if (!result && result.error().code == ErrorCode::kCorruption) return std::nullopt;
+  return result;
+}
+
+}  // namespace
+
+Result<std::optional<DurableState>> read_state_file(env::FileSystem& file_system, const path& directory) {
+  auto state = read_message_file<DurableState>(file_system, directory / "state");
+  if (!state || !*state) return state;
+  const consensus::ClusterRecord& record = (*state)->record();
+  if (record.version() == 0 || record.format_version() == consensus::kRecordFormatVersion) return state;
+  return make_error(ErrorCode::kUnsupportedVersion, "the record in {} has format_version={}, expected {}",
+                    (directory / "state").string(), record.format_version(), consensus::kRecordFormatVersion);
+}
+
+Result<> write_state_file(env::FileSystem& file_system, const path& directory, const DurableState& state) {
+  return env::write_checksummed_file(file_system, directory / "state", kFormatVersion,
+                                     state.SerializeAsString());
+}
+
+Result<> write_owner_files(env::FileSystem& file_system, const path& directory, const DataOwner& owner) {
+  for (const char* name : kOwnedDirectoryNames) {
+    const path owner_path = directory / name / "owner";
+    const auto stored_owner = ignore_damage(read_message_file<DataOwner>(file_system, owner_path));
+    SITELOG_RETURN_IF_ERROR(stored_owner);
+    if (*stored_owner) continue;
+    SITELOG_RETURN_IF_ERROR(file_system.create_directory(directory / name));
+    SITELOG_RETURN_IF_ERROR(
+        env::write_checksummed_file(file_system, owner_path, kFormatVersion, owner.SerializeAsString()));
+  }
+  return {};
+}
+
+Result<DataOwner> check_data_owner(env::FileSystem& file_system, const path& directory,
+                                   const std::string& node_name) {
+  std::vector<std::pair<path, DataOwner>> parts;
+  const auto state = ignore_damage(read_state_file(file_system, directory));
+  SITELOG_RETURN_IF_ERROR(state);
+  if (*state) {
+    DataOwner& owner = parts.emplace_back(directory, (*state)->owner()).second;
+    if (owner.cluster_id() == 0) owner.set_cluster_id((*state)->record().cluster_id());
+  }
+  for (const char* name : kOwnedDirectoryNames) {
+    const auto owner = ignore_damage(read_message_file<DataOwner>(file_system, directory / name / "owner"));
+    SITELOG_RETURN_IF_ERROR(owner);
+    if (*owner) parts.emplace_back(directory / name, **owner);
+  }
+
+  DataOwner result;
+  path cluster_id_path;
+  for (const auto& [part_path, owner] : parts) {
+    if (!owner.node_name().empty() && owner.node_name() != node_name) {
+      return make_error(ErrorCode::kIdentityMismatch,
+                        "{} belongs to node {} of cluster {:016x}, not to node {}; nothing was changed",
+                        part_path.string(), make_printable(owner.node_name()), owner.cluster_id(), node_name);
+    }
+    if (owner.cluster_id() == 0) continue;
+    if (result.cluster_id() != 0 && owner.cluster_id() != result.cluster_id()) {
+      return make_error(ErrorCode::kIdentityMismatch,
+                        "{} belongs to cluster {:016x}, but {} to cluster {:016x}; nothing was changed",
+                        part_path.string(), owner.cluster_id(), cluster_id_path.string(),
+                        result.cluster_id());
+    }
+    result.MergeFrom(owner);
+    cluster_id_path = part_path;
+  }
+  if (result.cluster_id() == 0) result.set_node_name(node_name);
+  return result;
+}
+
+}  // namespace sitelog::node

@@ -1,0 +1,32 @@
+// The file `state` of a data directory, and the files `log/owner` and `store/owner`, which repeat its cluster
+// id and node name because those directories can be separate volumes.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "consensus/record.pb.h"
+#include "env/file_system.h"
+
+namespace sitelog::node {
+
+// Returns nullopt if there is no file. Only damage has ErrorCode::kCorruption; after any other error the file
+// may be intact, and must not be replaced.
+Result<std::optional<consensus::DurableState>> read_state_file(env::FileSystem& file_system,
+                                                               const std::filesystem::path& directory);
+Result<> write_state_file(env::FileSystem& file_system, const std::filesystem::path& directory,
+                          const consensus::DurableState& state);
+
+// Writes those that are missing or damaged.
+Result<> write_owner_files(env::FileSystem& file_system, const std::filesystem::path& directory,
+                           const consensus::DataOwner& owner);
+
+// Returns the owner of `directory`, which is `node_name` if it is in no cluster yet. Fails with
+// ErrorCode::kIdentityMismatch if any part belongs to another node than `node_name`, or to another cluster
+// than the rest. Changes nothing.
+Result<consensus::DataOwner> check_data_owner(env::FileSystem& file_system,
+                                              const std::filesystem::path& directory,
+                                              const std::string& node_name);
+
+}  // namespace sitelog::node

@@ -1,0 +1,88 @@
+#include "store/model/stored_format.h"
+
+#include "store/model/coding.h"
+
+namespace sitelog::store {
+namespace {
+
+// Covers every encoding in the store. It is stored once, in the state.
+constexpr std::uint64_t kStoreVersion = 1;
+
+}  // namespace
+
+char* write_version(char* output, const Version& version) {
+  char* end = write_varint(output, get_number(version.position.epoch));
+  end = write_varint(end, version.position.lsn.get_offset());
+  end = write_varint(end, version.payload.size);
+  if (version.payload.size != 0) {
+    end = write_varint(end, version.position.lsn - version.payload.address);
+    end = write_fixed64(end, version.payload.checksum);
+  }
+  return write_bytes(end, *version.value);
+}
+
+std::string_view encode_version(const Version& version, std::string& buffer) {
+  if (const std::size_t max_size = kMaxVersionHeaderBytes + version.value->size(); buffer.size() < max_size)
+    buffer.resize(max_size);
+  return {buffer.data(), write_version(buffer.data(), version)};
+}
+
+Result<Version> decode_version(std::string_view bytes) {
+  ByteReader reader(bytes);
+  Version version;
+  version.position.epoch = Epoch{reader.read_varint()};
+  version.position.lsn = Lsn{reader.read_varint()};
+  version.payload.size = static_cast<std::uint32_t>(reader.read_varint());
+  if (version.payload.size != 0) {
+    version.payload.address = Lsn{version.position.lsn.get_offset() - reader.read_varint()};
+    version.payload.checksum = reader.read_fixed64();
+  }
+  if (reader.has_failed())
+    return make_error(ErrorCode::kCorruption, "a stored row of {} bytes is malformed", bytes.size());
+  version.value = reader.get_remainder();
+  return version;
+}
+
+std::string encode_state(const StorageState& state) {
+  std::string bytes;
+  append_varint(bytes, kStoreVersion);
+  append_varint(bytes, get_number(state.position.epoch));
+  append_varint(bytes, state.position.lsn.get_offset());
+  append_varint(bytes, state.payload_expiry_lsn.get_offset());
+  for (const LsnRange& range : state.log_payload_ranges) {
+    append_varint(bytes, range.begin.get_offset());
+    append_varint(bytes, range.end.get_offset());
+  }
+  return bytes;
+}
+
+Result<StorageState> decode_state(std::string_view bytes) {
+  ByteReader reader(bytes);
+  if (const std::uint64_t version = reader.read_varint(); version != kStoreVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "the store has format version {}; expected {}", version,
+                      kStoreVersion);
+  }
+  StorageState state;
+  state.position.epoch = Epoch{reader.read_varint()};
+  state.position.lsn = Lsn{reader.read_varint()};
+  state.payload_expiry_lsn = Lsn{reader.read_varint()};
+  while (!reader.get_remainder().empty()) {
+    state.log_payload_ranges.push_back({Lsn{reader.read_varint()}, Lsn{reader.read_varint()}});
+  }
+  if (reader.has_failed())
+    return make_error(ErrorCode::kCorruption, "the stored state of {} bytes is malformed", bytes.size());
+  return state;
+}
+
+std::string encode_payload_key(Lsn address) {
+  std::string key(sizeof(std::uint64_t), '\0');
+  write_fixed64(key.data(), __builtin_bswap64(address.get_offset()));
+  return key;
+}
+
+std::optional<Lsn> decode_payload_key(std::string_view key) {
+  if (key.size() != sizeof(std::uint64_t)) return std::nullopt;
+  return Lsn{__builtin_bswap64(ByteReader(key).read_fixed64())};
+}
+
+}  // namespace sitelog::store

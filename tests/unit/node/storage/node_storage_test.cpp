@@ -1,0 +1,103 @@
+#include "node/storage/node_storage.h"
+
+#include <gmock/gmock.h>
+
+#include "consensus/record/record.h"
+#include "node/storage/state_file.h"
+#include "support/memory_storage.h"
+#include "support/simulated_file_system.h"
+
+namespace sitelog::node {
+namespace {
+
+using testing::HasSubstr;
+
+// The directory of node main1 in cluster 7, with one frame of epoch 1.
+class NodeStorageTest : public testing::Test {
+ protected:
+  NodeStorageTest() {
+    const auto storage = open_storage();
+    state_ = storage->get_initial_state();
+    state_.clear_suspect_reason();
+    state_.mutable_owner()->set_cluster_id(7);
+    state_.mutable_record()->set_format_version(consensus::kRecordFormatVersion);
+    state_.mutable_record()->set_cluster_id(7);
+    add_epoch();
+    get_or_throw(storage->save_state(state_));
+    log::FrameBuilder builder;
+    builder.start_frame(Lsn{}, 0);
+    storage->append_frame(builder.seal({.epoch = Epoch{1}}));
+    get_or_throw(storage->get_log().flush());
+    end_lsn_ = storage->get_end_lsn();
+  }
+
+  // The epoch starts at LSN 0.
+  void add_epoch() {
+    consensus::ClusterRecord& record = *state_.mutable_record();
+    record.set_version(record.version() + 1);
+    record.set_epoch(record.epoch() + 1);
+    record.add_history()->set_epoch(record.epoch());
+  }
+
+  Result<NodeStorage::OpenResult> try_open(const std::string& name = "main1") {
+    return NodeStorage::open(file_system_, store_,
+                             {.directory = "/data", .node_name = name, .log = {.segment_bytes = 64 * kKiB}});
+  }
+  std::unique_ptr<NodeStorage> open_storage() { return std::get<0>(get_or_throw(try_open())); }
+
+  Error expect_refusal(const std::string& name = "main1") {
+    const std::uint64_t written_byte_count = file_system_.get_written_byte_count();
+    const auto result = try_open(name);
+    EXPECT_EQ(file_system_.get_written_byte_count(), written_byte_count);
+    return result ? Error{"it opened"} : result.error();
+  }
+
+  test_support::SimulatedFileSystem file_system_;
+  test_support::MemoryStorage store_;
+  consensus::DurableState state_;
+  Lsn end_lsn_;
+};
+
+TEST_F(NodeStorageTest, RefusesOtherName) {
+  EXPECT_THAT(expect_refusal("dr1").message,
+              HasSubstr("node main1 of cluster 0000000000000007, not to node dr1"));
+}
+
+TEST_F(NodeStorageTest, RefusesLogOfOtherCluster) {
+  state_.mutable_owner()->set_cluster_id(8);
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  EXPECT_THAT(expect_refusal().message, HasSubstr("0000000000000007, but /data to cluster 0000000000000008"));
+}
+
+TEST_F(NodeStorageTest, KeepsStateFileOfNewerFormat) {
+  get_or_throw(env::write_checksummed_file(file_system_, "/data/state", 2, state_.SerializeAsString()));
+  EXPECT_EQ(expect_refusal().code, ErrorCode::kUnsupportedVersion);
+}
+
+TEST_F(NodeStorageTest, DamagedStateFileKeepsOwnerAndLog) {
+  file_system_.flip_bit("/data/state", 20);
+  const auto storage = open_storage();
+  EXPECT_EQ(storage->get_initial_state().owner().cluster_id(), 7U);
+  EXPECT_THAT(storage->get_initial_state().suspect_reason(), HasSubstr("damaged"));
+  EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
+}
+
+TEST_F(NodeStorageTest, LogOfUnknownClusterIsNotUsed) {
+  for (const char* path : {"/data/state", "/data/log/owner", "/data/store/owner"})
+    file_system_.flip_bit(path, 20);
+  EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(get_or_throw(try_open())));
+}
+
+TEST_F(NodeStorageTest, DropsVoidLogOnlyWithoutEvidenceOfItsCommit) {
+  add_epoch();
+  state_.set_commit_epoch(1);
+  state_.set_commit_lsn(end_lsn_.get_offset());
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  EXPECT_EQ(open_storage()->get_commit_lsn(), end_lsn_);
+  state_.clear_commit_lsn();
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  EXPECT_EQ(open_storage()->get_end_lsn(), Lsn{});
+}
+
+}  // namespace
+}  // namespace sitelog::node

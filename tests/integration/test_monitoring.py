@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from .support.cluster import NODES, REPOSITORY_ROOT
+from .support.cluster import MAIN_STANDBYS, NODES, REPOSITORY_ROOT
 from .support.http import fetch_metrics, fetch_path
 from .support.polling import wait_until
 
@@ -70,9 +70,12 @@ def test_metrics_follow_the_loss_of_a_site(make_cluster):
     wait_for_metrics(cluster, cluster_healthy_remote_standbys=1, cluster_expected_stall_seconds=math.inf,
                      cluster_failures_until_writes_stop=1, **{'member_reachable{node="dr1",site="dr"}': 0})
     cluster.kill_processes("dr")
-    wait_for_metrics(cluster, cluster_writable=0, cluster_failover_available=0,
+    # The primary freezes its commit LSN, so the standbys of its own site are a recovery quorum.
+    wait_for_metrics(cluster, cluster_writable=0, cluster_failover_available=1, cluster_rule_weakened=0,
                      **{'clause_holding_commits{index="1",clause="ANY 1 OF remote"}': 1})
     wait_for_metrics(cluster, cluster_rule_weakened=1, cluster_writable=1)
+    cluster.kill_processes(*MAIN_STANDBYS)
+    wait_for_metrics(cluster, cluster_writable=0, cluster_failover_available=0)
 
 
 def test_primary_endpoint_follows_a_primary_that_is_cut_off(cluster):

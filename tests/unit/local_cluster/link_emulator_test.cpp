@@ -9,6 +9,8 @@
 #include <random>
 #include <thread>
 
+#include "support/reserved_address.h"
+
 namespace sitelog::local_cluster {
 namespace {
 
@@ -66,7 +68,8 @@ class LinkEmulatorTest : public testing::Test {
   }
 
   asio::io_context io_context_;
-  tcp::acceptor acceptor_{io_context_, make_loopback_endpoint(0)};
+  test_support::ReservedAddress target_address_;  // No other process gets the port once acceptor_ is closed.
+  tcp::acceptor acceptor_{io_context_, make_loopback_endpoint(target_address_.get_port())};
   tcp::socket source_{io_context_};
   tcp::socket target_{io_context_};
   BottleneckTable bottlenecks_;

@@ -57,22 +57,8 @@ void Connection::start() {
 void Connection::start(asio::thread_pool& handshake_pool) {
   if (!stream_.is_tls()) return start();
   stream_.enable_concurrent_writes();
-  continue_handshake(handshake_pool);
-}
-
-void Connection::continue_handshake(asio::thread_pool& pool) {
-  if (listener_ == nullptr) return;
-  asio::post(pool, [this, &pool, self = shared_from_this(), executor = stream_.get_executor()]() mutable {
-    asio::error_code error;
-    stream_.continue_handshake(error);
-    asio::post(executor, [this, &pool, owner = std::move(self), error] {
-      if (listener_ == nullptr) return;
-      if (error != asio::error::would_block) return error ? fail(error) : finish_handshake();
-      stream_.get_socket().async_wait(stream_.get_read_wait_type(),
-                                      [this, &pool, owner](const asio::error_code& wait_error) {
-                                        wait_error ? fail(wait_error) : continue_handshake(pool);
-                                      });
-    });
+  handshake_.start(stream_, handshake_pool, [self = shared_from_this()](const asio::error_code& error) {
+    error ? self->fail(error) : self->finish_handshake();
   });
 }
 

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/shared_bytes.h"
+#include "net/pooled_handshake.h"
 #include "net/stream.h"
 #include "net/transport/flow_resources.h"
 #include "net/transport/wire.h"
@@ -75,7 +76,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::size_t received_bytes = 0;
   };
 
-  void continue_handshake(asio::thread_pool& pool);
   void finish_handshake();
   void start_read();
   void read_frames();
@@ -90,6 +90,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void fail(const asio::error_code& error);
 
   Stream stream_;
+  PooledHandshake handshake_;
   ConnectionListener* listener_;  // Null once closed.
   ConnectionLimits limits_;
   bool has_failed_ = false;

@@ -1,8 +1,6 @@
 #include "tools/bench/connection.h"
 
 #include <asio/connect.hpp>
-#include <asio/executor_work_guard.hpp>
-#include <asio/packaged_task.hpp>
 #include <cstring>
 
 #include "net/address.h"
@@ -40,31 +38,15 @@ void Connection::connect_socket(const std::string& address) {
                         stream_.emplace(std::move(socket_), credentials_.tls.get(),
                                         net::Stream::Side::kClient);
                         stream_->require_host(host);
-                        stream_->is_tls() ? continue_handshake() : start_session();
+                        stream_->is_tls() ? start_handshake() : start_session();
                       });
 }
 
-void Connection::continue_handshake() {
-  std::packaged_task<void()> step(
-      [this, self = shared_from_this(), work_guard = asio::make_work_guard(executor_)]() mutable {
-        asio::error_code error;
-        stream_->continue_handshake(error);
-        asio::post(executor_, [owner = std::move(self), error] { owner->finish_handshake_step(error); });
-        work_guard.reset();
-      });
-  handshake_step_ = asio::post(*credentials_.handshake_pool, std::move(step));
-}
-
-void Connection::finish_handshake_step(asio::error_code error) {
-  if (listener_ == nullptr) return;
-  if (!error) return start_session();
-  if (error != asio::error::would_block) return report_failure(error.message());
-  stream_->get_socket().async_wait(stream_->get_read_wait_type(),
-                                   [this, self = shared_from_this()](asio::error_code result) {
-                                     if (result || listener_ == nullptr)
-                                       return report_failure(result.message());
-                                     continue_handshake();
-                                   });
+void Connection::start_handshake() {
+  handshake_.start(*stream_, *credentials_.handshake_pool,
+                   [this, self = shared_from_this()](const asio::error_code& error) {
+                     error || listener_ == nullptr ? report_failure(error.message()) : start_session();
+                   });
 }
 
 // The reply to the first command shows that the server has accepted the connection.
@@ -152,7 +134,7 @@ void Connection::report_failure(std::string_view reason) {
 void Connection::close() {
   listener_ = nullptr;
   is_accepted_ = false;
-  if (handshake_step_.valid()) handshake_step_.wait();
+  handshake_.wait_for_pool();
   asio::error_code ignored_error;
   stream_ ? stream_->close() : static_cast<void>(socket_.close(ignored_error));
 }

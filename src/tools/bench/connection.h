@@ -2,12 +2,12 @@
 
 #include <asio/io_context.hpp>
 #include <asio/thread_pool.hpp>
-#include <future>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "net/pooled_handshake.h"
 #include "net/stream.h"
 #include "tools/bench/request.h"
 
@@ -49,8 +49,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   void connect_socket(const std::string& address);
-  void continue_handshake();
-  void finish_handshake_step(asio::error_code error);
+  void start_handshake();
   void start_session();
   void read_input();
   void dispatch_replies();
@@ -62,7 +61,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   net::Stream::Socket socket_;  // Moves into stream_ once connected.
   asio::io_context::executor_type executor_;
   std::optional<net::Stream> stream_;
-  std::future<void> handshake_step_;  // Until it is ready, the handshake pool owns stream_.
+  net::PooledHandshake handshake_;
   bool is_accepted_ = false;
   bool is_reading_ = true;
   bool is_write_blocked_ = false;

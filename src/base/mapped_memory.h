@@ -15,4 +15,8 @@ using MappedMemory = std::unique_ptr<char, Unmapper>;
 // and page faults, but make the first touch cost 2 MiB.
 MappedMemory map_memory(std::size_t byte_count, bool use_huge_pages);
 
+// Backs every page of `memory` with RAM. Changes no byte, so other threads may access it atomically
+// meanwhile.
+void prefault_memory(const MappedMemory& memory);
+
 }  // namespace sitelog

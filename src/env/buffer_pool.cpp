@@ -24,9 +24,7 @@ std::shared_ptr<char> map_prefaulted_buffer(std::size_t byte_count) {
   } catch (const std::bad_alloc&) {
     return nullptr;
   }
-  // Unlike MADV_POPULATE_WRITE, page faults do not hold the process's mmap_lock.
-  for (std::size_t offset = 0; offset < byte_count; offset += kBlockBytes)
-    static_cast<volatile char*>(memory.get())[offset] = 0;
+  prefault_memory(memory);
   return memory;
 }
 

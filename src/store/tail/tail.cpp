@@ -46,7 +46,7 @@ Tail::Tail(std::uint64_t max_bytes, Position applied_position, std::shared_ptr<c
 void Tail::prepare_memory() {
   std::call_once(index_prefault_flag_, [this] {
     const std::shared_lock lock(mutex_);
-    if (use_huge_pages_) index_.prefault_memory();
+    if (use_huge_pages_) index_.prefault_buckets();
   });
   arena_.prepare_chunks();
 }

@@ -35,7 +35,7 @@ class TailIndex {
   std::uint64_t get_max_key_count() const { return bucket_count_ * kSlotCount * 9 / 10; }
 
   // The first few keys would otherwise fault in all huge pages, at milliseconds each. Changes no slot.
-  void prefault_memory() const;
+  void prefault_buckets() const { prefault_memory(memory_); }
 
   void hint(std::uint64_t hash) const { __builtin_prefetch(&get_bucket(get_home_index(hash))); }
 

@@ -63,7 +63,7 @@ def call_as(cluster, caller, name, request):
             connection.sendall(kind + struct.pack("<I", len(body)) + body)
             return reader.read(struct.unpack("<4xI", reader.read(8))[0])
 
-        version_and_purpose = b"\x08\x02\x10\x03"
+        version_and_purpose = b"\x08\x03\x10\x03"
         hello = version_and_purpose + encode_field(3, caller.encode()) + encode_field(4, name.encode())
         assert exchange_frames(b"SLOG", hello) == b""
         return exchange_frames(struct.pack("<I", 5), request)

@@ -99,7 +99,8 @@ void LogOracle::observe_append(const std::string& node, Position previous_end, c
                   frame.get_epoch(), frame.get_lsn());
 }
 
-void LogOracle::observe_amendment_message(const std::string& node, const consensus::PeerMessage& message) {
+void LogOracle::observe_amendment_message(const std::string& node, const std::string& receiver,
+                                          const consensus::PeerMessage& message) {
   if (const consensus::Amendment& amendment = message.heartbeat().amendment(); amendment.sequence() != 0)
     epochs_.at(Epoch{amendment.epoch()}).amendments.observe_amendment(amendment);
   if (message.has_amendment_ack()) {
@@ -107,7 +108,11 @@ void LogOracle::observe_amendment_message(const std::string& node, const consens
     facts.amendments.observe_ack(node, message.amendment_ack());
     facts.voters = facts.amendments.get_voters(facts.membership, facts.primary_index);
   }
-  if (const consensus::Admission& grant = message.admission_grant().request(); grant.epoch() != 0) {
+  if (message.has_admission_grant()) {
+    const auto& admissions = message.admission_grant().amendment().admissions();
+    const auto entry = std::ranges::find(admissions, receiver, &consensus::Admission::node);
+    CHECK_INVARIANT(entry != admissions.end(), "{} sent {} a grant without its admission", node, receiver);
+    const consensus::Admission& grant = *entry;
     const EpochFacts& facts = epochs_.at(Epoch{grant.epoch()});
     CHECK_INVARIANT(facts.amendments.is_admitted(facts.membership, facts.primary_index, grant.incarnation()),
                     "{} admitted a process before a commit set had stored that", node);
@@ -130,8 +135,9 @@ void LogOracle::observe_amendment_message(const std::string& node, const consens
     epochs_.at(Epoch{status.amendment().epoch()}).amendments.observe_fence_report(node, status.amendment());
 }
 
-void LogOracle::observe_message(const std::string& node, const consensus::PeerMessage& message) {
-  observe_amendment_message(node, message);
+void LogOracle::observe_message(const std::string& node, const std::string& receiver,
+                                const consensus::PeerMessage& message) {
+  observe_amendment_message(node, receiver, message);
   if (message.node_status().has_fence_report()) {
     const consensus::FenceReport& report = message.node_status().fence_report();
     Epoch& fence_epoch = promises_[node].fence_epoch;

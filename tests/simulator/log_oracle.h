@@ -26,7 +26,8 @@ class LogOracle {
 
   void observe_record(const consensus::ClusterRecord& record);
   void observe_append(const std::string& node, Position previous_end, const log::Frame& frame);
-  void observe_message(const std::string& node, const consensus::PeerMessage& message);
+  void observe_message(const std::string& node, const std::string& receiver,
+                       const consensus::PeerMessage& message);
   void observe_node(const std::string& node, const NodeFacts& facts, const consensus::History& history);
   // `node` lets clients read up to `position`.
   void observe_visible(const std::string& node, Position position);
@@ -63,7 +64,8 @@ class LogOracle {
     std::map<Epoch, Lsn> acked_lsns;
   };
 
-  void observe_amendment_message(const std::string& node, const consensus::PeerMessage& message);
+  void observe_amendment_message(const std::string& node, const std::string& receiver,
+                                 const consensus::PeerMessage& message);
   void check_activation(const consensus::ClusterRecord& record);
   // Returns what the current epoch's primary may still confirm, given the acknowledgements that were sent.
   Lsn find_confirmable_lsn() const;

@@ -176,7 +176,7 @@ void SimulatedNode::schedule_disk_work() {
 }
 
 void SimulatedNode::send_message(const std::string& peer, const consensus::PeerMessage& message) {
-  world_.log_oracle.observe_message(get_name(), message);
+  world_.log_oracle.observe_message(get_name(), peer, message);
   world_.network.send_message(*this, peer, message);
   if (message.has_admission_grant()) ++world_.statistics.admission_count;
   const consensus::NodeStatus& status = message.node_status();

@@ -40,8 +40,8 @@ bool AmendmentFollower::handle_amendment(const Amendment& amendment) {
 void AmendmentFollower::handle_admission_grant(const AdmissionGrant& grant) {
   const auto request = local_state_.make_admission_request();
   const Admission* admission = find_admission(grant.amendment(), name_);
-  if (request && admission != nullptr && request->incarnation() == grant.request().incarnation() &&
-      request->epoch() == admission->epoch() && request->incarnation() == admission->incarnation() &&
+  if (request && admission != nullptr && request->epoch() == admission->epoch() &&
+      request->incarnation() == admission->incarnation() &&
       request->start_count() == admission->start_count()) {
     local_state_.apply_admission(Lsn{admission->acked_lsn()});
     handle_amendment(grant.amendment());

@@ -18,6 +18,7 @@
 #include "consensus/replica/primary.h"
 #include "consensus/replica/replica_host.h"
 #include "consensus/replica/standby.h"
+#include "consensus/replica/storage_stall_detector.h"
 
 namespace sitelog::consensus {
 
@@ -99,14 +100,13 @@ class Replica {
   void update_freshness();
   void update_contacts();
   void update_health();
-  bool is_flush_stalled() const;
   void raise_commit_lsn(Lsn commit_lsn);
+  std::string find_disk_fault() const;
+  PeerState get_peer_state(const std::string& peer) const;
+
+  // In replica_reports.cpp, with make_status.
   void publish_serving_state();
   void send_status_if_due();
-  std::string find_disk_fault() const;
-  // RocksDB can pause writes for seconds under overload, so this waits longer than the other stalls.
-  bool is_store_stalled() const { return apply_stall_detector_.is_stalled(config_.timeouts.failure_timeout); }
-  PeerState get_peer_state(const std::string& peer) const;
 
   config::Config config_;  // The file, overridden by the record's cluster settings.
   std::string name_;
@@ -140,9 +140,7 @@ class Replica {
   MemberContacts contacts_{config_, now_};
   HealthMeter health_;
   TimePoint next_keepalive_time_;
-  StallDetector flush_stall_detector_;
-  StallDetector replay_stall_detector_;
-  StallDetector apply_stall_detector_;  // Only while the tail is full.
+  StorageStallDetector storage_stalls_{config_};
   RebuildStallDetector rebuild_stall_detector_;
   std::string save_error_;
   TimePoint next_save_time_;

@@ -1,0 +1,118 @@
+// The members of Replica that report its state: ServingState to the host, and NodeStatus to the monitors.
+#include <tuple>
+#include <utility>
+
+#include "consensus/replica/replica.h"
+
+namespace sitelog::consensus {
+namespace {
+
+void describe_local_state(const LocalState& local_state, NodeStatus& status) {
+  const ClusterRecord& record = local_state.get_record();
+  status.set_cluster_id(record.cluster_id());
+  status.set_record_version(record.version());
+  status.set_epoch(record.epoch());
+  status.set_fence_epoch(record.fence_epoch());
+  status.set_claim_id(record.claim_id());
+  status.set_start_count(local_state.get_start_count());
+  status.set_is_registered(local_state.is_registered());
+  status.set_suspect_reason(local_state.get_suspect_reason());
+  status.set_is_suspect_in_epoch(local_state.is_suspect_in_epoch());
+  status.set_is_only_unnamed(local_state.is_only_unnamed());
+  status.set_log_conflict(local_state.get_log_conflict());
+  if (local_state.get_amendment().sequence() != 0) *status.mutable_amendment() = local_state.get_amendment();
+}
+
+void describe_log(const ReplicaStorage& storage, NodeStatus& status) {
+  status.set_log_start_lsn(storage.get_start_lsn().get_offset());
+  status.set_received_lsn(storage.get_end_lsn().get_offset());
+  status.set_flushed_lsn(storage.get_flushed_lsn().get_offset());
+  status.set_replayed_lsn(storage.get_replayed_lsn().get_offset());
+}
+
+}  // namespace
+
+void Replica::publish_serving_state() {
+  const ClusterRecord& record = get_record();
+  const auto index = local_state_.find_own_index();
+  ServingState state{.is_primary = is_executing_,
+                     .is_readable = local_state_.is_registered() && index &&
+                                    local_state_.get_suspect_reason().empty() &&
+                                    local_state_.is_log_conforming(),
+                     .stale_reason = freshness_.get_stale_reason(),
+                     .is_isolated = freshness_.is_isolated()};
+  if (index) {
+    const Membership& membership = local_state_.get_membership();
+    state.ack_level = membership.get_rule().has_clause_at(AckLevel::kReplayed) ? AckLevel::kReplayed
+                                                                               : membership[*index].ack_level;
+  }
+  if (record.epoch() != 0 && record.primary() != name_ && !state.is_isolated) {
+    const Membership& membership = local_state_.get_membership();
+    state.primary_client_address =
+        membership.get_member(membership.find_index(record.primary()).value()).client_address();
+  }
+  if (is_executing_) state.write_refusal = primary_.value().get_write_refusal();
+
+  const auto get_fields = [](const ServingState& fields) {
+    return std::tie(fields.is_primary, fields.is_readable, fields.ack_level, fields.primary_client_address,
+                    fields.write_refusal, fields.stale_reason, fields.is_isolated);
+  };
+  if (serving_state_ && serving_state_->history.get_last_epoch() == Epoch{record.epoch()} &&
+      get_fields(*serving_state_) == get_fields(state)) {
+    return;
+  }
+  state.history = local_state_.get_history();
+  serving_state_ = std::make_shared<const ServingState>(std::move(state));
+  host_.publish_serving_state(serving_state_);
+}
+
+void Replica::send_status_if_due() {
+  const bool is_requested = primary_ && primary_->take_status_request();
+  if (!is_requested && now_ < next_status_time_) return;
+  next_status_time_ = now_ + config_.timeouts.heartbeat_interval;
+  ++status_sequence_;
+  PeerMessage message;
+  *message.mutable_node_status() = make_status();
+  for (const config::ProcessConfig& monitor : config_.monitors) host_.send_message(monitor.name, message);
+}
+
+NodeStatus Replica::make_status() const {
+  NodeStatus status;
+  describe_local_state(local_state_, status);
+  describe_log(storage_, status);
+  status.set_incarnation(incarnation_);
+  status.set_sequence(status_sequence_);
+  status.set_commit_lsn(commit_lsn_.get_offset());
+  status.set_stale_reason(freshness_.get_stale_reason());
+  status.set_disk_fault(find_disk_fault());
+  status.set_is_disk_stalled(storage_stalls_.is_flush_stalled() || !save_error_.empty());
+  status.set_is_replay_stalled(storage_stalls_.is_replay_stalled() || storage_stalls_.is_store_stalled());
+  for (const auto& [peer, state] : peer_states_) {
+    if (state == PeerState::kConnected) status.add_connected_peers(peer);
+  }
+  contacts_.add_silences(status, now_);
+  *status.mutable_health() = health_.make_health(now_);
+  status.set_is_replay_paused(is_replay_paused_);
+  status.set_is_store_loading(is_store_loading_);
+  status.set_primary_silence_ms(standby_ ? to_milliseconds(standby_->get_primary_silence(now_)) : UINT32_MAX);
+  status.set_is_primary_refusing(get_peer_state(get_record().primary()) == PeerState::kRefused);
+  *status.mutable_log_health() = log_health_;
+  *status.mutable_replication() = engine_.get_scheduler().make_status(now_);
+  if (primary_) primary_->describe_topology(*status.mutable_replication());
+  *status.mutable_file_settings() = file_settings_;
+  status.set_site_conflict(site_conflict_);
+  if (fence_report_) *status.mutable_fence_report() = *fence_report_;
+  if (primary_) {
+    *status.mutable_primary() = primary_->make_status();
+    status.mutable_primary()->set_is_serving(is_executing_);
+    *status.mutable_primary()->mutable_write_load() = write_load_;
+    health_.add_commit_timing(local_state_.get_membership(), local_state_.find_own_index().value(), now_,
+                              *status.mutable_primary());
+  }
+  if (const auto catch_up = rebuild_status_ ? rebuild_status_ : log_fetcher_.get_catch_up_status()) {
+    *status.mutable_catch_up() = *catch_up;
+  }
+  return status;
+}
+
+}  // namespace sitelog::consensus

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/timing.h"
+#include "config/config.h"
+#include "consensus/replica/replica_host.h"
+#include "consensus/timeouts.h"
+
+namespace sitelog::consensus {
+
+// Detects a stage of a node's storage that has work but makes no progress. `config` must outlive it.
+class StorageStallDetector {
+ public:
+  explicit StorageStallDetector(const config::Config& config) : config_(config) {}
+
+  void update(const ReplicaStorage& storage, TimePoint now) {
+    flush_.update(storage.get_flushed_lsn(), storage.get_end_lsn(), now);
+    replay_.update(storage.get_replayed_lsn(), storage.get_end_lsn(), now);
+    const Lsn final_lsn = std::min(storage.get_commit_lsn(), storage.get_flushed_lsn());
+    apply_.update(storage.get_applied_lsn(), storage.is_tail_full() ? final_lsn : Lsn{}, now);
+  }
+  void reset() {
+    flush_.reset();
+    replay_.reset();
+    apply_.reset();
+  }
+
+  bool is_flush_stalled() const { return flush_.is_stalled(get_disk_stall_timeout(config_.timeouts)); }
+  bool is_replay_stalled() const { return replay_.is_stalled(); }
+  // RocksDB can pause writes for seconds under overload, so this waits longer than the other stalls.
+  bool is_store_stalled() const { return apply_.is_stalled(config_.timeouts.failure_timeout); }
+
+ private:
+  const config::Config& config_;
+  StallDetector flush_;
+  StallDetector replay_;
+  StallDetector apply_;  // Only while the tail is full.
+};
+
+}  // namespace sitelog::consensus

@@ -18,7 +18,7 @@ from .command_line import CommandLine, get_default_binary
 from .faults.local_cluster import choose_layout
 from .faults.rules import NODES
 from .faults.scenarios import SCENARIO_GROUPS, SCENARIOS, VOLUME_SCENARIO_NAMES
-from .faults.volume import Volume
+from .faults.volume import Volume, enter_private_mount_namespace
 from .history import load_history
 from .hosts.host import Host
 from .hosts.schedule import create_schedule
@@ -48,6 +48,8 @@ def report_verdict(history_directory: Path) -> bool:
 
 
 def run_local(arguments: argparse.Namespace) -> bool:
+    if arguments.volume_directory:
+        enter_private_mount_namespace()
     has_passed = True
     for seed in range(arguments.seed, arguments.seed + arguments.runs):
         directory = Path(tempfile.mkdtemp(prefix=f"sitelog-blackbox-{seed}-"))

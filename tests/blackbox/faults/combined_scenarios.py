@@ -80,3 +80,12 @@ def fail_over_among_stalling_processes(injector: Injector) -> None:
         injector.repeat_pauses(process, *generator.choice([(300, 500), (900, 1300), (2000, 2700)]))
     injector.sleep_between(0, 4)
     fail_primary(injector)
+
+
+def pause_every_monitor(injector: Injector) -> None:
+    """Each monitor runs for most of the time, but never for a whole `failure_timeout`."""
+    for monitor in shuffle_monitors(injector):
+        injector.repeat_pauses(monitor, 700, 4000)
+        injector.sleep_between(0, 1)
+    injector.sleep_between(4, 7)
+    fail_primary(injector)

@@ -47,5 +47,6 @@ SCENARIO_GROUPS["procedures"] = [
 SCENARIO_GROUPS["combinations"] = [
     combinations.impair_two_monitors_and_etcd, combinations.resume_monitor_in_old_recovery,
     combinations.fail_over_among_stalling_processes]
+SCENARIO_GROUPS["monitor-pauses"] = [combinations.pause_every_monitor]
 SCENARIOS = {scenario.__name__: scenario for group in SCENARIO_GROUPS.values() for scenario in group}
 VOLUME_SCENARIO_NAMES = {storage.fill_disks.__name__}

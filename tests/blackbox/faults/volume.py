@@ -1,5 +1,6 @@
 """A file system of its own for one node, which can lose power and fill up. Needs root."""
 
+import ctypes
 import fcntl
 import os
 import shutil
@@ -8,11 +9,23 @@ import subprocess
 import time
 from pathlib import Path
 
+CLONE_NEWNS = 0x20000
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 # The kernel neither syncs a file on rename nor commits the journal early, so a missing fsync shows.
 MOUNT_OPTIONS = "loop,noatime,noauto_da_alloc,commit=30"
 UNMOUNT_TIMEOUT_SECONDS = 30
+
+
+def enter_private_mount_namespace() -> None:
+    """Hides later mounts from other programs. Call it before the process has threads.
+
+    A program that unshares its mounts keeps a copy of each. `cut_power` would then remount the file system
+    that it has shut down, and every call on it would fail with EIO.
+    """
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) != 0:
+        raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNS) failed")
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
 
 
 class Volume:

@@ -49,6 +49,7 @@ class Engine {
   void join_epoch(Epoch epoch, std::span<const rule::Member> members, std::size_t own_index);
   void leave_epoch();
 
+  std::uint64_t get_arrived_bytes() const { return arrived_bytes_; }
   EngineHost& get_host() const { return host_; }
   Scheduler& get_scheduler() { return scheduler_; }
   const Scheduler& get_scheduler() const { return scheduler_; }
@@ -75,6 +76,7 @@ class Engine {
   TokenBucket pacer_{0, 3 * kTickInterval};  // A late timer on a busy machine must not lower the rate.
   TimePoint timer_time_;
   std::uint64_t last_id_;
+  std::uint64_t arrived_bytes_ = 0;
 };
 
 }  // namespace sitelog::replication

@@ -58,6 +58,8 @@ bool ProgressTable::record_ack(std::size_t index, const Ack& ack, TimePoint now)
   standby.has_disk_fault = ack.has_disk_fault();
   standby.checkpoint_bytes =
       ack.has_checkpoint_bytes() ? std::optional(ack.checkpoint_bytes()) : std::nullopt;
+  if (ack.arrived_bytes() != standby.arrived_bytes) standby.arrival_time = now;
+  standby.arrived_bytes = ack.arrived_bytes();
   standby.ack_time = now;
   acknowledging_ |= make_node_set(index);
   return true;
@@ -124,6 +126,16 @@ bool ProgressTable::has_caught_up(Lsn lsn) const {
 NodeSet ProgressTable::select_by_state(Progress::State min_state) const {
   return filter_nodes(rule::make_full_node_set(rows_.size()),
                       [&](std::size_t index) { return rows_[index].state >= min_state; });
+}
+
+NodeSet ProgressTable::get_receiving(TimePoint now) const {
+  return get_alive() | filter_nodes(get_reachable(), [&](std::size_t index) {
+           const Progress& standby = rows_[index];
+           return standby.arrived_bytes != 0 && now - standby.arrival_time < kStallTimeout &&
+                  !standby.has_disk_fault && !standby.checkpoint_bytes &&
+                  get_lsn_at_own_level(index) == acked_lsns_[index].received_lsn &&
+                  !standby.stall_detector.is_stalled(kLinkStallTimeout);
+         });
 }
 
 NodeSet ProgressTable::get_alive_within(std::uint64_t max_backlog_bytes) const {

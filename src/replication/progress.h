@@ -34,6 +34,8 @@ struct Progress {
   std::vector<Duration> path_delays;
   bool has_disk_fault = false;
   std::optional<std::uint64_t> checkpoint_bytes;  // Left to copy, while it is being rebuilt.
+  std::uint64_t arrived_bytes = 0;
+  TimePoint arrival_time;  // When `arrived_bytes` last changed.
   std::optional<TimePoint> ack_time;
   bool is_refusing = false;  // Its host refuses connections.
 
@@ -82,6 +84,8 @@ class ProgressTable {
   NodeSet get_alive() const { return select_by_state(Progress::State::kLagging); }
   NodeSet get_healthy() const { return select_by_state(Progress::State::kWithinLagLimit); }
   NodeSet get_caught_up() const { return select_by_state(Progress::State::kCaughtUp); }
+  // Are alive, or stalled only because later log overtakes their next frame on a congested link.
+  NodeSet get_receiving(TimePoint now) const;
   // Are alive and at most `max_backlog_bytes` behind the end of the log, committed or not.
   NodeSet get_alive_within(std::uint64_t max_backlog_bytes) const;
   NodeSet get_unhealthy_for(Duration duration) const;

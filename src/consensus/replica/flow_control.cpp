@@ -20,13 +20,12 @@ FlowControl::FlowControl(const config::ReplicationConfig& config, const Membersh
       bucket_(config.guaranteed_rate, kCreditDuration) {}
 
 std::uint64_t FlowControl::compute_spare_lag(const replication::ProgressTable& standbys,
-                                             Lsn commit_lsn) const {
+                                             rule::NodeSet receiving, Lsn commit_lsn) const {
   const rule::Rule& rule = membership_.get_rule();
-  const rule::NodeSet alive = standbys.get_alive() & standbys.get_acknowledging();
   std::uint64_t lag_bytes = 0;
   for (std::size_t index = 0; index < membership_.size(); ++index) {
-    const rule::NodeSet survivors = alive & ~rule::make_node_set(index);
-    if (survivors == alive || !rule.is_satisfied(primary_index_, survivors)) continue;
+    const rule::NodeSet survivors = receiving & ~rule::make_node_set(index);
+    if (survivors == receiving || !rule.is_satisfied(primary_index_, survivors)) continue;
     lag_bytes = std::max(lag_bytes, commit_lsn - rule.compute_quorum_lsn(primary_index_, survivors,
                                                                          standbys.get_acked_lsns()));
   }
@@ -34,9 +33,8 @@ std::uint64_t FlowControl::compute_spare_lag(const replication::ProgressTable& s
 }
 
 std::uint64_t FlowControl::compute_remote_replay_lag(const replication::ProgressTable& standbys,
-                                                     Lsn commit_lsn) const {
-  const rule::NodeSet remote = standbys.get_alive() & standbys.get_acknowledging() &
-                               ~membership_.get_site_nodes(membership_[primary_index_].site);
+                                                     rule::NodeSet receiving, Lsn commit_lsn) const {
+  const rule::NodeSet remote = receiving & ~membership_.get_site_nodes(membership_[primary_index_].site);
   std::optional<Lsn> best_lsn;
   for (std::size_t index = 0; index < membership_.size(); ++index) {
     if (rule::contains(remote, index))
@@ -57,11 +55,12 @@ void FlowControl::update_expected_stall(std::uint64_t spare_lag_bytes, Lsn commi
 }
 
 void FlowControl::update(const replication::ProgressTable& standbys, Lsn commit_lsn, TimePoint now) {
-  const std::uint64_t spare_lag_bytes = compute_spare_lag(standbys, commit_lsn);
+  const rule::NodeSet receiving = standbys.get_receiving(now) & standbys.get_acknowledging();
+  const std::uint64_t spare_lag_bytes = compute_spare_lag(standbys, receiving, commit_lsn);
   update_expected_stall(spare_lag_bytes, commit_lsn, now);
   is_limiting_ = config_.flow_control &&
                  (spare_lag_bytes > config_.max_spare_lag_bytes ||
-                  compute_remote_replay_lag(standbys, commit_lsn) > config_.max_replay_lag_bytes);
+                  compute_remote_replay_lag(standbys, receiving, commit_lsn) > config_.max_replay_lag_bytes);
 }
 
 std::uint64_t FlowControl::get_write_budget(TimePoint now) {

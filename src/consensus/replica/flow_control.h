@@ -27,8 +27,10 @@ class FlowControl {
 
  private:
   void update_expected_stall(std::uint64_t spare_lag_bytes, Lsn commit_lsn, TimePoint now);
-  std::uint64_t compute_spare_lag(const replication::ProgressTable& standbys, Lsn commit_lsn) const;
-  std::uint64_t compute_remote_replay_lag(const replication::ProgressTable& standbys, Lsn commit_lsn) const;
+  std::uint64_t compute_spare_lag(const replication::ProgressTable& standbys, rule::NodeSet receiving,
+                                  Lsn commit_lsn) const;
+  std::uint64_t compute_remote_replay_lag(const replication::ProgressTable& standbys, rule::NodeSet receiving,
+                                          Lsn commit_lsn) const;
 
   const config::ReplicationConfig& config_;
   const Membership& membership_;

@@ -49,8 +49,7 @@ void Replica::handle_tick(TimePoint now) {
   const auto checkpoint_bytes =
       rebuild_status_ ? std::optional(rebuild_status_->remaining_bytes()) : std::nullopt;
   rebuild_stall_detector_.update(checkpoint_bytes, now);
-  if (standby_)
-    standby_->set_condition(checkpoint_bytes, !find_disk_fault().empty(), engine_.get_scheduler(), now);
+  if (standby_) standby_->set_condition(checkpoint_bytes, !find_disk_fault().empty(), engine_, now);
   reconcile_role();
   engine_.handle_tick();
 }

@@ -79,12 +79,13 @@ void Standby::send_ack_if_due(TimePoint now) {
 }
 
 void Standby::set_condition(std::optional<std::uint64_t> checkpoint_bytes, bool has_disk_fault,
-                            const replication::Scheduler& scheduler, TimePoint now) {
+                            const replication::Engine& engine, TimePoint now) {
   replication::Ack& ack = *ack_message_.mutable_ack();
   ack.clear_checkpoint_bytes();
   if (checkpoint_bytes) ack.set_checkpoint_bytes(*checkpoint_bytes);
   ack.set_has_disk_fault(has_disk_fault);
-  scheduler.report_delays(ack, now);
+  ack.set_arrived_bytes(engine.get_arrived_bytes());
+  engine.get_scheduler().report_delays(ack, now);
 }
 
 void Standby::avoid_assigned_source(TimePoint now) {

@@ -50,6 +50,7 @@ class FlowControlTest : public testing::Test {
     ack.set_received_lsn(offset);
     ack.set_flushed_lsn(offset);
     ack.set_replayed_lsn(offset);
+    ack.set_arrived_bytes(is_log_arriving_ ? end_lsn_.get_offset() : 0);
     standbys_.record_ack(index, ack, now_);
   }
 
@@ -60,6 +61,7 @@ class FlowControlTest : public testing::Test {
   FlowControl control_{config_.replication, membership_, 0};
   Lsn end_lsn_;
   Lsn spare_lsn_;
+  bool is_log_arriving_ = false;  // Beyond spare_lsn_.
   std::uint64_t max_lag_bytes_ = 0;
 };
 
@@ -87,6 +89,15 @@ TEST_F(FlowControlTest, DoesNotLimitWhenOffOrWhenTheSpareIsStalled) {
   EXPECT_EQ(run_load(5, 240 * kMegabyte, 0), 240 * kMegabyte);
   config_.replication.flow_control = false;
   EXPECT_EQ(run_load(5, 240 * kMegabyte, kMegabyte), 240 * kMegabyte);
+}
+
+TEST_F(FlowControlTest, LimitsUntilTheLinkStallTimeoutWhileLogArrivesOutOfOrder) {
+  is_log_arriving_ = true;
+  run_load(5, 240 * kMegabyte, 0);
+  EXPECT_NEAR(static_cast<double>(run_load(4, 240 * kMegabyte, 0)),
+              static_cast<double>(config_.replication.guaranteed_rate), 1e3);
+  run_load(2, 240 * kMegabyte, 0);
+  EXPECT_EQ(run_load(5, 240 * kMegabyte, 0), 240 * kMegabyte);
 }
 
 }  // namespace

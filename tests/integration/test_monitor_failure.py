@@ -61,27 +61,27 @@ def reach_activation(cluster, monitor):
     wait_for_log_line(cluster, monitor, "activated epoch", old_count)
 
 
-@pytest.mark.parametrize("victim", ["monitor", "candidate", "log_sources"])
+@pytest.mark.parametrize("target", ["monitor", "candidate", "log_sources"])
 @pytest.mark.parametrize(
     "reach_step", [reach_probe, reach_claim, reach_fence, reach_quorum, reach_fetch, reach_activation],
     ids=lambda function: function.__name__.removeprefix("reach_"))
-def test_recovery_survives_failure_at_each_step(make_cluster, start_load, reach_step, victim):
+def test_recovery_survives_failure_at_each_step(make_cluster, start_load, reach_step, target):
     cluster = make_cluster(has_disk_faults=True)
     load = start_load(cluster)
     monitor = cluster.find_active_monitor()
-    victims = {"monitor": [monitor], "candidate": ["main2"], "log_sources": MAIN_STANDBYS}[victim]
+    targets = {"monitor": [monitor], "candidate": ["main2"], "log_sources": MAIN_STANDBYS}[target]
     reach_step(cluster, monitor)
-    cluster.kill_processes("main1", *victims)
+    cluster.kill_processes("main1", *targets)
     cluster.disks.clear_all_faults()
     cluster.change_link("all", "all", "--heal", "--rtt-ms", 4)
 
-    status = cluster.wait_for_status(lambda status: status["primary"] not in (None, "", "main1", *victims),
+    status = cluster.wait_for_status(lambda status: status["primary"] not in (None, "", "main1", *targets),
                                      "a survivor is the primary")
-    if victim == "log_sources":  # The two survivors cannot meet the rule.
+    if target == "log_sources":  # The two survivors cannot meet the rule.
         load.assert_readable(status["primary"])
     else:
         load.wait_for_confirmations()
-    cluster.start_processes("main1", *victims)
+    cluster.start_processes("main1", *targets)
     load.finish_and_verify()
 
 

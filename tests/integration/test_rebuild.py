@@ -65,9 +65,9 @@ def test_rebuild_resumes_after_a_crash(make_cluster, start_load, is_source_kille
               if int(path.name[:20]) < get_lsn(positions["old-700"])}
     assert inodes
 
-    victim = source if is_source_killed else "main4"
-    cluster.kill_processes(victim)
-    cluster.start_processes(victim)
+    target = source if is_source_killed else "main4"
+    cluster.kill_processes(target)
+    cluster.start_processes(target)
     finish_rebuild(cluster, load, "main4", positions)
     if re.findall(r"rebuilding from (\w+)", cluster.read_log("main4"))[-1] == source:
         final_inodes = {path.name: path.stat().st_ino for path in list_segments(cluster, "main4")}

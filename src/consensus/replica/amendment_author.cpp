@@ -70,7 +70,7 @@ void AmendmentAuthor::update_freeze(Lsn commit_lsn, TimePoint now) {
   amendment_.mutable_freeze()->set_sequence(advance_sequence());
 }
 
-std::string AmendmentAuthor::describe_stuck_freeze() const {
+std::string AmendmentAuthor::describe_stalled_freeze() const {
   const Freeze& freeze = freeze_.value();
   return fmt::format(
       "commits stopped while the rule could not be met, and only a new epoch or {} can restart them",

@@ -28,8 +28,8 @@ class AmendmentAuthor {
   const Amendment& get_amendment() const { return amendment_; }
   bool is_frozen() const { return freeze_.has_value(); }
   // The rule could be met, but too few witnesses store the end of the freeze. Only a new epoch helps.
-  bool is_freeze_stuck() const { return unfreeze_timer_.has_held_for(kStallTimeout); }
-  std::string describe_stuck_freeze() const;
+  bool is_freeze_stalled() const { return unfreeze_timer_.has_held_for(kStallTimeout); }
+  std::string describe_stalled_freeze() const;
 
   // Returns whether the amendment has changed since the last call.
   bool update(Lsn commit_lsn, bool has_active_monitor, TimePoint now);

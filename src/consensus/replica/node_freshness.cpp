@@ -18,7 +18,7 @@ void NodeFreshness::handle_monitor_confirmation(const EpochConfirmation& confirm
 
 void NodeFreshness::handle_primary_confirmation(const EpochConfirmation& confirmation, TimePoint now) {
   evidence_.merge_confirmation(confirmation, now);
-  if (confirmation.fence_epoch() == evidence_.get_fence_epoch()) primary_heard_time_ = now;
+  if (confirmation.fence_epoch() == evidence_.get_fence_epoch()) primary_contact_time_ = now;
 }
 
 void NodeFreshness::update_verdict(const ClusterRecord& record, const Membership& membership,
@@ -28,10 +28,10 @@ void NodeFreshness::update_verdict(const ClusterRecord& record, const Membership
   if (std::exchange(epoch_, record.epoch()) != record.epoch()) {
     evidence_.confirm_at(now);
     acknowledging_nodes_ = 0;
-    round_start_time_ = primary_heard_time_ = now;
+    round_start_time_ = primary_contact_time_ = now;
   }
   if (counted_voters) {
-    primary_heard_time_ = now;
+    primary_contact_time_ = now;
     if (membership.get_rule().is_satisfied(membership.find_index(record.primary()).value(),
                                            acknowledging_nodes_ & *counted_voters)) {
       evidence_.confirm_at(std::exchange(round_start_time_, now));
@@ -44,7 +44,7 @@ void NodeFreshness::update_verdict(const ClusterRecord& record, const Membership
   is_isolated_ = is_expired && now - resume_time_ > kPauseThreshold && !have_monitors_stopped(peer_states);
   if (is_expired) {
     stale_reason_ = fmt::format("it cannot confirm that epoch {} is current", epoch_);
-  } else if (now - primary_heard_time_ > get_confirmation_timeout(config_.timeouts) + kFailoverAllowance) {
+  } else if (now - primary_contact_time_ > get_confirmation_timeout(config_.timeouts) + kFailoverAllowance) {
     stale_reason_ = fmt::format("it does not hear from the primary of epoch {}", epoch_);
   } else {
     stale_reason_.clear();

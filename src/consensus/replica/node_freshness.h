@@ -45,7 +45,7 @@ class NodeFreshness {
   std::uint64_t epoch_ = 0;
   rule::NodeSet acknowledging_nodes_ = 0;  // Since `round_start_time_`.
   TimePoint round_start_time_;
-  TimePoint primary_heard_time_;
+  TimePoint primary_contact_time_;
   TimePoint resume_time_;
   TimePoint next_send_time_;
   std::string stale_reason_;

@@ -156,7 +156,7 @@ rule::NodeSet Primary::update_throttle(TimePoint now) {
 std::string Primary::find_write_refusal(const std::string& disk_fault) const {
   if (!disk_fault.empty())
     return fmt::format("primary {} cannot flush: {}", membership_[index_].name, disk_fault);
-  if (amendments_.is_freeze_stuck()) return amendments_.describe_stuck_freeze();
+  if (amendments_.is_freeze_stalled()) return amendments_.describe_stalled_freeze();
   rule::NodeSet usable_voters = voters_.get_counted() & standbys_.get_healthy();
   if (get_rule().is_satisfied(index_, usable_voters)) {
     if (!commit_stall_detector_.is_stalled()) return "";
@@ -228,7 +228,7 @@ void Primary::send_heartbeats(rule::NodeSet recipients) {
 PrimaryStatus Primary::make_status() const {
   PrimaryStatus status;
   status.set_write_refusal(write_refusal_);
-  status.set_needs_new_epoch(amendments_.is_freeze_stuck());
+  status.set_needs_new_epoch(amendments_.is_freeze_stalled());
   *status.mutable_healthy_voters() =
       membership_.get_names(voters_.get_counted() & standbys_.get_healthy() & standbys_.get_acknowledging());
   if (const auto& request = voters_.get_request()) *status.mutable_voter_request() = *request;

@@ -23,7 +23,7 @@ Standby::Standby(const config::Config& config, const Membership& membership, con
       acks_on_receive_(membership[identity.index].ack_level == AckLevel::kReceived),
       acks_on_replay_(membership[identity.index].ack_level == AckLevel::kReplayed ||
                       membership.get_rule().has_clause_at(AckLevel::kReplayed)),
-      primary_heard_time_(now),
+      primary_contact_time_(now),
       goal_{.rate_limit = config.replication.catch_up_rate} {
   goal_.sources.set_source(primary_);
   goal_.sources.set_holders(rule::make_node_set(membership.find_index(primary_).value()));
@@ -36,7 +36,7 @@ Standby::Standby(const config::Config& config, const Membership& membership, con
 
 bool Standby::handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat, TimePoint now) {
   if (Epoch{heartbeat.epoch()} != epoch_ || peer != primary_) return false;
-  primary_heard_time_ = now;
+  primary_contact_time_ = now;
   goal_.target_lsn = std::max(goal_.target_lsn, Lsn{heartbeat.end_lsn()});
   retain_lsn_ = Lsn{heartbeat.retain_lsn()};
   flush_interval_ = std::min<Duration>(std::chrono::microseconds(heartbeat.flush_interval_us()),

@@ -30,7 +30,7 @@ class Standby {
   bool handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat, TimePoint now);
   // Sends an Ack if the log advanced at a level that a commit can wait for, or if a heartbeat is due.
   void send_ack_if_due(TimePoint now);
-  void restart_timers(TimePoint now) { primary_heard_time_ = now; }
+  void restart_timers(TimePoint now) { primary_contact_time_ = now; }
 
   // For the next Ack. `checkpoint_bytes` is what a rebuild has left to copy.
   void set_condition(std::optional<std::uint64_t> checkpoint_bytes, bool has_disk_fault,
@@ -45,7 +45,7 @@ class Standby {
   // That covers whatever an earlier process of this node acknowledged.
   bool has_caught_up() const { return catch_up_lsn_ && storage_.get_flushed_lsn() >= *catch_up_lsn_; }
   bool is_known_to_primary() const { return catch_up_lsn_.has_value(); }
-  Duration get_primary_silence(TimePoint now) const { return now - primary_heard_time_; }
+  Duration get_primary_silence(TimePoint now) const { return now - primary_contact_time_; }
   bool acks_on_replay() const { return acks_on_replay_; }
   Lsn get_retain_lsn() const { return retain_lsn_; }
   Duration get_flush_interval() const { return flush_interval_; }
@@ -62,7 +62,7 @@ class Standby {
   bool acks_on_receive_;
   bool acks_on_replay_;
 
-  TimePoint primary_heard_time_;
+  TimePoint primary_contact_time_;
   Lsn retain_lsn_;
   Duration flush_interval_{};
   std::optional<Lsn> catch_up_lsn_;

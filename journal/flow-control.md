@@ -34,3 +34,18 @@ before the lag reaches its limit. With a primary killed during a 5 GB catch-up, 
 
 With four nodes on 8 cores, the stall was 0.89 to 0.90 s with flow control and only 2.0 to 9.3 s without. The burst saturated the machine, with a p99
 of over a second in both variants, so the lag stayed at 700 to 1,350 MB. The manual's figures are from 32 cores.
+
+## A spare that receives log out of order
+
+`test_flow_control_bounds_the_lag_of_the_spare` failed once on a busy machine. Six copies at once on four cores reproduced it, with a temporary
+log line of the spare's state in `FlowControl::update`. On the 1 MB/s link, later chunks overtook the next frame, so the spare's LSN stood
+still for 2 to 7 s although the link was full. After 2 s the primary took it for stalled and lifted the limit, which added to the congestion.
+
+| Variant | Runs | Above the test's 10 MiB at the end | Largest lag, MiB |
+|---|---|---|---|
+| Before; the spare was stalled at some time in 15 runs | 18 | 2 | 23.0 |
+| A reachable spare counts for 10 s without progress | 36 | 0 | 8.8 |
+| **The same, but only while its acknowledgements show that bytes arrive** | 36 | 0 | 8.2 |
+
+The second variant also limits writes for 10 s when no data reaches the spare, which an existing unit test forbids. The state that decides
+about voters is unchanged: there, a standby without the next frame is of no use. The reordering itself remains.

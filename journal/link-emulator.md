@@ -70,3 +70,13 @@ Single runs on the otherwise idle 32-core machine, data on tmpfs, nodes of `09c2
 | The same rate with `link main1 all --egress-mbit 5000` | 63,500/s | 61,000 with five even copies; commits need only two |
 
 The median is accurate. The p99 varies between runs, and I did not find out why.
+
+## The runs behind the manual's table
+
+`benchmarks/run-suite emulator` at 4f5de67, on a busy host.
+
+| Path | MB/s | Added p50, ms | Added p99, ms |
+|---|---|---|---|
+| Loopback alone | 160 | 0.021, 0.013, 0.020 | 0.031, 0.027, 0.046 |
+| Emulator | 160 | 0.090, 0.078, 0.084 | 0.211, 0.212, 0.159 |
+| Emulator | 480 | 0.057, 0.084, 0.091 | 0.164, 0.241, 0.288 |

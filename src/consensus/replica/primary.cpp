@@ -94,8 +94,8 @@ void Primary::restart_timers(TimePoint now) {
   commit_stall_detector_.reset();
 }
 
-void Primary::supervise(const ClusterRecord& record, const std::string& disk_fault, bool can_change_voters,
-                        TimePoint now) {
+void Primary::supervise_epoch(const ClusterRecord& record, const std::string& disk_fault,
+                              bool can_change_voters, TimePoint now) {
   standbys_.update_health(storage_.get_end_lsn(), progress_.commit_lsn, now);
   commit_stall_detector_.update(progress_.commit_lsn, storage_.get_end_lsn(), now);
   barrier_stall_detector_.update(Lsn{confirmed_barrier_}, Lsn{sent_barrier_}, now);

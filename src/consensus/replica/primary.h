@@ -51,8 +51,8 @@ class Primary {
   void adopt_record(const ClusterRecord& record) { voters_.adopt_record(record); }
   void restart_timers(TimePoint now);
   // Reassesses the standbys and sends what is due. A voter change starts only if `can_change_voters`.
-  void supervise(const ClusterRecord& record, const std::string& disk_fault, bool can_change_voters,
-                 TimePoint now);
+  void supervise_epoch(const ClusterRecord& record, const std::string& disk_fault, bool can_change_voters,
+                       TimePoint now);
 
   log::FrameHeader make_frame_header() const;
   void handle_append(const log::Frame& frame, TimePoint now);

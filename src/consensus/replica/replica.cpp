@@ -355,9 +355,9 @@ void Replica::supervise_primary() {
   const bool can_change_voters =
       active_monitor_time_ &&
       now_ - *active_monitor_time_ < config_.timeouts.heartbeat_interval * kMissedHeartbeatLimit;
-  primary_->supervise(get_record(),
-                      storage_stalls_.is_store_stalled() ? "its store is stalled" : find_disk_fault(),
-                      can_change_voters, now_);
+  primary_->supervise_epoch(get_record(),
+                            storage_stalls_.is_store_stalled() ? "its store is stalled" : find_disk_fault(),
+                            can_change_voters, now_);
   primary_->update_commit(now_);
   if (is_executing_ || storage_.get_replayed_lsn() < storage_.get_end_lsn()) return;
   storage_.set_commit_lsn(storage_.get_end_lsn());

@@ -51,7 +51,7 @@ class StandbyLagTest : public testing::Test {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kTickInterval) {
       node_.end.lsn = node_.end.lsn + kBytesPerTick;
       for (const auto& [name, delay] : ack_delays_) primary.handle_ack(name, make_ack(delay), now_);
-      primary.supervise(record_, "", /*can_change_voters=*/true, now_);
+      primary.supervise_epoch(record_, "", /*can_change_voters=*/true, now_);
       if (!primary.get_write_refusal().empty()) last_refusal_ = primary.get_write_refusal();
       if (const PrimaryStatus status = primary.make_status(); status.has_voter_request()) {
         *record_.mutable_voters() = status.voter_request().voters();

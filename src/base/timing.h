@@ -37,6 +37,11 @@ class ConditionTimer {
     last_time_ = now;
   }
   void reset() { is_true_ = false; }
+  // The last `duration` does not count, because this process was paused.
+  void skip_pause(Duration duration) {
+    start_time_ += duration;
+    last_time_ += duration;
+  }
   bool has_held_for(Duration duration) const { return is_true_ && last_time_ - start_time_ >= duration; }
 
  private:

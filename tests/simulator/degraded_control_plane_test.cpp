@@ -7,6 +7,8 @@ namespace {
 using testing::HasSubstr;
 using testing::StartsWith;
 
+const std::vector<std::string> kMonitors{"monitor1", "monitor2", "monitor3"};
+
 class DegradedControlPlaneTest : public StandardClusterTest {
  protected:
   void remove_voter(const std::string& name) {
@@ -30,6 +32,25 @@ class DegradedControlPlaneTest : public StandardClusterTest {
     kill_processes("main");
     get_node(name).add_flush_stall(-1);
     start_processes("monitor3");
+  }
+
+  // Pauses each of `targets` in turn for 700 ms of every 3 s. Returns whether `predicate` became true.
+  template <class Predicate>
+  bool repeat_pauses_until(const std::vector<std::string>& targets, Duration timeout, Predicate predicate) {
+    for (Duration elapsed{}; elapsed < timeout; elapsed += 3s) {
+      for (const std::string& target : targets) {
+        pause_processes(target);
+        run_for(700ms);
+        resume_processes(target);
+      }
+      if (wait_until(3s - 700ms * std::ssize(targets), predicate)) return true;
+    }
+    return false;
+  }
+
+  void start_cluster_with_pausing_monitors() {
+    start_cluster();
+    EXPECT_FALSE(repeat_pauses_until(kMonitors, 9s, [&] { return get_record().fence_epoch() > 1; }));
   }
 
   std::string get_write_refusal() {
@@ -158,6 +179,49 @@ TEST_P(DegradedControlPlaneTest, MonitorThatKeepsPausingDoesNotDelayAFailover) {
     run_for(100ms);
   }
   EXPECT_NE(get_record().primary(), "main1");
+}
+
+TEST_P(DegradedControlPlaneTest, CrashedPrimaryIsReplacedWhileEveryMonitorKeepsPausing) {
+  start_cluster_with_pausing_monitors();
+  kill_processes("main1");
+  EXPECT_TRUE(repeat_pauses_until(kMonitors, 3s, [&] { return get_record().primary() != "main1"; }));
+}
+
+TEST_P(DegradedControlPlaneTest, SilentPrimaryIsReplacedWhileEveryMonitorKeepsPausing) {
+  start_cluster_with_pausing_monitors();
+  pause_processes("main1");
+  EXPECT_TRUE(repeat_pauses_until(kMonitors, 9s, [&] { return get_record().primary() != "main1"; }));
+}
+
+TEST_P(DegradedControlPlaneTest, BlockedPrimaryIsReplacedWhileEveryMonitorKeepsPausing) {
+  start_cluster_with_pausing_monitors();
+  for (const char* name : {"main2", "main3", "main4", "dr1", "dr2"}) add_cut("main1", name);
+  EXPECT_TRUE(repeat_pauses_until(kMonitors, 12s, [&] { return get_record().primary() != "main1"; }));
+}
+
+TEST_P(DegradedControlPlaneTest, SiteLossRuleStartsWhileEveryMonitorKeepsPausing) {
+  config_.site_loss_rule = "ANY 1 OF standbys";
+  start_cluster_with_pausing_monitors();
+  pause_processes("dr1");
+  pause_processes("dr2");
+  EXPECT_FALSE(repeat_pauses_until(kMonitors, 9s, [&] { return is_rule_weakened(); }));
+  EXPECT_TRUE(repeat_pauses_until(kMonitors, 9s, [&] { return is_rule_weakened(); }));
+}
+
+TEST_P(DegradedControlPlaneTest, SilentPrimaryIsReplacedWhileACommitSetKeepsPausing) {
+  start_cluster();
+  pause_processes("main1");
+  EXPECT_TRUE(repeat_pauses_until({"main2", "dr1"}, 9s, [&] { return get_record().primary() != "main1"; }));
+}
+
+TEST_P(DegradedControlPlaneTest, PauseOfEveryMonitorCountsAsNoSilence) {
+  config_.site_loss_rule = "ANY 1 OF standbys";
+  start_cluster();
+  for (const std::string& name : kMonitors) pause_processes(name);
+  run_for(30s);
+  for (const std::string& name : kMonitors) resume_processes(name);
+  run_for(15s);
+  EXPECT_EQ(get_record().fence_epoch(), 1);
 }
 
 TEST_P(DegradedControlPlaneTest, MonitorWithAQuorumOutranksOneWithMoreNodes) {

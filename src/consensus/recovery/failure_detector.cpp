@@ -167,6 +167,13 @@ void FailureDetector::update_timers(const RecoveryContext& context) {
                                  : std::nullopt;
 }
 
+void FailureDetector::skip_pause(Duration duration) {
+  timers_.claim.skip_pause(duration);
+  if (timers_.unwritable_time) *timers_.unwritable_time += duration;
+  timers_.last_commit_time += duration;
+  timers_.improvement_time.reset();  // The statuses that showed the improvement are outdated.
+}
+
 bool FailureDetector::is_blocked_for(const RecoveryContext& context, Duration duration) const {
   return timers_.unwritable_time && context.peers.get_time() - timers_.last_commit_time >= duration;
 }

@@ -13,7 +13,8 @@ namespace sitelog::consensus {
 class FailureDetector {
  public:
   void update_timers(const RecoveryContext& context);
-  void reset_timers() { timers_ = {}; }
+  // The last `duration` counts towards no timeout, because this process was paused.
+  void skip_pause(Duration duration);
   void handle_lease_acquired(const ClusterRecord& record) { inherited_fence_epoch_ = record.fence_epoch(); }
 
   // Whether the record has a claim that its monitor may still activate.

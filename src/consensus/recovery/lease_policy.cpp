@@ -49,7 +49,7 @@ bool LeasePolicy::is_current(const std::string& name, const StoredEntry& entry) 
   return !reaches_quorum() || entry.min_write_time > now - peers_.get_silence(name) + kResignationDelay;
 }
 
-// A monitor that is paused again before its timers expire may never detect a failure.
+// A monitor that is paused again before its timers expire detects failures late.
 void LeasePolicy::handle_pause(const config::TimeoutConfig& timeouts) {
   const TimePoint now = peers_.get_time();
   outranked_timer_.reset();

@@ -48,7 +48,7 @@ class LeasePolicy {
   std::map<std::string, StoredEntry> entries_;  // Of the other monitors.
   std::optional<TimePoint> read_time_;
   TimePoint next_entry_time_;
-  TimePoint pause_expiry_time_;  // When the timers that the last pause restarted have all expired.
+  TimePoint pause_expiry_time_;  // The longest timeout after the last pause.
   ConditionTimer outranked_timer_;
   bool is_holder_ = false;
   bool has_read_ = false;  // Since the last entry.

@@ -43,8 +43,9 @@ bool Monitor::is_active() const {
 }
 
 void Monitor::advance_time(TimePoint now) {
-  if (!peers_.advance_time(now)) return;
-  failure_detector_.reset_timers();
+  const Duration pause = peers_.advance_time(now);
+  if (pause == Duration{}) return;
+  failure_detector_.skip_pause(pause);
   lease_policy_.handle_pause(config_.timeouts);
 }
 
@@ -190,6 +191,7 @@ MonitorStatus Monitor::make_status() const {
   MonitorStatus status;
   status.set_is_active(is_active());
   status.set_reaches_quorum(lease_policy_.reaches_quorum());
+  status.set_is_pausing(lease_policy_.is_pausing());
   status.set_is_etcd_reachable(etcd_.is_reachable() && etcd_.get_fault().empty() && etcd_alarm_.empty());
   *status.mutable_confirmation() = freshness_.make_confirmation();
   *status.mutable_reachable_nodes() = peers_.get_reachable_nodes();

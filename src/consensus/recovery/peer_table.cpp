@@ -1,6 +1,7 @@
 #include "consensus/recovery/peer_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "consensus/timeouts.h"
 
@@ -9,11 +10,15 @@ namespace sitelog::consensus {
 PeerTable::PeerTable(const config::TimeoutConfig& timeouts, TimePoint now)
     : timeouts_(timeouts), now_(now), timer_start_time_(now) {}
 
-bool PeerTable::advance_time(TimePoint now) {
-  const bool was_paused = now - now_ > get_pause_threshold(timeouts_);
-  if (was_paused) timer_start_time_ = now;
-  now_ = now;
-  return was_paused;
+Duration PeerTable::advance_time(TimePoint now) {
+  const Duration interval = now - std::exchange(now_, now);
+  if (interval <= get_pause_threshold(timeouts_)) return {};
+  timer_start_time_ += interval;
+  for (auto& [name, peer] : peers_) {
+    peer.silence_start_time += interval;
+    peer.contact_time += interval;
+  }
+  return interval;
 }
 
 void PeerTable::record_contact(const std::string& name, TimePoint time) {
@@ -32,7 +37,7 @@ bool PeerTable::update_node(const std::string& name, const NodeStatus& status) {
     if (is_outdated) return false;
   }
   peer.node_status = status;
-  peer.status_time = now_;
+  peer.status_time = peer.silence_start_time = now_;
   for (const Silence& silence : status.member_silences())
     record_contact(silence.node(), now_ - std::chrono::milliseconds(silence.duration_ms()));
   return true;
@@ -41,7 +46,7 @@ bool PeerTable::update_node(const std::string& name, const NodeStatus& status) {
 void PeerTable::update_monitor(const std::string& name, const MonitorStatus& status) {
   Peer& peer = peers_[name];
   peer.monitor_status = status;
-  peer.status_time = now_;
+  peer.status_time = peer.silence_start_time = now_;
   for (const Silence& silence : status.node_silences())
     record_contact(silence.node(), now_ - std::chrono::milliseconds(silence.duration_ms()));
 }
@@ -89,7 +94,7 @@ bool PeerTable::is_refusing(const std::string& name) const {
 
 Duration PeerTable::get_silence(const std::string& name) const {
   const Peer* peer = find_peer(name);
-  return now_ - (peer == nullptr ? timer_start_time_ : std::max(peer->status_time, timer_start_time_));
+  return now_ - (peer == nullptr ? timer_start_time_ : std::max(peer->silence_start_time, timer_start_time_));
 }
 
 Duration PeerTable::get_common_silence(const std::string& name) const {

@@ -16,9 +16,9 @@ class PeerTable {
  public:
   PeerTable(const config::TimeoutConfig& timeouts, TimePoint now);
 
-  // Must precede every other call of an event. Returns whether this process was paused, in which case
-  // all silence is measured from `now`.
-  bool advance_time(TimePoint now);
+  // Must precede every other call of an event. Returns for how long this process was paused before it, or
+  // zero. That time counts as no peer's silence.
+  Duration advance_time(TimePoint now);
   TimePoint get_time() const { return now_; }
 
   void record_message(const std::string& name) { record_contact(name, now_); }
@@ -52,6 +52,8 @@ class PeerTable {
     std::optional<NodeStatus> node_status;
     std::optional<MonitorStatus> monitor_status;
     TimePoint status_time;
+    // Each pause of this process moves these two forward.
+    TimePoint silence_start_time;
     TimePoint contact_time;
     bool is_refusing = false;
   };

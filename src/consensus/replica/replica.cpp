@@ -39,7 +39,7 @@ void Replica::advance_time(TimePoint now) {
   rebuild_stall_detector_.reset();
   freshness_.handle_pause(now);
   if (primary_) primary_->restart_timers(now);
-  if (standby_) standby_->restart_timers(now);
+  if (standby_) standby_->skip_pause(interval);
 }
 
 void Replica::handle_tick(TimePoint now) {

@@ -30,7 +30,7 @@ class Standby {
   bool handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat, TimePoint now);
   // Sends an Ack if the log advanced at a level that a commit can wait for, or if a heartbeat is due.
   void send_ack_if_due(TimePoint now);
-  void restart_timers(TimePoint now) { primary_contact_time_ = now; }
+  void skip_pause(Duration duration) { primary_contact_time_ += duration; }
 
   // For the next Ack. `checkpoint_bytes` is what a rebuild has left to copy.
   void set_condition(std::optional<std::uint64_t> checkpoint_bytes, bool has_disk_fault,

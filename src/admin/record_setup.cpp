@@ -73,9 +73,10 @@ Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::s
   if (has_working_monitor(client.get_config()) && has_record(etcd)) {
     return make_error("etcd has the cluster record and a monitor is active, so there is nothing to rebuild");
   }
-  SITELOG_RETURN_IF_ERROR(etcd.begin_overwrite());
-  const auto contents =
-      consensus::rebuild_records(fetch_node_states(client), destroyed_nodes, make_random_id());
+  const Result<consensus::ClusterRecord> stored_record = etcd.begin_overwrite();
+  SITELOG_RETURN_IF_ERROR(stored_record);
+  const auto contents = consensus::rebuild_records(fetch_node_states(client), *stored_record, destroyed_nodes,
+                                                   make_random_id());
   SITELOG_RETURN_IF_ERROR(contents);
   const consensus::ClusterRecord& record = contents->record;
   for (const std::string& name : destroyed_nodes) {

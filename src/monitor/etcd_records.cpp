@@ -87,8 +87,11 @@ Result<bool> EtcdRecords::create_record(const consensus::ClusterRecord& record) 
   }
 }
 
-Result<> EtcdRecords::begin_overwrite() {
-  return read_entries(consensus::ReadOrder::kLogged, EtcdClient::AbsenceProof::kAllRunning);
+Result<consensus::ClusterRecord> EtcdRecords::begin_overwrite() {
+  SITELOG_RETURN_IF_ERROR(read_entries(consensus::ReadOrder::kLogged, EtcdClient::AbsenceProof::kAllRunning));
+  consensus::ClusterRecord record;
+  if (!record.ParseFromString(record_.expected.value)) record.Clear();
+  return record;
 }
 
 Result<> EtcdRecords::overwrite_contents(const consensus::ClusterRecord& record,

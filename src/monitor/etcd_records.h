@@ -31,10 +31,10 @@ class EtcdRecords {
   // For `sitelog init`. Returns false, and changes nothing, if another cluster's record exists.
   Result<bool> create_record(const consensus::ClusterRecord& record);
 
-  // For `sitelog store rebuild`. Call begin_overwrite before collecting the nodes' states; it succeeds even
-  // if etcd's contents are malformed. overwrite_contents fails if the record has changed since, or
-  // is that of another cluster.
-  Result<> begin_overwrite();
+  // For `sitelog store rebuild`. Call begin_overwrite before collecting the nodes' states; it returns the
+  // stored record, or an empty one if that is absent or malformed. overwrite_contents fails if the record has
+  // changed since, or is that of another cluster.
+  Result<consensus::ClusterRecord> begin_overwrite();
   Result<> overwrite_contents(const consensus::ClusterRecord& record,
                               const consensus::Observations& observations);
 

@@ -105,6 +105,7 @@ bool has_forced_epoch_after(const ClusterRecord& record, Epoch epoch) {
 }
 
 Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
+                                       const ClusterRecord& stored_record,
                                        const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id) {
   const auto newest =
       std::ranges::max_element(nodes, {}, [](const NodeState& node) { return node.record.version(); });
@@ -141,8 +142,8 @@ Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
     observation.set_durable_commit_lsn(std::min(node.status.commit_lsn(), node.status.flushed_lsn()));
   }
   *record.mutable_voters() = choose_rebuilt_voters(record, nodes);
-  record.set_version(record.version() + kRebuildVersionGap);
-  record.set_fence_epoch(record.fence_epoch() + kRebuildEpochGap);
+  record.set_version(std::max(record.version(), stored_record.version()) + kRebuildVersionGap);
+  record.set_fence_epoch(std::max(record.fence_epoch(), stored_record.fence_epoch()) + kRebuildEpochGap);
   record.set_claim_id(claim_id);
   return records;
 }

@@ -51,8 +51,10 @@ struct RebuiltRecords {
 };
 
 // Recreates etcd's contents from the nodes. Every member must be in `nodes` or in `destroyed_nodes`.
-// The result carries an abandoned claim, so the monitors run a recovery before anything else changes.
+// The result carries an abandoned claim, so the monitors run a recovery before anything else changes. It also
+// supersedes `stored_record`, which is in etcd and which a node may adopt after it has reported its state.
 Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
+                                       const ClusterRecord& stored_record,
                                        const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id);
 
 }  // namespace sitelog::consensus

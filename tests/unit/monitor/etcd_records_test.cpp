@@ -106,7 +106,7 @@ TEST_F(EtcdRecordsTest, NeverOverwritesRecordOfAnotherCluster) {
   start_etcd();
   EtcdRecords store(config_);
   create_cluster(store, 7);
-  get_or_throw(store.begin_overwrite());
+  EXPECT_EQ(get_or_throw(store.begin_overwrite()).cluster_id(), 7U);
   const Result<> result = store.overwrite_contents(make_record(8, 50), {});
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message,

@@ -177,3 +177,49 @@ Model-labelled, up to f262be6.
 - **Include cycles remain.** Besides the known pairs, `consensus/` and `consensus/record` include each other, as do `node/` and each of
   its three subdirectories. A trial removed all cycles by renames and compiled, but was not committed: `store/model`, `store/payload`,
   `node/storage`, `node/client/{command,context,io}` and a top-level `admin/` were new, and `net/rpc` and `consensus/discovery` were dissolved.
+
+## Fifth review
+
+Model-labelled, from 44e19b6, by a model that had written none of the code.
+
+### Include cycles
+
+None remains, and `scripts/check_include_cycles.py` keeps it so. It orders the subdirectories and the own files of every directory, so
+it also rejects `http` → `tools/admin` together with `tools/cli` → `http`.
+
+| Cycle | Move |
+|---|---|
+| `tools`, `http` | `tools/admin` is `admin` |
+| `consensus`, `record`; `discovery`, `recovery` | `record.proto` joins the other schemas. Each file of `discovery` joins its user |
+| `net/rpc`, `net/transport` | The two RPC files join the transport, whose frames they use |
+| `node` and its three subdirectories | `node/storage` is new. `node_rpc.proto` is in `node/admin`, and `resource_share` in `config` |
+| `store`, `tail`; `id_filter`, `rocksdb` | `store/model` is new. `transfer_filter` scans RocksDB, so it is in `rocksdb` |
+
+The trial's `store/payload` and its three parts of `node/client` were not needed.
+
+### Tests that failed now and then
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_flow_control_bounds_the_lag_of_the_spare` | The system: [flow control ended while log arrived out of order](flow-control.md#a-spare-that-receives-log-out-of-order) | Fixed; the test is unchanged |
+| `test_metrics_follow_the_loss_of_a_site` | The test. Without `dr`, a failover is unavailable only until the primary freezes its commit LSN. Killing the primary after that promoted `main2` | It expects 1 there, and 0 once the local standbys are dead too |
+| `ResetsSourceOneRoundTripAfterRefusal` | The test. It closed a listener and expected a refusal, but any process could then get that port. TSan had no part in it | It reserves the port. With 12 copies at once, 4 of 7,200 runs failed before, and none of 28,800 after |
+
+### Structure
+
+| Before | After |
+|---|---|
+| `Replica` also built its reports and detected stalled storage | `replica_reports.cpp` and `StorageStallDetector`. The reports stay members: they read about twenty fields, which a class of their own would have to be given |
+| The transport and `bench` each had a loop for TLS handshakes on a pool | `net/pooled_handshake`. `net_test` and `bench_test` pass under TSan |
+| Two ways to prefault: stores of zero, and `MADV_POPULATE_WRITE` for memory that is in use | One atomic OR with 0 for each page, which changes nothing and does not hold `mmap_lock`. Its speed was not measured |
+| `AdmissionGrant` repeated the request, whose incarnation the standby compared twice | Removed. The oracle uses the amendment, as the standby does |
+| Messages had changed under protocol version 2 | Version 3 |
+
+`duplicates` lists 48 pairs, all similar in shape only. A count of each name's uses found no function, constant or message field without one.
+`aside-<time>` stays, because operators see that name on their disks.
+
+### The manual
+
+The limits, timeouts, defaults and formats on the reference pages were compared with the constants in the code. The deployment guide still asked for
+one copy of the log for each standby, twice the bandwidth that is needed; the peer protocol's page omitted that BBR can be replaced;
+and the emulator's table listed single runs. Little else could be cut without losing a fact.

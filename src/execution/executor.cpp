@@ -252,7 +252,9 @@ void Executor::seal_frame() {
   const bool has_records = frame_builder_.get_record_count() > 0;
   log::Frame frame = frame_builder_.seal(frame_header_);
   if (!has_records) return;  // Its only transaction exceeded a limit.
-  if (queue_.empty()) next_frame_time_ = now_ + dependencies_.config.clients.frame_interval;
+  if (queue_.empty())
+    next_frame_time_ =
+        now_ + std::max(dependencies_.config.clients.frame_interval, dependencies_.port.get_frame_interval());
   dependencies_.database.finish_frame(frame);
   dependencies_.port.append_frame(std::move(frame));
 }

@@ -22,6 +22,9 @@ class PrimaryPort {
   // After it returns 0, ClientService::resume_writes is called when it may have grown.
   virtual std::uint64_t get_write_budget() = 0;
 
+  // Returns the least time that the network needs between frames that are not full.
+  virtual Duration get_frame_interval() = 0;
+
   // Starts a read barrier and returns its sequence number, which increases. ClientService::complete_barrier
   // is called with this or a higher number once the epoch is known not to have been fenced before this call.
   virtual std::uint64_t start_barrier() = 0;

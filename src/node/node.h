@@ -76,6 +76,7 @@ class Node final : private consensus::ReplicaHost,
   log::FrameHeader make_frame_header() override;
   void append_frame(log::Frame frame) override;
   std::uint64_t get_write_budget() override;
+  Duration get_frame_interval() override { return replica_.get_frame_interval(); }
   std::uint64_t start_barrier() override;
 
   void handle_tick();

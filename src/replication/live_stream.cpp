@@ -6,6 +6,9 @@ namespace sitelog::replication {
 namespace {
 
 constexpr Duration kPlanInterval = 1ms;
+// A queue towards every site is in the primary's own host. Fewer frames then save packets: chunks,
+// acknowledgements and replies. See journal/replication-engine.md.
+constexpr Duration kSaturatedFrameInterval = std::chrono::microseconds(700);
 // A chunk of this size is sent at once, because its bytes cost more than its system calls.
 constexpr std::uint64_t kFullBatchBytes = 128 * kKiB;
 // A standby becomes live with this fraction of a window to spare, and stays live until it lacks as much. So a
@@ -73,6 +76,11 @@ void LiveStream::update_topology(TimePoint now) {
     member_paths_[index] = {delay, delay - path.get_base_delay() - path.get_tolerance(),
                             path.is_congested(now), standbys_[index].path_delays};
   }
+  const NodeSet queueing_nodes = filter_nodes(
+      connected_nodes, [&](std::size_t index) { return scheduler.get_member_path(index).uses_all_flows(); });
+  const bool is_saturated =
+      std::ranges::all_of(sites_, [&](const Site& site) { return (site.nodes & queueing_nodes) != 0; });
+  frame_interval_ = is_saturated ? kSaturatedFrameInterval : Duration{};
   for (Site& site : sites_) {
     const NodeSet destinations = connected_nodes & site.nodes;
     TopologyInput input{member_paths_,

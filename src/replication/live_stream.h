@@ -31,6 +31,8 @@ class LiveStream {
   Lsn get_pull_lsn(std::size_t index) const {
     return contains(live_nodes_, index) ? pull_lsns_[index] : end_lsn_;
   }
+  // Returns the least time between frames that suits the network.
+  Duration get_frame_interval() const { return frame_interval_; }
   void describe_topology(ReplicationStatus& status) const;
 
  private:
@@ -59,6 +61,7 @@ class LiveStream {
   RateMeter log_rate_;
   NodeSet live_nodes_ = 0;
   std::vector<Lsn> pull_lsns_;  // As last announced.
+  Duration frame_interval_{};
   TimePoint next_plan_time_;
   TimePoint timer_time_;
 };

@@ -34,7 +34,8 @@ constexpr Duration kMinQueueDuration = 25ms;
 constexpr std::uint64_t kMinQueueBytes = 64 * kKiB;
 constexpr Duration kMaxSampleAge = 100ms;
 constexpr double kMaxDelayedFraction = 0.3;
-constexpr double kFractionSampleWeight = 1.0 / 128;
+constexpr Duration kDelayedFractionWindow = 128ms;
+constexpr Duration kMaxBurstSampleInterval = microseconds(100);
 constexpr Duration kSilenceTimeout = 8ms;
 
 // A sample is a round trip old, so this charge keeps one flow from attracting everything meanwhile.
@@ -190,18 +191,32 @@ void Path::record_sample(Flow& flow, Duration delay, TimePoint now) {
   flow.delay = now - flow.sample_time > kMaxSampleAge
                    ? delay
                    : flow.delay + (delay - flow.delay) / (delay < flow.delay ? 2 : 4);
+  update_queue_estimate(delay, now - last_ack_time_.value_or(now), now);
   last_ack_time_ = flow.sample_time = now;
+}
+
+// The end of a pause of either side releases a burst of acknowledgements, of which the first are late. So a
+// burst counts once, with its least delay, which only the next sample makes final.
+void Path::update_queue_estimate(Duration delay, Duration sample_interval, TimePoint now) {
+  const bool is_new_burst = sample_interval > kMaxBurstSampleInterval;
+  const bool is_growing = is_new_burst && queue_start_time_ &&
+                          std::min(burst_min_delay_, delay) > queue_start_delay_ + get_tolerance();
+  burst_min_delay_ = is_new_burst ? delay : std::min(burst_min_delay_, delay);
+  // An idle or paused path was not delayed for all the time between two samples.
+  const bool was_delayed = queue_start_time_.has_value();
+  const Duration weight = std::min(sample_interval, was_delayed ? 2 * kAckInterval : kDelayedFractionWindow);
+  delayed_fraction_ = std::lerp(delayed_fraction_, was_delayed ? 1.0 : 0.0,
+                                to_seconds(weight) / to_seconds(kDelayedFractionWindow));
+
   if (delay <= get_base_delay() + get_tolerance() || in_flight_bytes_ < min_queue_bytes_) {
     queue_start_time_.reset();
   } else if (!queue_start_time_) {
     queue_start_time_ = now;
     queue_start_delay_ = delay;
   }
-  const bool is_growing = delay > queue_start_delay_ + get_tolerance();
   has_standing_queue_ = queue_start_time_ &&
                         (has_standing_queue_ ||
                          now - *queue_start_time_ >= (is_growing ? kMinGrowthDuration : kMinQueueDuration));
-  delayed_fraction_ = std::lerp(delayed_fraction_, queue_start_time_ ? 1.0 : 0.0, kFractionSampleWeight);
 }
 
 void Path::activate_all_flows(TimePoint now) {

@@ -43,6 +43,8 @@ class Path {
   bool is_silent(TimePoint now) const;
   // Whether one flow carries everything without delay.
   bool is_one_flow_sufficient(TimePoint now) const;
+  // Whether the path was congested so recently that it has retired no flow.
+  bool uses_all_flows() const { return active_indexes_.size() == kFlowCount; }
   // Returns the delay above the base that is no sign of congestion.
   Duration get_tolerance() const;
   // Returns when the newest acknowledged data was sent.
@@ -107,6 +109,7 @@ class Path {
   void send_on_flow(std::size_t flow_index, ChunkHeader header, std::span<const SharedBytes> parts,
                     TimePoint now);
   void record_sample(Flow& flow, Duration delay, TimePoint now);
+  void update_queue_estimate(Duration delay, Duration sample_interval, TimePoint now);
   void activate_all_flows(TimePoint now);
   void retire_flows(std::size_t remaining_count, TimePoint now);
 
@@ -130,8 +133,9 @@ class Path {
   TimePoint window_end_time_;
   std::optional<TimePoint> queue_start_time_;  // Every sample since then was above the tolerance.
   Duration queue_start_delay_{};
+  Duration burst_min_delay_{};  // Of the samples that arrived together with the last one.
   bool has_standing_queue_ = false;
-  double delayed_fraction_ = 0;  // Of the recent samples.
+  double delayed_fraction_ = 0;  // Of the recent time.
   TimePoint flow_change_time_;
   TimePoint congestion_time_;
   Duration retirement_interval_{};

@@ -58,6 +58,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   // PrimaryPort.
   log::FrameHeader make_frame_header() override { return replica_.value().make_frame_header(); }
   void append_frame(log::Frame frame) override;
+  Duration get_frame_interval() override { return replica_.value().get_frame_interval(); }
   std::uint64_t get_write_budget() override { return replica_.value().get_write_budget(get_time()); }
   std::uint64_t start_barrier() override { return replica_.value().start_barrier(get_time()); }
 

@@ -58,6 +58,7 @@ class Primary {
   void handle_append(const log::Frame& frame, TimePoint now);
   void handle_timer(TimePoint now) { live_stream_.handle_timer(now); }
   std::uint64_t get_write_budget(TimePoint now);
+  Duration get_frame_interval() const { return live_stream_.get_frame_interval(); }
   std::uint64_t start_barrier(TimePoint now);
 
  private:

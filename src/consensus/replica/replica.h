@@ -53,6 +53,7 @@ class Replica {
   log::FrameHeader make_frame_header() const { return primary_.value().make_frame_header(); }
   void append_frame(TimePoint now, log::Frame frame);
   std::uint64_t get_write_budget(TimePoint now);
+  Duration get_frame_interval() const { return primary_.value().get_frame_interval(); }
   std::uint64_t start_barrier(TimePoint now);
 
   const LocalState& get_local_state() const { return local_state_; }

@@ -107,6 +107,7 @@ class SlicedWriteTest : public testing::Test, private ExecutorHost, private Prim
 
   log::FrameHeader make_frame_header() override { return {.epoch = Epoch{1}, .lsn = log_->get_end_lsn()}; }
   void append_frame(log::Frame frame) override { log_->append(std::move(frame)); }
+  Duration get_frame_interval() override { return {}; }
   std::uint64_t get_write_budget() override { return write_budget_; }
   std::uint64_t start_barrier() override { return ++barrier_count_; }
 

@@ -37,6 +37,7 @@ class EngineFixture : public testing::Test {
     std::size_t index;
     Engine engine{*this, 32 * kMiB, /*seed=*/0};
     bool is_stopped = false;
+    TimePoint resume_time;  // Chunks wait until then.
   };
 
   // Member 0 is in the first site. Sites are 4 ms apart.
@@ -90,10 +91,14 @@ class EngineFixture : public testing::Test {
     TimePoint& arrival_time = arrival_times_[flow];
     arrival_time = std::max(arrival_time, bandwidth_.transmit_bytes(flow, bytes.size(), get_now()) +
                                               get_delay(flow) + random_.draw_skewed_duration(500us));
-    scheduler_.schedule(arrival_time - get_now(), [this, flow, bytes] {
-      if (!nodes_[flow.receiver].is_stopped)
-        nodes_[flow.receiver].engine.handle_chunk(members_[flow.sender].name, flow.index, bytes);
-    });
+    scheduler_.schedule(arrival_time - get_now(), [this, flow, bytes] { deliver_chunk(flow, bytes); });
+  }
+
+  void deliver_chunk(const Flow& flow, const SharedBytes& bytes) {
+    Node& node = nodes_[flow.receiver];
+    if (get_now() < node.resume_time)
+      return scheduler_.schedule(node.resume_time - get_now(), [=, this] { deliver_chunk(flow, bytes); });
+    if (!node.is_stopped) node.engine.handle_chunk(members_[flow.sender].name, flow.index, bytes);
   }
 
   simulator::Random random_{1};

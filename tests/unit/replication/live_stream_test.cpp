@@ -59,6 +59,8 @@ class LiveStreamTest : public EngineFixture {
     }
   }
 
+  Duration get_frame_interval() const { return stream_->get_frame_interval(); }
+
   void append_frame() {
     builder_.start_frame(end_lsn_, 0);
     builder_.append_record(PatternSource::make_bytes(0, kFrameBytes).get_view());
@@ -119,6 +121,31 @@ TEST_F(LiveStreamTest, UnlimitedNetworkUsesThreeCopiesAndOneFlow) {
   EXPECT_NEAR(outcome.copy_count, 3, 0.02);
   EXPECT_EQ(count_bytes([](const Flow& flow) { return flow.index != 0; }), 0);
   expect_current_standbys();
+}
+
+// The second pause begins before any sample is on time again, and is longer.
+TEST_F(LiveStreamTest, ConsecutivePausesOfAStandbyAreNoQueue) {
+  start_cluster();
+  repeat_action(50'300us, [this] {
+    Node& standby = nodes_[kDr1];
+    standby.resume_time = get_now() + 2ms;
+    scheduler_.schedule(2010us, [&, this] { standby.resume_time = get_now() + 4ms; });
+  });
+  EXPECT_NEAR(measure_load(2s).copy_count, 3, 0.05);
+  EXPECT_EQ(count_bytes([](const Flow& flow) { return flow.index != 0; }), 0);
+}
+
+TEST_F(LiveStreamTest, FramesAreSpacedOnlyWhileEverySiteHasAQueue) {
+  start_cluster();
+  limit_rate(750, [](const Flow& flow) { return flow.sender < kDr1 && flow.receiver >= kDr1; });
+  scheduler_.run_for(100ms);
+  EXPECT_EQ(get_frame_interval(), Duration{});
+  const auto bottleneck = limit_rate(1200, [](const Flow& flow) { return flow.sender == 0; });
+  scheduler_.run_for(100ms);
+  EXPECT_GT(get_frame_interval(), Duration{});
+  bandwidth_.remove_bottleneck(bottleneck);
+  scheduler_.run_for(2s);
+  EXPECT_EQ(get_frame_interval(), Duration{});
 }
 
 // The parameters are the bottleneck and the standby that fails.

@@ -62,6 +62,7 @@ class FakeNode final : private execution::PrimaryPort {
  private:
   log::FrameHeader make_frame_header() override;
   void append_frame(log::Frame frame) override;
+  Duration get_frame_interval() override { return {}; }
   std::uint64_t get_write_budget() override { return write_budget_; }
   std::uint64_t start_barrier() override;
 

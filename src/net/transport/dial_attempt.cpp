@@ -43,29 +43,25 @@ void DialAttempt::start(const std::string& address) {
       parsed->host, std::to_string(parsed->port), asio::ip::tcp::resolver::numeric_service,
       [this, self = shared_from_this()](const asio::error_code& error, const auto& endpoints) {
         if (error || !on_outcome_) return finish(tl::unexpected(DialFailure{.reason = error.message()}));
-        is_resolved_ = true;
-        connect_socket(0, endpoints);
+        endpoints_ = endpoints;
+        connect_socket(0);
       });
 }
 
-void DialAttempt::connect_socket(std::size_t index, const asio::ip::tcp::resolver::results_type& endpoints) {
-  asio::async_connect(
-      sockets_[index], endpoints,
-      [this, self = shared_from_this(), index, endpoints](const asio::error_code& error, const auto&) {
-        if (error || !on_outcome_) return fail_with_socket_error(error);
-        idle_ticks_ = 0;
-        connections_[index] = std::make_shared<Connection>(
-            Stream(std::move(sockets_[index]), tls_.get(), Stream::Side::kClient), *this);
-        connections_[index]->start(handshake_pool_);
-        // A peer that is down costs one connection for each attempt.
-        for (std::size_t next = 1; index == 0 && next < sockets_.size(); ++next)
-          connect_socket(next, endpoints);
-      });
+void DialAttempt::connect_socket(std::size_t index) {
+  asio::async_connect(sockets_[index], endpoints_,
+                      [this, self = shared_from_this(), index](const asio::error_code& error, const auto&) {
+                        if (error || !on_outcome_) return fail_with_socket_error(error);
+                        idle_ticks_ = 0;
+                        connections_[index] = std::make_shared<Connection>(
+                            Stream(std::move(sockets_[index]), tls_.get(), Stream::Side::kClient), *this);
+                        connections_[index]->start(handshake_pool_);
+                      });
 }
 
 // The resolver has its own timeout, and a second lookup would only queue behind the first.
 void DialAttempt::handle_tick() {
-  if (is_resolved_ && ++idle_ticks_ > kStepTimeoutTicks) {
+  if (!endpoints_.empty() && ++idle_ticks_ > kStepTimeoutTicks) {
     finish(tl::unexpected(DialFailure{.reason = "the handshake timed out"}));
   }
 }
@@ -75,8 +71,12 @@ void DialAttempt::on_ready(Connection& connection) {
   if (const auto result = verify_certificate_name(connection.get_stream(), hello_.target_name()); !result) {
     return finish(tl::unexpected(DialFailure{.reason = result.error().message}));
   }
-  hello_.set_connection_index(static_cast<std::uint32_t>(find_index(connections_, connection)));
+  const std::size_t index = find_index(connections_, connection);
+  hello_.set_connection_index(static_cast<std::uint32_t>(index));
   connection.send_frame(FrameKind::kHello, hello_.SerializeAsString());
+  // A peer that is down or paused costs one TLS handshake for each attempt, even if a proxy or its kernel
+  // accepts connections. Closing a connection blocks this thread until its handshake step has ended.
+  for (std::size_t next = 1; index == 0 && next < sockets_.size(); ++next) connect_socket(next);
 }
 
 void DialAttempt::on_frame(Connection& connection, FrameKind kind, SharedBytes body) {

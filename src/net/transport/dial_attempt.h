@@ -33,7 +33,7 @@ class DialAttempt final : public ConnectionListener, public std::enable_shared_f
   void cancel();
 
  private:
-  void connect_socket(std::size_t index, const asio::ip::tcp::resolver::results_type& endpoints);
+  void connect_socket(std::size_t index);
   void on_ready(Connection& connection) override;
   void on_frame(Connection& connection, FrameKind kind, SharedBytes body) override;
   void on_closed(Connection& connection, const asio::error_code& error) override;
@@ -46,10 +46,10 @@ class DialAttempt final : public ConnectionListener, public std::enable_shared_f
   Hello hello_;
   std::function<void(Outcome)> on_outcome_;  // Empty once finished or cancelled.
   asio::ip::tcp::resolver resolver_;
-  std::vector<Stream::Socket> sockets_;  // Each moves to `connections_` when it is connected.
+  asio::ip::tcp::resolver::results_type endpoints_;  // Empty until the address is resolved.
+  std::vector<Stream::Socket> sockets_;              // Each moves to `connections_` when it is connected.
   ConnectionList connections_;
   std::vector<bool> is_accepted_;
-  bool is_resolved_ = false;
   unsigned idle_ticks_ = 0;  // Since the last completed step.
 };
 

@@ -97,6 +97,28 @@ TEST_P(TransportTest, ReportsSilentPeerAsDisconnectedAndNeverAsRefused) {
   EXPECT_THAT(acceptor_.states, ElementsAre(kConnected, kDisconnected, kConnected));
 }
 
+TEST_F(TransportFixture, OpensOneConnectionAtATimeToProxyWithoutPeer) {
+  enable_tls();
+  asio::io_context proxy_context;
+  asio::ip::tcp::acceptor proxy(proxy_context, {asio::ip::address_v4::loopback(), 0});
+  proxy.non_blocking(true);
+  acceptor_.process.peer_address = fmt::format("127.0.0.1:{}", proxy.local_endpoint().port());
+  dialer_.start(config_, acceptor_);
+
+  std::vector<asio::ip::tcp::socket> sockets;
+  ASSERT_TRUE(run_until([&] {
+    asio::error_code error;
+    if (auto socket = proxy.accept(error); !error) sockets.push_back(std::move(socket));
+    return sockets.size() == 2;
+  }));
+  // The second connection belongs to the next attempt, so the dialer has closed the first.
+  sockets.front().non_blocking(true);
+  std::array<char, 4 * kKiB> buffer{};
+  asio::error_code error;
+  while (!error) sockets.front().read_some(asio::buffer(buffer), error);
+  EXPECT_EQ(error, asio::error::eof);
+}
+
 TEST_F(TransportFixture, IdleSessionSurvivesAndOwnPauseIsNotSilence) {
   connect_processes();
   std::this_thread::sleep_for(std::chrono::seconds(2));

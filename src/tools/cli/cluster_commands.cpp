@@ -89,7 +89,8 @@ void update_cluster_settings(const Cluster& cluster, const config::Config& confi
 
 void start_cluster(const Directory& directory, const UpOptions& options) {
   prepare_cluster_files(directory, options);
-  const Cluster cluster(directory);
+  Cluster cluster(directory);
+  if (options.is_session_shared) cluster.share_session();
   cluster.start_cluster();
   const local_cluster::Layout& layout = cluster.get_layout();
   fmt::print("The cluster is writable. It uses ports {} to {}.\n", layout.topology.base_port,
@@ -117,6 +118,9 @@ void add_up_command(CLI::App& parent) {
                     return level.has_value();
                   });
   command.add_option("--rtt-ms", options->round_trip_ms, "Round trip between sites (default 4)");
+  command.add_flag(
+      "--shared-session", options->is_session_shared,
+      "Start the processes in the caller's session, so that thread priorities apply between them");
   command.add_option("--set", options->settings, "Override a key of cluster.toml")
       ->type_name("SECTION.KEY=VALUE");
 }

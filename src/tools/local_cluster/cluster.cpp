@@ -202,7 +202,9 @@ void Cluster::spawn_processes(const Processes& processes) const {
     for (const ProcessSpec& process : processes) {
       if (find_process(process)) continue;
       check_ports(layout_, process);
-      Process::start(make_command(process), directory_.get_pid_path(process.name));
+      ProcessCommand command = make_command(process);
+      command.is_session_shared = is_session_shared_;
+      Process::start(command, directory_.get_pid_path(process.name));
       started_processes.push_back(process);
     }
   }

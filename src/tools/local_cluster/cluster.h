@@ -29,6 +29,12 @@ class Cluster {
   const Layout& get_layout() const { return layout_; }
   std::optional<Process> find_process(const ProcessSpec& process) const;
 
+  // Keeps the processes that this object starts in the caller's session. Linux's autogroups give each session
+  // one share of the CPU, so only then do nice values apply between nodes. That raises the peak by about a
+  // tenth; use it for benchmarks. It is off because a cluster then competes thread by thread with the
+  // caller's other work. See journal/scheduling-groups.md.
+  void share_session() { is_session_shared_ = true; }
+
   // Starts every process that is not running and returns when the cluster is writable. If a process cannot
   // start, a cluster that was down is stopped again.
   void start_cluster() const;
@@ -85,6 +91,7 @@ class Cluster {
   std::filesystem::path executable_;
   Layout layout_;
   EtcdMembers etcd_;
+  bool is_session_shared_ = false;
 };
 
 }  // namespace sitelog::local_cluster

@@ -12,7 +12,7 @@
 namespace sitelog::local_cluster {
 
 // An unset value is the default for a new cluster, and the stored value for an existing one. Only the last
-// two options may differ from those that an existing cluster was created with.
+// three options may differ from those that an existing cluster was created with.
 struct UpOptions {
   std::optional<int> base_port;
   std::optional<std::vector<SiteSize>> sites;
@@ -26,6 +26,7 @@ struct UpOptions {
   std::map<std::string, AckLevel> ack_levels;
   std::optional<double> round_trip_ms;
   std::vector<std::string> settings;  // Each is "section.key=value".
+  bool is_session_shared = false;     // Not stored.
 };
 
 // Writes the configuration, the topology and links without faults. Invalid options change nothing.

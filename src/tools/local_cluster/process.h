@@ -18,12 +18,13 @@ struct ProcessCommand {
   std::vector<std::string> arguments;  // arguments[0] is looked up in PATH.
   std::filesystem::path working_directory;
   std::filesystem::path log_path;  // Standard output and standard error are appended to it.
+  bool is_session_shared = false;  // It gets its own process group in the caller's session.
 };
 
 // A handle on one process. It holds a pidfd, so a signal never reaches a later process with the same pid.
 class Process {
  public:
-  // Starts `command` in its own session, with the caller's environment, and records it in `pid_path`.
+  // Starts `command` in the background, with the caller's environment, and records it in `pid_path`.
   static Process start(const ProcessCommand& command, const std::filesystem::path& pid_path);
 
   // Returns the process that `pid_path` records, unless it has exited. The file holds the pid, the start

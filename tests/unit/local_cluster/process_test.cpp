@@ -1,6 +1,7 @@
 #include "tools/local_cluster/process.h"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -31,6 +32,18 @@ TEST_F(ProcessTest, FindsProcessUntilItExits) {
   process.send_signal(SIGKILL);
   EXPECT_TRUE(process.wait_for_exit(kTimeout));
   EXPECT_FALSE(Process::find(pid_path_));
+}
+
+TEST_F(ProcessTest, StartsOwnProcessGroupAndSharesSessionOnlyIfRequested) {
+  for (const bool is_session_shared : {false, true}) {
+    ProcessCommand command = make_command({"sleep", "60"});
+    command.is_session_shared = is_session_shared;
+    const Process process = Process::start(command, pid_path_);
+    EXPECT_EQ(getpgid(process.get_pid()), process.get_pid());
+    EXPECT_EQ(getsid(process.get_pid()), is_session_shared ? getsid(0) : process.get_pid());
+    process.send_signal(SIGKILL);
+    EXPECT_TRUE(process.wait_for_exit(kTimeout));
+  }
 }
 
 TEST_F(ProcessTest, IgnoresReusedPid) {

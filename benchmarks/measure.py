@@ -22,6 +22,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from cpu_times import compute_thread_cores, format_thread_cores, read_steal_seconds, read_thread_nanoseconds
+
 HEADER = "case writes/s p50 p99 p99.9 gap errors/wrong cores:primary/standby/all MiB flushes/s steal%"
 FAULT_AFTER_SECONDS = 2
 REUSE_CLUSTER = ["+"]
@@ -54,35 +56,25 @@ def parse_case(text: str) -> Case:
                 shlex.split(link))
 
 
-def read_thread_times(pid: int) -> Counter[str]:
-    times: Counter[str] = Counter()
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        name = "core" if task.name == str(pid) else (task / "comm").read_text().strip()
-        times[name] += int((task / "schedstat").read_text().split()[0])
-    return times
-
-
 def take_sample(node_pids: dict[str, int], directory: Path) -> Sample:
     cpu_times = {}
     resident_bytes = 0
     for name, pid in node_pids.items():
         try:
-            cpu_times[name] = read_thread_times(pid)
+            cpu_times[name] = read_thread_nanoseconds(pid)
             page_count = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-        except OSError:  # The fault killed the node, or one of its threads ended.
+        except OSError:  # The fault killed the node.
             continue
         resident_bytes = max(resident_bytes, page_count * os.sysconf("SC_PAGE_SIZE"))
     device = directory.stat().st_dev
     disk_statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     flush_count = int(disk_statistics.read_text().split()[15]) if disk_statistics.exists() else 0
-    steal_seconds = int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
-    return Sample(time.monotonic(), cpu_times, resident_bytes, flush_count, steal_seconds)
+    return Sample(time.monotonic(), cpu_times, resident_bytes, flush_count, read_steal_seconds())
 
 
 def compute_cores(first: Sample, last: Sample) -> dict[str, dict[str, float]]:
     """Returns the cores that each node used between the samples, by thread name."""
-    nanoseconds = (last.seconds - first.seconds) * 1e9
-    return {node: {name: used / nanoseconds for name, used in (times - first.cpu_nanoseconds[node]).items()}
+    return {node: compute_thread_cores(first.cpu_nanoseconds[node], times, last.seconds - first.seconds)
             for node, times in last.cpu_nanoseconds.items() if node in first.cpu_nanoseconds}
 
 
@@ -101,8 +93,7 @@ def format_resources(samples: list[Sample], has_threads: bool) -> str:
             f" generator_cores={generator_cores:.2f}")
     if has_threads:
         for node in ("main1", standby):
-            busy_threads = [f"{name}={used:.2f}" for name, used in cores.get(node, {}).items() if used > 0.03]
-            text += f"\n  {node} {' '.join(busy_threads)}"
+            text += f"\n  {node} {format_thread_cores(cores.get(node, {}))}"
     return text
 
 

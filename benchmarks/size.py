@@ -24,13 +24,14 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from cpu_times import compute_thread_cores, format_thread_cores, read_steal_seconds, read_thread_nanoseconds
+
 EVICTION_INTERVAL_SECONDS = 0.25
 RESTART_TIMEOUT_SECONDS = 120
 KILL_AFTER_SECONDS = 4
 WARMUP_SECONDS = 5
 CLUSTER_PORT_COUNT = 200
 RESTART_LOAD_SECONDS = 35
-MIN_REPORTED_CORES = 0.02
 FIO_FILE_COUNT = 8
 ACCOUNT_PREFIX = "0123456789"  # As long as the default.
 
@@ -40,27 +41,8 @@ def read_process_field(pid: int, file_name: str, field: str) -> int:
     return next(int(line.split()[1]) for line in lines if line.startswith(f"{field}:"))
 
 
-def read_steal_seconds() -> float:
-    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
-
-
 def read_cpu_seconds(pid: int) -> float:
     return sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
-
-
-def read_thread_seconds(pid: int) -> dict[str, float]:
-    """Returns the CPU time of the live threads by their name without its number."""
-    nanoseconds: Counter[str] = Counter()
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        with suppress(OSError):  # The thread may have ended.
-            name = (task / "comm").read_text().rstrip("0123456789_-\n")
-            nanoseconds[name] += int((task / "schedstat").read_text().split()[0])
-    return {name: count / 1e9 for name, count in nanoseconds.items()}
-
-
-def format_thread_cores(first: dict[str, float], last: dict[str, float], seconds: float) -> str:
-    cores = {name: (total - first.get(name, 0)) / seconds for name, total in last.items()}
-    return " ".join(f"{name}={count:.2f}" for name, count in cores.items() if count >= MIN_REPORTED_CORES)
 
 
 def get_directory_bytes(directory: Path) -> int:
@@ -91,6 +73,7 @@ class Cluster:
         self.directory: Path = arguments.dir
         self.config = self.directory / "cluster.toml"
         self.should_evict: bool = arguments.evict
+        self.up_options: list[str] = arguments.up.split()
         self._count_path = self.directory / "confirmed-count"
 
     @property
@@ -100,6 +83,7 @@ class Cluster:
 
     def run_command(self, verb: str, *words: str, cpus: str = "") -> str:
         command = [self.binary, "cluster", verb, "--dir", str(self.directory), *words]
+        command += self.up_options if verb == "up" else []
         return subprocess.check_output(["taskset", "-c", cpus, *command] if cpus else command, text=True)
 
     def get_pid(self, node: str) -> int:
@@ -157,7 +141,7 @@ class Cluster:
 
     def wait_for_account_table(self, node: str) -> float | None:
         """Returns the seconds that the running process took to load it, or None if it loads none."""
-        while "account_load" in read_thread_seconds(self.get_pid(node)):
+        while "account_load" in read_thread_nanoseconds(self.get_pid(node)):
             time.sleep(0.2)
         log = (self.directory / "logs" / f"{node}.log").read_text()
         durations = re.findall(r"loaded the account table.* seconds=([0-9.]+)", log)
@@ -214,12 +198,12 @@ def measure_load(cluster: Cluster, options: str, load_seconds: int) -> dict[str,
     pid = cluster.get_pid(primary)
     standby_pid = cluster.get_pid([node["name"] for node in status["nodes"] if node["name"] != primary][-1])
     samples: list[tuple[float, ...]] = []
-    thread_samples: list[tuple[dict[str, float], ...]] = []
+    thread_samples: list[tuple[Counter[str], ...]] = []
 
     def add_sample() -> None:
         samples.append((time.monotonic(), read_process_field(pid, "io", "read_bytes") / 1e6,
                         read_cpu_seconds(pid), read_cpu_seconds(standby_pid)))
-        thread_samples.append((read_thread_seconds(pid), read_thread_seconds(standby_pid)))
+        thread_samples.append((read_thread_nanoseconds(pid), read_thread_nanoseconds(standby_pid)))
 
     options += f" --seconds {load_seconds} --warmup-seconds {WARMUP_SECONDS}"
     with cluster.exclude_page_cache():
@@ -234,7 +218,7 @@ def measure_load(cluster: Cluster, options: str, load_seconds: int) -> dict[str,
                    (total / seconds for total in totals)))
     for role, first, last in zip(("primary", "standby"), thread_samples[first_index],
                                  thread_samples[last_index]):
-        row[f"{role}_threads"] = format_thread_cores(first, last, seconds)
+        row[f"{role}_threads"] = format_thread_cores(compute_thread_cores(first, last, seconds))
     row.update(store_mib=get_directory_bytes(cluster.directory / primary / "store") >> 20,
                segment_count=len(list((cluster.directory / primary / "log").glob("*.log"))),
                descriptor_count=len(os.listdir(f"/proc/{pid}/fd")),
@@ -359,6 +343,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--evict", action="store_true", help="Keeps the stores out of the page cache")
     parser.add_argument("--sites", default="main=2,dr=1", help="As in `sitelog cluster up`")
     parser.add_argument("--rule", default="ANY 1 OF standbys", help="As in `sitelog cluster up`")
+    parser.add_argument("--up", default="", help="More options of `sitelog cluster up`")
     parser.add_argument("--bench", default="", help="More options of `sitelog bench` for each load")
     commands = parser.add_subparsers(required=True)
     accounts = commands.add_parser("accounts")

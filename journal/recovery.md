@@ -111,3 +111,13 @@ although the node that made it so was leaving. Fresher heartbeats would only nar
 - Without a commit set, a reachable node cannot leave with committed log that no remaining member of its site has.
 
 Removing an unreachable node is still the operator's statement that its log is not needed.
+
+## Paused timers
+
+A process that noticed its own pause restarted its timers, so that it would not blame a peer for the silence. One that paused more often than `failure_timeout` therefore never
+detected anything. The first remedy (3482fdc) made such a monitor give up the lease. It was wrong twice: the flag was missing from the monitors' heartbeats, so when all were pausing each
+deferred to the others and none was active; and a standby's timer had the same defect, so a pausing commit set hid a silent primary. The independent audit found the first with every monitor
+stopped for 700 ms of each 4 s: no failover in 46 s.
+
+Now a pause is left out of the timers, which move forward by its length. The same audit run fails over in 6.6 s. Five simulator cases failed on all four seeds before. The lease still moves
+to a monitor without pauses, because one that runs a tenth of the time would need ten timeouts. The 1.5 s for which another node must look better than a live primary still restart.

@@ -132,6 +132,47 @@ Two clusters of seven machines, with 0 to 34% CPU steal on the primary. Each val
 With as few requests as the prototype has chunks, the engine is near the prototype. The primary then handles 22,000 packets/s and not 90,000. In one sample at 40,000/s, its core thread
 used 100% of a core and the tunnel 87%. So the bottleneck on such hosts is probably the cost of the clients' packets, together with the core thread, of which sending chunks takes 31%.
 
+## Packets at the primary
+
+A later cluster had under 1% CPU steal, and the engine still took 7.6 to 18 ms at p50 where the prototype took 4.6 to 6.2. So steal was only part of the cause.
+On the slower hosts the process that tunnels the primary's packets used 99% of a core. `ss -ti` counted these on a host that kept up:
+
+| Packets/s | Sent | Received |
+|---|---|---|
+| Clients, with data | 36,400 | 40,100 |
+| Clients, bare TCP acknowledgements | 8,900 | 6,600 |
+| Standbys, with data | 13,700 | 13,400 |
+| Standbys, bare | 3,700 | 3,500 |
+
+The prototype's client sends 2,500 chunks a second and not 40,000 requests. Of sitelog's 126,000 packets, the 40,000 requests and at least 20,000 replies or acknowledgements
+belong to the workload. What the primary controls is the number of frames: each costs two or three chunks, their acknowledgements, flushes, and a round of replies.
+Frames 1.5 ms apart left 13,500 packets to and from standbys, and 85,000 for clients. Also, the core thread was at 100% because it sealed a frame whenever it could.
+
+Each value is the median p50 / p99 in ms of alternating runs of 4 or 5 s, with each host as the primary in turn. The hosts drift, so only a row's values compare.
+
+| Runs each | Before | Variants | Prototype |
+|---|---|---|---|
+| 4 | 15.2/82 | Only the chunks 0.7 ms apart 15.1/82; frames 0.7 ms apart 13.3/93; that with four flows and a third of the acknowledgements 17.3/94 | |
+| 12 | 13.8/80 | Frames always 0.7 ms apart 12.1/51; 1.5 ms 12.6/53 | 5.9/48 |
+| 12; the first "before" missed its start | 20.6/61 | **0.7 ms while every site has a queue 12.5/57**; that with chunks of 1 ms 15.8/57; 1.2 ms 16.4/78 | 6.2/30 |
+
+A fixed interval would add 0.35 ms to every commit on a healthy network, so it applies only while a path to *every* site has a queue. A full link alone does not start it,
+because fewer frames save no bytes. Whether "has a queue" means all 16 flows or more than one made no difference: 17.0/69 against 14.2/46 in one series, and 18.1/43 against 19.8/55 and 20.3/72 in the next.
+
+Eight client connections instead of 64 gave 10.7/32 and 11.5/22 on the two hosts that were short of packets, and 608/914 and 77/479 on the two whose flows were slow. A stock client cannot
+choose among flows as the prototype's does, so that part of the difference is beyond the server. Moving the data to tmpfs changed nothing (18.7/106 against 17.7/116).
+
+## Pauses that looked like queues
+
+On unlimited loopback p99 was 5.7 to 8.5 ms, and 5.7 to 5.8 with two copies forced. A log of the last 14 samples at each detection showed two mistakes.
+
+- "The queue grows" was decided on the first acknowledgement after a pause of 2 ms, which is the latest of its burst. The rest of the burst would have shown that there was no queue.
+  A burst now counts with its least delay, which costs one more acknowledgement before a real queue is seen.
+- The fraction of late samples was averaged over 128 samples. Sixteen flows give five times as many, so 20 ms of jitter kept all flows in use, which kept the samples dense. It is now averaged over 128 ms.
+
+My first version of the second change weighted every sample by at most 2 ms. An idle path then took seconds of probes to forget a bottleneck, and `DetourEndsAndSecondCopyReturnsWhenThePathRecovers` failed.
+`ConsecutivePausesOfAStandbyAreNoQueue` fails on the old code. I had feared for the 750 Mbit/s link, where a trial of the second copy must end quickly; its p99 was 8.1 and 7.5 ms against 8.9 (one run).
+
 ## Open problems
 
 - On freshly started machines, 6 of 9 runs on unlimited loopback had one gap of 26 to 49 ms, and none of 3 with one flow and two copies forced. So the first use of the other flows or of forwarding

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Measures a local cluster whose database is large. docs/capacity.md has the results.
 
 accounts  Creates many accounts, then runs loads between them. A load can include a failover or a restart.
@@ -24,7 +23,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from cpu_times import compute_thread_cores, format_thread_cores, read_steal_seconds, read_thread_nanoseconds
+from .cpu_times import compute_thread_cores, format_thread_cores, read_steal_seconds, read_thread_nanoseconds
 
 EVICTION_INTERVAL_SECONDS = 0.25
 RESTART_TIMEOUT_SECONDS = 120

@@ -223,3 +223,28 @@ The trial's `store/payload` and its three parts of `node/client` were not needed
 The limits, timeouts, defaults and formats on the reference pages were compared with the constants in the code. The deployment guide still asked for
 one copy of the log for each standby, twice the bandwidth that is needed; the peer protocol's page omitted that BBR can be replaced;
 and the emulator's table listed single runs. Little else could be cut without losing a fact.
+
+### First use
+
+As `nobody`, from fresh clones, pinned to two cores that other work shared (load 40 to 90 on 32 cores). `make test` ran as its two halves.
+
+| Step | Commit | Result |
+|---|---|---|
+| `make demo`, without a compiler cache | 46888a5 | Passes, in 16.5 min with 29.7 min of CPU time |
+| The README's session | 46888a5 | As printed, apart from one position |
+| `make unit-test`, built from a compiler cache | 46888a5 | 42 of 42, in 21 min |
+| `make cluster-test`, likewise | a52799c | 524 of 526, in 78 min |
+
+The two failures were `test_node_cannot_acknowledge_under_another_name` and `test_expiry_and_backup_keep_every_promise`. In both, TLS sessions
+between nodes were slow to form: each attempt hit the 700 ms step timeout, and the next repeated its handshakes. In the first test, `main2` therefore
+became the first primary. In the second, two standbys were out for two minutes. No answer was wrong.
+
+4b343eb, which came later, starts with one handshake instead of 17. Both tests ran once on 46888a5 and passed. The cause is reduced, not gone.
+These are the seconds from `cluster up --tls` until all nodes were connected, on two cores with ten busy loops:
+
+| Build | Runs |
+|---|---|
+| 46888a5 | 25, 27, 28, and one with 11 of 15 sessions after 60 |
+| A step timeout of 3 s once the peer has accepted the first connection | 20, 20, 26, 29 |
+
+That change was written after the final checks had begun, has no test of its own, and delays a reconnect if a link is cut in the middle of an attempt.

@@ -116,7 +116,7 @@ def format_details(report: dict[str, Any], has_fault: bool, has_timeline: bool) 
         text += (f" reads/s={report['reads_per_second']:.0f}"
                  f" p50={report['read_p50_ms']:.2f} p99={report['read_p99_ms']:.2f}")
     text += "".join(f" {code}={count}" for code, count in report["retry_counts"].items())
-    if has_fault:
+    if has_fault and "recovery_seconds" in report:  # Older generators do not report it.
         text += (f" recovery_seconds={report['recovery_seconds']}"
                  f" reconnect_seconds={compute_reconnect_seconds(report):.1f}")
     for client in report.get("disturbances", []):

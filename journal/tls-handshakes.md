@@ -30,3 +30,19 @@ So one run of three met 4 s with the final code, one was too short, and one was 
 10,000 new connections beside a steady load raise its p99 to 11.8 ms, against 5.3 to 8.6 in the control's intervals without a stall. The node's
 handshake threads then use 1.1 cores and the generator 11, on the same machine. A control with ten unrelated busy processes was to separate the two,
 but ran with 10 to 16% steal and shows nothing.
+
+## The stall that outlasted the handshakes
+
+On a quiet machine every client had reconnected after 2.7 to 3.2 s, yet p99 stayed at 17 to 30 ms to the end of the run. Without TLS it was 6 ms. So
+the client handshakes were not the cause. The first guess was the engine's 16 flows; forcing one flow and two copies only lowered it to 11 ms.
+
+The clue was 0.22 cores in a pool thread of each remote standby. The link emulator accepts connections for a dead peer, as any proxy does. Each
+dial attempt therefore opened all its connections and started a TLS handshake on each, ten times a second. Closing a connection waits for its running
+handshake step, on the core thread. That mechanism was inferred from the code and the CPU time, and not traced.
+
+Since 4b343eb the other connections open only after the first one's handshake. A TLS session takes one more round trip to establish.
+
+| Version | p99 of the half seconds from 2 s after the crash, ms | Recovery to a p99 of 10 ms |
+|---|---|---|
+| Before, three runs (one with 5% steal) | 16 to 30 | Never |
+| 46888a5, which also has 2fd268c; three runs | 5.0 to 7.6, but one of 13.5 and one of 17 | 0.70, 0.73, 0.69 s |

@@ -30,9 +30,9 @@ class Cluster {
   std::optional<Process> find_process(const ProcessSpec& process) const;
 
   // Keeps the processes that this object starts in the caller's session. Linux's autogroups give each session
-  // one share of the CPU, so only then do nice values apply between nodes. That raises the peak by about a
-  // tenth; use it for benchmarks. It is off because a cluster then competes thread by thread with the
-  // caller's other work. See journal/scheduling-groups.md.
+  // one share of the CPU, so only then do nice values apply between nodes. Use it to benchmark a busy
+  // machine. It is off because its gain is within the noise, and a cluster then competes thread by thread
+  // with the caller's other work. See journal/scheduling-groups.md.
   void share_session() { is_session_shared_ = true; }
 
   // Starts every process that is not running and returns when the cluster is writable. If a process cannot

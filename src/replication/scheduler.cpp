@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "log/frame.h"
 
 namespace sitelog::replication {
@@ -124,6 +125,8 @@ bool Scheduler::send_item(Item& item, TimePoint now) {
     const std::uint64_t max_bytes =
         item.path != nullptr ? kSubscriptionChunkBytes : path->get_max_chunk_bytes();
     const std::uint64_t byte_count = choose_prefix_bytes(item.chunk.parts, max_bytes);
+    SITELOG_CHECK(byte_count != 0, "a chunk lacks the bytes from offset={} to {}", header.offset,
+                  header.end_offset);
     if (item.may_resend) resend_debt_bytes_ -= std::min(resend_debt_bytes_, byte_count / kBytesPerResentByte);
     path->send_data(flow.flow_index, take_prefix(item.chunk, byte_count), item.may_resend, now);
   }

@@ -42,7 +42,7 @@ last column names files in `tests/integration`. For those, the audit matched tes
 | command line | Concurrent changes are safe; writes continue without the nodes that `member can-stop` approves | All checks in `race_operator_commands`; `availability` in `stop_nodes_while_permitted` | |
 | 1 | A confirmed write survives the loss of a site after a `member remove` too | `availability`, `no_lost_write` in `remove_remote_holder` | |
 | storage | A directory that was copied from a peer is refused; one that lacks files vouches for nothing | `wrong_directory` in `seed_node_from_peer`; `no_lost_write` in `delete_files_of_remote_holder` | |
-| 3, 5 | Safety depends on no lease; one working monitor is enough | The group `combinations` | |
+| 3, 5 | Safety depends on no lease; one working monitor is enough | The groups `combinations` and `monitor-pauses` | |
 | configuration | A pause shorter than `failure_timeout` changes nothing | `brief_pause` | `test_primary_failure` |
 | runbooks | Commits continue without monitors and etcd | `availability` in `kill_monitors_and_etcd` | `test_monitor_failure` |
 | storage | An empty, old or damaged node returns unattended | `rejoin`, `readable_log` | `test_rebuild`, `test_repair` |
@@ -83,7 +83,102 @@ the load waited for the check's log consumer. Every run has TLS. Each node has a
 
 ## Results
 
-This is the fifth pass. It added the groups `procedures` and `combinations`. On separate machines, the hosts now record their own faults and exchange
+This is the sixth pass. Its auditor had written neither the product nor the check.
+
+### Bugs
+
+| Seed | What happened | Outcome |
+|---|---|---|
+| 310 | A regression of `3482fdc`, found by reading it. Monitors did not report that they were pausing. With each stopped for 700 ms of every 4 s, each deferred to the others, none was active, and a crashed primary stayed for as long as that lasted. Each pause also restarted their timers, which hid a silent primary | **Fixed** (`a52799c`). The new scenario `pause_every_monitor` failed before, with gaps of 37 s, and now has 6.6 s |
+| 311 | A second `store rebuild` ran before the nodes had adopted the first one's record, and wrote the same version and fence epoch with another claim. Every monitor stopped with "etcd went backwards", and writes stayed stopped | **Fixed** (`f286217`), with a unit test. The race is rare: seed 312 passed without the fix |
+| 9550 | `dr` was destroyed and returned empty after 7.5 s, too early for `site_loss_rule`. Writes waited **30.3 s against 30**: 25.4 s for a copy of 4.2 GB, 3 s to start it and the node, and 1.6 s until the monitor made that node the primary | **Open.** The guarantees state this wait, but it grows with the database, so a site that returns empty is worse than one that stays away. Counting an empty site as lost would end it, and would weaken the rule in more cases. The check is unchanged, and the run was not repeated |
+| 9791 and 261, of earlier passes | A fault of the test. If another program has unshared its mounts, as `tests/support/private_disk.h` does, an unmount leaves the file system that was shut down alive, and the next mount returns it. An experiment gave `EIO` on `lock` with such a program, and none without; that one ran during those seeds is inferred | Fixed in the check (`a4fde41`), which uses a private mount namespace. A model-labelled review by another developer accepted it |
+
+### Runs
+
+**No run lost a confirmed write or gave a wrong answer.** The long runs are on `46888a5`, with TLS, 1,850 bytes, mixed ack levels and bursts in 5% of the rounds.
+
+| Where | Seed | Seconds | Median/s | Paused, s | Operations | Faults | Epochs | Slowest rejoin, s | Longest promised gap, s | Verdict |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Separate machines | 9820 | 1,881 | 39,900 | 11 | 1.68 M | 216 + 30 | 75 | 80 of 130 | 15.3 | Passed |
+| Separate machines, no images | 9821 | 276 | 39,900 | 17 | 0.24 M | 12 | 7 | 5 of 99 | 12.9 | Passed |
+| One machine | 9801 | 621 | 20,600 | 186 | 0.49 M | 246 | 44 | 26 of 111 | 10.3 | Passed |
+| One machine | 9550 | 1,847 | 26,600 | 527 | 1.49 M | 438 | 122 | 39 of 167 | 30.3 | **Failed** `availability`, once |
+| One machine, blob payloads | 9800 | 625 | 14,300 | 207 | 0.43 M | 265 | 46 | 14 of 104 | 14.5 | **Failed** `coverage` only: 473 large writes of a required 500. Not repeated |
+| One machine | 9802 | 614 | 24,600 | 134 | 0.49 M | 259 | 48 | 12 of 102 | 10.0 | Passed |
+
+**One machine offered the peak but did not carry it.** Its 32 cores also ran a second cluster at 40,000/s and other tests, and the load waited for the check's log consumer.
+Seed 9550 is the third pass's failed run, with the group that then held every scenario. Its `rejoin` of 126 s did not recur in seven wipes of `main`, but the store was smaller then; `dr` rejoined
+in 46 s with 4.2 GB. The other three seeds ran every other group. Images in memory: three for 9550, five for 9800, and four for the others.
+
+```sh
+python3 -m tests.blackbox run --seed SEED --tls --client-rate 100 --bench-rate 40000 --bench-payload-bytes 1850 \
+  --burst-probability 0.05 --max-reference-lag-bytes 200000000 --restore-round-trip --set storage.payload_retention=10s \
+  --set storage.min_log_bytes=512MiB --set storage.max_log_bytes=768MiB --set storage.min_free_bytes=128MiB \
+  --discard --volume-directory DIRECTORY... OPTIONS
+# 9550:   --seconds 1800 --volume-bytes 20000000000 --group failures
+# Others: --seconds 600 --volume-bytes 12000000000 --group degradation --group control-plane --group mistakes \
+#         --group procedures --group combinations --group monitor-pauses
+```
+
+The separate machines were six virtual ones of 8 cores, a witness of 2 and a client of 8, with 4 ms between the sites and TLS but for etcd's peers. One TCP connection carried 54 to 221 MiB/s, depending on the pair.
+Three machines were replaced for that before the runs, to no effect. A trial of 30 s without faults preceded them, and was not checked.
+
+```sh
+COMMON="--config cluster.toml --history history --ca-file tls/ca.crt --user payments --seed 9820"
+python3 -m tests.blackbox host $COMMON --start-time $START --seconds 1800 --node main2 --monitor monitor-main2 \
+  --volume-file volume.img --volume-bytes 21000000000
+python3 -m tests.blackbox record $COMMON --hosts --seconds 1878 --client-rate 100 --bench-rate 40000 --bench-payload-bytes 1850 \
+  --burst-probability 0.05 --max-reference-lag-bytes 1000000000 --bench-arguments '--user payments --duplicate-percent 1'
+```
+
+Seed 9820 had the levels `frpf rf`, `site_loss_rule = "ANY 1 OF standbys"`, payloads for 20 s and 2 to 3 GiB of log. The machines' own power loss covers only 8 GiB, which held etcd; a node's image lost its unsynced
+writes when its host restarted. The added faults mostly avoided the rebuilds:
+
+| Added fault | Seconds after `START` |
+|---|---|
+| Power loss of the witness | 50, 428, 926, 1,235 |
+| Of `dr`; of `main` | 108, 1,069, 1,687; 290, 902, 1,643 |
+| Of all seven machines | 198, 832, 1,552, 1,729 |
+| Partitions of 7 to 18 s, two of them one way | 80, 158, 322, 865, 1,038, 1,608, 1,667, 1,700 |
+| 45 to 60 s of 0.5% loss; of 3% | 225, 395, 1,025, 1,330, 1,715; 10, 805, 1,495 |
+
+Six times a node and twice all of `dr` were wiped. The latter stopped writes for 27 and 34 s, which the check does not judge on separate machines; it is the wait of seed 9550. The wipe of `main` was
+skipped, because the cluster was not healthy then.
+
+Seed 9821 kept the nodes' data under the machines' own power loss: `--seconds 0` and no image on the hosts, `--seconds 252 --max-reference-lag-bytes 500000000`, the levels `fprf pr`, the strict rule and 1 to 1.5 GiB of log. All seven machines lost
+power three times, `main` and `dr` twice each, and the witness and `main1` once. It also had a partition, and 30 s of 3% and 40 s of 0.5% loss.
+
+Shorter runs preceded the long ones. All but 9551 are `python3 -m tests.blackbox run --seed SEED --clients 2 --client-rate 60`.
+
+| Seed | Further options | Commit | Verdict |
+|---|---|---|---|
+| 301, 303, 304 | As in [the fifth pass](#findings) | `2bc2a61` | Passed |
+| 310 | `--seconds 60 --group monitor-pauses` | `2bc2a61`; `a52799c` | **Failed** `availability`; passed |
+| 311 | `--seconds 700 --tls --bench-rate 500 --bench-payload-bytes 1850 --restore-round-trip`, images of 4 GB, and the groups `procedures`, `combinations`, `control-plane`, `mistakes` and `degradation` | `2bc2a61` | **Failed** `availability` and every check that needs a primary at the end, such as `readable_log` of a node that had restarted |
+| 312 | `--seconds 120 --group procedures --scenario rebuild_etcd_record --scenario restore_etcd_snapshot` | `a52799c` | Passed |
+| 9551 | The command for one machine, with `--seconds 100 --group failures --scenario destroy_site --scenario fill_disks` | `2bc2a61` | Passed |
+
+A rehearsal of the form for separate machines, on loopback addresses, passed; its first attempt had not started etcd.
+
+**Not checked:** an hour on one machine at a confirmed 40,000/s, a burst that is confirmed at 120,000/s (56,000/s at most), a database beyond 60 million transfers, and a wipe of `main` on separate machines.
+
+### Model-labelled reviews
+
+| Change | Verdict |
+|---|---|
+| `55bc943`, a member stays until the others hold what it confirmed | Correct. A holder that sends no fence report can still be removed, as a dead node must be. The others of its site are then no voters until they have the log, so no failover can drop a write |
+| `3482fdc`, a pausing monitor gives up the lease | **A regression**, above. It also added a comparison to `handle_admission_grant` that its message does not mention. That was redundant, because a grant is sent only while the amendment lists that very incarnation; `b4e15c9` removes it |
+| `5dd7458`, `50b8f76`, `9ce2252`, `c4088e8`, `360d9fa`, `3ab834b`, `2ca3820`, `5634fe5`, `3c31171`, `3df294f` | No way to lose data or give a wrong answer was found. They change when bytes are sent, read or trimmed; the held retain LSN is never above the former one. The changes to `src/` were read, and not the tests |
+| `30c2baa`, small send buffers in the overflow test | As strict: the same 18 bulks and assertions |
+| `fb84b82`, the origin of an expired transfer | Correct. It chooses the attempt that the check would choose with the payload, and an attempt with other arguments still ranks last |
+| `9502d7a`, the silence of a host without records | Correct: only silence that another host recorded counts. That host's monitor is still left out, which can only cause a false report |
+| `1a797fa`, `failover_available` after the loss of `dr` | Correct, since the primary freezes its commit LSN. The value 0 is still asserted, in a state where it lasts |
+| `9b5ce36`, `14f295d`, `b4e15c9`: a reserved port, the protocol version, and the oracle's view of a grant | As strict; the oracle has one more invariant |
+
+## The fifth pass
+
+It added the groups `procedures` and `combinations`. On separate machines, the hosts now record their own faults and exchange
 heartbeats, so `rule_unmet`, `rule_weakened` and `availability` apply without intervals that are added by hand.
 
 ### The repeat of seed 9710
@@ -105,8 +200,8 @@ Bursts were confirmed at only 41,000/s in the median, and 53,000/s at most, coun
 
 | Seeds | What happened | Outcome |
 |---|---|---|
-| 301, 303 | `member remove` of the only remote holder succeeded while the other remote standbys were paused. After the loss of the primary's site, no member had the last confirmed writes, and the removed node could not be added again | **Open** |
-| 304 | The active monitor was stopped for 900 ms of each second, and the primary hung. That monitor kept its lease, and its timeouts ran at a tenth of real time. No failover began in 37 s, although another monitor was healthy | **Open** |
+| 301, 303 | `member remove` of the only remote holder succeeded while the other remote standbys were paused. After the loss of the primary's site, no member had the last confirmed writes, and the removed node could not be added again | Fixed (`55bc943`) |
+| 304 | The active monitor was stopped for 900 ms of each second, and the primary hung. That monitor kept its lease, and its timeouts ran at a tenth of real time. No failover began in 37 s, although another monitor was healthy | Fixed (`3482fdc`, `a52799c`) |
 | 9710 | If the reference log was read after a payload's expiry, the check attributed the entry to an answered retry, and not to the earlier, equal attempt that got no reply. That gave 262 false reports | Fixed in the check (`fb84b82`), with a test that failed before. |
 | 9712 | `rule_weakened` ignored the silence of the host whose own records were lost | Fixed in the check (`9502d7a`) |
 

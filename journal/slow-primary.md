@@ -79,6 +79,54 @@ It took 405 ms with a timeout of 300 ms. The stall was known only at the next he
 hold for as long again, and the recovery waited 20 ms for the replaced primary. Extrapolating the stall alone gave 350 ms inbound and 367 ms
 outbound, in one run each. The other two changes brought the simulated claim from up to 350 ms to at most 320 ms, and were not timed on real processes.
 
+## Independent measurements
+
+An auditor who had not written the code ran each case three times, with `python3 -m benchmarks.slow_primary CASE OPTIONS`. No run had a wrong answer. The
+[manual](../docs/slow-primary.md#what-to-expect) has the medians. `T` is `--up-option=--set=timeouts.failure_timeout`.
+
+| Series | Commit | Options | Load average |
+|---|---|---|---|
+| 10/s, every case but `overload` | `2bc2a61` | `--rate 10` | 27 to 65 |
+| 40,000/s on the disk, every case | `2bc2a61`; `hung-handover` on `deca929` | | 20 to 112 |
+| The p99 cases on the disk, with no other work | `deca929` | | 6 to 18 |
+| The p99 cases in memory | `deca929` | `--dir /dev/shm` | 5 to 12 |
+| Short timeouts on the disk | `2bc2a61` | `T=100ms --seconds 3`, and so on | 9 to 71 |
+| Short timeouts in memory | `deca929` for 100 ms, `46888a5` for the others | Both of the above | 8 to 13; 11 to 24 for 300 ms, and up to 42 for 1 s |
+
+**On the shared disk, the target of 10 ms within 5 s was not shown.** It requires a whole second in which every 100 ms has a p99 under 10 ms.
+
+| Runs that met it, and the last second's median p99 in ms | Disk, busy machine | Disk, no other work | Memory |
+|---|---|---|---|
+| `disk-20ms` | 3; 8.6, 8.2, 7.5 | 0; 9.9, 9.6, 9.5 | 3; 5.3, 5.0, 5.1 |
+| `disk-200ms` | 0; 10.3, 12.5, 22.4 | 0; 6.4, 12.0, 7.0 | 3; 5.5, 5.3, 5.3 |
+| `pauses-300ms` | 0; 21.8, 16.7, 16.5 | 0; 8.9, 8.3, 8.6 | 3; 5.1, 5.1, 5.3 |
+| `starved-cpu` | 1; 12.8, 11.8, 7.3 | 1; 8.4, 7.5, 9.4 | 3; 5.7, 7.1, 5.7 |
+| `no-fault` | | 3; 6.2, 6.9, 7.2 | |
+
+Six logs of 80 MB/s on one disk are the likely cause, but the control met the target there, so that is not the whole explanation. One `pauses-300ms` on the disk was
+replaced only after 6.8 s. Its successor then flushed in 9.6 ms, so the disk may have stalled the standbys too; that was not established.
+
+| Gaps on the disk, ms | 100 ms | 300 ms | 1 s |
+|---|---|---|---|
+| `silent` | 159, 161, 181 | 353, 370, 371 | 999, 1,001, 1,005 |
+| `hung-disk` | 154, 165, 185 | 362, 363, 383 | 1,041, 1,093, 1,093 |
+| `inbound-cut` | 158, 160, 163 | 350, 361, 379 | 1,056, 1,071, 1,079 |
+| `outbound-cut` | 50, 72, 200 | 55, 392, 412 | 1,101, 1,113, 1,139 |
+
+In `outbound-cut`, commits continue at first, presumably through the local standbys. Either the primary is replaced meanwhile, at the cost of a switchover, or they stop after
+1.55 s and the whole timeout follows. A first series at 300 ms in memory overlapped a build, and gave 355 to 404 ms, and 598 once.
+
+Needless failovers were counted with the command below, on `2bc2a61`: `--rate 500 --seconds 1200 --repeat 3` and 256 MiB for each of four timeouts at the same time, and `--seconds 150` and
+2 GiB at 40,000/s. None had a new epoch. The longest gap was 76 ms.
+
+```sh
+python3 -m benchmarks.slow_primary no-fault --dir /dev/shm --up-option=--set=timeouts.failure_timeout=TIMEOUT \
+  --up-option=--set=storage.payload_retention=1s --up-option=--set=storage.min_log_bytes=128MiB --up-option=--set=storage.memory_bytes=SIZE
+```
+
+The hour at the peak is that command on `46888a5` with the default timeout, 2 GiB and `--seconds 600 --repeat 6`, so six clusters in turn. The [fault runs](promise-audit.md#results) and other tests
+ran beside it, at a load average of 78 in the median and 111 at most. No cluster had a new epoch or an error. Their p99 was 25 to 167 ms, and the longest gap 56 ms.
+
 ## Wrong guesses
 
 - "A successor that is slow within 8 s shows that the load is the cause, and every replacement should back off." The black-box check slowed a

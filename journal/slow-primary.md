@@ -114,7 +114,8 @@ replaced only after 6.8 s. Its successor then flushed in 9.6 ms, so the disk may
 | `outbound-cut` | 50, 72, 200 | 55, 392, 412 | 1,101, 1,113, 1,139 |
 
 In `outbound-cut`, commits continue at first, presumably through the local standbys. Either the primary is replaced meanwhile, at the cost of a switchover, or they stop after
-1.55 s and the whole timeout follows. A first series at 300 ms in memory overlapped a build, and gave 355 to 404 ms, and 598 once.
+1.55 s and the whole timeout follows. A first series at 300 ms in memory overlapped a build, and gave 355 to 404 ms, and 598 once. One `hung-disk` at 1 s in memory had a gap of 148.7 s. A mutated
+simulator had then taken 68 GB and stalled the whole machine for minutes; the run was not examined further or replaced.
 
 Needless failovers were counted with the command below, on `2bc2a61`: `--rate 500 --seconds 1200 --repeat 3` and 256 MiB for each of four timeouts at the same time, and `--seconds 150` and
 2 GiB at 40,000/s. None had a new epoch. The longest gap was 76 ms.

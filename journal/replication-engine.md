@@ -173,10 +173,41 @@ On unlimited loopback p99 was 5.7 to 8.5 ms, and 5.7 to 5.8 with two copies forc
 My first version of the second change weighted every sample by at most 2 ms. An idle path then took seconds of probes to forget a bottleneck, and `DetourEndsAndSecondCopyReturnsWhenThePathRecovers` failed.
 `ConsecutivePausesOfAStandbyAreNoQueue` fails on the old code. I had feared for the 750 Mbit/s link, where a trial of the second copy must end quickly; its p99 was 8.1 and 7.5 ms against 8.9 (one run).
 
+## The figures of 46888a5
+
+Seven new 8-core machines, with at most 4 to 26% CPU steal in a run, depending on the host. The cases are those of `python3 -m benchmarks.machines latency peak endurance` with shorter pauses and a drain of 3 s,
+alternating with the prototype. No run is left out.
+
+| Variant | p50 / p99, ms, in order |
+|---|---|
+| 3b8567e | 413/592, 315/539, 1015/3815, 588/720, 816/2200, 175/446, 220/426, 154/301, 770/2968, 532/746, 261/521, 226/440 |
+| Prototype | 4.9/11, 5.3/10, 10.1/23, 5.7/11, 4.9/10, 5.5/14, 4.9/13, 4.7/10, 12.1/37, 4.9/18, 6.5/16, 11.1/36 |
+| Engine | 16/73, 38/129, 41/117, 21/93, 14/48, 19/75, 14/139, 12/153, 21/242, 17/152, 13/67, 36/106 |
+| Engine, TLS | 13/72, 21/78, 332/440, 36/185, 22/81, 26/85, 24/89, 21/90, 83/214, 21/79, 22/85, 100/221 |
+| Closed loop, thousands/s | 3b8567e: 48.2, 43.3, 52.4, 43.0. Engine: 32.5, 56.6, 68.6, 78.7 |
+
+In the 10 minutes, the primary `main1` had 11% steal, `dr1` 26% and the others 9 to 16%: p50 45 ms and **p99 21.5 s**, with no error. For four minutes the primary's own p50 was 119 to 824 ms and a standby was up to 274 MB behind;
+afterwards 10 to 49 ms, and 1 to 2 MB at the end. The primary was not replaced, because the time was spent in the path.
+The median of the per-second p99 over the last 340 s was 51 ms.
+
+The prototype has no clients. The client's hop alone (two nodes on one host, data on tmpfs, no replication over the network) gave, in 11 runs: 3.0/11, 7.0/19, 9.9/34, 6.4/17, 4.6/14, 5.9/16, 7.5/19, 6.8/21, 3.2/13, 6.5/22
+and 9.8/25, so medians of 6.5 and 19 ms. With the link's 4 ms that is 10.5 and 23 ms, already above 1.25 times the prototype on these hosts.
+
+`benchmarks/run-suite bottlenecks`, three times on one machine. The first had no steal, but began as a runaway test process ended; the others had 1 to 6%.
+
+| Case | p99, ms |
+|---|---|
+| Unlimited | 11.3, 7.0, 9.5 |
+| Link 750 Mbit/s | 8.5, 12.4, 10.6 |
+| Path 20 Mbit/s | 5.2, 9.7, 11.3 |
+| Seconds until p99 is under 10 ms, when that cap starts under load | Not within the run (5% steal), 1.7, 0.6; and 0.1 on an earlier commit without steal |
+| Flows 30 MB/s | 7.8, 12.9, 9.2 |
+| One flow in four | 5.4, 12.9, 12.1. Gaps when a standby fails, before the last two changes: 4, 2, 2, 3 |
+| Egress 1,650 Mbit/s | 6.1, 19.6, 11.7 |
+| Egress 5 Gbit/s, 120,000/s | 7.8, 40, 123 |
+
 ## Open problems
 
-- On freshly started machines, 6 of 9 runs on unlimited loopback had one gap of 26 to 49 ms, and none of 3 with one flow and two copies forced. So the first use of the other flows or of forwarding
-  is suspect, perhaps through first-touch page faults. Seven later runs on a long-running machine, with the descriptor table grown at start, had no gap above 7 ms. Which difference matters is unknown.
-- With one flow in four at 5 MB/s, a standby's failure gave gaps of up to 82 ms.
-- At 120,000/s under 5 Gbit/s, p99 is set by one stall of 100 ms or more. It also occurs with one copy forced, so the trials of the second copy do not cause it.
-- The peak costs about 40% more CPU than before the engine, for a similar rate.
+- Between machines, the engine is 3 times the prototype at p50 and 8 times at p99. Untried: fewer replies and bare acknowledgements to clients, and replacing a primary whose own host queues towards every site.
+- On unlimited loopback, p99 is 12% above that of 3b8567e. The cause is not established.
+- On a saturated 8 Mbit/s link, a standby's contiguous log can stand still for 2 to 7 s ([flow control](flow-control.md)).

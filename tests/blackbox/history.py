@@ -117,6 +117,7 @@ class Deployment:
     node_sites: dict[str, str]
     monitor_sites: dict[str, str]
     site_loss_timeout_seconds: float
+    has_site_loss_rule: bool = False
 
 
 @dataclass

@@ -296,6 +296,12 @@ def weaken_rule_while_one_remote_node_runs(history: History) -> None:
 
 
 @expect_check("rule_weakened")
+def weaken_rule_while_one_remote_node_is_empty(history: History) -> None:
+    weaken_last_epoch(history, (60, "kill dr"), (59, "wipe dr1"), (30, "start dr"))
+    history.operations = [operation for operation in history.operations if operation.node != "dr1"]
+
+
+@expect_check("rule_weakened")
 def change_rule_without_operator(history: History) -> None:
     history.epochs[-1].rule = "ANY 1 OF standbys"
 

@@ -4,8 +4,8 @@ import pytest
 
 from .checker.host_intervals import derive_host_intervals
 from .checker.rule_checks import check_rule_changes
-from .history import (Deployment, Epoch, Fault, HistoryWriter, HostProcesses, MemberSample, Run, Silence,
-                      load_history)
+from .history import (ClusterCommand, Deployment, Epoch, Fault, HistoryWriter, HostProcesses, MemberSample,
+                      Operation, Run, Silence, load_history)
 
 WEAKENED_EPOCH = Epoch(2, "a1", 9, 20.0, "", "ANY 1 OF standbys", True)
 
@@ -45,3 +45,25 @@ def test_short_cut_does_not_justify_site_loss_rule(history):
 def test_writes_are_not_promised_while_a_whole_site_is_empty(history):
     history.faults.append(Fault(50, "wipe b1 of ['b1']"))
     assert get_periods(history, "available") == [(0, 50), (70, 100)]
+
+
+def test_site_loss_rule_promises_writes_while_a_whole_site_is_empty(history):
+    history.deployments[0].has_site_loss_rule = True
+    history.faults.append(Fault(50, "wipe b1 of ['b1']"))
+    assert get_periods(history, "available") == [(0, 100)]
+
+
+@pytest.mark.parametrize("commands, answer_time, is_justified", [
+    ({9: "kill b1", 10: "wipe b1", 11: "start b1"}, 60, True),
+    ({9: "link a b --cut", 13: "kill b1", 14: "wipe b1", 15: "link a b --heal", 16: "start b1"}, 60, True),
+    ({9: "kill b1", 11: "start b1"}, 60, False),
+    ({9: "kill b1", 10: "wipe b1", 11: "start b1"}, 17, False),
+    ({12: "kill b1", 13: "wipe b1", 14: "start b1"}, 60, False),
+    ({1: "kill b1", 2: "wipe b1", 3: "start b1", 12: "kill b1"}, 8, False)])
+def test_wiped_site_is_lost_after_the_timeout_and_until_it_answers(history, commands, answer_time,
+                                                                   is_justified):
+    history.cluster_commands += [ClusterCommand(time, time, text.split()) for time, text in commands.items()]
+    history.operations.append(
+        Operation([["GET", "key"]], node="b1", invoke_time=answer_time, return_time=answer_time))
+    history.epochs.append(WEAKENED_EPOCH)
+    assert (not list(check_rule_changes(history))) == is_justified

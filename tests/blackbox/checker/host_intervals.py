@@ -28,7 +28,8 @@ def split_periods(ticks: set[int]) -> Iterator[tuple[float, float]]:
 
 
 def find_stopped_ticks(history: History, node: str) -> set[int]:
-    commands = sorted((command for command in history.cluster_commands if command.arguments[1] == node),
+    commands = sorted((command for command in history.cluster_commands
+                       if command.arguments[1] == node and command.arguments[0] != "wipe"),
                       key=lambda command: command.start_time)
     return {tick for earlier, later in pairwise(commands) if earlier.arguments[0] in ("kill", "pause")
             for tick in get_ticks(earlier.end_time + MARGIN_SECONDS, later.start_time - MARGIN_SECONDS)}
@@ -74,8 +75,9 @@ def derive_host_intervals(history: History) -> Iterator[Interval]:
         yield Interval("rule_unmet", *period, "separated sites")
         if period[1] - period[0] > LONG_SEPARATION_SECONDS:
             available_ticks -= get_ticks(*period)
-    for site in set(sites.values()):
-        available_ticks -= set.intersection(*(
-            find_empty_ticks(history, node, end_time) for node in sites if sites[node] == site))
+    if not history.deployments[0].has_site_loss_rule:
+        for site in set(sites.values()):
+            available_ticks -= set.intersection(*(
+                find_empty_ticks(history, node, end_time) for node in sites if sites[node] == site))
     for period in split_periods(available_ticks):
         yield Interval("available", *period, "separate machines")

@@ -1,7 +1,7 @@
 """Checks that the rule is weakened only by an operator, or after the real loss of a site.
 
-The injector's own commands and the hosts' heartbeats decide whether a site was lost, and no report of the
-cluster does.
+The injector's own commands, the hosts' heartbeats and the clients' replies decide whether a site was lost,
+and no report of the cluster does.
 """
 
 from collections.abc import Iterator
@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from itertools import pairwise, product
 
 from ..history import ClusterCommand, Deployment, History
+from ..replies import is_result
 from .violation import Violation
 
 # After a fault ends, its processes may take this long to connect and be heard.
@@ -25,6 +26,15 @@ class Outage:
     """A stopped process, as a set of one, or a cut in either direction between two."""
 
     processes: frozenset[str]
+    start_time: float
+    end_time: float
+
+
+@dataclass(frozen=True)
+class EmptyPeriod:
+    """From the wipe of `node` until its first answer to a client, which proves that it has caught up."""
+
+    node: str
     start_time: float
     end_time: float
 
@@ -75,19 +85,35 @@ def convert_silences(history: History) -> list[Outage]:
                                 processes[silence.destination])]
 
 
-def is_any_site_lost(deployment: Deployment, outages: list[Outage], time: float) -> bool:
+def find_empty_periods(history: History, deployment: Deployment) -> Iterator[EmptyPeriod]:
+    for wipe in (command for command in history.cluster_commands if command.arguments[0] == "wipe"):
+        for node in deployment.node_sites.keys() & select_processes(deployment, wipe.arguments[1]):
+            answer_times = (operation.return_time for operation in history.operations
+                            if operation.node == node and operation.invoke_time > wipe.end_time
+                            and is_result(operation.reply))
+            yield EmptyPeriod(node, wipe.start_time, min(answer_times, default=float("inf")))
+
+
+def is_any_site_lost(deployment: Deployment, outages: list[Outage], empty_periods: list[EmptyPeriod],
+                     time: float) -> bool:
     """True if some monitor, and every node that it reached at `time`, had lost a site for the timeout."""
     start_time = time - deployment.site_loss_timeout_seconds + HEARTBEAT_SECONDS
-    current = [outage for outage in outages if outage.start_time <= time <= outage.end_time]
-    lasting = [outage for outage in current if outage.start_time <= start_time]
 
-    def is_separated(first: str, second: str, causes: list[Outage]) -> bool:
-        return any(outage.processes in ({second}, {first, second}) for outage in causes)
+    def is_separated(observer: str, node: str, first_time: float, last_time: float) -> bool:
+        return any(outage.start_time <= first_time and last_time <= outage.end_time
+                   and outage.processes in ({node}, {observer, node}) for outage in outages)
+
+    def has_lost_node(observer: str, node: str) -> bool:
+        """A node that is still empty at `time` must have been separated only until its wipe."""
+        last_time = min((period.start_time for period in empty_periods
+                         if period.node == node and period.start_time <= time <= period.end_time),
+                        default=time)
+        return last_time < start_time or is_separated(observer, node, start_time, last_time)
 
     for monitor, site in product(deployment.monitor_sites, set(deployment.node_sites.values())):
-        observers = [node for node in deployment.node_sites if not is_separated(monitor, node, current)]
+        observers = [node for node in deployment.node_sites if not is_separated(monitor, node, time, time)]
         site_nodes = [node for node, node_site in deployment.node_sites.items() if node_site == site]
-        if all(is_separated(*pair, lasting) for pair in product([monitor, *observers], site_nodes)):
+        if all(has_lost_node(*pair) for pair in product([monitor, *observers], site_nodes)):
             return True
     return False
 
@@ -95,11 +121,12 @@ def is_any_site_lost(deployment: Deployment, outages: list[Outage], time: float)
 def check_rule_changes(history: History) -> Iterator[Violation]:
     for deployment in history.deployments:
         outages = find_outages(deployment, history.cluster_commands) + convert_silences(history)
+        empty_periods = list(find_empty_periods(history, deployment))
         for earlier, later in pairwise(history.epochs):
             decision_times = (later.time - step * DECISION_STEP_SECONDS
                               for step in range(int(RECOVERY_SECONDS / DECISION_STEP_SECONDS)))
             if later.is_weakened and not earlier.is_weakened and not any(
-                    is_any_site_lost(deployment, outages, time) for time in decision_times):
+                    is_any_site_lost(deployment, outages, empty_periods, time) for time in decision_times):
                 yield Violation("rule_weakened", f"{later} applies site_loss_rule, but no site was lost")
         for earlier, later in pairwise(epoch for epoch in history.epochs if not epoch.is_weakened):
             if later.rule != earlier.rule and not any(

@@ -109,7 +109,9 @@ class Host:
         if self._volume is not None and action == "power_loss":
             self._volume.cut_power()
         if self._volume is not None and action == "wipe":
+            start_time = time.monotonic()
             self._volume.wipe_data()
+            self._record_command("wipe", start_time, self._name)
         time.sleep(max(0, end_time - time.time()))
         self._start_stopped_processes()
 

@@ -72,7 +72,8 @@ class Recorder:
                                      for kind in ("node", "monitor"))
         timeout_seconds = self._command_line.get_duration_seconds("timeouts", "site_loss_timeout")
         self.writer.append_record(
-            Deployment(node_sites, monitor_sites, timeout_seconds or DEFAULT_SITE_LOSS_TIMEOUT_SECONDS))
+            Deployment(node_sites, monitor_sites, timeout_seconds or DEFAULT_SITE_LOSS_TIMEOUT_SECONDS,
+                       has_site_loss_rule=bool(config.get("site_loss_rule"))))
 
     def start_recording(self) -> None:
         start_position = asyncio.run(self._write_marker("start"))

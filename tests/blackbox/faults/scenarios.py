@@ -6,6 +6,7 @@ from . import catch_up_scenarios as catch_ups
 from . import combined_scenarios as combinations
 from . import control_plane_scenarios as control_plane
 from . import degradation_scenarios as degradation
+from . import empty_site_scenarios as empty_sites
 from . import failure_scenarios as failures
 from . import mistake_scenarios as mistakes
 from . import operator_scenarios as operations
@@ -48,5 +49,6 @@ SCENARIO_GROUPS["combinations"] = [
     combinations.impair_two_monitors_and_etcd, combinations.resume_monitor_in_old_recovery,
     combinations.fail_over_among_stalling_processes]
 SCENARIO_GROUPS["monitor-pauses"] = [combinations.pause_every_monitor]
+SCENARIO_GROUPS["empty-site"] = [empty_sites.return_empty_site, empty_sites.return_site_with_one_intact_node]
 SCENARIOS = {scenario.__name__: scenario for group in SCENARIO_GROUPS.values() for scenario in group}
 VOLUME_SCENARIO_NAMES = {storage.fill_disks.__name__}

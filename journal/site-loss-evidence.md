@@ -26,6 +26,25 @@ every remaining site.
 **An operator's rule suspends the weak one,** by a flag in the configuration. It ends when that rule is met, with an epoch of its own, so
 that `history` shows it. Removing `site_loss_rule` was the alternative; the next site loss would then have found it missing.
 
+## A site that returns empty
+
+In seed 9550 of the [fault check](promise-audit.md), `dr` was destroyed and its nodes restarted empty after 7.5 s. They were heard, so the site was not lost, and writes waited 30.3 s for a copy of 4.2 GB. At 3 TB
+that is two hours. Had the operator left them stopped for 3 s more, writes would have resumed at 10 s. A supervisor that restarts nodes at once made this the normal case.
+
+| A node counts as lost while it | Result |
+|---|---|
+| Is suspect | An unclean restart at level `received` makes a node suspect, with nearly all its data. Not built |
+| Lags, or is no voter | A slow link would weaken the rule. Promises 1 to 4 win over 5. Not built |
+| Copies a checkpoint | Misses an empty node that replays the log from its start, and the catch-up after the checkpoint. Not built |
+| Has not caught up since it started with an empty log | Chosen. The flag is in the state file, because installing a checkpoint restarts the node |
+
+The time runs from the node's last status *with* data, not from its return. Otherwise four nodes that return 9 s apart would add up to 46 s. A small database is still copied before the timeout, and nothing
+is weakened. A monitor that had not heard the site directly can act earlier than the timeout, but only once no node of the site has any data. An unregistered node does not count: every node of a new cluster is empty.
+
+Two of the four new scenarios in `site_loss_rule_test.cpp` failed before; the others check that one intact node, or a finished catch-up, prevents the weak rule. The oracle learns of an empty start from the simulated disk.
+
+Still a wait: a site whose only reachable node has old data, and catches up or rebuilds.
+
 ## A monitor that holds the lease and cannot act
 
 A monitor resigned only for a better one that it heard, so one that reached etcd and nothing else kept the lease.

@@ -143,6 +143,21 @@ def test_site_loss_during_a_catch_up_loses_nothing(make_lagging_cluster, start_l
     load.assert_readable("dr2")
 
 
+def test_writes_do_not_wait_for_a_site_that_returns_empty(make_cluster, start_load):
+    cluster = make_cluster("--site-loss-rule", "ANY 1 OF standbys",
+                           settings=SMALL_WINDOWS | {"replication.max_voter_lag": "8MiB"})
+    write_values(cluster, GAP_BYTES)
+    load = start_load(cluster)
+    cluster.change_link("main", "dr", "--bandwidth-mbit", 8, "--one-way")  # The copy would take 100 s.
+    cluster.wipe_processes("dr1", "dr2")
+    cluster.start_processes("dr1", "dr2")
+    cluster.wait_for_status(lambda status: status["site_loss_rule_active"], "site_loss_rule applies")
+    load.wait_for_confirmations()
+    cluster.change_link("main", "dr", "--heal")
+    cluster.wait_for_status(lambda status: not status["site_loss_rule_active"], "the normal rule applies")
+    load.finish_and_verify()
+
+
 @pytest.mark.parametrize("has_flow_control", [True, False])
 def test_flow_control_bounds_the_lag_of_the_spare(make_cluster, has_flow_control):
     cluster = make_cluster("--sites", "main=4,dr=1,far=1", settings=SMALL_WINDOWS | {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/timing.h"
 #include "consensus/record/membership.h"
 #include "simulator/violation.h"
 
@@ -24,6 +25,17 @@ bool RuleOracle::was_silent(const std::string& sender, const std::string& receiv
          scheduler_.get_time() - entry->second.last_time >= scenario_.config.timeouts.site_loss_timeout;
 }
 
+void RuleOracle::observe_readable_node(const std::string& node) {
+  TimePoint& catch_up_time = catch_up_times_[node];
+  catch_up_time = std::min(catch_up_time, scheduler_.get_time());
+}
+
+bool RuleOracle::was_empty(const std::string& node) const {
+  const auto entry = catch_up_times_.find(node);
+  return entry != catch_up_times_.end() &&
+         entry->second >= claim_time_ - scenario_.config.timeouts.heartbeat_interval * kMissedHeartbeatLimit;
+}
+
 void RuleOracle::observe_write(const std::string& monitor, const consensus::ClusterRecord& old_record,
                                const consensus::ClusterRecord& record) {
   if (record.fence_epoch() > old_record.fence_epoch()) claim_time_ = scheduler_.get_time();
@@ -38,8 +50,9 @@ void RuleOracle::observe_write(const std::string& monitor, const consensus::Clus
   const consensus::Membership membership = consensus::Membership::load(record);
   rule::NodeSet remaining_nodes = 0;
   for (const consensus::Member& member : record.configuration().members()) {
-    if (!std::ranges::all_of(receivers,
-                             [&](const auto& receiver) { return was_silent(member.name(), receiver); }))
+    if (!was_empty(member.name()) && !std::ranges::all_of(receivers, [&](const auto& receiver) {
+          return was_silent(member.name(), receiver);
+        }))
       remaining_nodes |= membership.get_site_nodes(member.site());
   }
   for (std::size_t index = 0; index < membership.size(); ++index) {

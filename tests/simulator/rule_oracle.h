@@ -18,6 +18,10 @@ class RuleOracle {
       : scenario_(scenario), scheduler_(scheduler) {}
 
   void observe_delivery(const std::string& sender, const std::string& receiver);
+  // `node` has opened a disk without any log.
+  void observe_empty_start(const std::string& node) { catch_up_times_[node] = TimePoint::max(); }
+  // `node` serves reads, for which LogOracle requires it to have caught up.
+  void observe_readable_node(const std::string& node);
   // `monitor` asks etcd to replace `old_record` with `record`.
   void observe_write(const std::string& monitor, const consensus::ClusterRecord& old_record,
                      const consensus::ClusterRecord& record);
@@ -30,10 +34,14 @@ class RuleOracle {
 
   // Whether `receiver` had not heard `sender` for `site_loss_timeout`, at some time after the last claim.
   bool was_silent(const std::string& sender, const std::string& receiver) const;
+  // Whether `node` had not caught up since an empty start, when it sent its last status before the last
+  // claim.
+  bool was_empty(const std::string& node) const;
 
   const Scenario& scenario_;
   const Scheduler& scheduler_;
   std::map<std::pair<std::string, std::string>, Deliveries> deliveries_;  // By sender and receiver.
+  std::map<std::string, TimePoint> catch_up_times_;  // When each node caught up after its last empty start.
   TimePoint claim_time_;
 };
 

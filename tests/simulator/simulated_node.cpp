@@ -30,6 +30,7 @@ void SimulatedNode::open() {
   }
   storage_ = std::move(std::get<std::unique_ptr<node::NodeStorage>>(*result));
   progress_ = {.reported_end = storage_->get_end_position()};
+  if (storage_->get_end_lsn() == Lsn{}) world_.rule_oracle.observe_empty_start(get_name());
   clients_.emplace(world_, *this, *storage_, replica_);
   replica_.emplace(make_host_config(world_, get_name()), get_name(), world_.random.draw_id(),
                    storage_->get_initial_state(), static_cast<ReplicaHost&>(*this), *storage_, get_time());
@@ -144,6 +145,7 @@ void SimulatedNode::report_to_oracle() {
          .is_trusted = state.is_readable},
         state.history);
   }
+  if (state.is_readable) world_.rule_oracle.observe_readable_node(get_name());
   if (const auto confirmed = std::exchange(progress_.confirmed_position, std::nullopt)) {
     world_.log_oracle.observe_confirmation(confirmed->epoch, confirmed->lsn);
   }

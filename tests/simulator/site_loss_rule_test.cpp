@@ -11,6 +11,24 @@ class SiteLossRuleTest : public StandardClusterTest {
   bool wait_for_weak_rule(Duration timeout) {
     return wait_until(timeout, [&] { return is_rule_weakened(); });
   }
+
+  // Afterwards an empty node needs a checkpoint, whose copy takes `copy_duration`.
+  void start_cluster_with_trimmed_log(Duration copy_duration) {
+    Scenario& scenario = world_.scenario;
+    config_.replication.window_bytes = config_.replication.max_uncommitted_bytes = 2 * kKiB;
+    config_.replication.max_voter_lag_bytes = 8 * kKiB;
+    scenario.retained_log_bytes = 16 * kKiB;
+    scenario.storage.database.keep_payloads_in_log = false;
+    scenario.checkpoint_bytes = 640 * kKiB;
+    scenario.chunk_interval = copy_duration / (scenario.checkpoint_bytes / env::kBlockBytes);
+    start_cluster();
+    run_for(17s);
+  }
+
+  void wipe_nodes(std::initializer_list<const char*> names) {
+    for (const char* name : names)
+      get_node(name).replace_disk(std::make_unique<SimulatedDisk>(world_.random));
+  }
 };
 
 TEST_P(SiteLossRuleTest, SiteThatOnlyTheMonitorCannotReachIsNotLost) {
@@ -44,6 +62,49 @@ TEST_P(SiteLossRuleTest, LostSiteThatTheRuleDoesNotNeedIsNoCause) {
   pause_processes("dr");
   EXPECT_FALSE(wait_for_weak_rule(9800ms));
   EXPECT_TRUE(wait_for_weak_rule(3s));
+}
+
+TEST_P(SiteLossRuleTest, SiteThatReturnsEmptyIsLostUntilItHasCaughtUp) {
+  start_cluster_with_trimmed_log(25s);
+  wipe_nodes({"dr1", "dr2"});
+  run_for(7s);
+  start_processes("dr1");
+  start_processes("dr2");
+  EXPECT_FALSE(wait_for_weak_rule(2700ms));
+  ASSERT_TRUE(wait_for_weak_rule(1s));
+  EXPECT_TRUE(wait_for_confirmation(1s));
+  EXPECT_TRUE(wait_until(90s, [&] { return !is_rule_weakened(); }));
+  EXPECT_TRUE(wait_for_confirmation(2s));
+}
+
+TEST_P(SiteLossRuleTest, EmptyNodesThatReturnOneByOneDoNotRestartTheTimeout) {
+  start_cluster_with_trimmed_log(25s);
+  wipe_nodes({"main1", "main2", "main3", "main4"});
+  for (const char* name : {"main1", "main2", "main3", "main4"}) {
+    run_for(2s);
+    start_processes(name);
+  }
+  ASSERT_TRUE(wait_for_weak_rule(3s));
+  EXPECT_TRUE(wait_for_confirmation(1s));
+}
+
+TEST_P(SiteLossRuleTest, SiteWithOneIntactNodeIsNotLost) {
+  start_cluster_with_trimmed_log(25s);
+  wipe_nodes({"dr1"});
+  start_processes("dr1");
+  get_node("dr2").add_flush_stall(1);
+  EXPECT_FALSE(wait_for_weak_rule(15s));
+}
+
+TEST_P(SiteLossRuleTest, SiteThatWasEmptyAndHasCaughtUpIsNotLost) {
+  start_cluster_with_trimmed_log(1s);
+  wipe_nodes({"dr1", "dr2"});
+  start_processes("dr1");
+  start_processes("dr2");
+  EXPECT_FALSE(wait_for_weak_rule(12s));
+  ASSERT_TRUE(wait_for_confirmation(1s));
+  add_cut("dr", "main");
+  EXPECT_FALSE(wait_for_weak_rule(12s));
 }
 
 TEST_P(SiteLossRuleTest, EndsWhenTheSiteReturnsToThePrimaryAlone) {

@@ -17,6 +17,7 @@ Duration PeerTable::advance_time(TimePoint now) {
   for (auto& [name, peer] : peers_) {
     peer.silence_start_time += interval;
     peer.contact_time += interval;
+    peer.data_time += interval;
   }
   return interval;
 }
@@ -38,6 +39,7 @@ bool PeerTable::update_node(const std::string& name, const NodeStatus& status) {
   }
   peer.node_status = status;
   peer.status_time = peer.silence_start_time = now_;
+  if (!status.has_lost_all_data()) peer.data_time = now_;
   for (const Silence& silence : status.member_silences())
     record_contact(silence.node(), now_ - std::chrono::milliseconds(silence.duration_ms()));
   return true;
@@ -110,14 +112,22 @@ void PeerTable::add_silences(MonitorStatus& status) const {
   }
 }
 
+// Copying the database can take hours, so a node that returns empty is no better than one that stays away.
+// Before it has registered, an empty node may belong to a new cluster.
+bool PeerTable::is_node_lost(const std::string& name) const {
+  const Peer* peer = find_peer(name);
+  if (peer == nullptr) return true;
+  const NodeStatus* status = find_node(name);
+  const bool is_empty = status != nullptr && status->is_registered() && status->has_lost_all_data();
+  return now_ - (is_empty ? peer->data_time : peer->contact_time) >= timeouts_.site_loss_timeout;
+}
+
 bool PeerTable::is_required_site_lost(const Membership& membership) const {
   if (now_ - timer_start_time_ < timeouts_.site_loss_timeout) return false;
-  const rule::NodeSet contacted_nodes = membership.select_nodes([&](std::size_t index) {
-    const Peer* peer = find_peer(membership[index].name);
-    return peer != nullptr && now_ - peer->contact_time < timeouts_.site_loss_timeout;
-  });
+  const rule::NodeSet surviving_nodes =
+      membership.select_nodes([&](std::size_t index) { return !is_node_lost(membership[index].name); });
   const rule::NodeSet remaining_nodes = membership.select_nodes([&](std::size_t index) {
-    return (membership.get_site_nodes(membership[index].site) & contacted_nodes) != 0;
+    return (membership.get_site_nodes(membership[index].site) & surviving_nodes) != 0;
   });
   const rule::NodeSet possible_primaries = membership.select_nodes(
       [&](std::size_t index) { return membership.get_normal_rule().is_satisfied(index, remaining_nodes); });

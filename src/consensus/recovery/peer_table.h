@@ -43,8 +43,8 @@ class PeerTable {
   void add_silences(MonitorStatus& status) const;
 
   // Whether the normal rule cannot be met without the lost sites, whichever member is the primary. A site is
-  // lost once this monitor, and every node and monitor that it hears, have had no message from any of the
-  // site's nodes for `site_loss_timeout`.
+  // lost once each of its nodes is: for `site_loss_timeout`, neither this monitor nor any node or monitor
+  // that it hears has had a message from the node, or the node has had no data.
   bool is_required_site_lost(const Membership& membership) const;
 
  private:
@@ -52,13 +52,15 @@ class PeerTable {
     std::optional<NodeStatus> node_status;
     std::optional<MonitorStatus> monitor_status;
     TimePoint status_time;
-    // Each pause of this process moves these two forward.
+    // Each pause of this process moves these three forward.
     TimePoint silence_start_time;
     TimePoint contact_time;
+    TimePoint data_time;  // Of the last status without `has_lost_all_data`.
     bool is_refusing = false;
   };
 
   bool is_reachable(const Peer& peer) const;
+  bool is_node_lost(const std::string& name) const;
   const Peer* find_peer(const std::string& name) const;
 
   const config::TimeoutConfig& timeouts_;

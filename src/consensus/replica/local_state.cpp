@@ -29,6 +29,8 @@ LocalState::LocalState(std::string name, std::uint64_t incarnation, DurableState
   if (get_record().version() != 0) membership_ = Membership::load(get_record());
   if (state_.may_ack_unflushed())
     mark_suspect("it acknowledged at level received and did not shut down cleanly");
+  // The registration saves this before the node fetches anything.
+  if (!state_.suspect_reason().empty() && storage_.get_end_lsn() == Lsn{}) state_.set_has_lost_all_data(true);
 }
 
 std::optional<std::size_t> LocalState::find_own_index() const {
@@ -168,6 +170,7 @@ void LocalState::clear_suspect() {
   state_.clear_suspect_reason();
   state_.clear_first_intact_epoch();
   state_.clear_is_only_unnamed();
+  state_.clear_has_lost_all_data();
   needs_save_ = true;
 }
 

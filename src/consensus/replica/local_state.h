@@ -31,6 +31,7 @@ class LocalState {
   const std::string& get_suspect_reason() const { return state_.suspect_reason(); }
   // Whether the node may have lost log that it acknowledged in the record's epoch.
   bool is_suspect_in_epoch() const;
+  bool has_lost_all_data() const { return state_.has_lost_all_data(); }
   bool is_only_unnamed() const { return state_.is_only_unnamed(); }
   const std::string& get_log_conflict() const { return state_.log_conflict(); }
   bool may_ack_unflushed() const { return state_.may_ack_unflushed(); }

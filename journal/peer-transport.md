@@ -22,7 +22,8 @@ and the acceptor timed it out. Timeouts count 100 ms ticks, so a process's own p
 
 Observed on the local cluster at a load average above 100, across the emulated 4 ms link: 5 ms from the end of
 the session to "refused" after SIGKILL. After a 45 s silent cut, all eight sessions between the
-sites were back within 60 ms of the heal (one run; the bound by design is about 0.8 s).
+sites were back within 60 ms of the heal (one run; the bound by design is about 0.8 s). The timeouts were later
+[changed for hosts without free CPU](dial-timeouts.md).
 
 ## Cost
 

@@ -8,9 +8,9 @@
 namespace sitelog::net {
 namespace {
 
-// For each round trip of the handshake. It is below TCP's first SYN retransmission (1 s), so the time to
-// reconnect after a cut does not depend on the kernel's exponential backoff.
-constexpr unsigned kStepTimeoutTicks = 7;
+// In an older attempt, a healthy acceptor may have closed the connection on its own timeout.
+constexpr std::chrono::seconds kMaxAgeForRefusal{2};
+static_assert(kMaxAgeForRefusal < kAcceptTimeoutTicks * kTickInterval);
 
 std::size_t find_index(const ConnectionList& connections, const Connection& connection) {
   const auto position = std::ranges::find(connections, &connection, &std::shared_ptr<Connection>::get);
@@ -20,10 +20,11 @@ std::size_t find_index(const ConnectionList& connections, const Connection& conn
 }  // namespace
 
 DialAttempt::DialAttempt(asio::io_context& io_context, asio::thread_pool& handshake_pool,
-                         std::shared_ptr<TlsContext> tls, Hello hello,
+                         std::shared_ptr<TlsContext> tls, Hello hello, unsigned step_timeout_ticks,
                          std::function<void(Outcome)> on_outcome)
     : handshake_pool_(handshake_pool),
       tls_(std::move(tls)),
+      step_timeout_ticks_(step_timeout_ticks),
       hello_(std::move(hello)),
       on_outcome_(std::move(on_outcome)),
       resolver_(io_context),
@@ -61,8 +62,10 @@ void DialAttempt::connect_socket(std::size_t index) {
 
 // The resolver has its own timeout, and a second lookup would only queue behind the first.
 void DialAttempt::handle_tick() {
-  if (!endpoints_.empty() && ++idle_ticks_ > kStepTimeoutTicks) {
-    finish(tl::unexpected(DialFailure{.reason = "the handshake timed out"}));
+  if (endpoints_.empty()) return;
+  const bool is_connected = connections_.front() != nullptr;
+  if (++idle_ticks_ > (is_connected ? step_timeout_ticks_ : kConnectTimeoutTicks)) {
+    finish(tl::unexpected(DialFailure{.reason = "the handshake timed out", .is_step_timeout = is_connected}));
   }
 }
 
@@ -85,6 +88,7 @@ void DialAttempt::on_frame(Connection& connection, FrameKind kind, SharedBytes b
         DialFailure{.reason = result.error().message,
                     .is_identity_mismatch = result.error().code == ErrorCode::kIdentityMismatch}));
   }
+  idle_ticks_ = 0;
   is_accepted_[find_index(connections_, connection)] = true;
   if (std::ranges::count(is_accepted_, false) == 0) finish(std::exchange(connections_, {}));
 }
@@ -96,9 +100,7 @@ void DialAttempt::on_closed(Connection& /*connection*/, const asio::error_code& 
 void DialAttempt::fail_with_socket_error(const asio::error_code& error) {
   const bool is_closed_by_host = error == asio::error::connection_refused || error == asio::error::eof ||
                                  error == asio::error::connection_reset || error == asio::error::broken_pipe;
-  // If this process was paused, a healthy acceptor may have closed the connection on its own timeout.
-  const bool is_prompt =
-      std::chrono::steady_clock::now() - start_time_ < kAcceptTimeoutTicks * kTickInterval * 2 / 3;
+  const bool is_prompt = std::chrono::steady_clock::now() - start_time_ < kMaxAgeForRefusal;
   finish(tl::unexpected(DialFailure{is_closed_by_host && is_prompt, error.message()}));
 }
 

@@ -15,6 +15,7 @@ struct DialFailure {
   bool is_refused = false;  // See PeerState::kRefused.
   std::string reason;
   bool is_identity_mismatch = false;
+  bool is_step_timeout = false;  // The host accepted a connection, and a later step timed out.
 };
 
 // Opens `hello.connection_count()` connections to one address and completes their handshakes.
@@ -26,7 +27,8 @@ class DialAttempt final : public ConnectionListener, public std::enable_shared_f
 
   // `on_outcome` is called once, from the event loop or from handle_tick, unless cancel() comes first.
   DialAttempt(asio::io_context& io_context, asio::thread_pool& handshake_pool,
-              std::shared_ptr<TlsContext> tls, Hello hello, std::function<void(Outcome)> on_outcome);
+              std::shared_ptr<TlsContext> tls, Hello hello, unsigned step_timeout_ticks,
+              std::function<void(Outcome)> on_outcome);
 
   void start(const std::string& address);
   void handle_tick();
@@ -43,6 +45,7 @@ class DialAttempt final : public ConnectionListener, public std::enable_shared_f
   asio::thread_pool& handshake_pool_;
   const std::shared_ptr<TlsContext> tls_;
   const TimePoint start_time_ = std::chrono::steady_clock::now();
+  const unsigned step_timeout_ticks_;
   Hello hello_;
   std::function<void(Outcome)> on_outcome_;  // Empty once finished or cancelled.
   asio::ip::tcp::resolver resolver_;

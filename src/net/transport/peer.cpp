@@ -16,13 +16,17 @@ void Peer::start_dial() {
   hello.set_connection_count(is_dialer() ? config_.count_connections() : 1);
   hello.set_session_id(make_random_id());
   attempt_ = std::make_shared<DialAttempt>(
-      local_.io_context, *local_.handshake_pool, local_.tls, std::move(hello),
+      local_.io_context, *local_.handshake_pool, local_.tls, std::move(hello), step_timeout_ticks_,
       [this](DialAttempt::Outcome outcome) { handle_dial_outcome(std::move(outcome)); });
   attempt_->start(local_.process.resolve_route(config_.peer_address));
 }
 
 void Peer::handle_dial_outcome(DialAttempt::Outcome outcome) {
   attempt_.reset();
+  // Each attempt repeats every TLS handshake, so with a fixed timeout a host without free CPU never connects.
+  step_timeout_ticks_ = !outcome && outcome.error().is_step_timeout
+                            ? std::min(2 * step_timeout_ticks_, kMaxStepTimeoutTicks)
+                            : kMinStepTimeoutTicks;
   if (!outcome) {
     const DialFailure& failure = outcome.error();
     const std::string reason = failure.is_refused ? "connection refused" : failure.reason;
@@ -56,6 +60,7 @@ void Peer::open_session(ConnectionList connections) {
   }
   session_ = std::make_shared<Session>(std::move(connections),
                                        config_.is_cross_site && local_.replication.compression, *this);
+  step_timeout_ticks_ = kMinStepTimeoutTicks;
   last_failure_reason_.clear();
   identity_mismatch_.clear();
   spdlog::info("connected to {}", config_.name);

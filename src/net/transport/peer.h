@@ -59,6 +59,7 @@ class Peer final : public SessionListener, public std::enable_shared_from_this<P
   PeerState state_ = PeerState::kDisconnected;
   bool is_closed_ = false;
   bool has_redialed_this_tick_ = false;
+  unsigned step_timeout_ticks_ = kMinStepTimeoutTicks;
   std::string last_failure_reason_;  // Logged once.
   std::string identity_mismatch_;    // Of the last attempt.
   // At most one of these is set.

@@ -22,7 +22,14 @@ inline constexpr std::size_t kMaxHelloBytes = 1 * kKiB;
 
 // Timeouts are counted in ticks. A pause of this process is a single tick, so it expires none of them.
 inline constexpr std::chrono::milliseconds kTickInterval{100};
-inline constexpr unsigned kAcceptTimeoutTicks = 30;
+// It is below TCP's first SYN retransmission (1 s), so the time to reconnect after a cut does not depend on
+// the kernel's exponential backoff.
+inline constexpr unsigned kConnectTimeoutTicks = 7;
+// For each later step of a dial attempt. See journal/dial-timeouts.md.
+inline constexpr unsigned kMinStepTimeoutTicks = 7;
+inline constexpr unsigned kMaxStepTimeoutTicks = 28;
+// A session's first connection waits this long for the handshakes of all the others.
+inline constexpr unsigned kAcceptTimeoutTicks = 100;
 
 enum class FrameKind : std::uint32_t {
   kHello = 0x474f4c53,  // "SLOG"

@@ -224,7 +224,8 @@ void Connection::write_queue() {
   if (should_use_pool(byte_count)) return write_queue_on_pool();
   asio::error_code error;
   if (!write_queue_head(error)) return;
-  error&& error != asio::error::would_block ? fail(error) : wait_until_writable();
+  if (error && error != asio::error::would_block) return fail(error);
+  wait_until_writable();
 }
 
 // Makes one write, on any thread. Returns true if bytes remain, for which the caller stays responsible.

@@ -12,11 +12,6 @@ namespace {
 constexpr std::chrono::seconds kMaxAgeForRefusal{2};
 static_assert(kMaxAgeForRefusal < kAcceptTimeoutTicks * kTickInterval);
 
-std::size_t find_index(const ConnectionList& connections, const Connection& connection) {
-  const auto position = std::ranges::find(connections, &connection, &std::shared_ptr<Connection>::get);
-  return static_cast<std::size_t>(position - connections.begin());
-}
-
 }  // namespace
 
 DialAttempt::DialAttempt(asio::io_context& io_context, asio::thread_pool& handshake_pool,

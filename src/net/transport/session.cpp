@@ -21,6 +21,11 @@ constexpr ConnectionLimits kBulkLimits{kMaxBulkBytes, 16 * kMaxBulkBytes};
 
 }  // namespace
 
+std::size_t find_index(const ConnectionList& connections, const Connection& connection) {
+  const auto position = std::ranges::find(connections, &connection, &std::shared_ptr<Connection>::get);
+  return static_cast<std::size_t>(position - connections.begin());
+}
+
 Session::Session(ConnectionList connections, bool is_compressed, SessionListener& listener)
     : connections_(std::move(connections)), listener_(&listener) {
   if (is_compressed) compressor_.emplace();
@@ -76,8 +81,7 @@ void Session::handle_tick() {
 
 void Session::on_frame(Connection& connection, FrameKind kind, SharedBytes body) {
   const auto self = shared_from_this();
-  const auto index = static_cast<std::size_t>(
-      std::ranges::find(connections_, &connection, &std::shared_ptr<Connection>::get) - connections_.begin());
+  const std::size_t index = find_index(connections_, connection);
   if (kind == FrameKind::kMessage) return listener_->on_message(body.get_view());
   if (kind == FrameKind::kBulk && index != 0) return listener_->on_bulk(index - 1, std::move(body));
   if (kind == FrameKind::kCompressedBulk && index != 0)

@@ -11,6 +11,8 @@ namespace sitelog::net {
 
 using ConnectionList = std::vector<std::shared_ptr<Connection>>;
 
+std::size_t find_index(const ConnectionList& connections, const Connection& connection);
+
 // Any callback may close the session and drop its reference to it.
 class SessionListener {
  public:

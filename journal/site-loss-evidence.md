@@ -43,6 +43,9 @@ is weakened. A monitor that had not heard the site directly can act earlier than
 
 Two of the four new scenarios in `site_loss_rule_test.cpp` failed before; the others check that one intact node, or a finished catch-up, prevents the weak rule. The oracle learns of an empty start from the simulated disk.
 
+**The first fix (9addf17) was incomplete,** and the auditor's new group `empty-site` still waited 38 s. With 50 MB of log, an empty node is within `max_voter_lag`, so the planner saw no need for the weak rule,
+although the copy over 8 Mbit/s took far longer than the timeout. All my tests had lowered that limit. The planner now asks whether the normal rule can be met without the empty nodes.
+
 Still a wait: a site whose only reachable node has old data, and catches up or rebuilds.
 
 ## A monitor that holds the lease and cannot act

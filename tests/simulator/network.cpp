@@ -23,10 +23,6 @@ Network::Link& Network::get_link(const Process& sender, const Process& receiver)
   return links_[indexes_.at(sender.get_name())][indexes_.at(receiver.get_name())];
 }
 
-bool Network::can_exchange(const Process& left, const Process& right) {
-  return get_link(left, right).cut_count == 0 && get_link(right, left).cut_count == 0;
-}
-
 Network::Link* Network::find_open_link(const Process& sender, const std::string& peer) {
   Link& link = links_[indexes_.at(sender.get_name())][indexes_.at(peer)];
   const bool is_open =

@@ -34,7 +34,6 @@ class Network {
   test_support::BandwidthModel::Handle add_random_bottleneck(const Process& process);
   void remove_bottleneck(test_support::BandwidthModel::Handle handle);
   void set_message_fault_percent(unsigned percent) { message_fault_percent_ = percent; }
-  bool can_exchange(const Process& left, const Process& right);
 
  private:
   struct Chunk {

@@ -268,6 +268,15 @@ Result<RecoveryPlan> plan_for_configuration(const RecoveryContext& context, cons
   });
 }
 
+// An empty node is ready if the whole log is within `max_voter_lag_bytes`, but its copy can still be slow.
+bool can_meet_rule_without_empty_nodes(const RecoveryPlan& plan, const NodeReports& reports) {
+  const NodeSet nodes_with_data = plan.membership.select_nodes([&](std::size_t index) {
+    return contains(plan.ready_nodes, index) &&
+           !reports.at(plan.membership[index].name).status->has_lost_all_data();
+  });
+  return plan.can_meet_rule && plan.membership.get_rule().is_satisfied(plan.primary_index, nodes_with_data);
+}
+
 template <class MakeReport>
 NodeReports collect_reports(const RecoveryContext& context, MakeReport make_report) {
   NodeReports reports;
@@ -352,7 +361,9 @@ Result<RecoveryPlan> plan_recovery(const RecoveryContext& context, const NodeRep
   configuration.set_is_site_loss_rule_active(false);
   configuration.set_is_site_loss_rule_suspended(false);
   auto normal_plan = plan_for_configuration(context, reports, operation, configuration);
-  if ((normal_plan && normal_plan->can_meet_rule) || requested.site_loss_rule().empty()) return normal_plan;
+  if ((normal_plan && can_meet_rule_without_empty_nodes(*normal_plan, reports)) ||
+      requested.site_loss_rule().empty())
+    return normal_plan;
   if (requested.is_site_loss_rule_suspended()) {
     configuration.set_is_site_loss_rule_suspended(true);
     return plan_for_configuration(context, reports, operation, configuration);

@@ -277,6 +277,25 @@ TEST_F(RecoveryPlanTest, SiteLossRuleAppliesOnlyAfterItsTimeout) {
   EXPECT_TRUE(plan.can_meet_rule);
 }
 
+TEST_F(RecoveryPlanTest, EmptySiteIsLostEvenIfTheWholeLogIsWithinTheLagLimit) {
+  record_.mutable_configuration()->set_site_loss_rule("ANY 1 OF standbys");
+  add_report("main1", 100).set_incarnation(kPrimaryIncarnation);
+  add_report("main2", 100);
+  for (const char* name : {"dr1", "dr2"})
+    add_report(name, 0, /*is_suspect=*/true).set_has_lost_all_data(true);
+  for (Duration elapsed{}; elapsed <= config_.timeouts.site_loss_timeout; elapsed += kTickInterval) {
+    ASSERT_FALSE(get_or_throw(make_plan()).membership.get_configuration().is_site_loss_rule_active());
+    peers_.advance_time(kStartTime + elapsed);
+    for (auto& [name, status] : statuses_) {
+      status.set_is_registered(true);
+      status.set_sequence(status.sequence() + 1);
+      peers_.record_message(name);
+      peers_.update_node(name, status);
+    }
+  }
+  EXPECT_TRUE(get_or_throw(make_plan()).membership.get_configuration().is_site_loss_rule_active());
+}
+
 TEST_F(RecoveryPlanTest, PauseOfTheMonitorIsNotSiteLoss) {
   peers_.advance_time(kStartTime + 2 * config_.timeouts.site_loss_timeout);
   EXPECT_FALSE(peers_.is_required_site_lost(Membership::load(record_)));

@@ -67,3 +67,11 @@ def test_wiped_site_is_lost_after_the_timeout_and_until_it_answers(history, comm
         Operation([["GET", "key"]], node="b1", invoke_time=answer_time, return_time=answer_time))
     history.epochs.append(WEAKENED_EPOCH)
     assert (not list(check_rule_changes(history))) == is_justified
+
+
+def test_wiped_site_that_has_rejoined_is_not_lost_even_if_it_never_answers(history):
+    history.cluster_commands += [ClusterCommand(55, 55, [verb, "b1"]) for verb in ("kill", "wipe", "start")]
+    history.epochs.append(Epoch(2, "a1", 9, 68.0, "", "ANY 1 OF standbys", True))
+    assert not list(check_rule_changes(history))
+    history.epochs[-1].time = 80.0
+    assert [violation.check for violation in check_rule_changes(history)] == ["rule_weakened"]

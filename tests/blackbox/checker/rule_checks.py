@@ -1,12 +1,12 @@
 """Checks that the rule is weakened only by an operator, or after the real loss of a site.
 
-The injector's own commands, the hosts' heartbeats and the clients' replies decide whether a site was lost,
-and no report of the cluster does.
+The injector's own commands, the hosts' heartbeats and the clients' replies decide whether a site was lost.
+A report of the cluster can only end a loss.
 """
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import pairwise, product
+from itertools import chain, pairwise, product
 
 from ..history import ClusterCommand, Deployment, History
 from ..replies import is_result
@@ -19,6 +19,8 @@ HEARTBEAT_SECONDS = 1
 # An epoch starts at most this long after the monitor's decision.
 RECOVERY_SECONDS = 5
 DECISION_STEP_SECONDS = 0.1
+# `sitelog status` may show a node as joined for this long after it was killed.
+STALE_STATUS_SECONDS = 5
 
 
 @dataclass(frozen=True)
@@ -32,7 +34,7 @@ class Outage:
 
 @dataclass(frozen=True)
 class EmptyPeriod:
-    """From the wipe of `node` until its first answer to a client, which proves that it has caught up."""
+    """From the wipe of `node` until it has caught up, so that it answers a client or rejoins."""
 
     node: str
     start_time: float
@@ -91,7 +93,10 @@ def find_empty_periods(history: History, deployment: Deployment) -> Iterator[Emp
             answer_times = (operation.return_time for operation in history.operations
                             if operation.node == node and operation.invoke_time > wipe.end_time
                             and is_result(operation.reply))
-            yield EmptyPeriod(node, wipe.start_time, min(answer_times, default=float("inf")))
+            rejoin_times = (sample.time for sample in history.member_samples if node in sample.joined_nodes
+                            and sample.time > wipe.end_time + STALE_STATUS_SECONDS)
+            end_time = min(chain(answer_times, rejoin_times), default=float("inf"))
+            yield EmptyPeriod(node, wipe.start_time, end_time)
 
 
 def is_any_site_lost(deployment: Deployment, outages: list[Outage], empty_periods: list[EmptyPeriod],

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <mutex>
@@ -23,6 +24,7 @@
 #include "store/rocksdb/rocksdb_ingestion.h"
 #include "store/rocksdb/rocksdb_schema.h"
 #include "store/rocksdb/rocksdb_snapshot.h"
+#include "store/rocksdb/run_limit.h"
 #include "store/rocksdb/transfer_filter.h"
 
 namespace sitelog::store {
@@ -146,6 +148,8 @@ class RocksDbStorage final : public Storage {
         rocksdb::DB::Open(schema.database, options_.directory, schema.families, &families_, &database);
     if (!status.ok()) return convert_read_status(status, "open", options_.on_corruption);
     database_.reset(database);
+    for (const KeySpace space : {KeySpace::kAccount, KeySpace::kTransfer})
+      run_limits_.emplace_back(*database_, families_[static_cast<std::size_t>(space)]);
     budget_thread_ = compaction_budget_->start_updates(*database_);
     options_thread_ = compaction_budget_->watch_spare_space([this](std::uint64_t spare_bytes) {
       for (const Result<>& result :
@@ -176,6 +180,7 @@ class RocksDbStorage final : public Storage {
 
   Result<> write(const StorageBatch& batch) override {
     const std::lock_guard lock(write_mutex_);
+    update_run_limits();
     update_pacer(batch);
     if (batch.state.position != get_applied_state().position) transfer_filter_->add_batch(batch);
     if (Result<> result = should_ingest(batch) ? ingest(batch) : write_to_memtables(batch); !result) {
@@ -274,14 +279,26 @@ class RocksDbStorage final : public Storage {
     return database_->GetIntProperty(name, &value) && value != 0;
   }
 
+  bool is_compaction_behind() const {
+    return has_property(rocksdb::DB::Properties::kActualDelayedWriteRate) ||
+           has_property(rocksdb::DB::Properties::kIsWriteStopped);
+  }
+
+  void update_run_limits() {
+    if (!is_compaction_behind() && std::ranges::none_of(run_limits_, &RunLimit::is_raised)) return;
+    for (RunLimit& limit : run_limits_) {
+      if (const Result<> result = limit.update_triggers(); !result)
+        spdlog::warn("{}", result.error().message);
+    }
+  }
+
   void update_pacer(const StorageBatch& batch) {
     for (const KeySpace space : {KeySpace::kAccount, KeySpace::kTransfer})
       pacer_->record_write(space, estimate_file_bytes(get_space_rows(batch, space)), get_time());
-    const bool is_compaction_behind = has_property(rocksdb::DB::Properties::kActualDelayedWriteRate) ||
-                                      has_property(rocksdb::DB::Properties::kIsWriteStopped);
-    pacer_->set_paced(KeySpace::kTransfer, !is_compaction_behind);
+    const bool should_pace = !is_compaction_behind();
+    pacer_->set_paced(KeySpace::kTransfer, should_pace);
     // A cold lookup searches every input of an unfinished merge.
-    pacer_->set_paced(KeySpace::kAccount, !is_compaction_behind && !accounts_.has_overflowed());
+    pacer_->set_paced(KeySpace::kAccount, should_pace && !accounts_.has_overflowed());
   }
 
   // Ingestion ignores write stalls, so a batch takes the other path, and waits, when compaction is behind.
@@ -398,6 +415,7 @@ class RocksDbStorage final : public Storage {
   rocksdb::WriteBatch write_batch_;
   std::string value_buffer_;
   Lsn flush_request_lsn_;
+  std::vector<RunLimit> run_limits_;
   std::optional<FilterFiles> filter_files_;
   std::optional<TransferFilter> transfer_filter_;
 

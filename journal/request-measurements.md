@@ -77,6 +77,7 @@ So a regression is not excluded. The host measured 24 busy cores on average. Wit
 
 **The first run is unexplained.** Its first 19 seconds after the warm-up's start had a p99 of 9 to 12 ms, but for the first. Then a backlog grew, and from second 46 nothing was
 confirmed for 3 s. The store's size suggests that the first full merge of the accounts ran then, on all six nodes and four times on one disk. The nodes' logs were not kept.
+A [later study](merge-write-stop.md) reproduced such a stall and removed its cause.
 
 | Case | Runs |
 |---|---|

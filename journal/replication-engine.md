@@ -206,8 +206,33 @@ and 9.8/25, so medians of 6.5 and 19 ms. With the link's 4 ms that is 10.5 and 2
 | Egress 1,650 Mbit/s | 6.1, 19.6, 11.7 |
 | Egress 5 Gbit/s, 120,000/s | 7.8, 40, 123 |
 
+## The bottlenecks on an idle machine
+
+Those runs could not separate the engine from the steal. These are of 5bedbe4, whose engine is the same, on a fresh 32-core machine with at most 1.2% steal, alternating with 3b8567e. The manual now gives them. No run is left out.
+
+| Case | p99, ms | Gap, ms: `dr1` killed, paused; `main2` killed, paused |
+|---|---|---|
+| Link 750 Mbit/s | 9.10, 9.54, 8.73 | 21, 11; 8, 4 |
+| Path 20 Mbit/s | 5.90, 6.00, 6.15 | 10, 10; 8, 7 |
+| Flows 30 MB/s | 8.29, 8.30, 7.87 | 9, 18; 5, 4 |
+| One flow in four | 7.63, 5.89, 6.54 | 3, 8; 5, 3 |
+| Egress 1,650 Mbit/s | 8.03, 7.93, 8.32 | 15, 9; 5, 5 |
+| Egress 5 Gbit/s, 120,000/s | 27.7, 22.9, 11.1 | |
+| Unlimited | 5.93, 5.69, 6.00 | |
+
+When the path's cap started under load, p99 was under 10 ms after 0.005, 0.098 and 0.09 s. In the runs of 3 s with a fault, p99 was 10.6 to 12.7 ms on the 750 Mbit/s link, once 12.2 with capped flows, and otherwise under 10.
+
+| Unlimited, with the same generator | 3b8567e | 5bedbe4 |
+|---|---|---|
+| p50, ms | 4.81, 4.83, 4.82, 4.80, 4.85, 4.81 | 4.85, 4.78, 4.70, 4.68, 4.77, 4.77 |
+| p99, ms | 5.49, 6.91, 5.48, 5.35, 5.74, 5.65 | 6.38, 6.80, 5.55, 5.65, 5.81, 5.89 |
+| Pipelined peak, thousands/s | 172, 256, 229 | 216, 296, 277 |
+
+The medians of p99 are 5.57 and 5.85 ms: 5% more, where 3% is allowed. Both that and the higher peak are smaller than the old build's range. On a shared machine on the same day, two runs each gave 9.06 and 8.42 ms
+(3b8567e, 4 to 5% steal), 6.06 and 5.58 (052218d) and 6.29 and 5.02 (9addf17, under 1%), so a bisection there would have measured the host.
+
 ## Open problems
 
 - Between machines, the engine is 3 times the prototype at p50 and 8 times at p99. Untried: fewer replies and bare acknowledgements to clients, and replacing a primary whose own host queues towards every site.
-- On unlimited loopback, p99 is 12% above that of 3b8567e. The cause is not established.
+- On unlimited loopback, p99 is 5 to 12% above that of 3b8567e. The cause is not established.
 - On a saturated 8 Mbit/s link, a standby's contiguous log can stand still for 2 to 7 s ([flow control](flow-control.md)).

@@ -75,7 +75,7 @@ The target of 10 ms is missed by far, and the one [earlier](account-table.md#aft
 So a regression is not excluded. The host measured 24 busy cores on average. With 1,000 accounts this load already keeps the primary's core thread
 90 to 99% busy, and has a p99 of [8 to 11 ms](scheduling-groups.md) on a quiet host.
 
-**The first run is unexplained.** Its first 19 seconds after the warm-up's start had a p99 of 9 to 12 ms, but for the first. Then a backlog grew, and from second 46 nothing was
+**The first run stalled,** probably through a [write stop](merge-write-stop.md). Its first 19 seconds after the warm-up's start had a p99 of 9 to 12 ms, but for the first. Then a backlog grew, and from second 46 nothing was
 confirmed for 3 s. The store's size suggests that the first full merge of the accounts ran then, on all six nodes and four times on one disk. The nodes' logs were not kept.
 A [later study](merge-write-stop.md) reproduced such a stall and removed its cause.
 

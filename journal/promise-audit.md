@@ -56,6 +56,7 @@ last column names files in `tests/integration`. For those, the audit matched tes
 | backup | A backup holds every earlier confirmed write, and restores to a position | **`backup`**, for the backup's own position | `test_backup` |
 | configuration | A data directory, a connection, an etcd record and a command belong to one cluster and node | **`wrong_directory`**, `no_lost_write` in `swap_directories` | Also [reproduced](#reported-defects) |
 | commit rules | `site_loss_rule` needs a site that a monitor and all its nodes lost for the timeout, and ends when the normal rule can be met | **`rule_weakened`**, **`rule_restored`** | The same |
+| commit rules | A site that returns empty is lost until it has caught up; one with an intact node is not | `availability` and `rule_weakened` in the group `empty-site` | Simulator tests only |
 | commit rules | An operator can restore the strict rule at any time; a mistyped site never counts as remote | `rule_unmet` in `restore_strict_rule`, `mistype_site` | The same |
 | configuration | One host's file changes neither the retention nor the timeouts | `payload_expiry`, `rule_weakened` in the group `mistakes` | The same |
 | commands | `LOG.READ` hides an expired payload | `payload_expiry` | The same |
@@ -83,7 +84,48 @@ the load waited for the check's log consumer. Every run has TLS. Each node has a
 
 ## Results
 
-This is the sixth pass. Its auditor had written neither the product nor the check.
+This is the seventh pass. Its auditor had written none of the product, and changed the check as described here.
+
+### A site that returns empty
+
+The sixth pass left seed 9550 open. `9addf17` counts a site as lost while its nodes are silent or empty, and the check judged that case wrongly in two places.
+
+| Check | What was wrong | Change (`571f327`, `d1f1a0c`) |
+|---|---|---|
+| `rule_weakened` | A wiped node's outage ended when its process started, so the check would have rejected `site_loss_rule` for a site without any data | It ends when the node answers a client or rejoins. A node that only lags or is suspect is still not lost, and the timeout still applies |
+| `availability` | On separate machines it excused all time with an empty site, and so passed the sixth pass's waits of 27 and 34 s | It excuses that time only without `site_loss_rule` |
+
+`rule_unmet` and `no_lost_write` needed no change. A model-labelled review by another developer accepted `571f327`, and found the old verdict on 3,000 random histories without wipes.
+It also found that a wiped node which never answered a client stayed lost for ever. `d1f1a0c` corrects that as the reviewer asked, and had no review of its own.
+
+Seed 9550 needs half an hour to grow a database whose copy takes 30 s. The new group `empty-site` gets there in 90 s, with 50 MB and a link of 8 Mbit/s. **It showed that `9addf17` was incomplete.**
+If the whole log was shorter than `max_voter_lag`, the monitor took the empty nodes for current, and kept the normal rule. Seed 324 has a limit of 1 MiB and passed, and so did seed 329 with 16 MiB. `36a66b3` fixes it.
+
+These are `python3 -m tests.blackbox run --seed SEED --clients 2 --client-rate 60`. A cell gives the verdict and the longest promised gap; the check stops waiting at 38 s.
+
+| Seed | Further options | `0ed7341` | `9addf17` | `36a66b3` |
+|---|---|---|---|---|
+| 329 | `--seconds 70 --group empty-site` | **Failed**, 38 s | **Failed**, 38 s | Passed, 10.1 s |
+| 325 | `--seconds 120 --group empty-site` | | **Failed**, 38 s | Passed, 5.7 s |
+| 324 | The same | | Passed, 6.8 s | Passed, 6.6 s |
+| 327 | `--seconds 120 --group failures`, and `--scenario` for `destroy_site`, `destroy_site_after_cut`, `destroy_site_with_stale_survivor` and `return_empty_site` | | **Failed**, 38 s | Passed, 10.3 s |
+
+Seed 324 also passed on `36a66b3` with the peak load for 130 s, and `destroy_site_after_cut`, `return_empty_site` and `destroy_site_during_operator_command`.
+
+A model-labelled review of every change to `src/` from `46888a5` to `b74a82b` found no way to lose data, to give a wrong answer, or to weaken the rule while a site has data and is heard. Three limits remain, all found by reading:
+
+- A node with an old disk is not lost, even if it needs a whole copy. If it is its site's only survivor, writes wait for that copy despite `site_loss_rule`. The guarantees say so.
+- A monitor that was cut from a site for `site_loss_timeout`, while the nodes still heard it, applies `site_loss_rule` as soon as it sees that site empty.
+- An empty node that stops again counts as heard until `site_loss_timeout` after its last message.
+
+### Runs on the final commit
+
+Seed 311 ran for the first time since its fix, with the sixth pass's options. It had 426 faults in 716 s and a longest promised gap of 10.1 s, and **failed `coverage` only**: 386 large writes of a required 500.
+Its two clients send less than one such write a second, so the outages of a run that barely exceeds 600 s leave too few. The limit is unchanged, and the run was not repeated.
+
+## The sixth pass
+
+Its auditor had written neither the product nor the check.
 
 ### Bugs
 
@@ -91,7 +133,7 @@ This is the sixth pass. Its auditor had written neither the product nor the chec
 |---|---|---|
 | 310 | A regression of `3482fdc`, found by reading it. Monitors did not report that they were pausing. With each stopped for 700 ms of every 4 s, each deferred to the others, none was active, and a crashed primary stayed for as long as that lasted. Each pause also restarted their timers, which hid a silent primary | **Fixed** (`a52799c`). The new scenario `pause_every_monitor` failed before, with gaps of 37 s, and now has 6.6 s |
 | 311 | A second `store rebuild` ran before the nodes had adopted the first one's record, and wrote the same version and fence epoch with another claim. Every monitor stopped with "etcd went backwards", and writes stayed stopped | **Fixed** (`f286217`), with a unit test. The race is rare: seed 312 passed without the fix |
-| 9550 | `dr` was destroyed and returned empty after 7.5 s, too early for `site_loss_rule`. Writes waited **30.3 s against 30**: 25.4 s for a copy of 4.2 GB, 3 s to start it and the node, and 1.6 s until the monitor made that node the primary | **Open.** The guarantees state this wait, but it grows with the database, so a site that returns empty is worse than one that stays away. Counting an empty site as lost would end it, and would weaken the rule in more cases. The check is unchanged, and the run was not repeated |
+| 9550 | `dr` was destroyed and returned empty after 7.5 s, too early for `site_loss_rule`. Writes waited **30.3 s against 30**: 25.4 s for a copy of 4.2 GB, 3 s to start it and the node, and 1.6 s until the monitor made that node the primary | **Open** until [the seventh pass](#a-site-that-returns-empty). The guarantees state this wait, but it grows with the database, so a site that returns empty is worse than one that stays away. Counting an empty site as lost would end it, and would weaken the rule in more cases. The check is unchanged, and the run was not repeated |
 | 9791 and 261, of earlier passes | A fault of the test. If another program has unshared its mounts, as `tests/support/private_disk.h` does, an unmount leaves the file system that was shut down alive, and the next mount returns it. An experiment gave `EIO` on `lock` with such a program, and none without; that one ran during those seeds is inferred | Fixed in the check (`a4fde41`), which uses a private mount namespace. A model-labelled review by another developer accepted it |
 
 ### Runs

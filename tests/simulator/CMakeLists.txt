@@ -13,20 +13,25 @@ math(EXPR seed_count "${core_count} * 150")
 add_test(NAME simulator COMMAND simulator --seeds ${seed_count})
 add_test(NAME simulator_determinism COMMAND simulator --first-seed 1000000 --seeds 20 --repeat)
 
+# These take minutes, so each of their seeds is a test of its own.
+set(site_return_shard_count 10)
+set(site_loss_rule_shard_count 4)
+
 file(GLOB names CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.cpp)
 list(TRANSFORM names REPLACE "_test\\.cpp$" "")
 foreach(name ${names})
   add_executable(${name}_test ${name}_test.cpp)
   target_link_libraries(${name}_test PRIVATE simulator_library GTest::gmock_main)
-  if(NOT name STREQUAL site_return)
+  if(NOT DEFINED ${name}_shard_count)
     add_test(NAME simulator_${name} COMMAND ${name}_test)
+    continue()
   endif()
-endforeach()
-# It takes minutes, so each of its seeds is a test of its own.
-foreach(shard RANGE 9)
-  add_test(NAME simulator_site_return_${shard} COMMAND site_return_test)
-  set_tests_properties(simulator_site_return_${shard} PROPERTIES ENVIRONMENT
-                       "GTEST_TOTAL_SHARDS=10;GTEST_SHARD_INDEX=${shard}")
+  math(EXPR last_shard "${${name}_shard_count} - 1")
+  foreach(shard RANGE ${last_shard})
+    add_test(NAME simulator_${name}_${shard} COMMAND ${name}_test)
+    set_tests_properties(simulator_${name}_${shard} PROPERTIES ENVIRONMENT
+                         "GTEST_TOTAL_SHARDS=${${name}_shard_count};GTEST_SHARD_INDEX=${shard}")
+  endforeach()
 endforeach()
 
 include(mutations.cmake)

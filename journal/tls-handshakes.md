@@ -46,3 +46,8 @@ Since 4b343eb the other connections open only after the first one's handshake. A
 |---|---|---|
 | Before, three runs (one with 5% steal) | 16 to 30 | Never |
 | 46888a5, which also has 2fd268c; three runs | 5.0 to 7.6, but one of 13.5 and one of 17 | 0.70, 0.73, 0.69 s |
+
+## A leak at shutdown
+
+LeakSanitizer once reported two connections of a destroyed transport. The pool's destructor had dropped their queued steps, and each step's `packaged_task` stayed alive through the future in its own connection.
+Wrong guess: a test that destroys a transport during 32 handshakes would show it. The pool drained them first, in every run. A pool without threads shows it every time. The step now signals a plain promise.

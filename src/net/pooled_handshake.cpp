@@ -1,7 +1,7 @@
 #include "net/pooled_handshake.h"
 
 #include <asio/executor_work_guard.hpp>
-#include <asio/packaged_task.hpp>
+#include <asio/post.hpp>
 #include <utility>
 
 namespace sitelog::net {
@@ -18,17 +18,20 @@ void PooledHandshake::wait_for_pool() const {
 
 void PooledHandshake::post_step(Handler handler) {
   if (stream_->get_descriptor() < 0) return handler(asio::error::operation_aborted);
-  // step_ keeps the task's captures alive, so the task gives them up before it ends.
-  std::packaged_task<void()> task([this, handler = std::move(handler),
-                                   work_guard = asio::make_work_guard(stream_->get_executor())]() mutable {
+  // The future of a packaged_task would keep `handler`, and so this object, alive if the pool dropped the
+  // task.
+  std::promise<void> promise;
+  step_ = promise.get_future();
+  asio::post(*pool_, [this, handler = std::move(handler), promise = std::move(promise),
+                      work_guard = asio::make_work_guard(stream_->get_executor())]() mutable {
     asio::error_code error;
     stream_->continue_handshake(error);
     asio::post(work_guard.get_executor(), [this, error, owner = std::exchange(handler, nullptr)]() mutable {
       finish_step(error, std::move(owner));
     });
     work_guard.reset();
+    promise.set_value();
   });
-  step_ = asio::post(*pool_, std::move(task));
 }
 
 void PooledHandshake::finish_step(const asio::error_code& error, Handler handler) {

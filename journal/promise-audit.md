@@ -120,6 +120,22 @@ A model-labelled review of every change to `src/` from `46888a5` to `b74a82b` fo
 
 ### Runs on the final commit
 
+**No run lost a confirmed write or gave a wrong answer.** All are on `b74a82b`, with the [command lines](#runs), settings and machine sizes of the sixth pass.
+
+| Where | Seed | Seconds | Median/s | Paused, s | Operations | Faults | Epochs | Slowest rejoin, s | Longest promised gap, s | Verdict |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Separate machines | 9820 | 1,897 | 39,900 | 18 | 1.71 M | 215 + 30 | 78 | **127 of 120** | 16.9 | **Failed** `rejoin_under_faults`, once |
+| Separate machines, no images | 9821 | 255 | 39,800 | 8 | 0.24 M | 12 | 10 | 24 of 100 | 13.0 | Passed |
+| One machine | 9550 | 1,850 | 39,900 | 191 | 1.66 M | 444 | 139 | 45 of 111 | 11.5 | Passed |
+| One machine, blob payloads | 9800 | 625 | 39,900 | 60 | 0.56 M | 285 | 55 | 18 of 114 | 10.0 | Passed |
+
+**Seed 9820 is open, and was not repeated.** After a power loss of every node, `dr1` took 177 s to become a voter again, 127 s of them undisturbed. It had its data and needed no rebuild, and writes continued through `dr2`.
+For the first 84 s it fetched about 70 MB/s while the log grew by about 82, and then another fault restarted it. Its machine was probably slow: at those two starts the store took 1.4 s to open,
+against 0.2 to 0.4 s just before and on its peers. Over the first two runs the hypervisor withheld 11% of that machine's CPU time, and 3 to 12% of the others'. That does not prove it, because nothing recorded the machines' speed by the minute.
+
+Seed 9820 recorded with `--seconds 1892`. Its added faults were at the sixth pass's times, but the first eleven came 58 s later, because their plan started late. Five times a node was wiped, and once all of `dr`, which returned after 0.9 s.
+`site_loss_rule` began 10 s after that wipe and ended 17 s later; in the sixth pass, writes had waited for the copy. The hosts skipped three wipes, as they do unless the cluster is healthy.
+
 Seed 311 ran for the first time since its fix, with the sixth pass's options. It had 426 faults in 716 s and a longest promised gap of 10.1 s, and **failed `coverage` only**: 386 large writes of a required 500.
 Its two clients send less than one such write a second, so the outages of a run that barely exceeds 600 s leave too few. The limit is unchanged, and the run was not repeated.
 

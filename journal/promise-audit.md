@@ -126,6 +126,7 @@ A model-labelled review of every change to `src/` from `46888a5` to `b74a82b` fo
 |---|---|---|---|---|---|---|---|---|---|---|
 | Separate machines | 9820 | 1,897 | 39,900 | 18 | 1.71 M | 215 + 30 | 78 | **127 of 120** | 16.9 | **Failed** `rejoin_under_faults`, once |
 | Separate machines, no images | 9821 | 255 | 39,800 | 8 | 0.24 M | 12 | 10 | 24 of 100 | 13.0 | Passed |
+| Separate machines | 9834 | 367 | 39,500 | 14 | 0.31 M | 34 | 14 | 31 of 130 | 10.1 | Passed |
 | One machine | 9550 | 1,850 | 39,900 | 191 | 1.66 M | 444 | 139 | 45 of 111 | 11.5 | Passed |
 | One machine, blob payloads | 9800 | 625 | 39,900 | 60 | 0.56 M | 285 | 55 | 18 of 114 | 10.0 | Passed |
 
@@ -135,6 +136,7 @@ against 0.2 to 0.4 s just before and on its peers. Over the first two runs the h
 
 Seed 9820 recorded with `--seconds 1892`. Its added faults were at the sixth pass's times, but the first eleven came 58 s later, because their plan started late. Five times a node was wiped, and once all of `dr`, which returned after 0.9 s.
 `site_loss_rule` began 10 s after that wipe and ended 17 s later; in the sixth pass, writes had waited for the copy. The hosts skipped three wipes, as they do unless the cluster is healthy.
+One of those was the wipe of `main`, so seed 9834 was chosen for having an early one: `--seconds 315` on the hosts, 358 on the recorder, and no added faults. Writes resumed 10.1 s after that wipe.
 
 Seed 311 ran for the first time since its fix, with the sixth pass's options. It had 426 faults in 716 s and a longest promised gap of 10.1 s, and **failed `coverage` only**: 386 large writes of a required 500.
 Its two clients send less than one such write a second, so the outages of a run that barely exceeds 600 s leave too few. The limit is unchanged, and the run was not repeated.

@@ -129,6 +129,11 @@ A model-labelled review of every change to `src/` from `46888a5` to `b74a82b` fo
 | Separate machines | 9834 | 367 | 39,500 | 14 | 0.31 M | 34 | 14 | 31 of 130 | 10.1 | Passed |
 | One machine | 9550 | 1,850 | 39,900 | 191 | 1.66 M | 444 | 139 | 45 of 111 | 11.5 | Passed |
 | One machine, blob payloads | 9800 | 625 | 39,900 | 60 | 0.56 M | 285 | 55 | 18 of 114 | 10.0 | Passed |
+| One machine | 9801 | 634 | 36,200 | 91 | 0.55 M | 253 | 48 | 20 of 118 | 18.1 | Passed |
+| One machine | 9802 | 636 | 34,800 | 84 | 0.55 M | 257 | 51 | 15 of 112 | 11.1 | Passed |
+
+Seeds 9550 and 9800, which had failed, had the machine to themselves, except that the history of 9550 was checked during 9800. That one now had 719 large writes.
+Seeds 9801 and 9802 **overlapped for seven minutes**, for lack of time. The images were in memory as in the sixth pass.
 
 **Seed 9820 is open, and was not repeated.** After a power loss of every node, `dr1` took 177 s to become a voter again, 127 s of them undisturbed. It had its data and needed no rebuild, and writes continued through `dr2`.
 For the first 84 s it fetched about 70 MB/s while the log grew by about 82, and then another fault restarted it. Its machine was probably slow: at those two starts the store took 1.4 s to open,
@@ -140,6 +145,8 @@ One of those was the wipe of `main`, so seed 9834 was chosen for having an early
 
 Seed 311 ran for the first time since its fix, with the sixth pass's options. It had 426 faults in 716 s and a longest promised gap of 10.1 s, and **failed `coverage` only**: 386 large writes of a required 500.
 Its two clients send less than one such write a second, so the outages of a run that barely exceeds 600 s leave too few. The limit is unchanged, and the run was not repeated.
+
+**Not checked:** a burst that is confirmed at 120,000/s (64,000/s at most), a database beyond 61 million transfers, and the group `empty-site` after `36a66b3`.
 
 ## The sixth pass
 

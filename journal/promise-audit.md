@@ -118,7 +118,9 @@ A model-labelled review of every change to `src/` from `46888a5` to `b74a82b` fo
 - A monitor that was cut from a site for `site_loss_timeout`, while the nodes still heard it, applies `site_loss_rule` as soon as it sees that site empty.
 - An empty node that stops again counts as heard until `site_loss_timeout` after its last message.
 
-### Runs on the final commit
+### Runs on b74a82b
+
+One change to `src/` followed, and no long run covers it: 51a0729, a leak at shutdown.
 
 **No run lost a confirmed write or gave a wrong answer.** All are on `b74a82b`, with the [command lines](#runs), settings and machine sizes of the sixth pass.
 

@@ -41,7 +41,8 @@ Paced requests were sent only when a chunk, a flush or the 20 ms tick caused it.
 | 8 | 447 | 22.0 | 11.7 | 75 |
 | 0 | 508 | 15.7 | 9.7 | 49 |
 
-The one run of `awaited` lost its figures, because that machine lacked `fio` and the script prints only at its end.
+One run of `awaited` lost its figures, because that machine lacked `fio` and the script prints only at its end. Another, on `51a0729` with 5% steal, closed 21.1 GB in 49.5 s (426 MB/s) and outlasted its load;
+fio then copied 731 MB/s. That is 1.7 times gap / limit, so postponing the discards shows no gain, and the cause of this miss is still unknown.
 
 Neither change was timed against the code before it, so no gain is established and both misses stay open. An earlier run of `peer` with the
 timer (5.1 GB) was on a disturbed machine, with 6% steal: p99 was 14.5 ms before the catch-up and 13.9 during it, at 222 MB/s. After its load had ended,

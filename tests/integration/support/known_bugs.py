@@ -1,0 +1,19 @@
+"""Marks the final assertion of a test that shows an open bug. The README's "Known issues" lists these bugs."""
+
+import contextlib
+
+import pytest
+
+
+@contextlib.contextmanager
+def expect_known_bug(name, is_strict=True):
+    """Reports a failed assertion in the block as an expected failure. A failure outside the block fails the test.
+
+    With `is_strict`, for a bug that shows in every run, a block that passes fails the test.
+    """
+    try:
+        yield
+    except AssertionError as error:
+        pytest.xfail(f"{name}: {error}")
+    if is_strict:
+        pytest.fail(f"{name} no longer shows: remove expect_known_bug and the README's line")

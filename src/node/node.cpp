@@ -72,7 +72,8 @@ AdminService::Callbacks Node::make_admin_callbacks() {
             database_driver_.set_replay_paused(is_paused);
           },
       .find_expiry_lsn =
-          [this](Duration retention) { return maintenance_.get_payload_clock().find_expiry_lsn(retention); }};
+          [this](Duration retention) { return maintenance_.get_payload_clock().find_expiry_lsn(retention); },
+      .verify_store = std::bind_front(&DataDirectory::verify_store, &directory_)};
 }
 
 replication::CopyOrigin Node::make_copy_origin() {

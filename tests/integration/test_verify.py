@@ -1,8 +1,10 @@
-"""`sitelog verify` covers the payloads in segments that the log digests do not compare."""
+"""`sitelog verify` covers the files that its digests do not read from the disk."""
+
+import random
 
 from .support.polling import wait_until
-from .support.storage import (MIB, SHORT_LOG, TRIM_TIMEOUT, damage_payload, find_segment, get_lsn,
-                              write_transfers)
+from .support.storage import (MIB, SHORT_LOG, TRIM_TIMEOUT, damage_payload, find_segment, flip_bit,
+                              get_lsn, write_transfers)
 
 
 def test_verify_fails_for_a_damaged_or_missing_payload_segment(make_cluster):
@@ -22,3 +24,25 @@ def test_verify_fails_for_a_damaged_or_missing_payload_segment(make_cluster):
 
     find_segment(cluster, "dr2", get_lsn(positions["old-40"]) - 1)[0].unlink()
     assert cluster.run_json_command("verify", check=False)["unverified_nodes"] == ["dr2"]
+
+
+def test_verify_fails_for_store_files_that_are_cached_or_open(make_cluster):
+    cluster = make_cluster(settings={"storage.scrub_rate": "0B"})
+    value = random.Random(1).randbytes(8192)
+    connection = cluster.connect_primary()
+    assert connection.run_command("SET", "key", value) == b"OK"
+    position = connection.run_command("POSITION")
+    names = ["main2", "main3", "dr1"]
+    for name in names:  # A checkpoint flushes the store.
+        cluster.run_admin_command("backup", "--to", cluster.directory / f"backup-{name}", "--node", name)
+    cluster.stop_cluster()
+    cluster.run_cluster_command("up")
+    cluster.verify_replicas()
+    for name in names:
+        assert cluster.open_connection(name).run_command("AFTER", position, "GET", "key") == value
+
+    [blob_path] = (cluster.directory / "main2/store").glob("*.blob")
+    flip_bit(blob_path, len(value) // 2)
+    for path in [*cluster.directory.glob("main3/store/*.blob"), *cluster.directory.glob("dr1/store/*.sst")]:
+        path.unlink()
+    assert sorted(cluster.run_json_command("verify", check=False)["unverified_nodes"]) == sorted(names)

@@ -26,7 +26,7 @@ AdminService::AdminService(store::Database& database, log::Log& log, Callbacks c
     : database_(database),
       log_(log),
       callbacks_(std::move(callbacks)),
-      digest_worker_(database, log, env::get_posix_file_system()) {}
+      digest_worker_(database, log, env::get_posix_file_system(), callbacks_.verify_store) {}
 
 void AdminService::handle_rpc(const std::string& caller, std::string_view request_bytes,
                               net::RpcResponder respond) {

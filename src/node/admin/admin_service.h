@@ -22,6 +22,7 @@ class AdminService {
     std::function<GetStateResponse()> get_state;
     std::function<void(bool is_paused)> set_replay_paused;
     std::function<Lsn(Duration retention)> find_expiry_lsn;
+    StoreCheck verify_store;  // Unlike the others, called on the verification's thread.
   };
 
   // The references must outlive the service, whose destructor cancels and joins its threads.

@@ -141,6 +141,8 @@ Result<NodeResponse> DigestWorker::compute_digests(const store::Snapshot& snapsh
     return make_error("{} accounts or transfers are corrupt", totals.corrupt_row_count);
   const Result<std::uint64_t> payload_count = payloads.verify_payloads(stop_token);
   SITELOG_RETURN_IF_ERROR(payload_count);
+  // The scans above may have read caches, and removed files that are still open.
+  SITELOG_RETURN_IF_ERROR(verify_store_(stop_token));
 
   NodeResponse response;
   GetDigestResponse& digest = *response.mutable_digest();

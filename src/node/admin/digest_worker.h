@@ -15,12 +15,15 @@ namespace sitelog::node {
 
 // May be called on any thread.
 using Responder = std::function<void(const Result<NodeResponse>&)>;
+// Blocks. Verifies the store's files on the disk.
+using StoreCheck = std::function<Result<>(const std::stop_token&)>;
 
 // Runs one verification at a time, on a thread of its own. Call the methods from one thread.
 class DigestWorker {
  public:
-  DigestWorker(store::Database& database, log::Log& log, env::FileSystem& file_system)
-      : database_(database), log_(log), file_system_(file_system) {}
+  DigestWorker(store::Database& database, log::Log& log, env::FileSystem& file_system,
+               StoreCheck verify_store)
+      : database_(database), log_(log), file_system_(file_system), verify_store_(std::move(verify_store)) {}
 
   // Suspends applying until the digest has its snapshot, or until a timeout.
   void hold_state(const HoldStateRequest& request, const Responder& respond);
@@ -38,6 +41,7 @@ class DigestWorker {
   store::Database& database_;
   log::Log& log_;
   env::FileSystem& file_system_;
+  const StoreCheck verify_store_;
   std::uint64_t hold_id_ = 0;
 
   std::mutex

@@ -8,8 +8,8 @@
 #include "base/scheduling.h"
 #include "base/system.h"
 #include "node/repair/scrub_progress.h"
-#include "store/rocksdb/file_verification.h"
 #include "store/rocksdb/store_inspection.h"
+#include "store/rocksdb/store_verification.h"
 
 namespace sitelog::node {
 namespace {
@@ -37,10 +37,14 @@ void StoreScrubber::run(const std::stop_token& stop_token) {
     progress.continue_pass(get_unix_time_ms(), files.empty() ? 0 : files.rbegin()->first + 1);
     const auto file = files.lower_bound(progress.get_next_position());
     if (file == files.end() || file->first >= progress.get_end_position()) {
-      if (const Result<> verified = store::verify_store_manifest(directory_.get_path() / "store"); !verified)
+      const Result<> verified = store::verify_store_manifest(directory_.get_path() / "store");
+      if (!verified && verified.error().code == ErrorCode::kCorruption) {
         directory_.report_store_corruption(verified.error().message);
+      } else if (!verified) {
+        spdlog::error("the scrubber skips MANIFEST until its next pass: {}", verified.error().message);
+      }
       progress.advance_pass(get_unix_time_ms(), progress.get_end_position());
-    } else if (verify_file(file->first, file->second, stop_token)) {
+    } else if (verify_file(*file, stop_token)) {
       progress.advance_pass(get_unix_time_ms(), file->first + 1);
       open_attempt_count_ = 0;
       delay = {};
@@ -48,9 +52,8 @@ void StoreScrubber::run(const std::stop_token& stop_token) {
   }
 }
 
-bool StoreScrubber::verify_file(std::uint64_t file_number, const std::filesystem::path& path,
-                                const std::stop_token& stop_token) {
-  bool is_corrupt = false;
+bool StoreScrubber::verify_file(const store::DataFiles::value_type& file, const std::stop_token& stop_token) {
+  const std::filesystem::path& path = file.second;
   bool has_read_error = false;
   const store::ScrubHooks hooks{.before_read =
                                     [&](std::uint64_t byte_count) {
@@ -65,12 +68,10 @@ bool StoreScrubber::verify_file(std::uint64_t file_number, const std::filesystem
                                       has_read_error = true;
                                       directory_.report_store_read_error(range);
                                     }};
-  const Result<> result = store::verify_store_file(
-      path, path.extension(), [&](const std::string&) { is_corrupt = true; }, &hooks);
+  const Result<> result = store::verify_live_file(directory_.get_store(), file, hooks);
   if (stop_token.stop_requested()) return false;
-  // A compaction may have removed or shortened the file meanwhile.
-  if (result || !directory_.get_store().list_data_files().contains(file_number)) return true;
-  if (is_corrupt) {
+  if (result) return true;
+  if (result.error().code == ErrorCode::kCorruption) {
     directory_.report_store_corruption(result.error().message);
     return false;
   }

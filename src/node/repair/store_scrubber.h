@@ -17,8 +17,7 @@ class StoreScrubber {
  private:
   void run(const std::stop_token& stop_token);
   // Returns false if the file must be verified again.
-  bool verify_file(std::uint64_t file_number, const std::filesystem::path& path,
-                   const std::stop_token& stop_token);
+  bool verify_file(const store::DataFiles::value_type& file, const std::stop_token& stop_token);
 
   const config::StorageConfig& config_;
   DataDirectory& directory_;

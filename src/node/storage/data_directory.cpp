@@ -8,6 +8,7 @@
 #include "node/storage/identity_file.h"
 #include "node/storage/state_file.h"
 #include "replication/copy/rebuild_directory.h"
+#include "store/rocksdb/store_verification.h"
 
 namespace sitelog::node {
 namespace {
@@ -86,6 +87,14 @@ void DataDirectory::report_store_corruption(const std::string& description) {
 void DataDirectory::report_store_read_error(const store::FileRange& range) {
   if (const auto description = read_errors_.add_error(range, get_unix_time_ms()))
     report_store_corruption(*description);
+}
+
+Result<> DataDirectory::verify_store(const std::stop_token& stop_token) {
+  Result<> result = store::verify_open_store(
+      *store_, path_ / "store", std::bind_front(&DataDirectory::report_store_read_error, this), stop_token);
+  if (!result && result.error().code == ErrorCode::kCorruption)
+    report_store_corruption(result.error().message);
+  return result;
 }
 
 // After a crash between the renames, the next open moves the remaining half, or replays a complete log.

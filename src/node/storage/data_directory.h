@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <stop_token>
 #include <string>
 
 #include "config/config.h"
@@ -28,6 +29,8 @@ class DataDirectory {
   void report_store_corruption(const std::string& description);
   // Any thread. An error that persists while the rest of the disk works counts as corruption.
   void report_store_read_error(const store::FileRange& range);
+  // Any thread. Blocks. Verifies the store's files on the disk, and reports their damage.
+  Result<> verify_store(const std::stop_token& stop_token);
   bool is_store_corrupt() const { return is_store_corrupt_; }
   // Whether the store refuses writes until it is opened again.
   bool has_store_failed() const { return has_store_failed_; }

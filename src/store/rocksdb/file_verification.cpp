@@ -19,8 +19,9 @@ constexpr std::size_t kReadBytes = 256 * kKiB;
 
 class HookedFile final : public rocksdb::FSRandomAccessFile {
  public:
-  HookedFile(std::shared_ptr<env::File> file, std::filesystem::path path, const ScrubHooks* hooks)
-      : file_(std::move(file)), path_(std::move(path)), hooks_(hooks) {}
+  HookedFile(std::shared_ptr<env::File> file, std::filesystem::path path, std::uint64_t file_bytes,
+             const ScrubHooks* hooks)
+      : file_(std::move(file)), path_(std::move(path)), file_bytes_(file_bytes), hooks_(hooks) {}
 
   rocksdb::IOStatus Read(std::uint64_t offset, std::size_t byte_count, const rocksdb::IOOptions& /*options*/,
                          rocksdb::Slice* result, char* scratch,
@@ -30,6 +31,13 @@ class HookedFile final : public rocksdb::FSRandomAccessFile {
     const Result<SharedBytes> bytes = file_->read(offset, byte_count);
     if (!bytes && hooks_ != nullptr) hooks_->on_read_error({path_, offset, byte_count});
     if (!bytes) return rocksdb::IOStatus::IOError(bytes.error().message);
+    // RocksDB takes a short read for the end of the file, and its readahead fails an assertion at the next
+    // read.
+    if (bytes->size() < byte_count && offset + bytes->size() < file_bytes_) {
+      return rocksdb::IOStatus::Corruption(
+          path_.native(), fmt::format("it had {} bytes, but a read at offset {} returned {}", file_bytes_,
+                                      offset, bytes->size()));
+    }
     *result = {scratch, bytes->get_view().copy(scratch, byte_count)};
     return rocksdb::IOStatus::OK();
   }
@@ -37,6 +45,7 @@ class HookedFile final : public rocksdb::FSRandomAccessFile {
  private:
   const std::shared_ptr<env::File> file_;
   const std::filesystem::path path_;
+  const std::uint64_t file_bytes_;  // When it was opened.
   const ScrubHooks* const hooks_;
 };
 
@@ -51,8 +60,9 @@ class HookedFileSystem final : public rocksdb::FileSystemWrapper {
                                         rocksdb::IODebugContext* /*context*/) override {
     const auto file = env::get_posix_file_system().open_file(
         path, env::OpenMode::kRead, hooks_ != nullptr ? env::Caching::kDirect : env::Caching::kBuffered);
-    if (!file) return rocksdb::IOStatus::IOError(file.error().message);
-    *result = std::make_unique<HookedFile>(*file, path, hooks_);
+    const auto file_bytes = file.and_then([](const auto& opened) { return opened->get_size(); });
+    if (!file_bytes) return rocksdb::IOStatus::IOError(file_bytes.error().message);
+    *result = std::make_unique<HookedFile>(*file, path, *file_bytes, hooks_);
     return rocksdb::IOStatus::OK();
   }
 
@@ -149,12 +159,12 @@ rocksdb::Status verify_table_file(const std::shared_ptr<rocksdb::FileSystem>& fi
 }  // namespace
 
 Result<> verify_store_file(const std::filesystem::path& path, const std::filesystem::path& extension,
-                           const CorruptionHandler& on_corruption, const ScrubHooks* hooks) {
+                           const ScrubHooks* hooks) {
   if (extension != ".sst" && extension != ".blob") return {};
   const auto file_system = std::make_shared<HookedFileSystem>(hooks);
-  return convert_read_status(
+  return convert_status(
       extension == ".sst" ? verify_table_file(file_system, path) : verify_blob_file(*file_system, path),
-      "verification", on_corruption);
+      "verification");
 }
 
 }  // namespace sitelog::store

@@ -15,8 +15,8 @@ struct ScrubHooks {
 
 // Reads `path`, a table or blob file according to `extension`, and verifies its checksums. Accepts any other
 // kind of file unread: RocksDB verifies those when it opens the store. With `hooks`, the reads bypass
-// the page cache.
+// the page cache. A file that shrinks meanwhile fails with ErrorCode::kCorruption.
 Result<> verify_store_file(const std::filesystem::path& path, const std::filesystem::path& extension,
-                           const CorruptionHandler& on_corruption = {}, const ScrubHooks* hooks = nullptr);
+                           const ScrubHooks* hooks = nullptr);
 
 }  // namespace sitelog::store

@@ -19,12 +19,14 @@
 #include "store/rocksdb/account_warm_up.h"
 #include "store/rocksdb/blob_collection.h"
 #include "store/rocksdb/compaction_budget.h"
+#include "store/rocksdb/live_files.h"
 #include "store/rocksdb/memory_plan.h"
 #include "store/rocksdb/rocksdb_environment.h"
 #include "store/rocksdb/rocksdb_ingestion.h"
 #include "store/rocksdb/rocksdb_schema.h"
 #include "store/rocksdb/rocksdb_snapshot.h"
 #include "store/rocksdb/run_limit.h"
+#include "store/rocksdb/store_inspection.h"
 #include "store/rocksdb/transfer_filter.h"
 
 namespace sitelog::store {
@@ -152,6 +154,7 @@ class RocksDbStorage final : public Storage {
       run_limits_.emplace_back(*database_, families_[static_cast<std::size_t>(space)]);
     budget_thread_ = compaction_budget_->start_updates(*database_);
     options_thread_ = compaction_budget_->watch_spare_space([this](std::uint64_t spare_bytes) {
+      const std::lock_guard lock(options_mutex_);
       for (const Result<>& result :
            {update_blob_collection(*database_, families_[kKeyValueFamilyIndex], spare_bytes),
             update_account_merges(*database_, families_[kAccountFamilyIndex], spare_bytes,
@@ -162,6 +165,7 @@ class RocksDbStorage final : public Storage {
     SITELOG_RETURN_IF_ERROR(durability_->refresh(*database_));
     applied_state_ = durability_->get_state();
     flush_request_lsn_ = applied_state_.position.lsn;
+    SITELOG_RETURN_IF_ERROR(drop_unreferenced_blob_files());
     SITELOG_RETURN_IF_ERROR(start_transfer_filter());
     warm_up_thread_ =
         start_account_warm_up(accounts_, *database_, families_[kAccountFamilyIndex],
@@ -227,30 +231,17 @@ class RocksDbStorage final : public Storage {
   }
 
   DataFiles list_data_files() const override {
-    std::vector<rocksdb::ColumnFamilyMetaData> families;
-    database_->GetAllColumnFamilyMetaData(&families);
     DataFiles files;
-    for (const rocksdb::ColumnFamilyMetaData& family : families) {
-      for (const rocksdb::LevelMetaData& level : family.levels) {
-        for (const rocksdb::SstFileMetaData& file : level.files)
-          files[file.file_number] = options_.directory / file.relative_filename;
-      }
-      for (const rocksdb::BlobMetaData& file : family.blob_files)
-        files[file.blob_file_number] =
-            options_.directory / std::filesystem::path(file.blob_file_name).filename();
-    }
+    for (const auto& [number, file] : list_live_files(*database_, options_.directory))
+      files[number] = file.path;
     return files;
   }
 
   Result<StorageState> create_checkpoint(const std::filesystem::path& directory) override {
     const std::lock_guard lock(write_mutex_);
     if (auto result = flush_locked(); !result) return tl::unexpected(result.error());
-    rocksdb::Checkpoint* checkpoint = nullptr;
-    rocksdb::Status status = rocksdb::Checkpoint::Create(database_.get(), &checkpoint);
-    if (status.ok()) status = std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(directory);
-    if (!status.ok())
-      return make_error(classify_status(status), "cannot create the checkpoint {}: {}", directory.string(),
-                        status.ToString());
+    if (const Result<> result = link_checkpoint_files(directory); !result)
+      return wrap_error(result.error(), "cannot create the checkpoint {}", directory.string());
     chmod(directory.c_str(), S_IRWXU);
     if (const Result<> linked = filter_files_->link_files(directory); !linked)
       spdlog::warn("the checkpoint lacks the transfer id filter: {}", linked.error().message);
@@ -261,6 +252,28 @@ class RocksDbStorage final : public Storage {
   std::shared_ptr<const StorageSnapshot> create_rocksdb_snapshot() const {
     return std::make_shared<const RocksDbSnapshot>(*database_, families_, &*transfer_filter_, cache_misses_,
                                                    options_.on_corruption);
+  }
+
+  Result<> link_checkpoint_files(const std::filesystem::path& directory) {
+    const std::lock_guard lock(options_mutex_);
+    rocksdb::Checkpoint* checkpoint = nullptr;
+    rocksdb::Status status = rocksdb::Checkpoint::Create(database_.get(), &checkpoint);
+    if (status.ok()) status = std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(directory);
+    if (!status.IsPathNotFound()) return convert_status(status, "checkpoint");
+    // The missing path can also be the destination, or a file that the store does not need.
+    SITELOG_RETURN_IF_ERROR(check_live_files(*database_, options_.directory));
+    SITELOG_RETURN_IF_ERROR(verify_store_manifest(options_.directory));
+    return make_error(ErrorCode::kIo, "RocksDB checkpoint failed: {}", status.ToString());
+  }
+
+  // A checkpoint would fail to link those that are deleted. See has_unreferenced_blob_files.
+  Result<> drop_unreferenced_blob_files() {
+    rocksdb::ColumnFamilyMetaData family;
+    database_->GetColumnFamilyMetaData(families_[kPayloadFamilyIndex], &family);
+    if (!has_unreferenced_blob_files(family)) return {};
+    fill_write_batch({.state = applied_state_});
+    add_blob_placeholder(applied_state_);
+    return submit_write_batch().and_then([&] { return flush_locked(); });
   }
 
   Result<> start_transfer_filter() {
@@ -286,6 +299,7 @@ class RocksDbStorage final : public Storage {
 
   void update_run_limits() {
     if (!is_compaction_behind() && std::ranges::none_of(run_limits_, &RunLimit::is_raised)) return;
+    const std::lock_guard lock(options_mutex_);
     for (RunLimit& limit : run_limits_) {
       if (const Result<> result = limit.update_triggers(); !result)
         spdlog::warn("{}", result.error().message);
@@ -318,6 +332,10 @@ class RocksDbStorage final : public Storage {
   Result<> write_to_memtables(const StorageBatch& batch) {
     if (auto result = flush_if_due(); !result) return result;
     fill_write_batch(batch);
+    return submit_write_batch();
+  }
+
+  Result<> submit_write_batch() {
     wait_for_flush_start();  // The write requests a flush if a memtable is full.
     rocksdb::WriteOptions options;
     options.disableWAL = true;
@@ -337,20 +355,26 @@ class RocksDbStorage final : public Storage {
     for (const StoredPayload& payload : batch.payloads) {
       write_batch_.Put(families_[kPayloadFamilyIndex], encode_payload_key(payload.address), payload.bytes);
     }
-    if (batch.state.payload_expiry_lsn > get_applied_state().payload_expiry_lsn) add_blob_placeholder(batch);
+    if (batch.state.payload_expiry_lsn > get_applied_state().payload_expiry_lsn &&
+        get_payload_blob_bytes() > kMaxUnreclaimedBlobBytes)
+      add_blob_placeholder(batch.state);
     write_batch_.Put(families_[kStateFamilyIndex], kStateKey, encode_state(batch.state));
   }
 
   // RocksDB 7.8 deletes a blob file only once a newer one is in use, so the last payloads would never be
   // deleted. The key is longer than any payload's, and expires like one. It precedes the payloads that are
   // not copied yet, so that files do not overlap.
-  void add_blob_placeholder(const StorageBatch& batch) {
-    rocksdb::ColumnFamilyHandle* family = families_[kPayloadFamilyIndex];
-    std::uint64_t blob_bytes = 0;
-    database_->GetIntProperty(family, rocksdb::DB::Properties::kLiveBlobFileSize, &blob_bytes);
-    const std::vector<LsnRange>& ranges = batch.state.log_payload_ranges;
-    const Lsn lsn = ranges.empty() ? batch.state.position.lsn : Lsn{ranges.front().begin - Lsn{1}};
-    if (blob_bytes > kMaxUnreclaimedBlobBytes) write_batch_.Put(family, encode_payload_key(lsn) + '\0', "-");
+  void add_blob_placeholder(const StorageState& state) {
+    const std::vector<LsnRange>& ranges = state.log_payload_ranges;
+    const Lsn lsn = ranges.empty() ? state.position.lsn : Lsn{ranges.front().begin - Lsn{1}};
+    write_batch_.Put(families_[kPayloadFamilyIndex], encode_payload_key(lsn) + '\0', "-");
+  }
+
+  std::uint64_t get_payload_blob_bytes() const {
+    std::uint64_t byte_count = 0;
+    database_->GetIntProperty(families_[kPayloadFamilyIndex], rocksdb::DB::Properties::kLiveBlobFileSize,
+                              &byte_count);
+    return byte_count;
   }
 
   Result<> flush_if_due() {
@@ -412,6 +436,9 @@ class RocksDbStorage final : public Storage {
   // Excludes writes from flushes and checkpoints: RocksDB 7.8 chooses the column families of a manual atomic
   // flush before it stops writers, and so could omit one.
   std::mutex write_mutex_;
+  // Excludes changes of options from each other and from checkpoints: RocksDB 7.8 can otherwise delete the
+  // OPTIONS file that a checkpoint copies. Locked after write_mutex_.
+  std::mutex options_mutex_;
   rocksdb::WriteBatch write_batch_;
   std::string value_buffer_;
   Lsn flush_request_lsn_;

@@ -1,6 +1,7 @@
 #include "store/rocksdb/store_inspection.h"
 
 #include "store/model/stored_format.h"
+#include "store/rocksdb/live_files.h"
 #include "store/rocksdb/rocksdb_schema.h"
 
 namespace sitelog::store {
@@ -17,34 +18,6 @@ Result<> convert_inspection_status(const rocksdb::Status& status, const std::fil
                     directory.native(), status.ToString());
 }
 
-Result<> check_file_size(const std::filesystem::path& path, std::uint64_t expected_bytes) {
-  std::error_code error;
-  const std::uint64_t byte_count = std::filesystem::file_size(path, error);
-  if (error) {
-    return make_error(error == std::errc::no_such_file_or_directory ? ErrorCode::kCorruption : ErrorCode::kIo,
-                      "cannot stat {}: {}", path.native(), error.message());
-  }
-  if (byte_count == expected_bytes) return {};
-  return make_error(ErrorCode::kCorruption, "{} has {} bytes, expected {}", path.native(), byte_count,
-                    expected_bytes);
-}
-
-Result<> check_data_files(rocksdb::DB& database, const std::filesystem::path& directory) {
-  std::vector<rocksdb::ColumnFamilyMetaData> families;
-  database.GetAllColumnFamilyMetaData(&families);
-  for (const rocksdb::ColumnFamilyMetaData& family : families) {
-    for (const rocksdb::LevelMetaData& level : family.levels) {
-      for (const rocksdb::SstFileMetaData& file : level.files)
-        SITELOG_RETURN_IF_ERROR(check_file_size(directory / file.relative_filename, file.size));
-    }
-    for (const rocksdb::BlobMetaData& file : family.blob_files) {
-      SITELOG_RETURN_IF_ERROR(check_file_size(
-          directory / std::filesystem::path(file.blob_file_name).filename(), file.blob_file_size));
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<StorageState> inspect_store(const std::filesystem::path& directory) {
@@ -57,7 +30,7 @@ Result<StorageState> inspect_store(const std::filesystem::path& directory) {
       directory));
   const std::unique_ptr<rocksdb::DB> database(opened);
   for (rocksdb::ColumnFamilyHandle* family : families) database->DestroyColumnFamilyHandle(family);
-  SITELOG_RETURN_IF_ERROR(check_data_files(*database, directory));
+  SITELOG_RETURN_IF_ERROR(check_live_files(*database, directory));
 
   std::string bytes;
   const rocksdb::Status status = database->Get({}, kStateKey, &bytes);
@@ -67,9 +40,10 @@ Result<StorageState> inspect_store(const std::filesystem::path& directory) {
 
 Result<> verify_store_manifest(const std::filesystem::path& directory) {
   std::vector<std::string> family_names;
-  const rocksdb::Status status = rocksdb::DB::ListColumnFamilies({}, directory, &family_names);
+  rocksdb::Status status = rocksdb::DB::ListColumnFamilies({}, directory, &family_names);
   // The store may have replaced the file since CURRENT was read.
-  return status.IsCorruption() ? convert_inspection_status(status, directory) : Result<>{};
+  if (status.IsPathNotFound()) status = rocksdb::DB::ListColumnFamilies({}, directory, &family_names);
+  return convert_status(status, "verification of MANIFEST");
 }
 
 }  // namespace sitelog::store

@@ -12,7 +12,7 @@ namespace sitelog::store {
 // and blob files exists with the recorded size. verify_store_file checks their content.
 Result<StorageState> inspect_store(const std::filesystem::path& directory);
 
-// Verifies the checksums of the MANIFEST file, which an open store appends to and never reads.
+// Verifies that the MANIFEST file, which an open store appends to and never reads, exists and is intact.
 Result<> verify_store_manifest(const std::filesystem::path& directory);
 
 }  // namespace sitelog::store

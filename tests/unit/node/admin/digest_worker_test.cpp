@@ -72,7 +72,7 @@ class Replica {
 
   test_support::InMemoryLedger ledger_;
   DigestWorker worker_{ledger_.get_database(), const_cast<log::Log&>(ledger_.get_log()),
-                       ledger_.get_file_system()};
+                       ledger_.get_file_system(), [](const std::stop_token&) { return Result<>{}; }};
 };
 
 TEST(DigestWorkerTest, ReplicasAtDifferentPositionsAgreeAtTheRequestedOne) {

@@ -197,7 +197,7 @@ TEST_F(RocksDbStorageTest, ScrubAcceptsEveryKindOfIntactFileAndReadsAllOfIt) {
         .on_read_error = [](const FileRange& range) { ADD_FAILURE() << range.path; }};
     std::error_code error;
     const std::uint64_t file_bytes = std::filesystem::file_size(path, error);
-    const Result<> result = verify_store_file(path, path.extension(), {}, &hooks);
+    const Result<> result = verify_store_file(path, path.extension(), &hooks);
     if (!storage->list_data_files().contains(number)) continue;  // A compaction has replaced it.
     ASSERT_TRUE(result) << result.error().message;
     EXPECT_GE(read_bytes, file_bytes) << path;

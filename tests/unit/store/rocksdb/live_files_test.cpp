@@ -1,0 +1,152 @@
+// Which files of a store count as its data, and what their absence or damage means.
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <random>
+
+#include "store/rocksdb/store_inspection.h"
+#include "store/rocksdb/store_verification.h"
+#include "support/temporary_directory.h"
+#include "unit/store/test_replica.h"
+
+namespace sitelog::store {
+namespace {
+
+using std::filesystem::path;
+
+ErrorCode get_error_code(const auto& result) {
+  EXPECT_FALSE(result);
+  return result ? ErrorCode::kOther : result.error().code;
+}
+
+class LiveFilesTest : public testing::Test {
+ protected:
+  void reopen_store(const path& directory) {
+    storage_.reset();
+    path_ = directory;
+    storage_ = open_small_rocksdb(path_);
+  }
+
+  void write_and_flush(std::span<const Row> rows, std::span<const StoredPayload> payloads = {}) {
+    state_.position = {Epoch{1}, state_.position.lsn + 10};
+    get_or_throw(storage_->write({rows, payloads, state_}));
+    get_or_throw(storage_->flush());
+  }
+
+  // Returns the largest live file with `extension`, or an empty path.
+  path find_live_file(std::string_view extension) const {
+    std::pair<std::uintmax_t, path> largest;
+    for (const auto& [number, file_path] : storage_->list_data_files()) {
+      std::error_code error;
+      const std::uintmax_t byte_count = std::filesystem::file_size(file_path, error);
+      if (!error && file_path.extension() == extension) largest = std::max(largest, {byte_count, file_path});
+    }
+    return largest.second;
+  }
+
+  // Returns a table file of several MiB, which no compaction replaces.
+  path write_large_table() {
+    std::vector<std::string> ids;
+    for (int index = 0; index < 8000; ++index) ids.push_back(fmt::format("{:08}", index));
+    const std::string value(500, 'v');
+    std::vector<Row> rows;
+    for (const std::string& id : ids) rows.push_back({{KeySpace::kTransfer, id}, {value}});
+    write_and_flush(rows);
+    return find_live_file(".sst");
+  }
+
+  void remove_files(std::string_view prefix) const {
+    for (const auto& entry : std::filesystem::directory_iterator(path_)) {
+      if (entry.path().filename().native().starts_with(prefix)) std::filesystem::remove(entry);
+    }
+  }
+
+  Result<> verify_store() const {
+    return verify_open_store(*storage_, path_, [](const FileRange& range) { ADD_FAILURE() << range.path; },
+                             {});
+  }
+
+  test_support::TemporaryDirectory directory_;
+  path path_ = directory_.get_path() / "store";
+  const path checkpoint_path_ = directory_.get_path() / "checkpoint";
+  std::unique_ptr<Storage> storage_ = open_small_rocksdb(path_);
+  StorageState state_;
+};
+
+TEST_F(LiveFilesTest, StoreWhosePayloadsHaveAllExpiredIsIntactAndSoAreItsCopies) {
+  const std::string bytes(100 * kKiB, 'p');
+  const StoredPayload payload{Lsn{1}, bytes};
+  write_and_flush({}, {&payload, 1});
+  const path blob_path = find_live_file(".blob");
+  ASSERT_FALSE(blob_path.empty());
+  // The payload's table file and then the placeholder's are deleted, each after it has left level 0.
+  const auto count_payload_tables = [&] {
+    return std::ranges::count_if(storage_->list_data_files(), [](const auto& file) {
+      std::ifstream stream(file.second);
+      return file.second.extension() == ".sst" &&
+             std::string(std::istreambuf_iterator<char>(stream), {}).find("payload") != std::string::npos;
+    });
+  };
+  while (std::filesystem::exists(blob_path) || count_payload_tables() != 0) {
+    state_.payload_expiry_lsn = state_.position.lsn;
+    write_and_flush({});
+  }
+
+  EXPECT_EQ(get_or_throw(storage_->create_checkpoint(checkpoint_path_)), state_);
+  EXPECT_EQ(get_or_throw(inspect_store(checkpoint_path_)), state_);
+  for (const path& directory : {path(path_), checkpoint_path_}) {
+    reopen_store(directory);
+    get_or_throw(verify_store());
+    const path copy_path = path(directory) += "-copy";
+    EXPECT_EQ(get_or_throw(storage_->create_checkpoint(copy_path)), state_);
+    EXPECT_EQ(get_or_throw(inspect_store(copy_path)), state_);
+  }
+}
+
+TEST_F(LiveFilesTest, TableFileThatShrinksDuringItsVerificationFailsIt) {
+  const path table_path = write_large_table();
+  const path copy_path = directory_.get_path() / "copy.sst";
+  const std::uint64_t file_bytes = std::filesystem::file_size(table_path);
+  ASSERT_GT(file_bytes, 3 * kMiB);
+  std::mt19937 random(1);
+  for (int shrinking_read_index = 0; shrinking_read_index < 12; ++shrinking_read_index) {
+    std::filesystem::copy_file(table_path, copy_path, std::filesystem::copy_options::overwrite_existing);
+    int read_count = 0;
+    const ScrubHooks hooks{.before_read = [&](std::uint64_t) {
+      if (read_count++ == shrinking_read_index)
+        std::filesystem::resize_file(copy_path, random() % (file_bytes - kMiB));
+      return true;
+    }};
+    EXPECT_EQ(get_error_code(verify_store_file(copy_path, ".sst", &hooks)), ErrorCode::kCorruption);
+  }
+}
+
+TEST_F(LiveFilesTest, ShortenedFileIsCorruptionOnlyWhileItIsLive) {
+  const path table_path = write_large_table();
+  const ScrubHooks hooks{.before_read = [](std::uint64_t) { return true; }};
+  std::filesystem::resize_file(table_path, kMiB);
+  const std::uint64_t number = std::stoull(table_path.stem());
+  EXPECT_EQ(get_error_code(verify_live_file(*storage_, {number, table_path}, hooks)), ErrorCode::kCorruption);
+  EXPECT_TRUE(verify_live_file(*storage_, {number + 1000, table_path}, hooks));
+}
+
+TEST_F(LiveFilesTest, MissingPathInACheckpointIsCorruptionOnlyIfTheStoreNeedsIt) {
+  const path table_path = write_large_table();
+  EXPECT_EQ(get_error_code(storage_->create_checkpoint(directory_.get_path() / "absent/copy")),
+            ErrorCode::kIo);
+  remove_files("OPTIONS-");
+  EXPECT_EQ(get_error_code(storage_->create_checkpoint(checkpoint_path_)), ErrorCode::kIo);
+  std::filesystem::remove(table_path);
+  EXPECT_EQ(get_error_code(storage_->create_checkpoint(checkpoint_path_)), ErrorCode::kCorruption);
+}
+
+TEST_F(LiveFilesTest, MissingManifestOfAnOpenStoreIsCorruption) {
+  write_large_table();
+  get_or_throw(verify_store());
+  remove_files("MANIFEST-");
+  EXPECT_EQ(get_error_code(verify_store()), ErrorCode::kCorruption);
+  EXPECT_EQ(get_error_code(storage_->create_checkpoint(checkpoint_path_)), ErrorCode::kCorruption);
+}
+
+}  // namespace
+}  // namespace sitelog::store

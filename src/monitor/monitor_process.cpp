@@ -125,10 +125,7 @@ void MonitorProcess::publish_record(const consensus::ClusterRecord& record) {
   std::vector<net::PeerConfig> peers;
   const auto add_peer = [&](const std::string& name, const std::string& site, const std::string& address) {
     if (std::ranges::count(peers, name, &net::PeerConfig::name) != 0) return;
-    peers.push_back({.name = name,
-                     .peer_address = address,
-                     .is_cross_site = site != self_.site,
-                     .is_monitor = config_.find_monitor(name).has_value()});
+    peers.push_back({.name = name, .peer_address = address, .is_cross_site = site != self_.site});
   };
   for (const auto& member : record.configuration().members()) {
     add_peer(member.name(), member.site(), member.peer_address());

@@ -23,8 +23,7 @@ PeerNetwork::PeerNetwork(asio::io_context& io_context, const config::Config& con
 void PeerNetwork::set_members(const consensus::Configuration& configuration) {
   std::vector<net::PeerConfig> peers;
   for (const config::ProcessConfig& monitor : config_.monitors) {
-    peers.push_back({monitor.name, monitor.peer_address, monitor.site != node_.site, /*needs_bulk=*/false,
-                     /*is_monitor=*/true});
+    peers.push_back({monitor.name, monitor.peer_address, monitor.site != node_.site, /*needs_bulk=*/false});
   }
   for (const consensus::Member& member : configuration.members()) {
     peers.push_back({member.name(), member.peer_address(), member.site() != node_.site, /*needs_bulk=*/true});

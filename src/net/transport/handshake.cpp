@@ -92,9 +92,8 @@ Result<> check_cluster_id(const Hello& hello, const PeerIdentity& self) {
 }
 
 Result<> check_source_address(const Hello& hello, const PeerIdentity& self,
-                              const std::string& expected_address, bool is_source_monitor) {
-  const bool is_proven_by_data = !is_source_monitor && self.cluster_id != 0 && hello.cluster_id() != 0;
-  if (is_proven_by_data || equals_ignoring_case(hello.source_address(), expected_address)) return {};
+                              const std::string& expected_address) {
+  if (equals_ignoring_case(hello.source_address(), expected_address)) return {};
   return make_error(ErrorCode::kIdentityMismatch,
                     "in the cluster of {} at {}, {} has peer_address {}, not {:?}", self.name,
                     self.peer_address, hello.source_name(), expected_address, hello.source_address());

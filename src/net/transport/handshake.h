@@ -16,7 +16,7 @@ namespace sitelog::net {
 
 enum class FrameKind : std::uint32_t;
 
-inline constexpr std::uint32_t kProtocolVersion = 3;
+inline constexpr std::uint32_t kProtocolVersion = 4;
 
 // One end of a connection.
 struct PeerIdentity {
@@ -36,10 +36,10 @@ Hello make_hello(Hello::Purpose purpose, const PeerIdentity& source, const std::
 Result<> check_hello(const Hello& hello, const Stream& stream, const PeerIdentity& self);
 // Fails if both sides know their cluster, and those differ.
 Result<> check_cluster_id(const Hello& hello, const PeerIdentity& self);
-// Two clusters can use the same names, and only a node with data can prove which one it belongs to. In every
-// other case, the source must be the process that listens on `expected_address`.
+// The source must be the process that listens on `expected_address`. A cluster id is no substitute: a copy of
+// a data directory has it too, and may run in another site.
 Result<> check_source_address(const Hello& hello, const PeerIdentity& self,
-                              const std::string& expected_address, bool is_source_monitor);
+                              const std::string& expected_address);
 
 std::string encode_hello_reply(const Result<>& outcome);
 Result<> decode_hello_reply(FrameKind kind, std::string_view body);

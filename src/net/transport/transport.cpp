@@ -181,8 +181,7 @@ class TcpTransport final : public Transport, public ConnectionListener {
       return make_error("{} accepts no further session of {}", own_name, kAdminName);
     if (peer == nullptr) return make_error("{:?} is not a peer of {}", hello.source_name(), own_name);
     const PeerConfig& config = peer->get_config();
-    SITELOG_RETURN_IF_ERROR(
-        check_source_address(hello, local_.identity, config.peer_address, config.is_monitor));
+    SITELOG_RETURN_IF_ERROR(check_source_address(hello, local_.identity, config.peer_address));
     if (hello.purpose() == Hello::PURPOSE_PROBE) return {};
     if (hello.purpose() != Hello::PURPOSE_SESSION || hello.connection_count() != config.count_connections() ||
         hello.connection_index() >= hello.connection_count()) {

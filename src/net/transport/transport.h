@@ -26,7 +26,6 @@ struct PeerConfig {
   std::string peer_address;  // As advertised; the transport applies ProcessConfig::routes.
   bool is_cross_site = false;
   bool needs_bulk = false;
-  bool is_monitor = false;
 
   // A guest is any process with the administrator's credentials. It takes the first such peer that is free.
   bool is_guest() const { return peer_address.empty(); }

@@ -20,14 +20,13 @@ class HandshakeTest : public TransportFixture {
   }
 
   // The acceptor expects its peer at another address than the dialer's.
-  void start_with_moved_dialer(std::uint64_t dialer_cluster_id, bool is_monitor) {
+  void start_with_moved_dialer(std::uint64_t dialer_cluster_id) {
     dialer_.start(config_, acceptor_);
     dialer_.transport->set_cluster_id(dialer_cluster_id);
     acceptor_.start(config_, dialer_);
     acceptor_.transport->set_cluster_id(1);
     PeerConfig peer = dialer_.make_peer_config();
     peer.peer_address = other_address_.get_text();
-    peer.is_monitor = is_monitor;
     acceptor_.transport->set_peers({peer});
   }
 
@@ -61,18 +60,20 @@ TEST_F(HandshakeTest, RefusesCallForAnotherCluster) {
 }
 
 TEST_F(HandshakeTest, RefusesEmptyNodeAtAnotherAddress) {
-  start_with_moved_dialer(/*dialer_cluster_id=*/0, /*is_monitor=*/false);
+  start_with_moved_dialer(/*dialer_cluster_id=*/0);
   EXPECT_THAT(run_until_mismatch(),
               testing::AllOf(HasSubstr(other_address_.get_text()), HasSubstr(dialer_.process.peer_address)));
 }
 
-TEST_F(HandshakeTest, RefusesMonitorAtAnotherAddress) {
-  start_with_moved_dialer(/*dialer_cluster_id=*/1, /*is_monitor=*/true);
+TEST_F(HandshakeTest, RefusesProcessOfSameClusterAtAnotherAddress) {
+  start_with_moved_dialer(/*dialer_cluster_id=*/1);
   EXPECT_THAT(run_until_mismatch(), HasSubstr(other_address_.get_text()));
 }
 
-TEST_F(HandshakeTest, AcceptsNodeThatMovedWithItsData) {
-  start_with_moved_dialer(/*dialer_cluster_id=*/1, /*is_monitor=*/false);
+TEST_F(HandshakeTest, AcceptsMovedNodeOnceItsAddressIsUpdated) {
+  start_with_moved_dialer(/*dialer_cluster_id=*/1);
+  run_until_mismatch();
+  acceptor_.transport->set_peers({dialer_.make_peer_config()});
   EXPECT_TRUE(run_until_connected());
 }
 

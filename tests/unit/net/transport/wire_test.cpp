@@ -90,7 +90,7 @@ TEST_F(WireTest, NamesBothVersionsInRejection) {
   ASSERT_TRUE(run_until([&] { return socket.available() != 0; }));
   std::string reply(socket.available(), '\0');
   socket.read_some(asio::buffer(reply));
-  EXPECT_THAT(reply, testing::HasSubstr("protocol_version is 999, expected 3"));
+  EXPECT_THAT(reply, testing::HasSubstr("protocol_version is 999, expected 4"));
 }
 
 TEST_F(WireTest, ClosesInvalidAndIdleConnectionsWithoutHarmingSession) {

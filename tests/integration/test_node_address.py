@@ -1,0 +1,50 @@
+"""A process counts as a member only at the peer_address that the cluster record gives it."""
+
+import shutil
+
+from .support.cluster import BINARY
+from .support.polling import wait_until
+from .support.resp import get_error_code
+from .test_identity import TWO_NODES, write_changed_config
+
+
+def start_moved_node(cluster, start_program, name, replacements):
+    """Starts `name` on unused ports, and returns its program and its configuration file."""
+    for offset, kind in enumerate(("client", "peer", "http")):
+        replacements[f'{kind}_address = "{cluster.get_address(name, kind)}"'] = (
+            f'{kind}_address = "127.0.0.1:{cluster.base_port + 390 + offset}"')
+    config_path = write_changed_config(cluster, replacements)
+    return start_program(cluster, BINARY, "node", "--config", config_path, "--name", name), config_path
+
+
+def wait_for_address_refusal(program, name):
+    wait_until(lambda: f"{name} has peer_address" in program.read_errors(), f"the moved {name} is refused")
+
+
+def test_copied_directory_at_another_address_acknowledges_nothing(make_cluster, start_program):
+    cluster = make_cluster(*TWO_NODES)
+    connection = cluster.connect_primary()
+    assert connection.run_command("SET", "x", "confirmed") == b"OK"
+    cluster.kill_processes("dr1")
+    directory, copy_directory = cluster.directory / "dr1", cluster.directory / "copy"
+    shutil.copytree(directory, copy_directory)
+    copy, _ = start_moved_node(cluster, start_program, "dr1", {f'"{directory}"': f'"{copy_directory}"'})
+    wait_for_address_refusal(copy, "dr1")
+    assert get_error_code(connection.run_command("SET", "x", "one site")) in ("NOQUORUM", "UNKNOWN")
+
+    cluster.start_processes("dr1")
+    cluster.verify_replicas()
+    assert "connected to" not in copy.read_errors()
+
+
+def test_node_that_moved_with_its_disk_rejoins_after_the_address_is_updated(make_cluster, start_program):
+    cluster = make_cluster(*TWO_NODES)
+    assert cluster.connect_primary().run_command("SET", "x", "confirmed") == b"OK"
+    cluster.kill_processes("dr1")
+    node, cluster.config_path = start_moved_node(cluster, start_program, "dr1", {})
+    wait_for_address_refusal(node, "dr1")
+    cluster.wait_for_status(lambda status: not status["writable"], "writes are stopped")
+
+    cluster.run_admin_command("member", "set", "dr1", "--update-addresses")
+    cluster.verify_replicas()
+    assert cluster.connect_primary().run_command("SET", "y", "confirmed") == b"OK"

@@ -11,12 +11,39 @@
 
 namespace sitelog::simulator {
 
-void RuleOracle::observe_delivery(const std::string& sender, const std::string& receiver) {
+void RuleOracle::observe_delivery(const std::string& sender, const std::string& receiver,
+                                  const consensus::PeerMessage& message) {
   if (scenario_.config.site_loss_rule.empty()) return;
   const TimePoint now = scheduler_.get_time();
   Deliveries& deliveries = deliveries_[{sender, receiver}];
   if (now - std::exchange(deliveries.last_time, now) >= scenario_.config.timeouts.site_loss_timeout)
     deliveries.silence_end_time = now;
+  // A message that is flagged was sent before the sender had caught up.
+  const bool is_flagged =
+      message.keepalive().has_lost_all_data() || message.node_status().has_lost_all_data();
+  if ((message.has_keepalive() || message.has_node_status()) && !is_flagged && !is_empty(sender) &&
+      !is_empty(receiver))
+    deliveries.data_time = now;
+}
+
+void RuleOracle::observe_empty_start(const std::string& node) {
+  catch_up_times_[node] = TimePoint::max();
+  for (auto& [names, deliveries] : deliveries_) {
+    if (names.second == node) deliveries.data_time.reset();
+  }
+}
+
+bool RuleOracle::is_empty(const std::string& node) const {
+  const auto entry = catch_up_times_.find(node);
+  return entry != catch_up_times_.end() && entry->second == TimePoint::max();
+}
+
+bool RuleOracle::was_heard_with_data(const std::string& sender, const std::string& receiver) const {
+  const auto entry = deliveries_.find({sender, receiver});
+  const std::optional<TimePoint> data_time =
+      entry == deliveries_.end() ? std::nullopt : entry->second.data_time;
+  return data_time && *data_time < claim_time_ &&
+         scheduler_.get_time() - *data_time < scenario_.config.timeouts.site_loss_timeout;
 }
 
 bool RuleOracle::was_silent(const std::string& sender, const std::string& receiver) const {
@@ -50,9 +77,11 @@ void RuleOracle::observe_write(const std::string& monitor, const consensus::Clus
   const consensus::Membership membership = consensus::Membership::load(record);
   rule::NodeSet remaining_nodes = 0;
   for (const consensus::Member& member : record.configuration().members()) {
-    if (!was_empty(member.name()) && !std::ranges::all_of(receivers, [&](const auto& receiver) {
-          return was_silent(member.name(), receiver);
-        }))
+    const auto has_heard_member = [&](const std::string& receiver) {
+      return was_empty(member.name()) ? was_heard_with_data(member.name(), receiver)
+                                      : !was_silent(member.name(), receiver);
+    };
+    if (std::ranges::any_of(receivers, has_heard_member))
       remaining_nodes |= membership.get_site_nodes(member.site());
   }
   for (std::size_t index = 0; index < membership.size(); ++index) {

@@ -43,7 +43,7 @@ void SimulatedMonitor::complete_operation(std::uint64_t /*operation_id*/,
 }
 
 void SimulatedMonitor::handle_message(const std::string& peer, const consensus::PeerMessage& message) {
-  world_.rule_oracle.observe_delivery(peer, get_name());
+  world_.rule_oracle.observe_delivery(peer, get_name(), message);
   monitor_.value().handle_message(get_time(), peer, message);
 }
 

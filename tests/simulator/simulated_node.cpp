@@ -99,7 +99,7 @@ void SimulatedNode::maintain_store() {
 }
 
 void SimulatedNode::handle_message(const std::string& peer, const consensus::PeerMessage& message) {
-  world_.rule_oracle.observe_delivery(peer, get_name());
+  world_.rule_oracle.observe_delivery(peer, get_name(), message);
   if (message.has_copy_request() || message.has_copy_response())
     return copies_.handle_message(find_node(peer), message);
   replica_.value().handle_message(get_time(), peer, message);

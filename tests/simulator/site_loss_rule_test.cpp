@@ -88,6 +88,20 @@ TEST_P(SiteLossRuleTest, EmptyNodesThatReturnOneByOneDoNotRestartTheTimeout) {
   EXPECT_TRUE(wait_for_confirmation(1s));
 }
 
+TEST_P(SiteLossRuleTest, EmptySiteThatOnlyNodesHadHeardGetsTheWholeTimeout) {
+  start_cluster_with_trimmed_log(25s);
+  kill_processes("monitor1");
+  kill_processes("monitor2");
+  add_cut("witness", "dr");
+  run_for(12s);
+  wipe_nodes({"dr1", "dr2"});
+  add_cut("witness", "dr", -1);
+  start_processes("dr1");
+  start_processes("dr2");
+  EXPECT_FALSE(wait_for_weak_rule(10s));
+  EXPECT_TRUE(wait_for_weak_rule(1s));
+}
+
 TEST_P(SiteLossRuleTest, SiteWithOneIntactNodeIsNotLost) {
   start_cluster_with_trimmed_log(25s);
   wipe_nodes({"dr1"});

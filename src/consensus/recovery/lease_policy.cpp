@@ -35,8 +35,11 @@ void LeasePolicy::handle_read(const Observations& observations) {
     if (!previous_read_time) continue;
     entry.change_time = read_time_;
     entry.min_write_time = *previous_read_time;
-    for (const std::string& node : observation.reachable_nodes())
-      peers_.record_contact(node, entry.min_write_time - peers_.get_reachability_timeout());
+    const TimePoint contact_time = entry.min_write_time - peers_.get_reachability_timeout();
+    for (const std::string& node : observation.reachable_nodes()) {
+      peers_.record_contact(node, contact_time);
+      if (!contains_name(observation.empty_nodes(), node)) peers_.record_data_contact(node, contact_time);
+    }
   }
 }
 
@@ -61,9 +64,11 @@ void LeasePolicy::update(const RecoveryContext& context, bool is_holder) {
   const auto old_rank = rank_monitor(own_entry_);
   *own_entry_.mutable_reachable_nodes() = peers_.get_reachable_nodes();
   if (peers_.get_time() >= pause_expiry_time_) own_entry_.set_is_pausing(false);
+  own_entry_.clear_empty_nodes();
   NodeReports reports;
   for (const std::string& name : own_entry_.reachable_nodes()) {
     const NodeStatus* status = peers_.find_node(name);
+    if (status->has_lost_all_data()) own_entry_.add_empty_nodes(name);
     Duration silence = peers_.get_silence(name);
     // A recovery also needs the direction from this monitor to the node.
     for (const Silence& entry : status->monitor_silences()) {

@@ -27,7 +27,19 @@ void PeerTable::record_contact(const std::string& name, TimePoint time) {
   contact_time = std::max(contact_time, time);
 }
 
+void PeerTable::record_data_contact(const std::string& name, TimePoint time) {
+  TimePoint& data_time = peers_[name].data_time;
+  data_time = std::max(data_time, time);
+}
+
+void PeerTable::record_silence(const Silence& silence) {
+  record_contact(silence.node(), now_ - std::chrono::milliseconds(silence.duration_ms()));
+  if (silence.has_data_duration_ms())
+    record_data_contact(silence.node(), now_ - std::chrono::milliseconds(silence.data_duration_ms()));
+}
+
 bool PeerTable::update_node(const std::string& name, const NodeStatus& status) {
+  if (!status.has_lost_all_data()) record_data_contact(name, now_);
   Peer& peer = peers_[name];
   if (const auto& stored = peer.node_status) {
     const bool is_outdated = status.incarnation() == stored->incarnation()
@@ -39,9 +51,7 @@ bool PeerTable::update_node(const std::string& name, const NodeStatus& status) {
   }
   peer.node_status = status;
   peer.status_time = peer.silence_start_time = now_;
-  if (!status.has_lost_all_data()) peer.data_time = now_;
-  for (const Silence& silence : status.member_silences())
-    record_contact(silence.node(), now_ - std::chrono::milliseconds(silence.duration_ms()));
+  for (const Silence& silence : status.member_silences()) record_silence(silence);
   return true;
 }
 
@@ -49,8 +59,7 @@ void PeerTable::update_monitor(const std::string& name, const MonitorStatus& sta
   Peer& peer = peers_[name];
   peer.monitor_status = status;
   peer.status_time = peer.silence_start_time = now_;
-  for (const Silence& silence : status.node_silences())
-    record_contact(silence.node(), now_ - std::chrono::milliseconds(silence.duration_ms()));
+  for (const Silence& silence : status.node_silences()) record_silence(silence);
 }
 
 void PeerTable::update_connection(const std::string& name, PeerState state) {
@@ -109,6 +118,7 @@ void PeerTable::add_silences(MonitorStatus& status) const {
     Silence& silence = *status.add_node_silences();
     silence.set_node(name);
     silence.set_duration_ms(to_milliseconds(get_silence(name)));
+    if (!find_last_status(name)->has_lost_all_data()) silence.set_data_duration_ms(silence.duration_ms());
   }
 }
 
@@ -119,7 +129,9 @@ bool PeerTable::is_node_lost(const std::string& name) const {
   if (peer == nullptr) return true;
   const NodeStatus* status = find_node(name);
   const bool is_empty = status != nullptr && status->is_registered() && status->has_lost_all_data();
-  return now_ - (is_empty ? peer->data_time : peer->contact_time) >= timeouts_.site_loss_timeout;
+  // The node can have acknowledged writes for one more interval after its last periodic message.
+  const TimePoint last_time = is_empty ? peer->data_time + timeouts_.heartbeat_interval : peer->contact_time;
+  return now_ - last_time >= timeouts_.site_loss_timeout;
 }
 
 bool PeerTable::is_required_site_lost(const Membership& membership) const {

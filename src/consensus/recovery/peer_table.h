@@ -24,6 +24,8 @@ class PeerTable {
   void record_message(const std::string& name) { record_contact(name, now_); }
   // Some process heard `name` at `time` or later.
   void record_contact(const std::string& name, TimePoint time);
+  // The same for a message that `name` sent while it had its data.
+  void record_data_contact(const std::string& name, TimePoint time);
   // Returns false if `status` is older than the stored one.
   bool update_node(const std::string& name, const NodeStatus& status);
   void update_monitor(const std::string& name, const MonitorStatus& status);
@@ -44,7 +46,7 @@ class PeerTable {
 
   // Whether the normal rule cannot be met without the lost sites, whichever member is the primary. A site is
   // lost once each of its nodes is: for `site_loss_timeout`, neither this monitor nor any node or monitor
-  // that it hears has had a message from the node, or the node has had no data.
+  // that it hears has had a message from the node. Messages that a node sent without its data do not count.
   bool is_required_site_lost(const Membership& membership) const;
 
  private:
@@ -55,10 +57,11 @@ class PeerTable {
     // Each pause of this process moves these three forward.
     TimePoint silence_start_time;
     TimePoint contact_time;
-    TimePoint data_time;  // Of the last status without `has_lost_all_data`.
+    TimePoint data_time;  // As `contact_time`, for messages without `has_lost_all_data`.
     bool is_refusing = false;
   };
 
+  void record_silence(const Silence& silence);
   bool is_reachable(const Peer& peer) const;
   bool is_node_lost(const std::string& name) const;
   const Peer* find_peer(const std::string& name) const;

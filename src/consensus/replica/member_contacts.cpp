@@ -11,16 +11,20 @@ MemberContacts::MemberContacts(const config::Config& config, TimePoint now) {
 }
 
 void MemberContacts::set_members(const Configuration& configuration, const std::string& own_name,
-                                 TimePoint now) {
-  std::erase_if(contact_times_, [&](const auto& entry) {
+                                 bool has_lost_all_data, TimePoint now) {
+  const auto has_left = [&](const auto& entry) {
     return std::ranges::count(configuration.members(), entry.first, &Member::name) == 0;
-  });
+  };
+  std::erase_if(contact_times_, has_left);
+  std::erase_if(data_contact_times_, has_left);
   for (const Member& member : configuration.members()) {
-    if (member.name() != own_name) contact_times_.try_emplace(member.name(), now);
+    const bool is_new = member.name() != own_name && contact_times_.try_emplace(member.name(), now).second;
+    if (is_new && !has_lost_all_data) data_contact_times_[member.name()] = now;
   }
 }
 
-void MemberContacts::record_message(const std::string& peer, TimePoint now) {
+void MemberContacts::record_message(const std::string& peer, const PeerMessage& message, TimePoint now) {
+  if (message.has_keepalive() && !message.keepalive().has_lost_all_data()) data_contact_times_[peer] = now;
   for (auto* times : {&contact_times_, &monitor_contact_times_}) {
     const auto entry = times->find(peer);
     if (entry == times->end()) continue;
@@ -31,6 +35,7 @@ void MemberContacts::record_message(const std::string& peer, TimePoint now) {
 
 void MemberContacts::skip_pause(Duration duration) {
   for (auto& [name, time] : contact_times_) time += duration;
+  for (auto& [name, time] : data_contact_times_) time += duration;
   for (auto& [name, time] : monitor_contact_times_) time += duration;
 }
 
@@ -44,6 +49,8 @@ void MemberContacts::add_silences(NodeStatus& status, TimePoint now) const {
   const auto set_silence = [&](Silence& silence, const std::string& name, TimePoint time) {
     silence.set_node(name);
     silence.set_duration_ms(to_milliseconds(now - time));
+    if (const auto entry = data_contact_times_.find(name); entry != data_contact_times_.end())
+      silence.set_data_duration_ms(to_milliseconds(now - entry->second));
   };
   for (const auto& [name, time] : contact_times_) set_silence(*status.add_member_silences(), name, time);
   for (const auto& [name, time] : monitor_contact_times_)

@@ -18,8 +18,11 @@ class MemberContacts {
   MemberContacts(const config::Config& config, TimePoint now);
 
   // Starts to measure the silence of the members that are new, and forgets those that have left.
-  void set_members(const Configuration& configuration, const std::string& own_name, TimePoint now);
-  void record_message(const std::string& peer, TimePoint now);
+  // An earlier process of this node may have heard them with their data until `now`. A node that
+  // `has_lost_all_data` does not report that, or the nodes of an empty site would vouch for each other.
+  void set_members(const Configuration& configuration, const std::string& own_name, bool has_lost_all_data,
+                   TimePoint now);
+  void record_message(const std::string& peer, const PeerMessage& message, TimePoint now);
   // Time in which this process did not run is no silence.
   void skip_pause(Duration duration);
 
@@ -28,6 +31,7 @@ class MemberContacts {
 
  private:
   std::map<std::string, TimePoint> contact_times_;
+  std::map<std::string, TimePoint> data_contact_times_;  // Of keepalives without `has_lost_all_data`.
   std::map<std::string, TimePoint> monitor_contact_times_;
 };
 

@@ -56,7 +56,7 @@ void Replica::handle_tick(TimePoint now) {
 
 void Replica::handle_message(TimePoint now, const std::string& peer, const PeerMessage& message) {
   advance_time(now);
-  contacts_.record_message(peer, now);
+  contacts_.record_message(peer, message, now);
   const bool is_from_monitor = !message.has_ack() && !message.has_heartbeat() && config_.find_monitor(peer);
   if (message.has_registration() && is_from_monitor) handle_registration(message.registration());
   if (message.has_admission_grant() && peer == get_record().primary() && site_conflict_.empty()) {
@@ -414,10 +414,12 @@ void Replica::update_freshness() {
 
 void Replica::update_contacts() {
   if (!local_state_.is_registered()) return;
-  contacts_.set_members(get_record().configuration(), name_, now_);
+  contacts_.set_members(get_record().configuration(), name_, local_state_.has_lost_all_data(), now_);
   if (now_ < next_keepalive_time_) return;
   next_keepalive_time_ = now_ + config_.timeouts.heartbeat_interval;
-  contacts_.send_keepalives(host_, health_.make_keepalive(now_));
+  Keepalive keepalive = health_.make_keepalive(now_);
+  keepalive.set_has_lost_all_data(local_state_.has_lost_all_data());
+  contacts_.send_keepalives(host_, keepalive);
 }
 
 void Replica::update_health() {

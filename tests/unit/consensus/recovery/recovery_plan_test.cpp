@@ -283,7 +283,8 @@ TEST_F(RecoveryPlanTest, EmptySiteIsLostEvenIfTheWholeLogIsWithinTheLagLimit) {
   add_report("main2", 100);
   for (const char* name : {"dr1", "dr2"})
     add_report(name, 0, /*is_suspect=*/true).set_has_lost_all_data(true);
-  for (Duration elapsed{}; elapsed <= config_.timeouts.site_loss_timeout; elapsed += kTickInterval) {
+  const Duration timeout = config_.timeouts.site_loss_timeout + config_.timeouts.heartbeat_interval;
+  for (Duration elapsed{}; elapsed <= timeout; elapsed += kTickInterval) {
     ASSERT_FALSE(get_or_throw(make_plan()).membership.get_configuration().is_site_loss_rule_active());
     peers_.advance_time(kStartTime + elapsed);
     for (auto& [name, status] : statuses_) {

@@ -22,7 +22,7 @@ class ReplicaStorage {
  public:
   enum class Truncation : std::uint8_t {
     kDone,
-    kNeedsRestart,  // A forced promotion voided data that may be applied; reopening sets it aside.
+    kNeedsRestart,  // A forced promotion voided log that may be visible or applied; reopening drops it.
   };
 
   virtual ~ReplicaStorage() = default;

@@ -11,6 +11,7 @@
 #include "consensus/replica/local_state.h"
 #include "node/storage/payload_coverage.h"
 #include "node/storage/state_file.h"
+#include "node/storage/void_log.h"
 
 namespace sitelog::node {
 
@@ -64,7 +65,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
                 Epoch{state.commit_epoch()} == node->end_position_.epoch ? Lsn{state.commit_lsn()} : Lsn{}});
   // Release 0.1.0 saved a record before it found a conflict. The registration reports it.
   if (!consensus::voids_committed_log(state.record(), node->end_position_, commit_lsn))
-    SITELOG_RETURN_IF_ERROR(node->truncate_to_history(state.record()));
+    SITELOG_RETURN_IF_ERROR(node->drop_void_log(state.record()));
   node->update_flushed_lsn();
   node->set_commit_lsn(std::min(commit_lsn, node->get_end_lsn()));
   return node;
@@ -101,9 +102,10 @@ std::string NodeStorage::find_reset_reason(bool has_state_file,
     return fmt::format("its log did not cover LSN {}, which its store had applied. {}", applied_position.lsn,
                        report.detail);
   }
-  if (consensus::is_cut_by_force(initial_state_.record(), end_position_)) {
-    return fmt::format("a forced promotion voided part of its log, which ended at {}",
-                       format_position(end_position_));
+  if (consensus::is_cut_by_force(initial_state_.record(), end_position_) &&
+      consensus::History(initial_state_.record()).get_cut_lsn(end_position_.epoch) < applied_position.lsn) {
+    return fmt::format("a forced promotion voided log that its store had applied, up to {}",
+                       format_position(applied_position));
   }
   return "";
 }
@@ -137,17 +139,25 @@ Result<> NodeStorage::write_missing_owner_files(const consensus::DataOwner& owne
 
 Result<NodeStorage::Truncation> NodeStorage::truncate_to_history(const consensus::ClusterRecord& record) {
   if (consensus::is_cut_by_force(record, end_position_)) return Truncation::kNeedsRestart;
+  return drop_void_log(record).map([] { return Truncation::kDone; });
+}
+
+Result<> NodeStorage::drop_void_log(const consensus::ClusterRecord& record) {
   const consensus::History history(record);
   const Lsn cut_lsn = history.get_cut_lsn(end_position_.epoch);
-  if (cut_lsn >= end_position_.lsn) return Truncation::kDone;
+  if (cut_lsn >= end_position_.lsn) return {};
 
   SITELOG_CHECK(cut_lsn >= commit_lsn_, "epoch={} voids committed log: cut_lsn={} commit_lsn={}",
                 record.epoch(), cut_lsn, commit_lsn_);
+  if (consensus::is_cut_by_force(record, end_position_)) {
+    SITELOG_RETURN_IF_ERROR(save_void_log(file_system_, *log_, cut_lsn,
+                                          directory_ / fmt::format("void-log-{}", end_position_.epoch)));
+  }
   spdlog::info("dropping the void log from lsn={} to lsn={}", cut_lsn, end_position_.lsn);
   SITELOG_RETURN_IF_ERROR(log_->truncate(cut_lsn));
   SITELOG_RETURN_IF_ERROR(database_->truncate(cut_lsn));
   end_position_ = history.get_position(cut_lsn);
-  return Truncation::kDone;
+  return {};
 }
 
 }  // namespace sitelog::node

@@ -78,6 +78,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   // Returns whether the directory had a state file.
   Result<bool> load_state();
   Result<> write_missing_owner_files(const consensus::DataOwner& owner);
+  Result<> drop_void_log(const consensus::ClusterRecord& record);
   Result<> mark_suspect(const std::string& reason);
   std::string find_reset_reason(bool has_state_file, const store::StorageState& applied_state) const;
 

@@ -15,7 +15,7 @@ from .support.directories import MONITORS, swap_paths
 from .support.polling import wait_until
 from .support.resp import is_position
 
-ARCHIVE_PATH = pathlib.Path(__file__).parent / "compatibility/release-0.1.0.tar.xz"
+ARCHIVE_DIRECTORY = pathlib.Path(__file__).parent / "compatibility"
 
 
 def try_reserve_ports():
@@ -24,10 +24,11 @@ def try_reserve_ports():
 
 
 @pytest.fixture
-def released_cluster(stopped_cluster):
+def released_cluster(stopped_cluster, release):
     """Returns the crashed cluster of the archive, as if its files had never moved, and what it held."""
     directory = stopped_cluster.directory
-    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", ARCHIVE_PATH, "--directory", directory],
+    archive_path = ARCHIVE_DIRECTORY / f"release-{release}.tar.xz"
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive_path, "--directory", directory],
                    check=True)
     expected = json.loads((directory / "expected.json").read_text())
     for path in (stopped_cluster.config_path, *directory.glob("run/*.json")):
@@ -47,6 +48,7 @@ def assert_contents(cluster, expected):
     assert is_position(cluster.connect_primary().run_command("TRANSFER", "new", "source", "target", 1))
 
 
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 def test_upgrades_in_place_and_restores_the_backup(released_cluster):
     cluster, expected = released_cluster
     cluster.run_cluster_command("up")
@@ -67,6 +69,7 @@ def test_upgrades_in_place_and_restores_the_backup(released_cluster):
     assert_contents(cluster, expected)
 
 
+@pytest.mark.parametrize("release", ["0.1.0"])
 def test_swap_before_the_first_open_loses_nothing(released_cluster):
     cluster, expected = released_cluster
     swap_paths(cluster.directory / "main4", cluster.directory / "dr1")

@@ -73,6 +73,7 @@ AdminService::Callbacks Node::make_admin_callbacks() {
           },
       .find_expiry_lsn =
           [this](Duration retention) { return maintenance_.get_payload_clock().find_expiry_lsn(retention); },
+      .start_barrier = [this] { return start_barrier(); },
       .verify_store = std::bind_front(&DataDirectory::verify_store, &directory_)};
 }
 
@@ -228,7 +229,10 @@ void Node::publish_commit_progress(consensus::CommitProgress progress) {
   clients_.set_commit_progress(progress);
 }
 
-void Node::complete_barrier(std::uint64_t sequence) { clients_.complete_barrier(sequence); }
+void Node::complete_barrier(std::uint64_t sequence) {
+  clients_.complete_barrier(sequence);
+  admin_.complete_barrier(sequence);
+}
 
 void Node::resume_writes() { clients_.resume_writes(); }
 

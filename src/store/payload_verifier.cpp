@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "store/payload_reader.h"
+
 namespace sitelog::store {
 namespace {
 
@@ -14,6 +16,11 @@ std::uint64_t hash_reference(const PayloadReference& payload) {
   return XXH3_64bits(fields.data(), sizeof(fields));
 }
 
+std::uint64_t hash_payload(const StoredPayload& payload) {
+  return hash_reference({payload.address, static_cast<std::uint32_t>(payload.bytes.size()),
+                         make_payload(payload.bytes).checksum});
+}
+
 bool contains_address(const std::vector<LsnRange>& ranges, Lsn address) {
   const auto range = std::ranges::upper_bound(ranges, address, {}, &LsnRange::end);
   return range != ranges.end() && range->begin <= address;
@@ -22,7 +29,10 @@ bool contains_address(const std::vector<LsnRange>& ranges, Lsn address) {
 }  // namespace
 
 PayloadVerifier::PayloadVerifier(const Database& database, Lsn end_lsn)
-    : storage_(database.storage_), state_(storage_.get_applied_state()), end_lsn_(end_lsn) {
+    : storage_(database.storage_),
+      log_(database.log_),
+      state_(storage_.get_applied_state()),
+      end_lsn_(end_lsn) {
   const Lsn start_lsn = database.log_.get_start_lsn();
   for (const log::SegmentInfo& segment : database.log_.list_segments()) {
     if (segment.end_lsn <= start_lsn) log_ranges_.push_back({segment.start_lsn, segment.end_lsn});
@@ -35,19 +45,18 @@ void PayloadVerifier::add_reference(const PayloadReference& payload) {
   ++payload_count_;
   if (!is_kept_in_log(payload.address)) {
     hash_sums_[payload.address.get_offset() / kIntervalBytes] += hash_reference(payload);
-  } else if (!contains_address(log_ranges_, payload.address)) {
-    last_missing_address_ = std::max(last_missing_address_.value_or(Lsn{}), payload.address);
+    return;
   }
+  logged_hash_sums_[payload.address.get_offset() / kIntervalBytes] += hash_reference(payload);
+  if (!contains_address(log_ranges_, payload.address))
+    last_missing_address_ = std::max(last_missing_address_.value_or(Lsn{}), payload.address);
 }
 
 Result<std::uint64_t> PayloadVerifier::verify_payloads(const std::stop_token& stop_token) {
   SITELOG_RETURN_IF_ERROR(storage_.scan_payloads(state_.payload_expiry_lsn, [&](const StoredPayload& stored) {
     if (stored.address >= end_lsn_) return false;
-    if (!is_kept_in_log(stored.address)) {
-      hash_sums_[stored.address.get_offset() / kIntervalBytes] -=
-          hash_reference({stored.address, static_cast<std::uint32_t>(stored.bytes.size()),
-                          make_payload(stored.bytes).checksum});
-    }
+    if (!is_kept_in_log(stored.address))
+      hash_sums_[stored.address.get_offset() / kIntervalBytes] -= hash_payload(stored);
     return !stop_token.stop_requested();
   }));
   if (stop_token.stop_requested()) return make_error("the verification of the payloads was cancelled");
@@ -66,6 +75,22 @@ Result<std::uint64_t> PayloadVerifier::verify_payloads(const std::stop_token& st
                       start_lsn + kIntervalBytes);
   }
   return payload_count_;
+}
+
+Result<> PayloadVerifier::verify_logged_payloads() {
+  for (std::vector<LsnRange> ranges = state_.log_payload_ranges; !ranges.empty();) {
+    const Result<LoggedPayloads> logged = take_oldest_payloads(log_, ranges, kIntervalBytes);
+    SITELOG_RETURN_IF_ERROR(logged);
+    for (const StoredPayload& payload : logged->payloads)
+      logged_hash_sums_[payload.address.get_offset() / kIntervalBytes] -= hash_payload(payload);
+  }
+  for (const auto& [index, hash_sum] : logged_hash_sums_) {
+    if (hash_sum == 0) continue;
+    return make_error(ErrorCode::kCorruption,
+                      "the payloads in the log from LSN {} to LSN {} do not match their transfers",
+                      index * kIntervalBytes, (index + 1) * kIntervalBytes);
+  }
+  return {};
 }
 
 bool PayloadVerifier::is_kept_in_log(Lsn address) const {

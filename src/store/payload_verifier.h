@@ -20,11 +20,15 @@ class PayloadVerifier {
 
   // Blocks. Returns the number of payloads that it covered.
   Result<std::uint64_t> verify_payloads(const std::stop_token& stop_token);
+  // Blocks. Also reads the payloads that only the log holds. Requires that the database has applied
+  // `end_lsn`, and does not change.
+  Result<> verify_logged_payloads();
 
  private:
   bool is_kept_in_log(Lsn address) const;
 
   const Storage& storage_;
+  const log::Log& log_;
   const StorageState state_;
   const Lsn end_lsn_;
   std::vector<LsnRange> log_ranges_;
@@ -32,6 +36,7 @@ class PayloadVerifier {
   std::optional<Lsn> last_missing_address_;
   // By address interval: the hashes of the references to stored payloads, minus those of the payloads found.
   std::map<std::uint64_t, std::uint64_t> hash_sums_;
+  std::map<std::uint64_t, std::uint64_t> logged_hash_sums_;  // The same for the payloads in the log.
 };
 
 }  // namespace sitelog::store

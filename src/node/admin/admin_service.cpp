@@ -10,6 +10,7 @@ namespace sitelog::node {
 namespace {
 
 constexpr unsigned kMaxPendingReadCount = 64;
+constexpr std::size_t kMaxPendingBarrierCount = 64;
 
 Responder make_responder(net::RpcResponder respond) {
   return [respond = std::move(respond)](const Result<NodeResponse>& result) {
@@ -58,9 +59,28 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
       return digest_worker_.request_digest(request.get_digest(), send_result);
     case NodeRequest::kAudit:
       return start_audit(request.audit().transfer_id(), send_result);
+    case NodeRequest::kConfirmEpoch:
+      return confirm_epoch(request.confirm_epoch().epoch(), send_result);
     default:
       return send_result(make_error("this node does not support the request"));
   }
+}
+
+void AdminService::confirm_epoch(std::uint64_t epoch, Responder respond) {
+  const consensus::NodeStatus status = callbacks_.get_state().status();
+  if (!status.primary().is_serving() || status.epoch() != epoch)
+    return respond(make_error("it is not the serving primary of that epoch"));
+  // The barriers of a deposed primary never complete.
+  if (barrier_responders_.size() >= kMaxPendingBarrierCount) {
+    barrier_responders_.extract(barrier_responders_.begin())
+        .mapped()(make_error("{} later confirmations are waiting", kMaxPendingBarrierCount));
+  }
+  barrier_responders_.emplace(callbacks_.start_barrier(), std::move(respond));
+}
+
+void AdminService::complete_barrier(std::uint64_t sequence) {
+  while (!barrier_responders_.empty() && barrier_responders_.begin()->first <= sequence)
+    barrier_responders_.extract(barrier_responders_.begin()).mapped()(NodeResponse());
 }
 
 void AdminService::start_audit(const std::string& transfer_id, Responder respond) {

@@ -4,6 +4,7 @@
 #include <asio/thread_pool.hpp>
 #include <atomic>
 #include <functional>
+#include <map>
 #include <string>
 
 #include "log/log.h"
@@ -22,7 +23,8 @@ class AdminService {
     std::function<GetStateResponse()> get_state;
     std::function<void(bool is_paused)> set_replay_paused;
     std::function<Lsn(Duration retention)> find_expiry_lsn;
-    StoreCheck verify_store;  // Unlike the others, called on the verification's thread.
+    std::function<std::uint64_t()> start_barrier;  // As PrimaryPort::start_barrier.
+    StoreCheck verify_store;                       // Unlike the others, called on the verification's thread.
   };
 
   // The references must outlive the service, whose destructor cancels and joins its threads.
@@ -31,14 +33,18 @@ class AdminService {
   // Refuses every `caller` but net::kAdminName.
   void handle_rpc(const std::string& caller, std::string_view request_bytes, net::RpcResponder respond);
   void start_read(std::function<Result<NodeResponse>()> read, Responder respond);
+  // As ClientService::complete_barrier.
+  void complete_barrier(std::uint64_t sequence);
 
  private:
+  void confirm_epoch(std::uint64_t epoch, Responder respond);
   void start_audit(const std::string& transfer_id, Responder respond);
 
   const store::Database& database_;
   const log::Log& log_;
   Callbacks callbacks_;
   DigestWorker digest_worker_;
+  std::multimap<std::uint64_t, Responder> barrier_responders_;  // By barrier sequence.
   std::atomic<unsigned> pending_read_count_ = 0;
   asio::thread_pool read_pool_{1};
 };

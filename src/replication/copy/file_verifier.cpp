@@ -11,7 +11,8 @@ FileVerifier::FileVerifier(const std::filesystem::path& name) : name_(name.filen
   }
 }
 
-Result<> FileVerifier::add_chunk(SharedBytes bytes) {
+Result<> FileVerifier::add_chunk(SharedBytes bytes,
+                                 const std::function<void(const log::Frame&)>& visit_frame) {
   if (!frames_) return {};
   end_lsn_ = end_lsn_ + bytes.size();
   frames_->append_bytes(std::move(bytes));
@@ -21,6 +22,7 @@ Result<> FileVerifier::add_chunk(SharedBytes bytes) {
       return make_error(ErrorCode::kCorruption, "the frame at lsn={} is invalid: {}", frames_->get_lsn(),
                         frame.error().message);
     if (!*frame) return {};
+    if (visit_frame) visit_frame(**frame);
   }
 }
 

@@ -20,7 +20,7 @@ class FileVerifier {
 
   bool is_segment() const { return frames_.has_value(); }
   // Errors have ErrorCode::kCorruption.
-  Result<> add_chunk(SharedBytes bytes);
+  Result<> add_chunk(SharedBytes bytes, const std::function<void(const log::Frame&)>& visit_frame = {});
   // Call it once the whole file is at `path`. A segment must end with a complete frame.
   Result<> verify_file(const CopyDisk& disk, const std::filesystem::path& path) const;
   // For a segment, returns the end of the valid frames that have arrived.

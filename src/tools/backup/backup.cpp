@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 #include <thread>
 
 #include "base/system.h"
@@ -13,9 +12,11 @@
 #include "log/segment_set.h"
 #include "node/copy_service.h"
 #include "node/storage/directory_lock.h"
+#include "tools/backup/backup_repair.h"
 #include "tools/backup/backup_scrub.h"
 #include "tools/backup/backup_set.h"
 #include "tools/backup/backup_source.h"
+#include "tools/backup/backup_staging.h"
 #include "tools/backup/mirror.h"
 
 namespace sitelog::admin {
@@ -24,10 +25,14 @@ namespace {
 // Covers the failover after a primary has become silent, unless `failure_timeout` is longer.
 constexpr Duration kPrimaryTimeout = 10s;
 constexpr Duration kPrimaryPollInterval = 200ms;
+// A disk that damages the copy this often is unfit for a backup.
+constexpr int kMaxCopyAttemptCount = 3;
 
 struct SourcePlan {
+  consensus::ClusterRecord record;
   std::vector<consensus::Member> sources;  // Best first.
   Lsn min_lsn;
+  bool has_confirmed_epoch = false;
 };
 
 SourcePlan plan_sources(const ClusterClient& client, const BackupOptions& options,
@@ -35,10 +40,11 @@ SourcePlan plan_sources(const ClusterClient& client, const BackupOptions& option
   const TimePoint deadline = std::chrono::steady_clock::now() + kPrimaryTimeout;
   while (true) {
     const ClusterState state = get_or_throw(fetch_initialized_state(client));
+    const Result<> confirmation = confirm_epoch(client, state);
     const std::vector<consensus::NodeState> nodes = fetch_node_states(client);
-    const Result<Lsn> confirmed_lsn = find_confirmed_lsn(state, nodes);
-    SourcePlan plan{rank_sources(state, nodes, previous_name),
-                    options.allows_stale ? Lsn{} : confirmed_lsn.value_or(Lsn{})};
+    const Result<Lsn> confirmed_lsn = find_confirmed_lsn(state, confirmation, nodes);
+    SourcePlan plan{state.view.record(), rank_sources(state, nodes, confirmed_lsn.has_value(), previous_name),
+                    options.allows_stale ? Lsn{} : confirmed_lsn.value_or(Lsn{}), confirmed_lsn.has_value()};
     if (!options.source.empty())
       plan.sources = {state.membership->get_member(get_or_throw(state.find_member_index(options.source)))};
     if (plan.sources.empty()) throw std::runtime_error("no member is reachable, registered and not suspect");
@@ -51,34 +57,39 @@ SourcePlan plan_sources(const ClusterClient& client, const BackupOptions& option
   }
 }
 
-// The copier replaces files and never modifies one, so backups can share them as hard links.
-void link_files(const std::filesystem::path& mirror_path, const std::filesystem::path& staging_path,
-                const Backup* previous, BackupManifest& manifest) {
-  std::map<std::filesystem::path, std::uint64_t> known_checksums;
-  if (previous != nullptr) {
-    for (const BackupFile& file : previous->manifest.files()) known_checksums[file.path()] = file.checksum();
-  }
-  std::filesystem::remove_all(staging_path);
-  for (const char* name : kBackupSubdirectories) {
-    get_or_throw(env::get_posix_file_system().create_directory(staging_path / name));
-    for (const auto& entry : std::filesystem::directory_iterator(mirror_path / name)) {
-      const std::filesystem::path path = name / entry.path().filename();
-      std::filesystem::create_hard_link(entry.path(), staging_path / path);
-      std::error_code ignored;
-      const bool is_known = known_checksums.contains(path) &&
-                            std::filesystem::equivalent(entry.path(), previous->path / path, ignored);
-      BackupFile& file = *manifest.add_files();
-      file.set_path(path);
-      file.set_byte_count(entry.file_size());
-      file.set_checksum(is_known ? known_checksums[path] : checksum_file(entry.path()));
-    }
-  }
-}
-
 Lsn find_log_start_lsn(const std::filesystem::path& log_path, Lsn end_lsn) {
   env::FileSystem& file_system = env::get_posix_file_system();
   const auto names = get_or_throw(log::list_segment_names(file_system, log_path));
   return names.empty() ? end_lsn : log::SegmentSet(file_system, log_path, names, 1).get_start_lsn();
+}
+
+// Any member's record will do, so the source need not outlive the copy.
+consensus::ClusterRecord fetch_newest_record(const ClusterClient& client, consensus::ClusterRecord record) {
+  for (const consensus::NodeState& node : fetch_node_states(client)) {
+    if (node.record.cluster_id() == record.cluster_id() && node.record.version() > record.version() &&
+        node.record.epoch() >= record.epoch())
+      record = node.record;
+  }
+  return record;
+}
+
+// Returns a manifest without files.
+BackupManifest make_manifest(const ClusterClient& client, const SourcePlan& plan, const MirrorUpdate& copy,
+                             const std::filesystem::path& mirror_path) {
+  BackupManifest manifest;
+  *manifest.mutable_record() = fetch_newest_record(client, plan.record);
+  if (consensus::History(manifest.record()).check_position(copy.position) !=
+      consensus::History::Validity::kValid) {
+    throw std::runtime_error(fmt::format("position {} of {} is not in the cluster's current history",
+                                         format_position(copy.position), copy.source.name()));
+  }
+  manifest.set_has_confirmed_epoch(plan.has_confirmed_epoch);
+  manifest.set_unix_time_ms(get_unix_time_ms());
+  manifest.set_source(copy.source.name());
+  manifest.set_epoch(get_number(copy.position.epoch));
+  manifest.set_lsn(copy.position.lsn.get_offset());
+  manifest.set_log_start_lsn(find_log_start_lsn(mirror_path / "log", copy.position.lsn).get_offset());
+  return manifest;
 }
 
 Report make_report(const Backup& backup, std::vector<Backup> backups, std::uint64_t transferred_bytes) {
@@ -102,9 +113,10 @@ Report make_report(const Backup& backup, std::vector<Backup> backups, std::uint6
 
 void repair_backups(const std::vector<DamagedFile>& damaged_files, const Backup& intact, Report& report) {
   report.json["repaired_files"] = report.json["damaged_files"] = Json::array();
+  BackupRepairer repairer(intact);
   for (const DamagedFile& damaged : damaged_files) {
     if (!exists(damaged.backup_path)) continue;  // The operator has deleted it meanwhile.
-    const bool is_repaired = repair_file(damaged, intact);
+    const bool is_repaired = repairer.repair_file(damaged);
     report.json[is_repaired ? "repaired_files" : "damaged_files"].push_back(damaged.get_path());
     report.text += fmt::format("{}: {}\n", is_repaired ? "Repaired" : "DAMAGED; delete its backup",
                                damaged.get_path().string());
@@ -124,7 +136,7 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
   get_or_throw(env::get_posix_file_system().create_directory(mirror_path));
   const node::DirectoryLock lock(options.directory);
   const auto [backups, unreadable_backups] = load_backups(options.directory);
-  const Backup* previous = backups.empty() ? nullptr : &backups.back();
+  const Backup* previous = find_newest_backup(backups);
   const std::uint64_t cluster_id = state.view.record().cluster_id();
   if (previous != nullptr && previous->manifest.record().cluster_id() != cluster_id) {
     throw std::runtime_error(
@@ -146,35 +158,31 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
   }
   const SourcePlan plan =
       plan_sources(client, options, previous == nullptr ? "" : previous->manifest.source());
-  const MirrorUpdate copy =
-      update_mirror(client,
-                    {.directory = mirror_path,
-                     .history_id = node::make_history_id(state.view.record()),
-                     .min_lsn = plan.min_lsn,
-                     .is_for_backup = true},
-                    plan.sources, options.rate_limit.value_or(client.get_config().replication.catch_up_rate));
-  const consensus::Member& source = copy.source;
-
-  BackupManifest manifest;
-  *manifest.mutable_record() = get_or_throw(client.fetch_node_state(source)).record();
-  if (manifest.record().cluster_id() != cluster_id ||
-      manifest.record().epoch() < state.view.record().epoch() ||
-      consensus::History(manifest.record()).check_position(copy.position) !=
-          consensus::History::Validity::kValid) {
-    throw std::runtime_error(fmt::format("position {} of {} is not in the cluster's current history",
-                                         format_position(copy.position), source.name()));
+  const std::filesystem::path staging_path = options.directory / kStagingName;
+  std::uint64_t transferred_bytes = 0;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const MirrorUpdate copy = update_mirror(
+        client,
+        {.directory = mirror_path,
+         .history_id = node::make_history_id(plan.record),
+         .min_lsn = plan.min_lsn,
+         .is_for_backup = true},
+        plan.sources, options.rate_limit.value_or(client.get_config().replication.catch_up_rate));
+    transferred_bytes += copy.transferred_bytes;
+    BackupManifest manifest = make_manifest(client, plan, copy, mirror_path);
+    const Result<> staged = stage_files(mirror_path, staging_path, previous, manifest);
+    if (staged) {
+      const Backup backup = publish_backup(staging_path, std::move(manifest));
+      Report report = make_report(backup, backups, transferred_bytes);
+      repair_backups(damaged_files, backup, report);
+      return report;
+    }
+    if (attempt_count == kMaxCopyAttemptCount) {
+      throw std::runtime_error(fmt::format("the copy failed its verification {} times: {}", attempt_count,
+                                           staged.error().message));
+    }
+    spdlog::warn("repeating a part of the copy: {}", staged.error().message);
   }
-  manifest.set_unix_time_ms(get_unix_time_ms());
-  manifest.set_source(source.name());
-  manifest.set_epoch(get_number(copy.position.epoch));
-  manifest.set_lsn(copy.position.lsn.get_offset());
-  manifest.set_log_start_lsn(find_log_start_lsn(mirror_path / "log", copy.position.lsn).get_offset());
-  const std::filesystem::path staging_path = options.directory / "incomplete";
-  link_files(mirror_path, staging_path, previous, manifest);
-  const Backup backup = publish_backup(staging_path, std::move(manifest));
-  Report report = make_report(backup, backups, copy.transferred_bytes);
-  repair_backups(damaged_files, backup, report);
-  return report;
 }
 
 }  // namespace sitelog::admin

@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 
-#include "env/file_system.h"
-#include "replication/copy/file_verifier.h"
+#include "replication/copy/copy_check.h"
+#include "tools/backup/file_inspection.h"
 
 namespace sitelog::admin {
 namespace {
@@ -16,69 +16,64 @@ namespace {
 using std::filesystem::path;
 using FileId = std::pair<dev_t, ino_t>;
 
-std::optional<FileId> find_file_id(const path& file_path) {
+// All missing files have the same id.
+FileId find_file_id(const path& file_path) {
   struct stat status {};
-  if (stat(file_path.c_str(), &status) != 0) return std::nullopt;
-  return FileId{status.st_dev, status.st_ino};
+  return stat(file_path.c_str(), &status) == 0 ? FileId{status.st_dev, status.st_ino} : FileId{};
 }
 
-bool has_checksum(const path& file_path, std::uint64_t expected_checksum) try {
-  return checksum_file(file_path) == expected_checksum;
-} catch (const std::runtime_error& error) {
-  spdlog::warn("{}", error.what());
-  return false;
+// For these files, a matching checksum proves that the content is intact.
+std::set<FileId> list_verified_files(const std::vector<Backup>& backups) {
+  std::set<FileId> ids;
+  for (const Backup& backup : backups) {
+    if (!backup.manifest.has_verified_content()) continue;
+    for (const BackupFile& file : backup.manifest.files())
+      ids.insert(find_file_id(backup.path / file.path()));
+  }
+  return ids;
 }
 
-// For a file that no manifest lists, such as one of an interrupted backup.
-bool is_well_formed(const path& file_path) try {
-  replication::FileVerifier verifier(file_path);
-  read_chunks(file_path, [&](std::uint64_t, std::string_view bytes) {
-    get_or_throw(verifier.add_chunk(SharedBytes(std::string(bytes))));
-  });
-  return verifier.verify_file(replication::get_posix_copy_disk(), file_path).has_value();
-} catch (const std::runtime_error& error) {
-  spdlog::warn("{}", error.what());
-  return false;
+bool can_open_store(const Backup& backup) {
+  return replication::check_store_copy(replication::get_posix_copy_disk(), backup.path / "store",
+                                       backup.get_position())
+      .or_else([](const Error& error) { spdlog::warn("{}", error.message); })
+      .has_value();
 }
 
 }  // namespace
 
 std::vector<DamagedFile> scrub_backups(const std::vector<Backup>& backups, const path& mirror_path) {
-  std::map<FileId, bool> is_intact;
+  const std::set<FileId> verified_ids = list_verified_files(backups);
+  std::map<FileId, FileInspection> inspections;
+  std::map<FileId, std::string> problems;
   std::vector<DamagedFile> damaged_files;
   for (const Backup& backup : backups) {
+    const consensus::History history(backup.manifest.record());
+    const std::size_t previous_count = damaged_files.size();
     for (const BackupFile& file : backup.manifest.files()) {
       const path file_path = backup.path / file.path();
-      const std::optional<FileId> id = find_file_id(file_path);
-      if (id && !is_intact.contains(*id)) is_intact[*id] = has_checksum(file_path, file.checksum());
-      if (!id || !is_intact[*id]) damaged_files.push_back({backup.path, file});
+      const FileId id = find_file_id(file_path);
+      if (!inspections.contains(id))
+        inspections[id] = verified_ids.contains(id) ? scan_file(file_path) : inspect_file(file_path);
+      const Result<> checked = inspections[id].check_content(history, file.checksum());
+      if (checked) continue;
+      problems[id] = checked.error().message;
+      damaged_files.push_back({backup.path, file, inspections[id].checksum == file.checksum()});
     }
+    if (!backup.manifest.has_verified_content() && damaged_files.size() == previous_count &&
+        !can_open_store(backup))
+      damaged_files.emplace_back(backup.path).file.set_path("store");
   }
   for (const char* name : kBackupSubdirectories) {
     if (!exists(mirror_path / name)) continue;
     for (const auto& entry : std::filesystem::directory_iterator(mirror_path / name)) {
-      const auto verdict = is_intact.find(find_file_id(entry.path()).value_or(FileId{}));
-      if (verdict != is_intact.end() ? verdict->second : is_well_formed(entry.path())) continue;
-      spdlog::warn("copying {} again, because it is damaged", entry.path().string());
+      const auto problem = problems.find(find_file_id(entry.path()));
+      if (problem == problems.end()) continue;
+      spdlog::warn("copying {} again, because it is damaged: {}", entry.path().string(), problem->second);
       std::filesystem::remove(entry.path());
     }
   }
   return damaged_files;
-}
-
-bool repair_file(const DamagedFile& damaged, const Backup& intact) {
-  // Earlier releases named a segment differently.
-  const auto source = std::ranges::find_if(intact.manifest.files(), [&](const BackupFile& file) {
-    return file.byte_count() == damaged.file.byte_count() && file.checksum() == damaged.file.checksum();
-  });
-  if (source == intact.manifest.files().end()) return false;
-  env::FileSystem& file_system = env::get_posix_file_system();
-  const path directory = damaged.get_path().parent_path();
-  get_or_throw(file_system.create_directory(directory));
-  std::filesystem::remove(damaged.get_path());
-  std::filesystem::create_hard_link(intact.path / source->path(), damaged.get_path());
-  get_or_throw(file_system.sync_directory(directory));
-  return true;
 }
 
 }  // namespace sitelog::admin

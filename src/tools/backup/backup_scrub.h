@@ -1,4 +1,4 @@
-// Finds and repairs damage in a backup directory. The functions throw on failure.
+// Finds damage in a backup directory.
 #pragma once
 
 #include <filesystem>
@@ -13,14 +13,13 @@ struct DamagedFile {
 
   std::filesystem::path backup_path;
   BackupFile file;
+  // `file.checksum` is that of the damaged content, which a release before 0.3.0 could record.
+  bool has_invalid_checksum = false;
 };
 
-// Reads each distinct file of `backups` and of the mirror. Removes the mirror's damaged files, so that the
-// next copy replaces them, and returns those of `backups`.
+// Reads each distinct file of `backups`, and returns the damaged ones. Removes those from the mirror, so that
+// the next copy replaces them. Throws on failure.
 std::vector<DamagedFile> scrub_backups(const std::vector<Backup>& backups,
                                        const std::filesystem::path& mirror_path);
-
-// Durably replaces `damaged` by the same file of `intact`. Returns false if `intact` does not have it.
-bool repair_file(const DamagedFile& damaged, const Backup& intact);
 
 }  // namespace sitelog::admin

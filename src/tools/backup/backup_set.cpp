@@ -2,11 +2,10 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
-#include <xxhash.h>
 
 #include <algorithm>
+#include <map>
 
-#include "consensus/record/history.h"
 #include "env/file_system.h"
 
 namespace sitelog::admin {
@@ -14,7 +13,6 @@ namespace {
 
 constexpr std::uint32_t kManifestFormatVersion = 1;
 constexpr std::string_view kNamePrefix = "backup-";
-constexpr std::size_t kCopyBytes = 4 * kMiB;
 
 bool contains_position(const Backup& backup, Position position) {
   return position.lsn <= backup.get_position().lsn &&
@@ -36,7 +34,26 @@ std::vector<const Backup*> list_bases(const std::vector<Backup>& backups) {
   return bases;
 }
 
+// The order of the commands decides, because a record that was rebuilt from an old one can have a lower epoch
+// than the history that it discards. A backup without a confirmed epoch can have a deposed primary's record.
+const consensus::ClusterRecord& find_latest_record(const std::vector<Backup>& backups) {
+  std::multimap<std::int64_t, const BackupManifest*> manifests;
+  for (const Backup& backup : backups)
+    manifests.emplace(parse_backup_time_ms(backup.path).value_or(backup.manifest.unix_time_ms()),
+                      &backup.manifest);
+  const BackupManifest* latest = manifests.begin()->second;
+  for (const auto& [time_ms, manifest] : manifests) {
+    if (manifest->has_confirmed_epoch() || manifest->record().epoch() >= latest->record().epoch())
+      latest = manifest;
+  }
+  return latest->record();
+}
+
 }  // namespace
+
+bool is_on_history(const Backup& backup, const consensus::History& history) {
+  return history.check_position(backup.get_position()) == consensus::History::Validity::kValid;
+}
 
 bool has_backup_name(const std::filesystem::directory_entry& entry) {
   return entry.path().filename().native().starts_with(kNamePrefix);
@@ -50,18 +67,23 @@ std::optional<std::int64_t> parse_backup_time_ms(const std::filesystem::path& pa
   return time_ms;
 }
 
+Result<Backup> load_backup(const std::filesystem::path& path) {
+  const auto content =
+      env::read_checksummed_file(env::get_posix_file_system(), path / "manifest", kManifestFormatVersion);
+  SITELOG_RETURN_IF_ERROR(content);
+  Backup backup{path};
+  if (*content && backup.manifest.ParseFromString(**content)) return backup;
+  return make_error("it has no valid manifest");
+}
+
 BackupSet load_backups(const std::filesystem::path& directory) {
   BackupSet set;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     if (!has_backup_name(entry)) continue;
-    const auto content = env::read_checksummed_file(env::get_posix_file_system(), entry.path() / "manifest",
-                                                    kManifestFormatVersion);
-    Backup backup{entry.path()};
-    if (content && *content && backup.manifest.ParseFromString(**content)) {
-      set.backups.push_back(std::move(backup));
+    if (Result<Backup> backup = load_backup(entry.path())) {
+      set.backups.push_back(std::move(*backup));
     } else {
-      set.unreadable_backups.push_back(
-          {entry.path(), content ? "it has no valid manifest" : content.error().message});
+      set.unreadable_backups.push_back({entry.path(), backup.error().message});
     }
   }
   sort_backups(set.backups);
@@ -74,12 +96,24 @@ void sort_backups(std::vector<Backup>& backups) {
   });
 }
 
+const Backup* find_newest_backup(const std::vector<Backup>& backups) {
+  if (backups.empty()) return nullptr;
+  const consensus::History history(find_latest_record(backups));
+  // The backup that has that record ends the search at the latest.
+  return &*std::find_if(backups.rbegin(), backups.rend() - 1,
+                        [&](const Backup& backup) { return is_on_history(backup, history); });
+}
+
+void write_manifest(const std::filesystem::path& path, const BackupManifest& manifest) {
+  get_or_throw(env::write_checksummed_file(env::get_posix_file_system(), path / "manifest",
+                                           kManifestFormatVersion, manifest.SerializeAsString()));
+}
+
 Backup publish_backup(const std::filesystem::path& staging_path, BackupManifest manifest) {
   env::FileSystem& file_system = env::get_posix_file_system();
   for (const char* name : kBackupSubdirectories)
     get_or_throw(file_system.sync_directory(staging_path / name));
-  get_or_throw(env::write_checksummed_file(file_system, staging_path / "manifest", kManifestFormatVersion,
-                                           manifest.SerializeAsString()));
+  write_manifest(staging_path, manifest);
   const std::filesystem::path directory = staging_path.parent_path();
   std::int64_t time_ms = manifest.unix_time_ms();
   for (const auto& entry : std::filesystem::directory_iterator(directory))
@@ -88,33 +122,6 @@ Backup publish_backup(const std::filesystem::path& staging_path, BackupManifest 
   get_or_throw(file_system.rename_file(staging_path, path));
   get_or_throw(file_system.sync_directory(directory));
   return {path, std::move(manifest)};
-}
-
-void read_chunks(const std::filesystem::path& path,
-                 const std::function<void(std::uint64_t offset, std::string_view bytes)>& consume_chunk) {
-  const auto file =
-      get_or_throw(env::get_posix_file_system().open_file(path, env::OpenMode::kRead, env::Caching::kDirect));
-  for (std::uint64_t offset = 0;; offset += kCopyBytes) {
-    const SharedBytes bytes = get_or_throw(file->read(offset, kCopyBytes));
-    consume_chunk(offset, bytes.get_view());
-    if (bytes.size() < kCopyBytes) return;
-  }
-}
-
-std::uint64_t checksum_file(const std::filesystem::path& path,
-                            const std::optional<std::filesystem::path>& target_path) {
-  env::FileSystem& file_system = env::get_posix_file_system();
-  const auto target =
-      target_path
-          ? get_or_throw(file_system.open_file(*target_path, env::OpenMode::kCreate, env::Caching::kBuffered))
-          : nullptr;
-  std::uint64_t checksum = 0;
-  read_chunks(path, [&](std::uint64_t offset, std::string_view bytes) {
-    checksum = XXH3_64bits_withSeed(bytes.data(), bytes.size(), checksum);
-    if (target) get_or_throw(target->write(offset, bytes));
-  });
-  if (target) target->sync();
-  return checksum;
 }
 
 Result<RestorePlan> plan_restore(const std::vector<Backup>& backups, Position target) {

@@ -3,18 +3,19 @@
 
 #include <array>
 #include <filesystem>
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "base/types.h"
+#include "consensus/record/history.h"
 #include "tools/backup/backup_manifest.pb.h"
 
 namespace sitelog::admin {
 
 inline constexpr std::array kBackupSubdirectories{"store", "log"};
+inline constexpr std::string_view kStagingName = "incomplete";
 
 struct Backup {
   Position get_position() const { return {Epoch{manifest.epoch()}, Lsn{manifest.lsn()}}; }
@@ -22,6 +23,9 @@ struct Backup {
   std::filesystem::path path;
   BackupManifest manifest;
 };
+
+// Whether the position of `backup` is valid in `history`.
+bool is_on_history(const Backup& backup, const consensus::History& history);
 
 // Whether `entry` is named like a backup.
 bool has_backup_name(const std::filesystem::directory_entry& entry);
@@ -35,26 +39,26 @@ struct UnreadableBackup {
 };
 
 struct BackupSet {
-  std::vector<Backup> backups;  // Oldest first.
+  std::vector<Backup> backups;  // In the order of sort_backups.
   std::vector<UnreadableBackup> unreadable_backups;
 };
 
+Result<Backup> load_backup(const std::filesystem::path& path);
 BackupSet load_backups(const std::filesystem::path& directory);
 
-// Oldest first.
+// By position, and then by time.
 void sort_backups(std::vector<Backup>& backups);
+
+// Returns the backup with the highest position that the latest record in `backups` has not voided, or null if
+// there is no backup. `backups` is sorted.
+const Backup* find_newest_backup(const std::vector<Backup>& backups);
+
+// Durably replaces the manifest of the backup at `path`.
+void write_manifest(const std::filesystem::path& path, const BackupManifest& manifest);
 
 // Durably turns the files under `staging_path` into a backup beside it, and returns that backup. Its
 // name sorts after all others, even if the clock was set back.
 Backup publish_backup(const std::filesystem::path& staging_path, BackupManifest manifest);
-
-// Passes the file to `consume_chunk` in order, from the disk rather than from the page cache.
-void read_chunks(const std::filesystem::path& path,
-                 const std::function<void(std::uint64_t offset, std::string_view bytes)>& consume_chunk);
-
-// Returns the checksum of a file, and durably copies it if `target_path` is set.
-std::uint64_t checksum_file(const std::filesystem::path& path,
-                            const std::optional<std::filesystem::path>& target_path = std::nullopt);
 
 // A restore starts from the store of `base`, or from an empty one, and replays the log of `log_source`.
 struct RestorePlan {

@@ -7,23 +7,31 @@
 namespace sitelog::admin {
 namespace {
 
+// Covers a confirmation through etcd, whose calls fail after 3 s.
+constexpr Duration kConfirmationTimeout = 3s;
+
 bool is_eligible(const ClusterState& state, const consensus::NodeState& node) {
   return node.status.is_registered() && node.status.suspect_reason().empty() &&
          node.status.cluster_id() == state.view.record().cluster_id() &&
          node.status.epoch() >= state.view.record().epoch() && state.membership->find_index(node.name);
 }
 
-// A primary that is cut off does not know whether it has been replaced.
-bool is_view_current(const ClusterState& state) {
-  return state.view.is_writable() ||
-         std::ranges::any_of(state.view.monitors(), [&](const consensus::MonitorView& monitor) {
-           return monitor.name() == state.monitor_name && monitor.status().is_etcd_reachable();
-         });
-}
-
 }  // namespace
 
-Result<Lsn> find_confirmed_lsn(const ClusterState& state, const std::vector<consensus::NodeState>& nodes) {
+Result<> confirm_epoch(const ClusterClient& client, const ClusterState& state) {
+  const auto index = state.membership->find_index(state.view.record().primary());
+  if (!index) return make_error("no epoch has started");
+  node::NodeRequest request;
+  request.mutable_confirm_epoch()->set_epoch(state.view.record().epoch());
+  const consensus::Member& primary = state.membership->get_member(*index);
+  const auto response = client.call_member(primary, request, kConfirmationTimeout);
+  if (response) return {};
+  return wrap_error(response.error(), "{} has not confirmed epoch {}", primary.name(),
+                    state.view.record().epoch());
+}
+
+Result<Lsn> find_confirmed_lsn(const ClusterState& state, const Result<>& confirmation,
+                               const std::vector<consensus::NodeState>& nodes) {
   const consensus::History history(state.view.record());
   Lsn known_lsn = history.get_last_start_lsn();
   const auto add_status = [&](const consensus::NodeStatus& status) {
@@ -34,21 +42,20 @@ Result<Lsn> find_confirmed_lsn(const ClusterState& state, const std::vector<cons
   std::ranges::for_each(state.view.nodes(), add_status, &consensus::NodeView::status);
   std::ranges::for_each(nodes, add_status, &consensus::NodeState::status);
 
-  const auto primary = std::ranges::find(nodes, state.view.serving_primary(), &consensus::NodeState::name);
-  if (primary != nodes.end() && is_eligible(state, *primary) && primary->status.primary().is_serving() &&
-      is_view_current(state)) {
+  const auto primary = std::ranges::find(nodes, state.view.record().primary(), &consensus::NodeState::name);
+  if (confirmation && primary != nodes.end() && is_eligible(state, *primary) &&
+      primary->status.primary().is_serving() && primary->status.epoch() == state.view.record().epoch()) {
     return known_lsn;
   }
   return make_error(
       "no current primary answers, so a backup could lack confirmed writes: LSN {} is known to be committed, "
-      "and more may be",
-      known_lsn);
+      "and more may be{}",
+      known_lsn, confirmation ? "" : fmt::format(" ({})", confirmation.error().message));
 }
 
 std::vector<consensus::Member> rank_sources(const ClusterState& state,
-                                            std::vector<consensus::NodeState> nodes,
+                                            std::vector<consensus::NodeState> nodes, bool has_primary,
                                             const std::string& previous_name) {
-  const bool has_primary = find_confirmed_lsn(state, nodes).has_value();
   std::erase_if(nodes, [&](const consensus::NodeState& node) { return !is_eligible(state, node); });
   std::ranges::stable_sort(nodes, std::greater(), [&](const consensus::NodeState& node) {
     const consensus::NodeStatus& status = node.status;

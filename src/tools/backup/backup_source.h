@@ -8,15 +8,21 @@
 
 namespace sitelog::admin {
 
-// Returns an LSN that covers every write that was confirmed before `nodes` were fetched. Only the current
-// primary knows one: the standbys and the monitors learn of a commit after the client does.
-Result<Lsn> find_confirmed_lsn(const ClusterState& state, const std::vector<consensus::NodeState>& nodes);
+// Succeeds if the epoch of `state` had not been replaced at some time during the call. No view proves that:
+// a process that was paused or is cut off does not know that it is outdated.
+Result<> confirm_epoch(const ClusterClient& client, const ClusterState& state);
+
+// Returns an LSN that covers every write that was confirmed before the confirm_epoch call of `confirmation`.
+// `nodes` were fetched after that. Only the current primary knows such an LSN: the standbys and the monitors
+// learn of a commit after the client does.
+Result<Lsn> find_confirmed_lsn(const ClusterState& state, const Result<>& confirmation,
+                               const std::vector<consensus::NodeState>& nodes);
 
 // Returns the members whose committed state is on the current history, best first. Without a primary, that is
 // the one with the most. Otherwise it is a standby that keeps up, and `previous_name` if possible, because
 // only that has the same store files.
 std::vector<consensus::Member> rank_sources(const ClusterState& state,
-                                            std::vector<consensus::NodeState> nodes,
+                                            std::vector<consensus::NodeState> nodes, bool has_primary,
                                             const std::string& previous_name);
 
 }  // namespace sitelog::admin

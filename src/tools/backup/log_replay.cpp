@@ -1,6 +1,7 @@
 #include "tools/backup/log_replay.h"
 
 #include "log/segment_set.h"
+#include "tools/backup/file_inspection.h"
 
 namespace sitelog::admin {
 namespace {
@@ -35,22 +36,26 @@ void apply_log(log::Log& log, store::Database& database, bool is_last_batch) {
 
 }  // namespace
 
-void replay_backup_log(const std::filesystem::path& source_directory, Position target, log::Log& log,
-                       store::Database& database) {
+void replay_backup_log(const std::filesystem::path& source_directory, const consensus::History& history,
+                       Position target, log::Log& log, store::Database& database) {
   env::FileSystem& file_system = env::get_posix_file_system();
   log::SegmentSet segments(file_system, source_directory,
                            get_or_throw(log::list_segment_names(file_system, source_directory)),
                            /*max_open_count=*/1);
+  const auto throw_damage = [&](Lsn lsn, const std::string& reason) {
+    throw std::runtime_error(
+        fmt::format("{} is damaged at lsn={}: {}", source_directory.string(), lsn, reason));
+  };
   while (log.get_end_lsn() < target.lsn) {
     const Lsn lsn = log.get_end_lsn();
     const log::FrameBatch batch =
         get_or_throw(log::read_segment_frames(get_or_throw(segments.open_segment(lsn)), lsn, kBatchBytes));
-    if (batch.frames.empty()) {
-      throw std::runtime_error(
-          fmt::format("{} is damaged at lsn={}: {}", source_directory.string(), lsn, batch.failure));
-    }
+    if (batch.frames.empty()) throw_damage(lsn, batch.failure);
     for (const log::Frame& frame : batch.frames) {
       if (frame.get_lsn() >= target.lsn) break;
+      const EpochRange range{frame.get_epoch(), frame.get_lsn(), frame.get_end_lsn()};
+      if (const Result<> checked = check_epoch_range(range, history); !checked)
+        throw_damage(frame.get_lsn(), checked.error().message);
       log.append(frame.get_end_lsn() < target.lsn ? frame : cut_frame(frame, target));
     }
     apply_log(log, database, /*is_last_batch=*/log.get_end_lsn() == target.lsn);

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "consensus/record/history.h"
 #include "log/log.h"
 #include "store/database.h"
 
@@ -9,8 +10,8 @@ namespace sitelog::admin {
 
 // Continues `log` up to `target` with the segments in `source_directory`, which it only reads, and applies
 // that log to `database`. If `target` is inside a frame, that frame is written without its later records.
-// Throws if the segments are damaged or no transaction ends at `target`.
-void replay_backup_log(const std::filesystem::path& source_directory, Position target, log::Log& log,
-                       store::Database& database);
+// Throws if the segments are damaged or not of `history`, or if no transaction ends at `target`.
+void replay_backup_log(const std::filesystem::path& source_directory, const consensus::History& history,
+                       Position target, log::Log& log, store::Database& database);
 
 }  // namespace sitelog::admin

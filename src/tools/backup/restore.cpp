@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/system.h"
+#include "config/settings.h"
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/record.h"
 #include "ledger/money_totals.h"
@@ -13,8 +14,11 @@
 #include "node/storage/payload_coverage.h"
 #include "node/storage/state_file.h"
 #include "replication/copy/copy_check.h"
+#include "store/payload_verifier.h"
 #include "tools/backup/backup_set.h"
+#include "tools/backup/file_inspection.h"
 #include "tools/backup/log_replay.h"
+#include "tools/backup/restored_configuration.h"
 
 namespace sitelog::admin {
 namespace {
@@ -24,6 +28,25 @@ using std::filesystem::path;
 // The old cluster, and any cluster restored from it earlier, used epochs that no backup knows. A random gap
 // keeps their positions from being valid in the new cluster.
 constexpr std::uint64_t kEpochGapRange = 2'000'000;
+
+class DamagedFileError : public std::runtime_error {
+ public:
+  DamagedFileError(const path& backup_path, const path& name, const Error& error)
+      : std::runtime_error(fmt::format("{} is damaged: {}", (backup_path / name).string(), error.message)),
+        backup_path_(backup_path),
+        name_(name) {}
+
+  // Whether `backup` has the damaged file, or a hard link to it.
+  bool affects_backup(const Backup& backup) const {
+    std::error_code ignored;
+    return backup.path == backup_path_ ||
+           std::filesystem::equivalent(backup.path / name_, backup_path_ / name_, ignored);
+  }
+
+ private:
+  path backup_path_;
+  path name_;
+};
 
 void check_empty(const path& data_directory) {
   for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
@@ -41,7 +64,7 @@ Position choose_position(const BackupSet& set, const RestoreOptions& options) {
   if (set.backups.empty())
     throw std::runtime_error(fmt::format("--from: {} holds no complete backup", options.directory.string()));
   if (options.position) return *options.position;
-  const Backup& newest = set.backups.back();
+  const Backup& newest = *find_newest_backup(set.backups);
   for (const UnreadableBackup& backup : set.unreadable_backups) {
     const std::optional<std::int64_t> time_ms = parse_backup_time_ms(backup.path);
     if (time_ms && time_ms < parse_backup_time_ms(newest.path)) continue;
@@ -53,7 +76,9 @@ Position choose_position(const BackupSet& set, const RestoreOptions& options) {
   return newest.get_position();
 }
 
+// A manifest of a release before 0.3.0 can have the checksum of damaged content.
 void copy_backup(const Backup& backup, const path& data_directory) {
+  const consensus::History history(backup.manifest.record());
   env::FileSystem& file_system = env::get_posix_file_system();
   for (const char* name : kBackupSubdirectories)
     get_or_throw(file_system.create_directory(data_directory / name));
@@ -61,9 +86,10 @@ void copy_backup(const Backup& backup, const path& data_directory) {
     const path name = file.path();
     if (name.parent_path() != "store" && name.parent_path() != "log")
       throw std::runtime_error(fmt::format("the manifest of {} has an invalid path", backup.path.string()));
-    if (checksum_file(backup.path / name, data_directory / name) != file.checksum())
-      throw std::runtime_error(
-          fmt::format("{} is damaged: checksum mismatch", (backup.path / name).string()));
+    const Result<> checked = scan_file(backup.path / name, data_directory / name)
+                                 .check_content(history, file.checksum())
+                                 .and_then([&] { return verify_stored_content(data_directory / name); });
+    if (!checked) throw DamagedFileError(backup.path, name, checked.error());
   }
   for (const char* name : kBackupSubdirectories)
     get_or_throw(file_system.sync_directory(data_directory / name));
@@ -98,9 +124,11 @@ consensus::ClusterRecord make_restored_record(const config::Config& config, cons
 
 store::StateDigest verify_state(const store::Database& database) {
   ledger::MoneyTotals totals;
+  store::PayloadVerifier payloads(database, database.get_visible_lsn());
   store::StateDigest digest =
       get_or_throw(store::compute_digest(*database.create_snapshot(), [&](const store::Row& row) {
         totals.add_row(row);
+        payloads.add_reference(row.version.payload);
         return true;
       }));
   if (!totals.is_conserved()) {
@@ -108,6 +136,9 @@ store::StateDigest verify_state(const store::Database& database) {
         fmt::format("the restored ledger has {} corrupt rows, and balances of {}; expected {}",
                     totals.corrupt_row_count, totals.balance_sum, totals.opening_balance_sum));
   }
+  const Result<> verified =
+      payloads.verify_payloads({}).and_then([&](std::uint64_t) { return payloads.verify_logged_payloads(); });
+  if (!verified) throw std::runtime_error("the restored data is damaged: " + verified.error().message);
   return digest;
 }
 
@@ -117,6 +148,11 @@ store::StateDigest restore_data(const config::StorageConfig& config, const Resto
   const auto store =
       get_or_throw(store::open_rocksdb_storage(node::make_store_options(config, data_directory)));
   const Lsn base_lsn = store->get_applied_state().position.lsn;
+  if (plan.base != nullptr && base_lsn != plan.base->get_position().lsn) {
+    throw DamagedFileError(
+        plan.base->path, "store",
+        {fmt::format("it opens at lsn={}, expected lsn={}", base_lsn, plan.base->get_position().lsn)});
+  }
   const node::NodeStorage::Options options = node::make_storage_options(config, data_directory);
   const auto log = get_or_throw(
       log::Log::open(env::get_posix_file_system(), data_directory / "log", options.log, base_lsn));
@@ -128,19 +164,20 @@ store::StateDigest restore_data(const config::StorageConfig& config, const Resto
   }
 
   store::Database database(options.database, *store, *log);
-  replay_backup_log(plan.log_source->path / "log", position, *log, database);
+  replay_backup_log(plan.log_source->path / "log", consensus::History(plan.log_source->manifest.record()),
+                    position, *log, database);
   get_or_throw(store->flush());
   return verify_state(database);
 }
 
-}  // namespace
-
-Report restore_backup(const config::Config& config, const RestoreOptions& options) {
+Report execute_plan(const config::Config& file_config, const RestoreOptions& options,
+                    const std::vector<Backup>& backups, const RestorePlan& plan, Position position) {
+  const config::Config config = get_or_throw(
+      make_restored_config(file_config,
+                           merge_old_configurations(plan.log_source->manifest.record(), position.epoch,
+                                                    find_newest_backup(backups)->manifest.record()),
+                           options.stated_sites));
   const path& data_directory = get_or_throw(config.find_node(options.node_name))->data_directory;
-  const BackupSet set = load_backups(options.directory);
-  const std::vector<Backup>& backups = set.backups;
-  const Position position = choose_position(set, options);
-  const RestorePlan plan = get_or_throw(plan_restore(backups, position));
   consensus::DurableState state;
   *state.mutable_record() = make_restored_record(config, options.node_name, backups, plan, position);
   state.mutable_owner()->set_node_name(options.node_name);
@@ -164,12 +201,31 @@ Report restore_backup(const config::Config& config, const RestoreOptions& option
            {"state_digest", digest.hash},
            {"key_count", digest.row_count},
            {"cluster_id", cluster_id},
+           {"payload_retention", config::list_settings(config).at(std::string(config::kPayloadRetentionKey))},
            {"data_directory", data_directory}},
           fmt::format(
               "Restored position {} to {}: {} keys, state digest {}.\n"
               "It belongs to the new cluster {}. Start etcd, the monitors and every node, the others with "
               "empty data directories, and run `sitelog store rebuild`.\n",
               format_position(position), data_directory.string(), digest.row_count, digest.hash, cluster_id)};
+}
+
+}  // namespace
+
+Report restore_backup(const config::Config& config, const RestoreOptions& options) {
+  const BackupSet set = load_backups(options.directory);
+  const Position position = choose_position(set, options);
+  // Every plan for one position gives the same state.
+  for (std::vector<Backup> usable_backups = set.backups;;) {
+    try {
+      return execute_plan(config, options, set.backups, get_or_throw(plan_restore(usable_backups, position)),
+                          position);
+    } catch (const DamagedFileError& error) {
+      std::erase_if(usable_backups, [&](const Backup& backup) { return error.affects_backup(backup); });
+      if (!plan_restore(usable_backups, position)) throw;
+      spdlog::warn("reaching position {} from other backups: {}", format_position(position), error.what());
+    }
+  }
 }
 
 }  // namespace sitelog::admin

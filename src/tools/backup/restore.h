@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "admin/report.h"
@@ -14,6 +15,7 @@ struct RestoreOptions {
   std::filesystem::path directory;
   std::string node_name;
   std::optional<Position> position;  // Defaults to the newest backup's.
+  std::set<std::string> stated_sites;
 };
 
 // Fills the node's empty data directory, as the first member of a new cluster with the members and rules of

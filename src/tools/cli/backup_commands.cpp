@@ -4,9 +4,7 @@
 #include "base/system.h"
 #include "base/text.h"
 #include "tools/backup/backup.h"
-#include "tools/backup/backup_set.h"
 #include "tools/backup/restore.h"
-#include "tools/backup/restored_configuration.h"
 #include "tools/cli/report_options.h"
 
 namespace sitelog::cli {
@@ -41,24 +39,19 @@ void add_backup_command(CLI::App& application) {
 
 void add_restore_command(CLI::App& application) {
   const auto options = std::make_shared<admin::RestoreOptions>();
-  const auto sites = std::make_shared<std::set<std::string>>();
   CLI::App& command = add_report_command(
       application, "restore", "Fill one node's empty data directory from backups, to start a new cluster",
-      [options, sites](const ReportOptions& report_options) {
+      [options](const ReportOptions& report_options) {
         raise_descriptor_limit();
         umask(S_IRWXG | S_IRWXO);
-        config::Config config = get_or_throw(config::load_config(report_options.config_path));
-        if (const auto backups = admin::load_backups(options->directory).backups; !backups.empty())
-          config = get_or_throw(
-              admin::make_restored_config(config, backups.back().manifest.record().configuration(), *sites));
-        return admin::restore_backup(config, *options);
+        return admin::restore_backup(get_or_throw(config::load_config(report_options.config_path)), *options);
       });
   command.add_option("--from", options->directory, "The directory of the backups")
       ->required()
       ->type_name("DIR")
       ->check(CLI::ExistingDirectory.description(""));
   command.add_option("--node", options->node_name, "The node on this host")->required()->type_name("NODE");
-  add_sites_option(command, *sites);
+  add_sites_option(command, options->stated_sites);
   const auto set_position = [options](const std::string& text) {
     options->position = parse_position(text);
     if (!options->position)

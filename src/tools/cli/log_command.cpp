@@ -3,6 +3,7 @@
 
 #include "log/segment_file.h"
 #include "log/tail_diagnosis.h"
+#include "tools/backup/backup_set.h"
 #include "tools/cli/commands.h"
 
 namespace sitelog::cli {
@@ -61,7 +62,7 @@ Json describe_frame(const log::Frame& frame) {
 }
 
 // Returns false if the segment is damaged.
-bool dump_segment(const DumpOptions& options, const log::SegmentName& name, Lsn end_lsn,
+bool dump_segment(const DumpOptions& options, const log::SegmentName& name, Lsn end_lsn, bool is_last,
                   ReportPrinter& printer) {
   const std::string file_name = log::format_segment_name(name);
   const log::SegmentFile segment{
@@ -80,8 +81,12 @@ bool dump_segment(const DumpOptions& options, const log::SegmentName& name, Lsn 
         }
         return true;
       }));
-  const auto diagnosis =
+  log::Diagnosis diagnosis =
       get_or_throw(log::diagnose_segment_end(segment, scan, log::LogOptions{}.max_write_bytes));
+  if (is_last && end_lsn != Lsn::max() && diagnosis.condition == log::LogCondition::kDamaged) {
+    diagnosis.detail = fmt::format("the log is damaged at lsn={} ({}): it was complete up to lsn={}",
+                                   scan.end_lsn, scan.failure, end_lsn);
+  }
   Json entry = {{"type", "segment"},
                 {"file", file_name},
                 {"start_lsn", name.start_lsn.get_offset()},
@@ -104,13 +109,16 @@ void dump_log(DumpOptions options) {
   if (names.empty())
     throw std::runtime_error(fmt::format("{} holds no log segments", options.directory.native()));
 
+  // Only a node's log can end with an unfinished write. The names in a backup of release 0.1.0 have no end.
+  const Result<admin::Backup> backup = admin::load_backup(options.directory / "..");
+  const Lsn log_end_lsn = backup ? backup->get_position().lsn : Lsn::max();
   ReportPrinter printer(options.is_json);
   unsigned damaged_count = 0;
   for (std::size_t index = 0; index < names.size() && names[index].start_lsn < Lsn{options.to_offset};
        ++index) {
-    const Lsn end_lsn =
-        index + 1 == names.size() ? Lsn::max() : names[index].end_lsn.value_or(names[index + 1].start_lsn);
-    if (end_lsn > Lsn{options.from_offset} && !dump_segment(options, names[index], end_lsn, printer))
+    const bool is_last = index + 1 == names.size();
+    const Lsn end_lsn = names[index].end_lsn.value_or(is_last ? log_end_lsn : names[index + 1].start_lsn);
+    if (end_lsn > Lsn{options.from_offset} && !dump_segment(options, names[index], end_lsn, is_last, printer))
       ++damaged_count;
   }
   printer.finish_report();

@@ -18,6 +18,7 @@ Backup make_backup(std::uint64_t log_start_lsn, std::uint64_t lsn,
     entry.set_epoch(backup.manifest.epoch());
     entry.set_start_lsn(start_lsn);
   }
+  backup.manifest.mutable_record()->set_epoch(backup.manifest.epoch());
   backup.manifest.set_log_start_lsn(log_start_lsn);
   backup.manifest.set_lsn(lsn);
   return backup;
@@ -47,6 +48,32 @@ TEST(RestorePlanTest, NeverMixesTheSidesOfAForcedPromotion) {
   EXPECT_EQ(describe_plan(backups, "1-180"), "store=1-100 log=1-200");
   EXPECT_EQ(describe_plan(backups, "1-300"), "refused");
   EXPECT_THAT(list_restorable_ranges(backups), ElementsAre("0-0 to 1-200", "1-100 to 2-400"));
+}
+
+// `backups` are in the order in which they were taken.
+std::string find_newest_position(std::vector<Backup> backups) {
+  for (std::int64_t time_ms = 0; Backup & backup : backups) backup.manifest.set_unix_time_ms(++time_ms);
+  sort_backups(backups);
+  return format_position(find_newest_backup(backups)->get_position());
+}
+
+TEST(NewestBackupTest, PositionThatAPromotionVoidedIsNeverTheNewest) {
+  Backup promoted = make_backup(0, 100, {0, 100});
+  promoted.manifest.set_epoch(1);  // Epoch 2 has no frame yet.
+  EXPECT_EQ(find_newest_position({make_backup(0, 200), promoted}), "1-100");
+  EXPECT_EQ(find_newest_position({promoted, make_backup(0, 200)}), "1-100");  // From the deposed primary.
+}
+
+TEST(NewestBackupTest, LaterBackupOfALaggingNodeDoesNotHideConfirmedWrites) {
+  Backup stale = make_backup(0, 100, {0, 300});
+  stale.manifest.set_epoch(1);
+  EXPECT_EQ(find_newest_position({make_backup(0, 200), stale}), "1-200");
+}
+
+TEST(NewestBackupTest, ConfirmedEpochOutranksAHigherOneOfADiscardedHistory) {
+  Backup current = make_backup(0, 150, {0, 100});
+  current.manifest.set_has_confirmed_epoch(true);
+  EXPECT_EQ(find_newest_position({make_backup(0, 400, {0, 200, 300}), current}), "2-150");
 }
 
 }  // namespace

@@ -35,5 +35,25 @@ TEST_F(RestoredConfigurationTest, FileCanOnlyLengthenTheRetention) {
   }
 }
 
+TEST_F(RestoredConfigurationTest, RetentionIsAtLeastThatOfTheRestoredEpoch) {
+  config.storage.payload_retention = days{1};
+  consensus::ClusterRecord record = get_or_throw(consensus::make_initial_record(config, 1));
+  // Epoch 1 is of a release whose record had no retention.
+  for (const consensus::Configuration& configuration : {{}, old_configuration, record.configuration()}) {
+    record.set_epoch(record.epoch() + 1);
+    consensus::EpochEntry& entry = *record.add_history();
+    entry.set_epoch(record.epoch());
+    *entry.mutable_configuration() = configuration;
+  }
+  const auto find_retention = [&](std::uint64_t epoch) {
+    return get_or_throw(
+               make_restored_config(config, merge_old_configurations(record, Epoch{epoch}, record), {}))
+        .storage.payload_retention;
+  };
+  EXPECT_EQ(find_retention(1), std::nullopt);
+  EXPECT_EQ(find_retention(2), days{30});
+  EXPECT_EQ(find_retention(3), days{1});
+}
+
 }  // namespace
 }  // namespace sitelog::admin

@@ -1,0 +1,101 @@
+"""A backup vouches only for verified files and a confirmed epoch, and a restore chooses the right one."""
+
+import json
+import pathlib
+import shutil
+import subprocess
+
+from .support.cluster import BINARY, run_sitelog
+from .support.polling import wait_until
+from .support.rebuild import LAYOUT
+from .support.storage import SMALL_SEGMENTS, flip_bit, write_transfers
+
+
+def create_backup(cluster, *options):
+    return cluster.run_json_command("backup", "--to", cluster.directory / "backups", *options)
+
+
+def start_backup(cluster, *options):
+    return subprocess.Popen([BINARY, "backup", "--config", cluster.config_path, "--json", "--to",
+                             cluster.directory / "backups", *options], stdout=subprocess.PIPE, text=True)
+
+
+def restore_backup(cluster, *options):
+    cluster.wipe_processes("main1")
+    return cluster.run_json_command("restore", "--from", cluster.directory / "backups", "--node", "main1",
+                                    *options)
+
+
+def is_log_intact(backup_report):
+    return run_sitelog("log", "dump", backup_report["path"], check=False).returncode == 0
+
+
+def test_damage_in_the_mirror_reaches_no_backup(make_cluster):
+    cluster = make_cluster(*LAYOUT, settings=SMALL_SEGMENTS)
+    write_transfers(cluster.connect_primary(), "old", mebibytes=12)
+    mirror_path = cluster.directory / "backups/mirror/log"
+    with start_backup(cluster, "--rate", "3MiB") as process:
+        (segment_path,) = wait_until(lambda: list(mirror_path.glob(f"{0:020}-*.log")), "a segment is copied")
+        flip_bit(segment_path, 100)
+        report = json.loads(process.communicate()[0])
+    assert is_log_intact(report)
+
+    shutil.rmtree(report["path"])
+    flip_bit(min(mirror_path.iterdir()), 100)
+    assert is_log_intact(create_backup(cluster, "--skip-verification"))
+
+
+def test_damaged_last_segment_is_reported_and_repaired(make_cluster):
+    cluster = make_cluster(*LAYOUT)
+    write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    first = create_backup(cluster)
+    segment_path = max(pathlib.Path(first["path"], "log").iterdir())
+    with open(segment_path, "r+b") as file:
+        file.seek(8192)
+        file.write(bytes(4096))
+    result = run_sitelog("log", "dump", first["path"], check=False)
+    assert result.returncode == 1 and 'condition="damaged"' in result.stdout
+
+    write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    second = create_backup(cluster)
+    assert second["repaired_files"] == [str(segment_path)]
+    shutil.rmtree(second["path"])
+    assert restore_backup(cluster)["position"] == first["position"]
+
+
+def test_resumed_primary_that_was_replaced_supplies_no_backup(make_cluster):
+    cluster = make_cluster()
+    host_processes = ("main1", "monitor1", "etcd1")
+    other_processes = [name for name, process in cluster.list_processes().items()
+                       if name not in host_processes and process["kind"] != "link"]
+    old_epoch = cluster.get_status()["epoch"]
+    cluster.pause_processes(*host_processes)
+    cluster.wait_for_new_epoch(old_epoch)
+    write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    cluster.change_link("main", "all", "--cut")
+    cluster.kill_processes(*other_processes)
+    cluster.resume_processes(*host_processes)
+    result = cluster.run_admin_command("backup", "--to", cluster.directory / "backups", check=False)
+    assert result.returncode == 1 and "no current primary answers" in result.stderr
+    assert not list(cluster.directory.glob("backups/backup-*"))
+
+
+def test_primary_without_standbys_confirms_its_epoch_through_etcd(make_cluster):
+    cluster = make_cluster("--sites", "main=1,dr=1", "--rule", "ANY 1 OF standbys")
+    write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    cluster.kill_processes("dr1")
+    assert create_backup(cluster)["source"] == "main1"
+
+
+def test_restore_keeps_the_retention_of_its_position(make_cluster):
+    cluster = make_cluster(*LAYOUT)
+    write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    position = create_backup(cluster)["position"]
+    cluster.run_admin_command("settings", "set", "storage.payload_retention=1h", "--erase-payloads")
+    cluster.config_path.write_text(
+        cluster.config_path.read_text().replace("[storage]\n", '[storage]\npayload_retention = "1h"\n'))
+    cluster.wait_until_healthy()
+    write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    create_backup(cluster)
+    assert restore_backup(cluster, "--position", position)["payload_retention"] == "forever"
+    assert restore_backup(cluster)["payload_retention"] == "1h"

@@ -54,10 +54,12 @@ Result<LogPage> read_log_page(const log::Log& log, Position start, Lsn commit_ls
       for (const log::Record record : frame) {
         if (record.end_lsn <= start.lsn) continue;
         page.last_position = {header.epoch, record.end_lsn};
-        const Result<> written = ledger::write_log_transaction(writer, record.bytes, page.last_position,
-                                                               header.unix_time_us, payload_expiry_lsn);
-        if (!written) return tl::unexpected(written.error());
-        if (++page.record_count == max_record_count || page.records.size() >= kFullPageBytes) return page;
+        const Result<bool> has_expired_payload = ledger::write_log_transaction(
+            writer, record.bytes, page.last_position, header.unix_time_us, payload_expiry_lsn);
+        if (!has_expired_payload) return tl::unexpected(has_expired_payload.error());
+        page.has_expired_payload |= *has_expired_payload;
+        page.is_full = ++page.record_count == max_record_count || page.records.size() >= kFullPageBytes;
+        if (page.is_full) return page;
       }
       if (frame.get_end_lsn() >= commit_lsn) return page;
     }

@@ -12,6 +12,8 @@ struct LogPage {
   std::size_t record_count = 0;
   std::string records;  // Serialized.
   Position last_position;
+  bool has_expired_payload = false;
+  bool is_full = false;  // It ends at a limit of the page, so further commits would not change it.
 };
 
 // Blocks. Returns up to `max_record_count` transactions that end in (start.lsn, commit_lsn]. The page is

@@ -161,20 +161,24 @@ ReadStatus Reader::await_latest_state(Request& request, const StateSnapshot& sta
   return start_wait(request, state, {.is_for_barrier = true});
 }
 
-// This standby's acknowledgement may already have confirmed a write that it does not know to be committed.
-// Only the write that the first attempt met is awaited, or a hot key could never be read. A new epoch may
-// void that write, so it starts over.
+Lsn Reader::get_max_acked_lsn(const consensus::ServingState& state) const {
+  return std::max(state.inherited_lsn, database_.get_replayed_lsn());
+}
+
+// This standby's acknowledgement may already have confirmed a write that it does not know to be committed, or
+// has not replayed since its restart. Only the write that the first attempt met is awaited, or a hot key
+// could never be read. A new epoch may void that write.
 std::optional<ReadStatus> Reader::await_replayed_write(Request& request, const StateSnapshot& state,
-                                                       Lsn lsn) const {
-  ReadState& read = *request.read;
+                                                       Lsn visible_lsn, Lsn write_lsn) {
   const consensus::ServingState& serving = *state.serving;
-  if (serving.is_primary || serving.ack_level != AckLevel::kReplayed || read.after_position) {
-    return std::nullopt;
-  }
-  const Epoch epoch = serving.history.get_last_epoch();
-  if (!read.replayed_write || read.replayed_write->epoch != epoch) read.replayed_write = {epoch, lsn};
-  const Lsn awaited_lsn = std::min(lsn, read.replayed_write->lsn);
-  if (request.position.lsn >= awaited_lsn) return std::nullopt;
+  const consensus::History& history = serving.history;
+  if (serving.is_primary) return std::nullopt;
+  // At another level, the node may still have acknowledged earlier epochs at `replayed`.
+  if (serving.ack_level != AckLevel::kReplayed) write_lsn = std::min(write_lsn, history.get_last_start_lsn());
+  std::optional<Position>& first_write = request.read->replayed_write;
+  if (!first_write) first_write = {history.get_last_epoch(), write_lsn};
+  const Lsn awaited_lsn = std::min({write_lsn, first_write->lsn, history.get_cut_lsn(first_write->epoch)});
+  if (visible_lsn >= awaited_lsn) return std::nullopt;
   return start_wait(request, state, {.visible_lsn = awaited_lsn});
 }
 
@@ -182,6 +186,8 @@ ReadStatus Reader::read_keys(Request& request, const StateSnapshot& state, store
   const bool is_latest = has_latest_state(*request.read, *state.serving);
   if (!is_latest && !is_transfer_lookup(request)) return await_latest_state(request, state);
 
+  // Until then, the tail does not show which keys the inherited log changes.
+  const bool is_inherited_log_replayed = database_.get_replayed_lsn() >= state.serving->inherited_lsn;
   store::ReadSet& keys = get_scratch_keys();
   request.add_keys(keys);
   const bool can_block = mode == store::IoMode::kBlocking;
@@ -195,8 +201,13 @@ ReadStatus Reader::read_keys(Request& request, const StateSnapshot& state, store
   if (!status) return redirect_read(request, *state.serving, status.error().message);
   if (status != store::LoadStatus::kLoaded) return fail_read(request, format_load_error(status));
   if (!is_latest && !keys.get_version(0).value) return await_latest_state(request, state);
+  if (!is_transfer_lookup(request) || !keys.get_version(0).value) {
+    const Lsn write_lsn =
+        is_inherited_log_replayed ? find_uncommitted_lsn(keys) : state.serving->inherited_lsn;
+    if (const auto wait = await_replayed_write(request, state, keys.get_position().lsn, write_lsn))
+      return *wait;
+  }
   if (!execute_steps(request, keys)) return fail_read(request, format_reply_limit_error());
-  if (const auto wait = await_replayed_write(request, state, find_uncommitted_lsn(keys))) return *wait;
   return load_payloads(request, state, mode);
 }
 
@@ -218,7 +229,10 @@ ReadStatus Reader::load_payloads(Request& request, const StateSnapshot& state, s
     // A transaction that has committed must not be repeated, so only this step of it fails.
     const bool can_repeat = request.kind != Request::Kind::kLoadPayloads || !request.is_exec;
     if (!bytes && can_repeat) return redirect_read(request, *state.serving, bytes.error().message);
-    if (bytes && !*bytes) request.expiry_position = database_.get_visible_position();
+    if (bytes && !*bytes) {
+      const auto expiry = database_.read_payload_expiry(mode);
+      request.expiry_position = expiry ? expiry->value().position : database_.get_visible_position();
+    }
     step.reply.set_payload(std::move(bytes));
   }
   return ReadStatus::kDone;
@@ -227,9 +241,9 @@ ReadStatus Reader::load_payloads(Request& request, const StateSnapshot& state, s
 ReadStatus Reader::read_scan(Request& request, const StateSnapshot& state, store::IoMode mode) const {
   if (!is_scan_continuation(*request.read)) {
     if (!has_latest_state(*request.read, *state.serving)) return await_latest_state(request, state);
-    const Lsn replayed_lsn = database_.get_replayed_lsn();
-    request.position = database_.get_visible_position();
-    if (const auto status = await_replayed_write(request, state, replayed_lsn)) return *status;
+    const Lsn acked_lsn = get_max_acked_lsn(*state.serving);
+    if (const auto wait = await_replayed_write(request, state, database_.get_visible_lsn(), acked_lsn))
+      return *wait;
   }
   if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
   write_scan_page(request);
@@ -283,20 +297,28 @@ ReadStatus Reader::fail_log_read(Request& request, const StateSnapshot& state,
 ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const {
   const ReadState::LogRead& log_read = *request.read->log_read;
   if (const auto status = await_position(request, state, log_read.position)) return *status;
+  const Lsn acked_lsn = get_max_acked_lsn(*state.serving);
   const Lsn visible_lsn = database_.get_visible_lsn();
   LogPage page{.last_position = log_read.position};
   if (visible_lsn > log_read.position.lsn) {
     if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
-    const Result<std::optional<Lsn>> expiry_lsn = database_.read_payload_expiry(mode);
-    if (!expiry_lsn) return redirect_read(request, *state.serving, expiry_lsn.error().message);
-    auto result = read_log_page(log_, log_read.position, visible_lsn, expiry_lsn->value(),
+    const auto expiry = database_.read_payload_expiry(mode);
+    if (!expiry) return redirect_read(request, *state.serving, expiry.error().message);
+    auto result = read_log_page(log_, log_read.position, visible_lsn, expiry->value().lsn,
                                 log_read.record_count, request.version);
     if (!result) return fail_log_read(request, state, result.error().message);
     page = std::move(*result);
+    if (page.has_expired_payload) request.expiry_position = expiry->value().position;
   }
   // An empty page would tell the consumer that it has seen every commit.
   if (page.record_count == 0 && !state.serving->stale_reason.empty())
     return redirect_read(request, *state.serving, "this node may be behind: " + state.serving->stale_reason);
+  if (page.record_count == 0 && state.serving->is_stalled)
+    return redirect_read(request, *state.serving,
+                         "this node is behind, and its log or replay does not advance");
+  if (!page.is_full) {
+    if (const auto wait = await_replayed_write(request, state, visible_lsn, acked_lsn)) return *wait;
+  }
   if (page.record_count == 0 && log_read.block_timeout) {
     return start_wait(request, state, {.visible_lsn = visible_lsn + 1, .is_for_new_records = true});
   }

@@ -35,11 +35,15 @@ class Reader {
  private:
   bool has_latest_state(const ReadState& read, const consensus::ServingState& state) const;
   ReadStatus await_latest_state(Request& request, const StateSnapshot& state) const;
+  // No process of this node has acknowledged log beyond the result at `replayed`.
+  Lsn get_max_acked_lsn(const consensus::ServingState& state) const;
 
   // These return nullopt if the read may proceed.
   std::optional<ReadStatus> await_position(Request& request, const StateSnapshot& state,
                                            Position position) const;
-  std::optional<ReadStatus> await_replayed_write(Request& request, const StateSnapshot& state, Lsn lsn) const;
+  // The read shows the state at `visible_lsn`, and no acknowledged write beyond `write_lsn` can change it.
+  static std::optional<ReadStatus> await_replayed_write(Request& request, const StateSnapshot& state,
+                                                        Lsn visible_lsn, Lsn write_lsn);
 
   ReadStatus read_keys(Request& request, const StateSnapshot& state, store::IoMode mode) const;
   ReadStatus load_payloads(Request& request, const StateSnapshot& state, store::IoMode mode) const;

@@ -64,7 +64,7 @@ void Request::write_reply(std::string& output, Position session_position) const 
         ledger::write_reply(writer, step.reply, position);
         break;
       case Step::Kind::kPosition:
-        writer.write_position(is_logged ? position : session_position);
+        writer.write_position(is_logged ? std::max(position, expiry_position) : session_position);
         break;
       case Step::Kind::kConstant:
         output.append(step.bytes.get(), step.byte_count);

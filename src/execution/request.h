@@ -62,7 +62,7 @@ struct ReadState {
   std::uint64_t barrier_ticket = 0;
   std::optional<ledger::ScanRequest> scan;
   std::optional<LogRead> log_read;
-  // On a `replayed` standby: the uncommitted write that the first attempt met, and the epoch of that attempt.
+  // On a standby: the last write that the first attempt had to await, and the epoch of that attempt.
   std::optional<Position> replayed_write;
   std::optional<Wait> wait;
   std::optional<TimePoint> first_wait_time;

@@ -46,8 +46,8 @@ bool write_change(resp::Writer& writer, const store::Change& change) {
 
 }  // namespace
 
-Result<> write_log_transaction(resp::Writer& writer, std::string_view record, Position position,
-                               std::int64_t unix_time_us, Lsn payload_expiry_lsn) {
+Result<bool> write_log_transaction(resp::Writer& writer, std::string_view record, Position position,
+                                   std::int64_t unix_time_us, Lsn payload_expiry_lsn) {
   std::vector<store::Change> changes;
   if (const auto decoded = store::decode_record(record, changes); !decoded) {
     return make_error("ERR invalid record at {}: {}", format_position(position), decoded.error().message);
@@ -60,13 +60,15 @@ Result<> write_log_transaction(resp::Writer& writer, std::string_view record, Po
   writer.write_bulk_string("changes");
   writer.write_array_header(changes.size());
   const Lsn record_lsn{position.lsn.get_offset() - record.size()};
+  bool has_expired_payload = false;
   for (store::Change& change : changes) {
     if (store::make_payload_reference(change, record.data(), record_lsn).address < payload_expiry_lsn) {
+      has_expired_payload |= !change.payload.bytes.empty();
       change.payload = {};
     }
     if (!write_change(writer, change)) return tl::unexpected(make_corruption_error(change.key));
   }
-  return {};
+  return has_expired_payload;
 }
 
 }  // namespace sitelog::ledger

@@ -10,9 +10,9 @@
 namespace sitelog::ledger {
 
 // Writes one log record, which ends at `position`, as a map of `position`, `time` and `changes`. Payloads at
-// addresses below `payload_expiry_lsn` are reported as expired. After an error, whose message is the whole
-// error line, discard the writer's output.
-Result<> write_log_transaction(resp::Writer& writer, std::string_view record, Position position,
-                               std::int64_t unix_time_us, Lsn payload_expiry_lsn);
+// addresses below `payload_expiry_lsn` are reported as expired; returns whether there was one. After an
+// error, whose message is the whole error line, discard the writer's output.
+Result<bool> write_log_transaction(resp::Writer& writer, std::string_view record, Position position,
+                                   std::int64_t unix_time_us, Lsn payload_expiry_lsn);
 
 }  // namespace sitelog::ledger

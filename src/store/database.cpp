@@ -63,9 +63,9 @@ Result<std::optional<std::string>> Database::read_payload(const PayloadReference
   if (std::optional<std::string> bytes = read_cached_payload(payload)) return bytes;
   Result<std::string> bytes = read_payload_bytes(payload, log_, storage_);
   // Checked last: the payload may expire, and be deleted, during the read.
-  const Result<std::optional<Lsn>> expiry_lsn = read_payload_expiry(IoMode::kBlocking);
-  if (!expiry_lsn) return tl::unexpected(expiry_lsn.error());
-  if (payload.address < expiry_lsn->value()) return std::nullopt;
+  const Result<std::optional<PayloadExpiry>> expiry = read_payload_expiry(IoMode::kBlocking);
+  if (!expiry) return tl::unexpected(expiry.error());
+  if (payload.address < expiry->value().lsn) return std::nullopt;
   if (!bytes) return tl::unexpected(bytes.error());
   payload_cache_.insert_payload(payload, *bytes);
   return std::move(*bytes);
@@ -78,18 +78,20 @@ std::optional<std::string> Database::read_cached_payload(const PayloadReference&
     if (!logged || !payload.matches(make_payload(logged->get_view()))) return std::nullopt;
     payload_cache_.insert_payload(payload, bytes.emplace(logged->get_view()));
   }
-  const std::optional<Lsn> expiry_lsn = read_payload_expiry(IoMode::kNonBlocking).value_or(std::nullopt);
-  if (!expiry_lsn || payload.address < *expiry_lsn) return std::nullopt;
+  const std::optional<PayloadExpiry> expiry =
+      read_payload_expiry(IoMode::kNonBlocking).value_or(std::nullopt);
+  if (!expiry || payload.address < expiry->lsn) return std::nullopt;
   return bytes;
 }
 
-Result<std::optional<Lsn>> Database::read_payload_expiry(IoMode mode) const {
+Result<std::optional<PayloadExpiry>> Database::read_payload_expiry(IoMode mode) const {
   thread_local ReadSet keys;
   keys.clear();
   const ReadSet::Index index = keys.add_key(kPayloadExpiryKey);
-  return read(keys, mode).map([&](LoadStatus status) -> std::optional<Lsn> {
+  return read(keys, mode).map([&](LoadStatus status) -> std::optional<PayloadExpiry> {
     if (status != LoadStatus::kLoaded) return std::nullopt;
-    return decode_payload_expiry(keys.get_version(index).value);
+    const Version version = keys.get_version(index);
+    return PayloadExpiry{decode_payload_expiry(version.value), version.position};
   });
 }
 

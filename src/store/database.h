@@ -36,6 +36,12 @@ enum class LoadStatus : std::uint8_t {
   kTooLarge,    // The values exceed ReadSet::kMaxValueByteCount. Some keys are not loaded.
 };
 
+// Payloads at addresses below `lsn` have expired, as the record at `position` says.
+struct PayloadExpiry {
+  Lsn lsn;
+  Position position;
+};
+
 // The tail over a Storage. It starts no thread and reads no clock; see DatabaseDriver.
 //
 // Invariant: durable <= applied <= visible = min(commit, replayed), and applied <= flushed. All are frame
@@ -60,8 +66,8 @@ class Database {
   // The same if the payload is in memory and has not expired. Otherwise returns nullopt: call read_payload.
   std::optional<std::string> read_cached_payload(const PayloadReference& payload) const;
 
-  // Payloads at addresses below the result have expired. Returns nullopt if the read would block.
-  Result<std::optional<Lsn>> read_payload_expiry(IoMode mode) const;
+  // Returns the newest visible expiry, or nullopt if the read would block.
+  Result<std::optional<PayloadExpiry>> read_payload_expiry(IoMode mode) const;
 
   // Returns the state of `space` (default: of all) at the visible position. For worker threads: it copies the
   // unapplied versions of that space.

@@ -186,6 +186,18 @@ void LogOracle::observe_node(const std::string& node, const NodeFacts& facts,
   }
 }
 
+Lsn LogOracle::find_replayed_ack_lsn(const std::string& node) const {
+  Lsn lsn;
+  for (const auto& [epoch, facts] : epochs_) {
+    const auto index = facts.membership.find_index(node);
+    if (!index || is_forfeited(epoch)) continue;
+    if (facts.membership[*index].ack_level == AckLevel::kReplayed ||
+        facts.membership.get_rule().has_clause_at(AckLevel::kReplayed))
+      lsn = std::max(lsn, std::min(facts.acked_lsns[*index].replayed_lsn, history_.get_cut_lsn(epoch)));
+  }
+  return lsn;
+}
+
 void LogOracle::observe_visible(const std::string& node, Position position) {
   const bool is_valid = history_.check_position(position) == consensus::History::Validity::kValid;
   if (!is_valid && is_forfeited(position.epoch)) return;

@@ -39,6 +39,8 @@ class LogOracle {
   rule::NodeSet get_voters() const { return epochs_.at(Epoch{record_.epoch()}).voters; }
   // The end of the log that some node has shown or confirmed to clients.
   Lsn get_final_lsn() const { return final_lsn_; }
+  // The end of the current history's log that any process of `node` has acknowledged at `replayed`.
+  Lsn find_replayed_ack_lsn(const std::string& node) const;
   // Whether an operator gave up the promises for this position, by forcing a promotion after its epoch.
   bool is_forfeited(Epoch epoch) const { return epoch < last_forced_epoch_; }
 

@@ -80,6 +80,9 @@ add_mutation(skip_primary_flush src/consensus/replica/primary.cpp
 add_mutation(read_before_barrier src/execution/reader.cpp
   "return published_state_.get_completed_ticket() >= read.barrier_ticket &&" "return")
 add_mutation(read_before_position src/execution/reader.cpp "visible.lsn < position.lsn" "false")
+add_mutation(read_before_inherited_log src/consensus/replica/replica_reports.cpp "read_bounds_.get_inherited_lsn()" "Lsn{}")
+add_mutation(read_before_replayed_write src/execution/reader.cpp "find_uncommitted_lsn(keys) :" "Lsn{} :")
+add_mutation(end_log_page_before_replayed_write src/execution/reader.cpp "!page.is_full" "false")
 add_mutation(unlogged_write_without_barrier src/execution/executor.cpp
   "condition.barrier_sequence = dependencies_.published_state.get_next_ticket()" "condition.barrier_sequence = 0")
 add_mutation(answer_retry_early src/execution/executor.cpp "condition{.lsn = request.position.lsn}" "condition{}")

@@ -81,8 +81,31 @@ SimulatedClients::Call& SimulatedClients::add_call(Request::Kind kind, std::vect
   call.arguments = std::move(arguments);
   call.request.kind = kind;
   call.request.stage = Request::Stage::kQueued;
-  call.request.steps.emplace_back().command = parse_request(call.arguments);
+  if (kind == Request::Kind::kWrite || kind == Request::Kind::kRead)
+    call.request.steps.emplace_back().command = parse_request(call.arguments);
   return call;
+}
+
+SimulatedClients::Call& SimulatedClients::add_read(Request::Kind kind, std::vector<std::string> arguments) {
+  Call& call = add_call(kind, std::move(arguments));
+  call.deadline = get_time() + world_.scenario.config.timeouts.read_timeout;
+  call.request.read = std::make_unique<execution::ReadState>();
+  call.request.read->barrier_ticket = published_state_.get_next_ticket();
+  const Position answered_position = world_.ledger_oracle.get_answered_position();
+  if (!world_.log_oracle.is_forfeited(answered_position.epoch)) {
+    call.replayed_lsn =
+        std::min(answered_position.lsn, world_.log_oracle.find_replayed_ack_lsn(process_.get_name()));
+  }
+  return call;
+}
+
+// Each reply reports the position of the whole state that it shows.
+void SimulatedClients::submit_scan_and_log_read() {
+  execution::ReadState& scan = *add_read(Request::Kind::kScan, {"ACCOUNT.SCAN"}).request.read;
+  scan.allows_standby = true;
+  scan.scan = {.space = store::KeySpace::kAccount, .row_count = kAccountCount + 1};
+  add_read(Request::Kind::kLogRead, {"LOG.READ"}).request.read->log_read = {
+      .position = database_.get_visible_position(), .record_count = SIZE_MAX};
 }
 
 // The delay lets newer writes leave the tail, and the epoch change, between a prefetch and its use.
@@ -128,14 +151,13 @@ void SimulatedClients::submit_read() {
     return submit_to_executor({&call.request});
   }
   const std::size_t account_index = random.draw_index(kAccountCount);
-  Call& call = add_call(Request::Kind::kRead, {"ACCOUNT.GET", std::to_string(account_index)});
+  Call& call = add_read(Request::Kind::kRead, {"ACCOUNT.GET", std::to_string(account_index)});
   call.account_index = account_index;
-  call.deadline = get_time() + world_.scenario.config.timeouts.read_timeout;
-  execution::ReadState& read = *(call.request.read = std::make_unique<execution::ReadState>());
-  read.barrier_ticket = published_state_.get_next_ticket();
+  execution::ReadState& read = *call.request.read;
   read.allows_standby = !state_.serving->is_primary && random.draw_percent(50);
   if (random.draw_percent(state_.serving->is_primary ? 15 : 50)) read.after_position = answered_position;
   if (!read.allows_standby || read.after_position) call.required_position = answered_position;
+  if (read.allows_standby && call.replayed_lsn != Lsn{}) submit_scan_and_log_read();
 }
 
 void SimulatedClients::advance_read(Call& call) {
@@ -174,8 +196,9 @@ void SimulatedClients::check_reply(const Call& call) {
   if (request.outcome != Request::Outcome::kSucceeded) {
     CHECK_INVARIANT(!request.is_logged || request.outcome == Request::Outcome::kUnknown,
                     "a logged write was refused with {}", request.reply);
-    CHECK_INVARIANT(request.outcome != Request::Outcome::kFailed || is_excused, "{} failed with {}",
-                    call.arguments.front(), request.reply);
+    const bool is_trimmed = request.reply.starts_with("-TRIMMED");
+    CHECK_INVARIANT(request.outcome != Request::Outcome::kFailed || is_excused || is_trimmed,
+                    "{} failed with {}", call.arguments.front(), request.reply);
     return;
   }
   CHECK_INVARIANT(is_excused || request.position >= call.required_position,
@@ -184,12 +207,27 @@ void SimulatedClients::check_reply(const Call& call) {
   if (call.write) {
     world_.ledger_oracle.observe_answer(epoch, call.write->id, get_answer(request));
     ++world_.statistics.answer_count;
+  } else if (request.kind == Request::Kind::kRead) {
+    check_account_read(call, is_excused);
   } else if (request.read) {
-    const auto* account = std::get_if<ledger::AccountReply>(&request.steps.front().reply.value);
-    world_.ledger_oracle.observe_balance(state_.serving->history, request.position, call.account_index,
-                                         account != nullptr ? std::optional(account->balance) : std::nullopt);
-    ++world_.statistics.read_count;
+    CHECK_INVARIANT(is_excused || request.position.lsn >= call.replayed_lsn,
+                    "{} saw {}, but this node acknowledged the confirmed LSN {} at replayed",
+                    call.arguments.front(), format_position(request.position), call.replayed_lsn);
   }
+}
+
+void SimulatedClients::check_account_read(const Call& call, bool is_excused) {
+  const Position position = call.request.position;
+  const auto* account = std::get_if<ledger::AccountReply>(&call.request.steps.front().reply.value);
+  const auto balance = account != nullptr ? std::optional(account->balance) : std::nullopt;
+  world_.ledger_oracle.observe_balance(state_.serving->history, position, call.account_index, balance);
+  // An older state is a correct answer only if the acknowledged log leaves this balance unchanged.
+  if (!is_excused && position.lsn < call.replayed_lsn) {
+    const consensus::History& history = world_.log_oracle.get_history();
+    world_.ledger_oracle.observe_balance(history, history.get_position(call.replayed_lsn), call.account_index,
+                                         balance);
+  }
+  ++world_.statistics.read_count;
 }
 
 void SimulatedClients::check_write_is_stored(const Write& write, LedgerOracle::Answer answer) {

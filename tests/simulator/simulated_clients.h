@@ -45,6 +45,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
     std::optional<Write> write;
     std::size_t account_index = 0;
     Position required_position;  // A successful reply must be at least this fresh.
+    Lsn replayed_lsn;  // Confirmed, and acknowledged by this node at `replayed`, before the read arrived.
     TimePoint deadline;
     bool is_execution_reported = false;
   };
@@ -64,10 +65,13 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
 
   TimePoint get_time() const { return world_.scheduler.get_time(); }
   Call& add_call(execution::Request::Kind kind, std::vector<std::string> arguments);
+  Call& add_read(execution::Request::Kind kind, std::vector<std::string> arguments);
+  void submit_scan_and_log_read();
   void submit_to_executor(std::vector<execution::Request*> requests);
   void expire_payloads();
   void advance_read(Call& call);
   void check_reply(const Call& call);
+  void check_account_read(const Call& call, bool is_excused);
 
   World& world_;
   Process& process_;

@@ -16,6 +16,7 @@
 #include "consensus/replica/member_contacts.h"
 #include "consensus/replica/node_freshness.h"
 #include "consensus/replica/primary.h"
+#include "consensus/replica/read_bounds.h"
 #include "consensus/replica/replica_host.h"
 #include "consensus/replica/standby.h"
 #include "consensus/replica/storage_stall_detector.h"
@@ -148,6 +149,7 @@ class Replica {
   std::optional<CatchUpStatus> rebuild_status_;
   WriteLoad write_load_;
   LogHealth log_health_;
+  ReadBounds read_bounds_;
   std::shared_ptr<const ServingState> serving_state_;
   std::uint64_t status_sequence_ = 0;
   TimePoint next_status_time_;

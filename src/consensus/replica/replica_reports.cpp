@@ -36,18 +36,22 @@ void describe_log(const ReplicaStorage& storage, NodeStatus& status) {
 void Replica::publish_serving_state() {
   const ClusterRecord& record = get_record();
   const auto index = local_state_.find_own_index();
+  const bool is_trusted = local_state_.is_registered() && local_state_.get_suspect_reason().empty();
+  read_bounds_.update(storage_, is_trusted, commit_lsn_, now_);
   ServingState state{.is_primary = is_executing_,
-                     .is_readable = local_state_.is_registered() && index &&
-                                    local_state_.get_suspect_reason().empty() &&
-                                    local_state_.is_log_conforming(),
+                     .is_readable = is_trusted && index && local_state_.is_log_conforming(),
+                     .inherited_lsn = read_bounds_.get_inherited_lsn(),
                      .stale_reason = freshness_.get_stale_reason(),
-                     .is_isolated = freshness_.is_isolated()};
+                     .is_isolated = freshness_.is_isolated(),
+                     .is_stalled = read_bounds_.is_stalled()};
   if (index) {
     const Membership& membership = local_state_.get_membership();
     state.ack_level = membership.get_rule().has_clause_at(AckLevel::kReplayed) ? AckLevel::kReplayed
                                                                                : membership[*index].ack_level;
   }
-  if (record.epoch() != 0 && record.primary() != name_ && !state.is_isolated) {
+  // The record of an unregistered node may be another cluster's, or of a discarded history.
+  if (local_state_.is_registered() && record.epoch() != 0 && record.primary() != name_ &&
+      !state.is_isolated) {
     const Membership& membership = local_state_.get_membership();
     state.primary_client_address =
         membership.get_member(membership.find_index(record.primary()).value()).client_address();
@@ -56,7 +60,8 @@ void Replica::publish_serving_state() {
 
   const auto get_fields = [](const ServingState& fields) {
     return std::tie(fields.is_primary, fields.is_readable, fields.ack_level, fields.primary_client_address,
-                    fields.write_refusal, fields.stale_reason, fields.is_isolated);
+                    fields.write_refusal, fields.stale_reason, fields.is_isolated, fields.inherited_lsn,
+                    fields.is_stalled);
   };
   if (serving_state_ && serving_state_->history.get_last_epoch() == Epoch{record.epoch()} &&
       get_fields(*serving_state_) == get_fields(state)) {

@@ -15,13 +15,19 @@ struct ServingState {
   bool is_readable = false;
   History history;
   AckLevel ack_level = AckLevel::kFlushed;
-  std::string primary_client_address;  // Empty if no other node is known to be the primary.
+  // The node's earlier processes acknowledged no log of `history` beyond this LSN. This process may not have
+  // replayed that far yet.
+  Lsn inherited_lsn;
+  // Empty if no other node is known to be the primary, or if the cluster has not accepted this process.
+  std::string primary_client_address;
   // On the primary: why no new write is logged, as the text of a NOQUORUM error. Empty otherwise.
   std::string write_refusal;
   // Why the cluster may have commits that will not reach this node; empty if the node follows the cluster.
   std::string stale_reason;
   // A newer epoch may exist, so clients are disconnected and ask the monitors again. Implies `stale_reason`.
   bool is_isolated = false;
+  // The node knows of commits that it cannot show, and has made no progress towards them for kStallTimeout.
+  bool is_stalled = false;
 };
 
 // The primary's progress. Both LSNs only increase within an epoch.

@@ -268,5 +268,93 @@ TEST_F(ReadPathTest, LogReadBoundsItsReplyAndReportsTrimmedLog) {
   EXPECT_EQ(client_.call("LOG.READ " + position), "[]");
 }
 
+// Returns one read of each kind that can show `key`.
+std::vector<std::string> make_reads_of_key() {
+  return {"GET key",          "AFTER 0-0 GET key", "SCAN 0",
+          "AFTER 0-0 SCAN 0", "LOG.READ 0-0",      "LOG.READ 0-0 BLOCK 1"};
+}
+
+TEST(ReplayedStandbyTest, EveryKindOfReadWaitsForAReplayedWrite) {
+  for (const std::string& read : make_reads_of_key()) {
+    FakeNode node;
+    log_uncommitted_write(node, "SET key key");
+    node.become_standby();
+    node.update_state([](auto& state) { state.ack_level = AckLevel::kReplayed; });
+    TestClient client = node.connect();
+    client.call("READONLY");
+    client.send_lines({read});
+    EXPECT_FALSE(client.has_reply()) << read;
+    node.commit_log();
+    EXPECT_THAT(client.receive_reply(), HasSubstr("key")) << read;
+  }
+}
+
+TEST(ReplayedStandbyTest, FullLogPageDoesNotWait) {
+  FakeNode node;
+  node.connect().call("SET committed 1");
+  log_uncommitted_write(node, "SET key 1");
+  node.become_standby();
+  node.update_state([](auto& state) { state.ack_level = AckLevel::kReplayed; });
+  EXPECT_THAT(node.connect().call("LOG.READ 0-0 COUNT 1"), HasSubstr("committed"));
+}
+
+TEST(ReplayedStandbyTest, NoReadIsAnsweredBeforeTheInheritedLogIsReplayed) {
+  config::Config config = FakeNode::make_config();
+  config.timeouts.read_timeout = 50ms;
+  FakeNode node(config);
+  node.connect().call_pipeline({"SET key 1", "TRANSFER t1 a b 1"});
+  node.become_standby();
+  node.update_state([&](auto& state) {
+    state.ack_level = AckLevel::kReplayed;
+    state.inherited_lsn = node.get_log().get_end_lsn() + 100;
+  });
+  TestClient client = node.connect();
+  client.call("READONLY");
+  EXPECT_THAT(client.call_pipeline(make_reads_of_key()), Each(kRedirect));
+  EXPECT_THAT(client.call_pipeline({"TRANSFER.GET t2", "TRANSFER.GET t1", "MULTI", "GET key", "EXEC"}),
+              ElementsAre(kRedirect, HasSubstr("status"), "OK", "QUEUED", kRedirect));
+
+  node.update_state([](auto& state) { state.ack_level = AckLevel::kFlushed; });
+  EXPECT_EQ(client.call("GET key"), "1");
+}
+
+TEST_F(ReadPathTest, StalledStandbyReturnsNoEmptyLogPage) {
+  const std::string position = write_key("key");
+  node_.become_standby();
+  TestClient client = node_.connect();
+  client.send_lines({fmt::format("LOG.READ {} BLOCK 0", position)});
+  EXPECT_FALSE(client.has_reply());
+  node_.update_state([](auto& state) { state.is_stalled = true; });
+  EXPECT_EQ(client.receive_reply(), kRedirect);
+  EXPECT_THAT(client.call_pipeline({"LOG.READ " + position, "LOG.READ 0-0"}),
+              ElementsAre(kRedirect, fmt::format("[{}]", format_set_record(position, "key"))));
+}
+
+TEST_F(ReadPathTest, PositionCoversTheExpiryThatLogReadReported) {
+  const std::string key_position = write_key("key");
+  client_.call("TRANSFER t1 a b 1 document");
+  node_.expire_payloads();
+  node_.wait_for_records(3);
+  node_.commit_log();
+  const std::string expiry_position = format_position({Epoch{1}, node_.get_log().get_end_lsn()});
+  write_key("later");
+  EXPECT_THAT(node_.connect().call_pipeline({"LOG.READ 0-0 COUNT 1", "POSITION",
+                                             fmt::format("LOG.READ {} COUNT 1", key_position), "POSITION"}),
+              ElementsAre(HasSubstr("key"), key_position, HasSubstr("payload_expired 1"), expiry_position));
+}
+
+TEST_F(ReadPathTest, PositionInsideMultiCoversAnExpiryThatOvertookItsReply) {
+  client_.call("TRANSFER t1 a b 1 document");
+  node_.hold_commits();
+  client_.send_lines({"MULTI", "SET key 1", "TRANSFER.GET t1", "POSITION", "EXEC"});
+  node_.wait_for_records(2);
+  node_.expire_payloads();
+  node_.wait_for_records(3);
+  node_.commit_log();
+  const std::string expiry_position = format_position({Epoch{1}, node_.get_log().get_end_lsn()});
+  EXPECT_THAT(client_.receive_replies(5).back(),
+              testing::AllOf(HasSubstr("payload_expired 1"), testing::EndsWith(expiry_position + "]")));
+}
+
 }  // namespace
 }  // namespace sitelog::node

@@ -58,13 +58,12 @@ class Router::Processor final : private httplib::Server {
   }
 
   std::string answer_request(std::string_view request_head) {
-    MemoryStream stream(request_head);
+    // No route needs a header field. cpp-httplib would match Range with a recursive std::regex, which can
+    // overflow the stack, and ranges and compression let a short request cost much time or memory.
+    const std::string request = fmt::format("{}\n\r\n", request_head.substr(0, request_head.find('\n')));
+    MemoryStream stream(request);
     bool is_closed = false;
-    process_request(stream, /*close_connection=*/true, is_closed, [](httplib::Request& request) {
-      // Both would let a short request cost much time or memory.
-      request.ranges.clear();
-      request.headers.erase("Accept-Encoding");
-    });
+    process_request(stream, /*close_connection=*/true, is_closed, /*setup_request=*/nullptr);
     return stream.take_output();
   }
 

@@ -76,7 +76,26 @@ TEST_F(ServerTest, IgnoresRangesAndCompression) {
   EXPECT_THAT(run_request("GET /text", "Range: bytes=0-,0-,99-\r\nAccept-Encoding: br, gzip\r\n"),
               AllOf(StartsWith("HTTP/1.1 200"), EndsWith("\r\n\r\ncontent")));
   EXPECT_THAT(run_request("GET /text", "Range: bytes=0-99999999999999999999999\r\n"),
-              StartsWith("HTTP/1.1 416"));
+              StartsWith("HTTP/1.1 200"));
+}
+
+TEST(RouterTest, LongRangeHeaderFitsInSmallStack) {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kMiB);
+  const auto answer_request = [](void* response) -> void* {
+    std::string ranges = "-";
+    for (int count = 0; count < 4000; ++count) ranges += ",-";
+    *static_cast<std::string*>(response) =
+        Router({}, {}).answer_request("GET / HTTP/1.1\r\nRange: bytes=" + ranges + "\r\n\r\n");
+    return nullptr;
+  };
+  std::string response;
+  pthread_t thread{};
+  ASSERT_EQ(pthread_create(&thread, &attributes, answer_request, &response), 0);
+  pthread_join(thread, nullptr);
+  pthread_attr_destroy(&attributes);
+  EXPECT_THAT(response, StartsWith("HTTP/1.1 404"));
 }
 
 TEST_F(ServerTest, RefusesAnOversizedRequest) {

@@ -21,8 +21,6 @@ EndpointResult describe_failure(httplib::Error error) {
       return {.stage = Stage::kNotConnected, .text = "cannot connect"};
     case httplib::Error::SSLConnection:
       return {.text = "the TLS handshake failed"};
-    case httplib::Error::SSLLoadingCerts:
-      return {.text = "cannot load ca.crt"};
     case httplib::Error::SSLServerVerification:
       return {.text = "its certificate is not valid for this host, ca.crt and ca.crl"};
     default:
@@ -52,14 +50,15 @@ class EtcdEndpoints::Connection {
   }
 
  private:
-  // Each connection loads the certificates anew.
+  // A client keeps its certificates and revocation list, also when it reconnects, so a reload replaces it.
   Result<> create_client() {
-    if (client_) return {};
-    auto client = config::parse_address(address_).and_then([&](const config::Address& address) {
-      return make_etcd_http_client(address, owner_.tls_, owner_.certificate_name_);
-    });
-    SITELOG_RETURN_IF_ERROR(client);
-    client_ = std::move(*client);
+    SITELOG_RETURN_IF_ERROR(owner_.tls_);
+    const std::shared_ptr<SSL_CTX> context = *owner_.tls_ ? (*owner_.tls_)->get_current_context() : nullptr;
+    if (client_ && context == tls_context_) return {};
+    const auto address = config::parse_address(address_);
+    SITELOG_RETURN_IF_ERROR(address);
+    tls_context_ = context;
+    client_ = make_etcd_http_client(*address, context.get());
     client_->set_connection_timeout(owner_.timeout_ * 2 / 3);  // The caller still learns of the failure.
     client_->set_write_timeout(owner_.timeout_);
     client_->set_read_timeout(owner_.timeout_);
@@ -75,6 +74,7 @@ class EtcdEndpoints::Connection {
 
   const EtcdEndpoints& owner_;
   const std::string& address_;
+  std::shared_ptr<SSL_CTX> tls_context_;  // Of `client_`.
   std::unique_ptr<httplib::ClientImpl> client_;
   std::mutex mutex_;
   int socket_ = -1;  // Guarded by `mutex_`.
@@ -91,8 +91,7 @@ struct EtcdEndpoints::Request {
 
 EtcdEndpoints::EtcdEndpoints(const config::Config& config, const config::ProcessConfig& self,
                              Duration timeout)
-    : tls_(config.tls),
-      certificate_name_(self.name),
+    : tls_(net::TlsContext::create(config.tls, net::TlsMode::kMutual, self.name)),
       timeout_(timeout),
       idle_connections_(config.etcd.endpoints.size()) {
   for (const std::string& endpoint : config.etcd.endpoints)

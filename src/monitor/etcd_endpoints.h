@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "net/tls/tls.h"
 
 namespace sitelog::monitor {
 
@@ -50,8 +51,7 @@ class EtcdEndpoints {
   class Connection;
   struct Request;
 
-  const std::optional<config::TlsConfig> tls_;
-  const std::string certificate_name_;
+  const Result<std::shared_ptr<net::TlsContext>> tls_;  // An error fails every request.
   const Duration timeout_;
   std::vector<std::string> addresses_;
   std::vector<std::unique_ptr<Connection>> idle_connections_;  // By endpoint index; null if there is none.

@@ -1,24 +1,21 @@
 #include "monitor/etcd_http.h"
 
+#include "base/check.h"
 #include "net/tls/tls.h"
 
 namespace sitelog::monitor {
 
-Result<std::unique_ptr<httplib::ClientImpl>> make_etcd_http_client(
-    const config::Address& address, const std::optional<config::TlsConfig>& tls,
-    const std::string& certificate_name) {
+std::unique_ptr<httplib::ClientImpl> make_etcd_http_client(const config::Address& address, SSL_CTX* tls) {
   std::unique_ptr<httplib::ClientImpl> client;
-  if (tls) {
-    const std::string certificate_path = net::get_certificate_path(*tls, certificate_name);
-    auto tls_client = std::make_unique<httplib::SSLClient>(address.host, address.port, certificate_path,
-                                                           net::get_key_path(*tls, certificate_name));
-    if (!tls_client->is_valid()) {
-      return make_error("cannot load {} and its key: {}", certificate_path, net::take_tls_error());
-    }
-    SITELOG_RETURN_IF_ERROR(
-        net::load_revocation_list(*SSL_CTX_get_cert_store(tls_client->ssl_context()), *tls));
+  if (tls != nullptr) {
+    auto tls_client = std::make_unique<httplib::SSLClient>(
+        address.host, address.port, SSL_CTX_get0_certificate(tls), SSL_CTX_get0_privatekey(tls));
+    SITELOG_CHECK(tls_client->is_valid(), "cannot create a TLS client: {}", net::take_tls_error());
+    // This store takes precedence over the one that cpp-httplib fills. Without a directory for that one, it
+    // would parse the system's CAs for each client.
+    SSL_CTX_set1_verify_cert_store(tls_client->ssl_context(), SSL_CTX_get_cert_store(tls));
     client = std::move(tls_client);
-    client->set_ca_cert_path(net::get_certificate_path(*tls, net::kAuthorityName));
+    client->set_ca_cert_path("", "/nonexistent");
     client->enable_server_certificate_verification(true);
   } else {
     client = std::make_unique<httplib::ClientImpl>(address.host, address.port);
@@ -54,14 +51,10 @@ tl::expected<EtcdResponse, httplib::Error> post_to_etcd(httplib::ClientImpl& cli
 std::vector<std::string> make_etcd_tls_arguments(const config::TlsConfig& tls) {
   // --trusted-ca-file requires a client certificate. --client-cert-auth would only add a warning for each
   // call.
-  std::vector<std::string> arguments{
-      "--cert-file=" + net::get_certificate_path(tls, net::kEtcdName).string(),
-      "--key-file=" + net::get_key_path(tls, net::kEtcdName).string(),
-      "--trusted-ca-file=" + net::get_certificate_path(tls, net::kAuthorityName).string()};
-  // etcd refuses every client while the file is missing, as it is in directories from before revocation.
-  if (const auto path = net::get_revocation_list_path(tls); exists(path))
-    arguments.push_back("--client-crl-file=" + path.string());
-  return arguments;
+  return {"--cert-file=" + net::get_certificate_path(tls, net::kEtcdName).string(),
+          "--key-file=" + net::get_key_path(tls, net::kEtcdName).string(),
+          "--trusted-ca-file=" + net::get_certificate_path(tls, net::kAuthorityName).string(),
+          "--client-crl-file=" + net::get_revocation_list_path(tls).string()};
 }
 
 }  // namespace sitelog::monitor

@@ -3,7 +3,6 @@
 #include <httplib.h>
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,11 +11,9 @@
 
 namespace sitelog::monitor {
 
-// Returns a keep-alive HTTP client for one etcd member. With `tls`, it presents the certificate
-// `certificate_name` and verifies the member's against the CA and `address.host`.
-Result<std::unique_ptr<httplib::ClientImpl>> make_etcd_http_client(
-    const config::Address& address, const std::optional<config::TlsConfig>& tls,
-    const std::string& certificate_name);
+// Returns a keep-alive HTTP client for one etcd member. Unless `tls` is null, it presents that context's
+// certificate, and verifies the member's against its CA, its revocation list and `address.host`.
+std::unique_ptr<httplib::ClientImpl> make_etcd_http_client(const config::Address& address, SSL_CTX* tls);
 
 struct EtcdResponse {
   int status = 0;

@@ -1,18 +1,24 @@
 """TLS, passwords and roles on a cluster that `cluster up --tls` created."""
 
 import contextlib
+import re
 import shutil
 import socket
 import ssl
 import stat
 import struct
+import subprocess
 
 import pytest
 import redis
 import redis.sentinel
 
+from .support.cluster import run_sitelog
+from .support.directories import MONITORS
 from .support.polling import wait_until
 from .support.resp import Connection, parse_address
+
+RPC_CONNECTION_LIMIT = 128
 
 
 @pytest.fixture
@@ -56,17 +62,24 @@ def encode_field(number, value):
     return bytes([number << 3 | 2, len(value)]) + value
 
 
-def call_as(cluster, caller, name, request):
-    """Makes one RPC as described in docs/peer-protocol.md, and returns the encoded response."""
+@contextlib.contextmanager
+def open_rpc_connection(cluster, caller, name):
+    """Yields the socket, and a function that makes a call as described in docs/peer-protocol.md."""
     with open_tls_socket(cluster, name, "peer", caller) as connection, connection.makefile("rb") as reader:
         def exchange_frames(kind, body):
             connection.sendall(kind + struct.pack("<I", len(body)) + body)
             return reader.read(struct.unpack("<4xI", reader.read(8))[0])
 
-        version_and_purpose = b"\x08\x03\x10\x03"
+        version_and_purpose = b"\x08\x04\x10\x03"
         hello = version_and_purpose + encode_field(3, caller.encode()) + encode_field(4, name.encode())
         assert exchange_frames(b"SLOG", hello) == b""
-        return exchange_frames(struct.pack("<I", 5), request)
+        yield connection, lambda request: exchange_frames(struct.pack("<I", 5), request)
+
+
+def call_as(cluster, caller, name, request):
+    """Returns the encoded response."""
+    with open_rpc_connection(cluster, caller, name) as (_, call):
+        return call(request)
 
 
 def copy_identity(directory, source, target):
@@ -213,4 +226,55 @@ def test_revoked_node_is_shut_out_until_it_has_its_new_key(cluster):
     assert cluster.read_log("dr1").count('"connected to') == connection_count
 
     copy_identity(directory, "new", "dr1")
+    cluster.verify_replicas()
+
+
+def test_idle_connections_of_a_node_key_neither_lock_out_admin_nor_outlast_revocation(cluster):
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(open_rpc_connection(cluster, "main4", name))[0]
+                       for name in MONITORS for _ in range(RPC_CONNECTION_LIMIT)]
+        cluster.run_admin_command("switchover", "--to", "main2")
+        cluster.run_admin_command("certificates", "--revoke", "main4")
+        for connection in connections:
+            with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+                assert connection.recv(1) == b""
+
+
+def test_certificate_names_the_host_of_the_http_address(cluster):
+    host, port = "127.0.0.2", parse_address(cluster.get_address("main4", "http"))[1]
+    cluster.kill_processes("main4")
+    cluster.config_path.write_text(cluster.config_path.read_text().replace(
+        f'"{cluster.get_address("main4", "http")}"', f'"{host}:{port}"'))
+    cluster.run_admin_command("certificates", "--name", "main4")
+    cluster.start_processes("main4")
+    cluster.wait_until_healthy()
+    context = ssl.create_default_context(cafile=cluster.directory / "tls/ca.crt")
+    with context.wrap_socket(socket.create_connection((host, port), 30), server_hostname=host) as connection:
+        assert ("IP Address", host) in connection.getpeercert()["subjectAltName"]
+
+
+def test_etcd_refuses_node_certificates_after_the_upgrade_step(cluster):
+    directory = cluster.directory / "tls"
+
+    def can_write_to_etcd(identity):
+        return subprocess.run(
+            ["etcdctl", f"--endpoints=https://{cluster.get_address('etcd1')}", f"--cacert={directory}/ca.crt",
+             f"--cert={directory}/{identity}.crt", f"--key={directory}/{identity}.key", "put", "/other", "value"],
+            capture_output=True).returncode == 0
+
+    assert can_write_to_etcd("monitor1")
+    assert not can_write_to_etcd("main4")
+
+    # Release 0.2.0 gave a node the same kind of certificate as a monitor.
+    swapped_path = cluster.directory / "swapped.toml"
+    swapped_path.write_text(re.sub('name = "(main4|monitor1)"', lambda match: 'name = "{}"'.format(
+        "monitor1" if match[1] == "main4" else "main4"), cluster.config_path.read_text()))
+    run_sitelog("certificates", "--config", swapped_path, "--name", "main4")
+    copy_identity(directory, "main4", "old")
+    assert can_write_to_etcd("old")
+    assert "--revoke main4" in cluster.run_admin_command("doctor", check=False).stdout
+
+    cluster.run_admin_command("certificates", "--revoke", "main4")
+    assert not can_write_to_etcd("old")
+    assert "--revoke main4" not in cluster.run_admin_command("doctor", check=False).stdout
     cluster.verify_replicas()

@@ -59,6 +59,11 @@ Finding check_certificate(const config::TlsConfig& tls, const net::CertificateSu
       !error && (status.permissions() & fs::perms::others_read) != fs::perms::none) {
     return {Severity::kWarning, subject.name, fmt::format("every user can read {}", key_path.string())};
   }
+  if (!subject.may_use_etcd && (X509_get_extended_key_usage(certificate.get()) & XKU_SSL_CLIENT) != 0) {
+    return {Severity::kWarning, subject.name,
+            fmt::format("etcd accepts {}; replace it with `sitelog certificates --revoke {}`", path.string(),
+                        subject.name)};
+  }
   int day_count = 0;
   int second_count = 0;
   ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(certificate.get()));
@@ -79,7 +84,9 @@ bool is_needed_here(const config::Config& config, const std::string& name) {
 std::string select_caller_name(const config::Config& config) {
   std::error_code error;
   if (config.tls && !fs::exists(net::get_key_path(*config.tls, net::kAdminName), error)) {
-    for (const config::ProcessConfig& process : config.list_processes()) {
+    std::vector<config::ProcessConfig> processes = config.monitors;  // First, because they may use etcd.
+    processes.insert(processes.end(), config.nodes.begin(), config.nodes.end());
+    for (const config::ProcessConfig& process : processes) {
       if (is_on_this_host(process) && fs::exists(net::get_key_path(*config.tls, process.name), error))
         return process.name;
     }

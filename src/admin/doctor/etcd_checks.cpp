@@ -31,6 +31,7 @@ Result<EndpointState> probe_endpoint(config::Config config, const std::string& e
 }  // namespace
 
 Findings check_etcd(const config::Config& config) {
+  if (config.find_node(select_caller_name(config))) return {};  // etcd refuses a node's certificate.
   const std::vector<std::string>& endpoints = config.etcd.endpoints;
   const auto states = map_in_parallel(
       endpoints, [&](const std::string& endpoint) { return probe_endpoint(config, endpoint); });

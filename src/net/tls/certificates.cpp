@@ -69,6 +69,11 @@ Identity read_authority(const config::TlsConfig& tls) {
   require_success(authority.certificate != nullptr, "read " + path.string());
   require_success(X509_check_private_key(authority.certificate.get(), authority.key.get()) == 1,
                   fmt::format("use {} with {}", key_path.string(), path.string()));
+  if (const fs::path list_path = get_revocation_list_path(tls); !fs::exists(list_path)) {
+    throw std::runtime_error(
+        fmt::format("{} is missing, and a new list would undo every revocation; copy it back from any host",
+                    list_path.string()));
+  }
   return authority;
 }
 
@@ -82,6 +87,7 @@ Identity read_or_create_authority(const config::TlsConfig& tls) {
                   {NID_key_usage, "critical,keyCertSign,cRLSign"},
                   {NID_subject_key_identifier, "hash"}},
                  path);
+  extend_revocation_list(tls, authority, {});
   return authority;
 }
 
@@ -102,7 +108,7 @@ void issue_certificate(const config::TlsConfig& tls, const Identity& authority,
   sign_and_write(make_certificate(subject.name, key, validity), authority,
                  {{NID_basic_constraints, "critical,CA:FALSE"},
                   {NID_key_usage, "critical,digitalSignature"},
-                  {NID_ext_key_usage, "serverAuth,clientAuth"},
+                  {NID_ext_key_usage, subject.may_use_etcd ? "serverAuth,clientAuth" : "serverAuth"},
                   {NID_subject_key_identifier, "hash"},
                   {NID_authority_key_identifier, "keyid"},
                   {NID_subject_alt_name, format_alternative_names(subject)}},
@@ -128,7 +134,10 @@ Result<std::vector<CertificateSubject>> list_certificate_subjects(const config::
   const std::vector<config::ProcessConfig> processes = config.list_processes();
   std::vector<CertificateSubject> subjects;
   for (const config::ProcessConfig& process : processes) {
-    subjects.push_back(make_subject(process.name, {process.peer_address, process.client_address}, processes));
+    std::vector<std::string> addresses{process.peer_address, process.client_address};
+    if (!process.http_address.empty()) addresses.push_back(process.http_address);
+    subjects.push_back(make_subject(process.name, addresses, processes));
+    subjects.back().may_use_etcd = config.find_monitor(process.name).has_value();
   }
   subjects.push_back(make_subject(kEtcdName, config.etcd.endpoints, processes));
   // etcd's JSON gateway dials its own member, and uses the loopback address if that listens on 0.0.0.0.
@@ -143,7 +152,6 @@ Result<> issue_certificates(const config::TlsConfig& tls, const std::vector<Cert
                             std::chrono::days validity) try {
   if (fs::create_directories(tls.directory)) fs::permissions(tls.directory, fs::perms::owner_all);
   const Identity authority = read_or_create_authority(tls);
-  if (!fs::exists(get_revocation_list_path(tls))) extend_revocation_list(tls, authority, {});
   for (const CertificateSubject& subject : subjects) issue_certificate(tls, authority, subject, validity);
   return {};
 } catch (const std::runtime_error& error) {

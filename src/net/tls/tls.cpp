@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
@@ -52,6 +53,8 @@ Result<std::shared_ptr<SSL_CTX>> load_context(const config::TlsConfig& tls, TlsM
   SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   if (mode == TlsMode::kMutual) {
     SSL_CTX_set_default_read_buffer_len(context, kPeerReadBufferBytes);
+    // A node dials with a certificate that lacks clientAuth; see CertificateSubject::may_use_etcd.
+    SSL_CTX_set_purpose(context, X509_PURPOSE_ANY);
   } else {
     SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);  // Thousands of connections are mostly idle.
   }
@@ -86,7 +89,6 @@ std::filesystem::path get_revocation_list_path(const config::TlsConfig& tls) {
 
 Result<> load_revocation_list(X509_STORE& store, const config::TlsConfig& tls) {
   const auto path = get_revocation_list_path(tls);
-  if (std::error_code error; !std::filesystem::exists(path, error) && !error) return {};
   X509_LOOKUP* const lookup = X509_STORE_add_lookup(&store, X509_LOOKUP_file());
   if (lookup == nullptr || X509_load_crl_file(lookup, path.c_str(), X509_FILETYPE_PEM) <= 0)
     return make_error("cannot load the revocation list {}: {}", path.string(), take_tls_error());
@@ -137,10 +139,14 @@ bool TlsContext::is_revoked(X509& certificate) {
   return entry != nullptr;
 }
 
-TlsSession TlsContext::create_session() {
+std::shared_ptr<SSL_CTX> TlsContext::get_current_context() {
   refresh_certificates();
   const std::lock_guard lock(mutex_);
-  TlsSession session(SSL_new(context_.get()));
+  return context_;
+}
+
+TlsSession TlsContext::create_session() {
+  TlsSession session(SSL_new(get_current_context().get()));
   SITELOG_CHECK(session, "SSL_new: {}", take_tls_error());
   return session;
 }

@@ -24,7 +24,7 @@ std::filesystem::path get_certificate_path(const config::TlsConfig& tls, std::st
 std::filesystem::path get_key_path(const config::TlsConfig& tls, std::string_view name);
 std::filesystem::path get_revocation_list_path(const config::TlsConfig& tls);
 
-// Makes `store` reject the certificates in the revocation list. Does nothing if that file does not exist.
+// Makes `store` reject the certificates in the revocation list. A missing list is an error.
 Result<> load_revocation_list(X509_STORE& store, const config::TlsConfig& tls);
 
 // Returns and clears this thread's OpenSSL error.
@@ -50,7 +50,8 @@ class TlsContext {
 
   // Reloads the files if they have changed. Keeps the previous ones while the new ones are invalid.
   void refresh_certificates();
-  // Calls refresh_certificates first.
+  // Both call refresh_certificates first. Each reload creates another SSL_CTX.
+  std::shared_ptr<SSL_CTX> get_current_context();
   TlsSession create_session();
   // Whether the loaded revocation list names `certificate`.
   bool is_revoked(X509& certificate);

@@ -37,6 +37,8 @@ class RpcServer final : private ConnectionListener {
   void on_frame(Connection& connection, FrameKind kind, SharedBytes body) override;
   void on_closed(Connection& connection, const asio::error_code& error) override;
   void send_response(Connection* connection, const SharedBytes& response);
+  bool is_revoked(Connection& connection) const;
+  void close_revoked_clients();
 
   const std::shared_ptr<TlsContext> tls_;
   const RequestHandler on_request_;

@@ -47,7 +47,7 @@ void run_certificates(const CertificateOptions& options) {
       options.revoked_names.empty()
           ? "Copy ca.crt, ca.crl and a process's own .crt and .key to its host. Keep ca.key off those hosts."
           : "Copy each new .crt and .key to its host, and then ca.crl to every host and etcd member. "
-            "Connections that are open stay until their process restarts.");
+            "etcd keeps the key's open connections until its members restart.");
 }
 
 }  // namespace

@@ -27,8 +27,9 @@ EtcdMembers::EtcdMembers(Directory directory, const Layout& layout)
 Result<json> EtcdMembers::call_member(const ProcessSpec& member, const std::string& path,
                                       const json& request) const {
   const config::Address address{std::string(kLoopbackHost), static_cast<std::uint16_t>(member.client_port)};
+  const auto tls = get_or_throw(net::TlsContext::create(tls_, net::TlsMode::kMutual, net::kAdminName));
   const auto client =
-      get_or_throw(monitor::make_etcd_http_client(address, tls_, std::string(net::kAdminName)));
+      monitor::make_etcd_http_client(address, tls ? tls->get_current_context().get() : nullptr);
   client->set_connection_timeout(kRequestTimeout);
   client->set_read_timeout(kRequestTimeout);
   const auto response = monitor::post_to_etcd(*client, path, request.dump());

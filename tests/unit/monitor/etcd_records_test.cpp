@@ -43,8 +43,8 @@ TEST_F(EtcdRecordsTest, LoggedReadEntersEtcdsLogAndChangesNothing) {
   start_etcd();
   EtcdRecords store(config_);
   const std::int64_t revision = create_cluster(store, 7);
-  const auto http_client = get_or_throw(make_etcd_http_client(
-      get_or_throw(config::parse_address(client_address_.get_text())), std::nullopt, ""));
+  const auto http_client =
+      make_etcd_http_client(get_or_throw(config::parse_address(client_address_.get_text())), nullptr);
   const auto get_log_index = [&] {
     const std::string body = post_to_etcd(*http_client, "/v3/maintenance/status", "{}").value().body;
     return std::stoll(nlohmann::json::parse(body).at("raftIndex").get<std::string>());
@@ -175,6 +175,28 @@ TEST_F(EtcdRecordsTest, BothSidesRejectRevokedCertificates) {
   copy_file(net::get_key_path(stolen, "etcd"),
             net::get_key_path(tls, "etcd"));  // etcd reads it for each handshake.
   EXPECT_THAT(make_client().read_keys({"key"}).error().message, HasSubstr("certificate is not valid"));
+}
+
+TEST_F(EtcdRecordsTest, RunningClientRejectsServerThatIsRevokedLater) {
+  enable_tls();
+  start_etcd();
+  const config::TlsConfig tls = *config_.tls;
+  const config::TlsConfig authority{directory_.get_path() / "authority"};
+  std::filesystem::copy(tls.directory, authority.directory);
+  config_.tls->directory = directory_.get_path() / "client";
+  std::filesystem::copy(tls.directory, config_.tls->directory);
+  EtcdClient client = make_client();
+  ASSERT_TRUE(client.read_keys({"key"}));
+
+  const std::filesystem::path list_path = net::get_revocation_list_path(*config_.tls);
+  std::filesystem::remove(list_path);
+  EXPECT_TRUE(client.read_keys({"key"})) << "the previous files must stay in use";
+  get_or_throw(net::revoke_certificates(authority, "etcd"));
+  copy_file(net::get_revocation_list_path(authority), list_path);
+  last_write_time(list_path, last_write_time(list_path) - std::chrono::hours(1));
+  const auto result = client.read_keys({"key"});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("certificate is not valid"));
 }
 
 }  // namespace

@@ -175,10 +175,21 @@ TEST_F(SecurityTest, CallerRejectsRevokedServer) {
   EXPECT_FALSE(revoke_certificates(*config_.tls, "unknown"));
 }
 
-TEST_F(SecurityTest, DirectoryWithoutRevocationListWorks) {
-  fs::remove(get_revocation_list_path(*config_.tls));
+TEST_F(SecurityTest, MissingRevocationListUndoesNoRevocation) {
+  const config::TlsConfig stolen{directory_.get_path() / "stolen"};
+  fs::copy(config_.tls->directory, stolen.directory);
+  get_or_throw(revoke_certificates(*config_.tls, "admin"));
   acceptor_.start(config_, dialer_);
-  EXPECT_EQ(call_once(make_rpc_target()), "admin");
+  RpcTarget target = make_rpc_target();
+  target.tls = get_or_throw(TlsContext::create(stolen, TlsMode::kMutual, kAdminName));
+
+  fs::remove(get_revocation_list_path(*config_.tls));
+  EXPECT_NE(call_once(target), "admin");
+  EXPECT_FALSE(TlsContext::create(config_.tls, TlsMode::kMutual, "b"))
+      << "a restart must not forget it either";
+  EXPECT_FALSE(issue_certificates(*config_.tls, {{"a"}}));
+  EXPECT_FALSE(revoke_certificates(*config_.tls, "a"));
+  EXPECT_FALSE(fs::exists(get_revocation_list_path(*config_.tls)));
 }
 
 TEST_F(SecurityTest, KeysArePrivateAndMissingAuthorityKeyIsNotReplaced) {

@@ -1,6 +1,9 @@
 #include "admin/record_setup.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <thread>
 
 #include "admin/cluster_state.h"
 #include "base/system.h"
@@ -10,6 +13,10 @@
 
 namespace sitelog::admin {
 namespace {
+
+// For nodes that were started just before `init`.
+constexpr Duration kNodeStartTimeout = 5s;
+constexpr Duration kNodePollInterval = 100ms;
 
 bool has_record(monitor::EtcdRecords& etcd) {
   const Result<consensus::EtcdSnapshot> snapshot = etcd.read_snapshot();
@@ -22,6 +29,30 @@ bool has_working_monitor(const config::Config& config) {
   return state && std::ranges::any_of(state->view.monitors(), [](const consensus::MonitorView& monitor) {
            return monitor.status().is_active() && monitor.status().is_etcd_reachable();
          });
+}
+
+// A node that has not answered may hold the data of a cluster whose record etcd has lost.
+Result<> check_nodes_are_empty(const ClusterClient& client) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kNodeStartTimeout;
+  while (true) {
+    const std::vector<consensus::NodeState> nodes = fetch_node_states(client);
+    if (const auto node = std::ranges::find_if(nodes, &consensus::NodeState::has_data); node != nodes.end()) {
+      return make_error(
+          "the cluster is already initialized: node {} has data; if etcd lost the record, run `sitelog store "
+          "rebuild`",
+          node->name);
+    }
+    const std::vector<std::string> silent_names =
+        consensus::list_silent_nodes(client.get_config().nodes, &config::NodeConfig::name, nodes);
+    if (silent_names.empty()) return {};
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(
+          "{} did not answer, and may hold the data of an existing cluster; start every node, or find the "
+          "cause with `sitelog doctor`",
+          fmt::join(silent_names, ", "));
+    }
+    std::this_thread::sleep_for(kNodePollInterval);
+  }
 }
 
 }  // namespace
@@ -47,13 +78,7 @@ Result<Report> initialize_cluster(const ClusterClient& client) {
   SITELOG_RETURN_IF_ERROR(record);
 
   monitor::EtcdRecords etcd(config);
-  for (const consensus::NodeState& node : fetch_node_states(client)) {
-    if (node.status.cluster_id() == 0 || has_record(etcd)) continue;
-    return make_error(
-        "the cluster is already initialized: node {} has data; if etcd lost the record, run `sitelog store "
-        "rebuild`",
-        node.name);
-  }
+  if (!has_record(etcd)) SITELOG_RETURN_IF_ERROR(check_nodes_are_empty(client));
   const Result<bool> is_created = etcd.create_record(*record);
   SITELOG_RETURN_IF_ERROR(is_created);
   if (!*is_created)

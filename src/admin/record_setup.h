@@ -13,7 +13,7 @@ namespace sitelog::admin {
 // priority in `preferred_site`.
 Result<> check_first_primary(const config::Config& config);
 
-// Refuses if etcd or a reachable node already belongs to a cluster. Needs no running node or monitor.
+// Refuses unless etcd has no record, and every node of the file answers and is empty. Needs no monitor.
 Result<Report> initialize_cluster(const ClusterClient& client);
 
 // Refuses while the monitors work from an intact record.

@@ -29,12 +29,23 @@ std::string choose_record_command(const ClusterRecord& node_record,
                                   const Result<consensus::EtcdSnapshot>& snapshot) {
   if (!snapshot) return kDiagnosticCommand;
   const std::optional<ClusterRecord>& record = snapshot->record;
-  if (node_record.version() == 0) return record ? kDiagnosticCommand : "sitelog init";
+  if (node_record.version() == 0) return kDiagnosticCommand;
   const bool is_lost =
       !record ||
       (record->cluster_id() == node_record.cluster_id() &&
        (record->version() < node_record.version() || !consensus::is_successor(node_record, *record)));
   return is_lost ? "sitelog store rebuild" : kDiagnosticCommand;
+}
+
+// For an etcd without a record, if no node in `nodes` has data. A node that has not answered may have some.
+void advise_initialization(const std::vector<consensus::NodeState>& nodes, ClusterView& view) {
+  const std::vector<std::string> silent_names =
+      consensus::list_silent_nodes(view.nodes(), &NodeView::name, nodes);
+  if (silent_names.empty()) return view.set_next_command("sitelog init");
+  view.set_reason(fmt::format("etcd has no cluster record, and nodes that may hold data did not answer: {}",
+                              fmt::join(silent_names, ", ")));
+  view.set_failover_blocker("etcd has no cluster record");
+  view.set_next_command("start those nodes, and run sitelog status");
 }
 
 // Copies the nodes that answered this host but not the monitor into `view`, and returns their names.
@@ -70,7 +81,11 @@ void check_view(const std::vector<consensus::NodeState>& nodes,
   }
 
   if (view.last_resort() == consensus::LAST_RESORT_CREATE_RECORD) {
-    view.set_next_command(choose_record_command(view.record(), read_etcd()));
+    const Result<consensus::EtcdSnapshot> snapshot = read_etcd();
+    const bool has_data =
+        view.record().version() != 0 || std::ranges::any_of(nodes, &consensus::NodeState::has_data);
+    if (snapshot && !snapshot->record && !has_data) return advise_initialization(nodes, view);
+    view.set_next_command(choose_record_command(view.record(), snapshot));
   } else if (!hidden_names.empty() || nodes.empty()) {
     view.set_next_command(kDiagnosticCommand);
   } else if (view.last_resort() == consensus::LAST_RESORT_FORCE_PROMOTION) {

@@ -1,7 +1,9 @@
 // Creating the cluster record, and reading its history.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -40,10 +42,25 @@ bool voids_committed_log(const ClusterRecord& record, Position end, Lsn commit_l
 bool has_forced_epoch_after(const ClusterRecord& record, Epoch epoch);
 
 struct NodeState {
+  // A node whose state file was damaged has a log, but no record.
+  bool has_data() const { return record.version() != 0 || status.received_lsn() != 0; }
+
   std::string name;
   NodeStatus status;
   ClusterRecord record;  // Empty on an empty node.
 };
+
+// Returns the names of the `expected_nodes` that are not in `nodes`.
+template <class Items, class GetName>
+std::vector<std::string> list_silent_nodes(const Items& expected_nodes, GetName get_name,
+                                           const std::vector<NodeState>& nodes) {
+  std::vector<std::string> names;
+  for (const auto& expected_node : expected_nodes) {
+    const std::string& name = std::invoke(get_name, expected_node);
+    if (std::ranges::count(nodes, name, &NodeState::name) == 0) names.push_back(name);
+  }
+  return names;
+}
 
 struct RebuiltRecords {
   ClusterRecord record;

@@ -1,6 +1,7 @@
 #include "admin/record_setup.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <thread>
@@ -55,6 +56,27 @@ Result<> check_nodes_are_empty(const ClusterClient& client) {
   }
 }
 
+// Returns an empty string if every member has its data.
+std::string describe_possible_loss(const consensus::ClusterRecord& record,
+                                   const consensus::NameList& missing_names,
+                                   const std::vector<consensus::NodeState>& nodes) {
+  if (missing_names.empty()) return "";
+  std::uint64_t end_lsn = 0;
+  std::vector<std::string> restarted_names;
+  for (const consensus::NodeState& node : nodes) {
+    end_lsn = std::max(end_lsn, node.status.received_lsn());
+    if (node.has_data() && !node.status.is_registered()) restarted_names.push_back(node.name);
+  }
+  std::string text = fmt::format(
+      "POSSIBLE LOSS: the data of {} is missing. The other nodes have epoch {} and log up to LSN {}; any "
+      "write "
+      "that was confirmed later is lost.",
+      fmt::join(missing_names, ", "), record.epoch(), end_lsn);
+  if (restarted_names.empty()) return text;
+  return text + fmt::format(" {} restarted, and without etcd's data a rollback of a disk can go unnoticed.",
+                            fmt::join(restarted_names, ", "));
+}
+
 }  // namespace
 
 Result<> check_first_primary(const config::Config& config) {
@@ -93,15 +115,17 @@ Result<Report> initialize_cluster(const ClusterClient& client) {
           cluster_id, config.nodes.size())};
 }
 
-Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::string>& destroyed_nodes) {
+Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::string>& destroyed_nodes,
+                              bool is_dry_run) {
   monitor::EtcdRecords etcd(client.get_config());
   if (has_working_monitor(client.get_config()) && has_record(etcd)) {
     return make_error("etcd has the cluster record and a monitor is active, so there is nothing to rebuild");
   }
   const Result<consensus::ClusterRecord> stored_record = etcd.begin_overwrite();
   SITELOG_RETURN_IF_ERROR(stored_record);
-  const auto contents = consensus::rebuild_records(fetch_node_states(client), *stored_record, destroyed_nodes,
-                                                   make_random_id());
+  const std::vector<consensus::NodeState> nodes = fetch_node_states(client);
+  const auto contents = consensus::rebuild_records(nodes, *stored_record, destroyed_nodes, make_random_id(),
+                                                   get_unix_time_ms());
   SITELOG_RETURN_IF_ERROR(contents);
   const consensus::ClusterRecord& record = contents->record;
   for (const std::string& name : destroyed_nodes) {
@@ -109,13 +133,28 @@ Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::s
     return make_error(R"(--destroyed: the cluster has no member named "{}")", make_printable(name));
   }
   SITELOG_RETURN_IF_ERROR(consensus::check_record_matches_file(record, client.get_config(), "a node"));
-  SITELOG_RETURN_IF_ERROR(etcd.overwrite_contents(record, contents->observations));
-  return Report{{{"epoch", record.epoch()},
+  const consensus::NameList& missing_names = record.rebuilds().rbegin()->missing_nodes();
+  const std::string possible_loss = describe_possible_loss(record, missing_names, nodes);
+  Report report{{{"epoch", record.epoch()},
                  {"fence_epoch", record.fence_epoch()},
-                 {"destroyed_nodes", destroyed_nodes}},
-                fmt::format("Rebuilt the record of epoch {} from the nodes. The monitors now run a recovery; "
-                            "follow it with `sitelog status`.\n",
-                            record.epoch())};
+                 {"destroyed_nodes", destroyed_nodes},
+                 {"missing_nodes", std::vector(missing_names.begin(), missing_names.end())},
+                 {"possible_loss", make_optional_string(possible_loss)},
+                 {"dry_run", is_dry_run}}};
+  if (is_dry_run) {
+    report.text = fmt::format("Would rebuild the record of epoch {} from the nodes.\n", record.epoch());
+    if (!possible_loss.empty()) report.text += possible_loss + '\n';
+    return report;
+  }
+  if (!possible_loss.empty()) spdlog::warn("{}", possible_loss);
+  SITELOG_RETURN_IF_ERROR(etcd.overwrite_contents(record, contents->observations));
+  report.text = fmt::format(
+      "Rebuilt the record of epoch {} from the nodes. The monitors now run a recovery; follow it with "
+      "`sitelog "
+      "status`.\n",
+      record.epoch());
+  if (!possible_loss.empty()) report.text += "`sitelog history` marks the next epoch with POSSIBLE LOSS.\n";
+  return report;
 }
 
 }  // namespace sitelog::admin

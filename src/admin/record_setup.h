@@ -16,7 +16,8 @@ Result<> check_first_primary(const config::Config& config);
 // Refuses unless etcd has no record, and every node of the file answers and is empty. Needs no monitor.
 Result<Report> initialize_cluster(const ClusterClient& client);
 
-// Refuses while the monitors work from an intact record.
-Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::string>& destroyed_nodes);
+// Refuses while the monitors work from an intact record. Logs a possible loss before it writes.
+Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::string>& destroyed_nodes,
+                              bool is_dry_run);
 
 }  // namespace sitelog::admin

@@ -105,8 +105,12 @@ Result<ClusterState> fetch_checked_state(const ClusterClient& client) {
   const bool may_be_partial =
       !view.discovery_refusal().empty() || is_primary_hidden(*state) ||
       (view.record().epoch() != 0 && std::ranges::none_of(view.nodes(), &NodeView::is_reachable));
-  if (view.last_resort() == consensus::LAST_RESORT_NONE && (view.is_writable() || !may_be_partial))
+  const bool is_record_outdated =
+      state->get_node(view.serving_primary()).status().epoch() > view.record().epoch();
+  if (view.last_resort() == consensus::LAST_RESORT_NONE && !is_record_outdated &&
+      (view.is_writable() || !may_be_partial)) {
     return state;
+  }
   check_view(
       fetch_node_states(client), [&] { return monitor::EtcdRecords(client.get_config()).read_snapshot(); },
       view);

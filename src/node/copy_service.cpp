@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "consensus/record/epoch_list.h"
 #include "consensus/record/record.h"
 #include "replication/copy/rebuild_directory.h"
 
@@ -11,9 +10,7 @@ namespace sitelog::node {
 replication::HistoryId make_history_id(const consensus::ClusterRecord& record) {
   replication::HistoryId id;
   id.set_cluster_id(record.cluster_id());
-  for (const consensus::EpochView& view : consensus::list_epochs(record)) {
-    if (view.is_forced) id.set_forced_epoch(get_number(view.epoch));
-  }
+  id.set_forced_epoch(get_number(consensus::find_last_branch_epoch(record)));
   return id;
 }
 
@@ -38,7 +35,7 @@ void CopyService::update_state() {
   const consensus::LocalState& local_state = replica_.get_local_state();
   state_.is_on_history = local_state.is_registered() && local_state.get_log_conflict().empty();
   if (const consensus::ClusterRecord& record = replica_.get_record(); record.version() != record_version_) {
-    // Only a forced promotion voids committed log, and the node then restarts without it.
+    // The node restarts without the committed log that a forced promotion voids.
     if (consensus::is_cut_by_force(record, storage_.get_end_position())) return;
     record_version_ = record.version();
     state_.history_id = make_history_id(record);

@@ -1,6 +1,47 @@
 """etcd loses or rewinds its data, and the operator's commands must not start another history unnoticed."""
 
-from .support.cluster import NODES
+import pathlib
+import shutil
+
+from .support.cluster import DR_NODES, MAIN_NODES, NODES
+from .support.known_bugs import expect_known_bug
+from .support.polling import wait_until
+from .support.resp import get_error_code, is_position
+
+
+def roll_back_directory(snapshot_directory, data_directory):
+    """Keeps the inode of the file `identity`, as a block-level rollback does."""
+    for path in data_directory.iterdir():
+        if path.name != "identity":
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    shutil.copytree(snapshot_directory, data_directory, dirs_exist_ok=True,
+                    ignore=shutil.ignore_patterns("identity"))
+
+
+def restart_with_empty_etcd(cluster, *node_names):
+    cluster.kill_processes("nodes", "monitors")
+    cluster.wipe_processes("etcd")
+    cluster.start_processes("etcd", "monitors", *node_names)
+
+
+def rebuild_record(cluster, *arguments):
+    """Returns the CompletedProcess of `store rebuild`, once a primary is in service."""
+    wait_until(lambda: cluster.run_admin_command("store", "rebuild", "--dry-run", *arguments,
+                                                 check=False).returncode == 0, "the nodes answer")
+    result = cluster.run_admin_command("store", "rebuild", *arguments)
+    cluster.wait_for_status(lambda status: status["primary"], "a primary is in service")
+    return result
+
+
+def confirm_transfers(cluster, prefix, count):
+    """Returns the last position."""
+    cluster.wait_until_writable()
+    connection = cluster.connect_primary()
+    connection.run_pipeline([("ACCOUNT.CREATE", name, "BALANCE", 1000) for name in ("payer", "payee")])
+    positions = [connection.run_command("TRANSFER", f"{prefix}{index}", "payer", "payee", 1, prefix * 200)
+                 for index in range(count)]
+    assert all(map(is_position, positions)), positions
+    return positions[-1]
 
 
 def test_init_needs_every_node_to_answer(cluster):
@@ -29,3 +70,66 @@ def test_status_advises_init_once_every_node_is_empty(cluster):
     cluster.wait_for_status(lambda status: "sitelog init" in status["next_command"], "status advises it")
     cluster.run_admin_command("init")
     cluster.wait_until_writable()
+
+
+def test_second_rebuild_from_one_record_starts_another_history(make_cluster, tmp_path):
+    cluster = make_cluster("--rule", "ANY 1 OF standbys")
+    confirm_transfers(cluster, "common", 5)
+    cluster.verify_replicas()
+    kept_nodes = ("main1", "main2", "main3")
+    discarded_nodes = ("main4", *DR_NODES)
+    cluster.kill_processes("monitors")
+    cluster.kill_processes("nodes")
+
+    # Both recoveries need main1, the old primary, for their quorum.
+    shutil.copytree(cluster.directory / "main1", tmp_path / "main1")
+    restart_with_empty_etcd(cluster, "main1", *discarded_nodes)
+    rebuild_record(cluster, "--destroyed", "main2,main3")
+    discarded_position = confirm_transfers(cluster, "discarded", 10)
+    cluster.run_admin_command("backup", "--to", tmp_path / "backups")
+
+    cluster.kill_processes("nodes", "monitors")
+    roll_back_directory(tmp_path / "main1", cluster.directory / "main1")
+    restart_with_empty_etcd(cluster, *kept_nodes)
+    rebuild_record(cluster, "--destroyed", ",".join(discarded_nodes))
+    confirm_transfers(cluster, "kept", 40)
+    connection = cluster.connect_primary()
+    assert get_error_code(connection.run_command("AFTER", discarded_position, "GET", "key")) == "BADPOSITION"
+    assert get_error_code(connection.run_command("LOG.READ", discarded_position)) == "BADPOSITION"
+
+    backup_path = cluster.run_json_command("backup", "--to", tmp_path / "backups")["path"]
+    log_bytes = b"".join(path.read_bytes() for path in pathlib.Path(backup_path).glob("log/*.log"))
+    assert log_bytes.count(b"kept" * 200) == 40 and b"discarded" not in log_bytes
+
+    cluster.start_processes("dr1")
+    wait_until(lambda: cluster.get_node_status("dr1")["log_conflict"], "dr1 reports a log conflict")
+    confirm_transfers(cluster, "later", 1)
+    assert not cluster.run_json_command("audit", "discarded0", check=False)["found"]
+
+
+def test_rebuild_states_and_records_a_possible_loss(cluster, tmp_path):
+    cluster.kill_processes("dr2")
+    confirm_transfers(cluster, "kept", 1)
+    cluster.pause_processes("dr1")
+    shutil.copytree(cluster.directory / "dr1", tmp_path / "dr1")
+    cluster.resume_processes("dr1")
+    confirm_transfers(cluster, "lost", 1)
+    cluster.kill_processes("monitors")
+    cluster.kill_processes("nodes")
+    roll_back_directory(tmp_path / "dr1", cluster.directory / "dr1")
+    restart_with_empty_etcd(cluster, *DR_NODES)
+
+    arguments = ("--destroyed", ",".join(MAIN_NODES))
+    statement = "POSSIBLE LOSS: the data of main1, main2, main3, main4 is missing"
+    wait_until(lambda: statement in cluster.run_admin_command("store", "rebuild", "--dry-run", *arguments,
+                                                              check=False).stdout, "the dry run states it")
+    cluster.wait_for_status(lambda status: "store rebuild" in status["next_command"], "etcd is still empty")
+    warning = rebuild_record(cluster, *arguments).stderr
+    assert statement in warning and "dr1, dr2 restarted" in warning
+    first_epoch, rebuilt_epoch = cluster.run_json_command("history")["epochs"][:2]
+    assert not first_epoch["rebuilt"]
+    assert rebuilt_epoch["rebuilt"] and rebuilt_epoch["missing_nodes"] == list(MAIN_NODES)
+    assert "POSSIBLE LOSS" in cluster.run_admin_command("history").stdout
+
+    with expect_known_bug("rollback-with-etcd-loss-loses-silently"):
+        assert cluster.run_json_command("audit", "lost0", check=False)["found"]

@@ -83,7 +83,7 @@ class Simulation {
     if (std::ranges::all_of(states, [](const auto& state) { return state.record.version() == 0; }))
       return false;
     const consensus::RebuiltRecords store =
-        get_or_throw(consensus::rebuild_records(states, {}, {}, world_.random.draw_id()));
+        get_or_throw(consensus::rebuild_records(states, {}, {}, world_.random.draw_id(), /*unix_time_ms=*/0));
     world_.etcd.contents = {store.record, ++world_.etcd.revision, store.observations, world_.etcd.revision};
     world_.log_oracle.observe_record(store.record);
     for (const auto& monitor : cluster_.get_monitors()) monitor->start();

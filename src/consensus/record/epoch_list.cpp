@@ -92,6 +92,9 @@ void copy_epochs(const ClusterRecord& source, Epoch last_epoch, ClusterRecord& t
   for (const EpochEntry& entry : source.history()) {
     if (Epoch{entry.epoch()} <= last_epoch) *target.add_history() = entry;
   }
+  for (const RecordRebuild& rebuild : source.rebuilds()) {
+    if (Epoch{rebuild.fence_epoch()} < last_epoch) *target.add_rebuilds() = rebuild;
+  }
 }
 
 }  // namespace sitelog::consensus

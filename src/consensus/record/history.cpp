@@ -28,6 +28,10 @@ Lsn History::get_cut_lsn(Epoch epoch) const {
   return cut_lsn;
 }
 
+bool History::has_epoch(Epoch epoch) const {
+  return std::ranges::binary_search(entries_, epoch, {}, &Position::epoch);
+}
+
 History::Validity History::check_position(Position position) const {
   if (position.epoch > get_last_epoch()) return Validity::kFuture;
   const auto entry = std::ranges::lower_bound(entries_, position.epoch, {}, &Position::epoch);

@@ -34,6 +34,8 @@ class History {
   // Returns the LSN at which later epochs cut off `epoch`'s log; Lsn::max() if there is no later epoch.
   Lsn get_cut_lsn(Epoch epoch) const;
 
+  bool has_epoch(Epoch epoch) const;
+
   Validity check_position(Position position) const;
 
  private:

@@ -1,6 +1,7 @@
 #include "consensus/record/record.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "consensus/record/cluster_settings.h"
 #include "consensus/record/epoch_list.h"
@@ -11,9 +12,10 @@ namespace sitelog::consensus {
 namespace {
 
 // The lost etcd can have issued versions and claims that no surviving node has seen. A rebuilt record
-// skips this many, so that it reuses none of them.
+// skips at least this many, so that it reuses none of them.
 constexpr std::uint64_t kRebuildVersionGap = 1'000'000;
 constexpr std::uint64_t kRebuildEpochGap = 1'000;
+constexpr std::uint64_t kRandomEpochGapRange = 2'000'000;
 // For the rest of a request, and for the automatic recoveries that follow the first refusal.
 constexpr std::uint64_t kRecordMarginBytes = 18 * kKiB;
 
@@ -28,6 +30,52 @@ NameList choose_rebuilt_voters(const ClusterRecord& record, const std::vector<No
     if (member.name() != record.primary()) *voters.Add() = member.name();
   }
   return voters;
+}
+
+// An earlier rebuild from the same record can have started a history of which no trace is left. A cluster
+// uses less than one epoch per millisecond, so the time is above all epochs of that history, and its
+// positions are void. If the clock is behind `fence_epoch`, a random gap still keeps the epochs distinct.
+std::uint64_t choose_rebuilt_fence_epoch(std::uint64_t fence_epoch, std::int64_t unix_time_ms,
+                                         std::uint64_t random_id) {
+  const std::uint64_t min_epoch = fence_epoch + kRebuildEpochGap;
+  return std::cmp_greater_equal(unix_time_ms, min_epoch) ? static_cast<std::uint64_t>(unix_time_ms)
+                                                         : min_epoch + random_id % kRandomEpochGapRange;
+}
+
+// Returns the members that may have held records or log that no node in `nodes` has.
+NameList list_missing_nodes(const ClusterRecord& record, const std::vector<NodeState>& nodes) {
+  // No process serves the epoch that `restore` writes, and the other members start empty.
+  const bool is_restored = record.epoch() != 0 && record.primary_incarnation() == 0;
+  NameList names;
+  for (const Member& member : record.configuration().members()) {
+    const auto node = std::ranges::find(nodes, member.name(), &NodeState::name);
+    if (node == nodes.end() ||
+        (!is_restored && (node->record.version() == 0 || node->status.is_suspect_in_epoch()))) {
+      *names.Add() = member.name();
+    }
+  }
+  return names;
+}
+
+// A node's own report cannot reveal a rollback of its disk, but the start count in `record` can.
+Observations rebuild_observations(const ClusterRecord& record, const std::vector<NodeState>& nodes) {
+  Observations observations;
+  for (int index = 0; index < record.start_counts_size(); ++index) {
+    (*observations.mutable_nodes())[record.configuration().members().at(index).name()].set_start_count(
+        record.start_counts(index));
+  }
+  for (const NodeState& node : nodes) {
+    if (node.record.version() == 0) continue;
+    Observation& observation = (*observations.mutable_nodes())[node.name];
+    if (node.status.start_count() == observation.start_count())
+      observation.set_incarnation(node.status.incarnation());
+    if (!node.status.is_registered()) continue;
+    observation.set_start_count(node.status.start_count());
+    observation.set_incarnation(node.status.incarnation());
+    observation.set_epoch(node.status.epoch());
+    observation.set_durable_commit_lsn(std::min(node.status.commit_lsn(), node.status.flushed_lsn()));
+  }
+  return observations;
 }
 
 }  // namespace
@@ -72,15 +120,19 @@ Result<ClusterRecord> make_initial_record(const config::Config& config, std::uin
   return Membership::parse(configuration).map([&](const Membership&) { return record; });
 }
 
-bool is_successor(const ClusterRecord& older, const ClusterRecord& newer) {
-  if (newer.cluster_id() != older.cluster_id() || newer.fence_epoch() < older.fence_epoch()) return false;
-  if (newer.fence_epoch() == older.fence_epoch() && newer.claim_id() != older.claim_id()) return false;
-  if (older.history().empty()) return true;
-  const EpochEntry& last = *older.history().rbegin();
-  return std::ranges::any_of(list_epochs(newer), [&](const EpochView& view) {
+bool has_last_epoch_of(const ClusterRecord& record, const ClusterRecord& other) {
+  if (other.history().empty()) return true;
+  const EpochEntry& last = *other.history().rbegin();
+  return std::ranges::any_of(list_epochs(record), [&](const EpochView& view) {
     return view.epoch == Epoch{last.epoch()} && view.start_lsn == Lsn{last.start_lsn()} &&
            view.primary == last.primary() && view.claim_id.value_or(last.claim_id()) == last.claim_id();
   });
+}
+
+bool is_successor(const ClusterRecord& older, const ClusterRecord& newer) {
+  if (newer.cluster_id() != older.cluster_id() || newer.fence_epoch() < older.fence_epoch()) return false;
+  if (newer.fence_epoch() == older.fence_epoch() && newer.claim_id() != older.claim_id()) return false;
+  return has_last_epoch_of(newer, older);
 }
 
 bool is_cut_by_force(const ClusterRecord& record, Position end) {
@@ -99,14 +151,45 @@ bool voids_committed_log(const ClusterRecord& record, Position end, Lsn commit_l
          !is_cut_by_force(record, end);
 }
 
+std::string describe_log_conflict(const ClusterRecord& own_record, const ClusterRecord& record, Position end,
+                                  Lsn commit_lsn) {
+  const History history(record);
+  // A node whose state file was damaged has only its log to show the epoch.
+  const bool has_diverged =
+      own_record.version() == 0
+          ? end.lsn != Lsn{} && end.epoch < history.get_last_epoch() && !history.has_epoch(end.epoch)
+          : !has_last_epoch_of(record, own_record) && !has_last_epoch_of(own_record, record);
+  if (has_diverged) {
+    return fmt::format(
+        "this node's epoch {} is not in the history of epoch {}, and it holds committed log up to LSN {}",
+        std::max(Epoch{own_record.epoch()}, end.epoch), record.epoch(), commit_lsn);
+  }
+  if (!voids_committed_log(record, end, commit_lsn)) return "";
+  return fmt::format(
+      "the history of epoch {} drops the log after LSN {}, but this node holds committed log up to LSN {}",
+      record.epoch(), history.get_cut_lsn(end.epoch), commit_lsn);
+}
+
+// The gap also identifies the rebuilds of release 0.2.0 and earlier, which `rebuilds` does not list.
+Epoch find_last_branch_epoch(const ClusterRecord& record) {
+  Epoch branch_epoch{};
+  Epoch previous_epoch{};
+  for (const EpochView& view : list_epochs(record)) {
+    if (view.is_forced || get_number(view.epoch) - get_number(previous_epoch) >= kRebuildEpochGap)
+      branch_epoch = view.epoch;
+    previous_epoch = view.epoch;
+  }
+  return branch_epoch;
+}
+
 bool has_forced_epoch_after(const ClusterRecord& record, Epoch epoch) {
-  return std::ranges::any_of(list_epochs(record),
-                             [&](const EpochView& view) { return view.is_forced && view.epoch > epoch; });
+  return find_last_branch_epoch(record) > epoch;
 }
 
 Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
                                        const ClusterRecord& stored_record,
-                                       const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id) {
+                                       const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id,
+                                       std::int64_t unix_time_ms) {
   const auto newest =
       std::ranges::max_element(nodes, {}, [](const NodeState& node) { return node.record.version(); });
   if (newest == nodes.end() || newest->record.version() == 0) {
@@ -118,7 +201,9 @@ Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
     if (std::ranges::count(nodes, member.name(), &NodeState::name) == 0 &&
         !destroyed_nodes.contains(member.name())) {
       return make_error(
-          "member {0} did not answer; start it, or state that it is destroyed with --destroyed {0}",
+          "member {0} did not answer; start it, or state that it is destroyed with --destroyed {0}, which "
+          "can "
+          "lose confirmed writes; --dry-run describes the risk",
           member.name());
     }
   }
@@ -134,17 +219,18 @@ Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
       return make_error("the records of nodes {} and {} are from different histories", node.name,
                         newest->name);
     }
-    if (!node.status.is_registered()) continue;
-    Observation& observation = (*records.observations.mutable_nodes())[node.name];
-    observation.set_start_count(node.status.start_count());
-    observation.set_incarnation(node.status.incarnation());
-    observation.set_epoch(node.status.epoch());
-    observation.set_durable_commit_lsn(std::min(node.status.commit_lsn(), node.status.flushed_lsn()));
   }
+  records.observations = rebuild_observations(record, nodes);
   *record.mutable_voters() = choose_rebuilt_voters(record, nodes);
-  record.set_version(std::max(record.version(), stored_record.version()) + kRebuildVersionGap);
-  record.set_fence_epoch(std::max(record.fence_epoch(), stored_record.fence_epoch()) + kRebuildEpochGap);
+  record.set_fence_epoch(choose_rebuilt_fence_epoch(
+      std::max(record.fence_epoch(), stored_record.fence_epoch()), unix_time_ms, claim_id));
+  // A node of a discarded history with a higher version would stop the monitors, as if etcd went backwards.
+  record.set_version(std::max(std::max(record.version(), stored_record.version()) + kRebuildVersionGap,
+                              record.fence_epoch() * (kRebuildVersionGap / kRebuildEpochGap)));
   record.set_claim_id(claim_id);
+  RecordRebuild& rebuild = *record.add_rebuilds();
+  rebuild.set_fence_epoch(record.fence_epoch());
+  *rebuild.mutable_missing_nodes() = list_missing_nodes(record, nodes);
   return records;
 }
 

@@ -30,6 +30,9 @@ Member make_member(const config::NodeConfig& node);
 // Returns the record of a new cluster, at epoch 0. The monitors then activate the first primary.
 Result<ClusterRecord> make_initial_record(const config::Config& config, std::uint64_t cluster_id);
 
+// Whether the history of `record` has the last epoch of `other`, from the same claim.
+bool has_last_epoch_of(const ClusterRecord& record, const ClusterRecord& other);
+
 // Whether `newer` can have been derived from `older`: it has the same claims for the epochs of `older`.
 bool is_successor(const ClusterRecord& older, const ClusterRecord& newer);
 
@@ -39,6 +42,16 @@ bool is_cut_by_force(const ClusterRecord& record, Position end);
 // Whether an ordinary recovery voids part of the log that ends at `end` and is committed below `commit_lsn`.
 bool voids_committed_log(const ClusterRecord& record, Position end, Lsn commit_lsn);
 
+// Returns why a node with `own_record` and that log must refuse `record`, or an empty string: the record
+// voids committed log, or each has an epoch that the other lacks.
+std::string describe_log_conflict(const ClusterRecord& own_record, const ClusterRecord& record, Position end,
+                                  Lsn commit_lsn);
+
+// Returns the last epoch that can have voided committed log, or 0: a forced promotion, or the first epoch
+// after a rebuild of the record or a restore.
+Epoch find_last_branch_epoch(const ClusterRecord& record);
+
+// Whether find_last_branch_epoch is greater than `epoch`.
 bool has_forced_epoch_after(const ClusterRecord& record, Epoch epoch);
 
 struct NodeState {
@@ -72,6 +85,7 @@ struct RebuiltRecords {
 // supersedes `stored_record`, which is in etcd and which a node may adopt after it has reported its state.
 Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
                                        const ClusterRecord& stored_record,
-                                       const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id);
+                                       const std::set<std::string>& destroyed_nodes, std::uint64_t claim_id,
+                                       std::int64_t unix_time_ms);
 
 }  // namespace sitelog::consensus

@@ -49,11 +49,10 @@ bool LocalState::refuse_conflicting_record(const ClusterRecord& record, const Ob
   Lsn commit_lsn = storage_.get_commit_lsn();
   if (is_log_conforming() && observation.epoch() == get_record().epoch())
     commit_lsn = std::max(commit_lsn, std::min(end.lsn, Lsn{observation.durable_commit_lsn()}));
-  if (!voids_committed_log(record, end, commit_lsn)) return false;
+  const std::string conflict = describe_log_conflict(get_record(), record, end, commit_lsn);
+  if (conflict.empty()) return false;
 
-  state_.set_log_conflict(fmt::format(
-      "the history of epoch {} drops the log after LSN {}, but this node holds committed log up to LSN {}",
-      record.epoch(), History(record).get_cut_lsn(end.epoch), commit_lsn));
+  state_.set_log_conflict(conflict);
   spdlog::critical("node {} keeps its log and leaves the cluster: {}", name_, state_.log_conflict());
   save_commit_lsn(commit_lsn);
   has_refused_record_ = needs_save_ = true;

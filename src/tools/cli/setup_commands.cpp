@@ -26,13 +26,18 @@ void add_store_commands(CLI::App& application) {
   CLI::App& parent =
       *application.add_subcommand("store", "Repair the cluster record in etcd")->require_subcommand(1);
   const auto destroyed_nodes = std::make_shared<std::set<std::string>>();
-  add_report_command(parent, "rebuild", "Recreate the record from the nodes after etcd lost it",
-                     [destroyed_nodes](const ReportOptions& options) {
-                       return admin::rebuild_record(options.create_client(), *destroyed_nodes);
-                     })
-      .add_option("--destroyed", *destroyed_nodes, "Members that will never return with their data")
+  const auto is_dry_run = std::make_shared<bool>(false);
+  CLI::App& command = add_report_command(
+      parent, "rebuild", "Recreate the record from the nodes after etcd lost it",
+      [destroyed_nodes, is_dry_run](const ReportOptions& options) {
+        return admin::rebuild_record(options.create_client(), *destroyed_nodes, *is_dry_run);
+      });
+  command
+      .add_option("--destroyed", *destroyed_nodes,
+                  "Members that will never return with their data; confirmed writes can be lost")
       ->type_name("NODE")
       ->delimiter(',');
+  command.add_flag("--dry-run", *is_dry_run, "Show what may be lost, but change nothing");
 }
 
 }  // namespace sitelog::cli

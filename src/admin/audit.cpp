@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "consensus/record/epoch_list.h"
+#include "consensus/record/history.h"
 #include "node/admin/transfer_audit.h"
 
 namespace sitelog::admin {
@@ -61,34 +62,79 @@ void add_evidence(const ClusterState& state, std::span<const EpochView> epochs, 
   } else {
     report.json["evidence"] = "current_state";
     add_holders(membership, select_standbys([&](std::size_t index) {
-                  return state.get_node(membership[index].name).status().flushed_lsn();
+                  // The log of a node in an older epoch is void at that LSN.
+                  const consensus::NodeView& node = state.get_node(membership[index].name);
+                  const bool is_current = node.is_reachable() && node.status().epoch() == audit.epoch() &&
+                                          node.status().is_registered();
+                  return is_current ? node.status().flushed_lsn() : 0;
                 }),
                 "Now flushed on:", report.json, rows);
     rows.push_back({"Evidence:", "among the latest writes; the next write will record its acknowledgements"});
   }
 }
 
+// Returns `state` with the statuses of `nodes`, and with their record if the monitors have missed an epoch.
+Result<ClusterState> update_state(const ClusterState& state, const std::vector<consensus::NodeState>& nodes) {
+  consensus::ClusterView view = make_view_from_nodes(nodes);
+  if (view.record().epoch() <= state.view.record().epoch() ||
+      !consensus::has_last_epoch_of(view.record(), state.view.record())) {
+    *view.mutable_record() = state.view.record();
+    view.set_serving_primary(state.view.serving_primary());
+  }
+  return make_cluster_state(std::move(view), state.monitor_name);
+}
+
 }  // namespace
 
-Result<node::AuditResponse> fetch_audit(const ClusterClient& client, const ClusterState& state,
-                                        const std::string& transfer_id) {
-  SITELOG_RETURN_IF_ERROR(node::check_transfer_id(transfer_id));
-  node::NodeRequest request;
-  request.mutable_audit()->set_transfer_id(transfer_id);
-  const auto responses = map_in_parallel(
-      state.view.record().configuration().members(),
-      [&](const consensus::Member& member) { return client.call_member(member, request, kAuditTimeout); });
-  const auto& best = *std::ranges::max_element(responses, {}, [](const Result<node::NodeResponse>& response) {
-    const node::AuditResponse& audit = response ? response->audit() : node::AuditResponse::default_instance();
-    return std::tuple(audit.is_found(), audit.acked_lsns_size(), !audit.is_log_trimmed());
-  });
-  if (best && best->audit().is_found()) return best->audit();
+Result<node::AuditResponse> choose_audit(const ClusterState& state,
+                                         const std::vector<Result<node::AuditResponse>>& audits) {
+  const consensus::History history(state.view.record());
+  const auto rank_audit = [](const node::AuditResponse& audit) {
+    return std::pair(audit.acked_lsns_size(), !audit.is_log_trimmed());
+  };
+  const node::AuditResponse* best = nullptr;
+  for (std::size_t index = 0; index < audits.size(); ++index) {
+    const std::string& name = (*state.membership)[index].name;
+    const Result<node::AuditResponse>& audit = audits[index];
+    if (!audit || !audit->is_found() || !state.get_node(name).status().log_conflict().empty()) continue;
+    const auto validity = history.check_position({Epoch{audit->epoch()}, Lsn{audit->lsn()}});
+    if (validity == consensus::History::Validity::kFuture) {
+      return make_error("{} has the transfer in epoch {}, but the record has epoch {}; run the command again",
+                        name, audit->epoch(), history.get_last_epoch());
+    }
+    if (validity == consensus::History::Validity::kValid &&
+        (best == nullptr || rank_audit(*audit) > rank_audit(*best))) {
+      best = &*audit;
+    }
+  }
+  if (best != nullptr) return *best;
 
   const auto primary_index = state.membership->find_index(state.view.serving_primary());
-  if (!primary_index)
+  if (!primary_index || (audits[*primary_index] && audits[*primary_index]->is_found())) {
     return make_error(
-        "no reachable node has the transfer, and no primary is in service to confirm its absence");
-  return responses[*primary_index].map([](const node::NodeResponse& response) { return response.audit(); });
+        "no reachable node has the transfer in the cluster's history, and no primary is in service to "
+        "confirm "
+        "its absence");
+  }
+  return audits[*primary_index];
+}
+
+Result<Report> run_audit(const ClusterClient& client, const ClusterState& monitor_state,
+                         const std::string& transfer_id) {
+  SITELOG_RETURN_IF_ERROR(node::check_transfer_id(transfer_id));
+  const Result<ClusterState> state = update_state(monitor_state, fetch_node_states(client));
+  SITELOG_RETURN_IF_ERROR(state);
+  node::NodeRequest request;
+  request.mutable_audit()->set_transfer_id(transfer_id);
+  const auto audits =
+      map_in_parallel(state->view.record().configuration().members(), [&](const consensus::Member& member) {
+        return client.call_member(member, request, kAuditTimeout).map([](const node::NodeResponse& response) {
+          return response.audit();
+        });
+      });
+  return choose_audit(*state, audits).and_then([&](const node::AuditResponse& audit) {
+    return report_audit(*state, transfer_id, audit);
+  });
 }
 
 Result<Report> report_audit(const ClusterState& state, const std::string& transfer_id,

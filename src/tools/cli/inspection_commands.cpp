@@ -59,12 +59,11 @@ void add_verify_command(CLI::App& application) {
 
 void add_audit_command(CLI::App& application) {
   const auto transfer_id = std::make_shared<std::string>();
-  add_cluster_report_command(
-      application, "audit", "Show the rule and the standbys that confirmed one transfer",
-      [transfer_id](const ClusterClient& client, const ClusterState& state) {
-        const node::AuditResponse audit = get_or_throw(admin::fetch_audit(client, state, *transfer_id));
-        return admin::report_audit(state, *transfer_id, audit);
-      })
+  add_cluster_report_command(application, "audit",
+                             "Show the rule and the standbys that confirmed one transfer",
+                             [transfer_id](const ClusterClient& client, const ClusterState& state) {
+                               return admin::run_audit(client, state, *transfer_id);
+                             })
       .add_option("ID", *transfer_id, "The transfer's id")
       ->required();
 }

@@ -259,8 +259,8 @@ def test_etcd_refuses_node_certificates_after_the_upgrade_step(cluster):
     def can_write_to_etcd(identity):
         return subprocess.run(
             ["etcdctl", f"--endpoints=https://{cluster.get_address('etcd1')}", f"--cacert={directory}/ca.crt",
-             f"--cert={directory}/{identity}.crt", f"--key={directory}/{identity}.key", "put", "/other", "value"],
-            capture_output=True).returncode == 0
+             f"--cert={directory}/{identity}.crt", f"--key={directory}/{identity}.key",
+             "put", "/other", "value"], capture_output=True).returncode == 0
 
     assert can_write_to_etcd("monitor1")
     assert not can_write_to_etcd("main4")

@@ -1,4 +1,4 @@
-"""Marks the final assertion of a test that shows an open bug. The README's "Known issues" lists these bugs."""
+"""Marks the final assertion of a test of an open bug, which the README's "Known issues" lists."""
 
 import contextlib
 
@@ -7,7 +7,7 @@ import pytest
 
 @contextlib.contextmanager
 def expect_known_bug(name, is_strict=True):
-    """Reports a failed assertion in the block as an expected failure. A failure outside the block fails the test.
+    """Reports a failed assertion in the block as an expected failure. One outside it fails the test.
 
     With `is_strict`, for a bug that shows in every run, a block that passes fails the test.
     """

@@ -178,9 +178,9 @@ TEST_F(SecurityTest, CallerRejectsRevokedServer) {
 TEST_F(SecurityTest, MissingRevocationListUndoesNoRevocation) {
   const config::TlsConfig stolen{directory_.get_path() / "stolen"};
   fs::copy(config_.tls->directory, stolen.directory);
+  RpcTarget target = make_rpc_target();
   get_or_throw(revoke_certificates(*config_.tls, "admin"));
   acceptor_.start(config_, dialer_);
-  RpcTarget target = make_rpc_target();
   target.tls = get_or_throw(TlsContext::create(stolen, TlsMode::kMutual, kAdminName));
 
   fs::remove(get_revocation_list_path(*config_.tls));

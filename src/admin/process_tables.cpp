@@ -52,6 +52,10 @@ Json report_log_health(const consensus::LogHealth& health, std::vector<std::stri
     notes.push_back(fmt::format("LOG DAMAGED at LSN {}: {}", health.first_damaged_lsn(),
                                 health.repair_error().empty() ? "repairing" : health.repair_error()));
   }
+  if (!health.store_corruption().empty()) {
+    notes.push_back(
+        fmt::format("STORE CORRUPT, kept because {}: {}", health.reset_blocker(), health.store_corruption()));
+  }
   if (const std::uint64_t count = health.repaired_segment_count(); count != 0)
     notes.push_back(fmt::format("repaired {} log segment{}", count, count == 1 ? "" : "s"));
   return {
@@ -59,6 +63,8 @@ Json report_log_health(const consensus::LogHealth& health, std::vector<std::stri
       {"first_damaged_lsn", is_damaged ? Json(health.first_damaged_lsn()) : Json()},
       {"repair_error", health.repair_error()},
       {"repaired_segment_count", health.repaired_segment_count()},
+      {"store_corruption", health.store_corruption()},
+      {"reset_blocker", health.reset_blocker()},
       {"scrub_time", health.scrub_time_ms() == 0 ? Json() : Json(format_unix_time(health.scrub_time_ms()))}};
 }
 

@@ -85,6 +85,8 @@ void add_status_metrics(const NodeStatus& status, MetricSet& metrics) {
                     status.log_health().damaged_segment_count());
   metrics.add_gauge("node_repaired_log_segments", "Log segments repaired since the node opened its storage.",
                     status.log_health().repaired_segment_count());
+  metrics.add_gauge("node_store_corrupt", "1 if the store is corrupt and not replaced yet.",
+                    !status.log_health().store_corruption().empty());
   metrics.add_gauge("node_connected_peers", "Connected nodes and monitors.", status.connected_peers_size());
   metrics.add_gauge("node_catch_up_remaining_bytes", "Bytes left in a catch-up or rebuild.",
                     status.catch_up().remaining_bytes());

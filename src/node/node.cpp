@@ -12,6 +12,7 @@
 #include "base/system.h"
 #include "config/resource_share.h"
 #include "net/tls/tls.h"
+#include "node/reset_waiter.h"
 
 namespace sitelog::node {
 namespace {
@@ -20,10 +21,12 @@ constexpr std::size_t kReadThreadCount = 4;
 
 }  // namespace
 
-Node::Node(const config::Config& config, const config::NodeConfig& node_config)
+Node::Node(const config::Config& config, const config::NodeConfig& node_config, bool should_reset)
     : config_(config),
       node_config_(node_config),
-      directory_(config.storage, node_config.data_directory, node_config.name),
+      directory_(config.storage, node_config.data_directory, node_config.name,
+                 {should_reset,
+                  std::bind_front(wait_for_reset_approval, std::cref(config), std::cref(node_config))}),
       storage_(directory_.get_storage()),
       cpu_usage_reader_(config::compute_resource_share(config, node_config).core_count),
       replica_(config, node_config.name, make_random_id(), storage_.get_initial_state(), *this, storage_,
@@ -35,6 +38,7 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
       copy_host_(io_context_, std::bind_front(&PeerNetwork::send_copy_request, &network_)),
       copies_(config, node_config, copy_host_, replication::get_posix_copy_disk(), make_copy_origin(),
               storage_, replica_, make_random_id()),
+      resets_(node_config.name, directory_, replica_, std::bind_front(&PeerNetwork::send_message, &network_)),
       admin_(storage_.get_database(), storage_.get_log(), make_admin_callbacks()),
       maintenance_(config.storage, directory_, [this] { return copies_.get_pinned_lsn(); }),
       log_scrubber_(config.storage, directory_.get_path(), storage_.get_log(), storage_.get_commit_lsn()),
@@ -84,7 +88,10 @@ replication::CopyOrigin Node::make_copy_origin() {
           .log = storage_.get_log(),
           .store_id = store_id,
           .get_applied_state = std::bind_front(&store::Storage::get_applied_state, &directory_.get_store()),
-          .create_checkpoint = std::bind_front(&store::Storage::create_checkpoint, &directory_.get_store()),
+          .create_checkpoint = [this](const std::filesystem::path& path) -> Result<store::StorageState> {
+            if (directory_.is_store_corrupt()) return make_error("its store is corrupt");
+            return directory_.get_store().create_checkpoint(path);
+          },
           .report_store_corruption = std::bind_front(&DataDirectory::report_store_corruption, &directory_),
           .min_log_bytes = config_.storage.min_log_bytes,
           .negligible_bytes = config_.storage.min_free_bytes / 4};
@@ -120,11 +127,23 @@ void Node::handle_tick() {
   if (const TimePoint now = get_time(); write_load_meter_.is_due(now))
     replica_.set_write_load(write_load_meter_.measure_load(clients_.get_metrics(), now));
   log_scrubber_.set_commit_lsn(std::min(storage_.get_commit_lsn(), storage_.get_flushed_lsn()));
-  replica_.set_store_loading(directory_.get_store().is_loading());
-  replica_.set_log_health(copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms()));
-  if (directory_.is_store_corrupt() || maintenance_.should_reopen_store()) request_restart();
+  supervise_store();
   const auto expiry_lsn = maintenance_.take_payload_expiry(replica_.get_config().storage.payload_retention);
   if (expiry_lsn && is_primary_) clients_.expire_payloads(*expiry_lsn);
+}
+
+void Node::supervise_store() {
+  const ResetService::Action action = resets_.handle_tick(is_primary_);
+  const bool is_corrupt = directory_.is_store_corrupt();
+  // A recovery prefers another primary in either case.
+  replica_.set_store_loading(directory_.get_store().is_loading() || is_corrupt);
+  consensus::LogHealth health = copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms());
+  resets_.describe_store(health);
+  replica_.set_log_health(std::move(health));
+  // A compaction that met the corruption would fail again after every restart.
+  if (action != ResetService::Action::kNone || (maintenance_.should_reopen_store() && !is_corrupt))
+    request_restart();
+  if (action == ResetService::Action::kReset) exit_ = Exit::kReset;
 }
 
 // A frame's header is the evidence for the commits before it, so the last writes before a pause get an
@@ -170,6 +189,7 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
         std::bind_front(&PeerNetwork::send_copy_reply, &network_, peer, message.copy_request().request_id()));
   }
   if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
+  if (message.has_store_query() || message.has_store_report()) return resets_.handle_message(peer, message);
   replica_.handle_message(get_time(), peer, message);
   if (message.has_registration() && replica_.get_record().version() != 0)
     network_.set_cluster_id(replica_.get_record().cluster_id());

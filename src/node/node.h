@@ -21,6 +21,7 @@
 #include "node/peer_network.h"
 #include "node/repair/log_scrubber.h"
 #include "node/repair/store_scrubber.h"
+#include "node/reset_service.h"
 #include "node/storage/data_directory.h"
 #include "node/storage/disk_maintenance.h"
 #include "node/storage/inline_flusher.h"
@@ -35,10 +36,11 @@ class Node final : private consensus::ReplicaHost,
                    private execution::PrimaryPort,
                    private PeerNetwork::Handler {
  public:
-  enum class Exit : std::uint8_t { kStop, kRestart };
+  enum class Exit : std::uint8_t { kStop, kRestart, kReset };
 
-  // Opens the data directory and the ports; throws on failure. Both arguments must outlive the node.
-  Node(const config::Config& config, const config::NodeConfig& node_config);
+  // Opens the data directory and the ports; throws on failure. The references must outlive the node.
+  // `should_reset` is whether the previous incarnation has just returned Exit::kReset.
+  Node(const config::Config& config, const config::NodeConfig& node_config, bool should_reset);
   ~Node() override { copy_host_.stop_jobs(); }
 
   // Returns after SIGTERM or SIGINT, or when the storage has to be reopened.
@@ -80,6 +82,7 @@ class Node final : private consensus::ReplicaHost,
   std::uint64_t start_barrier() override;
 
   void handle_tick();
+  void supervise_store();
   void append_evidence_frame();
   replication::CopyOrigin make_copy_origin();
   void handle_flush(const Result<log::FlushCompletion>& completion);  // On the flush thread.
@@ -108,6 +111,7 @@ class Node final : private consensus::ReplicaHost,
   store::DatabaseDriver database_driver_;
   AsioCopyHost copy_host_;
   CopyService copies_;
+  ResetService resets_;
   AdminService admin_;
   DiskMaintenance maintenance_;
   LogScrubThread log_scrubber_;

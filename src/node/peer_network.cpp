@@ -8,6 +8,18 @@
 
 namespace sitelog::node {
 
+std::vector<net::PeerConfig> list_peers(const config::Config& config, const config::NodeConfig& node,
+                                        const consensus::Configuration& configuration) {
+  std::vector<net::PeerConfig> peers;
+  for (const config::ProcessConfig& monitor : config.monitors) {
+    peers.push_back({monitor.name, monitor.peer_address, monitor.site != node.site, /*needs_bulk=*/false});
+  }
+  for (const consensus::Member& member : configuration.members()) {
+    peers.push_back({member.name(), member.peer_address(), member.site() != node.site, /*needs_bulk=*/true});
+  }
+  return peers;
+}
+
 PeerNetwork::PeerNetwork(asio::io_context& io_context, const config::Config& config,
                          const config::NodeConfig& node, std::uint64_t cluster_id, Handler& handler,
                          replication::Engine& engine)
@@ -21,13 +33,7 @@ PeerNetwork::PeerNetwork(asio::io_context& io_context, const config::Config& con
 }
 
 void PeerNetwork::set_members(const consensus::Configuration& configuration) {
-  std::vector<net::PeerConfig> peers;
-  for (const config::ProcessConfig& monitor : config_.monitors) {
-    peers.push_back({monitor.name, monitor.peer_address, monitor.site != node_.site, /*needs_bulk=*/false});
-  }
-  for (const consensus::Member& member : configuration.members()) {
-    peers.push_back({member.name(), member.peer_address(), member.site() != node_.site, /*needs_bulk=*/true});
-  }
+  std::vector<net::PeerConfig> peers = list_peers(config_, node_, configuration);
   for (int number = 1; number <= kMaxGuestCount; ++number)
     peers.push_back({.name = fmt::format("{}{}", kGuestPrefix, number), .needs_bulk = true});
   transport_->set_peers(peers);

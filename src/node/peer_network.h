@@ -16,6 +16,10 @@
 
 namespace sitelog::node {
 
+// Returns the monitors of `config` and the members of `configuration`, as peers of `node`.
+std::vector<net::PeerConfig> list_peers(const config::Config& config, const config::NodeConfig& node,
+                                        const consensus::Configuration& configuration);
+
 // Translates between the transport's bytes and the protocol's messages and chunks. Core thread only.
 class PeerNetwork final : private net::TransportHandler {
  public:

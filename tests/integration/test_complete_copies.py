@@ -62,7 +62,7 @@ def test_source_with_a_damaged_manifest_is_repaired_and_the_copy_moves(make_clus
     create_backup(cluster, "--node", "dr1")
     damage_manifest(cluster.directory / "dr1/store")
     report = create_backup(cluster)
-    assert list(cluster.directory.glob("dr1/aside-*"))
+    wait_until(lambda: list(cluster.directory.glob("dr1/aside-*")), "dr1 has reset")
     cluster.verify_replicas()
     assert f"Restored position {report['position']}" in run_restore(cluster).stdout
 

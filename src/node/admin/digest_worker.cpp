@@ -6,6 +6,7 @@
 
 #include "base/scheduling.h"
 #include "ledger/money_totals.h"
+#include "node/storage/segment_check.h"
 #include "store/payload_verifier.h"
 
 namespace sitelog::node {
@@ -103,13 +104,7 @@ Result<> DigestWorker::verify_segments(const std::stop_token& stop_token) const 
   for (const log::SegmentInfo& segment : log_.list_segments()) {
     const Lsn end_lsn = std::min(segment.end_lsn, Lsn{request_.lsn()});
     if (segment.start_lsn >= end_lsn) break;
-    // The log can still read a removed file that it has open.
-    const Result<bool> has_file = file_system_.has_file(segment.path);
-    SITELOG_RETURN_IF_ERROR(has_file);
-    if (!*has_file) {
-      log_.report_damage(segment.start_lsn);
-      return make_error(ErrorCode::kCorruption, "the log segment {} is missing", segment.path.native());
-    }
+    SITELOG_RETURN_IF_ERROR(check_segment_exists(file_system_, log_, segment));
     const bool is_cached = log_.read_cached_bytes(Lsn{end_lsn - Lsn{1}}, 1).has_value();
     if (segment.start_lsn >= Lsn{request_.log_start_lsn()} && !is_cached) continue;
     for (Lsn lsn = segment.start_lsn; lsn < end_lsn;) {

@@ -32,7 +32,7 @@ void StoreScrubber::run(const std::stop_token& stop_token) {
                          config_.scrub_interval);
   for (Duration delay{}; sleep_unless_stopped(delay, stop_token);) {
     delay = kPollInterval;
-    if (!progress.has_work(get_unix_time_ms())) continue;
+    if (directory_.is_store_corrupt() || !progress.has_work(get_unix_time_ms())) continue;
     const store::DataFiles files = directory_.get_store().list_data_files();
     progress.continue_pass(get_unix_time_ms(), files.empty() ? 0 : files.rbegin()->first + 1);
     const auto file = files.lower_bound(progress.get_next_position());

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/system.h"
+#include "base/text.h"
 #include "node/storage/identity_file.h"
 #include "node/storage/state_file.h"
 #include "replication/copy/rebuild_directory.h"
@@ -20,7 +21,7 @@ constexpr std::uint32_t kCorruptionFormatVersion = 1;
 }  // namespace
 
 DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesystem::path path,
-                             std::string node_name)
+                             std::string node_name, const ResetApproval& approval)
     : path_(std::move(path)),
       node_name_(std::move(node_name)),
       lock_(path_),
@@ -32,43 +33,62 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
   const bool is_original = has_valid_identity(identity_path);
   const bool is_copy = !is_original && std::filesystem::exists(path_ / "state");
   const std::string suspect_reason = is_copy ? "its data directory is a copy" : "";
-  if (const auto reset_reason = try_open(config, suspect_reason, verified_lsn)) {
-    quarantine_data(*reset_reason);
-    if (const auto reason = try_open(config, suspect_reason, Lsn{}))
-      throw std::runtime_error(fmt::format("cannot start with an empty log and store: {}", *reason));
+  load_corruption();
+  if (const auto reset =
+          approval.is_granted ? make_corruption_reset() : try_open(config, suspect_reason, verified_lsn)) {
+    if (!approval.is_granted && !reset->is_forced) approval.wait_for_grant(reset->reason);
+    quarantine_data(reset->reason);
+    if (const auto second_reset = try_open(config, suspect_reason, Lsn{}))
+      throw std::runtime_error(
+          fmt::format("cannot start with an empty log and store: {}", second_reset->reason));
   }
   if (!is_original) write_identity(identity_path);
 }
 
-std::optional<std::string> DataDirectory::try_open(const config::StorageConfig& config,
-                                                   const std::string& suspect_reason, Lsn verified_lsn) {
-  env::FileSystem& file_system = env::get_posix_file_system();
+void DataDirectory::load_corruption() {
   const std::filesystem::path corruption_path = path_ / kCorruptionFileName;
-  if (!std::filesystem::exists(corruption_path)) {
-    store::RocksDbOptions store_options = make_store_options(config, path_);
-    store_options.on_corruption = [this](const std::string& text) { report_store_corruption(text); };
-    store_options.on_read_error = [this](const store::FileRange& range) { report_store_read_error(range); };
-    store_options.on_write_failure = [this] { has_store_failed_ = true; };
-    auto store = store::open_rocksdb_storage(store_options);
-    if (!is_store_corrupt_) store_ = get_or_throw(std::move(store));
-  }
-  if (!store_) {
-    const auto description =
-        env::read_checksummed_file(file_system, corruption_path, kCorruptionFormatVersion);
-    std::string reason = "its store was corrupt: " + description.value_or("").value_or("");
-    get_or_throw(NodeStorage::save_suspect_reason(file_system, path_, reason));
-    return reason;
-  }
+  // It describes the store that a rebuild has just replaced.
+  if (std::filesystem::exists(path_ / replication::kReplacedName / "store"))
+    std::filesystem::remove(corruption_path);
+  if (!std::filesystem::exists(corruption_path)) return;
+  const auto description =
+      env::read_checksummed_file(env::get_posix_file_system(), corruption_path, kCorruptionFormatVersion);
+  corruption_description_ = make_printable(description.value_or("").value_or(""));
+  is_store_corrupt_ = true;
+  spdlog::error("{} marks the store as corrupt: {}", corruption_path.native(), get_corruption_description());
+}
+
+NodeStorage::NeedsReset DataDirectory::make_corruption_reset() const {
+  return {"its store was corrupt: " + get_corruption_description()};
+}
+
+std::string DataDirectory::get_corruption_description() const {
+  const std::lock_guard lock(corruption_mutex_);
+  return corruption_description_.empty() ? "the cause is not recorded" : corruption_description_;
+}
+
+std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::StorageConfig& config,
+                                                               const std::string& suspect_reason,
+                                                               Lsn verified_lsn) {
+  store::RocksDbOptions store_options = make_store_options(config, path_);
+  store_options.on_corruption = [this](const std::string& text) { report_store_corruption(text); };
+  store_options.on_read_error = [this](const store::FileRange& range) { report_store_read_error(range); };
+  store_options.on_write_failure = [this] { has_store_failed_ = true; };
+  auto store = store::open_rocksdb_storage(store_options);
+  if (!store && store.error().code == ErrorCode::kCorruption) report_store_corruption(store.error().message);
+  if (!store && store.error().code != ErrorCode::kNoSpace && is_store_corrupt_)
+    return make_corruption_reset();
+  store_ = get_or_throw(std::move(store));
 
   NodeStorage::Options options = make_storage_options(config, path_);
   options.node_name = node_name_;
   options.log.can_repair = true;
   options.suspect_reason = suspect_reason;
   options.verified_lsn = verified_lsn;
-  auto result = get_or_throw(NodeStorage::open(file_system, *store_, options));
+  auto result = get_or_throw(NodeStorage::open(env::get_posix_file_system(), *store_, options));
   if (const auto* reset = std::get_if<NodeStorage::NeedsReset>(&result)) {
     store_.reset();
-    return reset->reason;
+    return *reset;
   }
   storage_ = std::move(std::get<std::unique_ptr<NodeStorage>>(result));
   return std::nullopt;
@@ -81,7 +101,8 @@ void DataDirectory::report_store_corruption(const std::string& description) {
   const auto saved = env::write_checksummed_file(env::get_posix_file_system(), path_ / kCorruptionFileName,
                                                  kCorruptionFormatVersion, description);
   if (!saved) spdlog::error("cannot record the corruption: {}", saved.error().message);
-  is_store_corrupt_ = saved.has_value();
+  corruption_description_ = make_printable(description);
+  is_store_corrupt_ = true;
 }
 
 void DataDirectory::report_store_read_error(const store::FileRange& range) {
@@ -100,6 +121,7 @@ Result<> DataDirectory::verify_store(const std::stop_token& stop_token) {
 // After a crash between the renames, the next open moves the remaining half, or replays a complete log.
 void DataDirectory::quarantine_data(const std::string& reason) {
   env::FileSystem& file_system = env::get_posix_file_system();
+  get_or_throw(NodeStorage::save_suspect_reason(file_system, path_, reason));
   const std::filesystem::path aside_path = path_ / fmt::format("aside-{}", get_unix_time_ms());
   spdlog::error("moving the log and the store to {}, which an operator may delete: {}", aside_path.string(),
                 reason);
@@ -111,6 +133,7 @@ void DataDirectory::quarantine_data(const std::string& reason) {
     get_or_throw(file_system.sync_directory(aside_path));
     get_or_throw(file_system.sync_directory(path_));
   }
+  corruption_description_.clear();
   is_store_corrupt_ = has_store_failed_ = false;
 }
 

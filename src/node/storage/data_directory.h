@@ -19,33 +19,44 @@ namespace sitelog::node {
 // A node's data directory, locked against other processes and open. The constructor throws on failure.
 class DataDirectory {
  public:
-  DataDirectory(const config::StorageConfig& config, std::filesystem::path path, std::string node_name);
+  // A reset moves the log and the store aside, which needs the approval of a ResetGuard.
+  struct ResetApproval {
+    bool is_granted = false;  // To the incarnation that has just ended.
+    // Blocks until it is granted. Called if the data cannot be opened, because of `reason`.
+    std::function<void(const std::string& reason)> wait_for_grant;
+  };
+
+  DataDirectory(const config::StorageConfig& config, std::filesystem::path path, std::string node_name,
+                const ResetApproval& approval);
 
   const std::filesystem::path& get_path() const { return path_; }
   store::Storage& get_store() { return *store_; }
   NodeStorage& get_storage() { return *storage_; }
 
-  // Any thread. Durably records it, so that the next open moves the log and the store aside.
+  // Any thread. Records it durably. The store stays in use until a reset or a rebuild replaces it.
   void report_store_corruption(const std::string& description);
   // Any thread. An error that persists while the rest of the disk works counts as corruption.
   void report_store_read_error(const store::FileRange& range);
   // Any thread. Blocks. Verifies the store's files on the disk, and reports their damage.
   Result<> verify_store(const std::stop_token& stop_token);
   bool is_store_corrupt() const { return is_store_corrupt_; }
+  std::string get_corruption_description() const;  // Printable.
   // Whether the store refuses writes until it is opened again.
   bool has_store_failed() const { return has_store_failed_; }
 
  private:
-  // Returns the reason if the log and the store must be moved aside; the node is then durably suspect.
-  std::optional<std::string> try_open(const config::StorageConfig& config, const std::string& suspect_reason,
-                                      Lsn verified_lsn);
+  void load_corruption();
+  std::optional<NodeStorage::NeedsReset> try_open(const config::StorageConfig& config,
+                                                  const std::string& suspect_reason, Lsn verified_lsn);
+  NodeStorage::NeedsReset make_corruption_reset() const;
   void quarantine_data(const std::string& reason);
 
   std::filesystem::path path_;
   std::string node_name_;
   DirectoryLock lock_;
   ReadErrorTracker read_errors_;
-  std::mutex corruption_mutex_;
+  mutable std::mutex corruption_mutex_;
+  std::string corruption_description_;
   std::atomic<bool> is_store_corrupt_ = false;
   std::atomic<bool> has_store_failed_ = false;
   std::unique_ptr<store::Storage> store_;

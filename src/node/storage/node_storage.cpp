@@ -47,7 +47,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   if (!reason.empty()) {
     // A missing state file stays missing, so that a crash before the reset leads here again.
     if (*has_state_file) SITELOG_RETURN_IF_ERROR(node->mark_suspect(reason));
-    return NeedsReset{std::move(reason)};
+    return NeedsReset{std::move(reason), node->has_applied_void_log(applied_position)};
   }
   if (!*has_state_file) SITELOG_RETURN_IF_ERROR(node->mark_suspect("its data directory was empty"));
   if (!options.suspect_reason.empty()) SITELOG_RETURN_IF_ERROR(node->mark_suspect(options.suspect_reason));
@@ -102,12 +102,16 @@ std::string NodeStorage::find_reset_reason(bool has_state_file,
     return fmt::format("its log did not cover LSN {}, which its store had applied. {}", applied_position.lsn,
                        report.detail);
   }
-  if (consensus::is_cut_by_force(initial_state_.record(), end_position_) &&
-      consensus::History(initial_state_.record()).get_cut_lsn(end_position_.epoch) < applied_position.lsn) {
+  if (has_applied_void_log(applied_position)) {
     return fmt::format("a forced promotion voided log that its store had applied, up to {}",
                        format_position(applied_position));
   }
   return "";
+}
+
+bool NodeStorage::has_applied_void_log(Position applied_position) const {
+  return consensus::is_cut_by_force(initial_state_.record(), end_position_) &&
+         consensus::History(initial_state_.record()).get_cut_lsn(end_position_.epoch) < applied_position.lsn;
 }
 
 Result<> NodeStorage::mark_suspect(const std::string& reason) {

@@ -30,6 +30,8 @@ class NodeStorage final : public consensus::ReplicaStorage {
   // The log and the store cannot be used. The node is durably suspect; move both aside and open again.
   struct NeedsReset {
     std::string reason;
+    bool is_forced =
+        false;  // A forced promotion voided the store, so no other member needs to hold its data.
   };
   using OpenResult = std::variant<std::unique_ptr<NodeStorage>, NeedsReset>;
 
@@ -78,6 +80,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   // Returns whether the directory had a state file.
   Result<bool> load_state();
   Result<> write_missing_owner_files(const consensus::DataOwner& owner);
+  bool has_applied_void_log(Position applied_position) const;
   Result<> drop_void_log(const consensus::ClusterRecord& record);
   Result<> mark_suspect(const std::string& reason);
   std::string find_reset_reason(bool has_state_file, const store::StorageState& applied_state) const;

@@ -43,6 +43,16 @@ std::uint64_t estimate_file_bytes(std::span<const Row> rows) {
   return byte_count;
 }
 
+// Without CURRENT, RocksDB would create an empty database, and then delete the table and blob files.
+Result<> check_current_file(const std::filesystem::path& directory) {
+  const auto names = env::get_posix_file_system().list_directory(directory);
+  SITELOG_RETURN_IF_ERROR(names);
+  if (std::ranges::count(*names, "CURRENT") != 0 ||
+      std::ranges::none_of(*names, [](const std::string& name) { return name.ends_with(".sst"); }))
+    return {};
+  return make_error(ErrorCode::kCorruption, "it has table files, but no file CURRENT");
+}
+
 // Tracks the state that the flushed files hold, and reports the failures of background jobs.
 class DurabilityListener final : public rocksdb::EventListener {
  public:
@@ -138,6 +148,7 @@ class RocksDbStorage final : public Storage {
     if (mkdir(options_.directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
       return wrap_error(convert_errno(), "cannot create the directory");
     }
+    SITELOG_RETURN_IF_ERROR(check_current_file(options_.directory));
     Schema schema = make_schema(options_);
     schema.database.env = get_rocksdb_environment();
     schema.database.sst_file_manager =

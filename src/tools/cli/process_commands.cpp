@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <thread>
+#include <utility>
 
 #include "base/json_log.h"
 #include "base/resource_limits.h"
@@ -33,10 +34,12 @@ struct ProcessOptions {
 };
 
 // Opening the store and the log writes to the disk, so this waits while the disk is full.
-std::unique_ptr<node::Node> open_node(const config::Config& config, const config::NodeConfig& node_config) {
+std::unique_ptr<node::Node> open_node(const config::Config& config, const config::NodeConfig& node_config,
+                                      bool should_reset) {
   while (true) {
     try {
-      return std::make_unique<node::Node>(config, node_config);
+      // The approval of a reset does not outlast the wait.
+      return std::make_unique<node::Node>(config, node_config, std::exchange(should_reset, false));
     } catch (const std::runtime_error& exception) {
       if (convert_exception(exception).code != ErrorCode::kNoSpace) throw;
       spdlog::error("waiting for disk space to start: {}", exception.what());
@@ -47,10 +50,10 @@ std::unique_ptr<node::Node> open_node(const config::Config& config, const config
 
 void run_until_stopped(const config::Config& config, const config::NodeConfig& node_config) try {
   request_short_time_slice();
-  while (true) {
-    const std::unique_ptr<node::Node> node = open_node(config, node_config);
+  for (auto exit = node::Node::Exit::kRestart; exit != node::Node::Exit::kStop;) {
+    const std::unique_ptr<node::Node> node = open_node(config, node_config, exit == node::Node::Exit::kReset);
     const http::Server http_server(config, node_config, http::make_node_routes(*node, config, node_config));
-    if (node->run() == node::Node::Exit::kStop) return;
+    exit = node->run();
   }
 } catch (const std::bad_alloc&) {
   throw std::runtime_error(

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+#include "consensus/messages.pb.h"
+#include "consensus/record/membership.h"
+
+namespace sitelog::node {
+
+// Decides whether a node with damaged data may move its log and store aside. The verdict of corruption can be
+// wrong, or the same on every replica, so the other members must first show that they hold the data.
+//
+// From the guard's creation until it has caught up again, the node must not report itself as intact. Every
+// report answers a query that was sent in that time, so of two damaged nodes at least one knows of the other.
+//
+// Performs no I/O, and is not thread-safe.
+class ResetGuard {
+ public:
+  using Sender = std::function<void(const std::string& peer, const consensus::PeerMessage& message)>;
+
+  struct Options {
+    std::string node_name;
+    std::uint64_t query_id = 0;  // Random.
+    Position commit_position;    // The node knows that the log below it is committed.
+    // The node still works as a member, so it delays its reset while the commit rule needs it.
+    bool is_running = false;
+  };
+
+  ResetGuard(Options options, Sender send_message)
+      : options_(std::move(options)), send_message_(std::move(send_message)) {}
+
+  void handle_report(const std::string& peer, const consensus::StoreReport& report, TimePoint now);
+
+  // Queries the members of `record` if that is due. Call it every kTickInterval.
+  void handle_tick(const consensus::ClusterRecord& record, const consensus::Membership& membership,
+                   TimePoint now);
+
+  // These describe the last tick.
+  bool is_reset_approved() const { return blocker_.empty(); }
+  const std::string& get_blocker() const { return blocker_; }
+  bool has_intact_member() const { return !verifier_name_.empty(); }
+
+ private:
+  struct ReceivedReport {
+    consensus::StoreReport report;
+    TimePoint time;
+  };
+
+  const consensus::StoreReport* find_report(const std::string& peer) const;
+  rule::NodeSet find_members(const consensus::Membership& membership,
+                             consensus::StoreReport::Condition condition) const;
+  void choose_verifier(const consensus::ClusterRecord& record, const consensus::Membership& membership,
+                       rule::NodeSet intact_nodes);
+  std::string find_blocker(const consensus::ClusterRecord& record, const consensus::Membership& membership,
+                           rule::NodeSet intact_nodes) const;
+  std::string find_earlier_reset(const consensus::Membership& membership, rule::NodeSet intact_nodes) const;
+
+  const Options options_;
+  const Sender send_message_;
+  std::map<std::string, ReceivedReport> reports_;
+  std::string verifier_name_;  // The intact member that is asked to verify its files.
+  std::string blocker_ = "no member has answered yet";
+  TimePoint next_query_time_;
+};
+
+}  // namespace sitelog::node

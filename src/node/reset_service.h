@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "consensus/replica/replica.h"
+#include "node/repair/reset_guard.h"
+#include "node/repair/store_attestor.h"
+#include "node/storage/data_directory.h"
+
+namespace sitelog::node {
+
+// Connects a running node's ResetGuard and StoreAttestor to its Replica and its data. Core thread only.
+class ResetService {
+ public:
+  enum class Action : std::uint8_t { kNone, kRestart, kReset };
+
+  // The references must outlive the service.
+  ResetService(std::string node_name, DataDirectory& directory, const consensus::Replica& replica,
+               ResetGuard::Sender send_message);
+
+  // Takes a StoreQuery or a StoreReport.
+  void handle_message(const std::string& peer, const consensus::PeerMessage& message);
+  // Call it every kTickInterval.
+  [[nodiscard]] Action handle_tick(bool is_primary);
+  void describe_store(consensus::LogHealth& health) const;
+
+ private:
+  Result<> verify_files(const std::stop_token& stop_token);
+
+  const std::string node_name_;
+  DataDirectory& directory_;
+  const consensus::Replica& replica_;
+  const ResetGuard::Sender send_message_;
+  const bool was_corrupt_at_start_ = directory_.is_store_corrupt();
+  std::optional<ResetGuard> guard_;  // Once the store is corrupt.
+  TimePoint corruption_time_;
+  StoreAttestor attestor_{std::bind_front(&ResetService::verify_files, this)};
+};
+
+}  // namespace sitelog::node

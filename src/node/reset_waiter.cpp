@@ -1,0 +1,96 @@
+#include "node/reset_waiter.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/system.h"
+#include "base/text.h"
+#include "consensus/record/record.h"
+#include "net/periodic_timer.h"
+#include "node/admin/node_rpc.pb.h"
+#include "node/peer_network.h"
+#include "node/repair/reset_guard.h"
+#include "node/storage/state_file.h"
+
+namespace sitelog::node {
+namespace {
+
+constexpr Duration kFirstLogDelay = std::chrono::seconds(1);
+constexpr Duration kLogInterval = std::chrono::seconds(10);
+
+// Without a saved record, the members are those of the configuration file, at epoch 0.
+consensus::DurableState load_state(const config::Config& config, const config::NodeConfig& node) {
+  env::FileSystem& file_system = env::get_posix_file_system();
+  consensus::DurableState state = read_state_file(file_system, node.data_directory)
+                                      .value_or(std::nullopt)
+                                      .value_or(consensus::DurableState{});
+  *state.mutable_owner() = get_or_throw(check_data_owner(file_system, node.data_directory, node.name));
+  if (state.record().version() == 0)
+    *state.mutable_record() =
+        get_or_throw(consensus::make_initial_record(config, state.owner().cluster_id()));
+  return state;
+}
+
+class ResetWaiter final : private net::TransportHandler {
+ public:
+  ResetWaiter(const config::Config& config, const config::NodeConfig& node, std::string reason)
+      : reason_(std::move(reason)),
+        state_(load_state(config, node)),
+        transport_(get_or_throw(net::Transport::create(io_context_, config, node, *this))),
+        guard_({node.name, make_random_id(), {Epoch{state_.commit_epoch()}, Lsn{state_.commit_lsn()}}},
+               [this](const std::string& peer, const consensus::PeerMessage& message) {
+                 transport_->send_message(peer, message.SerializeAsString());
+               }) {
+    transport_->set_cluster_id(state_.owner().cluster_id());
+    transport_->set_peers(list_peers(config, node, state_.record().configuration()));
+  }
+
+  void wait_for_approval() {
+    const net::PeriodicTimer timer(io_context_, kTickInterval, [this] { handle_tick(); });
+    io_context_.run();
+  }
+
+ private:
+  void handle_tick() {
+    const TimePoint now = get_time();
+    guard_.handle_tick(state_.record(), membership_, now);
+    if (guard_.is_reset_approved()) return io_context_.stop();
+    if (now < next_log_time_) return;
+    next_log_time_ = now + kLogInterval;
+    spdlog::error("{}", describe_wait());
+  }
+
+  std::string describe_wait() const {
+    return fmt::format("this node cannot open its data, and keeps it because {}: {}", guard_.get_blocker(),
+                       reason_);
+  }
+
+  void on_message(const std::string& peer, std::string_view bytes) override {
+    consensus::PeerMessage message;
+    if (message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) && message.has_store_report())
+      guard_.handle_report(peer, message.store_report(), get_time());
+  }
+  void on_bulk(const std::string& /*peer*/, std::size_t /*flow_index*/, SharedBytes /*bytes*/) override {}
+  void on_peer_state(const std::string& /*peer*/, PeerState /*state*/) override {}
+  void on_rpc(const std::string& /*caller*/, SharedBytes /*request*/, net::RpcResponder respond) override {
+    NodeResponse response;
+    response.set_error(make_printable(describe_wait()));
+    respond(SharedBytes(response.SerializeAsString()));
+  }
+
+  const std::string reason_;
+  const consensus::DurableState state_;
+  const consensus::Membership membership_ = consensus::Membership::load(state_.record());
+  asio::io_context io_context_{1};
+  const std::unique_ptr<net::Transport> transport_;
+  ResetGuard guard_;
+  TimePoint next_log_time_ = get_time() + kFirstLogDelay;
+};
+
+}  // namespace
+
+void wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
+                             const std::string& reason) {
+  ResetWaiter(config, node, reason).wait_for_approval();
+}
+
+}  // namespace sitelog::node

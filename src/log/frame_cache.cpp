@@ -21,7 +21,8 @@ void FrameCache::mark_flushed(Lsn lsn) {
   std::vector<Frame> evicted_frames;  // Destroyed after the mutex is released.
   const std::lock_guard lock(mutex_);
   flushed_lsn_ = lsn;
-  while (!frames_.empty() && lsn - frames_.front().get_lsn() > max_flushed_bytes_) {
+  while (!frames_.empty() && (lsn - frames_.front().get_lsn() > max_flushed_bytes_ ||
+                              (frames_.size() > kMaxFrameCount && frames_.front().get_end_lsn() <= lsn))) {
     evicted_frames.push_back(std::move(frames_.front()));
     frames_.pop_front();
   }

@@ -17,6 +17,9 @@ namespace sitelog::log {
 // Invariant: the frames are contiguous, end at the end LSN, and include all from the flushed LSN.
 class FrameCache {
  public:
+  // Flushed frames beyond this count are evicted too: each takes about 200 bytes more than its size.
+  static constexpr std::size_t kMaxFrameCount = 131'072;
+
   FrameCache(Lsn end_lsn, std::uint64_t max_flushed_bytes)
       : max_flushed_bytes_(max_flushed_bytes), end_lsn_(end_lsn), flushed_lsn_(end_lsn) {}
 

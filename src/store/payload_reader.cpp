@@ -6,10 +6,12 @@ namespace sitelog::store {
 namespace {
 
 constexpr std::size_t kReadBytes = 4 * kMiB;
+constexpr std::uint64_t kMaxLogBytesPerPayloadByte = 4;
 
 class PayloadReader {
  public:
-  PayloadReader(const log::Log& log, std::uint64_t min_bytes) : log_(log), missing_bytes_(min_bytes) {}
+  PayloadReader(const log::Log& log, std::uint64_t min_bytes)
+      : log_(log), missing_bytes_(min_bytes), max_log_bytes_(kMaxLogBytesPerPayloadByte * min_bytes) {}
 
   // Returns the address of the first payload in `range` that it left unread, or `range.end`.
   Result<Lsn> read_range(LsnRange range) {
@@ -23,9 +25,11 @@ class PayloadReader {
       for (const log::Frame& frame : *frames) {
         const Result<Lsn> unread_lsn = read_frame(frame, range);
         if (!unread_lsn || *unread_lsn != range.end) return unread_lsn;
+        log_bytes_ += frame.get_end_lsn() - frame.get_lsn();
         lsn = frame.get_end_lsn();
         if (lsn >= range.end) break;
       }
+      log_bytes_ += frames->back().get_end_lsn() - lsn;  // They share one buffer.
     }
     return range.end;
   }
@@ -40,7 +44,8 @@ class PayloadReader {
       for (const Change& change : changes_) {
         const PayloadReference payload = make_payload_reference(change, record.bytes.data(), record.lsn);
         if (payload.size == 0 || payload.address < range.begin || payload.address >= range.end) continue;
-        if (missing_bytes_ == 0) return payload.address;
+        if (missing_bytes_ == 0 || (log_bytes_ >= max_log_bytes_ && !result_.payloads.empty()))
+          return payload.address;
         missing_bytes_ -= std::min<std::uint64_t>(missing_bytes_, payload.size);
         if (result_.frames.empty() || result_.frames.back().get_lsn() != frame.get_lsn())
           result_.frames.push_back(frame);
@@ -52,6 +57,8 @@ class PayloadReader {
 
   const log::Log& log_;
   std::uint64_t missing_bytes_;
+  const std::uint64_t max_log_bytes_;
+  std::uint64_t log_bytes_ = 0;
   std::vector<Change> changes_;
   LoggedPayloads result_;
 };

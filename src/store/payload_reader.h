@@ -12,8 +12,9 @@ struct LoggedPayloads {
   std::vector<StoredPayload> payloads;  // Views into `frames`, ascending by address.
 };
 
-// Reads the oldest payloads in `ranges` (see StorageState::log_payload_ranges) until it has `min_bytes`, and
-// removes them from `ranges`, which then starts at a payload. Blocks. After an error, discard `ranges`.
+// Reads the oldest payloads in `ranges` (see StorageState::log_payload_ranges) until it has `min_bytes`, or
+// has read a few times as much log, which the result keeps in memory. It removes them from `ranges`, which
+// then starts at a payload. Blocks. After an error, discard `ranges`.
 Result<LoggedPayloads> take_oldest_payloads(const log::Log& log, std::vector<LsnRange>& ranges,
                                             std::uint64_t min_bytes);
 

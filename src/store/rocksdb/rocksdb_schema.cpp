@@ -10,6 +10,7 @@
 
 #include "base/descriptor_budget.h"
 #include "store/rocksdb/huge_page_allocator.h"
+#include "store/rocksdb/long_key_blocks.h"
 #include "store/rocksdb/memory_plan.h"
 
 namespace sitelog::store {
@@ -112,6 +113,13 @@ rocksdb::ColumnFamilyOptions make_key_value_options(rocksdb::ColumnFamilyOptions
   family.enable_blob_garbage_collection = true;
   family.blob_garbage_collection_age_cutoff = 0;       // update_blob_collection raises it.
   family.blob_garbage_collection_force_threshold = 0;  // It then proceeds without new writes too.
+  // Keys have up to 64 KiB, so even a top-level index grows with the data, and must be evictable.
+  rocksdb::BlockBasedTableOptions table =
+      *family.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table.flush_block_policy_factory = make_long_key_block_policy();
+  table.metadata_cache_options = {rocksdb::PinningTier::kNone, rocksdb::PinningTier::kNone,
+                                  rocksdb::PinningTier::kNone};
+  family.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   return family;
 }
 

@@ -135,6 +135,23 @@ TEST_F(PayloadCopyTest, RangesExcludeTrimmedSegments) {
   EXPECT_EQ(count_copied_payloads(), 2);
 }
 
+TEST_F(PayloadCopyTest, OneBatchOfSparsePayloadsSpansLittleLog) {
+  constexpr int kSparseCount = 12;  // Their bytes fit in one batch.
+  reopen_database({.tail_bytes = kMiB, .keep_payloads_in_log = true});
+  for (int index = 0; index < kSparseCount; ++index) {
+    write_payloads(1);
+    replica_.start_executing();
+    replica_.put("filler", std::string(kOptions.apply_batch_bytes - 2 * kPayloadBytes, 'f'));
+    replica_.commit_and_apply_all();
+    replica_.database->stop_executing();
+  }
+  reopen_database();
+  ASSERT_TRUE(apply_step(/*force=*/true));
+  EXPECT_THAT(count_copied_payloads(), testing::AllOf(testing::Gt(0), testing::Le(5)));
+  replica_.commit_and_apply_all();
+  EXPECT_EQ(count_copied_payloads(), kSparseCount);
+}
+
 TEST_F(PayloadCopyTest, StopsAtADamagedFrameAndReportsIt) {
   write_payloads();
   ASSERT_TRUE(apply_step(/*force=*/true));

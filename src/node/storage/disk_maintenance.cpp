@@ -36,7 +36,7 @@ DiskMaintenance::DiskMaintenance(const config::StorageConfig& config, DataDirect
       directory_(directory),
       get_pinned_lsn_(std::move(get_pinned_lsn)),
       payload_clock_(env::get_posix_file_system(), directory.get_path() / "payload-clock", get_time(),
-                     directory.get_storage().get_database().get_applied_position().lsn),
+                     directory.get_storage().get_commit_lsn()),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
 std::optional<Lsn> DiskMaintenance::take_payload_expiry(std::optional<Duration> retention) {

@@ -20,14 +20,14 @@ constexpr Duration kSaveInterval = std::chrono::minutes(1);
 }  // namespace
 
 PayloadClock::PayloadClock(env::FileSystem& file_system, std::filesystem::path path, TimePoint now,
-                           Lsn applied_lsn)
+                           Lsn commit_lsn)
     : file_system_(file_system), path_(std::move(path)), save_time_(now), now_(now) {
   std::istringstream lines(
       env::read_checksummed_file(file_system, path_, kFormatVersion).value_or("").value_or(""));
   std::int64_t age_ms = 0;
   std::uint64_t offset = 0;
-  while (lines >> age_ms >> offset && Lsn{offset} <= applied_lsn)
-    samples_.push_back({now - milliseconds(age_ms), Lsn{offset}});
+  while (Lsn{offset} < commit_lsn && lines >> age_ms >> offset)
+    samples_.push_back({now - milliseconds(age_ms), std::min(Lsn{offset}, commit_lsn)});
   save_samples();
 }
 

@@ -16,8 +16,8 @@ namespace sitelog::node {
 // The samples thin out with their age, so they answer for any retention, whichever is in force.
 class PayloadClock {
  public:
-  // Forgets samples beyond `applied_lsn`, which describe a store that has since been replaced.
-  PayloadClock(env::FileSystem& file_system, std::filesystem::path path, TimePoint now, Lsn applied_lsn);
+  // Forgets the age of the log beyond `commit_lsn`, which another history may replace.
+  PayloadClock(env::FileSystem& file_system, std::filesystem::path path, TimePoint now, Lsn commit_lsn);
   PayloadClock(const PayloadClock&) = delete;
   PayloadClock& operator=(const PayloadClock&) = delete;
   ~PayloadClock() { save_samples(); }

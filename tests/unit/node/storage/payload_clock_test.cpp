@@ -39,6 +39,15 @@ TEST(PayloadClockTest, ForgetsSamplesOfAReplacedStore) {
   EXPECT_EQ(clock.find_expiry_lsn(kRetention), Lsn{});
 }
 
+TEST(PayloadClockTest, KeepsTheAgeOfCommittedLogOnly) {
+  test_support::SimulatedFileSystem file_system;
+  get_or_throw(file_system.create_directory("/data"));
+  PayloadClock(file_system, "/data/clock", {}, Lsn{}).advance_time({}, Lsn{500});
+  PayloadClock clock(file_system, "/data/clock", {}, /*commit_lsn=*/Lsn{400});
+  clock.advance_time(TimePoint(2 * kRetention), Lsn{900});
+  EXPECT_EQ(clock.find_expiry_lsn(kRetention), Lsn{400});
+}
+
 TEST(PayloadClockTest, AnswersForAnyRetentionFromASmallFile) {
   constexpr std::uint64_t kSecondCount = 20'000;
   test_support::SimulatedFileSystem file_system;

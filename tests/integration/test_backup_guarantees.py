@@ -1,14 +1,16 @@
 """A backup vouches only for verified files and a confirmed epoch, and a restore chooses the right one."""
 
 import json
+import os
 import pathlib
 import shutil
+import signal
 import subprocess
 
 from .support.cluster import BINARY, run_sitelog
 from .support.polling import wait_until
 from .support.rebuild import LAYOUT
-from .support.storage import SMALL_SEGMENTS, flip_bit, write_transfers
+from .support.storage import SMALL_SEGMENTS, flip_bit, get_lsn, measure_files, write_transfers
 
 
 def create_backup(cluster, *options):
@@ -85,6 +87,30 @@ def test_primary_without_standbys_confirms_its_epoch_through_etcd(make_cluster):
     write_transfers(cluster.connect_primary(), "old", mebibytes=1)
     cluster.kill_processes("dr1")
     assert create_backup(cluster)["source"] == "main1"
+
+
+def test_backup_outlives_a_source_that_dies_after_the_last_file(make_cluster):
+    cluster = make_cluster(*LAYOUT, settings=SMALL_SEGMENTS)
+    source_pid = cluster.list_processes()[create_backup(cluster)["source"]]["pid"]
+    end_lsn = get_lsn(write_transfers(cluster.connect_primary(), "old", mebibytes=8)["old-255"])
+    with start_backup(cluster, "--rate", "4MiB") as process:
+        wait_until(lambda: measure_files(cluster.directory, "backups/mirror/log/*.log") >= end_lsn,
+                   "the log is copied", interval=0.001)
+        os.kill(source_pid, signal.SIGKILL)
+        output = process.communicate()[0]
+    assert process.returncode == 0
+    assert get_lsn(json.loads(output)["position"].encode()) >= end_lsn
+
+
+def test_backup_leaves_a_previous_source_whose_replay_is_paused(make_cluster):
+    cluster = make_cluster(*LAYOUT)
+    source = create_backup(cluster)["source"]
+    cluster.run_admin_command("replay", "pause", "--node", source)
+    write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    wait_until(lambda: any("replay is paused" in note for note in cluster.get_node_status(source)["notes"]),
+               f"{source} reports its paused replay")
+    result = cluster.run_admin_command("backup", "--to", cluster.directory / "backups", "--json")
+    assert json.loads(result.stdout)["source"] != source and "cannot copy from" not in result.stderr
 
 
 def test_restore_keeps_the_retention_of_its_position(make_cluster):

@@ -135,6 +135,10 @@ replication::ByteSource::Availability SimulatedCopyHost::get_availability(const 
 
 void SimulatedCopyHost::start_read(const replication::Object& object, std::uint64_t offset,
                                    std::uint64_t byte_count, ReadHandler handler) {
+  if (has_unreadable_file_ && object.kind == replication::ObjectKind::kCheckpoint && object.index == 0) {
+    report_damage(object, offset);
+    return set_timer({}, [handler] { handler(make_error(ErrorCode::kIo, "the sector is unreadable")); });
+  }
   get_service().get_server().start_read(
       object, offset, std::min(byte_count, 4 * env::kBlockBytes),
       [this, handler, peer = reading_peer_](const Result<SharedBytes>& bytes) {

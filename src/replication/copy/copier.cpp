@@ -17,6 +17,7 @@ constexpr Duration kPollTimeout = 3s;
 constexpr Duration kRetryDelay = 250ms;
 // A new checkpoint makes its source flush the store.
 constexpr Duration kOpenRetryDelay = 1s;
+constexpr Duration kRestartDuration = 5s;
 
 bool is_valid_manifest(const CheckpointManifest& manifest, const Copier::Options& options) {
   const auto is_valid_path = [](const std::filesystem::path& path) {
@@ -52,7 +53,10 @@ bool Copier::is_stopped() {
 }
 
 std::string Copier::get_source_name() {
-  return needs_new_checkpoint_ || source_name_.empty() ? holders_.get_assigned().peer.name() : source_name_;
+  if (needs_new_checkpoint_ && new_source_ != nullptr && holders_.has_peer(new_source_->peer))
+    return new_source_->peer.name();
+  const bool has_source = !needs_new_checkpoint_ || (copy_ && copy_->progress.has_manifest());
+  return has_source && holders_.has_peer(source_) ? source_.name() : holders_.get_assigned().peer.name();
 }
 
 void Copier::limit_log(std::uint64_t max_log_bytes) {
@@ -60,8 +64,8 @@ void Copier::limit_log(std::uint64_t max_log_bytes) {
                            missing_log_.front().begin - Lsn{copy_->get_manifest().lsn()} > max_log_bytes;
 }
 
-void Copier::record_error(const std::string& subject, const Error& error) {
-  ++error_count_;
+void Copier::record_error(const std::string& subject, const Error& error, bool is_local) {
+  failure_detector_.record_error(error, is_local);
   last_error_ = error.message;
   if (std::exchange(logged_errors_[subject], error.message) != error.message)
     spdlog::warn("{} will be retried: {}", subject, error.message);
@@ -69,6 +73,7 @@ void Copier::record_error(const std::string& subject, const Error& error) {
 
 void Copier::handle_tick() {
   if (is_complete_ || is_stopping_) return;
+  supervise_source();
   if (!copy_) return run_directory_job();
   start_downloads();
   update_remaining_bytes();
@@ -96,10 +101,10 @@ void Copier::run_directory_job() {
   client_.get_host().run_job(std::exchange(directory_job_, nullptr), [this](Result<CopyDirectory> copy) {
     --job_count_;
     directory_retry_time_ = copy ? TimePoint{} : get_time() + kOpenRetryDelay;
-    if (!copy) return record_error("the copy", copy.error());
+    if (!copy) return record_error("the copy", copy.error(), /*is_local=*/true);
     if (is_stopping_) return;
     const CheckpointManifest& manifest = copy_.emplace(std::move(*copy)).get_manifest();
-    source_name_ = copy_->progress.source().name();
+    source_ = copy_->progress.source();
     const LsnRanges whole_log{{Lsn{}, Lsn::max()}};
     missing_log_ = merge_ranges(subtract_ranges(
         copy_->progress.has_manifest() ? parse_ranges(manifest.log_ranges()).value_or(whole_log) : whole_log,
@@ -133,17 +138,50 @@ bool Copier::is_log_unavailable() {
   return count_bytes(subtract_ranges(ranges, fetcher_.list_segment_downloads()), end_lsn) != 0;
 }
 
+// A backup's operator is waiting for it. A rebuild also gives its source the time for a restart, and the time
+// that another source would need to repeat the store files.
+void Copier::supervise_source() {
+  const std::string name = get_source_name();
+  Holder& source =
+      holders_.get_holder(*std::ranges::find(holders_.get_sources().peers, name, &CopyPeer::name));
+  const std::uint64_t complete_bytes = total_file_bytes_ - missing_file_bytes_;
+  // HolderSet replaces a rebuild's source that does not answer, and the primary replaces a relay.
+  const bool is_accountable = options_.is_for_backup || (source.offer && !source.offer->is_forwarding());
+  const Duration repetition_time =
+      estimate_copy_duration(name == source_.name() ? complete_bytes : 0, holders_.get_sources().is_awaited);
+  // A loaded directory counts as one byte.
+  const std::uint64_t progress_bytes =
+      copy_ ? 1 + copied_bytes_ + complete_bytes + fetcher_.count_written_bytes(Lsn::max()) : 0;
+  const std::optional<CopyFailure> failure = failure_detector_.detect_failure(
+      {.source = name,
+       .progress_bytes = progress_bytes,
+       .is_waiting = is_accountable && job_count_ == 0 && !fetcher_.is_limited_locally(),
+       .awaited_checkpoint_lsn = needs_new_checkpoint_ ? std::optional(options_.min_lsn) : std::nullopt,
+       .extra_timeout = options_.is_for_backup ? Duration{} : kRestartDuration + repetition_time},
+      get_time());
+  if (!failure) return;
+  failure_ = failure;
+  if (failure->source.empty()) return;
+  if (!options_.is_for_backup) spdlog::warn("cannot rebuild from {}: {}", name, failure->reason);
+  ++source.failure_count;
+  needs_new_checkpoint_ = true;
+  new_source_ = nullptr;
+}
+
 void Copier::supervise_checkpoint() {
   const CopyProgress& progress = copy_.value().progress;
   const bool lacks_files = !copy_->missing_files.empty();
   const bool lacks_log = progress.has_manifest() && is_log_unavailable();
   if (const Holder* holder = holders_.find_better_holder_of_checkpoint(progress)) {
     *copy_->progress.mutable_source() = holder->peer;
-    source_name_ = holder->peer.name();
+    source_ = holder->peer;
   }
   if (const std::optional<CopyOffer>& offer = holders_.get_holder(progress.source()).offer) {
-    needs_new_checkpoint_ |=
+    const bool is_lost =
         offer->has_checkpoint() ? lacks_log && !offer->is_forwarding() : lacks_log || lacks_files;
+    if (is_lost && !needs_new_checkpoint_ && !offer->is_forwarding())
+      failure_detector_.record_lost_checkpoint(source_.name(), get_time());
+    needs_new_checkpoint_ |= is_lost;
   }
   needs_new_checkpoint_ |= (lacks_files || options_.is_for_backup) && !holders_.has_peer(progress.source());
   const std::uint64_t remaining_bytes = missing_file_bytes_ - fetcher_.count_written_bytes(Lsn{});
@@ -151,9 +189,12 @@ void Copier::supervise_checkpoint() {
                                             lacks_files || lacks_log, fetcher_.is_waiting_for_store(),
                                             needs_new_checkpoint_});
   if (!progress.has_manifest() && !options_.is_for_backup && has_old_log()) new_source_ = nullptr;
+  // The order of a backup's sources already considers which of them has the mirror's store files.
+  if (options_.is_for_backup && !has_adopted_checkpoint_) new_source_ = &holders_.get_assigned();
 }
 
 bool Copier::has_old_log() {
+  if (holders_.get_assigned().failure_count != 0) return false;
   const std::optional<CopyOffer>& offer = holders_.get_assigned().offer;
   return !offer || offer->missing_segment_count() > kMaxPinnedSegmentCount;
 }
@@ -182,8 +223,9 @@ void Copier::poll_holder(Holder& holder) {
                          holder.has_poll_result = true;
                          holder.offer = reply ? std::optional(std::move(*reply)) : std::nullopt;
                          if (reply) return handle_offer(holder);
-                         if (&holder == &holders_.get_assigned())
-                           record_error(fmt::format("the copy from {}", holder.peer.name()), reply.error());
+                         if (holder.peer.name() == get_source_name())
+                           record_error(fmt::format("the copy from {}", holder.peer.name()), reply.error(),
+                                        /*is_local=*/false);
                        });
 }
 
@@ -194,7 +236,8 @@ void Copier::handle_offer(Holder& holder) {
   if (&holder == new_source_ && offer.has_manifest() && is_valid_manifest(offer.manifest(), options_))
     return adopt_checkpoint(holder, offer.manifest());
   if (!offer.open_error().empty() && get_time() >= open_retry_time_) {
-    record_error(fmt::format("the checkpoint of {}", holder.peer.name()), {offer.open_error()});
+    record_error(fmt::format("the checkpoint of {}", holder.peer.name()), {offer.open_error()},
+                 /*is_local=*/false);
     open_id_ = client_.make_id();
     open_retry_time_ = get_time() + kOpenRetryDelay;
   }
@@ -211,7 +254,9 @@ void Copier::adopt_checkpoint(const Holder& holder, const CheckpointManifest& ma
   CopyProgress progress = copy_.value().progress;
   *progress.mutable_source() = holder.peer;
   *progress.mutable_manifest() = manifest;
-  source_name_ = holder.peer.name();
+  source_ = holder.peer;
+  has_adopted_checkpoint_ = true;
+  failure_detector_.record_new_checkpoint();
   needs_new_checkpoint_ = false;
   reopen_time_ = get_time() + kOpenRetryDelay;
   new_source_ = nullptr;
@@ -255,9 +300,11 @@ void Copier::start_log_downloads() {
     if (!holder->offer || (!has_manifest && holder != &holders_.get_assigned())) continue;
     LsnRanges segments = intersect_ranges(parse_ranges(holder->offer->segments()).value_or(LsnRanges{}),
                                           subtract_ranges(missing_log_, downloads));
-    // Copying the holder's last segment while it grows would split it into many files.
+    // Copying the holder's last segment while it grows would split it into many files. But the holder can
+    // have a larger segment_bytes, and `end_lsn_` is set only once at most `final_log_bytes` are missing.
     if (!end_lsn_ && !options_.is_for_backup && !holder->offer->is_forwarding() && !segments.empty() &&
-        segments.back().end == Lsn{holder->offer->end_lsn()}) {
+        segments.back().end == Lsn{holder->offer->end_lsn()} &&
+        segments.back().end - segments.back().begin <= options_.final_log_bytes) {
       segments.pop_back();
     }
     if (!has_manifest && is_newest_first_) std::ranges::reverse(segments);
@@ -300,7 +347,11 @@ void Copier::handle_download(const ByteRange& range, const FileWriter::Outcome& 
   const bool is_segment = range.checkpoint_id() == 0;
   if (!outcome.status) {
     (is_segment ? log_retry_time_ : file_retry_time_) = get_time() + kRetryDelay;
-    record_error(is_segment ? "the copy of the log" : "the copy of the store", outcome.status.error());
+    const Error& error = outcome.status.error();
+    const bool is_local = error.code != ErrorCode::kCorruption && error.code != ErrorCode::kNotFound;
+    record_error(is_segment ? "the copy of the log" : "the copy of the store", error, is_local);
+    if (is_segment && !is_local)
+      failure_detector_.record_log_failure(Lsn{range.offset() + outcome.kept_bytes}, error, get_time());
   }
   if (!is_segment) {
     missing_file_bytes_ += range.offset() - outcome.kept_bytes;
@@ -343,7 +394,9 @@ void Copier::finish_if_complete() {
         --job_count_;
         is_finishing_ = is_complete_ = finished && copy_;
         if (!finished) {
-          record_error("the copy", finished.error());
+          const bool is_damaged = finished.error().code == ErrorCode::kCorruption;
+          record_error("the copy", finished.error(), /*is_local=*/!is_damaged);
+          if (is_damaged) failure_detector_.record_lost_checkpoint(source_.name(), get_time());
           directory_retry_time_ = get_time() + kOpenRetryDelay;
           replace_directory(nullptr);
         } else if (copy_ && !options_.is_for_backup) {

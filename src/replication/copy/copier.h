@@ -13,6 +13,7 @@
 #include "replication/copy/copy_directory.h"
 #include "replication/copy/file_fetcher.h"
 #include "replication/copy/holder_set.h"
+#include "replication/copy/source_failure_detector.h"
 
 namespace sitelog::replication {
 
@@ -31,8 +32,11 @@ class Copier {
   Copier(CopyClient& client, Engine& engine, const CopyDisk& disk, Options options, CopySources sources);
 
   void set_sources(CopySources sources) { holders_.set_sources(std::move(sources)); }
-  // Call it every kTickInterval. Retries every failure.
+  // Call it every kTickInterval. Retries every failure, and turns to another holder if the source cannot
+  // deliver.
   void handle_tick();
+  // Returns the last cause for which the copy made no progress, once.
+  std::optional<CopyFailure> take_failure() { return std::exchange(failure_, std::nullopt); }
   // For a full disk: takes a newer checkpoint if more than `max_log_bytes` of copied log follow the current
   // one.
   void limit_log(std::uint64_t max_log_bytes);
@@ -44,11 +48,9 @@ class Copier {
   bool is_complete() const { return is_complete_ && !is_stopping_; }
   // Null while the directory is being changed.
   const CopyDirectory* find_directory() const { return copy_ ? &*copy_ : nullptr; }
-  bool has_checkpoint() const { return copy_ && !needs_new_checkpoint_; }
-  bool is_using_disk() const { return job_count_ != 0; }  // For other work than a download.
+  // The holder that supplies the checkpoint, or is asked for one.
   std::string get_source_name();
   std::uint64_t get_drain_rate() const { return drain_rate_.get_bytes_per_second(); }
-  std::uint64_t get_error_count() const { return error_count_; }
   std::uint64_t get_remaining_bytes() const { return remaining_bytes_; }
   std::uint64_t get_copied_bytes() const { return copied_bytes_; }    // Of complete files.
   Lsn get_oldest_lsn() const { return oldest_lsn_.value_or(Lsn{}); }  // As in CopyOffer.
@@ -60,6 +62,7 @@ class Copier {
   // Runs `job`, or load_copy if it is null, once no download or other job uses the directory.
   void replace_directory(DirectoryJob job);
   void run_directory_job();
+  void supervise_source();
   void supervise_checkpoint();
   void poll_holder(Holder& holder);
   void handle_offer(Holder& holder);
@@ -74,7 +77,7 @@ class Copier {
   bool is_log_unavailable();
   bool has_old_log();
   Lsn find_offered_lsn();
-  void record_error(const std::string& subject, const Error& error);
+  void record_error(const std::string& subject, const Error& error, bool is_local);
   TimePoint get_time() const { return client_.get_host().get_time(); }
 
   CopyClient& client_;
@@ -94,7 +97,10 @@ class Copier {
   std::optional<Lsn> end_lsn_;  // Set once the copy has stopped following the log.
 
   bool needs_new_checkpoint_;
-  std::string source_name_;
+  bool has_adopted_checkpoint_ = false;
+  SourceFailureDetector failure_detector_;
+  std::optional<CopyFailure> failure_;
+  CopyPeer source_;
   Holder* new_source_ = nullptr;
   std::uint64_t open_id_;
   std::optional<Lsn> oldest_lsn_;
@@ -106,7 +112,6 @@ class Copier {
   TimePoint log_retry_time_;
   TimePoint file_retry_time_;
   std::string last_error_;
-  std::uint64_t error_count_ = 0;
   std::map<std::string, std::string> logged_errors_;  // By subject.
   std::uint64_t remaining_bytes_ = 0;
   std::uint64_t copied_bytes_ = 0;

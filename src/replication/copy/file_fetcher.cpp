@@ -37,7 +37,7 @@ void FileFetcher::update_downloads() {
     if (download.is_segment() && download.status &&
         receiver.get_offset() < download.range.offset() + download.range.byte_count() &&
         (sources.holders.empty() || receiver.have_all_holders_failed())) {
-      download.status = make_error("no peer supplies it");
+      download.status = make_error(ErrorCode::kNotFound, "no peer supplies it");
     }
     advance_download(download);
   }
@@ -94,6 +94,10 @@ LsnRanges FileFetcher::list_segment_downloads() const {
   }
   std::ranges::sort(ranges, {}, &store::LsnRange::begin);
   return ranges;
+}
+
+bool FileFetcher::is_limited_locally() {
+  return std::ranges::any_of(downloads_, &Download::has_job) || (!is_idle() && engine_.wait_for_rate_limit());
 }
 
 bool FileFetcher::is_waiting_for_store() {

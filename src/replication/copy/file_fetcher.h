@@ -10,7 +10,8 @@ namespace sitelog::replication {
 // Downloads files, each through a Receiver of its own.
 class FileFetcher {
  public:
-  // `range` is the one that start_download was given.
+  // `range` is the one that start_download was given. Invalid bytes give ErrorCode::kCorruption, and log that
+  // no peer supplies gives kNotFound.
   using FinishHandler = std::function<void(const ByteRange& range, const FileWriter::Outcome& outcome)>;
 
   // The references must outlive the fetcher.
@@ -32,6 +33,8 @@ class FileFetcher {
 
   LsnRanges list_segment_downloads() const;
   bool is_idle() const { return downloads_.empty(); }
+  // Whether a download waits for this disk or for the rate limit.
+  bool is_limited_locally();
   // Whether a store file waits for its holders, and neither for this disk nor for the rate limit.
   bool is_waiting_for_store();
   // Returns the bytes that unfinished downloads have written: those of store files, and of log below

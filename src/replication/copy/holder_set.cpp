@@ -46,7 +46,7 @@ Holder& HolderSet::get_holder(const CopyPeer& peer) {
 std::vector<Holder*> HolderSet::select_holders(const CopyProgress& progress) {
   std::vector<Holder*> selected;
   for (std::size_t index = 0; index < sources_.peers.size(); ++index) {
-    if (index < sources_.initial_count || slow_duration_ != Duration{} ||
+    if (index < sources_.initial_count || slow_duration_ != Duration{} || get_assigned().failure_count != 0 ||
         sources_.peers[index].name() == progress.source().name())
       selected.push_back(&get_holder(sources_.peers[index]));
   }
@@ -74,10 +74,11 @@ bool HolderSet::can_be_source(const Holder& holder) {
   return holder.offer && (!holder.offer->is_forwarding() || &holder == &get_assigned());
 }
 
-Holder* HolderSet::find_holder_of_store(const CheckpointState& state, const Holder* excluded) {
+Holder* HolderSet::find_holder_of_store(const CheckpointState& state, const Holder* excluded,
+                                        int max_failure_count) {
   for (Holder* holder : select_holders(state.progress)) {
-    if (state.complete_bytes != 0 && holder != excluded && can_be_source(*holder) &&
-        holder->offer.value().store_id() == state.progress.manifest().store_id()) {
+    if (state.complete_bytes != 0 && holder != excluded && holder->failure_count <= max_failure_count &&
+        can_be_source(*holder) && holder->offer.value().store_id() == state.progress.manifest().store_id()) {
       return holder;
     }
   }
@@ -90,6 +91,16 @@ const Holder* HolderSet::find_better_holder_of_checkpoint(const CopyProgress& pr
   };
   return has_checkpoint(get_assigned()) && !has_checkpoint(get_holder(progress.source())) ? &get_assigned()
                                                                                           : nullptr;
+}
+
+Holder* HolderSet::find_preferred_holder(const CopyProgress& progress) {
+  std::vector<Holder*> holders = select_holders(progress);
+  std::ranges::stable_sort(holders, {}, &Holder::failure_count);
+  for (Holder* holder : holders) {
+    if (holder == &get_assigned() || can_be_source(*holder)) return holder;
+    if (!holder->has_poll_result) break;
+  }
+  return nullptr;
 }
 
 void HolderSet::finish_trial(const CheckpointState& state) {
@@ -113,7 +124,8 @@ void HolderSet::finish_trial(const CheckpointState& state) {
   double best_rate = rate * kMinSpeedup * (1 + complete_bytes / remaining_bytes);
   for (Holder* holder : select_holders(state.progress)) {
     const double other_rate = holder->slow_rate.value_or(expected_rate / 2);
-    if (can_be_source(*holder) && !holder->offer.value().has_checkpoint() && other_rate > best_rate)
+    if (can_be_source(*holder) && holder->failure_count <= source.failure_count &&
+        !holder->offer.value().has_checkpoint() && other_rate > best_rate)
       std::tie(faster_source_, best_rate) = std::pair(holder, other_rate);
   }
 }
@@ -124,7 +136,8 @@ Holder* HolderSet::choose_new_source(const CheckpointState& state) {
   if (state.is_waiting) trial_waiting_time_ += kTickInterval;
   if (trial_duration_ >= kTrialDuration) finish_trial(state);
   Holder& assigned = get_assigned();
-  if (!state.progress.has_manifest()) return &assigned;
+  Holder* const preferred = find_preferred_holder(state.progress);
+  if (!state.progress.has_manifest()) return preferred;
 
   Holder& source = get_holder(state.progress.source());
   const bool is_usable = can_be_source(source) && source.offer.value().open_error().empty();
@@ -135,20 +148,21 @@ Holder* HolderSet::choose_new_source(const CheckpointState& state) {
     // The time for which this node is itself cut off says nothing about the source.
     source_outage_ += kTickInterval;
   }
-  Holder* const equivalent = find_holder_of_store(state, &source);
+  const int max_failure_count = preferred != nullptr ? preferred->failure_count : 0;
+  Holder* const equivalent = find_holder_of_store(state, &source, max_failure_count);
   const bool is_awaited = sources_.is_awaited;
   // The usual minimum covers a restart.
   if (source_outage_ >
       (is_awaited ? 1s : 10s) +
           estimate_copy_duration(equivalent != nullptr ? 0 : state.complete_bytes, is_awaited))
-    return equivalent != nullptr ? equivalent : &assigned;
+    return equivalent != nullptr ? equivalent : preferred;
   if (state.is_lost) {
-    if (Holder* holder = find_holder_of_store(state, nullptr)) return holder;
-    return source.offer || state.complete_bytes == 0 || !has_peer(source.peer) ? &assigned : nullptr;
+    if (Holder* holder = find_holder_of_store(state, nullptr, max_failure_count)) return holder;
+    return source.offer || state.complete_bytes == 0 || !has_peer(source.peer) ? preferred : nullptr;
   }
   // A copy that crosses the link, and is less than half done, moves to this node's site.
   if (assigned.peer.site() == sources_.own_site && source.peer.site() != sources_.own_site &&
-      !assigned.slow_rate && state.remaining_bytes > state.complete_bytes) {
+      !assigned.slow_rate && assigned.failure_count == 0 && state.remaining_bytes > state.complete_bytes) {
     return &assigned;
   }
   return state.remaining_bytes == 0 ? nullptr : faster_source_;

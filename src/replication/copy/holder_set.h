@@ -12,7 +12,7 @@ inline constexpr std::uint64_t kSlowRateDivisor = 8;
 struct CopySources {
   // The first is the assigned source, and all are in order of preference. Not empty.
   std::vector<CopyPeer> peers;
-  std::size_t initial_count = 1;  // The other peers are used only if these are slow.
+  std::size_t initial_count = 1;  // The other peers are used only if these are slow or have failed.
   std::string own_site;
   bool is_awaited = false;          // Commits are waiting for the copy.
   std::uint64_t expected_rate = 0;  // Bytes per second.
@@ -30,6 +30,7 @@ struct Holder {
   bool is_polling = false;
   TimePoint poll_time;
   std::optional<double> slow_rate;  // Bytes per second, if it was slow when it last supplied store files.
+  int failure_count = 0;            // How often it has failed as the source of this copy.
 };
 
 // Entries are never removed, so references to them stay valid.
@@ -66,9 +67,12 @@ class HolderSet {
   Holder* choose_new_source(const CheckpointState& state);
 
  private:
+  // Returns the assigned holder, unless that has failed and another that answers has failed less often.
+  // Returns null until that is known.
+  Holder* find_preferred_holder(const CopyProgress& progress);
   void finish_trial(const CheckpointState& state);
   // A new checkpoint of the same store shares the files that no compaction has replaced.
-  Holder* find_holder_of_store(const CheckpointState& state, const Holder* excluded);
+  Holder* find_holder_of_store(const CheckpointState& state, const Holder* excluded, int max_failure_count);
   // A relay that is no longer assigned may have begun to copy from this node.
   bool can_be_source(const Holder& holder);
 

@@ -156,8 +156,13 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
     get_or_throw(replication::write_progress(env::get_posix_file_system(), mirror_path, progress));
     remove(mirror_path / "source");
   }
-  const SourcePlan plan =
-      plan_sources(client, options, previous == nullptr ? "" : previous->manifest.source());
+  // An interrupted backup can have changed the source.
+  std::string mirror_source = replication::read_progress(env::get_posix_file_system(), mirror_path)
+                                  .value_or(replication::CopyProgress())
+                                  .source()
+                                  .name();
+  if (mirror_source.empty() && previous != nullptr) mirror_source = previous->manifest.source();
+  const SourcePlan plan = plan_sources(client, options, mirror_source);
   const std::filesystem::path staging_path = options.directory / kStagingName;
   std::uint64_t transferred_bytes = 0;
   for (int attempt_count = 1;; ++attempt_count) {

@@ -13,11 +13,6 @@
 namespace sitelog::admin {
 namespace {
 
-// A source first applies its log and flushes its store.
-constexpr Duration kIdleTimeout = 30s;
-// A source that finds damage in its log repairs it meanwhile.
-constexpr Duration kErrorTimeout = 5s;
-
 // The replication engine of this process, with a guest's session to each source.
 struct Guest final : net::TransportHandler, replication::EngineHost {
   Guest(const ClusterClient& cluster, const std::vector<consensus::Member>& sources)
@@ -98,37 +93,21 @@ MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copie
                              copy_sources);
   const absl::Cleanup stop_jobs = [&] { guest.host.stop_jobs(); };
 
-  std::string name;  // Of the source. The next three variables describe its last progress.
-  std::uint64_t min_remaining_bytes = UINT64_MAX;
-  std::uint64_t error_count = 0;
-  Duration idle_time{};
-  const auto record_progress = [&](std::uint64_t remaining_bytes) {
-    min_remaining_bytes = remaining_bytes;
-    error_count = copier.get_error_count();
-    idle_time = {};
-  };
   const net::PeriodicTimer timer(guest.io_context, kTickInterval, [&] {
     guest.client.handle_tick();
     guest.engine.handle_tick();
     copier.handle_tick();
-    if (copier.is_complete()) return;
-    if (!copier.is_using_disk()) idle_time += kTickInterval;
-    if (std::exchange(name, copier.get_source_name()) != copier.get_source_name())
-      record_progress(UINT64_MAX);
-    if (const std::uint64_t remaining_bytes = copier.get_remaining_bytes();
-        copier.has_checkpoint() && remaining_bytes < min_remaining_bytes)
-      record_progress(remaining_bytes);
-    const bool has_failed = copier.get_error_count() != error_count;
-    if (idle_time < (has_failed ? kErrorTimeout : kIdleTimeout)) return;
-
-    const std::string problem = fmt::format(
-        "cannot copy from {}: {}", name,
-        has_failed ? copier.get_last_error()
-                   : fmt::format("it has sent no checkpoint that includes LSN {}", options.min_lsn));
-    if (copy_sources.peers.size() == 1)
-      throw std::runtime_error(problem + ". Run the command again to resume");
-    spdlog::warn("{}", problem);
-    std::erase_if(copy_sources.peers, [&](const replication::CopyPeer& peer) { return peer.name() == name; });
+    const std::optional<replication::CopyFailure> failure = copier.take_failure();
+    if (!failure) return;
+    if (failure->source.empty() || copy_sources.peers.size() == 1) {
+      throw std::runtime_error(fmt::format(
+          "cannot copy {}: {}. Run the command again to resume",
+          failure->source.empty() ? "to " + options.directory.string() : "from " + failure->source,
+          failure->reason));
+    }
+    spdlog::warn("cannot copy from {}: {}", failure->source, failure->reason);
+    std::erase_if(copy_sources.peers,
+                  [&](const replication::CopyPeer& peer) { return peer.name() == failure->source; });
     copier.set_sources(copy_sources);
   });
   while (!copier.is_complete()) guest.io_context.run_one();

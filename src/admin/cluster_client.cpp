@@ -8,8 +8,11 @@
 namespace sitelog::admin {
 namespace {
 
-// Longer than the monitor's own limit, so that its explanation arrives.
-constexpr Duration kOperationTimeout = 30s;
+// A forced promotion runs for as long as its copy of the log makes progress.
+constexpr Duration kOperationTimeout = 24h;
+// The call fails once the monitor has answered none of the probes within kMonitorSilenceTimeout.
+constexpr Duration kMonitorProbeInterval = 2s;
+constexpr Duration kMonitorSilenceTimeout = 30s;
 constexpr Duration kElectionTimeout = 10s;
 constexpr Duration kElectionPollInterval = 200ms;
 
@@ -19,6 +22,23 @@ Result<Response> call_process(const Connection& connection, const Request& reque
   Result<Response> response = (*connection)->call_message<Response>(request, timeout);
   if (response && !response->error().empty()) return make_error("{}", response->error());
   return response;
+}
+
+Result<monitor::MonitorResponse> call_while_monitor_answers(const ClusterClient& client,
+                                                            const config::ProcessConfig& monitor,
+                                                            const Connection& connection,
+                                                            const monitor::MonitorRequest& request) {
+  auto response = std::async(std::launch::async, [&] {
+    return call_process<monitor::MonitorResponse>(connection, request, kOperationTimeout);
+  });
+  TimePoint answer_time = std::chrono::steady_clock::now();
+  while (response.wait_for(kMonitorProbeInterval) != std::future_status::ready) {
+    if (client.fetch_view(monitor)) answer_time = std::chrono::steady_clock::now();
+    if (std::chrono::steady_clock::now() - answer_time < kMonitorSilenceTimeout) continue;
+    (*connection)->cancel();
+    return make_error("monitor {} stopped answering", monitor.name);
+  }
+  return response.get();
 }
 
 }  // namespace
@@ -84,7 +104,7 @@ Result<consensus::OperationResult> ClusterClient::submit_operation(
         problems.push_back(connection.error().message);
         continue;
       }
-      const auto response = call_process<monitor::MonitorResponse>(connection, request, kOperationTimeout);
+      const auto response = call_while_monitor_answers(*this, monitor, connection, request);
       if (!response)
         return make_error("{}; the outcome is unknown, so check `sitelog history`", response.error().message);
       const consensus::OperationResult& result = response->operation_result();

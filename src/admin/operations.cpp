@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "admin/operation_preconditions.h"
 #include "admin/sites.h"
 #include "base/text.h"
 #include "consensus/record/epoch_list.h"
@@ -151,7 +152,6 @@ Result<Operation> make_rule_change(const ClusterState& state, const RuleChange& 
     if (!text) return make_error("--site-loss-rule: {}", text.error().message);
     configuration.set_site_loss_rule(*text);
     configuration.set_is_site_loss_rule_suspended(false);
-    may_stop_writes |= configuration.is_site_loss_rule_active() && text->empty();
     cause += fmt::format(" --site-loss-rule '{}'", *text);
   }
   if (change.rule || configuration.site_loss_rule().empty())
@@ -240,9 +240,15 @@ Result<Operation> make_forced_promotion(const ClusterState& state, const std::st
 
 Result<Report> run_operation(const ClusterClient& client, const ClusterState& state,
                              const Operation& operation) {
+  if (operation.accept_data_loss()) SITELOG_RETURN_IF_ERROR(check_old_primary(client, state));
+  const auto address_warnings = check_new_addresses(client, state, operation.configuration());
+  SITELOG_RETURN_IF_ERROR(address_warnings);
   const Result<consensus::OperationResult> result = client.submit_operation(operation);
   SITELOG_RETURN_IF_ERROR(result);
   std::vector<std::string> warnings = list_rule_warnings(operation, *result);
+  warnings.insert(warnings.end(), address_warnings->begin(), address_warnings->end());
+  if (!result->write_blocker().empty())
+    warnings.push_back("no write could be confirmed afterwards: " + result->write_blocker());
   if (!operation.is_dry_run()) {
     if (const auto new_state = wait_for_epoch(client, result->epoch()))
       add_state_warnings(client, state, *new_state, warnings);

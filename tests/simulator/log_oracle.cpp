@@ -44,11 +44,30 @@ void LogOracle::check_activation(const consensus::ClusterRecord& record) {
     check_recovery_quorum(Epoch{entry.epoch()}, start_lsn);
   }
   consensus::Membership membership = consensus::Membership::load(record);
+  check_removals(record, membership);
   const std::size_t member_count = membership.size();
   const std::size_t primary_index = membership.find_index(record.primary()).value();
   epochs_.emplace(Epoch{entry.epoch()}, EpochFacts{std::move(membership), primary_index, 0,
                                                    std::vector<rule::AckedLsns>(member_count),
                                                    std::vector<rule::AckedLsns>(member_count)});
+}
+
+// A member that did not answer the fence may hold its site's only copy. The new epoch's voters hold the log.
+void LogOracle::check_removals(const consensus::ClusterRecord& record,
+                               const consensus::Membership& membership) {
+  const std::size_t primary_index = membership.find_index(record.primary()).value();
+  const rule::NodeSet holders = membership.find_nodes(record.voters()) | rule::make_node_set(primary_index);
+  if (record.history().rbegin()->start_lsn() == 0 ||
+      membership.get_normal_rule().is_satisfied(primary_index, holders))
+    return;
+  for (const consensus::Member& member : record_.configuration().members()) {
+    CHECK_INVARIANT(
+        membership.find_index(member.name()) ||
+            promises_[member.name()].fence_epoch >= Epoch{record.epoch()} ||
+            (holders & membership.get_site_nodes(member.site())) != 0,
+        "epoch {} removes the silent member {}, but neither a commit set nor site {} holds the log",
+        record.epoch(), member.name(), member.site());
+  }
 }
 
 // A report is evidence only if the new epoch keeps all the log that it showed.

@@ -72,6 +72,7 @@ class LogOracle {
   // Returns what the current epoch's primary may still confirm, given the acknowledgements that were sent.
   Lsn find_confirmable_lsn() const;
   void check_recovery_quorum(Epoch fence_epoch, Lsn start_lsn);
+  void check_removals(const consensus::ClusterRecord& record, const consensus::Membership& membership);
   void check_commit_set(Epoch epoch) const;
 
   consensus::ClusterRecord record_;

@@ -4,11 +4,14 @@
 #include <spdlog/spdlog.h>
 
 #include "simulator/host_configs.h"
+#include "simulator/violation.h"
 
 namespace sitelog::simulator {
 namespace {
 
 constexpr Duration kLeaseDuration = 1500ms;
+constexpr std::uint64_t kRequestId = 0;
+constexpr std::uint64_t kDryRunId = 1;
 
 }  // namespace
 
@@ -32,12 +35,23 @@ void SimulatedMonitor::renew_lease() {
 }
 
 void SimulatedMonitor::submit_operation(const consensus::Operation& operation) {
-  run_step([this, operation] { monitor_.value().handle_operation(get_time(), 0, operation); });
+  run_step([this, operation] {
+    consensus::Operation dry_run = operation;
+    dry_run.set_is_dry_run(true);
+    monitor_.value().handle_operation(get_time(), kDryRunId, dry_run);
+    operation_result_.reset();
+    monitor_.value().handle_operation(get_time(), kRequestId, operation);
+  });
 }
 
-void SimulatedMonitor::complete_operation(std::uint64_t /*operation_id*/,
+void SimulatedMonitor::complete_operation(std::uint64_t operation_id,
                                           const consensus::OperationResult& result) {
+  if (operation_id == kDryRunId) {
+    if (result.error().empty()) checked_start_lsn_ = Lsn{result.start_lsn()};
+    return;
+  }
   if (result.is_monitor_inactive()) return;
+  operation_result_ = result;
   spdlog::info("operation result: {}", result.ShortDebugString());
   if (result.error().empty()) ++world_.statistics.operation_count;
 }
@@ -92,6 +106,12 @@ void SimulatedMonitor::start_write(std::function<bool()> compare_and_swap) {
 }
 
 void SimulatedMonitor::write_record(const consensus::ClusterRecord& record, std::int64_t expected_revision) {
+  if (record.epoch() == record.fence_epoch() && record.epoch() > world_.log_oracle.get_record().epoch()) {
+    const consensus::EpochEntry& entry = *record.history().rbegin();
+    CHECK_INVARIANT(entry.cause() != "forced promotion" || Lsn{entry.start_lsn()} >= checked_start_lsn_,
+                    "the forced epoch {} starts at LSN {}, but its check reported LSN {}", entry.epoch(),
+                    entry.start_lsn(), checked_start_lsn_);
+  }
   if (const auto& old_record = world_.etcd.contents.record;
       old_record && world_.etcd.contents.record_revision == expected_revision)
     world_.rule_oracle.observe_write(get_name(), *old_record, record);

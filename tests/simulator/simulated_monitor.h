@@ -15,6 +15,8 @@ class SimulatedMonitor final : public Process, private consensus::MonitorHost {
       : Process(world.scheduler, config), world_(world) {}
 
   void submit_operation(const consensus::Operation& operation);
+  // Of the last request that this monitor answered while it was active.
+  const std::optional<consensus::OperationResult>& get_operation_result() const { return operation_result_; }
   consensus::ClusterView get_view() const { return monitor_.value().get_view(); }
   bool is_lost_with_primary(const std::string& name) const {
     return monitor_.value().is_lost_with_primary(name);
@@ -49,6 +51,8 @@ class SimulatedMonitor final : public Process, private consensus::MonitorHost {
 
   World& world_;
   std::optional<consensus::Monitor> monitor_;
+  std::optional<consensus::OperationResult> operation_result_;
+  Lsn checked_start_lsn_;  // From the dry run of the last request that was not refused.
   bool is_campaigning_ = true;
   int etcd_cut_count_ = 0;
 };

@@ -152,15 +152,12 @@ void Monitor::handle_operation(TimePoint now, std::uint64_t operation_id, const 
     result.set_error(problem.empty() ? fmt::format("monitor {} is not the active monitor", name_) : problem);
   } else if (operation_) {
     result.set_error(fmt::format("another operation is in progress: {}", operation_->operation.cause()));
-  } else if (auto expected_result = check_operation(make_context(), operation); !expected_result) {
-    result.set_error(expected_result.error().message);
+  } else if (auto approval = check_operation(make_context(), operation); !approval) {
+    result.set_error(approval.error().message);
   } else if (operation.is_dry_run()) {
-    result = *expected_result;
+    result = approval->expected_result;
   } else {
-    operation_ = PendingOperation{operation_id, operation, now + kOperationTimeout, *expected_result};
-    // The check used heartbeats, which can show a standby that has just failed as healthy.
-    operation_->needs_commit_set =
-        make_context().is_writable() && !operation.may_stop_writes() && !operation.accept_data_loss();
+    operation_ = PendingOperation{operation_id, approval->operation, now + kOperationTimeout};
     recovery_.reset();  // The request replaces an automatic recovery, which may be waiting for lost nodes.
     start_due_work();
     return;
@@ -237,6 +234,8 @@ void Monitor::update_recovery() {
       spdlog::warn("{}", size.error().message);
     if (operation_) {
       operation_->is_activated = true;
+      operation_->deadline = peers_.get_time() + kOperationTimeout;
+      operation_->result = recovery_->get_result();
       operation_->result.set_epoch(entry.epoch());
       operation_->result.set_primary(entry.primary());
       operation_->result.set_start_lsn(entry.start_lsn());
@@ -253,15 +252,20 @@ void Monitor::update_recovery() {
 void Monitor::update_operation() {
   if (!operation_) return;
   const TimePoint now = peers_.get_time();
+  const bool is_awaiting_etcd = !etcd_.is_current() || !etcd_.is_idle();
+  operation_->etcd_wait_timer.update(is_awaiting_etcd, now);
   if (operation_->is_activated) {
     if (!get_serving_primary().empty() || now >= operation_->deadline) finish_operation("");
   } else if (!is_active()) {
     finish_operation("the monitor lost its lease, so the outcome is unknown; check `sitelog history`");
-  } else if (!etcd_.is_current() || !etcd_.is_idle()) {
-    if (now >= operation_->deadline)
+  } else if (is_awaiting_etcd) {
+    if (operation_->etcd_wait_timer.has_held_for(kOperationTimeout))
       finish_operation("etcd did not answer, so the outcome is unknown; check `sitelog history`");
   } else if (recovery_ && recovery_->is_operation_stalled(make_context())) {
     finish_operation(fmt::format("the recovery made no progress: {}", recovery_->get_blocker()));
+  } else if (recovery_ && (recovery_->is_operation_delaying_writes(make_context()) ||
+                           (now >= operation_->deadline && !operation_->operation.accept_data_loss()))) {
+    finish_operation(fmt::format("the recovery took too long: {}", recovery_->get_blocker()));
   } else if (!recovery_ && now >= operation_->deadline) {
     finish_operation("another monitor kept claiming newer epochs; run the command again");
   }
@@ -290,14 +294,14 @@ void Monitor::start_recovery() {
         finish_operation(result.error().message);
       return;
     }
-    operation = operation_->operation;
+    operation = operation_->operation = result->operation;
   } else {
     operation = failure_detector_.find_needed_recovery(context);
     if (!operation) return;
     if (operation_) finish_operation("");
   }
   spdlog::info("claiming epoch={} cause=\"{}\"", context.record.fence_epoch() + 1, operation->cause());
-  recovery_.emplace(host_, std::move(*operation), operation_ && operation_->needs_commit_set, context);
+  recovery_.emplace(host_, std::move(*operation), context);
 }
 
 std::optional<ClusterRecord> Monitor::find_voter_change() const {

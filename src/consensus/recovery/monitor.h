@@ -57,9 +57,9 @@ class Monitor {
     Operation operation;
     TimePoint deadline;
     OperationResult result;
-    bool needs_commit_set = false;  // It was accepted on the condition that writes continue.
     bool has_claimed = false;
     ConditionTimer failed_check_timer;
+    ConditionTimer etcd_wait_timer;
     bool is_activated = false;  // It completes once the new primary serves.
   };
 

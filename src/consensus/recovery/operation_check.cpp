@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "consensus/record/history.h"
 #include "consensus/record/record.h"
+#include "consensus/recovery/commit_sets.h"
+#include "consensus/recovery/recovery_quorum.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -25,11 +28,12 @@ bool is_healthy_voter(const RecoveryContext& context, const std::string& name) {
   return primary != nullptr && contains_name(primary->healthy_voters(), name);
 }
 
-// The nodes' heartbeats differ in age, which under load looks like megabytes of lag. The primary's own
-// heartbeat compares its standbys at one instant, so both functions below also accept its evidence.
-std::uint64_t find_replay_backlog(const RecoveryContext& context, const std::string& name,
-                                  const NodeStatus& status) {
-  const std::uint64_t backlog_bytes = context.known_commit_lsn - Lsn{status.replayed_lsn()};
+// Returns the committed log beyond `lsn` of node `name`. The nodes' heartbeats differ in age, which under
+// load looks like megabytes of lag. The primary's own heartbeat compares its standbys at one instant, so its
+// `get_acked_lsn` is evidence too.
+std::uint64_t find_backlog(const RecoveryContext& context, const std::string& name, Lsn lsn,
+                           std::uint64_t (AckedLog::*get_acked_lsn)() const) {
+  const std::uint64_t backlog_bytes = context.known_commit_lsn - lsn;
   const PrimaryStatus* primary = context.find_primary_status();
   const auto index = context.membership.find_index(name);
   if (!index || !is_healthy_voter(context, name) ||
@@ -38,18 +42,27 @@ std::uint64_t find_replay_backlog(const RecoveryContext& context, const std::str
   }
   const Lsn commit_lsn{context.find_registered_node(context.record.primary())->commit_lsn()};
   return std::min(backlog_bytes,
-                  commit_lsn - Lsn{primary->acked_logs(static_cast<int>(*index)).replayed_lsn()});
+                  commit_lsn - Lsn{(primary->acked_logs(static_cast<int>(*index)).*get_acked_lsn)()});
 }
 
-// Requires a writable cluster.
+// Writes pause while a node fetches the log that it lacks, and `max_voter_lag` can take minutes on its link.
+bool has_long_fetch(const RecoveryContext& context, const std::string& name, const NodeStatus& status) {
+  const Lsn received_lsn{status.received_lsn()};
+  return received_lsn < context.earlier_commit_lsn &&
+         find_backlog(context, name, received_lsn, &AckedLog::received_lsn) >
+             context.config.replication.window_bytes;
+}
+
 rule::NodeSet find_ready_nodes(const RecoveryContext& context, const RecoveryPlan& plan) {
   const NameList& peers = context.find_registered_node(plan.get_primary())->connected_peers();
-  return plan.ready_nodes | plan.membership.select_nodes([&](std::size_t index) {
+  return plan.membership.select_nodes([&](std::size_t index) {
     const std::string& name = plan.membership[index].name;
     const NodeStatus* status = context.find_registered_node(name);
-    return status != nullptr && status->disk_fault().empty() &&
-           (index == plan.primary_index || contains_name(peers, name)) &&
-           (name == context.record.primary() || is_healthy_voter(context, name));
+    if (status == nullptr || has_long_fetch(context, name, *status)) return false;
+    return rule::contains(plan.ready_nodes, index) ||
+           (context.is_writable() && status->disk_fault().empty() &&
+            (index == plan.primary_index || contains_name(peers, name)) &&
+            (name == context.record.primary() || is_healthy_voter(context, name)));
   });
 }
 
@@ -69,37 +82,113 @@ Result<> check_target(const RecoveryContext& context, const std::string& name) {
   }
   if (status->is_replay_paused())
     return make_error("the replay of node {0} is paused; run `sitelog replay resume --node {0}`", name);
-  const std::uint64_t backlog_bytes = find_replay_backlog(context, name, *status);
+  const std::uint64_t backlog_bytes =
+      find_backlog(context, name, Lsn{status->replayed_lsn()}, &AckedLog::replayed_lsn);
   const bool is_lagging = backlog_bytes > get_max_replay_backlog(context, name) &&
                           !context.is_within_lag_limit(name, Lsn{status->replayed_lsn()});
-  if (status->is_replay_stalled() || is_lagging) {
+  if (status->is_replay_stalled() || is_lagging || has_long_fetch(context, name, *status)) {
     return make_error("node {} has {} bytes of log left to replay; wait until it has caught up", name,
                       backlog_bytes);
   }
   return {};
 }
 
-Result<> check_availability(const RecoveryContext& context, const Operation& operation,
-                            const RecoveryPlan& plan) {
-  if (!context.is_writable()) return {};
+// Returns the rule that the loss of a site would put in force.
+rule::Rule get_rule_after_site_loss(const Membership& membership) {
+  Configuration configuration = membership.get_configuration();
+  configuration.set_is_site_loss_rule_active(!configuration.site_loss_rule().empty() &&
+                                             !configuration.is_site_loss_rule_suspended());
+  return Membership::parse(configuration).value_or(membership).get_rule();
+}
+
+// While writes are stopped, nothing shows which nodes will return. Returns whether all nodes that would
+// resume writes without `operation` do so under `plan` too, with the help of `ready_nodes`.
+bool keeps_commit_sets(const RecoveryContext& context, const Operation& operation, const RecoveryPlan& plan,
+                       rule::NodeSet ready_nodes) {
+  const Membership& old_membership = context.membership;
+  const bool is_switchover = !operation.primary().empty() && context.record.epoch() != 0;
+  const std::size_t old_primary_index =
+      old_membership.find_index(is_switchover ? context.record.primary() : plan.get_primary()).value();
+  const auto is_commit_set = [&](rule::NodeSet nodes) {
+    return plan.membership.get_rule().is_satisfied(plan.primary_index, nodes | ready_nodes);
+  };
+  if (!holds_for_every_commit_set(old_membership.get_rule(), old_primary_index, plan.membership,
+                                  is_commit_set))
+    return false;
+  // Setting the normal rule again is the documented way to suspend `site_loss_rule`.
+  const Configuration& configuration = plan.membership.get_configuration();
+  if (configuration.is_site_loss_rule_suspended() &&
+      plan.membership.get_normal_rule().format() == old_membership.get_normal_rule().format())
+    return true;
+  const rule::Rule site_loss_rule = get_rule_after_site_loss(plan.membership);
+  return holds_for_every_commit_set(
+      get_rule_after_site_loss(old_membership), old_primary_index, plan.membership, [&](rule::NodeSet nodes) {
+        return is_commit_set(nodes) || site_loss_rule.is_satisfied(plan.primary_index, nodes | ready_nodes);
+      });
+}
+
+Result<> check_availability(const RecoveryContext& context, const RecoveryPlan& plan,
+                            ApprovedOperation& approval) {
+  Operation& operation = approval.operation;
   const rule::NodeSet ready_nodes = find_ready_nodes(context, plan);
-  const std::string unmet_clauses =
-      plan.membership.get_rule().describe_unmet_clauses(plan.primary_index, ready_nodes);
-  const bool would_stop = !unmet_clauses.empty() || !rule::contains(ready_nodes, plan.primary_index);
-  if (would_stop && !operation.may_stop_writes()) {
-    const bool is_new_rule =
-        plan.membership.get_configuration().rule() != context.record.configuration().rule();
-    return make_error("writes would stop with {} as the primary: {}{}", plan.get_primary(),
-                      unmet_clauses.empty() ? "it is lagging or has a disk fault" : unmet_clauses,
+  const bool is_primary_ready = rule::contains(ready_nodes, plan.primary_index);
+  std::string blocker = plan.membership.get_rule().describe_unmet_clauses(plan.primary_index, ready_nodes);
+  if (blocker.empty() && !is_primary_ready) blocker = "it is lagging or has a disk fault";
+  approval.expected_result.set_write_blocker(blocker);
+
+  const auto is_harmless = [&](rule::NodeSet assumed_nodes) {
+    return operation.may_stop_writes() ||
+           (!context.is_writable() && (is_primary_ready || operation.primary().empty()) &&
+            keeps_commit_sets(context, operation, plan, assumed_nodes));
+  };
+  if (!blocker.empty() && !is_harmless(ready_nodes)) {
+    const Configuration& old_configuration = context.record.configuration();
+    const Configuration& configuration = plan.membership.get_configuration();
+    const bool is_new_rule = configuration.rule() != old_configuration.rule() ||
+                             configuration.site_loss_rule() != old_configuration.site_loss_rule();
+    return make_error("writes would stop with {} as the primary: {}{}", plan.get_primary(), blocker,
                       is_new_rule ? "; to set this rule anyway, add --stop-writes" : "");
   }
+  // The check used heartbeats, which can show a standby that has just failed as healthy.
+  if (blocker.empty() && !is_harmless(0)) operation.set_needs_commit_set(true);
+
   // Otherwise the claim could fence the primary, and the activation, which is larger, be refused by etcd.
-  return check_record_size(context.record, context.config.etcd);
+  const auto default_plan = probe_recovery(context, {});
+  return context.is_writable() || (default_plan && default_plan->can_meet_rule)
+             ? check_record_size(context.record, context.config.etcd)
+             : Result<>{};
+}
+
+// A forced promotion may give up only the log of nodes that are not running.
+Result<> check_forced_promotion(const RecoveryContext& context, const NodeReports& reports,
+                                const RecoveryPlan& plan, ApprovedOperation& approval) {
+  if (context.has_better_monitor)
+    return make_error("another monitor reaches nodes that this one does not; run the command again");
+  const History history(context.record);
+  for (const Member& member : context.record.configuration().members()) {
+    const NodeStatus* status = context.peers.find_node(member.name());
+    if (status == nullptr || status->cluster_id() != context.record.cluster_id() ||
+        !status->log_conflict().empty()) {
+      continue;
+    }
+    const Lsn held_lsn = std::min(Lsn{status->flushed_lsn()}, history.get_cut_lsn(Epoch{status->epoch()}));
+    if (held_lsn <= plan.end_lsn) continue;
+    return make_error(
+        "node {0} is running with the log up to LSN {1}, but cannot report it: {2}; wait or repair it, or "
+        "stop "
+        "{0} to give up the log beyond LSN {3}",
+        member.name(), held_lsn,
+        status->disk_fault().empty() ? "it has not joined the current epoch" : status->disk_fault(),
+        plan.end_lsn);
+  }
+  approval.operation.set_min_start_lsn(plan.end_lsn.get_offset());
+  approval.operation.set_needs_recovery_quorum(check_recovery_quorum(context, reports).has_value());
+  return {};
 }
 
 }  // namespace
 
-Result<OperationResult> check_operation(const RecoveryContext& context, const Operation& operation) {
+Result<ApprovedOperation> check_operation(const RecoveryContext& context, const Operation& operation) {
   const NodeReports reports = predict_fence_reports(context);
   const auto plan =
       check_base_epoch(context.record, operation)
@@ -107,14 +196,20 @@ Result<OperationResult> check_operation(const RecoveryContext& context, const Op
             return operation.accept_data_loss() ? Result<>{} : check_target(context, operation.primary());
           })
           .and_then([&] { return probe_recovery(context, operation); });
-  if (!plan) return tl::unexpected(plan.error());
-  if (auto availability = check_availability(context, operation, *plan); !availability)
-    return tl::unexpected(availability.error());
+  SITELOG_RETURN_IF_ERROR(plan);
+  ApprovedOperation approval{operation, make_operation_result(context, reports, *plan)};
+  approval.expected_result.set_epoch(context.record.fence_epoch() + 1);
+  SITELOG_RETURN_IF_ERROR(operation.accept_data_loss()
+                              ? check_forced_promotion(context, reports, *plan, approval)
+                              : check_availability(context, *plan, approval));
+  return approval;
+}
 
+OperationResult make_operation_result(const RecoveryContext& context, const NodeReports& reports,
+                                      const RecoveryPlan& plan) {
   OperationResult result;
-  result.set_epoch(context.record.fence_epoch() + 1);
-  result.set_primary(plan->get_primary());
-  result.set_start_lsn(plan->end_lsn.get_offset());
+  result.set_primary(plan.get_primary());
+  result.set_start_lsn(plan.end_lsn.get_offset());
   result.set_known_commit_lsn(context.known_commit_lsn.get_offset());
   for (const Member& member : context.record.configuration().members()) {
     if (!reports.contains(member.name())) result.add_unreported_nodes(member.name());

@@ -6,7 +6,16 @@
 
 namespace sitelog::consensus {
 
-// Probes an operator's request. Returns the expected result, or why the request is refused.
-Result<OperationResult> check_operation(const RecoveryContext& context, const Operation& operation);
+struct ApprovedOperation {
+  Operation operation;  // With the conditions of its approval, which the recovery enforces.
+  OperationResult expected_result;
+};
+
+// Probes an operator's request. Fails with the reason if it is refused.
+Result<ApprovedOperation> check_operation(const RecoveryContext& context, const Operation& operation);
+
+// Returns the result of activating `plan`, which was made from `reports`, without its epoch.
+OperationResult make_operation_result(const RecoveryContext& context, const NodeReports& reports,
+                                      const RecoveryPlan& plan);
 
 }  // namespace sitelog::consensus

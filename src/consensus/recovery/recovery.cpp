@@ -7,6 +7,7 @@
 
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/record.h"
+#include "consensus/recovery/operation_check.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -18,14 +19,14 @@ constexpr Duration kVoterWait = 20ms;
 constexpr Duration kCommitSetWait = 1s;
 // Covers a faulty relay, which is dropped after kLinkStallTimeout, and a restart on a copied checkpoint.
 constexpr Duration kCopyStallTimeout = 2 * kLinkStallTimeout;
+// How long an operator's request may keep a cluster fenced that could confirm writes without it.
+constexpr Duration kMaxOperationCopyTime = 4s;
 
 }  // namespace
 
-Recovery::Recovery(MonitorHost& host, Operation operation, bool needs_commit_set,
-                   const RecoveryContext& context)
+Recovery::Recovery(MonitorHost& host, Operation operation, const RecoveryContext& context)
     : host_(host),
       operation_(std::move(operation)),
-      needs_commit_set_(needs_commit_set),
       claim_id_(host.make_random_id()),
       base_version_(context.record.version()),
       progress_time_(context.peers.get_time()),
@@ -61,16 +62,22 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
     blocker_ = plan.error().message;
     return std::nullopt;
   }
-  has_planned_ = true;
+  if (!first_plan_time_) first_plan_time_ = now;
+  // A node may apply what it is ordered to fetch, so a forced promotion never falls back to a shorter log.
+  if (operation_.accept_data_loss()) operation_.set_min_start_lsn(plan->end_lsn.get_offset());
   blocker_ = fmt::format("the log up to LSN {} is being copied for the new primary {}", plan->end_lsn,
                          plan->get_primary());
-  if (needs_commit_set_ && !plan->can_meet_rule) {
+  if (operation_.needs_commit_set() && !plan->can_meet_rule) {
     blocker_ =
         fmt::format("writes would stop with {} as the primary: {}", plan->get_primary(),
                     plan->membership.get_rule().describe_unmet_clauses(plan->primary_index, plan->holders));
   }
+  if (!plan->leaving_holder.empty())
+    blocker_ += fmt::format("; the remaining members do not hold the confirmed writes of {} yet",
+                            plan->leaving_holder);
   send_fetch_orders(context, *plan, reports);
   if (!can_activate(*plan, now) || is_awaiting_reports(context, *plan, reports)) return std::nullopt;
+  result_ = make_operation_result(context, reports, *plan);
   return make_activation(context.record, *plan, reports);
 }
 
@@ -78,9 +85,18 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
 // requested because they have none.
 bool Recovery::is_operation_stalled(const RecoveryContext& context) const {
   const TimePoint now = context.peers.get_time();
-  return is_stalled(now) &&
-         (!has_planned_ || now - std::max(progress_time_, rebuild_progress_time_) >= kCopyStallTimeout ||
-          plan_recovery(context, collect_fence_reports(context), {}).has_value());
+  if (!is_stalled(now)) return false;
+  // The holder of a forced promotion's log may need seconds to save the fence.
+  const Duration report_timeout = operation_.accept_data_loss() ? kLinkStallTimeout : kStallTimeout;
+  return (first_plan_time_ ? now - std::max(progress_time_, rebuild_progress_time_) >= kCopyStallTimeout
+                           : now - progress_time_ >= report_timeout) ||
+         plan_recovery(context, collect_fence_reports(context), {}).has_value();
+}
+
+bool Recovery::is_operation_delaying_writes(const RecoveryContext& context) const {
+  if (!first_plan_time_ || context.peers.get_time() - *first_plan_time_ < kMaxOperationCopyTime) return false;
+  const auto plan = plan_recovery(context, collect_fence_reports(context), {});
+  return plan && plan->can_meet_rule;
 }
 
 bool Recovery::is_waiting(TimePoint now) const {
@@ -89,7 +105,6 @@ bool Recovery::is_waiting(TimePoint now) const {
 
 void Recovery::drop_operation() {
   const std::string cause = fmt::format("{} (not completed)", operation_.cause());
-  needs_commit_set_ = false;
   operation_.Clear();
   operation_.set_cause(cause);
 }
@@ -174,13 +189,14 @@ bool Recovery::is_awaiting_reports(const RecoveryContext& context, const Recover
 
 // Step 6.
 bool Recovery::can_activate(const RecoveryPlan& plan, TimePoint now) {
+  if (!plan.leaving_holder.empty()) return false;
   const bool is_primary_holder = rule::contains(plan.holders, plan.primary_index);
   const bool has_commit_set =
       is_primary_holder && plan.membership.get_rule().is_satisfied(plan.primary_index, plan.holders);
   commit_set_timer_.update(has_commit_set, now);
   if (has_commit_set)
     return (plan.ready_nodes & ~plan.holders) == 0 || commit_set_timer_.has_held_for(kVoterWait);
-  if (!is_primary_holder || needs_commit_set_ ||
+  if (!is_primary_holder || operation_.needs_commit_set() ||
       (plan.can_meet_rule && !plan_timer_.has_held_for(kCommitSetWait)))
     return false;
   return plan.is_log_protected || operation_.accept_data_loss();

@@ -18,8 +18,7 @@ class Recovery {
  public:
   enum class Phase : std::uint8_t { kClaiming, kClaimed, kActivated, kSuperseded };
 
-  // With `needs_commit_set`, `operation` takes effect only once a commit set of the new epoch holds the log.
-  Recovery(MonitorHost& host, Operation operation, bool needs_commit_set, const RecoveryContext& context);
+  Recovery(MonitorHost& host, Operation operation, const RecoveryContext& context);
 
   // Follows the record, which may show the result of a write whose outcome was unknown.
   Phase update_phase(const RecoveryContext& context);
@@ -29,12 +28,16 @@ class Recovery {
 
   // Whether the operator's request has made no progress for so long that it should be dropped.
   bool is_operation_stalled(const RecoveryContext& context) const;
+  // Whether the request has waited for a copy of the log for so long that writes should resume without it.
+  bool is_operation_delaying_writes(const RecoveryContext& context) const;
   // Whether the nodes that answer promptly have reported, and are not enough for a plan.
   bool is_waiting(TimePoint now) const;
   // Continues with the default choices, so that the fenced cluster gets a primary again.
   void drop_operation();
 
   const std::string& get_blocker() const { return blocker_; }
+  // Of the last activation that run_next_step returned.
+  const OperationResult& get_result() const { return result_; }
 
  private:
   bool is_stalled(TimePoint now) const { return now - progress_time_ >= kStallTimeout; }
@@ -55,13 +58,13 @@ class Recovery {
 
   MonitorHost& host_;
   Operation operation_;
-  bool needs_commit_set_;
   std::string expected_primary_;  // The probe's choice, if it had one.
   std::uint64_t claim_id_;
   std::uint64_t base_version_;  // The claim has the next version, and the activation the one after it.
   Phase phase_ = Phase::kClaiming;
   std::string blocker_;
-  bool has_planned_ = false;
+  OperationResult result_;
+  std::optional<TimePoint> first_plan_time_;
   TimePoint progress_time_;
   std::uint64_t progress_sum_ = 0;
   TimePoint rebuild_progress_time_;

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "consensus/health/node_health.h"
+#include "consensus/recovery/commit_sets.h"
 #include "consensus/recovery/recovery_quorum.h"
 
 namespace sitelog::consensus {
@@ -61,29 +62,41 @@ class Planner {
                         .holders = holders,
                         .ready_nodes = get_ready_nodes(*best_index),
                         .can_meet_rule = can_meet_rule(*best_index),
-                        .is_log_protected = is_log_protected(holders)};
+                        .is_log_protected = is_log_protected(*best_index, holders),
+                        .leaving_holder = find_leaving_holder(*best_index, holders)};
   }
 
   // Whether step 6 can complete once `fetching_nodes` have fetched the log.
   bool can_activate(const RecoveryPlan& plan, NodeSet fetching_nodes) const {
     const NodeSet future_holders = find_future_holders(fetching_nodes);
     return contains(future_holders, plan.primary_index) &&
-           (is_log_protected(future_holders) ||
+           (is_log_protected(plan.primary_index, future_holders) ||
             membership_.get_rule().is_satisfied(plan.primary_index, future_holders));
   }
 
-  // Returns a reporter that leaves the cluster with committed log that no remaining member of its site has,
-  // or an empty string. `holders` count as having the whole log.
-  std::string find_leaving_holder(NodeSet holders) const {
+  // Returns a member that leaves the cluster while the others may not hold its confirmed writes as the normal
+  // rule requires, or an empty string. `holders` count as having the whole log, and so does a member that
+  // leaves without a report. `site_loss_rule` is no operator's consent to give up a copy.
+  std::string find_leaving_holder(std::size_t primary_index, NodeSet holders) const {
     const Membership& old_membership = context_.membership;
-    for (const auto& [name, report] : reports_) {
-      const Lsn held_lsn = std::min(report.end_lsn, context_.known_commit_lsn);
-      if (membership_.find_index(name) || held_lsn == Lsn{}) continue;
+    const auto old_primary_index = old_membership.find_index(context_.record.primary());
+    const rule::Rule& rule = membership_.get_normal_rule();
+    if (!old_primary_index || rule.is_satisfied(primary_index, holders)) return "";
+    for (const rule::Member& member : old_membership.get_rule().get_members()) {
+      if (membership_.find_index(member.name)) continue;
+      const auto report = reports_.find(member.name);
+      const Lsn held_lsn = report == reports_.end() ? end_lsn_ : std::min(report->second.end_lsn, end_lsn_);
+      if (held_lsn == Lsn{}) continue;
       const NodeSet copies =
           holders | select_reporters([&](const NodeReport& other) { return other.end_lsn >= held_lsn; });
-      if ((copies &
-           membership_.get_site_nodes(old_membership[old_membership.find_index(name).value()].site)) == 0)
-        return name;
+      const auto is_replaced = [&](NodeSet commit_set) {
+        return rule.is_satisfied(primary_index, commit_set | copies);
+      };
+      if ((copies & membership_.get_site_nodes(member.site)) == 0 ||
+          !holds_for_every_commit_set(old_membership.get_normal_rule(), *old_primary_index, membership_,
+                                      is_replaced)) {
+        return member.name;
+      }
     }
     return "";
   }
@@ -135,8 +148,8 @@ class Planner {
     return holders;
   }
 
-  bool is_log_protected(NodeSet holders) const {
-    if (!find_leaving_holder(holders).empty()) return false;
+  bool is_log_protected(std::size_t primary_index, NodeSet holders) const {
+    if (!find_leaving_holder(primary_index, holders).empty()) return false;
     if (end_lsn_ <= context_.known_commit_lsn) return true;
     const Membership& old_membership = context_.membership;
     const auto old_primary_index = old_membership.find_index(context_.record.primary());
@@ -232,12 +245,13 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
                       context.known_commit_lsn);
   }
   const NodeSet reporters = planner.get_reporters();
-  if (const std::string name = planner.find_leaving_holder(reporters);
-      !name.empty() && !membership.get_rule().is_satisfied(plan->primary_index, reporters)) {
+  if (const std::string name = planner.find_leaving_holder(plan->primary_index, reporters); !name.empty()) {
     return make_error(
-        "writes would stop without node {}, and it holds its site's only reachable copy of confirmed writes: "
-        "{}",
-        name, membership.get_rule().describe_unmet_clauses(plan->primary_index, reporters));
+        "writes would stop without node {}, and it may hold confirmed writes that the remaining members do "
+        "not "
+        "hold as the rule requires: {}; first start or add standbys, or `sitelog rule set` a rule that they "
+        "meet",
+        name, membership.get_normal_rule().describe_unmet_clauses(plan->primary_index, reporters));
   }
   if (planner.can_activate(*plan, planner.find_current_nodes())) return plan;
   if (const auto commit_lsn = find_exact_commit_lsn(context, reports)) {
@@ -275,6 +289,51 @@ bool can_meet_rule_without_empty_nodes(const RecoveryPlan& plan, const NodeRepor
            !reports.at(plan.membership[index].name).status->has_lost_all_data();
   });
   return plan.can_meet_rule && plan.membership.get_rule().is_satisfied(plan.primary_index, nodes_with_data);
+}
+
+// A forced promotion needs no recovery quorum, so it must not replace a primary that it could have fenced.
+Result<> check_primary_is_stopped(const RecoveryContext& context) {
+  const std::string& primary = context.record.primary();
+  const auto primary_index = context.membership.find_index(primary);
+  if (!primary_index) return {};
+  if (const NodeStatus* status = context.peers.find_node(primary)) {
+    const bool is_claimed = context.record.fence_epoch() > context.record.epoch();
+    if (!status->has_primary() || (!is_claimed && !status->primary().write_refusal().empty())) return {};
+    return make_error("{0} is still the primary; use `sitelog switchover`, or stop {0} first", primary);
+  }
+  const auto make_refusal = [&](const std::string& observer) {
+    return make_error(
+        "{0} reaches the primary {1}, but the active monitor does not; repair that connection, or stop {1} "
+        "first",
+        observer, primary);
+  };
+  for (const config::ProcessConfig& monitor : context.config.monitors) {
+    const MonitorStatus* status = context.peers.find_monitor(monitor.name);
+    if (status != nullptr && contains_name(status->reachable_nodes(), primary))
+      return make_refusal(monitor.name);
+  }
+  for (const std::string& name : context.peers.get_reachable_nodes()) {
+    const NodeStatus* status = context.find_registered_node(name);
+    if (status != nullptr &&
+        contains(find_connected_nodes(context.membership, *status, context.peers.get_reachability_timeout()),
+                 *primary_index)) {
+      return make_refusal(name);
+    }
+  }
+  return {};
+}
+
+// Replaces step 4 in a forced promotion.
+Result<> check_forced_reports(const RecoveryContext& context, const NodeReports& reports,
+                              const Operation& operation) {
+  SITELOG_RETURN_IF_ERROR(check_primary_is_stopped(context));
+  if (const Lsn longest_lsn = find_longest_log(reports); longest_lsn < Lsn{operation.min_start_lsn()}) {
+    return make_error(
+        "the promotion must keep the log up to LSN {}, but the nodes that report hold it only up to LSN {}; "
+        "restore its holder, or see the new loss with --dry-run",
+        operation.min_start_lsn(), longest_lsn);
+  }
+  return operation.needs_recovery_quorum() ? check_recovery_quorum(context, reports) : Result<>{};
 }
 
 template <class MakeReport>
@@ -352,9 +411,8 @@ Result<RecoveryPlan> plan_recovery(const RecoveryContext& context, const NodeRep
     frozen_context.known_commit_lsn = frozen_lsn;
     return plan_recovery(frozen_context, reports, operation);
   }
-  if (!operation.accept_data_loss()) {
-    if (auto quorum = check_recovery_quorum(context, reports); !quorum) return tl::unexpected(quorum.error());
-  }
+  SITELOG_RETURN_IF_ERROR(operation.accept_data_loss() ? check_forced_reports(context, reports, operation)
+                                                       : check_recovery_quorum(context, reports));
   const Configuration& requested =
       operation.has_configuration() ? operation.configuration() : context.record.configuration();
   Configuration configuration = requested;

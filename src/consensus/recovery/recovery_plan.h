@@ -56,9 +56,11 @@ struct RecoveryPlan {
   rule::NodeSet holders = 0;      // Members that have flushed the log up to `end_lsn`.
   rule::NodeSet ready_nodes = 0;  // Members that the primary reaches and that can soon be holders.
   bool can_meet_rule = false;     // `ready_nodes` include a commit set.
-  // The log up to `end_lsn` is committed, or is flushed outside the old primary's site, and no site loses its
-  // only copy of it with a member that leaves.
+  // The log up to `end_lsn` is committed, or is flushed outside the old primary's site, and
+  // `leaving_holder` is empty.
   bool is_log_protected = false;
+  // A member that is being removed, and may hold confirmed writes that `holders` cannot replace yet.
+  std::string leaving_holder;
 
   const std::string& get_primary() const { return membership[primary_index].name; }
 };

@@ -81,7 +81,7 @@ void add_set_command(CLI::App& parent) {
                   "The rule while a whole site is lost; '' removes it");
   add_text_option(command, "--preferred-site", change->preferred_site, "The site that failovers prefer");
   command.add_flag("--stop-writes", change->may_stop_writes,
-                   "Set RULE even if the running nodes cannot meet it");
+                   "Make the change even if the running nodes cannot meet the resulting rule");
 }
 
 }  // namespace

@@ -1,0 +1,20 @@
+// What the operator's host checks before it submits an operation, because the active monitor cannot see it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/cluster_state.h"
+
+namespace sitelog::admin {
+
+// Fails if this host or any monitor reaches a primary that commits, or that the monitor of `state` does not
+// reach and so cannot fence.
+Result<> check_old_primary(const ClusterClient& client, const ClusterState& state);
+
+// Fails if `configuration` gives a node other addresses than its own file does. Returns a warning for each
+// member that moves to a peer address at which it does not answer yet.
+Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client, const ClusterState& state,
+                                                     const consensus::Configuration& configuration);
+
+}  // namespace sitelog::admin

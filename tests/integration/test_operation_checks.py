@@ -1,0 +1,88 @@
+"""What the operator's commands refuse, and the documented ways to proceed."""
+
+import pytest
+
+from .support.cluster import DEFAULT_RULE, DR_NODES, MAIN_NODES, run_sitelog
+from .support.resp import is_position
+
+SURVIVOR_RULE = "ANY 1 OF standbys"
+
+
+def get_refusal(result):
+    assert result.returncode == 1, result.stdout
+    return result.stderr
+
+
+def run_refused_command(cluster, *arguments):
+    return get_refusal(cluster.run_admin_command(*arguments, check=False))
+
+
+def test_forced_promotion_is_refused_while_the_command_reaches_the_primary(make_cluster):
+    cluster = make_cluster("--intra-site-links")
+    cluster.kill_processes("monitor1", "monitor2")
+    for name in ("main", "dr1"):
+        cluster.change_link("monitor3", name, "--cut")
+        cluster.change_link("dr2", name, "--cut")
+    cluster.wait_for_status(lambda status: "this host reaches" in str(status), "the monitor has lost main1")
+    error = run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
+    assert "this host reaches main1" in error
+    assert cluster.get_status()["fence_epoch"] == 1
+    assert is_position(cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer"))
+
+
+@pytest.mark.parametrize("has_replacement", [True, False])
+def test_destroyed_site_is_retired_as_the_runbook_says(make_cluster, start_load, has_replacement):
+    cluster = make_cluster("--spare", "dr3=dr")
+    load = start_load(cluster)
+    load.wait_for_confirmations()
+    cluster.wipe_processes(*DR_NODES)
+    cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
+    assert "may hold confirmed writes" in run_refused_command(cluster, "member", "remove", "dr1")
+
+    if has_replacement:
+        cluster.start_processes("dr3")
+        cluster.run_admin_command("member", "add", "dr3")
+    else:
+        cluster.run_admin_command("rule", "set", SURVIVOR_RULE)
+    for name in DR_NODES:
+        load.wait_for_confirmations()
+        cluster.run_admin_command("member", "remove", name)
+    names = [node["name"] for node in cluster.wait_until_healthy()["nodes"]]
+    assert names == [*MAIN_NODES, *(["dr3"] if has_replacement else [])]
+    load.finish_and_verify()
+
+
+def test_site_loss_rule_in_force_is_removed_only_with_stop_writes(make_cluster):
+    cluster = make_cluster("--site-loss-rule", SURVIVOR_RULE,
+                           settings={"timeouts.failure_timeout": "2s", "timeouts.site_loss_timeout": "3s"})
+    cluster.kill_processes(*DR_NODES)
+    cluster.wait_for_status(lambda status: status["rule"] == SURVIVOR_RULE and status["writable"],
+                            "site_loss_rule applies")
+    removal = ("rule", "set", "--site-loss-rule", "")
+    for options in (["--dry-run"], []):
+        assert "add --stop-writes" in run_refused_command(cluster, *removal, *options)
+    warnings = cluster.run_json_command(*removal, "--stop-writes", "--dry-run")["warnings"]
+    assert any("no write could be confirmed" in warning for warning in warnings)
+    cluster.run_admin_command(*removal, "--stop-writes")
+    assert cluster.get_status()["rule"] == DEFAULT_RULE
+
+
+def test_addresses_are_updated_only_to_those_of_the_node(cluster, tmp_path):
+    def update_address(name, kind):
+        old_line = f'{kind}_address = "{cluster.get_address(name, kind)}"'
+        text = cluster.config_path.read_text()
+        assert old_line in text
+        config_path = tmp_path / "edited.toml"
+        config_path.write_text(text.replace(old_line, f'{kind}_address = "127.0.0.1:1"'))
+        return run_sitelog("member", "set", name, "--update-addresses", "--config", config_path, check=False)
+
+    for name, kind in (("main1", "client"), ("dr1", "client"), ("dr1", "peer")):
+        assert "in its own file" in get_refusal(update_address(name, kind))
+    cluster.kill_processes(*DR_NODES)
+    cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
+    assert "in its own file" in get_refusal(update_address("dr1", "client"))
+    assert cluster.get_status()["fence_epoch"] == 1
+
+    result = update_address("dr1", "peer")
+    assert result.returncode == 0, result.stderr
+    assert "until it runs at its new peer_address" in result.stdout

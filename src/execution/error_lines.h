@@ -19,5 +19,7 @@ std::string format_load_error(const Result<store::LoadStatus>& status);
 
 // For a request whose replies exceed kMaxReplyBytes.
 std::string format_reply_limit_error();
+// For a transaction that kLargeReplyBytesPerSecond refuses.
+std::string format_reply_rate_error();
 
 }  // namespace sitelog::execution

@@ -1,5 +1,7 @@
 #include "execution/executor.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/prefetch.h"
 #include "base/text.h"
@@ -14,6 +16,10 @@ using Outcome = Request::Outcome;
 // One run seals at most one frame, so that acknowledgements are processed between frames.
 constexpr std::uint64_t kFullFrameBytes = 256 * kKiB;
 constexpr std::size_t kMaxBatchRequestCount = 2048;
+// Ends a batch whose requests log little, and so never fill a frame.
+constexpr std::size_t kMaxBatchWorkBytes = 4 * kMiB;
+// A worker repeats a prefetch that copies more.
+constexpr std::size_t kMaxInlinePrefetchBytes = 1 * kMiB;
 // Further reads share the barrier that starts when one of these completes.
 constexpr std::size_t kMaxStartedBarrierCount = 16;
 constexpr std::size_t kHintRequestCount = 16;
@@ -117,8 +123,16 @@ void Executor::execute_batch() {
   const std::uint64_t budget = get_batch_budget();
   if (budget == 0) return;
   if (payload_expiry_) execute_payload_expiry();
+  batch_work_bytes_ = 0;
   for (std::size_t count = 0; count < kMaxBatchRequestCount && !queue_.empty(); ++count) {
     if (frame_builder_.is_open() && frame_builder_.get_byte_count() >= budget) break;
+    if (batch_work_bytes_ >= kMaxBatchWorkBytes) {
+      // The other connections go first, so that a pipeline of large requests cannot make them time out.
+      if (heavy_session_ != nullptr)
+        std::ranges::stable_partition(
+            queue_, [&](const Request* request) { return request->session != heavy_session_; });
+      break;
+    }
     if (count % kHintRequestCount == 0) hint_next_requests();
     if (!sliced_write_.take_request(*queue_.front()) && !execute_request(*queue_.front())) break;
     queue_.pop_front();
@@ -169,20 +183,44 @@ bool Executor::execute_request(Request& request) {
     refuse_request(request, Outcome::kBusy, "BUSY too many reply bytes are waiting for a commit");
     return true;
   }
-  std::optional<RunSummary> summary = run_request(request, transaction_);
+  const std::size_t max_reply_bytes = get_max_reply_bytes(request);
+  std::optional<RunSummary> summary = run_request(request, transaction_, max_reply_bytes);
   while (!summary) {
     transaction_.abort();
     if (!repeat_prefetch(request)) return false;
-    summary = run_request(request, transaction_);
+    summary = run_request(request, transaction_, max_reply_bytes);
   }
-  finish_request(request, *summary, transaction_);
+  record_work(request, *summary);
+  if (summary->reply_bytes <= max_reply_bytes) {
+    finish_request(request, *summary, transaction_);
+    return true;
+  }
+  transaction_.abort();
+  if (max_reply_bytes == kMaxReplyBytes) {
+    refuse_request(request, Outcome::kFailed, format_reply_limit_error());
+  } else {
+    refuse_request(request, Outcome::kBusy, format_reply_rate_error());
+  }
   return true;
 }
 
+std::size_t Executor::get_max_reply_bytes(const Request& request) const {
+  const bool is_paced = request.is_exec && large_reply_end_time_ > now_ + std::chrono::seconds(1);
+  return is_paced ? kMaxUnpacedReplyBytes : kMaxReplyBytes;
+}
+
+void Executor::record_work(const Request& request, const RunSummary& summary) {
+  const std::size_t reply_bytes = std::min(summary.reply_bytes, get_max_reply_bytes(request));
+  const std::size_t work_bytes = request.byte_count + reply_bytes;
+  batch_work_bytes_ += work_bytes;
+  heavy_session_ = work_bytes > kMaxSmallRequestBytes ? request.session : nullptr;
+  if (!request.is_exec || reply_bytes <= kMaxUnpacedReplyBytes) return;
+  large_reply_end_time_ = std::max(large_reply_end_time_, now_) +
+                          from_seconds(static_cast<double>(reply_bytes) / kLargeReplyBytesPerSecond);
+}
+
 void Executor::finish_request(Request& request, const RunSummary& summary, store::Transaction& transaction) {
-  if (summary.reply_bytes > kMaxReplyBytes) {
-    refuse_request(request, Outcome::kFailed, format_reply_limit_error());
-  } else if (!transaction.has_writes() || !state_->write_refusal.empty()) {
+  if (!transaction.has_writes() || !state_->write_refusal.empty()) {
     finish_without_record(request, summary, transaction);
   } else if (const Result<Position> position = commit_transaction(transaction)) {
     request.position = *position;
@@ -222,12 +260,14 @@ bool Executor::repeat_prefetch(Request& request) {
   auto keys = std::make_shared<store::ReadSet>();
   request.add_keys(*keys);
   request.keys = keys;
+  keys->set_max_value_bytes(kMaxInlinePrefetchBytes);
   if (dependencies_.database.prefetch(*keys, store::IoMode::kNonBlocking) == store::LoadStatus::kLoaded) {
     return true;
   }
   // The worker gets a copy, because the request may be refused and destroyed before the worker finishes.
   const std::uint64_t prefetch_id = pending_prefetch_id_ = ++last_prefetch_id_;
   const auto worker_keys = std::make_shared<store::ReadSet>(*keys);
+  worker_keys->set_max_value_bytes(store::ReadSet::kMaxValueByteCount);
   dependencies_.host.start_prefetch(worker_keys, [this, prefetch_id, worker_keys](const auto& status) {
     if (pending_prefetch_id_ != prefetch_id) return;
     pending_prefetch_id_ = 0;

@@ -96,6 +96,8 @@ class Executor {
   void execute_payload_expiry();
   // Returns false if `request`, the head of the queue, must wait for a worker to repeat its prefetch.
   bool execute_request(Request& request);
+  std::size_t get_max_reply_bytes(const Request& request) const;
+  void record_work(const Request& request, const RunSummary& summary);
   void finish_request(Request& request, const RunSummary& summary, store::Transaction& transaction);
   void finish_without_record(Request& request, const RunSummary& summary,
                              const store::Transaction& transaction);
@@ -127,6 +129,9 @@ class Executor {
   log::FrameHeader frame_header_;  // Of the open frame.
   ReplyGate<HeldReply> reply_gate_;
   std::size_t held_reply_bytes_ = 0;
+  std::size_t batch_work_bytes_ = 0;              // The requests and replies of the current batch.
+  const node::Session* heavy_session_ = nullptr;  // Of the batch's last request, if that was large.
+  TimePoint large_reply_end_time_;  // When the large replies so far are due at kLargeReplyBytesPerSecond.
   std::deque<StartedBarrier> started_barriers_;
   std::uint64_t completed_sequence_ = 0;
   std::uint64_t started_ticket_ = 0;  // The newest in this epoch, or one that completed in an earlier epoch.

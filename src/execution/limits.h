@@ -13,6 +13,10 @@ inline constexpr std::size_t kMaxHeldReplyBytes = 128 * kMiB;
 // A write that has waited this long for its prefetch or for the executor gets BUSY.
 inline constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(500);
 inline constexpr std::size_t kMaxReplyBytes = 64 * kMiB;
+// The executor builds replies above kMaxUnpacedReplyBytes at this rate, after a burst of one second's worth.
+// Beyond that, a transaction with such a reply gets BUSY.
+inline constexpr std::size_t kLargeReplyBytesPerSecond = 256 * kMiB;
+inline constexpr std::size_t kMaxUnpacedReplyBytes = 256 * kKiB;
 
 // See Request::is_large. The byte limit applies to the request, to its keys' values and to its reply.
 inline constexpr std::size_t kMaxSmallRequestBytes = 64 * kKiB;

@@ -45,19 +45,16 @@ bool is_transfer_lookup(const Request& request) {
 
 bool is_scan_continuation(const ReadState& read) { return read.scan && read.scan->cursor != 0; }
 
-// Returns false if the replies exceed kMaxReplyBytes.
+// Returns false if the replies of an EXEC exceed kMaxReplyBytes. The load has limited a lone MGET's values.
 bool execute_steps(Request& request, const store::ReadSet& keys) {
   store::ReadSet::Index key_index = 0;
-  std::size_t reply_bytes = 0;
   for (Step& step : request.steps) {
     if (step.kind != Step::Kind::kCommand) continue;
     step.reply = ledger::execute_read(step.command, keys, key_index);
     key_index += step.command.get_key_count();
-    reply_bytes += step.reply.get_byte_count();
-    if (reply_bytes > kMaxReplyBytes) return false;
   }
   request.position = keys.get_position();
-  return true;
+  return !request.is_exec || request.count_reply_bytes() <= kMaxReplyBytes;
 }
 
 Lsn find_uncommitted_lsn(const store::ReadSet& keys) {
@@ -66,6 +63,12 @@ Lsn find_uncommitted_lsn(const store::ReadSet& keys) {
     lsn = std::max(lsn, keys.get_uncommitted_lsn(index));
   }
   return lsn;
+}
+
+// Makes the request move to a bulk thread, whose workers are few enough to bound the memory of large replies.
+ReadStatus defer_large_read(Request& request) {
+  request.is_large = true;
+  return ReadStatus::kWouldBlock;
 }
 
 // Returns this thread's empty ReadSet.
@@ -188,18 +191,16 @@ ReadStatus Reader::read_keys(Request& request, const StateSnapshot& state, store
 
   // Until then, the tail does not show which keys the inherited log changes.
   const bool is_inherited_log_replayed = database_.get_replayed_lsn() >= state.serving->inherited_lsn;
-  store::ReadSet& keys = get_scratch_keys();
+  const bool can_be_large = mode == store::IoMode::kBlocking && request.is_on_bulk_worker;
+  store::ReadSet large_keys;  // No thread retains its memory.
+  store::ReadSet& keys = can_be_large ? large_keys : get_scratch_keys();
   request.add_keys(keys);
-  const bool can_block = mode == store::IoMode::kBlocking;
-  keys.set_max_value_bytes(can_block ? store::ReadSet::kMaxValueByteCount : kMaxSmallRequestBytes);
+  keys.set_max_value_bytes(can_be_large ? kMaxReplyBytes : kMaxSmallRequestBytes);
   const Result<store::LoadStatus> status = database_.read(keys, mode);
-  if (status == store::LoadStatus::kTooLarge && !can_block) {
-    request.is_large = true;
-    return ReadStatus::kWouldBlock;
-  }
+  if (status == store::LoadStatus::kTooLarge)
+    return can_be_large ? fail_read(request, format_reply_limit_error()) : defer_large_read(request);
   if (status == store::LoadStatus::kWouldBlock) return ReadStatus::kWouldBlock;
   if (!status) return redirect_read(request, *state.serving, status.error().message);
-  if (status != store::LoadStatus::kLoaded) return fail_read(request, format_load_error(status));
   if (!is_latest && !keys.get_version(0).value) return await_latest_state(request, state);
   if (!is_transfer_lookup(request) || !keys.get_version(0).value) {
     const Lsn write_lsn =
@@ -213,6 +214,8 @@ ReadStatus Reader::read_keys(Request& request, const StateSnapshot& state, store
 
 ReadStatus Reader::load_payloads(Request& request, const StateSnapshot& state, store::IoMode mode) const {
   std::size_t remaining_bytes = kMaxSmallRequestBytes;
+  const bool is_too_large = mode == store::IoMode::kBlocking && !request.is_on_bulk_worker &&
+                            request.count_reply_bytes() > kMaxSmallRequestBytes;
   for (Step& step : request.steps) {
     const std::optional<store::PayloadReference> payload = step.reply.get_missing_payload();
     if (!payload) continue;
@@ -225,6 +228,7 @@ ReadStatus Reader::load_payloads(Request& request, const StateSnapshot& state, s
       step.reply.set_payload(std::move(bytes));
       continue;
     }
+    if (is_too_large) return defer_large_read(request);
     auto bytes = database_.read_payload(*payload);
     // A transaction that has committed must not be repeated, so only this step of it fails.
     const bool can_repeat = request.kind != Request::Kind::kLoadPayloads || !request.is_exec;
@@ -322,6 +326,8 @@ ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store:
   if (page.record_count == 0 && log_read.block_timeout) {
     return start_wait(request, state, {.visible_lsn = visible_lsn + 1, .is_for_new_records = true});
   }
+  request.reply.reserve(resp::count_number_bytes(static_cast<std::int64_t>(page.record_count)) +
+                        page.records.size());
   resp::Writer(request.reply).write_array_header(page.record_count);
   request.reply += page.records;
   request.position = page.last_position;

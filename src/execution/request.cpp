@@ -4,10 +4,16 @@
 
 namespace sitelog::execution {
 
+std::size_t Step::count_reply_bytes() const {
+  if (kind == Kind::kCommand) return reply.get_byte_count();
+  return kind == Kind::kConstant ? byte_count : resp::kMaxPositionBytes;
+}
+
 void Request::add_keys(store::ReadSet& read_set) {
   first_key_index = read_set.get_key_count();
   for (const auto& watch : watches) {
-    for (const std::string& name : watch->keys) read_set.add_key({store::KeySpace::kKeyValue, name});
+    for (const std::string& name : watch->keys)
+      read_set.add_key({store::KeySpace::kKeyValue, name}, store::ReadSet::Need::kPresence);
   }
   for (const Step& step : steps) {
     if (step.kind == Step::Kind::kCommand) step.command.add_keys(read_set);
@@ -37,9 +43,16 @@ bool Request::is_lone_ledger_write() const {
 }
 
 std::size_t Request::count_reply_bytes() const {
-  std::size_t reply_bytes = 0;
-  for (const Step& step : steps) reply_bytes += step.reply.get_byte_count();
+  if (!reply.empty()) return reply.size();
+  std::size_t reply_bytes = is_exec ? resp::count_number_bytes(std::ssize(steps)) : 0;
+  for (const Step& step : steps) reply_bytes += step.count_reply_bytes();
   return reply_bytes;
+}
+
+std::size_t Request::count_reply_memory_bytes() const {
+  std::size_t memory_bytes = reply.empty() ? 0 : reply.capacity();
+  for (const Step& step : steps) memory_bytes += step.reply.get_memory_bytes();
+  return memory_bytes;
 }
 
 void Request::refuse(Outcome refusal, std::string_view error_line) {

@@ -27,6 +27,8 @@ struct Step {
     kConstant,  // `bytes` is the serialized reply, which was known when the command was queued.
   };
 
+  std::size_t count_reply_bytes() const;  // At least what is sent.
+
   Kind kind = Kind::kCommand;
   std::size_t byte_count = 0;
   std::unique_ptr<char[]> bytes;  // For kCommand: the arguments that `command` points into.
@@ -69,7 +71,7 @@ struct ReadState {
 };
 
 // Owned by its Session. While `stage` is kExecuting the core thread, and while it is kOnWorker a worker
-// thread, has exclusive use of every member but `stage`, `session` and `byte_count`.
+// thread, has exclusive use of every member but `stage`, `session` and the two byte counts.
 struct Request {
   enum class Kind : std::uint8_t {
     kReply,     // Answered when it was parsed.
@@ -103,7 +105,8 @@ struct Request {
   // True for a transfer or an account command outside MULTI.
   bool is_lone_ledger_write() const;
   bool may_read_large_values() const { return !is_lone_ledger_write(); }
-  std::size_t count_reply_bytes() const;  // Of the steps.
+  std::size_t count_reply_bytes() const;  // At least what write_reply sends.
+  std::size_t count_reply_memory_bytes() const;
   void refuse(Outcome refusal, std::string_view error_line);
   // `session_position` is the newest position that the connection has written or read, this request included.
   void write_reply(std::string& output, Position session_position) const;
@@ -114,8 +117,9 @@ struct Request {
   resp::Version version = resp::Version::kResp2;
   Slicing slicing = Slicing::kNone;
   bool is_exec = false;
-  bool is_logged = false;  // `position` is that of this request's own record.
-  bool is_large = false;   // It has too many keys or bytes for a thread that serves small requests.
+  bool is_logged = false;          // `position` is that of this request's own record.
+  bool is_large = false;           // It has too many keys or bytes for a thread that serves small requests.
+  bool is_on_bulk_worker = false;  // Only there may a read load more than kMaxSmallRequestBytes.
   std::uint32_t thread_index = 0;
   store::ReadSet::Index first_key_index = 0;
   store::ReadSet::Index key_count = 0;
@@ -126,8 +130,9 @@ struct Request {
   absl::InlinedVector<Step, 1> steps;
   Position expiry_position;  // Covers the expiry of each payload that a reply reports as expired.
 
-  node::Session* session = nullptr;  // Only the owner dereferences it.
-  std::size_t byte_count = 0;        // Charged to the session while the request exists.
+  node::Session* session = nullptr;   // Only the owner dereferences it.
+  std::size_t byte_count = 0;         // Charged to the session while the request exists.
+  std::size_t buffer_byte_count = 0;  // The same, but charged as a buffer.
   TimePoint arrival_time;
   std::string reply;  // Serialized. If it is empty, the steps' replies are the answer.
   std::unique_ptr<ReadState> read;

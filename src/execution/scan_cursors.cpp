@@ -12,10 +12,10 @@ constexpr std::uint64_t kMaxCursor = (std::uint64_t{1} << 53) - 1;  // JavaScrip
 std::optional<ScanCursors::Continuation> ScanCursors::find_cursor(std::uint64_t cursor, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   for (Scan& scan : scans_) {
-    for (const Page* page : {&scan.next_page, &scan.previous_page}) {
-      if (page->cursor != cursor) continue;
+    for (const Page& page : scan.pages) {
+      if (page.cursor != cursor) continue;
       scan.use_time = now;
-      return Continuation{scan.space, scan.snapshot, page->start_name};
+      return Continuation{scan.space, scan.snapshot, page.start_name};
     }
   }
   return std::nullopt;
@@ -29,11 +29,15 @@ std::optional<std::uint64_t> ScanCursors::add_cursor(std::uint64_t used_cursor, 
     if (!make_space(now)) return std::nullopt;
     scan = scans_.insert(scans_.end(), Scan{next.space, std::move(next.snapshot)});
   }
-  if (scan->next_page.cursor == used_cursor) scan->previous_page = std::move(scan->next_page);
-  scan->next_page = {std::uniform_int_distribution<std::uint64_t>(1, kMaxCursor)(random_),
-                     std::move(next.start_name)};
   scan->use_time = now;
-  return scan->next_page.cursor;
+  std::vector<Page>& pages = scan->pages;
+  if (const auto page = std::ranges::find(pages, next.start_name, &Page::start_name); page != pages.end())
+    return page->cursor;
+  if (pages.size() == kMaxPageCount)
+    pages.erase(pages.begin() + (pages.front().cursor == used_cursor ? 1 : 0));
+  pages.push_back(
+      {std::uniform_int_distribution<std::uint64_t>(1, kMaxCursor)(random_), std::move(next.start_name)});
+  return pages.back().cursor;
 }
 
 void ScanCursors::finish_scan(const store::Snapshot& snapshot) {

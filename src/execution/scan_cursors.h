@@ -7,6 +7,7 @@
 #include <optional>
 #include <random>
 #include <string>
+#include <vector>
 
 #include "store/snapshot.h"
 
@@ -30,14 +31,16 @@ class ScanCursors {
   std::optional<Continuation> find_cursor(std::uint64_t cursor, TimePoint now);
 
   // Returns the cursor for `next`, the page after the one that `used_cursor` named (0 for a first page).
-  // `used_cursor` stays valid, so that a client may repeat a request whose reply it lost; older cursors of
-  // the scan do not. Returns nullopt if there is no space for another scan.
+  // `used_cursor` stays valid, so that a client may repeat a request whose reply it lost, and the repetition
+  // gets the same cursor. Returns nullopt if there is no space for another scan.
   std::optional<std::uint64_t> add_cursor(std::uint64_t used_cursor, Continuation next, TimePoint now);
 
   void finish_scan(const store::Snapshot& snapshot);
   void expire_scans(TimePoint now);
 
  private:
+  static constexpr std::size_t kMaxPageCount = 4;
+
   struct Page {
     std::uint64_t cursor = 0;
     std::string start_name;
@@ -45,8 +48,7 @@ class ScanCursors {
   struct Scan {
     store::KeySpace space = store::KeySpace::kKeyValue;
     std::shared_ptr<const store::Snapshot> snapshot;
-    Page previous_page;
-    Page next_page;
+    std::vector<Page> pages;  // The newest kMaxPageCount, oldest first.
     TimePoint use_time;
   };
 

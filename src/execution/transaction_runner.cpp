@@ -1,6 +1,5 @@
 #include "execution/transaction_runner.h"
 
-#include "execution/limits.h"
 #include "ledger/execute.h"
 
 namespace sitelog::execution {
@@ -20,7 +19,8 @@ std::optional<bool> has_watched_key_changed(const Request& request, store::Trans
 
 }  // namespace
 
-std::optional<RunSummary> run_request(Request& request, store::Transaction& transaction) {
+std::optional<RunSummary> run_request(Request& request, store::Transaction& transaction,
+                                      std::size_t max_reply_bytes) {
   RunSummary summary{.has_mutable_reply = !request.watches.empty()};
   store::ReadSet::Index key_index = request.first_key_index;
   const std::optional<bool> has_changed = has_watched_key_changed(request, transaction, key_index);
@@ -30,10 +30,15 @@ std::optional<RunSummary> run_request(Request& request, store::Transaction& tran
     return summary;
   }
 
+  if (request.is_exec) summary.reply_bytes = resp::count_number_bytes(std::ssize(request.steps));
   for (Step& step : request.steps) {
-    if (step.kind != Step::Kind::kCommand) continue;
-    std::optional<ledger::Reply> reply =
-        ledger::execute_command(step.command, *request.keys, key_index, transaction);
+    if (summary.reply_bytes > max_reply_bytes) break;
+    if (step.kind != Step::Kind::kCommand) {
+      summary.reply_bytes += step.count_reply_bytes();
+      continue;
+    }
+    std::optional<ledger::Reply> reply = ledger::execute_command(
+        step.command, *request.keys, key_index, transaction, max_reply_bytes - summary.reply_bytes);
     if (!reply) return std::nullopt;
     key_index += step.command.get_key_count();
     summary.has_mutable_reply |= reply->effect == ledger::Effect::kReadOnly;
@@ -41,7 +46,6 @@ std::optional<RunSummary> run_request(Request& request, store::Transaction& tran
                          reply->position != store::kPendingPosition;
     summary.reply_bytes += reply->get_byte_count();
     step.reply = std::move(*reply);
-    if (summary.reply_bytes > kMaxReplyBytes) break;
   }
   return summary;
 }

@@ -13,11 +13,12 @@ struct RunSummary {
   bool has_mutable_reply = false;
   // A write command found its id in the log.
   bool has_retry = false;
-  std::size_t reply_bytes = 0;  // Above kMaxReplyBytes, the remaining steps did not run.
+  std::size_t reply_bytes = 0;  // Above `max_reply_bytes`, the remaining steps did not run.
 };
 
 // Checks the watched keys, runs the steps and stores their replies, or sets Outcome::kAborted. The caller
 // then commits or aborts `transaction`. Returns nullopt if the prefetch in `request.keys` is stale.
-std::optional<RunSummary> run_request(Request& request, store::Transaction& transaction);
+std::optional<RunSummary> run_request(Request& request, store::Transaction& transaction,
+                                      std::size_t max_reply_bytes);
 
 }  // namespace sitelog::execution

@@ -193,6 +193,20 @@ constexpr CommandSpec kCommandSpecs[] = {
     {"MSET", CommandKind::kSet, true, -3, -1, 2, parse_pairs},
 };
 
+store::ReadSet::Need get_key_need(CommandKind kind) {
+  switch (kind) {
+    case CommandKind::kSet:
+      return store::ReadSet::Need::kNothing;
+    case CommandKind::kExists:
+    case CommandKind::kSetIfAbsent:
+    case CommandKind::kSetIfPresent:
+    case CommandKind::kDelete:
+      return store::ReadSet::Need::kPresence;
+    default:
+      return store::ReadSet::Need::kValue;
+  }
+}
+
 }  // namespace
 
 store::Key Command::get_key(std::uint32_t index) const {
@@ -213,7 +227,8 @@ store::Key Command::get_key(std::uint32_t index) const {
 
 store::ReadSet::Index Command::add_keys(store::ReadSet& read_set) const {
   const store::ReadSet::Index first_index = read_set.get_key_count();
-  for (std::uint32_t index = 0; index < get_key_count(); ++index) read_set.add_key(get_key(index));
+  const store::ReadSet::Need need = get_key_need(kind);
+  for (std::uint32_t index = 0; index < get_key_count(); ++index) read_set.add_key(get_key(index), need);
   return first_index;
 }
 

@@ -6,7 +6,7 @@
 namespace sitelog::ledger {
 namespace {
 
-Reply dispatch_command(const Command& command, Execution& execution) {
+Reply dispatch_command(const Command& command, Execution& execution, std::size_t max_reply_bytes) {
   switch (command.kind) {
     case CommandKind::kTransfer:
     case CommandKind::kTransferBatch:
@@ -24,7 +24,7 @@ Reply dispatch_command(const Command& command, Execution& execution) {
     case CommandKind::kGet:
       return get_value(execution);
     case CommandKind::kMultiGet:
-      return get_values(command, execution);
+      return get_values(command, execution, max_reply_bytes);
     case CommandKind::kExists:
       return count_present_keys(command, execution);
     case CommandKind::kSet:
@@ -42,9 +42,10 @@ Reply dispatch_command(const Command& command, Execution& execution) {
 }  // namespace
 
 std::optional<Reply> execute_command(const Command& command, const store::ReadSet& keys,
-                                     store::ReadSet::Index first_index, store::Transaction& transaction) {
+                                     store::ReadSet::Index first_index, store::Transaction& transaction,
+                                     std::size_t max_reply_bytes) {
   Execution execution(keys, first_index, &transaction);
-  std::optional<Reply> reply = dispatch_command(command, execution);
+  std::optional<Reply> reply = dispatch_command(command, execution, max_reply_bytes);
   if (execution.is_stale()) reply.reset();
   return reply;
 }
@@ -52,7 +53,7 @@ std::optional<Reply> execute_command(const Command& command, const store::ReadSe
 Reply execute_read(const Command& command, const store::ReadSet& keys, store::ReadSet::Index first_index) {
   SITELOG_CHECK(!command.is_write, "kind={}", static_cast<int>(command.kind));
   Execution execution(keys, first_index, nullptr);
-  return dispatch_command(command, execution);
+  return dispatch_command(command, execution, store::ReadSet::kMaxValueByteCount);
 }
 
 }  // namespace sitelog::ledger

@@ -13,9 +13,10 @@ namespace sitelog::ledger {
 // Runs any command in `transaction`, after Database::prefetch. A failed command writes nothing, except that a
 // declined transfer records its outcome. The caller commits if the transaction has writes.
 // Returns nullopt if the prefetch is stale: abort, prefetch again and repeat the whole transaction.
-[[nodiscard]] std::optional<Reply> execute_command(const Command& command, const store::ReadSet& keys,
-                                                   store::ReadSet::Index first_index,
-                                                   store::Transaction& transaction);
+// An MGET whose values exceed `max_reply_bytes` returns an OversizedReply.
+[[nodiscard]] std::optional<Reply> execute_command(
+    const Command& command, const store::ReadSet& keys, store::ReadSet::Index first_index,
+    store::Transaction& transaction, std::size_t max_reply_bytes = store::ReadSet::kMaxValueByteCount);
 
 // Runs a command that is not a write on committed state, after Database::read loaded its keys. Any thread.
 [[nodiscard]] Reply execute_read(const Command& command, const store::ReadSet& keys,

@@ -66,7 +66,7 @@ Reply get_transfer(Execution& execution);
 Reply resolve_transfer(Execution& execution);
 
 Reply get_value(Execution& execution);
-Reply get_values(const Command& command, Execution& execution);
+Reply get_values(const Command& command, Execution& execution, std::size_t max_bytes);
 Reply count_present_keys(const Command& command, Execution& execution);
 Reply set_values(const Command& command, Execution& execution);
 Reply delete_keys(const Command& command, Execution& execution);

@@ -9,20 +9,15 @@ Reply get_value(Execution& execution) {
   return {std::string(*value)};
 }
 
-Reply get_values(const Command& command, Execution& execution) {
+Reply get_values(const Command& command, Execution& execution, std::size_t max_bytes) {
   std::size_t byte_count = 0;
-  ValueList values(command.get_key_count());
+  std::vector<std::optional<std::string_view>> values(command.get_key_count());
   for (std::uint32_t index = 0; index < values.size(); ++index) {
-    const auto value = execution.get_version(index).value;
-    if (!value) continue;
-    byte_count += value->size();
-    if (byte_count > store::ReadSet::kMaxValueByteCount) {
-      return {Error{fmt::format("ERR the values exceed the reply limit of {} bytes",
-                                store::ReadSet::kMaxValueByteCount)}};
-    }
-    values[index] = *value;
+    values[index] = execution.get_version(index).value;
+    byte_count += values[index].value_or("").size();
   }
-  return {std::move(values)};
+  if (byte_count > max_bytes) return {OversizedReply{byte_count}};
+  return {ValueList(values.begin(), values.end())};
 }
 
 Reply count_present_keys(const Command& command, Execution& execution) {

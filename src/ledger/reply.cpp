@@ -6,7 +6,13 @@
 namespace sitelog::ledger {
 namespace {
 
-constexpr std::size_t kFramingBytes = 32;
+// Serialized sizes in RESP2, which is never shorter than RESP3.
+constexpr std::size_t kNullBytes = 5;
+constexpr std::size_t kOkBytes = 5;
+constexpr std::size_t kLegNameBytes = 39;  // The map's header and its three field names.
+constexpr std::size_t kMaxAccountBytes = 92 + resp::kMaxPositionBytes;
+// All of a transfer's map but its legs, its reason and its payload's bytes.
+constexpr std::size_t kMaxTransferBytes = 176 + resp::kMaxPositionBytes;
 
 bool has_expired_payload(const Transfer& transfer, std::optional<std::string_view> payload) {
   return transfer.payload_hash && !payload;
@@ -37,6 +43,10 @@ struct ReplyWriter {
   void operator()(std::int64_t number) const { writer.write_integer(number); }
   void operator()(const std::string& bytes) const { writer.write_bulk_string(bytes); }
   void operator()(const Error& error) const { writer.write_error(error.message); }
+  void operator()(OversizedReply reply) const {
+    writer.write_error(
+        fmt::format("ERR the values exceed the reply limit: they have {} bytes", reply.byte_count));
+  }
 
   void operator()(const ValueList& values) const {
     writer.write_array_header(values.size());
@@ -63,19 +73,41 @@ struct ReplyWriter {
   }
 };
 
+struct ReplySizeCounter {
+  std::size_t operator()(NullReply /*reply*/) const { return kNullBytes; }
+  std::size_t operator()(OkReply /*reply*/) const { return kOkBytes; }
+  std::size_t operator()(PositionReply /*reply*/) const { return resp::kMaxPositionBytes; }
+  std::size_t operator()(std::int64_t number) const { return resp::count_number_bytes(number); }
+  std::size_t operator()(const std::string& bytes) const {
+    return resp::count_bulk_string_bytes(bytes.size());
+  }
+  std::size_t operator()(const Error& error) const { return error.message.size() + 3; }
+  std::size_t operator()(OversizedReply reply) const { return reply.byte_count; }
+  std::size_t operator()(AccountReply /*account*/) const { return kMaxAccountBytes; }
+
+  std::size_t operator()(const ValueList& values) const {
+    std::size_t byte_count = resp::count_number_bytes(std::ssize(values));
+    for (const auto& value : values) byte_count += value ? (*this)(*value) : kNullBytes;
+    return byte_count;
+  }
+
+  std::size_t operator()(const std::unique_ptr<TransferReply>& reply) const {
+    return reply->field_bytes + (reply->payload ? reply->payload->size() : reply->reference.size);
+  }
+};
+
 }  // namespace
 
-std::size_t Reply::get_byte_count() const {
-  std::size_t byte_count = kFramingBytes;
-  if (const auto* bytes = std::get_if<std::string>(&value)) {
-    byte_count += bytes->size();
-  } else if (const auto* values = std::get_if<ValueList>(&value)) {
-    for (const auto& element : *values) byte_count += kFramingBytes + (element ? element->size() : 0);
-  } else if (const auto* transfer = std::get_if<std::unique_ptr<TransferReply>>(&value)) {
-    const TransferReply& reply = **transfer;
-    byte_count += reply.value.size() + (reply.payload ? reply.payload->size() : reply.reference.size);
-  }
-  return byte_count;
+std::size_t Reply::get_byte_count() const { return std::visit(ReplySizeCounter{}, value); }
+
+std::size_t Reply::get_memory_bytes() const {
+  if (const auto* bytes = std::get_if<std::string>(&value)) return bytes->size();
+  if (const auto* values = std::get_if<ValueList>(&value))
+    return values->size() * sizeof(ValueList::value_type) + get_byte_count();
+  const auto* transfer = std::get_if<std::unique_ptr<TransferReply>>(&value);
+  if (transfer == nullptr) return 0;
+  const TransferReply& reply = **transfer;
+  return sizeof(reply) + reply.value.size() + (reply.payload ? reply.payload->size() : 0);
 }
 
 std::optional<store::PayloadReference> Reply::get_missing_payload() const {
@@ -134,6 +166,18 @@ void write_transfer_fields(resp::Writer& writer, const Transfer& transfer,
     writer.write_bulk_string("payload_expired");
     writer.write_integer(1);
   }
+}
+
+std::size_t compute_max_field_bytes(const Transfer& transfer) {
+  std::size_t byte_count = kMaxTransferBytes;
+  if (transfer.is_declined())
+    byte_count += resp::count_bulk_string_bytes(format_decline_reason(transfer, /*include_leg=*/true).size());
+  for (const Leg& leg : transfer.legs) {
+    byte_count += kLegNameBytes + resp::count_bulk_string_bytes(leg.debit_account.size()) +
+                  resp::count_bulk_string_bytes(leg.credit_account.size()) +
+                  resp::count_number_bytes(leg.amount);
+  }
+  return byte_count;
 }
 
 void write_account_fields(resp::Writer& writer, AccountReply account) {

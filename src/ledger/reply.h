@@ -39,6 +39,12 @@ struct TransferReply {
   std::string value;                  // Encoded, and known to decode.
   store::PayloadReference reference;  // Empty once `payload` is final.
   std::optional<std::string> payload;
+  std::size_t field_bytes = 0;  // From compute_max_field_bytes.
+};
+
+// Stands for values that were not copied, because they exceed the caller's limit.
+struct OversizedReply {
+  std::size_t byte_count = 0;
 };
 
 using ValueList = std::vector<std::optional<std::string>>;
@@ -47,14 +53,16 @@ using ValueList = std::vector<std::optional<std::string>>;
 struct Reply {
   // An Error's message is the whole error line.
   std::variant<NullReply, OkReply, PositionReply, std::int64_t, std::string, ValueList, AccountReply,
-               std::unique_ptr<TransferReply>, Error>
+               std::unique_ptr<TransferReply>, OversizedReply, Error>
       value;
   Effect effect = Effect::kReadOnly;
   // Of the record that the reply reports. store::kPendingPosition means this command's own transaction.
   Position position;
 
-  // Returns the approximate serialized size, including a payload that is not loaded yet.
+  // Returns at least the size that write_reply sends, including a payload that is not loaded yet. It allows
+  // for the longest position and for every optional field, and counts strings and legs exactly.
   std::size_t get_byte_count() const;
+  std::size_t get_memory_bytes() const;  // Of the heap memory that it owns.
 
   // If this is set, pass the result of Database::read_payload to set_payload before write_reply.
   std::optional<store::PayloadReference> get_missing_payload() const;
@@ -72,6 +80,8 @@ Error make_corruption_error(store::Key key);
 std::size_t count_transfer_fields(const Transfer& transfer, std::optional<std::string_view> payload);
 void write_transfer_fields(resp::Writer& writer, const Transfer& transfer,
                            std::optional<std::string_view> payload);
+// Returns at least the serialized size of a transfer's map, without the bytes of its payload.
+std::size_t compute_max_field_bytes(const Transfer& transfer);
 
 inline constexpr std::size_t kAccountFieldCount = 2;
 void write_account_fields(resp::Writer& writer, AccountReply account);

@@ -56,17 +56,24 @@ Reply make_outcome_reply(const Command& command, const Transfer& transfer, Effec
   return {Error{"DECLINED " + format_decline_reason(transfer, is_batch)}, effect, position};
 }
 
+Reply make_conflict_reply(const Command& command, bool has_equal_legs, Position position) {
+  return {Error{fmt::format("CONFLICT id {} was used with {}", resp::quote_text(command.keys[kIdIndex]),
+                            has_equal_legs ? "a different payload" : "different accounts or amounts")},
+          Effect::kImmutable, position};
+}
+
+// Takes time in proportion to `retry`, however many legs the stored transfer has.
 [[gnu::noinline]] Reply answer_retry(const Command& command, const Transfer& retry,
                                      const store::Version& version) {
+  if (version.value->size() > compute_max_encoded_bytes(retry))
+    return make_conflict_reply(command, /*has_equal_legs=*/false, version.position);
   const std::optional<Transfer> first = decode_transfer(*version.value);
   if (!first) return {make_corruption_error(command.get_key(kIdIndex))};
   const bool has_equal_legs = first->legs == retry.legs;
   if (first->outcome == Outcome::kVoided || (has_equal_legs && first->payload_hash == retry.payload_hash)) {
     return make_outcome_reply(command, *first, Effect::kImmutable, version.position);
   }
-  return {Error{fmt::format("CONFLICT id {} was used with {}", resp::quote_text(command.keys[kIdIndex]),
-                            has_equal_legs ? "a different payload" : "different accounts or amounts")},
-          Effect::kImmutable, version.position};
+  return make_conflict_reply(command, has_equal_legs, version.position);
 }
 
 }  // namespace
@@ -101,6 +108,7 @@ Reply get_transfer(Execution& execution) {
   if (!transfer) return {make_corruption_error(execution.get_key(kIdIndex))};
   auto reply = std::make_unique<TransferReply>();
   reply->value = *version.value;
+  reply->field_bytes = compute_max_field_bytes(*transfer);
   if (version.position != store::kPendingPosition) {
     reply->reference = version.payload;
   } else if (transfer->payload_hash) {

@@ -63,12 +63,16 @@ PayloadHash compute_payload_hash(std::string_view payload) {
   return std::bit_cast<PayloadHash>(hash);
 }
 
-TransferBuffer encode_transfer(const Transfer& transfer) {
+std::size_t compute_max_encoded_bytes(const Transfer& transfer) {
   std::size_t max_byte_count = 3 + kMaxVarintBytes + sizeof(PayloadHash);
   for (const Leg& leg : transfer.legs) {
     max_byte_count += leg.debit_account.size() + leg.credit_account.size() + 3 * kMaxVarintBytes;
   }
-  TransferBuffer buffer(max_byte_count);
+  return max_byte_count;
+}
+
+TransferBuffer encode_transfer(const Transfer& transfer) {
+  TransferBuffer buffer(compute_max_encoded_bytes(transfer));
   char* end = write_varint(buffer.data(), kFormatVersion);
   end = write_varint(end, static_cast<std::uint8_t>(transfer.outcome));
   end = write_varint(end, transfer.declined_leg_index);

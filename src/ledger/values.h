@@ -61,6 +61,7 @@ struct Transfer {
 };
 
 using TransferBuffer = absl::InlinedVector<char, 320>;  // Holds any one-leg transfer without allocating.
+std::size_t compute_max_encoded_bytes(const Transfer& transfer);  // For any transfer with these legs.
 TransferBuffer encode_transfer(const Transfer& transfer);
 // Accepts arbitrary bytes. The account names point into `value`.
 std::optional<Transfer> decode_transfer(std::string_view value);

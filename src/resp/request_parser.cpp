@@ -24,6 +24,11 @@ bool is_http_line(Arguments arguments) {
   return matches_keyword(arguments[0], "POST") || matches_keyword(arguments[0], "HOST:");
 }
 
+std::string format_argument_count_error(std::size_t argument_count, const RequestLimits& limits) {
+  return fmt::format("request has {} arguments, which exceeds the limit of {}", argument_count,
+                     limits.max_argument_count);
+}
+
 }  // namespace
 
 ParseResult RequestParser::parse_request(std::span<char> input) {
@@ -78,8 +83,7 @@ std::optional<ParseResult> RequestParser::parse_array(std::string_view input) {
     if (argument_count == 0) return std::nullopt;
     remaining_argument_count_ = argument_count;
     if (argument_count > limits_.max_argument_count) {
-      return refuse_request(input, fmt::format("request has {} arguments, which exceeds the limit of {}",
-                                               argument_count, limits_.max_argument_count));
+      return refuse_request(input, format_argument_count_error(argument_count, limits_));
     }
   }
   for (; remaining_argument_count_ > 0; --remaining_argument_count_) {
@@ -126,6 +130,11 @@ std::optional<ParseResult> RequestParser::parse_inline(std::span<char> input) {
   offset_ = line_size + 1;
   if (arguments_.empty()) return std::nullopt;
   if (is_http_line(arguments_)) return report_malformed("this port serves RESP, not HTTP");
+  if (arguments_.size() > limits_.max_argument_count) {
+    error_ = "ERR " + format_argument_count_error(arguments_.size(), limits_);
+    arguments_.resize(1);
+    return ParseResult{ParseStatus::kRefused, std::exchange(offset_, 0)};
+  }
   return ParseResult{ParseStatus::kRequest, std::exchange(offset_, 0)};
 }
 

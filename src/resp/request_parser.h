@@ -54,6 +54,11 @@ class RequestParser {
   const std::string& get_error() const { return error_; }
   // Call between requests, for example after AUTH.
   void set_limits(RequestLimits limits) { limits_ = limits; }
+  // Call between requests. Frees the memory of the longest argument list, and invalidates get_arguments().
+  void release_memory() { *this = RequestParser(limits_); }
+  std::size_t get_memory_bytes() const {
+    return ranges_.capacity() * sizeof(ArgumentRange) + arguments_.capacity() * sizeof(std::string_view);
+  }
 
  private:
   struct ArgumentRange {

@@ -11,6 +11,8 @@ namespace sitelog::resp {
 
 // Accepts only the canonical decimal form, as Redis does: no "+", spaces, leading zeros or "-0".
 inline std::optional<std::int64_t> parse_integer(std::string_view text) {
+  constexpr std::size_t kMaxLength = 20;
+  if (text.size() > kMaxLength) return std::nullopt;  // from_chars would read all digits of a large value.
   std::int64_t value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;

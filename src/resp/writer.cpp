@@ -12,6 +12,12 @@ using NumberBuffer = std::array<char, 48>;  // Holds two 64-bit decimal numbers 
 
 }  // namespace
 
+std::size_t count_number_bytes(std::int64_t value) { return fmt::format_int(value).size() + 3; }
+
+std::size_t count_bulk_string_bytes(std::size_t size) {
+  return count_number_bytes(static_cast<std::int64_t>(size)) + size + 2;
+}
+
 void Writer::write_bulk_string(std::string_view bytes) {
   write_header('$', bytes.size());
   output_.append(bytes).append("\r\n");

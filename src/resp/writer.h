@@ -11,6 +11,11 @@ namespace sitelog::resp {
 
 enum class Version : std::uint8_t { kResp2 = 2, kResp3 = 3 };
 
+// Serialized sizes, which are equal in both versions.
+std::size_t count_number_bytes(std::int64_t value);  // Of an integer or a header.
+std::size_t count_bulk_string_bytes(std::size_t size);
+inline constexpr std::size_t kMaxPositionBytes = 48;
+
 // Appends RESP values to `output`, which must outlive the writer. After a header, write its elements.
 // RESP3 types fall back to their RESP2 forms as they do in Redis.
 class Writer {

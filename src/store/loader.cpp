@@ -7,6 +7,8 @@ namespace {
 
 // The disk reads of one batch overlap.
 constexpr std::size_t kStorageBatchKeyCount = 64;
+// The storage holds all values of a batch at once, and any but an account's can have megabytes.
+constexpr std::size_t kMaxBatchLargeKeyCount = 8;
 
 }  // namespace
 
@@ -15,7 +17,8 @@ void Loader::visit_newest_entries(const Tail::Reader& reader, bool may_skip_keys
   keys_.values_.clear();
   // The executor repeats a prefetch in another mode if a remembered key is not in the tail.
   const auto is_skipped = [&](const ReadSet::Slot& slot) {
-    return may_skip_keys && reader.is_remembered_as_unapplied(slot.hash);
+    return slot.need == ReadSet::Need::kNothing ||
+           (may_skip_keys && reader.is_remembered_as_unapplied(slot.hash));
   };
   const ReadSet::Index key_count = keys_.get_key_count();
   for (ReadSet::Index index = 0; index < key_count; ++index) {
@@ -78,9 +81,13 @@ Result<LoadStatus> Loader::load_missing_keys() {
   // Once a value did not fit, an unloaded key may have a newer version in the tail than in the base.
   for (ReadSet::Index index = 0; index < keys_.get_key_count() && !is_too_large_;) {
     std::size_t batch_size = 0;
-    for (; index < keys_.get_key_count() && batch_size < kStorageBatchKeyCount; ++index) {
+    std::size_t large_key_count = 0;
+    for (; index < keys_.get_key_count() && batch_size < kStorageBatchKeyCount &&
+           large_key_count < kMaxBatchLargeKeyCount;
+         ++index) {
       if (keys_.is_loaded(index)) continue;
       batch_keys[batch_size] = keys_.get_key(index);
+      if (mode_ == IoMode::kBlocking && batch_keys[batch_size].space != KeySpace::kAccount) ++large_key_count;
       batch_slots[batch_size++] = &keys_.slots_[index];
     }
     if (auto result = base_->get_versions({batch_keys.data(), batch_size}, mode_, visit); !result) {
@@ -95,7 +102,7 @@ Result<LoadStatus> Loader::load_missing_keys() {
 }
 
 void Loader::set_version(ReadSet::Slot& slot, const Version& version) {
-  if (version.value) {
+  if (version.value && slot.need == ReadSet::Need::kValue) {
     if (keys_.values_.size() + version.value->size() > keys_.max_value_bytes_) {
       is_too_large_ = true;
       return;

@@ -12,11 +12,12 @@ void ReadSet::clear() {
   position_ = {};
 }
 
-ReadSet::Index ReadSet::add_key(Key key) {
+ReadSet::Index ReadSet::add_key(Key key, Need need) {
   slots_.push_back({.hash = hash_key(key),
                     .key_offset = keys_.size(),
                     .key_size = static_cast<std::uint32_t>(key.name.size()),
-                    .space = key.space});
+                    .space = key.space,
+                    .need = need});
   keys_.append(key.name);
   return get_key_count() - 1;
 }

@@ -15,10 +15,17 @@ class ReadSet {
  public:
   using Index = std::uint32_t;
 
+  // What a load must provide for a key.
+  enum class Need : std::uint8_t {
+    kValue,
+    kPresence,  // A loaded value may be empty instead of its bytes.
+    kNothing,   // The key is only overwritten, so its version must not be read.
+  };
+
   void clear();
 
   // Returns the key's index; indexes count up from 0. Duplicates are allowed.
-  Index add_key(Key key);
+  Index add_key(Key key, Need need = Need::kValue);
 
   Index get_key_count() const { return static_cast<Index>(slots_.size()); }
   std::size_t get_byte_count() const { return keys_.size() + values_.size(); }
@@ -59,6 +66,7 @@ class ReadSet {
     std::uint32_t key_size = 0;
     KeySpace space = KeySpace::kMeta;
     State state = State::kUnloaded;
+    Need need = Need::kValue;
     std::uint32_t value_offset = 0;
     std::uint32_t value_size = 0;
     Position position;

@@ -8,6 +8,7 @@ namespace sitelog::node {
 namespace {
 
 constexpr std::size_t kMaxIdleBufferBytes = 2 * kKiB;
+constexpr std::size_t kMaxReusedOutputBytes = 256 * kKiB;
 
 void clear_buffer(std::string& buffer) {
   buffer.clear();
@@ -65,7 +66,12 @@ void Connection::send_output() {
     clear_buffer(output_);
     sent_byte_count_ = 0;
   } else if (sent_byte_count_ > output_.size() / 2) {
-    output_.erase(0, std::exchange(sent_byte_count_, 0));
+    const std::size_t sent_byte_count = std::exchange(sent_byte_count_, 0);
+    if (output_.capacity() > kMaxReusedOutputBytes) {
+      output_.substr(sent_byte_count).swap(output_);
+    } else {
+      output_.erase(0, sent_byte_count);
+    }
   }
 }
 

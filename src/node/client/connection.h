@@ -39,7 +39,7 @@ class Connection {
   bool is_input_ended() const { return is_input_ended_; }
   bool is_broken() const { return is_broken_; }
   std::size_t get_unsent_bytes() const { return output_.size() - sent_byte_count_; }
-  std::size_t get_buffered_bytes() const { return input_.size() + output_.size(); }
+  std::size_t get_buffered_bytes() const { return input_.capacity() + output_.capacity(); }
 
  private:
   std::size_t read_socket(std::span<char> buffer);

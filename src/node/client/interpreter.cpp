@@ -17,6 +17,9 @@ constexpr std::size_t kDefaultLogReadCount = 100;
 constexpr std::int64_t kMaxBlockMs = 365LL * 24 * 3600 * 1000;  // Also the meaning of BLOCK 0.
 // The memory of a key beyond its name: its view in the command and its slot in a ReadSet.
 constexpr std::size_t kKeyOverheadBytes = 128;
+// The memory of a further leg while it executes. It exceeds a leg's framing in a reply, so that the limit of
+// a MULTI queue also keeps the transaction's entry in LOG.READ below kMaxReplyBytes.
+constexpr std::size_t kLegOverheadBytes = 64;
 
 Output answer_error(std::string& reply, std::string_view error_line, Outcome outcome = Outcome::kFailed) {
   resp::Writer(reply).write_error(error_line);
@@ -33,7 +36,9 @@ Output answer_malformed_position(std::string& reply, std::string_view text) {
 }
 
 std::size_t count_step_bytes(const Step& step) {
-  return sizeof(Step) + step.byte_count + step.command.get_key_count() * kKeyOverheadBytes;
+  const std::size_t further_leg_count = std::max<std::size_t>(step.command.legs.size(), 1) - 1;
+  return sizeof(Step) + step.byte_count + step.command.get_key_count() * kKeyOverheadBytes +
+         further_leg_count * kLegOverheadBytes;
 }
 
 // Copies the arguments out of the input buffer, which the next read overwrites.

@@ -145,7 +145,10 @@ void IoThread::execute_write(Request& request) {
 }
 
 void IoThread::read_on_worker(std::vector<Request*> requests) {
-  for (Request* request : requests) request->stage = Stage::kOnWorker;
+  for (Request* request : requests) {
+    request->stage = Stage::kOnWorker;
+    request->is_on_bulk_worker = role_ == ThreadRole::kBulk;
+  }
   queued_worker_jobs_.push_back(std::move(requests));
   start_worker_jobs();
 }
@@ -161,6 +164,7 @@ void IoThread::start_worker_jobs() {
       post_task([this, attempted_reads = std::move(reads), done_count] {
         for (std::size_t index = 0; index < attempted_reads.size(); ++index) {
           attempted_reads[index]->stage = index < done_count ? Stage::kDone : Stage::kQueued;
+          attempted_reads[index]->session->charge_reply(*attempted_reads[index]);
         }
         schedule_session(*attempted_reads.front()->session);
         --running_worker_job_count_;
@@ -219,6 +223,8 @@ void IoThread::receive_messages() {
   returned_requests_.take_items(received_requests_);
   for (Request* request : received_requests_) {
     request->stage = Stage::kDone;
+    request->keys.reset();
+    request->session->charge_reply(*request);
     if (request->has_missing_payload()) {
       request->kind = Request::Kind::kLoadPayloads;
       request->stage = Stage::kQueued;
@@ -233,6 +239,7 @@ void IoThread::receive_messages() {
 void IoThread::handle_socket_event(Session& session, std::uint32_t events) {
   // Both directions have ended, so no reply can be delivered.
   if ((events & (EPOLLERR | EPOLLHUP)) != 0) session.close();
+  if ((events & EPOLLRDHUP) != 0) session.handle_input_end();
   session.process_input();
   update_memory_usage(session);
   schedule_session(session);

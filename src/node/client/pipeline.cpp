@@ -26,6 +26,11 @@ bool is_referenced(const std::unique_ptr<Request>& request) {
   return request->stage != Stage::kQueued && request->stage != Stage::kDone;
 }
 
+// No overload refuses these, so only the closing of connections can limit their memory.
+bool is_charged_as_buffer(const Request& request) {
+  return request.kind == Kind::kReply || request.kind == Kind::kWatch;
+}
+
 // A stock client asks the monitors again only after it has lost its connection.
 bool needs_another_node(const Request& request) {
   using enum Request::Outcome;
@@ -39,13 +44,17 @@ void Pipeline::add_request(std::unique_ptr<Request> request, Session& session) {
   request->arrival_time = thread_->get_time();
   byte_count_ += request->byte_count;
   Request& added = *requests_.emplace_back(std::move(request));
+  if (is_charged_as_buffer(added)) {
+    set_buffer_bytes(added, added.byte_count);
+  } else {
+    refusable_bytes_ += added.byte_count;
+  }
   added.key_count = count_keys(added);
   added.is_large = added.byte_count > kMaxSmallRequestBytes ||
                    added.key_count > execution::kMaxSmallRequestKeyCount || added.kind == Kind::kScan ||
                    added.kind == Kind::kLogRead;
   if (added.is_large) large_end_index_ = requests_.size();
   if (added.kind == Kind::kWrite) {
-    new_write_ = &added;
     window_.add_write(added.byte_count, thread_->get_context().write_admission, thread_->get_time());
   } else if (added.read && Reader::needs_barrier(added, *thread_->get_state().serving)) {
     thread_->request_barrier(added.read->barrier_ticket);
@@ -53,7 +62,12 @@ void Pipeline::add_request(std::unique_ptr<Request> request, Session& session) {
 }
 
 void Pipeline::start_new_write() {
-  if (new_write_ != nullptr) thread_->prefetch_write(*std::exchange(new_write_, nullptr));
+  for (; started_count_ < requests_.size(); ++started_count_) {
+    Request& request = *requests_[started_count_];
+    if (request.stage == Stage::kDone) continue;
+    if (request.stage != Stage::kQueued || request.kind != Kind::kWrite) return;
+    thread_->prefetch_write(request);
+  }
 }
 
 void Pipeline::add_reply(std::string_view reply) {
@@ -61,9 +75,19 @@ void Pipeline::add_reply(std::string_view reply) {
     requests_.emplace_back(std::make_unique<Request>())->byte_count = sizeof(Request);
     byte_count_ += sizeof(Request);
   }
-  requests_.back()->reply += reply;
-  requests_.back()->byte_count += reply.size();
+  Request& request = *requests_.back();
+  request.reply += reply;
+  request.byte_count += reply.size();
   byte_count_ += reply.size();
+  set_buffer_bytes(request, sizeof(Request) + request.reply.capacity());
+}
+
+void Pipeline::charge_reply(Request& request) {
+  if (!is_charged_as_buffer(request)) set_buffer_bytes(request, request.count_reply_memory_bytes());
+}
+
+void Pipeline::set_buffer_bytes(Request& request, std::size_t byte_count) {
+  buffer_bytes_ += byte_count - std::exchange(request.buffer_byte_count, byte_count);
 }
 
 bool Pipeline::advance_requests(std::string& output, std::size_t max_output_size) {
@@ -72,7 +96,8 @@ bool Pipeline::advance_requests(std::string& output, std::size_t max_output_size
     Request& request = *requests_.front();
     const bool is_runnable_read = request.stage == Stage::kQueued && request.kind != Kind::kWrite;
     if ((!is_runnable_read && request.stage != Stage::kDone) || defer_large_request()) break;
-    is_paused = count == kMaxTurnRequestCount || (is_runnable_read && output.size() > max_output_size);
+    is_paused = count == kMaxTurnRequestCount ||
+                ((is_runnable_read || request.is_large) && output.size() > max_output_size);
     if (is_paused || (is_runnable_read && !run_first_read())) break;
     finish_request(request, output);
   }
@@ -81,14 +106,16 @@ bool Pipeline::advance_requests(std::string& output, std::size_t max_output_size
 }
 
 bool Pipeline::defer_large_request() {
-  const Request& request = *requests_.front();
-  if (!request.is_large && request.count_reply_bytes() <= kMaxSmallRequestBytes) return false;
+  Request& request = *requests_.front();
+  request.is_large = request.is_large || request.count_reply_bytes() > kMaxSmallRequestBytes;
+  if (!request.is_large) return false;
   large_end_index_ = std::max<std::size_t>(large_end_index_, 1);
   return thread_->get_role() != ThreadRole::kBulk;
 }
 
 void Pipeline::finish_request(Request& request, std::string& output) {
   position_ = std::max({position_, request.position, request.expiry_position});
+  if (request.is_large) output.reserve(output.size() + request.count_reply_bytes());
   request.write_reply(output, position_);
   thread_->count_reply(request);
   if (request.is_logged && request.outcome == Request::Outcome::kSucceeded) {
@@ -164,10 +191,10 @@ void Pipeline::start_worker_reads() {
 }
 
 void Pipeline::dispatch_writes() {
-  for (; dispatched_count_ < requests_.size(); ++dispatched_count_) {
+  for (; dispatched_count_ < started_count_; ++dispatched_count_) {
     Request& request = *requests_[dispatched_count_];
     if (request.stage == Stage::kDone) continue;
-    if (request.stage != Stage::kQueued || request.kind != Kind::kWrite || &request == new_write_) return;
+    if (request.stage != Stage::kQueued || request.kind != Kind::kWrite) return;
     thread_->execute_write(request);
   }
 }
@@ -175,10 +202,12 @@ void Pipeline::dispatch_writes() {
 void Pipeline::pop_request() {
   const Request& request = *requests_.front();
   byte_count_ -= request.byte_count;
+  buffer_bytes_ -= request.buffer_byte_count;
+  if (!is_charged_as_buffer(request)) refusable_bytes_ -= request.byte_count;
   if (request.kind == Kind::kWrite || request.kind == Kind::kLoadPayloads)
     window_.remove_write(request.byte_count);
-  if (&request == new_write_) new_write_ = nullptr;
   requests_.pop_front();
+  if (started_count_ > 0) --started_count_;
   if (dispatched_count_ > 0) --dispatched_count_;
   if (large_end_index_ > 0) --large_end_index_;
 }

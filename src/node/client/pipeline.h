@@ -12,6 +12,7 @@ class IoThread;
 // One connection's requests that have no reply yet. It makes them take effect in order:
 //  - A write goes to the executor once every earlier write has gone there and every earlier read is done.
 //  - A read runs once every earlier request is done.
+// A write is not prefetched behind a read that is not done, which may wait without limit.
 // Not thread-safe.
 class Pipeline {
  public:
@@ -20,16 +21,17 @@ class Pipeline {
   // Requires that has_referenced_request() is false.
   void set_thread(IoThread& thread) { thread_ = &thread; }
 
-  // A write does not start before start_new_write, which may be called on another thread and must precede the
-  // next add_request.
+  // A write does not start before start_new_write, which may be called on another thread.
   void add_request(std::unique_ptr<Request> request, Session& session);
   void start_new_write();
   // Queues a serialized reply behind the requests.
   void add_reply(std::string_view reply);
+  // Call it when the executor or a worker returns `request`.
+  void charge_reply(Request& request);
 
   // Starts the requests whose turn has come, and appends the replies that are due to `output`. Starts no read
-  // while `output` is longer than `max_output_size`, and leaves large requests to a bulk thread. Returns true
-  // if it stopped at that size or at the end of its turn.
+  // and writes no large reply while `output` is longer than `max_output_size`, and leaves large requests to a
+  // bulk thread. Returns true if it stopped at that size or at the end of its turn.
   bool advance_requests(std::string& output, std::size_t max_output_size);
 
   // The part of advance_requests that hands writes to the executor.
@@ -37,6 +39,7 @@ class Pipeline {
 
   // Makes LOG.READ BLOCK return at once, from now on.
   void stop_blocking() { can_block_ = false; }
+  bool can_block() const { return can_block_; }
   // Drops the requests that no other stage refers to. Call it, instead of advance_requests, until is_empty.
   void discard_requests();
 
@@ -47,12 +50,17 @@ class Pipeline {
   execution::ConnectionWindow& get_window() { return window_; }
   const execution::ConnectionWindow& get_window() const { return window_; }
   std::size_t get_byte_count() const { return byte_count_; }
+  // The part of get_byte_count() that BUSY can limit.
+  std::size_t get_refusable_bytes() const { return refusable_bytes_; }
+  // The other part, and the memory of the finished replies.
+  std::size_t get_buffer_bytes() const { return buffer_bytes_; }
   // Returns the state of the first request if it is a read that waits, else nullptr.
   const ReadState* get_waiting_read() const;
 
  private:
   // Returns true, and records it, if the first request is too large for this thread.
   bool defer_large_request();
+  void set_buffer_bytes(Request& request, std::size_t byte_count);
   void finish_request(Request& request, std::string& output);
   // Returns true if the first request is done afterwards.
   bool run_first_read();
@@ -63,9 +71,11 @@ class Pipeline {
   IoThread* thread_;
   std::deque<std::unique_ptr<Request>> requests_;
   std::size_t dispatched_count_ = 0;  // That many first requests no longer hold back a later write.
+  std::size_t started_count_ = 0;     // That many first requests need no prefetch any more.
   std::size_t byte_count_ = 0;
+  std::size_t refusable_bytes_ = 0;
+  std::size_t buffer_bytes_ = 0;
   std::size_t large_end_index_ = 0;  // No request from this index on is known to be large.
-  Request* new_write_ = nullptr;
   execution::ConnectionWindow window_;
   Position position_;            // The newest that the connection wrote or read.
   TimePoint last_timeout_time_;  // Of a read.

@@ -15,6 +15,7 @@ constexpr std::size_t kMaxJobRequestCount = 4;
 // Smaller sets are covered by the bytes that each request is charged for its keys.
 constexpr std::size_t kMinTrackedBytes = 16 * kKiB;
 constexpr std::size_t kSmallValueBytes = 2 * kKiB;
+constexpr std::size_t kMaxOrdinaryLoadBytes = 4 * kMiB;
 
 std::shared_ptr<store::ReadSet> collect_keys(const std::vector<Request*>& requests) {
   auto keys = std::make_shared<store::ReadSet>();
@@ -62,7 +63,7 @@ void Prefetcher::flush_batch(TimePoint now) {
   std::erase_if(batch_, [&](Request* request) {
     if (!request->may_read_large_values()) return false;
     if (is_over_memory_limit(*request)) {
-      refuse_request(*request, Request::Outcome::kBusy, kRequestMemoryError);
+      refuse_for_memory(*request);
     } else {
       load_cached_keys({request}, now);
     }
@@ -75,7 +76,8 @@ void Prefetcher::flush_batch(TimePoint now) {
 
 void Prefetcher::load_cached_keys(const std::vector<Request*>& requests, TimePoint now) {
   const std::shared_ptr<store::ReadSet> keys = collect_keys(requests);
-  keys->set_max_value_bytes(kMaxSmallRequestBytes + keys->get_key_count() * kSmallValueBytes);
+  keys->set_max_value_bytes(
+      std::min(kMaxOrdinaryLoadBytes, kMaxSmallRequestBytes + keys->get_key_count() * kSmallValueBytes));
   // After an error, a worker repeats the load and reports it.
   const Result<store::LoadStatus> status = context_.database.prefetch(*keys, store::IoMode::kOpportunistic);
   const std::shared_ptr<const store::ReadSet> loaded_keys = track_memory(keys);
@@ -92,11 +94,25 @@ void Prefetcher::load_cached_keys(const std::vector<Request*>& requests, TimePoi
   }
 }
 
+void Prefetcher::refuse_waiting_requests(std::deque<Request*>& requests, TimePoint now) {
+  for (; !requests.empty(); requests.pop_front()) {
+    Request& request = *requests.front();
+    if (is_over_memory_limit(request)) {
+      refuse_for_memory(request);
+    } else if (now - request.queue_time > kMaxQueueDelay) {
+      refuse_request(request, Request::Outcome::kBusy, kQueueDelayError);
+    } else {
+      return;
+    }
+  }
+}
+
 void Prefetcher::start_cold_jobs(TimePoint now) {
-  while (!cold_requests_.empty() && (now - cold_requests_.front()->queue_time > kMaxQueueDelay ||
-                                     is_over_memory_limit(*cold_requests_.front()))) {
-    refuse_request(*cold_requests_.front(), Request::Outcome::kBusy, kQueueDelayError);
-    cold_requests_.pop_front();
+  refuse_waiting_requests(cold_requests_, now);
+  refuse_waiting_requests(large_requests_, now);
+  if (!large_requests_.empty() && !std::exchange(is_large_job_running_, true)) {
+    start_job({large_requests_.front()}, /*is_large=*/true);
+    large_requests_.pop_front();
   }
   // Requests that arrive while this thread fills the pool share a job.
   const std::size_t max_job_count = context_.config.clients.prefetch_thread_count;
@@ -107,26 +123,28 @@ void Prefetcher::start_cold_jobs(TimePoint now) {
       request_count = 1;
     }
     const auto end = cold_requests_.begin() + static_cast<std::ptrdiff_t>(request_count);
-    start_job({cold_requests_.begin(), end});
+    start_job({cold_requests_.begin(), end}, /*is_large=*/false);
     cold_requests_.erase(cold_requests_.begin(), end);
   }
 }
 
-void Prefetcher::start_job(std::vector<Request*> requests) {
+void Prefetcher::start_job(std::vector<Request*> requests, bool is_large) {
   ++running_job_count_;
   std::shared_ptr<store::ReadSet> keys = collect_keys(requests);
-  asio::post(pool_, [this, job_requests = std::move(requests), keys]() mutable {
+  if (!is_large) keys->set_max_value_bytes(kMaxOrdinaryLoadBytes);
+  asio::post(pool_, [this, job_requests = std::move(requests), keys, is_large]() mutable {
     const Result<store::LoadStatus> status = context_.database.prefetch(*keys, store::IoMode::kBlocking);
-    callbacks_.post_task([this, loaded_requests = std::move(job_requests), keys, status] {
-      finish_job(loaded_requests, keys, status);
+    callbacks_.post_task([this, loaded_requests = std::move(job_requests), keys, status, is_large] {
+      finish_job(loaded_requests, keys, status, is_large);
     });
   });
 }
 
 void Prefetcher::finish_job(const std::vector<Request*>& requests,
                             const std::shared_ptr<store::ReadSet>& keys,
-                            const Result<store::LoadStatus>& status) {
+                            const Result<store::LoadStatus>& status, bool is_large) {
   --running_job_count_;
+  if (is_large) is_large_job_running_ = false;
   const TimePoint now = std::chrono::steady_clock::now();
   const std::shared_ptr<const store::ReadSet> loaded_keys = track_memory(keys);
   for (Request* request : requests) {
@@ -138,6 +156,9 @@ void Prefetcher::finish_job(const std::vector<Request*>& requests,
     } else if (requests.size() > 1) {  // The failure may be another request's.
       cold_requests_.push_front(request);
       ++single_request_job_count_;
+    } else if (status == store::LoadStatus::kTooLarge && !is_large) {
+      request->queue_time = now;
+      large_requests_.push_back(request);
     } else {
       refuse_request(*request, Request::Outcome::kFailed, format_load_error(status));
     }
@@ -157,6 +178,12 @@ std::shared_ptr<const store::ReadSet> Prefetcher::track_memory(std::shared_ptr<s
 
 bool Prefetcher::is_over_memory_limit(const Request& request) const {
   return *loaded_bytes_ > (request.may_read_large_values() ? 1 : 4) * kMaxPrefetchedBytes;
+}
+
+void Prefetcher::refuse_for_memory(Request& request) {
+  refuse_request(request, Request::Outcome::kBusy,
+                 fmt::format("BUSY the values that waiting writes read exceed the limit of {} bytes",
+                             kMaxPrefetchedBytes));
 }
 
 void Prefetcher::refuse_request(Request& request, Request::Outcome outcome, std::string_view error_line) {

@@ -38,12 +38,15 @@ class Prefetcher {
   bool pace_request(Request& request, std::size_t byte_count, TimePoint now);
   void load_cached_keys(const std::vector<Request*>& requests, TimePoint now);
   void start_cold_jobs(TimePoint now);
-  void start_job(std::vector<Request*> requests);
+  void refuse_waiting_requests(std::deque<Request*>& requests, TimePoint now);
+  // A large job has one request, whose values did not fit in an ordinary job.
+  void start_job(std::vector<Request*> requests, bool is_large);
   void finish_job(const std::vector<Request*>& requests, const std::shared_ptr<store::ReadSet>& keys,
-                  const Result<store::LoadStatus>& status);
+                  const Result<store::LoadStatus>& status, bool is_large);
   // Returns `keys`, counted in loaded_bytes_ for as long as a copy of the result exists.
   std::shared_ptr<const store::ReadSet> track_memory(std::shared_ptr<store::ReadSet> keys);
   bool is_over_memory_limit(const Request& request) const;
+  void refuse_for_memory(Request& request);
   void refuse_request(Request& request, Request::Outcome outcome, std::string_view error_line);
 
   const ClientContext& context_;
@@ -53,6 +56,9 @@ class Prefetcher {
   std::vector<Request*> batch_;
   std::deque<Request*> cold_requests_;
   std::size_t running_job_count_ = 0;
+  // One is loaded at a time, because a job's memory is counted only when it ends.
+  std::deque<Request*> large_requests_;
+  bool is_large_job_running_ = false;
   std::size_t single_request_job_count_ = 0;  // How many of the next jobs must not share their ReadSet.
   std::uint64_t cold_request_count_ = 0;
   // The memory of the ReadSets that requests still refer to, which far exceeds that of the requests when they

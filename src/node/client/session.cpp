@@ -1,5 +1,7 @@
 #include "node/client/session.h"
 
+#include <sys/epoll.h>
+
 #include "node/client/io_thread.h"
 #include "node/client/limits.h"
 
@@ -70,9 +72,17 @@ void Session::set_thread(IoThread& thread) {
 }
 
 Session::Usage Session::get_usage() const {
-  return {pipeline_.get_byte_count(),
-          is_closed() ? 0 : connection_.get_buffered_bytes() + interpreter_.get_buffered_bytes(),
+  const std::size_t buffer_bytes = connection_.get_buffered_bytes() + parser_.get_memory_bytes() +
+                                   interpreter_.get_buffered_bytes() + pipeline_.get_buffer_bytes();
+  return {pipeline_.get_refusable_bytes(), is_closed() ? 0 : buffer_bytes,
           pipeline_.get_window().is_deep(thread_->get_time())};
+}
+
+// A session that is not read would otherwise outlive its client for as long as a LOG.READ blocks.
+std::uint32_t Session::get_awaited_events() const {
+  const bool should_read = can_read();
+  return connection_.get_awaited_events(should_read) |
+         (!should_read && pipeline_.can_block() ? EPOLLRDHUP : 0U);
 }
 
 void Session::update_role() {
@@ -177,7 +187,7 @@ void Session::handle_command(resp::Arguments arguments, std::string& reply) {
   Interpreter::Output output = interpreter_.interpret_command(
       {arguments, *thread_->get_state().serving, thread_->is_overloaded(), reply});
   ++thread_->get_counters().command_count;
-  if (arguments.size() > kMaxRetainedArgumentCount) parser_ = resp::RequestParser();
+  if (arguments.size() > kMaxRetainedArgumentCount) parser_.release_memory();
   if (interpreter_.get_buffered_bytes() == 0) ++command_count_since_write_;  // Not inside a transaction.
   if (output.request) {
     const Request::Kind kind = output.request->kind;

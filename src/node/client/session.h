@@ -37,6 +37,7 @@ class Session {
   void dispatch_writes() {
     if (!is_closed()) pipeline_.dispatch_writes();
   }
+  void charge_reply(Request& request) { pipeline_.charge_reply(request); }
   // Advances the pipeline and sends replies.
   void process_output();
   // True if the session has work that no event will announce.
@@ -52,10 +53,12 @@ class Session {
   // Parses no more input, and closes after the last reply.
   void start_closing();
   void close() { connection_.close(); }
+  // The client has ended its input, of which some may be unread.
+  void handle_input_end() { pipeline_.stop_blocking(); }
 
   bool is_closed() const { return connection_.is_broken(); }
   bool is_finished() const { return is_closed() && pipeline_.is_empty(); }
-  std::uint32_t get_awaited_events() const { return connection_.get_awaited_events(can_read()); }
+  std::uint32_t get_awaited_events() const;
   int get_descriptor() { return connection_.get_descriptor(); }
   std::uint64_t get_demotion_count() const { return demotion_count_; }
   // When the connection is closed for not authenticating or for not accepting its last replies.

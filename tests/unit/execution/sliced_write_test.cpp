@@ -45,6 +45,8 @@ class SlicedWriteTest : public testing::Test, private ExecutorHost, private Prim
     answered_requests_.clear();
   }
 
+  void TearDown() override { EXPECT_FALSE(run_prefetch_) << "unexpected prefetch"; }
+
   void set_primary(bool is_primary) {
     consensus::ClusterRecord record;
     record.add_history()->set_epoch(1);
@@ -92,12 +94,15 @@ class SlicedWriteTest : public testing::Test, private ExecutorHost, private Prim
   TimePoint now_{std::chrono::hours(1)};
   std::uint64_t write_budget_ = kGiB;
   std::vector<Request*> answered_requests_;
+  std::function<void()> run_prefetch_;  // Set while the executor waits for a worker.
 
  private:
   void schedule_run() override { is_run_scheduled_ = true; }
   void await_tail_space() override {}
-  void start_prefetch(std::shared_ptr<store::ReadSet>, PrefetchHandler) override {
-    FAIL() << "unexpected prefetch";
+  void start_prefetch(std::shared_ptr<store::ReadSet> keys, PrefetchHandler on_loaded) override {
+    run_prefetch_ = [this, keys, on_loaded] {
+      on_loaded(database_.prefetch(*keys, store::IoMode::kBlocking));
+    };
   }
   void return_requests(std::size_t, std::vector<Request*>& requests) override {
     answered_requests_.insert(answered_requests_.end(), requests.begin(), requests.end());
@@ -190,6 +195,66 @@ TEST_F(SlicedWriteTest, RefusedWriteLeavesNoKey) {
   const Request* deletion = submit_write(0, make_large_command("DEL"));
   run_until_idle();
   EXPECT_EQ(format_reply(deletion), ":1\r\n");
+}
+
+class ExecutorWorkTest : public SlicedWriteTest {
+ protected:
+  ExecutorWorkTest() {
+    Words batch{"TRANSFER.BATCH", "batch"};
+    for (std::size_t count = 0; count < ledger::kMaxLegCount; ++count)
+      batch.insert(batch.end(), {"a", "a", "1"});
+    submit_write(0, batch);
+    submit_write(0, {"SET", "large", std::string(kMiB, 'v')});
+    run_until_idle();
+    answered_requests_.clear();
+  }
+
+  std::string run_exec(std::size_t value_count) {
+    Words words{"MGET"};
+    words.insert(words.end(), value_count, "large");
+    Request* const request = submit_write(0, words);
+    request->is_exec = true;
+    run_until_idle();
+    return request->reply;  // Empty unless it was refused.
+  }
+};
+
+TEST_F(ExecutorWorkTest, PipelineOfLargeRepliesYieldsToOtherConnections) {
+  constexpr std::size_t kRequestCount = 200;
+  std::vector<Request*> pipeline(kRequestCount);
+  for (Request*& request : pipeline) request = submit_write(0, {"TRANSFER.RESOLVE", "batch"});
+  Request* const transfer = submit_write(1, {"TRANSFER", "t1", "a", "b", "1"});
+  run_executor();
+  EXPECT_LT(answered_requests_.size(), kRequestCount / 10);
+  run_executor();
+  EXPECT_TRUE(transfer->is_logged);
+  EXPECT_LT(answered_requests_.size(), kRequestCount / 5);
+
+  run_until_idle();
+  std::erase(answered_requests_, transfer);
+  EXPECT_EQ(answered_requests_, pipeline);
+}
+
+TEST_F(ExecutorWorkTest, LargeRepliesOfTransactionsAreLimitedToARate) {
+  for (std::size_t bytes = 0; bytes <= kLargeReplyBytesPerSecond; bytes += kMaxReplyBytes)
+    EXPECT_THAT(run_exec(kMaxReplyBytes / kMiB + 1), StartsWith("-ERR the reply exceeds"));
+  EXPECT_THAT(run_exec(1), StartsWith("-BUSY transactions with replies above"));
+  now_ += std::chrono::seconds(1);
+  EXPECT_EQ(run_exec(1), "");
+}
+
+TEST_F(SlicedWriteTest, StalePrefetchIsRepeatedWithoutReordering) {
+  for (const bool is_cold : {false, true}) {
+    storage_.set_cache_cold(is_cold);
+    const std::string key = is_cold ? "cold" : "cached";
+    const Request* first = submit_write(0, {"INCRBY", key, "40"}, /*should_prefetch=*/false);
+    const Request* second = submit_write(0, {"INCR", key});
+    run_until_idle();
+    ASSERT_EQ(static_cast<bool>(run_prefetch_), is_cold);
+    if (is_cold) std::exchange(run_prefetch_, {})();
+    run_until_idle();
+    EXPECT_EQ(format_reply(first) + format_reply(second), ":40\r\n:41\r\n");
+  }
 }
 
 }  // namespace

@@ -261,6 +261,15 @@ TEST_F(SecureConnectionTest, ClosesAfterLargeRequestOrRepeatedFailures) {
   EXPECT_EQ(node_.connect(tls_.get()).call_pipeline(lines).back(), TestClient::kClosed);
 }
 
+TEST_F(SecureConnectionTest, LongInlineCommandDoesNotLiftTheUnauthenticatedLimits) {
+  std::string line = "PING";
+  for (int count = 0; count < 64; ++count) line += " x";
+  client_.send_bytes(line + "\r\n");
+  client_.send_command({"PING", std::string(kUnauthenticatedLimits.max_request_bytes, 'p')});
+  EXPECT_THAT(client_.receive_reply(), HasSubstr("65 arguments, which exceeds the limit of 16"));
+  EXPECT_EQ(client_.receive_reply(), TestClient::kClosed);
+}
+
 TEST_F(SecureConnectionTest, ClosesOnlyUnauthenticatedConnectionsAfterTimeout) {
   ASSERT_EQ(client_.call("AUTH default_password"), "OK");
   TestClient without_handshake = node_.connect();

@@ -356,5 +356,19 @@ TEST_F(ReadPathTest, PositionInsideMultiCoversAnExpiryThatOvertookItsReply) {
               testing::AllOf(HasSubstr("payload_expired 1"), testing::EndsWith(expiry_position + "]")));
 }
 
+TEST_F(ReadPathTest, DelayedScanRequestLeavesLaterCursorsValid) {
+  client_.call("MSET a 1 b 1 c 1 d 1 e 1 f 1 g 1 h 1");
+  std::string request = "SCAN 0 COUNT 1";
+  for (const char key : std::string_view("abcdefg")) {
+    const std::string page = client_.call(request);
+    ASSERT_THAT(page, testing::EndsWith(fmt::format(" [{}]]", key)));
+    if (key != 'a') {
+      EXPECT_EQ(node_.connect().call(request), page);
+    }
+    request = fmt::format("SCAN {} COUNT 1", get_cursor(page));
+  }
+  EXPECT_EQ(client_.call(request), "[0 [h]]");
+}
+
 }  // namespace
 }  // namespace sitelog::node

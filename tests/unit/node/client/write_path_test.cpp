@@ -311,18 +311,18 @@ TEST(WriteOrderTest, PipelineTakesEffectInOrderWhenSomeKeysAreCold) {
   std::vector<std::string> lines;
   std::vector<std::string> expected_replies;
   for (int index = 1; index <= 100; ++index) {
-    lines.insert(lines.end(), {fmt::format("MSET cold{0} x warm {0}00", index), "INCR warm",
-                               fmt::format("MGET warm absent{}", index), "INCR warm", "PING"});
+    lines.insert(lines.end(), {fmt::format("SET cold{} x NX", index), fmt::format("SET warm {}00", index),
+                               "INCR warm", fmt::format("MGET warm absent{}", index), "INCR warm", "PING"});
     expected_replies.insert(expected_replies.end(),
-                            {"OK", fmt::format("{}01", index), fmt::format("[{}01 nil]", index),
+                            {"OK", "OK", fmt::format("{}01", index), fmt::format("[{}01 nil]", index),
                              fmt::format("{}02", index), "PONG"});
   }
   EXPECT_EQ(client.call_pipeline(lines), expected_replies);
   EXPECT_GT(node.get_metrics().cold_prefetch_count, 0U);
 }
 
-// The INCRs are prefetched at once, and wait behind the read while their key changes and leaves the tail.
-TEST(WriteOrderTest, StalePrefetchIsRepeatedWithoutReordering) {
+// The INCRs wait behind the read while their key changes and leaves the tail.
+TEST(WriteOrderTest, WritesBehindAWaitingReadSeeLaterChanges) {
   for (const bool is_cold : {false, true}) {
     FakeNode node(FakeNode::make_config(), {.tail_bytes = 1 * kMiB});
     node.hold_barriers();

@@ -7,5 +7,5 @@
 - **Elsewhere.** Errors, accounts and the replies of `ECHO` in `MULTI` were undercounted too. An `MGET` of over 128 MiB in `MULTI` failed alone while the
   other commands took effect. An `MGET` of exactly 64 MiB of values was refused. A `MULTI` queue did not count legs, so one `LOG.READ` entry could
   have 190 MB; with 64 bytes for each leg it stays below the reply limit. Larger entries in old logs are still delivered, or a consumer could never pass them.
-- **Cost.** One `EXEC` holds at most about 480,000 legs.
+- **Cost.** One `EXEC` holds at most about 500,000 legs.
 - **Tests.** `ReplySizeTest`, `ReplyLimitCountsTheBytesThatAreSent`, `MultiGetMayReturnValuesOfExactlyTheLimit`, `QueueLimitCountsTheLegsOfBatches`.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/text.h"
 #include "consensus/record/record.h"
 
 namespace sitelog::consensus {
@@ -13,7 +14,7 @@ bool record_suspicion(DurableState& state, const std::string& reason) {
   if (!state.suspect_reason().empty() && state.first_intact_epoch() == 0 && !state.is_only_unnamed())
     return false;
   state.set_is_only_unnamed(false);
-  state.set_suspect_reason(reason);
+  state.set_suspect_reason(make_printable(reason));  // A state file with invalid UTF-8 would not parse.
   state.set_first_intact_epoch(0);
   return true;
 }

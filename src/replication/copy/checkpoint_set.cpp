@@ -95,7 +95,8 @@ Result<> CheckpointSet::save_forwarded_checkpoint(const CopyDirectory& copy,
 
 Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller,
                                                        const OpenCheckpoint& request, std::uint64_t id,
-                                                       const std::filesystem::path& path) const {
+                                                       const std::filesystem::path& path,
+                                                       const FileVersions& omitted_files) const {
   env::FileSystem& file_system = disk_.file_system;
   const log::Log::Pin pin = origin_.log.pin_segments();
   SITELOG_RETURN_IF_ERROR(file_system.create_directory(root_));
@@ -123,6 +124,10 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
   for (const std::string& name : *names) {
     const auto status = file_system.get_file_status(path / name);
     SITELOG_RETURN_IF_ERROR(status);
+    if (omitted_files.contains(name) && omitted_files.at(name) == status->modification_time_ns) {
+      SITELOG_RETURN_IF_ERROR(file_system.remove_file(path / name));
+      continue;
+    }
     CheckpointFile& file = *manifest.add_files();
     file.set_path("store/" + name);
     file.set_byte_count(status->byte_count);
@@ -144,7 +149,9 @@ void CheckpointSet::create_checkpoint(const std::string& caller, const OpenCheck
   checkpoints_[caller] = checkpoint;
   pinned_lsn_ = Lsn{};
   host_.run_job(
-      [this, caller, request, id, directory] { return create_files(caller, request, id, directory); },
+      [this, caller, request, id, directory, omitted_files = unreadable_filter_files_] {
+        return create_files(caller, request, id, directory, omitted_files);
+      },
       [this, caller, checkpoint](Result<CheckpointManifest> manifest) {
         for (int index = 0; manifest && index < manifest->files_size(); ++index)
           checkpoint->held_files.insert(index);
@@ -225,6 +232,11 @@ std::optional<std::filesystem::path> CheckpointSet::find_file(const Object& obje
 void CheckpointSet::handle_damage(const Object& object) {
   const std::optional<std::filesystem::path> found_path = find_file(object);
   if (!found_path) return;
+  // No scrubber reads the files of the id filter, and a store opens without them.
+  if (const std::string name = found_path->filename(); name.starts_with("filter-")) {
+    unreadable_filter_files_[name] =
+        find_checkpoint(object)->get_manifest().files(static_cast<int>(object.index)).modification_time_ns();
+  }
   const auto verify_file = [this, path = *found_path] {
     Result<> verified = disk_.verify_store_file(path, path.extension());
     const auto status = disk_.file_system.get_file_status(path);

@@ -68,12 +68,14 @@ class CheckpointSet {
     Duration idle_time{};  // Without progress: a caller whose own disk is full keeps polling.
   };
   using CheckpointPointer = std::shared_ptr<Checkpoint>;
+  using FileVersions = std::map<std::string, std::int64_t>;  // The modification time, by name.
 
   // The followers of one relay have checkpoints with the same id. Returns one that holds the file, or null.
   CheckpointPointer find_checkpoint(const Object& object) const;
   void load_checkpoint(const std::filesystem::path& path);
   Result<CheckpointManifest> create_files(const std::string& caller, const OpenCheckpoint& request,
-                                          std::uint64_t id, const std::filesystem::path& path) const;
+                                          std::uint64_t id, const std::filesystem::path& path,
+                                          const FileVersions& omitted_files) const;
   Result<> save_manifest(const std::string& caller, const CheckpointManifest& manifest,
                          const std::filesystem::path& path) const;
   void create_checkpoint(const std::string& caller, const OpenCheckpoint& request);
@@ -87,6 +89,7 @@ class CheckpointSet {
   const CopyOrigin& origin_;
   const std::filesystem::path root_;
   std::map<std::string, CheckpointPointer> checkpoints_;  // By caller.
+  FileVersions unreadable_filter_files_;  // Later checkpoints omit them, and their receivers scan the ids.
   std::uint64_t last_directory_id_ = static_cast<std::uint64_t>(host_.get_time().time_since_epoch().count());
   TimePoint space_check_time_;
   std::atomic<Lsn> pinned_lsn_;

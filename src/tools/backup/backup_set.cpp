@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <map>
 
+#include "consensus/record/epoch_list.h"
+#include "consensus/record/history.h"
 #include "env/file_system.h"
 
 namespace sitelog::admin {
@@ -20,12 +22,20 @@ bool contains_position(const Backup& backup, Position position) {
              consensus::History::Validity::kValid;
 }
 
-// Whether the log of `backup` continues the state at `position`.
-bool can_replay_from(const Backup& backup, Position position) {
-  return contains_position(backup, position) && Lsn{backup.manifest.log_start_lsn()} <= position.lsn;
+Position get_base_position(const Backup* base) { return base == nullptr ? Position{} : base->get_position(); }
+
+// Whether the log of `backup` continues the store of `base`.
+bool can_replay_from(const Backup& backup, const Backup* base) {
+  const Position position = get_base_position(base);
+  return contains_position(backup, position) && Lsn{backup.manifest.log_start_lsn()} <= position.lsn &&
+         (base == nullptr || is_on_history(*base, backup.manifest.record()));
 }
 
-Position get_base_position(const Backup* base) { return base == nullptr ? Position{} : base->get_position(); }
+std::optional<std::uint64_t> find_claim_id(const consensus::ClusterRecord& record, Epoch epoch) {
+  const std::vector<consensus::EpochView> epochs = consensus::list_epochs(record);
+  const auto view = std::ranges::find(epochs, epoch, &consensus::EpochView::epoch);
+  return view == epochs.end() ? std::nullopt : view->claim_id;
+}
 
 // The null pointer stands for the empty store.
 std::vector<const Backup*> list_bases(const std::vector<Backup>& backups) {
@@ -51,8 +61,14 @@ const consensus::ClusterRecord& find_latest_record(const std::vector<Backup>& ba
 
 }  // namespace
 
-bool is_on_history(const Backup& backup, const consensus::History& history) {
-  return history.check_position(backup.get_position()) == consensus::History::Validity::kValid;
+// Two runs of `store rebuild` before release 0.3.0 could start the same epoch, but with different claims.
+bool is_on_history(const Backup& backup, const consensus::ClusterRecord& record) {
+  const Position position = backup.get_position();
+  if (consensus::History(record).check_position(position) != consensus::History::Validity::kValid)
+    return false;
+  const auto claim_id = find_claim_id(record, position.epoch);
+  const auto backup_claim_id = find_claim_id(backup.manifest.record(), position.epoch);
+  return !claim_id || !backup_claim_id || claim_id == backup_claim_id;
 }
 
 bool has_backup_name(const std::filesystem::directory_entry& entry) {
@@ -98,10 +114,10 @@ void sort_backups(std::vector<Backup>& backups) {
 
 const Backup* find_newest_backup(const std::vector<Backup>& backups) {
   if (backups.empty()) return nullptr;
-  const consensus::History history(find_latest_record(backups));
+  const consensus::ClusterRecord& record = find_latest_record(backups);
   // The backup that has that record ends the search at the latest.
   return &*std::find_if(backups.rbegin(), backups.rend() - 1,
-                        [&](const Backup& backup) { return is_on_history(backup, history); });
+                        [&](const Backup& backup) { return is_on_history(backup, record); });
 }
 
 void write_manifest(const std::filesystem::path& path, const BackupManifest& manifest) {
@@ -131,7 +147,7 @@ Result<RestorePlan> plan_restore(const std::vector<Backup>& backups, Position ta
     if (*base != nullptr && base_position == target) return RestorePlan{*base, *base};
     if (base_position.lsn >= target.lsn) continue;
     const auto log_source = std::ranges::find_if(backups, [&](const Backup& backup) {
-      return can_replay_from(backup, base_position) && contains_position(backup, target);
+      return can_replay_from(backup, *base) && contains_position(backup, target);
     });
     if (log_source != backups.end()) return RestorePlan{*base, &*log_source};
   }
@@ -144,9 +160,8 @@ std::vector<std::string> list_restorable_ranges(const std::vector<Backup>& backu
   std::vector<std::pair<Position, Position>> ranges;
   for (const Backup& backup : backups) {
     // The search ends at `backup` itself at the latest.
-    const Position start = get_base_position(*std::ranges::find_if(bases, [&](const Backup* base) {
-      return base == &backup || can_replay_from(backup, get_base_position(base));
-    }));
+    const Position start = get_base_position(*std::ranges::find_if(
+        bases, [&](const Backup* base) { return base == &backup || can_replay_from(backup, base); }));
     if (!ranges.empty() && start <= ranges.back().second && contains_position(backup, ranges.back().second)) {
       ranges.back() = {std::min(start, ranges.back().first), backup.get_position()};
     } else {

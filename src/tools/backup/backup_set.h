@@ -9,7 +9,6 @@
 
 #include "base/result.h"
 #include "base/types.h"
-#include "consensus/record/history.h"
 #include "tools/backup/backup_manifest.pb.h"
 
 namespace sitelog::admin {
@@ -24,8 +23,8 @@ struct Backup {
   BackupManifest manifest;
 };
 
-// Whether the position of `backup` is valid in `history`.
-bool is_on_history(const Backup& backup, const consensus::History& history);
+// Whether the position of `backup` is valid in the history of `record`.
+bool is_on_history(const Backup& backup, const consensus::ClusterRecord& record);
 
 // Whether `entry` is named like a backup.
 bool has_backup_name(const std::filesystem::directory_entry& entry);

@@ -10,11 +10,11 @@ namespace {
 
 using std::filesystem::path;
 
-// The frames of a backup whose position is valid in `history` all have the epochs of `history`.
+// The frames of a backup whose position is valid in `record` all have the epochs of its history.
 std::map<path, std::uint64_t> list_verified_checksums(const Backup* backup,
-                                                      const consensus::History& history) {
+                                                      const consensus::ClusterRecord& record) {
   std::map<path, std::uint64_t> checksums;
-  if (backup != nullptr && backup->manifest.has_verified_content() && is_on_history(*backup, history)) {
+  if (backup != nullptr && backup->manifest.has_verified_content() && is_on_history(*backup, record)) {
     for (const BackupFile& file : backup->manifest.files()) checksums[file.path()] = file.checksum();
   }
   return checksums;
@@ -26,7 +26,8 @@ std::map<path, std::uint64_t> list_verified_checksums(const Backup* backup,
 Result<> stage_files(const path& mirror_path, const path& staging_path, const Backup* previous,
                      BackupManifest& manifest) {
   const consensus::History history(manifest.record());
-  const std::map<path, std::uint64_t> verified_checksums = list_verified_checksums(previous, history);
+  const std::map<path, std::uint64_t> verified_checksums =
+      list_verified_checksums(previous, manifest.record());
   const auto find_checksum = [&](const path& name) -> Result<std::uint64_t> {
     std::error_code ignored;
     if (verified_checksums.contains(name) &&

@@ -76,5 +76,12 @@ TEST(NewestBackupTest, ConfirmedEpochOutranksAHigherOneOfADiscardedHistory) {
   EXPECT_EQ(find_newest_position({make_backup(0, 400, {0, 200, 300}), current}), "2-150");
 }
 
+TEST(NewestBackupTest, TwoHistoriesWithOneEpochNumberAreNotMixed) {
+  Backup discarded = make_backup(120, 150, {0, 100});
+  discarded.manifest.mutable_record()->mutable_history(1)->set_claim_id(7);
+  EXPECT_EQ(find_newest_position({discarded, make_backup(0, 130, {0, 100})}), "2-130");
+  EXPECT_EQ(describe_plan({discarded, make_backup(0, 300, {0, 100})}, "2-200"), "store=empty log=2-300");
+}
+
 }  // namespace
 }  // namespace sitelog::admin

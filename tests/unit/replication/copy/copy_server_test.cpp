@@ -49,15 +49,20 @@ class CopyServerTest : public log::LogFixture {
   }
 
   FakeCopyHost host_;
-  const CopyDisk disk_{file_system_, [](const auto& /*directory*/) { return store::StorageState{}; }};
-  const CopyOrigin origin_{
-      .directory = "/data",
-      .log = *log_,
-      .get_applied_state = [] { return store::StorageState{}; },
-      .create_checkpoint =
-          [this](const std::filesystem::path& path) {
-            return file_system_.create_directory(path).map([] { return store::StorageState{}; });
-          }};
+  const CopyDisk disk_{file_system_, [](const auto& /*directory*/) { return store::StorageState{}; },
+                       [](const auto& /*path*/, const auto& /*extension*/) { return Result<>{}; }};
+  std::vector<std::string> file_names_;  // Of each checkpoint.
+  const CopyOrigin origin_{.directory = "/data",
+                           .log = *log_,
+                           .store_id = "\xb5 is not UTF-8",
+                           .get_applied_state = [] { return store::StorageState{}; },
+                           .create_checkpoint =
+                               [this](const std::filesystem::path& path) {
+                                 get_or_throw(file_system_.create_directory(path));
+                                 for (const std::string& name : file_names_)
+                                   get_or_throw(file_system_.link_file(name, path / name));
+                                 return store::StorageState{};
+                               }};
   CopyServer::NodeState state_{.committed_lsn = Lsn{kLogBytes}, .is_on_history = true, .is_trusted = true};
   CopyServer server_{host_, disk_, origin_, state_};
 };
@@ -105,6 +110,36 @@ TEST_F(CopyServerTest, CheckpointsForOneRequestNeverShareAnId) {
   EXPECT_EQ(open_checkpoint(), first_id);
   poll_server();  // Removes it.
   EXPECT_NE(open_checkpoint(), first_id);
+}
+
+TEST_F(CopyServerTest, ReplyParsesWhateverTheBytesOfTheStoreId) {
+  CopyPoll poll;
+  poll.mutable_open()->set_open_id(7);
+  poll_server(poll);
+  CopyResponse response;
+  ASSERT_TRUE(response.ParseFromString(encode_reply(1, poll_server(poll)).SerializeAsString()));
+  EXPECT_EQ(response.offer().manifest().store_id(), origin_.store_id);
+}
+
+TEST_F(CopyServerTest, NextCheckpointOmitsAnUnreadableFileOfTheIdFilterOnly) {
+  file_names_ = {"1.sst", "filter-000000.part"};
+  for (const std::string& name : file_names_)
+    get_or_throw(env::write_checksummed_file(file_system_, name, 1, "content"));
+  const auto fail_reads = [&](std::uint64_t open_id) {
+    CopyPoll poll;
+    poll.mutable_open()->set_open_id(open_id);
+    poll_server(poll);
+    const CheckpointManifest manifest = poll_server(poll).manifest();
+    for (int index = 0; index < manifest.files_size(); ++index)
+      server_.report_damage(
+          {ObjectKind::kCheckpoint, static_cast<std::uint32_t>(index), manifest.checkpoint_id()}, 0);
+    host_.run_steps();
+    return manifest;
+  };
+  EXPECT_EQ(fail_reads(1).files_size(), 2);
+  const CheckpointManifest manifest = fail_reads(2);
+  ASSERT_EQ(manifest.files_size(), 1);
+  EXPECT_EQ(manifest.files(0).path(), "store/1.sst");
 }
 
 TEST_F(CopyServerTest, OnlyProgressDelaysTheExpiryOfACheckpoint) {

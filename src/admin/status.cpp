@@ -116,14 +116,17 @@ Report report_status(const ClusterState& state, const config::Config& config,
                      const std::filesystem::path& config_path) {
   const consensus::ClusterView& view = state.view;
   const std::string next_command = add_config_option(view.next_command(), config_path);
-  Report report{.json = {{"epoch", view.record().epoch()},
+  // A monitor's record is behind the primary if etcd is unreachable, or went backwards.
+  const std::uint64_t epoch =
+      std::max(view.record().epoch(), state.get_node(view.serving_primary()).status().epoch());
+  Report report{.json = {{"epoch", epoch},
                          {"primary", make_optional_string(view.serving_primary())},
                          {"writable", view.is_writable()},
                          {"reason", view.reason()},
                          {"cluster_id", view.record().version() == 0
                                             ? Json()
                                             : Json(fmt::format("{:016x}", view.record().cluster_id()))},
-                         {"fence_epoch", view.record().fence_epoch()},
+                         {"fence_epoch", std::max(view.record().fence_epoch(), epoch)},
                          {"record_bytes", view.record().ByteSizeLong()},
                          {"max_record_bytes", consensus::get_max_record_bytes(config.etcd)},
                          {"next_command", next_command},
@@ -141,9 +144,9 @@ Report report_status(const ClusterState& state, const config::Config& config,
                 .is_success = view.is_writable()};
   std::vector<TableRow> rows{{"Writes:", view.is_writable() ? "accepted" : "STOPPED: " + view.reason()}};
   if (!next_command.empty()) rows.push_back({"Next:", next_command});
-  rows.push_back({"Primary:", fmt::format("{}, epoch {}",
-                                          view.serving_primary().empty() ? "none" : view.serving_primary(),
-                                          view.record().epoch())});
+  rows.push_back(
+      {"Primary:",
+       fmt::format("{}, epoch {}", view.serving_primary().empty() ? "none" : view.serving_primary(), epoch)});
   if (state.membership) {
     add_rules(*state.membership, report.json, rows);
     add_site_loss_risk(state, report.json, rows);

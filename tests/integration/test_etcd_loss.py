@@ -4,6 +4,7 @@ import pathlib
 import shutil
 
 from .support.cluster import DR_NODES, MAIN_NODES, NODES
+from .support.http import fetch_metrics, fetch_path
 from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
 from .support.resp import get_error_code, is_position
@@ -133,3 +134,30 @@ def test_rebuild_states_and_records_a_possible_loss(cluster, tmp_path):
 
     with expect_known_bug("rollback-with-etcd-loss-loses-silently"):
         assert cluster.run_json_command("audit", "lost0", check=False)["found"]
+
+
+def test_reports_follow_the_primary_after_etcd_went_backwards(cluster, tmp_path):
+    etcd_members = cluster.list_running("etcd")
+    cluster.kill_processes("etcd")
+    for name in etcd_members:
+        shutil.copytree(cluster.directory / name, tmp_path / name)
+    cluster.start_processes("etcd")
+    wait_until(lambda: cluster.run_admin_command("switchover", "--to", "main2", check=False).returncode == 0,
+               "main2 is the primary")
+    epoch = cluster.wait_until_healthy()["epoch"]
+
+    cluster.kill_processes("monitors", "etcd")
+    for name in etcd_members:
+        shutil.rmtree(cluster.directory / name)
+        shutil.copytree(tmp_path / name, cluster.directory / name)
+    cluster.pause_processes("nodes")  # A monitor adopts the old record only if it hears no node first.
+    cluster.start_processes("etcd", "monitor3")
+    wait_until(lambda: fetch_metrics(cluster, "monitor3")["cluster_epoch"] == 1, "monitor3 has read etcd")
+    cluster.resume_processes("nodes")
+
+    expected_response = (200, cluster.get_address("main2") + "\n")
+    wait_until(lambda: fetch_path(cluster, "monitor3", "/primary") == expected_response, "it names main2")
+    wait_until(lambda: fetch_metrics(cluster, "monitor3")["cluster_epoch"] == epoch, "it exports that epoch")
+    status = cluster.wait_for_status(lambda status: status["writable"] and "store rebuild" in
+                                     status["next_command"], "status advises a rebuild")
+    assert status["epoch"] == epoch and "went backwards" in status["failover_blocker"]

@@ -87,10 +87,24 @@ void explain_missing_primary(const RecoveryContext& context, const std::string& 
   }
 }
 
+// The record says nothing about a later epoch, so only its primary's report counts.
+void explain_later_epoch(const NodeStatus& status, const std::string& monitor_problem, ClusterView& view) {
+  view.set_reason(status.primary().write_refusal());
+  view.set_is_writable(view.reason().empty());
+  view.set_failover_blocker(monitor_problem.empty()
+                                ? fmt::format("this monitor has not read epoch {} from etcd", status.epoch())
+                                : monitor_problem);
+  if (!view.is_writable()) view.set_next_command("sitelog doctor");
+}
+
 }  // namespace
 
 void explain_cluster(const RecoveryContext& context, const std::string& monitor_problem,
                      const std::string& recovery_blocker, ClusterView& view) {
+  if (const NodeStatus* status = context.peers.find_node(view.serving_primary());
+      status != nullptr && status->epoch() > context.record.epoch()) {
+    return explain_later_epoch(*status, monitor_problem, view);
+  }
   view.set_is_writable(context.is_writable());
   view.set_failover_blocker(monitor_problem.empty() ? find_failover_blocker(context) : monitor_problem);
   if (view.is_writable()) return;

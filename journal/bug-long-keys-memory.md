@@ -8,7 +8,10 @@
 top-level index, and those were pinned beyond the block cache's capacity.
 
 **Fix.** For string keys only, a data block holds at least 32 times the bytes of its next key, and no index or filter is pinned. The first keeps the indexes small; the second
-bounds what remains, and also covers files that earlier releases wrote. The standby then peaked at 416 MiB, and held 75 MiB after a restart.
+bounds what remains, and also covers files that earlier releases wrote. The standby then peaked at 226 MiB, and at 288 MiB with eight times as many keys.
+
+**Failed attempt.** The first version counted a block's bytes before prefix compression. It passed the reproduction, but one file then held 1.5 GiB of keys, and with 24,000
+keys the standby reached 873 MiB.
 
 **Rejected.** Prefix compression in the indexes does not help keys that share a prefix only in pairs.
 

@@ -152,9 +152,8 @@ void Node::append_evidence_frame() {
   if (!is_primary_ || last_record_lsn_ != storage_.get_end_lsn() || last_record_lsn_ == Lsn{}) return;
   const log::FrameHeader header = replica_.make_frame_header();
   if (header.commit_lsn < header.lsn) return;
-  log::FrameBuilder builder(env::kBlockBytes);
-  builder.start_frame(header.lsn, header.acked_lsns.size());
-  log::Frame frame = builder.seal(header);
+  evidence_frame_builder_.start_frame(header.lsn, header.acked_lsns.size());
+  log::Frame frame = evidence_frame_builder_.seal(header);
   storage_.get_database().finish_frame(frame);
   replica_.append_frame(get_time(), std::move(frame));
 }

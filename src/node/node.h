@@ -100,6 +100,7 @@ class Node final : private consensus::ReplicaHost,
   Exit exit_ = Exit::kStop;
   bool is_primary_ = false;
   Lsn last_record_lsn_;  // The end of the last frame with records that this node wrote as the primary.
+  log::FrameBuilder evidence_frame_builder_{64 * kKiB};  // The frame cache retains each frame's buffer.
   std::atomic<bool> is_progress_posted_ = false;
   std::atomic<bool> needs_replay_progress_ = true;
   WriteLoadMeter write_load_meter_;

@@ -28,7 +28,10 @@ class DegradedControlPlaneTest : public StandardClusterTest {
     run_for(1s);
     get_node(name).add_flush_stall(1);
     start_processes(name);
-    EXPECT_TRUE(wait_until(3s, [&] { return get_node(name).get_replica().make_status().is_registered(); }));
+    // The step is far below a round trip, after which the node would know the end of the log and catch up.
+    const auto is_admitted = [&] { return get_node(name).get_replica().make_status().is_registered(); };
+    for (Duration elapsed{}; elapsed < 3s && !is_admitted(); elapsed += 100us) run_for(100us);
+    EXPECT_TRUE(is_admitted());
     kill_processes("main");
     get_node(name).add_flush_stall(-1);
     start_processes("monitor3");

@@ -87,12 +87,20 @@ def test_second_rebuild_from_one_record_starts_another_history(make_cluster, tmp
     restart_with_empty_etcd(cluster, "main1", *discarded_nodes)
     rebuild_record(cluster, "--destroyed", "main2,main3")
     discarded_position = confirm_transfers(cluster, "discarded", 10)
-    cluster.run_admin_command("backup", "--to", tmp_path / "backups")
+    for name in ("restored", "backups"):
+        cluster.run_admin_command("backup", "--to", tmp_path / name)
 
     cluster.kill_processes("nodes", "monitors")
     roll_back_directory(tmp_path / "main1", cluster.directory / "main1")
     restart_with_empty_etcd(cluster, *kept_nodes)
     rebuild_record(cluster, "--destroyed", ",".join(discarded_nodes))
+
+    confirm_transfers(cluster, "short", 1)  # The discarded log is still the longer one.
+    kept_position = cluster.run_json_command("backup", "--to", tmp_path / "restored")["position"]
+    cluster.wipe_processes("dr2")
+    restore_report = cluster.run_json_command("restore", "--from", tmp_path / "restored", "--node", "dr2")
+    assert restore_report["position"] == kept_position
+
     confirm_transfers(cluster, "kept", 40)
     connection = cluster.connect_primary()
     assert get_error_code(connection.run_command("AFTER", discarded_position, "GET", "key")) == "BADPOSITION"

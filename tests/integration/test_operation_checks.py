@@ -1,9 +1,13 @@
 """What the operator's commands refuse, and the documented ways to proceed."""
 
+import re
+
 import pytest
 
 from .support.cluster import DEFAULT_RULE, DR_NODES, MAIN_NODES, run_sitelog
-from .support.resp import is_position
+from .support.known_bugs import expect_known_bug
+from .support.polling import wait_until
+from .support.resp import is_position, parse_position
 
 SURVIVOR_RULE = "ANY 1 OF standbys"
 
@@ -17,17 +21,67 @@ def run_refused_command(cluster, *arguments):
     return get_refusal(cluster.run_admin_command(*arguments, check=False))
 
 
-def test_forced_promotion_is_refused_while_the_command_reaches_the_primary(make_cluster):
-    cluster = make_cluster("--intra-site-links")
+def write_wrong_address(cluster, name, kind, output_directory):
+    """Returns the path of a configuration file that gives `name` an address on which nothing listens."""
+    old_line = f'{kind}_address = "{cluster.get_address(name, kind)}"'
+    text = cluster.config_path.read_text()
+    assert old_line in text
+    config_path = output_directory / "edited.toml"
+    config_path.write_text(text.replace(old_line, f'{kind}_address = "127.0.0.1:1"'))
+    return config_path
+
+
+def hide_commit_set(cluster):
+    """Afterwards main1 still commits, and the only monitor reaches only dr2, which reaches no node."""
     cluster.kill_processes("monitor1", "monitor2")
     for name in ("main", "dr1"):
         cluster.change_link("monitor3", name, "--cut")
         cluster.change_link("dr2", name, "--cut")
     cluster.wait_for_status(lambda status: "this host reaches" in str(status), "the monitor has lost main1")
+
+
+def test_forced_promotion_is_refused_while_the_command_reaches_the_primary(make_cluster):
+    cluster = make_cluster("--intra-site-links")
+    hide_commit_set(cluster)
     error = run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
     assert "this host reaches main1" in error
     assert cluster.get_status()["fence_epoch"] == 1
     assert is_position(cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer"))
+
+
+def test_primary_that_nothing_reaches_confirms_nothing_after_a_forced_promotion(make_cluster, tmp_path):
+    cluster = make_cluster("--intra-site-links")
+    hide_commit_set(cluster)
+    config_path = write_wrong_address(cluster, "main1", "peer", tmp_path)
+    wait_until(lambda: run_sitelog("promote", "--to", "dr2", "--accept-data-loss", "--config", config_path,
+                                   check=False).returncode == 0, "dr2 is promoted")
+    reply = cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer")
+    with expect_known_bug("deposed-primary-confirms-after-forced-promotion"):
+        assert not is_position(reply)
+
+
+def test_survivor_truncates_the_unapplied_log_that_a_forced_promotion_voids(cluster):
+    primary = cluster.connect_primary()
+    assert is_position(primary.run_command("ACCOUNT.CREATE", "kept"))
+    cluster.verify_replicas()
+    cluster.run_admin_command("replay", "pause", "--node", "main2")
+    cluster.kill_processes("dr2")
+    _, lost_lsn = parse_position(primary.run_command("ACCOUNT.CREATE", "lost"))
+    wait_until(lambda: cluster.get_node_status("main2")["flushed_lsn"] >= lost_lsn, "main2 has the write")
+    destroyed_nodes = ("dr1", "main1", "main3", "main4")
+    cluster.pause_processes("main2")  # A restart would resume its replay.
+    cluster.wipe_processes(*destroyed_nodes)
+    cluster.start_processes("dr2")
+    wait_until(lambda: not cluster.get_node_status("main2")["reachable"], "main2 is unreachable")
+    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss",
+                                                 check=False).returncode == 0, "dr2 is promoted")
+
+    cluster.resume_processes("main2")
+    cluster.start_processes(*destroyed_nodes)
+    cluster.verify_replicas()
+    assert not list(cluster.directory.glob("main2/aside-*"))
+    dump = run_sitelog("log", "dump", cluster.directory / "main2/void-log-1").stdout
+    assert int(re.search(r"end_lsn=(\d+)", dump)[1]) >= lost_lsn
 
 
 @pytest.mark.parametrize("has_replacement", [True, False])
@@ -69,11 +123,7 @@ def test_site_loss_rule_in_force_is_removed_only_with_stop_writes(make_cluster):
 
 def test_addresses_are_updated_only_to_those_of_the_node(cluster, tmp_path):
     def update_address(name, kind):
-        old_line = f'{kind}_address = "{cluster.get_address(name, kind)}"'
-        text = cluster.config_path.read_text()
-        assert old_line in text
-        config_path = tmp_path / "edited.toml"
-        config_path.write_text(text.replace(old_line, f'{kind}_address = "127.0.0.1:1"'))
+        config_path = write_wrong_address(cluster, name, kind, tmp_path)
         return run_sitelog("member", "set", name, "--update-addresses", "--config", config_path, check=False)
 
     for name, kind in (("main1", "client"), ("dr1", "client"), ("dr1", "peer")):

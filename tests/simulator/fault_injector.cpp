@@ -439,13 +439,25 @@ void FaultInjector::damage_applied_log(const Targets& targets) {
   });
 }
 
-void FaultInjector::force_promotion(const Targets& /*targets*/) {
-  consensus::Operation operation;
-  operation.set_cause("forced promotion");
-  operation.set_primary(world_.random.pick(cluster_.get_nodes())->get_name());
-  operation.set_accept_data_loss(true);
+// As in the runbook, the old primary is stopped first. Then the longest log may go silent after the check.
+void FaultInjector::force_promotion(const Targets& targets) {
   has_destroyed_data_ = true;
-  cluster_.submit_operation(operation);
+  for_each_node(targets, [this](SimulatedNode& node) { kill_processes({&node}); });
+  if (const std::string& primary = world_.log_oracle.get_record().primary(); !primary.empty())
+    kill_processes({&cluster_.get_node(primary)});
+  world_.scheduler.schedule(world_.random.draw_skewed_duration(1s), [this] {
+    if (!world_.are_faults_enabled) return;
+    consensus::Operation operation;
+    operation.set_cause("forced promotion");
+    operation.set_primary(world_.random.pick(cluster_.get_nodes())->get_name());
+    operation.set_accept_data_loss(true);
+    cluster_.submit_operation(operation);
+    if (world_.random.draw_percent(50)) return;
+    const auto holder = std::ranges::max_element(cluster_.get_nodes(), {}, [](const auto& node) {
+      return node->is_open() ? node->get_storage().get_end_lsn() : Lsn{};
+    });
+    pause_processes({holder->get()});
+  });
 }
 
 void FaultInjector::wipe_etcd(const Targets& /*targets*/) {

@@ -125,6 +125,14 @@ TEST_P(OperationTest, ForcedPromotionKeepsTheLogOfARunningNodeWithAFullDisk) {
   EXPECT_EQ(get_record().epoch(), 1U);
 }
 
+TEST_P(OperationTest, ForcedPromotionOfANodeThatCannotFetchIsRefusedBeforeTheFence) {
+  start_with_two_survivors();
+  add_cut("main2", "dr2");
+  run_for(15s);
+  EXPECT_THAT(run_operation(make_promotion("dr2", /*is_forced=*/true)), HasSubstr("dr2 cannot fetch"));
+  EXPECT_EQ(get_record().fence_epoch(), 1U);
+}
+
 TEST_P(OperationTest, ForcedPromotionOutlastsTheOperationTimeoutWhileItsCopyProgresses) {
   config_.replication.window_bytes = config_.replication.max_uncommitted_bytes = 2 * kKiB;
   start_with_two_survivors(/*lag=*/20s);

@@ -74,6 +74,10 @@ class Planner {
             membership_.get_rule().is_satisfied(plan.primary_index, future_holders));
   }
 
+  bool can_fetch_log(std::size_t index) const {
+    return contains(find_future_holders(membership_.get_all_nodes()), index);
+  }
+
   // Returns a member that leaves the cluster while the others may not hold its confirmed writes as the normal
   // rule requires, or an empty string. `holders` count as having the whole log, and so does a member that
   // leaves without a report. `site_loss_rule` is no operator's consent to give up a copy.
@@ -238,7 +242,14 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
   const Lsn longest_lsn = find_longest_log(reports);
   const Planner planner(context, reports, membership, longest_lsn);
   auto plan = planner.make_plan(operation.primary());
-  if (!plan || operation.accept_data_loss()) return plan;
+  if (!plan) return plan;
+  if (operation.accept_data_loss()) {
+    if (planner.can_fetch_log(plan->primary_index)) return plan;
+    return make_error(
+        "node {} cannot fetch the log up to LSN {}: it has a disk fault or no connection to a holder; repair "
+        "that, promote a holder, or stop the holders to give up their log",
+        plan->get_primary(), longest_lsn);
+  }
 
   if (longest_lsn < context.known_commit_lsn) {
     return make_error("the longest reachable log ends at LSN {}, but LSN {} is committed", longest_lsn,

@@ -7,9 +7,11 @@ whose next confirmed transfer was lost.
 
 **Cause.** A forced promotion skips the recovery quorum, so it fences no commit set, and nothing looked for the old primary.
 
-**Fix.** The command asks every node and monitor that it reaches. It refuses if one shows a primary that commits, or a primary that the reporting monitor does not reach,
+**Fix.** The command asks every node and monitor that it reaches. It refuses if one shows a primary that commits, or a running commit set of which the active monitor reaches no node,
 because that one may commit again. The active monitor refuses, at the check and again before the activation, while it sees the primary commit or ignore the fence, or while a
 node or monitor hears a primary that it does not. It also refuses while another monitor outranks it, which covers one that it knows only through etcd.
+
+**Failed attempt.** Refusing for any primary that the active monitor does not reach blocked the promotion after a site was only cut off and could never commit.
 
 **What cannot be fixed.** Let a whole commit set, with its clients, be cut from everything else, and compare two executions:
 

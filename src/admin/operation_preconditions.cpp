@@ -1,19 +1,39 @@
 #include "admin/operation_preconditions.h"
 
+#include <algorithm>
+
 namespace sitelog::admin {
 namespace {
 
 using consensus::Member;
 
-Result<> check_node_role(const ClusterState& state, const std::string& observer, const std::string& name,
-                         const consensus::NodeStatus& status) {
-  if (!status.has_primary() || status.cluster_id() != state.view.record().cluster_id()) return {};
-  const bool is_committing = status.primary().write_refusal().empty();
-  if (!is_committing && state.get_node(name).is_reachable()) return {};
-  return make_error(
-      "{0} reaches {1}, which is still the primary of epoch {2} and {3} writes that a forced promotion would "
-      "lose; use `sitelog switchover`, or stop {1} first",
-      observer, name, status.epoch(), is_committing ? "confirms" : "can resume confirming");
+struct ObservedNode {
+  std::string observer;
+  std::string name;
+  consensus::NodeStatus status;
+  bool is_observer_active = false;  // The active monitor reaches the node, and so can fence it.
+};
+
+// Returns one entry for each node and for each of this host and the monitors that reach it.
+std::vector<ObservedNode> observe_nodes(const ClusterClient& client) {
+  std::vector<ObservedNode> nodes;
+  for (const consensus::NodeState& node : fetch_node_states(client))
+    nodes.push_back({"this host", node.name, node.status});
+  const std::vector<config::ProcessConfig>& monitors = client.get_config().monitors;
+  const auto views = map_in_parallel(
+      monitors, [&](const config::ProcessConfig& monitor) { return client.fetch_view(monitor); });
+  for (std::size_t index = 0; index < monitors.size(); ++index) {
+    if (!views[index]) continue;
+    const std::string& name = monitors[index].name;
+    const bool is_active =
+        std::ranges::any_of(views[index]->monitors(), [&](const consensus::MonitorView& entry) {
+          return entry.name() == name && entry.status().is_active() && entry.status().is_etcd_reachable();
+        });
+    for (const consensus::NodeView& node : views[index]->nodes()) {
+      if (node.is_reachable()) nodes.push_back({name, node.name(), node.status(), is_active});
+    }
+  }
+  return nodes;
 }
 
 bool has_same_addresses(const Member& left, const Member& right) {
@@ -31,17 +51,26 @@ Result<Member> fetch_own_entry(const ClusterClient& client, const ClusterState& 
 }  // namespace
 
 Result<> check_old_primary(const ClusterClient& client, const ClusterState& state) {
-  for (const consensus::NodeState& node : fetch_node_states(client))
-    SITELOG_RETURN_IF_ERROR(check_node_role(state, "this host", node.name, node.status));
-  const std::vector<config::ProcessConfig>& monitors = client.get_config().monitors;
-  const auto views = map_in_parallel(
-      monitors, [&](const config::ProcessConfig& monitor) { return client.fetch_view(monitor); });
-  for (std::size_t index = 0; index < monitors.size(); ++index) {
-    if (!views[index]) continue;
-    for (const consensus::NodeView& node : views[index]->nodes()) {
-      if (node.is_reachable())
-        SITELOG_RETURN_IF_ERROR(check_node_role(state, monitors[index].name, node.name(), node.status()));
-    }
+  const std::vector<ObservedNode> nodes = observe_nodes(client);
+  const consensus::Membership& membership = state.membership.value();
+  consensus::NameList running_names;
+  consensus::NameList fenceable_names;
+  for (const ObservedNode& node : nodes)
+    *(node.is_observer_active ? fenceable_names : running_names).Add() = node.name;
+  const rule::NodeSet hidden_nodes =
+      membership.find_nodes(running_names) & ~membership.find_nodes(fenceable_names);
+  for (const ObservedNode& node : nodes) {
+    if (!node.status.has_primary() || node.status.cluster_id() != state.view.record().cluster_id()) continue;
+    const auto index = membership.find_index(node.name);
+    const bool is_committing = node.status.primary().write_refusal().empty();
+    const bool can_resume = index && rule::contains(hidden_nodes, *index) &&
+                            membership.get_rule().is_satisfied(*index, hidden_nodes);
+    if (!is_committing && !can_resume) continue;
+    return make_error(
+        "{0} reaches {1}, which is still the primary of epoch {2} and {3} writes that a forced promotion "
+        "would "
+        "lose; use `sitelog switchover`, or stop {1} first",
+        node.observer, node.name, node.status.epoch(), is_committing ? "confirms" : "can resume confirming");
   }
   return {};
 }

@@ -8,8 +8,8 @@
 
 namespace sitelog::admin {
 
-// Fails if this host or any monitor reaches a primary that commits, or that the monitor of `state` does not
-// reach and so cannot fence.
+// Fails if this host or any monitor reaches a primary that commits, or a whole commit set of which the active
+// monitor reaches, and so can fence, no node.
 Result<> check_old_primary(const ClusterClient& client, const ClusterState& state);
 
 // Fails if `configuration` gives a node other addresses than its own file does. Returns a warning for each

@@ -48,6 +48,13 @@ def test_forced_promotion_is_refused_while_the_command_reaches_the_primary(make_
     assert cluster.get_status()["fence_epoch"] == 1
     assert is_position(cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer"))
 
+    cluster.change_link("main", "dr1", "--cut")
+    wait_until(lambda: "can resume" in run_refused_command(cluster, "promote", "--to", "dr2", "--dry-run"),
+               "main1 has stopped committing, and its commit set still runs")
+    cluster.kill_processes("dr1")
+    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss",
+                                                 check=False).returncode == 0, "dr2 is promoted")
+
 
 def test_primary_that_nothing_reaches_confirms_nothing_after_a_forced_promotion(make_cluster, tmp_path):
     cluster = make_cluster("--intra-site-links")

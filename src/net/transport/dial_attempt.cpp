@@ -11,6 +11,9 @@ namespace {
 // In an older attempt, a healthy acceptor may have closed the connection on its own timeout.
 constexpr std::chrono::seconds kMaxAgeForRefusal{2};
 static_assert(kMaxAgeForRefusal < kAcceptTimeoutTicks * kTickInterval);
+// With the longest step timeout, a flow's connect gets at least as long as the first connection's.
+constexpr unsigned kConnectsPerStep = 3;
+static_assert(kMaxStepTimeoutTicks / kConnectsPerStep > kConnectTimeoutTicks);
 
 }  // namespace
 
@@ -23,10 +26,9 @@ DialAttempt::DialAttempt(asio::io_context& io_context, asio::thread_pool& handsh
       hello_(std::move(hello)),
       on_outcome_(std::move(on_outcome)),
       resolver_(io_context),
+      sockets_(hello_.connection_count()),
       connections_(hello_.connection_count()),
-      is_accepted_(hello_.connection_count()) {
-  for (unsigned index = 0; index < hello_.connection_count(); ++index) sockets_.emplace_back(io_context);
-}
+      is_accepted_(hello_.connection_count()) {}
 
 void DialAttempt::start(const std::string& address) {
   const auto parsed = config::parse_address(address);
@@ -45,14 +47,30 @@ void DialAttempt::start(const std::string& address) {
 }
 
 void DialAttempt::connect_socket(std::size_t index) {
-  asio::async_connect(sockets_[index], endpoints_,
-                      [this, self = shared_from_this(), index](const asio::error_code& error, const auto&) {
-                        if (error || !on_outcome_) return fail_with_socket_error(error);
-                        idle_ticks_ = 0;
-                        connections_[index] = std::make_shared<Connection>(
-                            Stream(std::move(sockets_[index]), tls_.get(), Stream::Side::kClient), *this);
-                        connections_[index]->start(handshake_pool_);
-                      });
+  const auto socket = sockets_[index] = std::make_shared<Stream::Socket>(resolver_.get_executor());
+  asio::async_connect(
+      *socket, endpoints_,
+      [this, self = shared_from_this(), index, socket](const asio::error_code& error, const auto&) {
+        if (sockets_[index] != socket) return;  // It has been replaced.
+        if (error || !on_outcome_) return fail_with_socket_error(error);
+        idle_ticks_ = 0;
+        sockets_[index].reset();
+        connections_[index] = std::make_shared<Connection>(
+            Stream(std::move(*socket), tls_.get(), Stream::Side::kClient), *this);
+        connections_[index]->start(handshake_pool_);
+      });
+}
+
+// A bonded or ECMP link selects a path by the source port, so only a new socket can avoid a failed path.
+void DialAttempt::repeat_flow_connects() {
+  if (++flow_connect_ticks_ < step_timeout_ticks_ / kConnectsPerStep) return;
+  flow_connect_ticks_ = 0;
+  for (std::size_t index = 1; index < sockets_.size(); ++index) {
+    if (!sockets_[index]) continue;
+    asio::error_code ignored;
+    sockets_[index]->close(ignored);
+    connect_socket(index);
+  }
 }
 
 // The resolver has its own timeout, and a second lookup would only queue behind the first.
@@ -61,6 +79,8 @@ void DialAttempt::handle_tick() {
   const bool is_connected = connections_.front() != nullptr;
   if (++idle_ticks_ > (is_connected ? step_timeout_ticks_ : kConnectTimeoutTicks)) {
     finish(tl::unexpected(DialFailure{.reason = "the handshake timed out", .is_step_timeout = is_connected}));
+  } else {
+    repeat_flow_connects();
   }
 }
 
@@ -74,7 +94,9 @@ void DialAttempt::on_ready(Connection& connection) {
   connection.send_frame(FrameKind::kHello, hello_.SerializeAsString());
   // A peer that is down or paused costs one TLS handshake for each attempt, even if a proxy or its kernel
   // accepts connections. Closing a connection blocks this thread until its handshake step has ended.
-  for (std::size_t next = 1; index == 0 && next < sockets_.size(); ++next) connect_socket(next);
+  if (index != 0) return;
+  flow_connect_ticks_ = 0;
+  for (std::size_t next = 1; next < sockets_.size(); ++next) connect_socket(next);
 }
 
 void DialAttempt::on_frame(Connection& connection, FrameKind kind, SharedBytes body) {
@@ -110,7 +132,9 @@ void DialAttempt::cancel() {
   on_outcome_ = nullptr;
   resolver_.cancel();
   asio::error_code ignored;
-  for (Stream::Socket& socket : sockets_) socket.close(ignored);
+  for (const auto& socket : sockets_) {
+    if (socket) socket->close(ignored);
+  }
   for (const auto& connection : connections_) {
     if (connection) connection->close();
   }

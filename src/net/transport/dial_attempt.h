@@ -36,6 +36,7 @@ class DialAttempt final : public ConnectionListener, public std::enable_shared_f
 
  private:
   void connect_socket(std::size_t index);
+  void repeat_flow_connects();
   void on_ready(Connection& connection) override;
   void on_frame(Connection& connection, FrameKind kind, SharedBytes body) override;
   void on_closed(Connection& connection, const asio::error_code& error) override;
@@ -49,11 +50,12 @@ class DialAttempt final : public ConnectionListener, public std::enable_shared_f
   Hello hello_;
   std::function<void(Outcome)> on_outcome_;  // Empty once finished or cancelled.
   asio::ip::tcp::resolver resolver_;
-  asio::ip::tcp::resolver::results_type endpoints_;  // Empty until the address is resolved.
-  std::vector<Stream::Socket> sockets_;              // Each moves to `connections_` when it is connected.
+  asio::ip::tcp::resolver::results_type endpoints_;       // Empty until the address is resolved.
+  std::vector<std::shared_ptr<Stream::Socket>> sockets_;  // Set while the TCP connect is pending.
   ConnectionList connections_;
   std::vector<bool> is_accepted_;
-  unsigned idle_ticks_ = 0;  // Since the last completed step.
+  unsigned idle_ticks_ = 0;          // Since the last completed step.
+  unsigned flow_connect_ticks_ = 0;  // Since the pending connects of the flows started.
 };
 
 }  // namespace sitelog::net

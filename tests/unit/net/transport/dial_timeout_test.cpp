@@ -1,3 +1,7 @@
+#include <linux/filter.h>
+
+#include <array>
+
 #include "net/transport/peer.h"
 #include "transport_fixture.h"
 
@@ -109,6 +113,25 @@ TEST_P(DialTimeoutTest, StepTimeoutIsBoundedAndResetBySession) {
   expire_attempts(1, kMinStepTimeoutTicks + 1);
   answer_handshake(accept_socket());
   EXPECT_TRUE(run_until_state(PeerState::kConnected));
+}
+
+TEST_P(DialTimeoutTest, ConnectsAlthoughHalfOfTheSourcePortsAreDropped) {
+  // The filter sees the TCP header, which starts with the source port. Linux dials from even ports.
+  auto program = std::to_array<sock_filter>({{BPF_LD | BPF_H | BPF_ABS, 0, 0, 0},
+                                             {BPF_JMP | BPF_JSET | BPF_K, 0, 1, 2},
+                                             {BPF_RET | BPF_K, 0, 0, 0},
+                                             {BPF_RET | BPF_K, 0, 0, UINT32_MAX}});
+  const sock_fprog filter{program.size(), program.data()};
+  ASSERT_EQ(setsockopt(listener_.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  start_peer(/*needs_bulk=*/true);
+  for (int tick_count = 0; tick_count < 500 && peer_->get_state() != PeerState::kConnected; ++tick_count) {
+    asio::error_code error;
+    for (Stream::Socket socket(acceptor_.io_context); listener_.accept(socket, error), !error;)
+      answer_handshake(std::exchange(socket, Stream::Socket(acceptor_.io_context)));
+    run_for(std::chrono::milliseconds(30));
+    deliver_ticks(1);
+  }
+  EXPECT_EQ(peer_->get_state(), PeerState::kConnected);
 }
 
 TEST_P(DialTimeoutTest, ConnectTimeoutIsIndependentOfStepTimeout) {

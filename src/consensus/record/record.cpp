@@ -38,8 +38,8 @@ NameList choose_rebuilt_voters(const ClusterRecord& record, const std::vector<No
 std::uint64_t choose_rebuilt_fence_epoch(std::uint64_t fence_epoch, std::int64_t unix_time_ms,
                                          std::uint64_t random_id) {
   const std::uint64_t min_epoch = fence_epoch + kRebuildEpochGap;
-  return std::cmp_greater_equal(unix_time_ms, min_epoch) ? static_cast<std::uint64_t>(unix_time_ms)
-                                                         : min_epoch + random_id % kRandomEpochGapRange;
+  if (std::cmp_less(unix_time_ms, fence_epoch)) return min_epoch + random_id % kRandomEpochGapRange;
+  return std::max(min_epoch, static_cast<std::uint64_t>(unix_time_ms));
 }
 
 // Returns the members that may have held records or log that no node in `nodes` has.

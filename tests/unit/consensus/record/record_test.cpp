@@ -61,6 +61,11 @@ TEST_F(RebuiltHistoryTest, LaterRebuildVoidsEveryEpochOfTheDiscardedHistory) {
   }
 }
 
+TEST_F(RebuiltHistoryTest, ImmediateRepeatStaysCloseToTheClock) {
+  nodes_[0].record = rebuild(kNowMs).record;
+  EXPECT_EQ(rebuild(kNowMs + 200, /*claim_id=*/900'000).record.fence_epoch(), kNowMs + 1000);
+}
+
 TEST_F(RebuiltHistoryTest, RebuildsUseDistinctEpochsIfTheClockIsBehind) {
   const std::uint64_t first_epoch = rebuild(0, /*claim_id=*/5'000).record.fence_epoch();
   const std::uint64_t second_epoch = rebuild(-1, /*claim_id=*/90'000).record.fence_epoch();

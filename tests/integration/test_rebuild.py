@@ -154,6 +154,8 @@ def test_rebuild_does_not_copy_the_damage_of_its_source(make_cluster, settings, 
     expected_message = damage_source(cluster, positions)
     cluster.start_processes("dr2")
     wait_until(lambda: expected_message in cluster.read_log("dr1"), "dr1 has noticed its damage")
+    if damage_source is not damage_segment:  # The rule needs dr1 until dr2 has caught up.
+        wait_until(lambda: list(cluster.directory.glob("dr1/aside-*")), "dr1 has reset")
     cluster.verify_replicas()
     assert_payloads(cluster.open_connection("dr2"), positions)
     assert "damaged at lsn" not in cluster.read_log("dr2") and not list(cluster.directory.glob("dr2/aside-*"))

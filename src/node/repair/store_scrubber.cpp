@@ -3,19 +3,24 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
+#include <limits>
 
 #include "base/scheduling.h"
 #include "base/system.h"
 #include "node/repair/scrub_progress.h"
-#include "store/rocksdb/store_inspection.h"
 #include "store/rocksdb/store_verification.h"
 
 namespace sitelog::node {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::seconds(1);
+// A file that cannot be opened, as with wrong permissions, may be intact: it causes no reset, and must not
+// keep the later files from being verified.
 constexpr int kMaxOpenAttemptCount = 3;
+// ReadErrorTracker needs a failed read to be repeated.
+constexpr int kMaxReadAttemptCount = std::numeric_limits<int>::max();
+constexpr int kMaxManifestAttemptCount = 2 * ReadErrorTracker::kConfirmationDelayMs / 1000;
+constexpr std::uint64_t kManifestPosition = 0;  // Every other position is a file number.
 
 }  // namespace
 
@@ -34,26 +39,25 @@ void StoreScrubber::run(const std::stop_token& stop_token) {
     delay = kPollInterval;
     if (directory_.is_store_corrupt() || !progress.has_work(get_unix_time_ms())) continue;
     const store::DataFiles files = directory_.get_store().list_data_files();
-    progress.continue_pass(get_unix_time_ms(), files.empty() ? 0 : files.rbegin()->first + 1);
+    progress.continue_pass(get_unix_time_ms(),
+                           (files.empty() ? kManifestPosition : files.rbegin()->first) + 1);
+    const bool is_manifest = progress.get_next_position() == kManifestPosition;
     const auto file = files.lower_bound(progress.get_next_position());
-    if (file == files.end() || file->first >= progress.get_end_position()) {
-      const Result<> verified = store::verify_store_manifest(directory_.get_path() / "store");
-      if (!verified && verified.error().code == ErrorCode::kCorruption) {
-        directory_.report_store_corruption(verified.error().message);
-      } else if (!verified) {
-        spdlog::error("the scrubber skips MANIFEST until its next pass: {}", verified.error().message);
-      }
+    if (!is_manifest && (file == files.end() || file->first >= progress.get_end_position())) {
       progress.advance_pass(get_unix_time_ms(), progress.get_end_position());
-    } else if (verify_file(*file, stop_token)) {
-      progress.advance_pass(get_unix_time_ms(), file->first + 1);
-      open_attempt_count_ = 0;
+    } else if (is_manifest ? verify_manifest() : verify_file(*file, stop_token)) {
+      progress.advance_pass(get_unix_time_ms(), (is_manifest ? kManifestPosition : file->first) + 1);
+      attempt_count_ = 0;
       delay = {};
     }
   }
 }
 
+bool StoreScrubber::verify_manifest() {
+  return handle_result("MANIFEST", directory_.get_store().verify_file_list(), kMaxManifestAttemptCount);
+}
+
 bool StoreScrubber::verify_file(const store::DataFiles::value_type& file, const std::stop_token& stop_token) {
-  const std::filesystem::path& path = file.second;
   bool has_read_error = false;
   const store::ScrubHooks hooks{.before_read =
                                     [&](std::uint64_t byte_count) {
@@ -69,15 +73,18 @@ bool StoreScrubber::verify_file(const store::DataFiles::value_type& file, const 
                                       directory_.report_store_read_error(range);
                                     }};
   const Result<> result = store::verify_live_file(directory_.get_store(), file, hooks);
-  if (stop_token.stop_requested()) return false;
+  return !stop_token.stop_requested() &&
+         handle_result(file.second, result, has_read_error ? kMaxReadAttemptCount : kMaxOpenAttemptCount);
+}
+
+bool StoreScrubber::handle_result(const std::filesystem::path& path, const Result<>& result,
+                                  int max_attempt_count) {
   if (result) return true;
   if (result.error().code == ErrorCode::kCorruption) {
     directory_.report_store_corruption(result.error().message);
     return false;
   }
-  // ReadErrorTracker needs a failed read to be repeated. A file that cannot be opened, as with wrong
-  // permissions, may be intact: it causes no reset, and must not keep the later files from being verified.
-  if (!has_read_error && ++open_attempt_count_ >= kMaxOpenAttemptCount) {
+  if (++attempt_count_ >= max_attempt_count) {
     spdlog::error("the scrubber skips {} until its next pass: {}", path.native(), result.error().message);
     return true;
   }

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "node/storage/identity_file.h"
 #include "node/storage/state_file.h"
+#include "node/storage/store_deletion_check.h"
 #include "replication/copy/rebuild_directory.h"
 #include "store/rocksdb/store_verification.h"
 
@@ -25,7 +26,7 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
     : path_(std::move(path)),
       node_name_(std::move(node_name)),
       lock_(path_),
-      read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "CURRENT") {
+      read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "owner") {
   get_or_throw(check_data_owner(env::get_posix_file_system(), path_, node_name_));
   const Lsn verified_lsn =
       get_or_throw(replication::install_rebuilt_data(replication::get_posix_copy_disk(), path_));
@@ -74,6 +75,8 @@ std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::Sto
   store_options.on_corruption = [this](const std::string& text) { report_store_corruption(text); };
   store_options.on_read_error = [this](const store::FileRange& range) { report_store_read_error(range); };
   store_options.on_write_failure = [this] { has_store_failed_ = true; };
+  store_options.check_deletion =
+      std::bind_front(check_store_deletion, std::ref(env::get_posix_file_system()), path_ / "log");
   auto store = store::open_rocksdb_storage(store_options);
   if (!store && store.error().code == ErrorCode::kCorruption) report_store_corruption(store.error().message);
   if (!store && store.error().code != ErrorCode::kNoSpace && is_store_corrupt_)
@@ -112,7 +115,7 @@ void DataDirectory::report_store_read_error(const store::FileRange& range) {
 
 Result<> DataDirectory::verify_store(const std::stop_token& stop_token) {
   Result<> result = store::verify_open_store(
-      *store_, path_ / "store", std::bind_front(&DataDirectory::report_store_read_error, this), stop_token);
+      *store_, std::bind_front(&DataDirectory::report_store_read_error, this), stop_token);
   if (!result && result.error().code == ErrorCode::kCorruption)
     report_store_corruption(result.error().message);
   return result;

@@ -108,6 +108,10 @@ class Storage {
   // Returns the complete, immutable files that are in use. verify_store_file checks one.
   virtual DataFiles list_data_files() const = 0;
 
+  // Blocks. Verifies the record of those files that the next open will read, if the store has one on the
+  // disk.
+  virtual Result<> verify_file_list() const { return {}; }
+
   // Creates `directory`, which must not exist, as a durable copy that opens as a Storage; returns its state.
   virtual Result<StorageState> create_checkpoint(const std::filesystem::path& directory) = 0;
 };

@@ -1,14 +1,13 @@
 #include "store/rocksdb/file_verification.h"
 
-#include <rocksdb/file_checksum.h>
 #include <rocksdb/file_system.h>
 #include <rocksdb/sst_file_reader.h>
 
 #include <array>
-#include <bit>
 
 #include "base/encoding.h"
 #include "env/file_system.h"
+#include "store/rocksdb/masked_checksum.h"
 #include "store/rocksdb/rocksdb_schema.h"
 
 namespace sitelog::store {
@@ -92,15 +91,6 @@ std::string make_blob_header(std::uint32_t family_index, rocksdb::CompressionTyp
   return std::string(view_bytes(magic_version_and_family)) + flags_and_compression + expiration_range;
 }
 
-// CRC32C, masked as RocksDB stores it.
-std::uint32_t compute_blob_checksum(std::string_view bytes) {
-  const auto generator = rocksdb::GetFileChecksumGenCrc32cFactory()->CreateFileChecksumGenerator({});
-  generator->Update(bytes.data(), bytes.size());
-  generator->Finalize();
-  return std::rotr(__builtin_bswap32(load_value<std::uint32_t>(generator->GetChecksum().data())), 15) +
-         0xa282ead8;
-}
-
 rocksdb::Status verify_blob_file(rocksdb::FileSystem& file_system, const std::filesystem::path& path) {
   std::uint64_t file_bytes = 0;
   std::unique_ptr<rocksdb::FSRandomAccessFile> file;
@@ -124,7 +114,7 @@ rocksdb::Status verify_blob_file(rocksdb::FileSystem& file_system, const std::fi
     return true;
   };
   const auto has_checksum_at = [&](std::size_t offset) {
-    return compute_blob_checksum({bytes.data(), offset}) == load_value<std::uint32_t>(&bytes[offset]);
+    return compute_masked_checksum({bytes.data(), offset}) == load_value<std::uint32_t>(&bytes[offset]);
   };
 
   const std::string payload_header = make_blob_header(kPayloadFamilyIndex, rocksdb::kNoCompression);
@@ -136,7 +126,7 @@ rocksdb::Status verify_blob_file(rocksdb::FileSystem& file_system, const std::fi
     if (!is_valid) break;
     const auto header = load_value<BlobRecordHeader>(bytes.data());
     is_valid = read_bytes(header.key_size + header.value_size) &&
-               compute_blob_checksum(bytes) == header.body_checksum;
+               compute_masked_checksum(bytes) == header.body_checksum;
   }
   if (is_valid && read_bytes(kBlobFooterBytes) && has_checksum_at(kBlobFooterBytes - sizeof(std::uint32_t)))
     return {};

@@ -14,7 +14,7 @@ struct ScrubHooks {
 };
 
 // Reads `path`, a table or blob file according to `extension`, and verifies its checksums. Accepts any other
-// kind of file unread: RocksDB verifies those when it opens the store. With `hooks`, the reads bypass
+// kind of file unread: opening the store verifies those. With `hooks`, the reads bypass
 // the page cache. A file that shrinks meanwhile fails with ErrorCode::kCorruption.
 Result<> verify_store_file(const std::filesystem::path& path, const std::filesystem::path& extension,
                            const ScrubHooks* hooks = nullptr);

@@ -20,7 +20,9 @@
 #include "store/rocksdb/blob_collection.h"
 #include "store/rocksdb/compaction_budget.h"
 #include "store/rocksdb/live_files.h"
+#include "store/rocksdb/manifest_verification.h"
 #include "store/rocksdb/memory_plan.h"
+#include "store/rocksdb/read_error_listener.h"
 #include "store/rocksdb/rocksdb_environment.h"
 #include "store/rocksdb/rocksdb_ingestion.h"
 #include "store/rocksdb/rocksdb_schema.h"
@@ -41,16 +43,6 @@ std::uint64_t estimate_file_bytes(std::span<const Row> rows) {
   for (const Row& row : rows)
     byte_count += row.key.name.size() + row.version.value.value_or("").size() + kRowOverheadBytes;
   return byte_count;
-}
-
-// Without CURRENT, RocksDB would create an empty database, and then delete the table and blob files.
-Result<> check_current_file(const std::filesystem::path& directory) {
-  const auto names = env::get_posix_file_system().list_directory(directory);
-  SITELOG_RETURN_IF_ERROR(names);
-  if (std::ranges::count(*names, "CURRENT") != 0 ||
-      std::ranges::none_of(*names, [](const std::string& name) { return name.ends_with(".sst"); }))
-    return {};
-  return make_error(ErrorCode::kCorruption, "it has table files, but no file CURRENT");
 }
 
 // Tracks the state that the flushed files hold, and reports the failures of background jobs.
@@ -110,24 +102,6 @@ class DurabilityListener final : public rocksdb::EventListener {
   StorageState state_;
 };
 
-class ReadErrorListener final : public rocksdb::EventListener {
- public:
-  explicit ReadErrorListener(ReadErrorHandler on_read_error) : on_read_error_(std::move(on_read_error)) {}
-
-  bool ShouldBeNotifiedOnFileIO() override { return static_cast<bool>(on_read_error_); }
-
-  void OnIOError(const rocksdb::IOErrorInfo& info) override {
-    if (info.operation == rocksdb::FileOperationType::kRead && info.io_status.IsIOError() && on_read_error_)
-      on_read_error_({info.file_path, info.offset, kReadBytes});
-  }
-
- private:
-  // RocksDB 7.8 gives the number of bytes that it got, not that it asked for. No read is larger than this.
-  static constexpr std::size_t kReadBytes = 4 * kMiB;
-
-  const ReadErrorHandler on_read_error_;
-};
-
 class RocksDbStorage final : public Storage {
  public:
   explicit RocksDbStorage(RocksDbOptions options) : options_(std::move(options)) {}
@@ -148,13 +122,13 @@ class RocksDbStorage final : public Storage {
     if (mkdir(options_.directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
       return wrap_error(convert_errno(), "cannot create the directory");
     }
-    SITELOG_RETURN_IF_ERROR(check_current_file(options_.directory));
+    SITELOG_RETURN_IF_ERROR(check_before_opening(options_));
     Schema schema = make_schema(options_);
     schema.database.env = get_rocksdb_environment();
     schema.database.sst_file_manager =
         compaction_budget_.emplace(options_.directory, options_.min_free_bytes).get_file_manager();
     schema.database.listeners.push_back(durability_);
-    schema.database.listeners.push_back(std::make_shared<ReadErrorListener>(options_.on_read_error));
+    schema.database.listeners.push_back(make_read_error_listener(options_.on_read_error));
     schema.database.listeners.push_back(make_scheduling_listener(pacer_));
     rocksdb::DB* database = nullptr;
     const rocksdb::Status status =
@@ -248,7 +222,12 @@ class RocksDbStorage final : public Storage {
     return files;
   }
 
+  Result<> verify_file_list() const override {
+    return verify_open_manifest(*database_, options_.directory, options_.on_read_error);
+  }
+
   Result<StorageState> create_checkpoint(const std::filesystem::path& directory) override {
+    SITELOG_RETURN_IF_ERROR(verify_file_list());
     const std::lock_guard lock(write_mutex_);
     if (auto result = flush_locked(); !result) return tl::unexpected(result.error());
     if (const Result<> result = link_checkpoint_files(directory); !result)
@@ -273,7 +252,6 @@ class RocksDbStorage final : public Storage {
     if (!status.IsPathNotFound()) return convert_status(status, "checkpoint");
     // The missing path can also be the destination, or a file that the store does not need.
     SITELOG_RETURN_IF_ERROR(check_live_files(*database_, options_.directory));
-    SITELOG_RETURN_IF_ERROR(verify_store_manifest(options_.directory));
     return make_error(ErrorCode::kIo, "RocksDB checkpoint failed: {}", status.ToString());
   }
 

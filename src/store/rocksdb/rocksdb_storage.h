@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 
 #include "base/result.h"
 #include "store/model/storage.h"
@@ -27,8 +28,13 @@ struct RocksDbOptions {
   std::size_t min_ingested_row_count = 20000;
   // Optional. Called on any thread, also while opening, whenever RocksDB finds a damaged or missing file.
   CorruptionHandler on_corruption;
-  // Optional. Called like on_corruption, when the operating system fails a read of a table or blob file.
+  // Optional. Called like on_corruption, when the operating system fails a read of a file.
   ReadErrorHandler on_read_error;
+  // Optional. Called before the store opens at `state` and deletes `unlisted_paths`, the table and blob files
+  // that its MANIFEST lacks. A crash leaves such files, but so does a MANIFEST that lost its end. An error
+  // fails the open, which has then changed nothing.
+  std::function<Result<>(const StorageState& state, const std::set<std::filesystem::path>& unlisted_paths)>
+      check_deletion;
   // Optional. Called on any thread after a failed background write, such as a flush to a full disk. Reads
   // still work, but no write does until the store is opened again, at its durable state.
   std::function<void()> on_write_failure;

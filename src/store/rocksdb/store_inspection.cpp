@@ -1,7 +1,10 @@
 #include "store/rocksdb/store_inspection.h"
 
+#include "env/file_system.h"
 #include "store/model/stored_format.h"
 #include "store/rocksdb/live_files.h"
+#include "store/rocksdb/manifest_verification.h"
+#include "store/rocksdb/read_error_listener.h"
 #include "store/rocksdb/rocksdb_schema.h"
 
 namespace sitelog::store {
@@ -18,32 +21,57 @@ Result<> convert_inspection_status(const rocksdb::Status& status, const std::fil
                     directory.native(), status.ToString());
 }
 
-}  // namespace
-
-Result<StorageState> inspect_store(const std::filesystem::path& directory) {
+Result<std::unique_ptr<rocksdb::DB>> open_for_reading(const std::filesystem::path& directory,
+                                                      const ReadErrorHandler& on_read_error) {
+  SITELOG_RETURN_IF_ERROR(verify_closed_manifest(directory, on_read_error));
   Schema schema = make_schema({.directory = directory, .memory_bytes = kMemoryBytes});
   schema.database.create_if_missing = false;
+  schema.database.listeners.push_back(make_read_error_listener(on_read_error));
   std::vector<rocksdb::ColumnFamilyHandle*> families;
   rocksdb::DB* opened = nullptr;
   SITELOG_RETURN_IF_ERROR(convert_inspection_status(
       rocksdb::DB::OpenForReadOnly(schema.database, directory, schema.families, &families, &opened),
       directory));
-  const std::unique_ptr<rocksdb::DB> database(opened);
+  std::unique_ptr<rocksdb::DB> database(opened);
   for (rocksdb::ColumnFamilyHandle* family : families) database->DestroyColumnFamilyHandle(family);
-  SITELOG_RETURN_IF_ERROR(check_live_files(*database, directory));
+  return database;
+}
 
+Result<StorageState> read_state(rocksdb::DB& database, const std::filesystem::path& directory) {
   std::string bytes;
-  const rocksdb::Status status = database->Get({}, kStateKey, &bytes);
+  const rocksdb::Status status = database.Get({}, kStateKey, &bytes);
   if (status.IsNotFound()) return StorageState{};
   return convert_inspection_status(status, directory).and_then([&] { return decode_state(bytes); });
 }
 
-Result<> verify_store_manifest(const std::filesystem::path& directory) {
-  std::vector<std::string> family_names;
-  rocksdb::Status status = rocksdb::DB::ListColumnFamilies({}, directory, &family_names);
-  // The store may have replaced the file since CURRENT was read.
-  if (status.IsPathNotFound()) status = rocksdb::DB::ListColumnFamilies({}, directory, &family_names);
-  return convert_status(status, "verification of MANIFEST");
+}  // namespace
+
+Result<StorageState> inspect_store(const std::filesystem::path& directory) {
+  const auto database = open_for_reading(directory, {});
+  SITELOG_RETURN_IF_ERROR(database);
+  SITELOG_RETURN_IF_ERROR(check_live_files(**database, directory));
+  return read_state(**database, directory);
+}
+
+Result<> check_before_opening(const RocksDbOptions& options) {
+  const auto names = env::get_posix_file_system().list_directory(options.directory);
+  SITELOG_RETURN_IF_ERROR(names);
+  std::set<std::filesystem::path> paths;
+  for (const std::string& name : *names) {
+    if (name.ends_with(".sst") || name.ends_with(".blob")) paths.insert(options.directory / name);
+  }
+  // A crash during the first open can leave a store without CURRENT or a column family, but with no data
+  // file.
+  if (paths.empty() && std::ranges::count(*names, "CURRENT") == 0) return {};
+  if (paths.empty()) return verify_closed_manifest(options.directory, options.on_read_error);
+
+  const auto database = open_for_reading(options.directory, options.on_read_error);
+  SITELOG_RETURN_IF_ERROR(database);
+  for (const auto& [number, file] : list_live_files(**database, options.directory)) paths.erase(file.path);
+  if (paths.empty() || !options.check_deletion) return {};
+  return read_state(**database, options.directory).and_then([&](const StorageState& state) {
+    return options.check_deletion(state, paths);
+  });
 }
 
 }  // namespace sitelog::store

@@ -3,8 +3,7 @@
 
 #include <filesystem>
 
-#include "base/result.h"
-#include "store/model/storage.h"
+#include "store/rocksdb/rocksdb_storage.h"
 
 namespace sitelog::store {
 
@@ -12,7 +11,8 @@ namespace sitelog::store {
 // and blob files exists with the recorded size. verify_store_file checks their content.
 Result<StorageState> inspect_store(const std::filesystem::path& directory);
 
-// Verifies that the MANIFEST file, which an open store appends to and never reads, exists and is intact.
-Result<> verify_store_manifest(const std::filesystem::path& directory);
+// Fails if opening the store for writing could silently lose rows, or delete files that hold the only copy of
+// data. Accepts a directory without a store.
+Result<> check_before_opening(const RocksDbOptions& options);
 
 }  // namespace sitelog::store

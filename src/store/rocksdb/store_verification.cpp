@@ -1,7 +1,5 @@
 #include "store/rocksdb/store_verification.h"
 
-#include "store/rocksdb/store_inspection.h"
-
 namespace sitelog::store {
 
 Result<> verify_live_file(const Storage& storage, const DataFiles::value_type& file,
@@ -12,9 +10,9 @@ Result<> verify_live_file(const Storage& storage, const DataFiles::value_type& f
   return result;
 }
 
-Result<> verify_open_store(const Storage& storage, const std::filesystem::path& directory,
-                           const ReadErrorHandler& on_read_error, const std::stop_token& stop_token) {
-  SITELOG_RETURN_IF_ERROR(verify_store_manifest(directory));
+Result<> verify_open_store(const Storage& storage, const ReadErrorHandler& on_read_error,
+                           const std::stop_token& stop_token) {
+  SITELOG_RETURN_IF_ERROR(storage.verify_file_list());
   const ScrubHooks hooks{.before_read = [&](std::uint64_t) { return !stop_token.stop_requested(); },
                          .on_read_error = on_read_error};
   for (const auto& file : storage.list_data_files())

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "node/storage/payload_coverage.h"
-#include "store/rocksdb/store_inspection.h"
+#include "store/rocksdb/manifest_verification.h"
 #include "support/temporary_directory.h"
 #include "unit/store/test_replica.h"
 
@@ -93,9 +93,9 @@ TEST_F(CopyCheckTest, RefusesADamagedManifest) {
     EXPECT_EQ(find_error_code(), ErrorCode::kCorruption) << "offset=" << offset;
     flip_bit(path, offset);
   }
-  EXPECT_TRUE(store::verify_store_manifest(path.parent_path()));
+  EXPECT_TRUE(store::verify_closed_manifest(path.parent_path(), {}));
   flip_bit(path, 20);
-  EXPECT_FALSE(store::verify_store_manifest(path.parent_path()));
+  EXPECT_FALSE(store::verify_closed_manifest(path.parent_path(), {}));
 }
 
 TEST_F(CopyCheckTest, DeletedMiddleSegmentBecomesDamage) {

@@ -62,8 +62,7 @@ class LiveFilesTest : public testing::Test {
   }
 
   Result<> verify_store() const {
-    return verify_open_store(*storage_, path_, [](const FileRange& range) { ADD_FAILURE() << range.path; },
-                             {});
+    return verify_open_store(*storage_, [](const FileRange& range) { ADD_FAILURE() << range.path; }, {});
   }
 
   test_support::TemporaryDirectory directory_;
@@ -146,6 +145,99 @@ TEST_F(LiveFilesTest, MissingManifestOfAnOpenStoreIsCorruption) {
   remove_files("MANIFEST-");
   EXPECT_EQ(get_error_code(verify_store()), ErrorCode::kCorruption);
   EXPECT_EQ(get_error_code(storage_->create_checkpoint(checkpoint_path_)), ErrorCode::kCorruption);
+}
+
+// `image_path_` is a closed copy of the store, which also has the files that compactions have replaced.
+class ManifestTest : public LiveFilesTest {
+ protected:
+  // The edits of the long id span several blocks.
+  ManifestTest() {
+    std::ifstream(path_ / "CURRENT") >> manifest_name_;
+    for (const std::string& id : {std::string("a"), std::string(40000, 'b'), std::string("c")}) {
+      const Row row{{KeySpace::kTransfer, id}, {"value"}};
+      write_and_flush({&row, 1});
+      get_or_throw(storage_->create_checkpoint(checkpoint_path_));
+      std::filesystem::copy(
+          checkpoint_path_, image_path_,
+          std::filesystem::copy_options::recursive | std::filesystem::copy_options::overwrite_existing);
+      std::filesystem::remove_all(checkpoint_path_);
+      flush_end_offsets_.push_back(std::filesystem::file_size(image_path_ / manifest_name_));
+    }
+    std::ifstream stream(image_path_ / manifest_name_);
+    content_.assign(std::istreambuf_iterator<char>(stream), {});
+  }
+
+  void write_manifests(const std::string& content) const {
+    for (const path& directory : {path_, image_path_}) std::ofstream(directory / manifest_name_) << content;
+  }
+
+  auto count_image_files() const {
+    return std::distance(std::filesystem::directory_iterator(image_path_), {});
+  }
+
+  // Replaces the edits of the last flush by `end`.
+  void check_lost_end(const std::string& end) {
+    write_manifests(content_.substr(0, flush_end_offsets_.at(1)) + end);
+    EXPECT_EQ(get_error_code(verify_store()), ErrorCode::kCorruption);
+
+    bool may_delete = false;
+    const RocksDbOptions options{
+        .directory = image_path_,
+        .memory_bytes = 24 * kMiB,
+        .check_deletion = [&](const StorageState& state, const std::set<path>& unlisted_paths) -> Result<> {
+          EXPECT_EQ(state.position.lsn, Lsn{20});
+          EXPECT_GE(unlisted_paths.size(), 2);  // Of the transfers, and of the state.
+          if (may_delete) return {};
+          return make_error(ErrorCode::kNotFound, "the log does not cover the state");
+        }};
+    const auto file_count = count_image_files();
+    EXPECT_EQ(get_error_code(open_rocksdb_storage(options)), ErrorCode::kNotFound);
+    EXPECT_EQ(count_image_files(), file_count);
+    may_delete = true;
+    EXPECT_EQ(get_or_throw(open_rocksdb_storage(options))->get_applied_state().position.lsn, Lsn{20});
+  }
+
+  const path image_path_ = directory_.get_path() / "image";
+  std::string manifest_name_;
+  std::vector<std::uint64_t> flush_end_offsets_;
+  std::string content_;
+};
+
+TEST_F(ManifestTest, ZerosOrAnotherTypeAtTheStartOfAFlushAreCorruption) {
+  get_or_throw(verify_store());
+  EXPECT_EQ(get_or_throw(inspect_store(image_path_)), state_);
+  // RocksDB would continue with the third flush, which starts the next block here.
+  std::string first_block = content_.substr(0, flush_end_offsets_.at(0));
+  first_block.resize(32 * kKiB);
+  std::vector<std::string> damaged_contents{first_block + content_.substr(flush_end_offsets_.at(1))};
+  for (const std::uint64_t offset : std::span(flush_end_offsets_).first(2)) {
+    damaged_contents.push_back(std::string(content_).replace(offset, 64, 64, '\0'));
+    damaged_contents.emplace_back(content_)[offset + 6] ^= 4;
+  }
+  const auto file_count = count_image_files();
+  for (const std::string& content : damaged_contents) {
+    write_manifests(content);
+    EXPECT_EQ(get_error_code(verify_store()), ErrorCode::kCorruption);
+    EXPECT_EQ(get_error_code(storage_->create_checkpoint(checkpoint_path_)), ErrorCode::kCorruption);
+    EXPECT_EQ(get_error_code(inspect_store(image_path_)), ErrorCode::kCorruption);
+    ASSERT_EQ(get_error_code(open_rocksdb_storage({.directory = image_path_})), ErrorCode::kCorruption);
+  }
+  EXPECT_EQ(count_image_files(), file_count);
+}
+
+TEST_F(ManifestTest, IncompleteLastRecordIsCorruptionWhileOpenAndThenNeedsTheDeletionCheck) {
+  check_lost_end(content_.substr(flush_end_offsets_.at(1), 20));
+}
+
+TEST_F(ManifestTest, ZerosAtTheEndAreCorruptionWhileOpenAndThenNeedTheDeletionCheck) {
+  check_lost_end(std::string(content_.size() - flush_end_offsets_.at(1), '\0'));
+}
+
+TEST_F(ManifestTest, StoreWithoutCurrentIsNotReplacedByAnEmptyOne) {
+  storage_.reset();
+  remove_files("CURRENT");
+  EXPECT_EQ(get_error_code(open_rocksdb_storage({.directory = path_})), ErrorCode::kCorruption);
+  EXPECT_FALSE(std::filesystem::exists(path_ / "CURRENT"));
 }
 
 }  // namespace

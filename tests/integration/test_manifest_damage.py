@@ -1,0 +1,60 @@
+"""Damage to a store's MANIFEST is found without a restart, and a start deletes no file because of it."""
+
+from .support.polling import wait_until
+from .support.rebuild import BLOB_PAYLOADS, LAYOUT, write_beyond_retention
+from .support.storage import assert_payloads, flip_bit, write_transfers
+
+
+def find_manifest(cluster, name):
+    store_directory = cluster.directory / name / "store"
+    return store_directory / (store_directory / "CURRENT").read_text().strip()
+
+
+def has_reset(cluster, name):
+    return list((cluster.directory / name).glob("aside-*/store-corrupt"))
+
+
+def prepare_flushed_store(make_cluster, **options):
+    cluster = make_cluster(*LAYOUT, **options)
+    write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    cluster.run_admin_command("backup", "--to", cluster.directory / "backups", "--node", "dr1")
+    return cluster
+
+
+def test_scrubber_verifies_the_manifest_of_an_idle_store(make_cluster):
+    cluster = prepare_flushed_store(make_cluster, settings={"storage.scrub_interval": "1s"})
+    flip_bit(find_manifest(cluster, "dr1"), 20)
+    wait_until(lambda: has_reset(cluster, "dr1"), "dr1 has reset")
+    cluster.verify_replicas()
+
+
+def test_node_with_an_unreadable_manifest_resets(make_cluster):
+    cluster = prepare_flushed_store(make_cluster, has_disk_faults=True)
+    cluster.kill_processes("dr1")
+    cluster.disks.set_fault("fail_read", "dr1", path_prefix=f"store/{find_manifest(cluster, 'dr1').name}")
+
+    def restart_node():
+        if not (cluster.directory / "dr1/store-corrupt").exists() and not has_reset(cluster, "dr1"):
+            cluster.run_cluster_command("start", "dr1", check=False)
+        return has_reset(cluster, "dr1")
+
+    wait_until(restart_node, "dr1 has reset", interval=0.5)
+    cluster.disks.clear_fault("dr1")  # The new store's MANIFEST can have the same name.
+    cluster.kill_processes("dr1")
+    cluster.start_processes("dr1")
+    cluster.verify_replicas()
+
+
+def test_start_keeps_the_files_that_a_shortened_manifest_lacks(make_cluster):
+    cluster = make_cluster(*LAYOUT, settings=BLOB_PAYLOADS)
+    manifest_path = find_manifest(cluster, "dr1")
+    empty_store_bytes = manifest_path.stat().st_size
+    positions = write_beyond_retention(cluster, absent_name=None, mebibytes=1)
+    cluster.kill_processes("dr1")
+    names = {path.name for path in manifest_path.parent.iterdir() if path.suffix in (".sst", ".blob")}
+    manifest_path.write_bytes(manifest_path.read_bytes()[:empty_store_bytes])
+    cluster.start_processes("dr1")
+    wait_until(lambda: list(cluster.directory.glob("dr1/aside-*/log")), "dr1 has reset")
+    assert names and names <= {path.name for path in cluster.directory.glob("dr1/aside-*/store/*")}
+    cluster.verify_replicas()
+    assert_payloads(cluster.open_connection("dr1"), positions)

@@ -1,7 +1,5 @@
 #include "store/tail/tail.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "store/model/coding.h"
@@ -14,12 +12,6 @@ constexpr std::uint64_t kBytesPerBucket = 300;
 // The bound is checked between frames. A frame of 2-byte changes expands 20-fold.
 constexpr std::uint64_t kMaxExcessBytes = 1 * kGiB;
 constexpr std::uint64_t kMinHugePageTailBytes = 32 * kMiB;
-constexpr std::size_t kDeletionSlotCount = 4096;
-
-// Unlike hash_key, this is the same in every process, so that a simulation replays exactly.
-std::size_t get_deletion_index(Key key) {
-  return XXH3_64bits(key.name.data(), key.name.size()) % kDeletionSlotCount;
-}
 
 }  // namespace
 
@@ -38,7 +30,6 @@ Tail::Tail(std::uint64_t max_bytes, Position applied_position, std::shared_ptr<c
       evicted_lsn_(applied_position.lsn),
       unapplied_hashes_(kUnappliedHashCount),
       arena_(max_bytes + kMaxExcessBytes, use_huge_pages_),
-      deletion_lsns_(kDeletionSlotCount),
       frames_(FrameMark{applied_position}),
       applied_mark_{applied_position},
       base_(std::move(base)) {}
@@ -56,10 +47,10 @@ std::uint64_t Tail::get_unapplied_bytes() const {
   return arena_.get_end_address() - applied_address;
 }
 
-Lsn Tail::get_max_deletion_lsn(Key key) const { return deletion_lsns_[get_deletion_index(key)]; }
+Lsn Tail::get_max_deletion_lsn(Key key) const { return deletions_.get_max_deletion_lsn(key); }
 
 void Tail::insert(Key key, std::uint64_t hash, const Version& version) {
-  if (!version.value) deletion_lsns_[get_deletion_index(key)] = version.position.lsn;
+  if (!version.value) deletions_.record_deletion(key, version.position.lsn);
   if (entry_count_ - evicted_entry_count_ >= index_.get_max_key_count()) grow_index();
 
   const TailAddress begin_address = begin_address_;
@@ -125,7 +116,7 @@ void Tail::truncate(Lsn lsn) {
   frame_address_ = mark.address;
   entry_count_ = mark.entry_count;
   payload_bytes_ = mark.payload_bytes;
-  for (Lsn& deletion_lsn : deletion_lsns_) deletion_lsn = std::min(deletion_lsn, mark.position.lsn);
+  deletions_.truncate(mark.position.lsn);
 }
 
 void Tail::set_applied_mark(const FrameMark& mark, std::shared_ptr<const StorageSnapshot> base) {

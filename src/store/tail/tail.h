@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "store/model/storage.h"
+#include "store/tail/deletion_history.h"
 #include "store/tail/frame_tracker.h"
 #include "store/tail/tail_arena.h"
 #include "store/tail/tail_index.h"
@@ -128,7 +129,7 @@ class Tail {
   std::uint64_t payload_bytes_ = 0;
   TailAddress frame_address_ = TailArena::kFirstAddress;  // Where the unfinished frame starts.
   std::optional<Epoch> executing_epoch_;
-  std::vector<Lsn> deletion_lsns_;  // By key hash.
+  DeletionHistory deletions_;
 
   alignas(64) FrameTracker frames_;
 

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "store/tail/deletion_history.h"
 #include "support/memory_storage.h"
 #include "test_replica.h"
 
@@ -107,6 +108,23 @@ TEST_F(DatabaseTest, WatchSeesCreationAndDeletionAfterBothLeftTheTail) {
   EXPECT_EQ(transaction_.has_changed_since(replica_.prefetch(make_key("b")), 0, watch_lsn), false);
   EXPECT_EQ(transaction_.has_changed_since(replica_.prefetch(make_key("a")), 0, database_.get_visible_lsn()),
             false);
+}
+
+TEST_F(DatabaseTest, WatchIgnoresDeletionsOfOtherKeysAndNeverForgetsItsOwn) {
+  const auto delete_keys = [&](std::size_t begin, std::size_t end) {
+    for (std::size_t index = begin; index < end; ++index)
+      transaction_.remove(make_key(std::to_string(index)));
+    ASSERT_TRUE(replica_.commit_transaction());
+    evict_tail();
+  };
+  const Lsn watch_lsn = database_.get_visible_lsn();
+  const auto has_changed = [&](const std::string& name) {
+    return transaction_.has_changed_since(replica_.prefetch(make_key(name)), 0, watch_lsn);
+  };
+  delete_keys(0, 10'000);
+  for (int index = 0; index < 100; ++index) ASSERT_EQ(has_changed(fmt::format("lock{}", index)), false);
+  delete_keys(10'000, 10'000 + DeletionHistory::kExactDeletionCount);
+  for (int index = 0; index < 20'000; index += 97) ASSERT_EQ(has_changed(std::to_string(index)), true);
 }
 
 TEST_F(DatabaseTest, RefusesAnOversizedTransactionAndWritesNothing) {

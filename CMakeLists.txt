@@ -37,7 +37,7 @@ add_module(net DEPENDS sitelog_config OpenSSL::SSL PkgConfig::liblz4 protobuf::l
 add_module(replication DEPENDS sitelog_config sitelog_store protobuf::libprotobuf)
 add_module(consensus DEPENDS sitelog_replication)
 add_module(resp DEPENDS sitelog_base absl::inlined_vector absl::strings)
-add_module(ledger DEPENDS sitelog_resp sitelog_store)
+add_module(ledger DEPENDS sitelog_resp sitelog_store OpenSSL::Crypto)
 add_module(execution DEPENDS sitelog_consensus sitelog_ledger)
 add_module(monitor DEPENDS sitelog_consensus sitelog_net sitelog_resp PkgConfig::httplib)
 add_module(node DEPENDS sitelog_consensus sitelog_net sitelog_execution)

@@ -56,7 +56,7 @@ Result<> parse_payload(std::string_view payload, Command& command) {
   if (payload.empty()) return {};
   if (auto checked = check_size("payload", payload, store::kMaxPayloadBytes); !checked) return checked;
   command.payload = store::make_payload(payload);
-  command.payload_hash = compute_payload_hash(payload);
+  command.payload_hash = PayloadHash::compute_from_payload(payload);
   return {};
 }
 

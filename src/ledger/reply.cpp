@@ -149,7 +149,7 @@ void write_transfer_fields(resp::Writer& writer, const Transfer& transfer,
   writer.write_bulk_string(format_status(transfer));
   if (transfer.is_declined()) {
     writer.write_bulk_string("reason");
-    writer.write_bulk_string(format_decline_reason(transfer, has_several_legs));
+    writer.write_bulk_string(format_decline_reason(transfer));
   }
   write_leg_fields(writer, transfer.legs.size() == 1 ? transfer.legs.data() : nullptr);
   if (has_several_legs) {
@@ -171,7 +171,7 @@ void write_transfer_fields(resp::Writer& writer, const Transfer& transfer,
 std::size_t compute_max_field_bytes(const Transfer& transfer) {
   std::size_t byte_count = kMaxTransferBytes;
   if (transfer.is_declined())
-    byte_count += resp::count_bulk_string_bytes(format_decline_reason(transfer, /*include_leg=*/true).size());
+    byte_count += resp::count_bulk_string_bytes(format_decline_reason(transfer).size());
   for (const Leg& leg : transfer.legs) {
     byte_count += kLegNameBytes + resp::count_bulk_string_bytes(leg.debit_account.size()) +
                   resp::count_bulk_string_bytes(leg.credit_account.size()) +

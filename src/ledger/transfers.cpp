@@ -50,16 +50,20 @@ void store_transfer(Execution& execution, const Transfer& transfer, store::Paylo
   execution.put_value(kIdIndex, {value.data(), value.size()}, payload);
 }
 
-Reply make_outcome_reply(const Command& command, const Transfer& transfer, Effect effect, Position position) {
+Reply make_outcome_reply(const Transfer& transfer, Effect effect, Position position) {
   if (transfer.outcome == Outcome::kCommitted) return {PositionReply{}, effect, position};
-  const bool is_batch = command.kind == CommandKind::kTransferBatch;
-  return {Error{"DECLINED " + format_decline_reason(transfer, is_batch)}, effect, position};
+  return {Error{"DECLINED " + format_decline_reason(transfer)}, effect, position};
 }
 
 Reply make_conflict_reply(const Command& command, bool has_equal_legs, Position position) {
   return {Error{fmt::format("CONFLICT id {} was used with {}", resp::quote_text(command.keys[kIdIndex]),
                             has_equal_legs ? "a different payload" : "different accounts or amounts")},
           Effect::kImmutable, position};
+}
+
+bool has_equal_payload(const Transfer& first, const Command& retry) {
+  if (!first.payload_hash || !retry.payload_hash) return first.payload_hash == retry.payload_hash;
+  return first.payload_hash->matches_payload(retry.payload.bytes, *retry.payload_hash);
 }
 
 // Takes time in proportion to `retry`, however many legs the stored transfer has.
@@ -70,8 +74,8 @@ Reply make_conflict_reply(const Command& command, bool has_equal_legs, Position 
   const std::optional<Transfer> first = decode_transfer(*version.value);
   if (!first) return {make_corruption_error(command.get_key(kIdIndex))};
   const bool has_equal_legs = first->legs == retry.legs;
-  if (first->outcome == Outcome::kVoided || (has_equal_legs && first->payload_hash == retry.payload_hash)) {
-    return make_outcome_reply(command, *first, Effect::kImmutable, version.position);
+  if (first->outcome == Outcome::kVoided || (has_equal_legs && has_equal_payload(*first, command))) {
+    return make_outcome_reply(*first, Effect::kImmutable, version.position);
   }
   return make_conflict_reply(command, has_equal_legs, version.position);
 }
@@ -98,7 +102,7 @@ Reply make_conflict_reply(const Command& command, bool has_equal_legs, Position 
       store_account(execution, index, *accounts[index - kFirstAccountIndex]);
     }
   }
-  return make_outcome_reply(command, transfer, Effect::kLogged, store::kPendingPosition);
+  return make_outcome_reply(transfer, Effect::kLogged, store::kPendingPosition);
 }
 
 Reply get_transfer(Execution& execution) {

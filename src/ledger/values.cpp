@@ -1,9 +1,5 @@
 #include "ledger/values.h"
 
-#include <algorithm>
-#include <bit>
-
-#include "base/vector_xxhash.h"
 #include "resp/text.h"
 #include "store/model/coding.h"
 
@@ -57,14 +53,8 @@ std::optional<Account> decode_account(std::string_view value) {
   return account;
 }
 
-PayloadHash compute_payload_hash(std::string_view payload) {
-  XXH128_canonical_t hash;
-  XXH128_canonicalFromHash(&hash, XXH3_128bits(payload.data(), payload.size()));
-  return std::bit_cast<PayloadHash>(hash);
-}
-
 std::size_t compute_max_encoded_bytes(const Transfer& transfer) {
-  std::size_t max_byte_count = 3 + kMaxVarintBytes + sizeof(PayloadHash);
+  std::size_t max_byte_count = 3 + kMaxVarintBytes + PayloadHash::kMaxBytes;
   for (const Leg& leg : transfer.legs) {
     max_byte_count += leg.debit_account.size() + leg.credit_account.size() + 3 * kMaxVarintBytes;
   }
@@ -76,8 +66,7 @@ TransferBuffer encode_transfer(const Transfer& transfer) {
   char* end = write_varint(buffer.data(), kFormatVersion);
   end = write_varint(end, static_cast<std::uint8_t>(transfer.outcome));
   end = write_varint(end, transfer.declined_leg_index);
-  end = write_string(
-      end, transfer.payload_hash ? std::string_view(transfer.payload_hash->data(), sizeof(PayloadHash)) : "");
+  end = write_string(end, transfer.payload_hash ? transfer.payload_hash->get_bytes() : "");
   for (const Leg& leg : transfer.legs) {
     end = write_string(end, leg.debit_account);
     end = write_string(end, leg.credit_account);
@@ -104,8 +93,8 @@ std::optional<Transfer> decode_transfer(std::string_view value) {
     return std::nullopt;
   }
   if (hash.empty()) return transfer;
-  if (hash.size() != sizeof(PayloadHash)) return std::nullopt;
-  std::ranges::copy(hash, transfer.payload_hash.emplace().begin());
+  transfer.payload_hash = PayloadHash::decode_bytes(hash);
+  if (!transfer.payload_hash) return std::nullopt;
   return transfer;
 }
 
@@ -114,7 +103,7 @@ std::string_view format_status(const Transfer& transfer) {
   return transfer.outcome == Outcome::kVoided ? "voided" : "committed";
 }
 
-std::string format_decline_reason(const Transfer& transfer, bool include_leg) {
+std::string format_decline_reason(const Transfer& transfer) {
   if (transfer.outcome == Outcome::kVoided) return "voided: TRANSFER.RESOLVE voided this id";
   std::string_view reason = "unknown account";
   if (transfer.outcome == Outcome::kInsufficientFunds) reason = "insufficient funds";
@@ -123,7 +112,7 @@ std::string format_decline_reason(const Transfer& transfer, bool include_leg) {
       transfer.outcome == Outcome::kUnknownDebitAccount || transfer.outcome == Outcome::kInsufficientFunds;
   const Leg& leg = transfer.legs[transfer.declined_leg_index];
   return fmt::format("{}: {}{} account {}", reason,
-                     include_leg ? fmt::format("leg {}, ", transfer.declined_leg_index + 1) : "",
+                     transfer.legs.size() > 1 ? fmt::format("leg {}, ", transfer.declined_leg_index + 1) : "",
                      is_debit ? "debit" : "credit",
                      resp::quote_text(is_debit ? leg.debit_account : leg.credit_account));
 }

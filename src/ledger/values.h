@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/types.h"
+#include "ledger/payload_hash.h"
 
 namespace sitelog::ledger {
 
@@ -39,9 +40,6 @@ enum class Outcome : std::uint8_t {
   kOverflow = 5,
 };
 
-using PayloadHash = std::array<char, 16>;
-PayloadHash compute_payload_hash(std::string_view payload);
-
 struct Leg {
   std::string_view debit_account;
   std::string_view credit_account;
@@ -69,7 +67,8 @@ std::optional<Transfer> decode_transfer(std::string_view value);
 // Returns "committed", "declined" or "voided".
 std::string_view format_status(const Transfer& transfer);
 
-// Returns the text after "DECLINED " for a transfer that is not committed.
-std::string format_decline_reason(const Transfer& transfer, bool include_leg);
+// Returns the text after "DECLINED " for a transfer that is not committed. It names the leg if there are
+// several.
+std::string format_decline_reason(const Transfer& transfer);
 
 }  // namespace sitelog::ledger

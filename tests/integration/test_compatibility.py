@@ -13,7 +13,7 @@ from .compatibility.write_fixture import BASE_PORT, read_contents
 from .support.cluster import DR_NODES, NODES
 from .support.directories import MONITORS, swap_paths
 from .support.polling import wait_until
-from .support.resp import is_position
+from .support.resp import get_error_code, is_position
 
 ARCHIVE_DIRECTORY = pathlib.Path(__file__).parent / "compatibility"
 
@@ -45,7 +45,11 @@ def released_cluster(stopped_cluster, release):
 def assert_contents(cluster, expected):
     cluster.verify_replicas()
     assert read_contents(cluster) == expected["contents"]
-    assert is_position(cluster.connect_primary().run_command("TRANSFER", "new", "source", "target", 1))
+    connection = cluster.connect_primary()
+    assert is_position(connection.run_command("TRANSFER", "new", "source", "target", 1))
+    retry = ("TRANSFER", "transfer-0", "source", "target", 3)
+    assert is_position(connection.run_command(*retry, "transfer-0" * 300))
+    assert get_error_code(connection.run_command(*retry, "another payload")) == "CONFLICT"
 
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])

@@ -39,7 +39,9 @@ class ModelLedger {
     auto changed = accounts;
     for (std::size_t index = 2; index + 2 < request.size(); index += 3) {
       const auto decline = [&](std::string_view reason) {
-        return fmt::format("-DECLINED {}: leg {},", reason, index / 3 + 1);
+        const bool has_several_legs = request.size() >= 8;
+        return fmt::format("-DECLINED {}: {}", reason,
+                           has_several_legs ? fmt::format("leg {},", index / 3 + 1) : "");
       };
       if (!changed.contains(request[index]) || !changed.contains(request[index + 1]))
         return decline("unknown account");

@@ -30,6 +30,12 @@ TEST_F(TransferTest, MovesMoneyAndIsReadable) {
   EXPECT_EQ(last_effect_, Effect::kImmutable);
 }
 
+TEST_F(TransferTest, BatchOfOneLegIsDeclinedLikeTheEqualTransfer) {
+  const std::string decline = run_line("TRANSFER.BATCH t b a 1");
+  EXPECT_EQ(decline, "-DECLINED insufficient funds: debit account 'b'");
+  EXPECT_EQ(run_line("TRANSFER t b a 1"), decline);
+}
+
 TEST_F(TransferTest, AbsentIdNeedsABarrier) {
   EXPECT_EQ(run_line("TRANSFER.GET t"), "nil");
   EXPECT_EQ(last_effect_, Effect::kReadOnly);

@@ -1,0 +1,39 @@
+#include "ledger/payload_hash.h"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/encoding.h"
+#include "base/vector_xxhash.h"
+
+namespace sitelog::ledger {
+
+PayloadHash PayloadHash::compute_from_payload(std::string_view payload) {
+  // EVP_sha256() would make each call look the algorithm up under a lock.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  const int result = EVP_Digest(payload.data(), payload.size(), digest.data(), nullptr, algorithm, nullptr);
+  SITELOG_CHECK(result == 1, "SHA-256 failed: payload size={}", payload.size());
+  PayloadHash hash;
+  std::copy_n(digest.begin(), kMaxBytes, hash.bytes_.begin());
+  return hash;
+}
+
+std::optional<PayloadHash> PayloadHash::decode_bytes(std::string_view bytes) {
+  if (bytes.size() != kMaxBytes && bytes.size() != sizeof(XXH128_canonical_t)) return std::nullopt;
+  PayloadHash hash;
+  std::ranges::copy(bytes, hash.bytes_.begin());
+  hash.byte_count_ = static_cast<std::uint8_t>(bytes.size());
+  return hash;
+}
+
+bool PayloadHash::matches_payload(std::string_view payload, const PayloadHash& payload_hash) const {
+  if (byte_count_ == kMaxBytes) return *this == payload_hash;
+  XXH128_canonical_t old_hash;
+  XXH128_canonicalFromHash(&old_hash, XXH3_128bits(payload.data(), payload.size()));
+  return get_bytes() == view_bytes(old_hash);
+}
+
+}  // namespace sitelog::ledger

@@ -3,11 +3,14 @@
 import json
 import os
 import pathlib
+import re
 import shutil
 import signal
 import subprocess
 
-from .support.cluster import BINARY, run_sitelog
+import pytest
+
+from .support.cluster import BINARY, REPOSITORY_ROOT, run_sitelog
 from .support.polling import wait_until
 from .support.rebuild import LAYOUT
 from .support.storage import SMALL_SEGMENTS, flip_bit, get_lsn, measure_files, write_transfers
@@ -91,11 +94,19 @@ def test_primary_without_standbys_confirms_its_epoch_through_etcd(make_cluster):
 
 def test_backup_outlives_a_source_that_dies_after_the_last_file(make_cluster):
     cluster = make_cluster(*LAYOUT, settings=SMALL_SEGMENTS)
-    source_pid = cluster.list_processes()[create_backup(cluster)["source"]]["pid"]
+    source = create_backup(cluster)["source"]
+    source_pid = cluster.list_processes()[source]["pid"]
     end_lsn = get_lsn(write_transfers(cluster.connect_primary(), "old", mebibytes=8)["old-255"])
+    probe = cluster.run_json_command("backup", "--to", cluster.directory / "probe", "--node", source)
+    store_names = set(os.listdir(pathlib.Path(probe["path"], "store")))
+
+    def has_every_file():
+        return (measure_files(cluster.directory, "backups/mirror/log/*.log") >= end_lsn
+                and set(os.listdir(cluster.directory / "backups/mirror/store")) == store_names)
+
     with start_backup(cluster, "--rate", "4MiB") as process:
-        wait_until(lambda: measure_files(cluster.directory, "backups/mirror/log/*.log") >= end_lsn,
-                   "the log is copied", interval=0.001)
+        wait_until(lambda: has_every_file() or process.poll() is not None, "the files are copied",
+                   interval=0.001)
         os.kill(source_pid, signal.SIGKILL)
         output = process.communicate()[0]
     assert process.returncode == 0
@@ -125,3 +136,28 @@ def test_restore_keeps_the_retention_of_its_position(make_cluster):
     create_backup(cluster)
     assert restore_backup(cluster, "--position", position)["payload_retention"] == "forever"
     assert restore_backup(cluster)["payload_retention"] == "1h"
+
+
+def test_documented_restore_works_on_a_new_data_disk(make_cluster):
+    """The user nobody stands for the service's user, in a private mount namespace."""
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0:
+        pytest.skip("a mount namespace requires root")
+    cluster = make_cluster(*LAYOUT)
+    write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    position = create_backup(cluster)["position"]
+    (cluster.directory / "host.toml").write_text(
+        cluster.config_path.read_text().replace(str(cluster.directory), "/var/lib/sitelog"))
+    section = (REPOSITORY_ROOT / "docs/backup.md").read_text().split("## Restoring")[1]
+    commands = re.sub(r"--position \S+", "", section.split("```sh")[1].split("```")[0])
+    for old, new in {"-o sitelog": "-o nobody", "-g sitelog": "-g nogroup", "-u sitelog": "-u nobody",
+                     "-- sitelog": "-- ./sitelog", "/etc/sitelog/cluster.toml": "host.toml",
+                     "/backups/sitelog": "backups"}.items():
+        commands = commands.replace(old, new)
+    setup = """mount -t tmpfs -o mode=0755 tmpfs /var/lib
+        mkdir -m 0755 /var/lib/sitelog /var/lib/host
+        cp -r "$1" "$2/host.toml" "$2/backups" /var/lib/host
+        chown -R nobody /var/lib/host
+        cd /var/lib/host"""
+    result = subprocess.run(["unshare", "--mount", "sh", "-ec", setup + commands, "sh", BINARY,
+                             cluster.directory], capture_output=True, text=True)
+    assert f"Restored position {position}" in result.stdout, result.stderr

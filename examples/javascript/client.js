@@ -1,31 +1,96 @@
 // Discovery and retries for the examples. docs/clients.md lists the $SITELOG_ variables.
+import { isUtf8 } from "node:buffer";
 import fs from "node:fs";
 import { setTimeout } from "node:timers/promises";
 import Redis from "ioredis";
 
+export const SERVICE_NAME = "sitelog";
+export const NODE_TIMEOUT_MS = 2000;
+export const MONITOR_TIMEOUT_MS = 400; // A silent monitor costs this much in each attempt.
+export const RETRY_INTERVAL_MS = 100;
 const RETRYABLE_ERROR = /^(NOQUORUM|BUSY|READONLY|UNKNOWN|REDIRECT|TRYAGAIN)\b/;
 
 export const monitors = process.env.SITELOG_MONITORS.split(",").map((address) => {
   const separatorIndex = address.lastIndexOf(":");
-  return { host: address.slice(0, separatorIndex), port: Number(address.slice(separatorIndex + 1)) };
+  const host = address.slice(0, separatorIndex).replace(/^\[(.*)\]$/, "$1");
+  return { host, port: Number(address.slice(separatorIndex + 1)) };
 });
 
 const { SITELOG_CA_FILE: caFile, SITELOG_USER: username, SITELOG_PASSWORD_FILE: passwordFile } = process.env;
 export const tls = caFile ? { ca: fs.readFileSync(caFile) } : undefined;
 export const credentials = username ? { username, password: fs.readFileSync(passwordFile, "utf8").trimEnd() } : {};
 
+async function requirePrimary(monitor) {
+  const timeouts = { connectTimeout: MONITOR_TIMEOUT_MS, commandTimeout: MONITOR_TIMEOUT_MS, disconnectTimeout: 0 };
+  const client = new Redis({ ...monitor, ...credentials, ...timeouts, tls, retryStrategy: null, enableReadyCheck: false });
+  client.on("error", () => {}); // The command fails too.
+  const address = await client.sentinel("GET-MASTER-ADDR-BY-NAME", SERVICE_NAME).finally(() => client.disconnect());
+  if (!address) throw new Error(`the monitor ${monitor.host}:${monitor.port} names no primary`);
+}
+
+const canDiscoverPrimary = () => Promise.any(monitors.map(requirePrimary)).then(() => true, () => false);
+
+// ioredis replaces a lost connection without telling the program, and keeps a silent one.
+class FailoverClient extends Redis {
+  #watchSocket; // The socket of the WATCH that guards the next EXEC.
+  #isLeavingNode = false;
+
+  sendCommand(command, pipeline) {
+    const name = command.name.toLowerCase();
+    if (name === "multi" && !pipeline) {
+      throw new Error("use multi()...exec(): after a reconnection, separate commands would run outside MULTI");
+    }
+    // Otherwise ioredis queues the command, and calls this again on the next connection.
+    if (this.status === "ready" && this.stream.writable) {
+      this.#guardWatch(name);
+      this.#leaveNodeOnFailure(command);
+    }
+    return super.sendCommand(command, pipeline);
+  }
+
+  // A WATCH ends with its connection. The node refuses one without keys, and then fails the next EXEC.
+  #guardWatch(name) {
+    if (this.#watchSocket && this.#watchSocket !== this.stream) {
+      this.#watchSocket = this.stream;
+      this.call("WATCH").catch(() => {});
+    }
+    if (name === "watch") this.#watchSocket = this.stream;
+    if (["exec", "discard", "unwatch", "reset"].includes(name)) this.#watchSocket = undefined;
+  }
+
+  // Keeps the connection while no monitor names a primary, because the client could open no other.
+  #leaveNodeOnFailure(command) {
+    const socket = this.stream;
+    const oldByteCount = socket.bytesRead;
+    const sendTime = performance.now();
+    command.promise.catch(async (error) => {
+      const isRedirected = error.message.startsWith("REDIRECT");
+      // A command that waited for this connection can time out at once, which says nothing about the node.
+      const hasWaited = performance.now() - sendTime > NODE_TIMEOUT_MS / 2;
+      const shouldLeave = () => socket.writable && (isRedirected || (hasWaited && socket.bytesRead === oldByteCount));
+      if (this.#isLeavingNode || !shouldLeave()) return;
+      this.#isLeavingNode = true;
+      while (shouldLeave() && !(await canDiscoverPrimary())) await setTimeout(RETRY_INTERVAL_MS);
+      this.#isLeavingNode = false;
+      if (shouldLeave()) this.disconnect(/* reconnect */ true);
+    });
+  }
+}
+
 function connectNode(role) {
-  const client = new Redis({
-    name: "sitelog",
+  const client = new FailoverClient({
+    name: SERVICE_NAME,
     sentinels: monitors,
     role,
     failoverDetector: true, // Leaves a silent primary as soon as a monitor announces its successor.
     disconnectTimeout: 0, // A silent primary never answers the close.
-    commandTimeout: 2000,
-    connectTimeout: 400, // A silent monitor costs this much in each attempt.
-    sentinelCommandTimeout: 400,
+    autoResendUnfulfilledCommands: false, // A resent SET NX, DEL or INCRBY would meet its own effect.
+    commandTimeout: NODE_TIMEOUT_MS,
+    connectTimeout: MONITOR_TIMEOUT_MS,
+    sentinelCommandTimeout: MONITOR_TIMEOUT_MS,
     retryStrategy: () => 50,
-    sentinelRetryStrategy: () => 100,
+    sentinelRetryStrategy: () => RETRY_INTERVAL_MS,
+    sentinelReconnectStrategy: () => RETRY_INTERVAL_MS, // The default misses announcements for 60 s.
     ...credentials,
     sentinelUsername: credentials.username,
     sentinelPassword: credentials.password,
@@ -43,16 +108,22 @@ export const connectStandby = () => connectNode("slave");
 // An error that is not a reply is a timeout or a lost connection.
 export const isRetryable = (error) => error.name !== "ReplyError" || RETRYABLE_ERROR.test(error.message);
 
+// Ids, values and payloads are arbitrary bytes. One that is not UTF-8 stays a Buffer.
+function decodeReply(reply) {
+  if (Array.isArray(reply)) return reply.map(decodeReply);
+  return Buffer.isBuffer(reply) && isUtf8(reply) ? reply.toString() : reply;
+}
+
 // Repeats an idempotent command until its reply is final. After the timeout, the outcome is unknown.
 export async function runWithRetry(client, command, timeoutMs = 60_000) {
   const deadline = performance.now() + timeoutMs;
   for (;;) {
     try {
-      return await client.call(...command);
+      return decodeReply(await client.callBuffer(...command));
     } catch (error) {
       if (!isRetryable(error) || performance.now() > deadline) throw error;
     }
-    await setTimeout(100);
+    await setTimeout(RETRY_INTERVAL_MS);
   }
 }
 

@@ -10,13 +10,19 @@ if (process.argv.length !== 3) throw new Error("Usage: node snapshot_and_follow.
 const statePath = process.argv[2];
 const primary = connectPrimary();
 
+// JSON holds only text. In an id that is not UTF-8, a byte from 0x80 on becomes the code point 0xdc00 plus that
+// byte, which no UTF-8 id contains.
+function encodeId(id) {
+  return Buffer.isBuffer(id) ? String.fromCharCode(...[...id].map((byte) => (byte < 0x80 ? byte : 0xdc00 + byte))) : id;
+}
+
 // Throws if a failover expires the cursor. Nothing is stored then, so run the program again.
 async function fetchSnapshot() {
   const snapshot = [];
   let cursor = "0", position, accounts;
   do {
     [cursor, position, accounts] = await runWithRetry(primary, ["ACCOUNT.SCAN", cursor, "COUNT", 1000]);
-    snapshot.push(...accounts.map(parseMap).map(({ id, balance }) => [id, balance]));
+    snapshot.push(...accounts.map(parseMap).map(({ id, balance }) => [encodeId(id), balance]));
   } while (cursor !== "0");
   return { position, snapshot, totals: [] };
 }
@@ -35,8 +41,8 @@ function applyTransactions(state, transactions) {
   for (const change of transactions.flatMap((transaction) => transaction.changes.map(parseMap))) {
     if (change.type !== "transfer" || change.status !== "committed") continue;
     for (const leg of change.legs?.map(parseMap) ?? [change]) {
-      addAmount(leg.debit, -BigInt(leg.amount));
-      addAmount(leg.credit, BigInt(leg.amount));
+      addAmount(encodeId(leg.debit), -BigInt(leg.amount));
+      addAmount(encodeId(leg.credit), BigInt(leg.amount));
     }
   }
   return { ...state, position: transactions.at(-1).position, totals: [...totals] };

@@ -1,12 +1,15 @@
 """Discovery and retries for the examples. docs/clients.md lists the $SITELOG_ variables."""
 
+import contextlib
 import os
 import pathlib
 import time
+from collections.abc import Iterator
 from typing import Any
 
 import redis
 import redis.backoff
+import redis.client
 import redis.retry
 import redis.sentinel
 
@@ -20,6 +23,30 @@ RETRYABLE_CODES = ("NOQUORUM", "BUSY", "UNKNOWN", "REDIRECT", "TRYAGAIN")
 # redis-py turns READONLY and TRYAGAIN into classes of their own.
 RETRYABLE_TYPES = (redis.ConnectionError, redis.TimeoutError, redis.ReadOnlyError,
                    redis.exceptions.TryAgainError)
+
+
+@contextlib.contextmanager
+def expose_connection_error() -> Iterator[None]:
+    """redis-py reports a lost reply to a watched EXEC as WatchError, although it may have committed."""
+    try:
+        yield
+    except redis.WatchError as error:
+        if isinstance(error.__context__, (redis.ConnectionError, redis.TimeoutError)):
+            raise error.__context__ from None
+        raise
+
+
+class Pipeline(redis.client.Pipeline):  # type: ignore[misc]
+    def execute(self, raise_on_error: bool = True) -> Any:
+        with expose_connection_error():
+            return super().execute(raise_on_error)
+
+
+class Client(redis.Redis):  # type: ignore[misc]
+    """Raises WatchError only for a transaction that had no effect, so transaction() may repeat it."""
+
+    def pipeline(self, transaction: bool = True, shard_hint: Any = None) -> Pipeline:
+        return Pipeline(self.connection_pool, self.response_callbacks, transaction, shard_hint)
 
 
 def make_connection_options(timeout_seconds: float, retry_class: Any) -> dict[str, Any]:
@@ -37,17 +64,22 @@ def make_connection_options(timeout_seconds: float, retry_class: Any) -> dict[st
 def connect_monitors(sentinel_class: Any = redis.sentinel.Sentinel,
                      retry_class: Any = redis.retry.Retry) -> Any:
     addresses = [address.rsplit(":", 1) for address in os.environ["SITELOG_MONITORS"].split(",")]
-    return sentinel_class([(host, int(port)) for host, port in addresses],
+    return sentinel_class([(host.strip("[]"), int(port)) for host, port in addresses],
                           sentinel_kwargs=make_connection_options(MONITOR_TIMEOUT, retry_class),
                           **make_connection_options(NODE_TIMEOUT, retry_class))
 
 
 def connect_primary() -> Any:
-    return connect_monitors().master_for(SERVICE_NAME)
+    return connect_monitors().master_for(SERVICE_NAME, redis_class=Client)
 
 
 def is_retryable(error: redis.RedisError) -> bool:
     return isinstance(error, RETRYABLE_TYPES) or str(error).startswith(RETRYABLE_CODES)
+
+
+def is_redirect(error: redis.RedisError) -> bool:
+    """redis-py asks the monitors only for a new connection, so close the idle ones after this error."""
+    return str(error).startswith("REDIRECT")
 
 
 def run_with_retry(client: Any, *command: str | int, timeout_seconds: float = 60) -> Any:
@@ -59,6 +91,8 @@ def run_with_retry(client: Any, *command: str | int, timeout_seconds: float = 60
         except redis.RedisError as error:
             if not is_retryable(error) or time.monotonic() > deadline:
                 raise
+            if is_redirect(error):
+                client.connection_pool.disconnect(inuse_connections=False)
         time.sleep(RETRY_INTERVAL)
 
 

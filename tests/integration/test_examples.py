@@ -67,6 +67,22 @@ def test_resolve_unknown_outcome(cluster, start_example):
     assert get_balance(cluster, "alice") == 30
 
 
+def test_resolve_unknown_outcome_reports_the_outcome_of_its_own_arguments(cluster, start_example):
+    cluster.connect_primary().run_pipeline([("TRANSFER", "paid", "bob", "alice", 1),
+                                            ("TRANSFER", "unpaid", "alice", "bob", 2)])
+    cluster.pause_processes("nodes")
+    declined, *conflicting = programs = [
+        start_example("resolve_unknown_outcome", *arguments) for arguments in
+        [("unpaid", "alice", "bob", 2), ("unpaid", "bob", "alice", 2), ("paid", "bob", "alice", 50)]]
+    wait_until(lambda: all("resolving after" in program.read_errors() for program in programs),
+               "the attempts fail")
+    cluster.resume_processes("nodes")
+    assert declined.finish() == ["declined"]
+    for program in conflicting:
+        wait_until(lambda: program.read_lines() or "CONFLICT" in program.read_errors(), "the id is resolved")
+        assert program.read_lines() == []
+
+
 def test_read_own_write(cluster, start_example):
     cluster.connect_primary().run_command("TRANSFER", "t1", "bob", "alice", 30)
     assert start_example("read_own_write", "t2", "alice", "bob", 10).finish() == [
@@ -83,12 +99,12 @@ def read_consumer_balances(language, path):
     """Returns the snapshot's balances plus the transfers that the consumer has stored since."""
     if language == "python":
         with contextlib.closing(sqlite3.connect(path, timeout=30)) as database:
-            rows = [(account.decode(), amount) for account, amount in database.execute(
-                "SELECT * FROM snapshot UNION ALL SELECT debit, -amount FROM statement "
-                "UNION ALL SELECT credit, amount FROM statement")]
+            rows = database.execute("SELECT * FROM snapshot UNION ALL SELECT debit, -amount FROM statement "
+                                    "UNION ALL SELECT credit, amount FROM statement").fetchall()
     else:
         state = json.loads(path.read_text())
-        rows = state["snapshot"] + state["totals"]
+        rows = [(account.encode(errors="surrogateescape"), amount)
+                for account, amount in state["snapshot"] + state["totals"]]
     balances = {}
     for account, amount in rows:
         balances[account] = balances.get(account, 0) + int(amount)
@@ -97,6 +113,8 @@ def read_consumer_balances(language, path):
 
 def test_snapshot_and_follow(cluster, load, start_example, language, tmp_path):
     cluster.connect_primary().run_pipeline([("ACCOUNT.CREATE", f"idle{index}") for index in range(1500)])
+    binary_ids = [b"\0\xc8", b"\0\xc9", "\0\xc8".encode(), "\0\ufffd".encode()]
+    cluster.connect_primary().run_pipeline([("ACCOUNT.CREATE", name, "BALANCE", 9) for name in binary_ids])
     path = tmp_path / "state"
     for _ in range(3):
         consumer = start_example("snapshot_and_follow", path)
@@ -111,8 +129,9 @@ def test_snapshot_and_follow(cluster, load, start_example, language, tmp_path):
 
     primary = cluster.connect_primary()
     primary.run_command("TRANSFER", "declined", "alice", "bob", 1)
+    assert is_position(primary.run_command("TRANSFER", "binary", *binary_ids[:2], 7))
     assert is_position(primary.run_command("TRANSFER.BATCH", "batch", "bob", "alice", 5, "alice", "idle0", 2))
     accounts = map(parse_map, primary.run_command("ACCOUNT.SCAN", 0, "COUNT", 10000)[2])
-    expected_balances = {account["id"].decode(): account["balance"] for account in accounts}
-    wait_until(lambda: read_consumer_balances(language, path)["idle0"] != 0, "the last transfer is consumed")
+    expected_balances = {account["id"]: account["balance"] for account in accounts}
+    wait_until(lambda: read_consumer_balances(language, path)[b"idle0"] != 0, "the last transfer is consumed")
     assert read_consumer_balances(language, path) == expected_balances

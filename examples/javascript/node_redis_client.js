@@ -1,0 +1,77 @@
+// A connection to the primary with node-redis, for runWithRetry of client.js. It replaces createSentinel, which
+// holds every command while it waits for a monitor, and resends commands that may have taken effect.
+import { setTimeout as sleep } from "node:timers/promises";
+import { ErrorReply, RESP_TYPES, createClient } from "redis";
+import { MONITOR_TIMEOUT_MS, NODE_TIMEOUT_MS, RETRY_INTERVAL_MS, SERVICE_NAME, credentials, monitors, tls } from "./client.js";
+
+// Amounts have 64 bits, so convert them with BigInt. Ids, values and payloads are arbitrary bytes.
+const typeMapping = { [RESP_TYPES.NUMBER]: String, [RESP_TYPES.BLOB_STRING]: Buffer, [RESP_TYPES.MAP]: Array };
+
+// The client never reconnects, so it neither resends a command nor loses a WATCH.
+async function openClient(address, timeoutMs) {
+  const client = createClient({
+    ...credentials,
+    socket: { ...address, tls: Boolean(tls), ...tls, connectTimeout: MONITOR_TIMEOUT_MS, reconnectStrategy: false },
+    commandOptions: { typeMapping, timeout: timeoutMs, rejectInFlight: true },
+  });
+  client.on("error", () => {}); // The commands fail too.
+  let handshakeTimer; // A paused process accepts connections, and the handshake has no timeout of its own.
+  client.once("connect", () => (handshakeTimer = setTimeout(() => client.destroy(), MONITOR_TIMEOUT_MS)));
+  return client.connect().finally(() => clearTimeout(handshakeTimer));
+}
+
+async function requestPrimaryAddress(monitor) {
+  const client = await openClient(monitor, MONITOR_TIMEOUT_MS);
+  const command = ["SENTINEL", "GET-MASTER-ADDR-BY-NAME", SERVICE_NAME];
+  const address = await client.sendCommand(command).finally(() => client.destroy());
+  if (!address) throw new Error(`the monitor ${monitor.host}:${monitor.port} names no primary`);
+  return { host: String(address[0]), port: Number(address[1]) };
+}
+
+export class PrimaryConnection {
+  #client;
+  #replacement; // The running attempt to replace #client.
+  #failedClient;
+
+  // Returns a node-redis client. Run a WATCH and its EXEC on one result of this.
+  async getClient() {
+    if (!this.#client?.isReady) await this.#replaceClient();
+    return this.#client;
+  }
+
+  async callBuffer(...command) {
+    const client = await this.getClient();
+    try {
+      return await client.sendCommand(command.map((argument) => (Buffer.isBuffer(argument) ? argument : String(argument))));
+    } catch (error) {
+      if (error instanceof ErrorReply) error.name = "ReplyError"; // For isRetryable.
+      if (!(error instanceof ErrorReply) || /^(READONLY|REDIRECT)\b/.test(error.message)) this.#leaveNode(client);
+      throw error;
+    }
+  }
+
+  async disconnect() {
+    do {
+      this.#client?.destroy();
+      await this.#replacement?.catch(() => {});
+    } while (this.#client?.isOpen);
+  }
+
+  #replaceClient() {
+    this.#replacement ??= Promise.any(monitors.map(requestPrimaryAddress))
+      .then((address) => openClient(address, NODE_TIMEOUT_MS))
+      .then((client) => {
+        this.#client?.destroy();
+        this.#client = client;
+      })
+      .finally(() => (this.#replacement = undefined));
+    return this.#replacement;
+  }
+
+  // Keeps `client` in use until another connection is open, because the monitors may be down.
+  async #leaveNode(client) {
+    if (this.#failedClient === client) return;
+    this.#failedClient = client;
+    while (client.isReady) await this.#replaceClient().catch(() => sleep(RETRY_INTERVAL_MS));
+  }
+}

@@ -1,6 +1,8 @@
 #include "node/client/connection.h"
 
+#include <linux/sockios.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 
 #include <utility>
 
@@ -60,7 +62,10 @@ std::size_t Connection::read_socket(std::span<char> buffer) {
 void Connection::send_output() {
   if (get_unsent_bytes() == 0 || is_broken_) return;
   asio::error_code error;
-  sent_byte_count_ += stream_.write_some(asio::const_buffer(asio::buffer(output_) + sent_byte_count_), error);
+  const std::size_t byte_count =
+      stream_.write_some(asio::const_buffer(asio::buffer(output_) + sent_byte_count_), error);
+  sent_byte_count_ += byte_count;
+  pending_byte_count_ += static_cast<std::int64_t>(byte_count);
   is_broken_ = error && error != asio::error::would_block;
   if (get_unsent_bytes() == 0) {
     clear_buffer(output_);
@@ -73,6 +78,13 @@ void Connection::send_output() {
       output_.erase(0, sent_byte_count);
     }
   }
+}
+
+// The kernel holds megabytes, so a slow client can read for a long time between two writes.
+bool Connection::poll_output_progress() {
+  int unacked_byte_count = 0;  // With the overhead of TLS, which can only understate the progress.
+  if (ioctl(get_descriptor(), SIOCOUTQ, &unacked_byte_count) != 0) return false;
+  return std::exchange(pending_byte_count_, unacked_byte_count) > unacked_byte_count;
 }
 
 void Connection::shut_down_output() {

@@ -306,10 +306,10 @@ std::optional<Output> Interpreter::refuse_admission(bool is_write, const Input& 
 std::unique_ptr<Request> Interpreter::make_request(Request::Kind kind) const {
   auto request = std::make_unique_for_overwrite<Request>();
   request->kind = kind;
-  request->stage = kind == Request::Kind::kPosition ? Request::Stage::kDone : Request::Stage::kQueued;
+  request->stage = Request::Stage::kQueued;
   request->version = settings_.version;
   request->byte_count = sizeof(Request);
-  if (kind == Request::Kind::kRead || kind == Request::Kind::kScan || kind == Request::Kind::kLogRead) {
+  if (kind != Request::Kind::kWrite && kind != Request::Kind::kWatch) {
     request->read = std::make_unique<ReadState>();
     request->read->allows_standby = settings_.allows_standby_reads;
     request->read->barrier_ticket = context_.published_state.get_next_ticket();

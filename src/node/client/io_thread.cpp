@@ -307,7 +307,7 @@ void IoThread::close_expired_sessions() {
   next_expiry_check_time_ = now_ + kExpiryCheckInterval;
   for (Session* session : sessions_with_deadline_) {
     if (now_ < session->get_deadline().value_or(TimePoint::max())) continue;
-    session->close();
+    session->handle_deadline();
     schedule_session(*session);
   }
 }

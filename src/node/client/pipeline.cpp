@@ -14,6 +14,7 @@ using Stage = Request::Stage;
 constexpr std::size_t kMaxWorkerReadCount = 64;
 constexpr std::size_t kMaxTurnRequestCount = 256;
 constexpr std::size_t kMaxInlineKeyCount = 1024;
+constexpr Duration kMaxRedirectDuration = std::chrono::milliseconds(300);
 
 store::ReadSet::Index count_keys(const Request& request) {
   std::size_t key_count = 0;
@@ -37,6 +38,11 @@ bool needs_another_node(const Request& request) {
   return request.outcome == kNoQuorum || request.outcome == kUnknown || request.outcome == kRedirected;
 }
 
+// True for a read that a standby refuses however fresh it is.
+bool needs_primary(const ReadState& read) {
+  return !read.allows_standby && !read.after_position && !read.log_read;
+}
+
 }  // namespace
 
 void Pipeline::add_request(std::unique_ptr<Request> request, Session& session) {
@@ -56,6 +62,8 @@ void Pipeline::add_request(std::unique_ptr<Request> request, Session& session) {
   if (added.is_large) large_end_index_ = requests_.size();
   if (added.kind == Kind::kWrite) {
     window_.add_write(added.byte_count, thread_->get_context().write_admission, thread_->get_time());
+  } else if (added.kind == Kind::kPosition) {
+    complete_position(added);
   } else if (added.read && Reader::needs_barrier(added, *thread_->get_state().serving)) {
     thread_->request_barrier(added.read->barrier_ticket);
   }
@@ -64,6 +72,7 @@ void Pipeline::add_request(std::unique_ptr<Request> request, Session& session) {
 void Pipeline::start_new_write() {
   for (; started_count_ < requests_.size(); ++started_count_) {
     Request& request = *requests_[started_count_];
+    complete_position(request);
     if (request.stage == Stage::kDone) continue;
     if (request.stage != Stage::kQueued || request.kind != Kind::kWrite) return;
     thread_->prefetch_write(request);
@@ -94,6 +103,7 @@ bool Pipeline::advance_requests(std::string& output, std::size_t max_output_size
   bool is_paused = false;
   for (std::size_t count = 0; !requests_.empty(); ++count) {
     Request& request = *requests_.front();
+    complete_position(request);
     const bool is_runnable_read = request.stage == Stage::kQueued && request.kind != Kind::kWrite;
     if ((!is_runnable_read && request.stage != Stage::kDone) || defer_large_request()) break;
     is_paused = count == kMaxTurnRequestCount ||
@@ -103,6 +113,10 @@ bool Pipeline::advance_requests(std::string& output, std::size_t max_output_size
   }
   dispatch_writes();
   return is_paused;
+}
+
+void Pipeline::complete_position(Request& request) const {
+  if (request.kind == Kind::kPosition && has_own_position_) request.stage = Stage::kDone;
 }
 
 bool Pipeline::defer_large_request() {
@@ -115,6 +129,7 @@ bool Pipeline::defer_large_request() {
 
 void Pipeline::finish_request(Request& request, std::string& output) {
   position_ = std::max({position_, request.position, request.expiry_position});
+  has_own_position_ |= request.position != Position{} && (request.is_logged || request.read);
   if (request.is_large) output.reserve(output.size() + request.count_reply_bytes());
   request.write_reply(output, position_);
   thread_->count_reply(request);
@@ -122,9 +137,21 @@ void Pipeline::finish_request(Request& request, std::string& output) {
     const TimePoint now = thread_->get_time();
     window_.record_write(request.byte_count, now - request.arrival_time, now, thread_->get_write_sample());
   }
-  if (thread_->get_state().serving->is_isolated && needs_another_node(request))
+  if (track_redirects(request) || (thread_->get_state().serving->is_isolated && needs_another_node(request)))
     request.session->start_closing();
   pop_request();
+}
+
+// A client can connect just after this node's demotion, while a monitor still names it.
+bool Pipeline::track_redirects(const Request& request) {
+  if (!request.read || request.kind == Kind::kPosition) return false;
+  if (request.outcome != Request::Outcome::kRedirected || !needs_primary(*request.read) ||
+      !request.reply.starts_with("-REDIRECT")) {
+    first_redirect_time_.reset();
+    return false;
+  }
+  if (!first_redirect_time_) first_redirect_time_ = thread_->get_time();
+  return request.arrival_time - *first_redirect_time_ >= kMaxRedirectDuration;
 }
 
 void Pipeline::discard_requests() {
@@ -141,6 +168,10 @@ const ReadState* Pipeline::get_waiting_read() const {
 
 bool Pipeline::run_first_read() {
   Request& request = *requests_.front();
+  if (request.kind == Kind::kPosition) {  // It reads no keys, and so only the node's position.
+    request.kind = Kind::kRead;
+    request.steps.push_back({Step::Kind::kPosition});
+  }
   const Reader& reader = thread_->get_context().reader;
   const StateSnapshot& state = thread_->get_state();
   if (get_waiting_read() == nullptr || reader.is_wait_over(*request.read, state)) {

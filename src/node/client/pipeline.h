@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "node/client/execution_names.h"
 
@@ -13,7 +14,9 @@ class IoThread;
 //  - A write goes to the executor once every earlier write has gone there and every earlier read is done.
 //  - A read runs once every earlier request is done.
 // A write is not prefetched behind a read that is not done, which may wait without limit.
-// Not thread-safe.
+//
+// A client may have reconnected between a write and its POSITION. So POSITION is a read, unless the
+// connection has logged a write or has read something. Not thread-safe.
 class Pipeline {
  public:
   explicit Pipeline(IoThread& thread) : thread_(&thread) {}
@@ -60,6 +63,10 @@ class Pipeline {
  private:
   // Returns true, and records it, if the first request is too large for this thread.
   bool defer_large_request();
+  // Marks `request` as done if it is a POSITION that needs no read.
+  void complete_position(Request& request) const;
+  // Returns true if the connection keeps sending reads that only another node can answer.
+  bool track_redirects(const Request& request);
   void set_buffer_bytes(Request& request, std::size_t byte_count);
   void finish_request(Request& request, std::string& output);
   // Returns true if the first request is done afterwards.
@@ -79,6 +86,8 @@ class Pipeline {
   execution::ConnectionWindow window_;
   Position position_;            // The newest that the connection wrote or read.
   TimePoint last_timeout_time_;  // Of a read.
+  std::optional<TimePoint> first_redirect_time_;
+  bool has_own_position_ = false;  // A retry does not count: it returns the position of its first attempt.
   bool can_block_ = true;
 };
 

@@ -211,10 +211,16 @@ void Session::apply_authentication_state() {
   deadline_ = is_authenticated_ ? std::nullopt : std::optional(thread_->get_time() + kAuthenticationTimeout);
 }
 
+void Session::handle_deadline() {
+  if (!is_authenticated_ || !connection_.poll_output_progress()) return close();
+  deadline_ = thread_->get_time() + kCloseTimeout;
+}
+
 void Session::continue_closing() {
   if (phase_ == Phase::kDraining &&
       (pipeline_.is_empty() || connection_.get_unsent_bytes() > get_read_ahead_bytes()) && !deadline_) {
     deadline_ = thread_->get_time() + kCloseTimeout;
+    connection_.poll_output_progress();
   }
   if (phase_ == Phase::kDraining && pipeline_.is_empty() && connection_.get_unsent_bytes() == 0) {
     phase_ = Phase::kLingering;

@@ -1,0 +1,26 @@
+# No failover although all five standbys run with the whole log
+
+**Who found it.** A model-labelled tester of the request history, from a documented limit.
+
+**How it showed.** `dr1` and `dr2` acknowledged at `received`. They and the primary `main1` were killed together, and the `dr` nodes restarted. All five standbys had
+flushed the same log, and none was promoted.
+
+**Cause.** After an unclean stop at `received`, a node is suspect. So the commit set of `main1`, `dr1` and `dr2` has no report that is evidence.
+
+**Status: open, and the wait is necessary.** All six nodes have flushed the log up to LSN L.
+
+| | Execution A | Execution B |
+|---|---|---|
+| 1 | No request arrives | `main1` logs and flushes transfer X after L. Its frames to `main2` to `main4` are dropped, and await retransmission |
+| 2 | | `dr1` and `dr2` acknowledge X from memory, and the client gets success |
+| 3 | `main1`, `dr1` and `dr2` crash | The same, before a `dr` node has written X, and before their next statuses |
+| 4 | `dr1` and `dr2` restart with the log up to L | The same |
+
+Every running process has the same disk and has received the same messages in both; the `flushed_lsn` that `status` shows for `main1` is its last report. A promotion
+starts the new epoch at L, which in B voids the confirmed X, although the disk of `main1` still holds it. Waiting for `main1` saves X.
+
+**Rejected.** A `dr` node could durably note "everything that I acknowledged is flushed" when idle. It would have to withdraw that note, with a flush, before its next
+acknowledgement, so under load the note is never there, and after a pause `received` costs a flush. A durable upper limit of what it may acknowledge proves nothing unless
+the log reaches that limit. The level `flushed`, the default, has no such wait.
+
+**Test.** `test_failover_after_primary_and_received_standbys_crash_together` requires that `status` names the three nodes, and is expected to fail at its last assertion.

@@ -57,6 +57,10 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     // Unknown free space refuses writes, but is no reason to delete log or copies.
     const auto measured_bytes = measure_free_bytes(directory_.get_path(), /*should_log=*/is_new_second);
     const std::uint64_t free_bytes = measured_bytes.value_or(0);
+    // A truncation can void the frames whose flush failed, and no flush follows while the disk counts as
+    // full.
+    const log::Log& log = directory_.get_storage().get_log();
+    if (log.get_flushed_lsn() == log.get_end_lsn()) is_flush_failing_ = false;
     directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_flush_failing_);
     is_space_low_for_copies_ = measured_bytes && free_bytes < 2 * config_.min_free_bytes;
     const bool is_space_low = measured_bytes && free_bytes < kLowSpaceFactor * config_.min_free_bytes;

@@ -20,7 +20,7 @@ class DiskMaintenance {
 
   // Any thread. Every member has flushed the log below `lsn`.
   void set_retain_lsn(Lsn lsn) { retain_lsn_ = lsn; }
-  // Any thread. A flush that failed counts as a full disk until one succeeds.
+  // Any thread. A flush that failed counts as a full disk until no unflushed frame is left.
   void set_flush_failing(bool is_failing) { is_flush_failing_ = is_failing; }
   // Any thread. Returns, about once a second, the LSN below which payloads are older than `retention`.
   std::optional<Lsn> take_payload_expiry(std::optional<Duration> retention);

@@ -27,6 +27,10 @@ Result<> validate_options(const LogOptions& options) {
   return {};
 }
 
+std::filesystem::path get_probe_path(const std::filesystem::path& directory, const LogOptions& options) {
+  return options.probe_name == nullptr ? std::filesystem::path() : directory / options.probe_name;
+}
+
 tl::unexpected<Error> make_no_frame_error(Lsn lsn, std::string_view failure) {
   return make_error("the log has no valid frame at lsn={}: {}", lsn, failure);
 }
@@ -42,7 +46,8 @@ struct Log::State {
         const std::vector<SegmentName>& names)
       : options(log_options),
         loss_record(file_system, directory),
-        segments(file_system, directory, names, options.max_open_segment_count),
+        segments(file_system, directory, names, options.max_open_segment_count,
+                 get_probe_path(directory, options)),
         spares(file_system, directory, options.segment_bytes),
         writer(segments, spares, options) {}
 
@@ -163,7 +168,8 @@ Result<std::unique_ptr<Log>> Log::open(env::FileSystem& file_system, const std::
   SITELOG_RETURN_IF_ERROR(validate_options(options));
   SITELOG_RETURN_IF_ERROR(file_system.create_directory(directory));
   LossRecord loss_record(file_system, directory);
-  SITELOG_RETURN_IF_ERROR(recover_spares(file_system, directory, loss_record));
+  SITELOG_RETURN_IF_ERROR(
+      recover_spares(file_system, directory, {file_system, get_probe_path(directory, options)}, loss_record));
   const auto names = list_segment_names(file_system, directory);
   SITELOG_RETURN_IF_ERROR(names);
   auto state = std::make_unique<State>(file_system, directory, options, *names);
@@ -193,11 +199,11 @@ Result<> Log::truncate(Lsn lsn) {
   if (lsn < get_start_lsn())
     return make_error("cannot truncate at lsn={}, below start_lsn={}", lsn, get_start_lsn());
   if (lsn < get_end_lsn()) {
-    // The frame before the cut stays, so damage after the cut is no obstacle.
+    // Damage can hide the frame before the cut, and find_frame then reports it. Its repair needs peers, which
+    // a node has only after the truncation.
     if (lsn > get_start_lsn()) {
       const auto last_frame = find_frame(Lsn{lsn - Lsn{1}});
-      SITELOG_RETURN_IF_ERROR(last_frame);
-      if (last_frame->get_end_lsn() != lsn) {
+      if (last_frame && last_frame->get_end_lsn() != lsn) {
         return make_error("cannot truncate at lsn={}, inside the frame at lsn={}", lsn,
                           last_frame->get_lsn());
       }

@@ -50,8 +50,8 @@ class Log {
   // Requires frame.get_lsn() == get_end_lsn(). Never waits for the disk.
   void append(Frame frame);
   // Durably discards the log from `lsn`, after waiting for a write in flight. Does nothing if `lsn` is at
-  // or beyond the end. Refuses an LSN that is below the start or inside a frame. After a disk error, the
-  // truncation is not durable until a later truncate or flush succeeds.
+  // or beyond the end. Refuses an LSN that is below the start or inside an intact frame. After a disk error,
+  // the truncation is not durable until a later truncate or flush succeeds.
   Result<> truncate(Lsn lsn);
 
   // Writes and syncs everything that was appended before the call. An error, such as a full disk, loses

@@ -27,6 +27,9 @@ struct LogOptions {
   // It quarantines the log that follows any later damage.
   // Only for an owner that calls repair_frames; any other needs the cut. See journal/log-repair.md.
   bool can_repair = false;
+  // If set, recovery and truncation treat an unreadable block as damage while the file with this name in the
+  // log's directory is readable.
+  const char* probe_name = nullptr;
 };
 
 enum class LogCondition : std::uint8_t {

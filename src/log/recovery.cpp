@@ -11,11 +11,10 @@ constexpr std::uint32_t kLossRecordVersion = 1;
 constexpr std::size_t kScanBatchBytes = 4 * kMiB;
 
 Result<> recover_spare(env::FileSystem& file_system, const std::filesystem::path& path,
-                       LossRecord& loss_record) {
+                       const BadBlockReader& reader, LossRecord& loss_record) {
   const auto header =
-      file_system.open_file(path, env::OpenMode::kRead, env::Caching::kDirect).and_then([](const auto& file) {
-        return file->read(0, kFramePrefixBytes);
-      });
+      file_system.open_file(path, env::OpenMode::kRead, env::Caching::kDirect)
+          .and_then([&](const auto& file) { return reader.read_bytes(*file, 0, kFramePrefixBytes); });
   SITELOG_RETURN_IF_ERROR(header);
   const auto extent = parse_frame_extent(header->get_view());
   if (extent) return file_system.rename_file(path, path.parent_path() / format_segment_name({extent->lsn}));
@@ -57,14 +56,14 @@ Result<> LossRecord::remove() {
 }
 
 Result<> recover_spares(env::FileSystem& file_system, const std::filesystem::path& directory,
-                        LossRecord& loss_record) {
+                        const BadBlockReader& reader, LossRecord& loss_record) {
   // The previous process may have left unsynced renames, which must not be undone after the ones below.
   SITELOG_RETURN_IF_ERROR(file_system.sync_directory(directory));
   const auto names = file_system.list_directory(directory);
   SITELOG_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
     if (!name.starts_with(SpareSegments::kNamePrefix)) continue;
-    SITELOG_RETURN_IF_ERROR(recover_spare(file_system, directory / name, loss_record));
+    SITELOG_RETURN_IF_ERROR(recover_spare(file_system, directory / name, reader, loss_record));
   }
   return file_system.sync_directory(directory);
 }
@@ -80,8 +79,9 @@ Result<OpenReport> scan_log(SegmentSet& segments, BoundaryIndex& boundaries, con
   };
   // Starting one byte early gives the epoch of a log that ends exactly at scan_from_lsn.
   for (Lsn lsn = std::max(segments.get_start_lsn(), Lsn{scan_from_lsn - Lsn{1}});;) {
-    const auto segment = segments.open_segment(lsn);
+    auto segment = segments.open_segment(lsn);
     SITELOG_RETURN_IF_ERROR(segment);
+    segment->file = segments.get_bad_block_reader().wrap_file(segment->file);
     const std::size_t batch_bytes = std::min<std::size_t>(kScanBatchBytes, options.segment_bytes);
     auto scan = scan_segment(*segment, segment->start_lsn, batch_bytes, visit_frame);
     SITELOG_RETURN_IF_ERROR(scan);

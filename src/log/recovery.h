@@ -26,7 +26,7 @@ class LossRecord {
 
 // Renames each spare that holds frames to its segment name, and removes the others.
 Result<> recover_spares(env::FileSystem& file_system, const std::filesystem::path& directory,
-                        LossRecord& loss_record);
+                        const BadBlockReader& reader, LossRecord& loss_record);
 
 // Verifies the log from the segment that holds the byte before `scan_from_lsn`. `segments` is not empty.
 Result<OpenReport> scan_log(SegmentSet& segments, BoundaryIndex& boundaries, const LogOptions& options,

@@ -5,8 +5,12 @@
 namespace sitelog::log {
 
 SegmentSet::SegmentSet(env::FileSystem& file_system, std::filesystem::path directory,
-                       const std::vector<SegmentName>& names, std::size_t max_open_count)
-    : file_system_(file_system), directory_(std::move(directory)), max_open_count_(max_open_count) {
+                       const std::vector<SegmentName>& names, std::size_t max_open_count,
+                       std::filesystem::path probe_path)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      max_open_count_(max_open_count),
+      bad_block_reader_(file_system, std::move(probe_path)) {
   for (const SegmentName& name : names)
     entries_.emplace_hint(entries_.end(), name.start_lsn, Entry{name.end_lsn});
   if (!entries_.empty()) update_start_lsn();
@@ -116,14 +120,28 @@ Result<> SegmentSet::quarantine_segments(Lsn lsn) {
       SITELOG_RETURN_IF_ERROR(file_system_.rename_file(path, kept_path));
       continue;
     }
-    const auto bytes = env::read_whole_file(file_system_, path, env::Caching::kDirect);
-    SITELOG_RETURN_IF_ERROR(bytes);
-    const auto copy = file_system_.open_file(kept_path, env::OpenMode::kCreate, env::Caching::kBuffered);
-    SITELOG_RETURN_IF_ERROR(copy);
-    SITELOG_RETURN_IF_ERROR((*copy)->write(0, bytes->get_view()));
-    (*copy)->sync();
+    SITELOG_RETURN_IF_ERROR(replace_by_copy(path, kept_path));
+    close_segment(segment.name.start_lsn);
   }
   return file_system_.sync_directory(directory_);
+}
+
+// The original is the one that is kept, because its unreadable blocks may become readable again.
+Result<> SegmentSet::replace_by_copy(const std::filesystem::path& path,
+                                     const std::filesystem::path& kept_path) {
+  const auto bytes = bad_block_reader_.read_whole_file(path);
+  SITELOG_RETURN_IF_ERROR(bytes);
+  const std::filesystem::path copy_path = directory_ / "quarantine-copy";
+  const auto copy = file_system_.open_file(copy_path, env::OpenMode::kCreate, env::Caching::kBuffered);
+  SITELOG_RETURN_IF_ERROR(copy);
+  SITELOG_RETURN_IF_ERROR((*copy)->write(0, bytes->get_view()));
+  (*copy)->sync();
+  if (Result<> removed = file_system_.remove_file(kept_path);
+      !removed && removed.error().code != ErrorCode::kNotFound)
+    return removed;
+  SITELOG_RETURN_IF_ERROR(file_system_.link_file(path, kept_path));
+  SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  return file_system_.rename_file(copy_path, path);
 }
 
 // Removes the newest first, with a sync after each, so that a crash leaves a prefix of the log.

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "log/bad_block_reader.h"
 #include "log/log_types.h"
 #include "log/segment_file.h"
 
@@ -20,7 +21,10 @@ struct SegmentRange {
 class SegmentSet {
  public:
   SegmentSet(env::FileSystem& file_system, std::filesystem::path directory,
-             const std::vector<SegmentName>& names, std::size_t max_open_count);
+             const std::vector<SegmentName>& names, std::size_t max_open_count,
+             std::filesystem::path probe_path = {});
+
+  const BadBlockReader& get_bad_block_reader() const { return bad_block_reader_; }
 
   // The start of the contiguous run of segments that ends with the last one.
   Lsn get_start_lsn() const { return start_lsn_; }
@@ -58,6 +62,8 @@ class SegmentSet {
   };
   using EntryMap = std::map<Lsn, Entry>;  // By start LSN.
 
+  Result<> replace_by_copy(const std::filesystem::path& path, const std::filesystem::path& kept_path);
+
   // These require mutex_.
   void update_start_lsn();
   Lsn get_end_lsn(EntryMap::const_iterator entry) const;
@@ -73,6 +79,7 @@ class SegmentSet {
   env::FileSystem& file_system_;
   const std::filesystem::path directory_;
   const std::size_t max_open_count_;
+  const BadBlockReader bad_block_reader_;
 
   // Locked in this order. Only mutex_ is taken by a flush, and it is never held during I/O.
   std::mutex removal_mutex_;  // Serializes renames, removals and pinning.

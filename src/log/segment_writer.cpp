@@ -31,8 +31,8 @@ Result<> SegmentWriter::reset_end(Lsn end_lsn) {
   const auto segment = segments_.make_last_segment(end_lsn);
   SITELOG_RETURN_IF_ERROR(segment);
   const std::uint64_t end_offset = end_lsn - segment->start_lsn;
-  const auto partial_block =
-      segment->file->read(align_down(end_offset, env::kBlockBytes), end_offset % env::kBlockBytes);
+  const auto partial_block = segments_.get_bad_block_reader().read_bytes(
+      *segment->file, align_down(end_offset, env::kBlockBytes), end_offset % env::kBlockBytes);
   SITELOG_RETURN_IF_ERROR(partial_block);
   SITELOG_RETURN_IF_ERROR(segment->file->truncate(end_offset));
   segment->file->sync();

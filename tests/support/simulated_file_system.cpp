@@ -63,8 +63,12 @@ struct Inode {
   Content visible;
   Content durable;
   std::vector<Change> unsynced_changes;
+  std::set<std::uint64_t> unreadable_offsets;  // Of blocks.
 
   void add_change(Change change) {
+    std::erase_if(unreadable_offsets, [&](std::uint64_t offset) {
+      return change.offset <= offset && offset + env::kBlockBytes <= change.offset + change.bytes.size();
+    });
     change.apply_to(visible);
     unsynced_changes.push_back(std::move(change));
   }
@@ -202,6 +206,10 @@ class SimulatedFileSystem::SimulatedFile final : public env::File {
 
   Result<SharedBytes> read(std::uint64_t offset, std::size_t byte_count) override {
     const std::lock_guard lock(disk_->mutex);
+    for (const std::uint64_t block_offset : inode_->unreadable_offsets) {
+      if (offset < block_offset + env::kBlockBytes && block_offset < offset + byte_count)
+        return make_error(ErrorCode::kIo, "Input/output error");
+    }
     const Content& content = inode_->visible;
     std::string bytes(std::min(byte_count, content.size - std::min(offset, content.size)), '\0');
     if (offset < content.data.size()) content.data.copy(bytes.data(), bytes.size(), offset);
@@ -321,6 +329,12 @@ void SimulatedFileSystem::intercept_next_write(std::function<void()> callback) {
 void SimulatedFileSystem::set_disk_full(bool is_full) {
   const std::lock_guard lock(disk_->mutex);
   disk_->is_full = is_full;
+}
+
+void SimulatedFileSystem::make_block_unreadable(const path& file_path, std::uint64_t offset) {
+  const std::lock_guard lock(disk_->mutex);
+  disk_->visible_names.at(file_path.native())
+      ->unreadable_offsets.insert(offset / env::kBlockBytes * env::kBlockBytes);
 }
 
 void SimulatedFileSystem::flip_bit(const path& file_path, std::uint64_t offset, unsigned bit_index) {

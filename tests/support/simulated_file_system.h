@@ -42,6 +42,8 @@ class SimulatedFileSystem final : public env::FileSystem {
   void intercept_next_write(std::function<void()> callback);
   // Durably inverts bit `bit_index` of the byte at `offset`.
   void flip_bit(const std::filesystem::path& path, std::uint64_t offset, unsigned bit_index = 0);
+  // Reads of the block that holds the byte at `offset` fail, until a write covers that block.
+  void make_block_unreadable(const std::filesystem::path& path, std::uint64_t offset);
 
   std::uint64_t get_operation_count() const;  // Modifying operations so far.
   std::uint64_t get_read_byte_count() const;

@@ -26,10 +26,13 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
     : path_(std::move(path)),
       node_name_(std::move(node_name)),
       lock_(path_),
+      volumes_(path_),
+      copy_disk_{volumes_, replication::get_posix_copy_disk().inspect_store,
+                 replication::get_posix_copy_disk().verify_store_file},
       read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "owner") {
   get_or_throw(check_data_owner(env::get_posix_file_system(), path_, node_name_));
-  const Lsn verified_lsn =
-      get_or_throw(replication::install_rebuilt_data(replication::get_posix_copy_disk(), path_));
+  volumes_.prepare_volumes();
+  const Lsn verified_lsn = get_or_throw(replication::install_rebuilt_data(copy_disk_, path_));
   const std::filesystem::path identity_path = path_ / "identity";
   const bool is_original = has_valid_identity(identity_path);
   const bool is_copy = !is_original && std::filesystem::exists(path_ / "state");
@@ -86,6 +89,7 @@ std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::Sto
   NodeStorage::Options options = make_storage_options(config, path_);
   options.node_name = node_name_;
   options.log.can_repair = true;
+  options.log.probe_name = "owner";
   options.suspect_reason = suspect_reason;
   options.verified_lsn = verified_lsn;
   auto result = get_or_throw(NodeStorage::open(env::get_posix_file_system(), *store_, options));
@@ -132,7 +136,7 @@ void DataDirectory::quarantine_data(const std::string& reason) {
   for (const std::string_view name : std::initializer_list<std::string_view>{
            "store", "log", replication::kReplacedName, kReadErrorFileName, kCorruptionFileName}) {
     if (!std::filesystem::exists(path_ / name)) continue;
-    std::filesystem::rename(path_ / name, aside_path / name);
+    get_or_throw(volumes_.rename_directory(path_ / name, aside_path / name));
     get_or_throw(file_system.sync_directory(aside_path));
     get_or_throw(file_system.sync_directory(path_));
   }

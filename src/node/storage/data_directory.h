@@ -12,6 +12,8 @@
 #include "node/storage/node_storage.h"
 #include "node/storage/read_error_tracker.h"
 #include "node/storage/storage_options.h"
+#include "node/storage/volume_file_system.h"
+#include "replication/copy/copy_host.h"
 #include "store/rocksdb/rocksdb_storage.h"
 
 namespace sitelog::node {
@@ -30,6 +32,8 @@ class DataDirectory {
                 const ResetApproval& approval);
 
   const std::filesystem::path& get_path() const { return path_; }
+  // For the directories of a rebuild.
+  const replication::CopyDisk& get_copy_disk() const { return copy_disk_; }
   store::Storage& get_store() { return *store_; }
   NodeStorage& get_storage() { return *storage_; }
 
@@ -54,6 +58,8 @@ class DataDirectory {
   std::filesystem::path path_;
   std::string node_name_;
   DirectoryLock lock_;
+  VolumeFileSystem volumes_;
+  const replication::CopyDisk copy_disk_;
   ReadErrorTracker read_errors_;
   mutable std::mutex corruption_mutex_;
   std::string corruption_description_;

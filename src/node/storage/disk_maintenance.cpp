@@ -55,7 +55,11 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
       is_payload_expiry_due_ = true;
     }
     // Unknown free space refuses writes, but is no reason to delete log or copies.
-    const auto measured_bytes = measure_free_bytes(directory_.get_path(), /*should_log=*/is_new_second);
+    // Each of the two directories can be a volume.
+    const auto store_bytes =
+        measure_free_bytes(directory_.get_path() / "store", /*should_log=*/is_new_second);
+    const auto log_bytes = measure_free_bytes(directory_.get_path() / "log", /*should_log=*/is_new_second);
+    const std::optional<std::uint64_t> measured_bytes = std::min(store_bytes, log_bytes);
     const std::uint64_t free_bytes = measured_bytes.value_or(0);
     // A truncation can void the frames whose flush failed, and no flush follows while the disk counts as
     // full.
@@ -64,13 +68,13 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_flush_failing_);
     is_space_low_for_copies_ = measured_bytes && free_bytes < 2 * config_.min_free_bytes;
     const bool is_space_low = measured_bytes && free_bytes < kLowSpaceFactor * config_.min_free_bytes;
-    if (is_new_second && directory_.has_store_failed() && can_write_store(free_bytes)) {
+    if (is_new_second && directory_.has_store_failed() && can_write_store(store_bytes.value_or(0))) {
       spdlog::warn("restarting to reopen the store, because its disk accepts writes again");
       should_reopen_store_ = true;
     }
     // Trimming visits every segment, and with payloads in the log there are tens of thousands.
     if (is_new_second || is_space_low) {
-      replication::remove_discarded_data(env::get_posix_file_system(), directory_.get_path());
+      replication::remove_discarded_data(directory_.get_copy_disk().file_system, directory_.get_path());
       if (const auto freed = free_log_space(is_space_low); !freed && is_new_second)
         spdlog::warn("cannot trim the log: {}", freed.error().message);
     }

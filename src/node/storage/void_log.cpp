@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/bad_block_reader.h"
+
 namespace sitelog::node {
 
 Result<> save_void_log(env::FileSystem& file_system, const log::Log& log, Lsn cut_lsn,
@@ -17,7 +19,7 @@ Result<> save_void_log(env::FileSystem& file_system, const log::Log& log, Lsn cu
     SITELOG_RETURN_IF_ERROR(is_saved);
     if (*is_saved) continue;
     const Result<SharedBytes> bytes =
-        env::read_whole_file(file_system, segment.path, env::Caching::kBuffered);
+        log::BadBlockReader(file_system, segment.path.parent_path() / "owner").read_whole_file(segment.path);
     SITELOG_RETURN_IF_ERROR(bytes);
     const auto file = file_system.open_file(partial_path, env::OpenMode::kCreate, env::Caching::kBuffered);
     SITELOG_RETURN_IF_ERROR(file);

@@ -439,24 +439,38 @@ void FaultInjector::damage_applied_log(const Targets& targets) {
   });
 }
 
-// As in the runbook, the old primary is stopped first. Then the longest log may go silent after the check.
-void FaultInjector::force_promotion(const Targets& targets) {
+// As in the runbook, the old primary and other nodes are stopped first. The new primary lags, and the holders
+// of the longest log may go silent after the check.
+void FaultInjector::force_promotion(const Targets& /*targets*/) {
+  constexpr Duration kLagDuration = 200ms;
+  constexpr Duration kDetectionDelay = 300ms;
   has_destroyed_data_ = true;
-  for_each_node(targets, [this](SimulatedNode& node) { kill_processes({&node}); });
-  if (const std::string& primary = world_.log_oracle.get_record().primary(); !primary.empty())
-    kill_processes({&cluster_.get_node(primary)});
-  world_.scheduler.schedule(world_.random.draw_skewed_duration(1s), [this] {
+  SimulatedNode* target = world_.random.pick(cluster_.get_nodes()).get();
+  target->kill();
+  world_.scheduler.schedule(kLagDuration, [this, target] {
+    target->start();
+    if (!world_.are_faults_enabled) return;
+    for (const auto& node : cluster_.get_nodes()) {
+      const bool is_primary = node->get_name() == world_.log_oracle.get_record().primary();
+      if (node.get() == target || (!is_primary && world_.random.draw_percent(50))) continue;
+      node->kill();
+      schedule_undo([process = node.get()] { process->start(); }, 2 * kStallTimeout);
+    }
+  });
+  world_.scheduler.schedule(kLagDuration + kDetectionDelay, [this, target] {
     if (!world_.are_faults_enabled) return;
     consensus::Operation operation;
     operation.set_cause("forced promotion");
-    operation.set_primary(world_.random.pick(cluster_.get_nodes())->get_name());
+    operation.set_primary(target->get_name());
     operation.set_accept_data_loss(true);
     cluster_.submit_operation(operation);
-    if (world_.random.draw_percent(50)) return;
-    const auto holder = std::ranges::max_element(cluster_.get_nodes(), {}, [](const auto& node) {
-      return node->is_open() ? node->get_storage().get_end_lsn() : Lsn{};
-    });
-    pause_processes({holder->get()});
+    if (!target->is_open() || world_.random.draw_percent(50)) return;
+    for (const auto& node : cluster_.get_nodes()) {
+      if (!node->is_open() || node->get_storage().get_end_lsn() <= target->get_storage().get_end_lsn())
+        continue;
+      node->pause();
+      schedule_undo([holder = node.get()] { holder->resume(); }, kStallTimeout);
+    }
   });
 }
 

@@ -110,9 +110,21 @@ class Simulation {
       longest_lsn = std::max(longest_lsn, Lsn{status.received_lsn()});
       return !status.suspect_reason().empty();
     });
-    const bool has_suspect_commit_set =
-        rule::contains(suspects, primary_index) &&
-        membership.get_rule().is_satisfied(primary_index, suspects & world_.log_oracle.get_voters());
+    // A standby that stored an amendment and failed before it acknowledged that cannot tell so afterwards.
+    rule::NodeSet voters = world_.log_oracle.get_voters();
+    const auto get_amendment = [&](std::size_t index) {
+      return cluster_.get_node(membership[index].name).get_replica().make_status().amendment();
+    };
+    for (std::size_t index = 0; index < membership.size(); ++index) {
+      const consensus::Amendment amendment = get_amendment(index);
+      const rule::NodeSet holders = membership.select_nodes(
+          [&](std::size_t other) { return get_amendment(other).sequence() >= amendment.voter_sequence(); });
+      if (amendment.voter_sequence() > record.amendment_sequence() &&
+          membership.get_rule().is_satisfied(primary_index, voters & (holders | suspects)))
+        voters |= membership.find_nodes(amendment.added_voters());
+    }
+    const bool has_suspect_commit_set = rule::contains(suspects, primary_index) &&
+                                        membership.get_rule().is_satisfied(primary_index, suspects & voters);
     const bool is_log_lost = longest_lsn < std::max(world_.log_oracle.get_final_lsn(),
                                                     world_.log_oracle.get_history().get_last_start_lsn());
     return faults_.has_destroyed_data() && (has_suspect_commit_set || is_log_lost);

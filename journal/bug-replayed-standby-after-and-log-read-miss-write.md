@@ -5,8 +5,6 @@
 - **Cause.** A standby learns of a commit after the client does. `Reader::await_replayed_write` covers that interval, but skipped reads with
   `AFTER`, and `LOG.READ` never called it.
 - **Fix.** Every read calls it. A `LOG.READ` page that reached its `COUNT` or size does not wait, so a consumer that is behind proceeds while commits stall.
-- **Also fixed.** A standby that heard the primary but could not advance, such as one with a paused replay, returned empty pages without end. Once it
-  has known of a later commit for 2 s without progress, `LOG.READ` at its end gets `REDIRECT`.
 - **Cost.** On such a standby, these reads wait up to a round trip under load, and get `REDIRECT` while an acknowledged write has no outcome.
-- **Tests.** `EveryKindOfReadWaitsForAReplayedWrite`, `test_standby_reads.py`, `StalledStandbyReturnsNoEmptyLogPage`, and the simulator's mutations `read_before_replayed_write` and
+- **Tests.** `EveryKindOfReadWaitsForAReplayedWrite`, and the simulator's mutations `read_before_replayed_write` and
   `end_log_page_before_replayed_write`.

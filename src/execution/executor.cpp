@@ -245,7 +245,7 @@ void Executor::finish_without_record(Request& request, const RunSummary& summary
     }
   } else if (transaction.has_writes() || summary.has_mutable_reply || !reply_gate_.is_met(condition)) {
     // NOQUORUM would suggest that the id is unused, although its record may still be confirmed.
-    if (summary.has_retry) {
+    if (summary.retried_lsn && !reply_gate_.is_met({.lsn = *summary.retried_lsn})) {
       return refuse_request(
           request, Outcome::kUnknown,
           "UNKNOWN the id is in the log, but the commit rule cannot be met: " + state_->write_refusal);

@@ -42,8 +42,9 @@ std::optional<RunSummary> run_request(Request& request, store::Transaction& tran
     if (!reply) return std::nullopt;
     key_index += step.command.get_key_count();
     summary.has_mutable_reply |= reply->effect == ledger::Effect::kReadOnly;
-    summary.has_retry |= reply->effect == ledger::Effect::kImmutable && step.command.is_write &&
-                         reply->position != store::kPendingPosition;
+    if (reply->effect == ledger::Effect::kImmutable && step.command.is_write &&
+        reply->position != store::kPendingPosition)
+      summary.retried_lsn = std::max(summary.retried_lsn.value_or(Lsn{}), reply->position.lsn);
     summary.reply_bytes += reply->get_byte_count();
     step.reply = std::move(*reply);
   }

@@ -11,8 +11,8 @@ namespace sitelog::execution {
 struct RunSummary {
   // A reply depends on state that a newer epoch could have changed.
   bool has_mutable_reply = false;
-  // A write command found its id in the log.
-  bool has_retry = false;
+  // The end of the newest record in which a write command found its id.
+  std::optional<Lsn> retried_lsn;
   std::size_t reply_bytes = 0;  // Above `max_reply_bytes`, the remaining steps did not run.
 };
 

@@ -96,6 +96,19 @@ TEST_F(WritePathTest, RefusalLogsNothingAndNeverSaysNoQuorumToRetry) {
   EXPECT_THAT(other_client_.receive_reply(), match_position());
 }
 
+TEST_F(WritePathTest, RefusedExecIsUnknownOnlyIfItRetriesAnUnconfirmedId) {
+  client_.call("TRANSFER confirmed a b 1");
+  node_.hold_commits();
+  other_client_.send_lines({"TRANSFER pending a b 1"});
+  node_.wait_for_records(kAccountCount + 2);
+  refuse_writes();
+  const auto run_exec = [&](const std::string& line) {
+    return client_.call_pipeline({"MULTI", line, "TRANSFER confirmed a b 1", "EXEC"}).back();
+  };
+  EXPECT_THAT(run_exec("TRANSFER new a b 1"), StartsWith("-NOQUORUM"));
+  EXPECT_THAT(run_exec("TRANSFER pending a b 1"), StartsWith("-UNKNOWN"));
+}
+
 TEST_F(WritePathTest, NewEpochConfirmsNoRetryUntilItMeetsTheRule) {
   const std::string position = client_.call("TRANSFER t1 a b 1");
   node_.start_epoch(node_.get_log().get_end_lsn(), /*is_primary=*/true);

@@ -1,23 +1,43 @@
-# Every monitor reports its own view, and one that is cut off sees failures everywhere. So the cluster's
-# alerts use the active monitor, and SitelogNoActiveMonitor covers the time without one.
+# Every monitor reports its own view, and one that is cut off sees failures everywhere. So the cluster's alerts
+# use the active monitor, or else the one with the newest epoch that hears the most members.
 groups:
   - name: sitelog
     rules:
+      - record: sitelog:selected_monitor
+        expr: >
+          sitelog_monitor_active == 1
+          or (topk by (job) (1, 100 * sitelog_cluster_epoch + sum without (node, site) (sitelog_member_reachable))
+              unless on (job) sitelog_monitor_active == 1)
+
+      # These keep their last values while no monitor reports them, so that their alerts do not resolve.
+      - record: sitelog:rule_weakened
+        expr: >
+          max by (job) (sitelog_cluster_rule_weakened and sitelog:selected_monitor)
+          or (sitelog:rule_weakened and on (job) up)
+      - record: sitelog:survives_site_loss
+        expr: >
+          min by (job) (sitelog_cluster_survives_site_loss and sitelog:selected_monitor)
+          or (sitelog:survives_site_loss and on (job) up)
+      - record: sitelog:record_fill_ratio
+        expr: >
+          max by (job) (sitelog_cluster_record_fill_ratio and sitelog:selected_monitor)
+          or (sitelog:record_fill_ratio and on (job) up)
+
       - alert: SitelogWritesStopped
-        expr: max by (job) (sitelog_node_writable) == 0
+        expr: count by (job) (up{job=~"sitelog.*"}) unless count by (job) (sitelog_node_writable == 1)
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "No node accepts writes. sitelog status says why."}
 
       - alert: SitelogRuleWeakened
-        expr: max by (job) (sitelog_cluster_rule_weakened and sitelog_monitor_active == 1) == 1
+        expr: sitelog:rule_weakened == 1
         labels: {severity: critical}
         annotations: {summary: "site_loss_rule is in force, so another site loss can lose confirmed writes."}
 
       - alert: SitelogSiteLossUnprotected
-        expr: min by (job) (sitelog_cluster_survives_site_loss and sitelog_monitor_active == 1) == 0
+        expr: sitelog:survives_site_loss == 0
         labels: {severity: critical}
-        annotations: {summary: "The rule in force can be met inside one site, whose loss can lose confirmed writes."}
+        annotations: {summary: "The loss of one site can lose confirmed writes. sitelog status says why."}
 
       - alert: SitelogSettingsDiffer
         expr: max by (job) (sitelog_cluster_differing_settings) > 0
@@ -35,7 +55,9 @@ groups:
         annotations: {summary: "The process at this member's address belongs to another cluster or node."}
 
       - alert: SitelogFailoverUnavailable
-        expr: min by (job) (sitelog_cluster_failover_available and sitelog_monitor_active == 1) == 0
+        expr: >
+          count by (job) (up{job=~"sitelog.*"})
+          unless count by (job) (sitelog_cluster_failover_available == 1 and sitelog_monitor_active == 1)
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "The primary could not be replaced if it failed now."}
@@ -49,19 +71,19 @@ groups:
         annotations: {summary: "No monitor is active and reaches etcd, so there is no failover."}
 
       - alert: SitelogLastRemoteStandby
-        expr: min by (job) (sitelog_cluster_healthy_remote_standbys and sitelog_monitor_active == 1) <= 1
+        expr: min by (job) (sitelog_cluster_healthy_remote_standbys and sitelog:selected_monitor) <= 1
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "At most one healthy standby is left outside the primary's site."}
 
       - alert: SitelogExpectedStallHigh
-        expr: max by (job) (sitelog_cluster_expected_stall_seconds and sitelog_monitor_active == 1) > 1
+        expr: max by (job) (sitelog_cluster_expected_stall_seconds and sitelog:selected_monitor) > 1
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "One standby failure would stall commits for more than a second."}
 
       - alert: SitelogHistoryLong
-        expr: max by (job) (sitelog_cluster_record_fill_ratio and sitelog_monitor_active == 1) >= 0.5
+        expr: sitelog:record_fill_ratio >= 0.5
         labels: {severity: warning}
         annotations: {summary: "The history fills half of the cluster record. Failover stops when it is full."}
 
@@ -102,7 +124,7 @@ groups:
         annotations: {summary: "The process's standard error is blocked or failing."}
 
       - alert: SitelogProcessUnhealthy
-        expr: up{job=~"sitelog.*"} == 0 or sitelog_node_healthy == 0
+        expr: up{job=~"sitelog.*"} == 0 or sitelog_node_healthy == 0 or sitelog_monitor_healthy == 0
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The process is down or fails its /health check."}

@@ -16,17 +16,11 @@ Handler make_file_handler(const char* content, const std::string& media_type) {
   return [=](const std::stop_token&) { return Response{200, content, media_type + "; charset=utf-8"}; };
 }
 
-Response make_json_response(const Json& status) {
+Response make_json_response(const ClusterView& /*view*/, const Json& status) {
   return {200, status.dump(-1, ' ', false, Json::error_handler_t::replace), "application/json"};
 }
 
-Response make_metrics_response(const ProcessMetrics& process_metrics, const Json& status) {
-  MetricSet metrics = make_cluster_metrics(status);
-  process_metrics.add_metrics(metrics);
-  return metrics.make_response();
-}
-
-Response make_primary_response(const Json& status) {
+Response make_primary_response(const ClusterView& /*view*/, const Json& status) {
   for (const Json& node : status.at("nodes")) {
     if (node.at("role") == "primary" && status.at("writable") == true)
       return {200, node.at("client_address").get<std::string>() + '\n'};
@@ -34,11 +28,22 @@ Response make_primary_response(const Json& status) {
   return {503, status.at("reason").get<std::string>() + '\n'};
 }
 
+std::string find_monitor_problem(const ClusterView& view) {
+  if (!view.discovery_refusal().empty()) return view.discovery_refusal();
+  return view.failover_blocker().empty() ? "" : "failover is unavailable: " + view.failover_blocker();
+}
+
 Response make_health_response(const ClusterView& view) {
-  if (!view.discovery_refusal().empty()) return {503, view.discovery_refusal() + '\n'};
-  if (!view.failover_blocker().empty())
-    return {503, "failover is unavailable: " + view.failover_blocker() + '\n'};
-  return {200, "ok\n"};
+  const std::string problem = find_monitor_problem(view);
+  return problem.empty() ? Response{200, "ok\n"} : Response{503, problem + '\n'};
+}
+
+Response make_metrics_response(const ProcessMetrics& process_metrics, const ClusterView& view,
+                               const Json& status) {
+  MetricSet metrics = make_cluster_metrics(status);
+  metrics.add_gauge("monitor_healthy", "1 if /health succeeds.", find_monitor_problem(view).empty());
+  process_metrics.add_metrics(metrics);
+  return metrics.make_response();
 }
 
 }  // namespace
@@ -46,13 +51,14 @@ Response make_health_response(const ClusterView& view) {
 Routes make_monitor_routes(monitor::MonitorProcess& process, const config::Config& config,
                            const std::string& name, const std::filesystem::path& config_path) {
   const CoreQuery<ClusterView> query(process.get_core_context(), [&process] { return process.get_view(); });
-  const auto make_status_handler = [&](const std::function<Response(const Json&)>& make_response) {
-    return query.make_handler([=, &config](const ClusterView& view) {
-      const Result<admin::ClusterState> state = admin::make_cluster_state(view, name);
-      if (!state) return Response{500, state.error().message + '\n'};
-      return make_response(admin::report_status(*state, config, config_path).json);
-    });
-  };
+  const auto make_status_handler =
+      [&](const std::function<Response(const ClusterView&, const Json&)>& make_response) {
+        return query.make_handler([=, &config](const ClusterView& view) {
+          const Result<admin::ClusterState> state = admin::make_cluster_state(view, name);
+          if (!state) return Response{500, state.error().message + '\n'};
+          return make_response(view, admin::report_status(*state, config, config_path).json);
+        });
+      };
   return {
       {"/", make_file_handler(kPageHtml, "text/html")},
       {"/status.css", make_file_handler(kPageCss, "text/css")},

@@ -62,6 +62,47 @@ tests:
         eval_time: 14m
         exp_samples:
           - {labels: '{alertname="SitelogWritesStopped"}', value: 1}
+          - {labels: '{alertname="SitelogRuleWeakened"}', value: 1}
+          - {labels: '{alertname="SitelogSiteLossUnprotected"}', value: 1}
+          - {labels: '{alertname="SitelogFailoverUnavailable"}', value: 1}
+          - {labels: '{alertname="SitelogHistoryLong"}', value: 1}
+          - {labels: '{alertname="SitelogNoActiveMonitor"}', value: 1}
+          - {labels: '{alertname="SitelogProcessUnhealthy"}', value: 1}
+
+  # No monitor is active, and m2 is cut off. After 5 minutes the only node is down, and the log is at risk.
+  - interval: 1m
+    input_series:
+      - series: 'up{job="sitelog", instance="m1"}'
+        values: 1x10
+      - series: 'sitelog_node_writable{job="sitelog", instance="n1"}'
+        values: 1x4 stale
+      - series: 'sitelog_cluster_epoch{job="sitelog", instance="m1"}'
+        values: 3x10
+      - series: 'sitelog_member_reachable{job="sitelog", instance="m1", node="n1", site="main"}'
+        values: 1x10
+      - series: 'sitelog_cluster_survives_site_loss{job="sitelog", instance="m1"}'
+        values: 1x4 0x5
+      - series: 'sitelog_cluster_epoch{job="sitelog", instance="m2"}'
+        values: 3x10
+      - series: 'sitelog_member_reachable{job="sitelog", instance="m2", node="n1", site="main"}'
+        values: 0x10
+      - series: 'sitelog_cluster_survives_site_loss{job="sitelog", instance="m2"}'
+        values: 0x4 1x5
+      - series: 'sitelog_monitor_healthy{job="sitelog", instance="m2"}'
+        values: 0x10
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="SitelogFailoverUnavailable"}', value: 1}
+          - {labels: '{alertname="SitelogNoActiveMonitor"}', value: 1}
+          - {labels: '{alertname="SitelogProcessUnhealthy"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="SitelogWritesStopped"}', value: 1}
+          - {labels: '{alertname="SitelogSiteLossUnprotected"}', value: 1}
+          - {labels: '{alertname="SitelogFailoverUnavailable"}', value: 1}
           - {labels: '{alertname="SitelogNoActiveMonitor"}', value: 1}
           - {labels: '{alertname="SitelogProcessUnhealthy"}', value: 1}
 

@@ -55,6 +55,19 @@ std::vector<rule::AckedLsns> ClusterState::get_acked_lsns() const {
   return acked_lsns;
 }
 
+std::optional<consensus::AckForecast> ClusterState::make_ack_forecast() const {
+  if (!membership) return std::nullopt;
+  const auto primary_index = membership->find_index(view.serving_primary());
+  if (!primary_index) return std::nullopt;
+  std::vector<consensus::AckDelays> delays;
+  for (const rule::Member& member : membership->get_rule().get_members()) {
+    delays.push_back(consensus::read_ack_delays(consensus::get_acked_log(get_primary_status(), member.name)));
+    if (const consensus::NodeView& node = get_node(member.name); node.is_reachable())
+      delays.back().apply_faults(node.status());
+  }
+  return consensus::AckForecast(membership->get_rule(), *primary_index, std::move(delays));
+}
+
 Result<std::size_t> ClusterState::find_member_index(std::string_view name) const {
   if (const auto index = membership->find_index(name)) return *index;
   return make_error(

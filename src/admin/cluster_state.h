@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "admin/cluster_client.h"
+#include "consensus/health/ack_forecast.h"
 #include "consensus/record/membership.h"
 #include "consensus/record/record.h"
 
@@ -18,6 +19,8 @@ struct ClusterState {
   const consensus::PrimaryStatus& get_primary_status() const;
   // By member index. Empty unless a primary is in service in the epoch of `membership`.
   std::vector<rule::AckedLsns> get_acked_lsns() const;
+  // Unset unless a member is in service as the primary.
+  std::optional<consensus::AckForecast> make_ack_forecast() const;
 
   // The following require `membership`.
   Result<std::size_t> find_member_index(std::string_view name) const;

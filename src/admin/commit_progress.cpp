@@ -27,9 +27,10 @@ Json report_clauses(const ClusterState& state) {
   const std::vector<rule::AckedLsns> acked_lsns = state.get_acked_lsns();
   if (acked_lsns.empty()) return clauses;
   const auto primary_index = state.membership->find_index(state.view.serving_primary());
-  if (!primary_index) return clauses;
+  const auto forecast = state.make_ack_forecast();
+  if (!primary_index || !forecast) return clauses;
 
-  const rule::Rule& rule = state.membership->get_rule();
+  const rule::Rule rule = forecast->make_ready_rule();
   const consensus::NodeStatus& primary = state.get_node(state.view.serving_primary()).status();
   const rule::NodeSet voters = state.membership->find_nodes(primary.primary().healthy_voters());
   const Lsn end_lsn{primary.received_lsn()};

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "admin/log_copies.h"
 #include "admin/operation_preconditions.h"
 #include "admin/sites.h"
 #include "base/text.h"
@@ -40,12 +41,13 @@ Result<std::string> format_canonical_rule(const ClusterState& state, const std::
   return rule::Rule::parse(text, state.membership->get_rule().get_members()).map(&rule::Rule::format);
 }
 
-std::vector<std::string> list_rule_warnings(const Operation& operation,
+std::vector<std::string> list_rule_warnings(const ClusterState& state, const Operation& operation,
                                             const consensus::OperationResult& result) {
   const Result<Membership> membership = Membership::parse(operation.configuration());
   const auto primary_index = membership ? membership->find_index(result.primary()) : std::nullopt;
   if (!primary_index) return {};
-  const std::string risk = find_site_loss_risk(membership->get_rule(), rule::make_node_set(*primary_index));
+  std::string risk = find_site_loss_risk(membership->get_rule(), rule::make_node_set(*primary_index));
+  if (risk.empty()) risk = find_missing_site_copy(state, membership->get_rule().get_members());
   if (risk.empty()) return {};
   return {risk};
 }
@@ -75,10 +77,9 @@ void add_state_warnings(const ClusterClient& client, const ClusterState& old_sta
     if (const auto answer = client.fetch_node_state(member); !answer)
       warnings.push_back(fmt::format("the new member is not running: {}", answer.error().message));
   }
-  const auto primary_index = state.membership->find_index(state.view.serving_primary());
-  if (!primary_index) return;
-  const std::string unmet_clauses =
-      state.membership->get_rule().describe_unmet_clauses(*primary_index, state.get_healthy_voters());
+  const auto forecast = state.make_ack_forecast();
+  if (!forecast) return;
+  const std::string unmet_clauses = forecast->describe_unmet_clauses(state.get_healthy_voters());
   if (unmet_clauses.empty() || state.view.is_writable()) return;
   warnings.push_back("no write can be confirmed yet: " + unmet_clauses);
   if (state.view.record().configuration().is_site_loss_rule_suspended()) {
@@ -245,7 +246,7 @@ Result<Report> run_operation(const ClusterClient& client, const ClusterState& st
   SITELOG_RETURN_IF_ERROR(address_warnings);
   const Result<consensus::OperationResult> result = client.submit_operation(operation);
   SITELOG_RETURN_IF_ERROR(result);
-  std::vector<std::string> warnings = list_rule_warnings(operation, *result);
+  std::vector<std::string> warnings = list_rule_warnings(state, operation, *result);
   warnings.insert(warnings.end(), address_warnings->begin(), address_warnings->end());
   if (!result->write_blocker().empty())
     warnings.push_back("no write could be confirmed afterwards: " + result->write_blocker());

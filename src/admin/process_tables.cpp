@@ -85,7 +85,8 @@ std::vector<std::string> list_node_notes(const consensus::NodeView& node) {
   if (node.is_reachable() && !status.stale_reason().empty())
     notes.push_back("refuses clients: " + status.stale_reason());
   if (!status.disk_fault().empty()) notes.push_back("disk: " + status.disk_fault());
-  if (status.is_replay_stalled()) notes.emplace_back("replay is paused or stalled");
+  if (status.is_replay_paused() || status.is_replay_stalled())
+    notes.emplace_back("replay is paused or stalled");
   const auto& stalls = status.health().stalls();
   const auto recurring = std::ranges::find_if(stalls, &consensus::StallSummary::recurring_ms);
   if (node.is_reachable() && recurring != stalls.end()) {
@@ -121,7 +122,8 @@ rule::AckedLsns get_progress(const ClusterState& state, const consensus::NodeVie
 }
 
 // Appends the node's table row to `rows`.
-Json report_node(const ClusterState& state, const consensus::Member& member, std::vector<TableRow>& rows) {
+Json report_node(const ClusterState& state, const consensus::Member& member, bool is_ready,
+                 std::vector<TableRow>& rows) {
   const consensus::NodeView& node = state.get_node(member.name());
   const NodeStatus& status = node.status();
   const bool is_primary = member.name() == state.view.serving_primary();
@@ -146,6 +148,7 @@ Json report_node(const ClusterState& state, const consensus::Member& member, std
       {"healthy_voter",
        node.is_reachable() &&
            consensus::contains_name(state.get_primary_status().healthy_voters(), member.name())},
+      {"ready", is_ready},
       {"suspect", !status.suspect_reason().empty()},
       {"suspect_reason", status.suspect_reason()},
       {"log_conflict", status.log_conflict()},
@@ -180,8 +183,10 @@ Json report_node(const ClusterState& state, const consensus::Member& member, std
 void add_node_table(const ClusterState& state, const config::Config& config, Report& report) {
   std::vector<TableRow> rows{
       {"NODE", "SITE", "ROLE", "ACK", "VOTER", "FLUSHED LSN", "LAG", "REPLAY LAG", "CLIENT ADDRESS", ""}};
-  for (const consensus::Member& member : list_members(state, config))
-    report.json["nodes"].push_back(report_node(state, member, rows));
+  const auto forecast = state.make_ack_forecast();
+  const rule::NodeSet ready_nodes = forecast ? forecast->find_ready_nodes() & state.get_healthy_voters() : 0;
+  for (std::size_t index = 0; const consensus::Member& member : list_members(state, config))
+    report.json["nodes"].push_back(report_node(state, member, rule::contains(ready_nodes, index++), rows));
   report.text += '\n' + format_table(rows);
 }
 

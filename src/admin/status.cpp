@@ -5,9 +5,9 @@
 
 #include "admin/commit_progress.h"
 #include "admin/explain.h"
+#include "admin/log_copies.h"
 #include "admin/process_tables.h"
 #include "admin/setting_differences.h"
-#include "admin/sites.h"
 #include "admin/topology.h"
 #include "base/text.h"
 #include "consensus/record/cluster_settings.h"
@@ -15,8 +15,6 @@
 
 namespace sitelog::admin {
 namespace {
-
-using std::chrono::milliseconds;
 
 // Adds --config to each sitelog command in `text`.
 std::string add_config_option(const std::string& text, const std::filesystem::path& config_path) {
@@ -51,10 +49,8 @@ void add_rules(const consensus::Membership& membership, Json& json, std::vector<
 }
 
 void add_site_loss_risk(const ClusterState& state, Json& json, std::vector<TableRow>& rows) {
-  const auto primary_index = state.membership->find_index(state.view.record().primary());
-  if (!primary_index) return;
-  const std::string risk =
-      find_site_loss_risk(state.membership->get_rule(), rule::make_node_set(*primary_index));
+  if (state.view.record().primary().empty()) return;
+  const std::string risk = find_current_site_loss_risk(state);
   json["survives_site_loss"] = risk.empty();
   json["site_loss_risk"] = risk;
   rows.push_back({"Site loss:", risk.empty() ? "loses no confirmed write" : "AT RISK: " + risk});
@@ -81,8 +77,9 @@ void add_warnings(const ClusterState& state, const config::Config& config, Json&
 
 void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& rows) {
   const auto primary_index = state.membership->find_index(state.view.serving_primary());
-  if (!state.view.is_writable() || !primary_index) return;
-  const rule::Rule& rule = state.membership->get_rule();
+  const auto forecast = state.make_ack_forecast();
+  if (!state.view.is_writable() || !primary_index || !forecast) return;
+  const rule::Rule rule = forecast->make_ready_rule();
   const auto blockers = rule::find_write_blockers(rule, *primary_index, state.get_healthy_voters());
   // The count is 0 in the first heartbeat of an epoch, which can precede the standbys' acknowledgements.
   json["failures_until_writes_stop"] = nullptr;
@@ -92,21 +89,23 @@ void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& r
                     fmt::format("{} more standby failure{}, such as {}", count, count == 1 ? "" : "s",
                                 format_pattern(blockers->front(), rule.get_members()))});
   }
-  const consensus::PrimaryStatus& primary = state.get_primary_status();
-  const rule::NodeSet reachable_nodes = state.get_reachable_nodes();
-  const rule::NodeSet irreplaceable_nodes = state.membership->select_nodes([&](std::size_t index) {
-    return index != *primary_index &&
-           !rule.is_satisfied(*primary_index, reachable_nodes & ~rule::make_node_set(index));
-  });
+  Duration stall{};
+  rule::NodeSet irreplaceable_nodes = 0;
+  for (std::size_t index = 0; index < state.membership->size(); ++index) {
+    if (index == *primary_index) continue;
+    const auto delay = forecast->estimate_stall(state.get_reachable_nodes() & ~rule::make_node_set(index));
+    stall = std::max(stall, delay.value_or(Duration{}));
+    if (!delay) irreplaceable_nodes |= rule::make_node_set(index);
+  }
   if (irreplaceable_nodes == 0) {
-    json["expected_stall_ms"] = primary.expected_stall_ms();
-    rows.push_back({"Expected stall:", format_rounded_duration(milliseconds(primary.expected_stall_ms())) +
-                                           " if the standby that commits depend on fails now"});
+    json["expected_stall_ms"] = to_milliseconds(stall);
+    rows.push_back({"Expected stall:",
+                    format_rounded_duration(stall) + " if the standby that commits depend on fails now"});
   } else {
     rows.push_back({"Expected stall:", "UNBOUNDED: there is no spare for " +
                                            rule::format_node_set(irreplaceable_nodes, rule.get_members())});
   }
-  if (primary.is_flow_controlled())
+  if (state.get_primary_status().is_flow_controlled())
     rows.push_back({"Flow control:", "limiting writes to guaranteed_rate until the standbys catch up"});
 }
 
@@ -174,14 +173,14 @@ Result<Report> report_can_stop(const ClusterState& state, const std::vector<std:
     stopped_nodes |= rule::make_node_set(*index);
   }
   const auto primary_index = state.membership->find_index(state.view.serving_primary());
+  const auto forecast = state.make_ack_forecast();
   std::string reason;
-  if (!state.view.is_writable() || !primary_index) {
+  if (!state.view.is_writable() || !primary_index || !forecast) {
     reason = "writes are already stopped: " + state.view.reason();
   } else if (rule::contains(stopped_nodes, *primary_index)) {
     reason = state.view.serving_primary() + " is the primary; run `sitelog switchover` first";
   } else {
-    reason = state.membership->get_rule().describe_unmet_clauses(*primary_index,
-                                                                 state.get_healthy_voters() & ~stopped_nodes);
+    reason = forecast->describe_unmet_clauses(state.get_healthy_voters() & ~stopped_nodes);
     if (!reason.empty()) reason = "writes would stop: " + reason;
   }
   return Report{{{"nodes", names}, {"can_stop", reason.empty()}, {"reason", reason}},

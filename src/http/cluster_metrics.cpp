@@ -48,7 +48,7 @@ void add_clause_metrics(const Json& clauses, MetricSet& metrics) {
     const MetricSet::Labels labels{{"index", std::to_string(index)}, {"clause", clause.at("text")}};
     metrics.add_gauge("clause_holding_commits", "1 if commits are waiting for the clause.",
                       clause.at("holding_commits").get<bool>(), labels);
-    metrics.add_gauge("clause_margin", "Healthy standbys or sites beyond those that the clause requires.",
+    metrics.add_gauge("clause_margin", "Ready standbys or sites beyond those that the clause requires.",
                       clause.at("available_count").get<int>() - clause.at("required_count").get<int>(),
                       labels);
   }
@@ -94,9 +94,10 @@ void add_margin_metrics(const Json& status, MetricSet& metrics) {
   const auto primary =
       std::find_if(nodes.begin(), nodes.end(), [](const Json& node) { return node.at("role") == "primary"; });
   if (primary == nodes.end()) return;
-  metrics.add_gauge("cluster_healthy_remote_standbys", "Healthy voters outside the primary's site.",
+  metrics.add_gauge("cluster_healthy_remote_standbys",
+                    "Voters outside the primary's site that could acknowledge a write now.",
                     std::count_if(nodes.begin(), nodes.end(), [&](const Json& node) {
-                      return node.at("healthy_voter") == true && node.at("site") != primary->at("site");
+                      return node.at("ready") == true && node.at("site") != primary->at("site");
                     }));
   if (status.at("writable") == false) return;
   if (const Json& count = status.at("failures_until_writes_stop"); !count.is_null())
@@ -125,7 +126,7 @@ MetricSet make_cluster_metrics(const Json& status) {
                     status.value("site_loss_rule_active", false));
   if (status.contains("survives_site_loss")) {
     metrics.add_gauge("cluster_survives_site_loss",
-                      "1 if the rule in force keeps each confirmed write in two sites.",
+                      "1 if two sites hold each confirmed write, and the rule in force keeps it so.",
                       status.at("survives_site_loss").get<bool>());
   }
   add_setting_metrics(status.at("setting_differences"), metrics);

@@ -80,7 +80,8 @@ void add_status_metrics(const NodeStatus& status, MetricSet& metrics) {
                     !status.log_conflict().empty());
   metrics.add_gauge("node_disk_fault", "1 if the disk is full, stalled or failing.",
                     !status.disk_fault().empty());
-  metrics.add_gauge("node_replay_stalled", "1 if replay is paused or stalled.", status.is_replay_stalled());
+  metrics.add_gauge("node_replay_stalled", "1 if replay is paused or stalled.",
+                    status.is_replay_paused() || status.is_replay_stalled());
   metrics.add_gauge("node_damaged_log_segments", "Log segments with damage that is not repaired yet.",
                     status.log_health().damaged_segment_count());
   metrics.add_gauge("node_repaired_log_segments", "Log segments repaired since the node opened its storage.",

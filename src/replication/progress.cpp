@@ -56,6 +56,7 @@ bool ProgressTable::record_ack(std::size_t index, const Ack& ack, TimePoint now)
   for (const std::uint32_t delay_us : ack.path_delays_us())
     standby.path_delays.emplace_back(std::chrono::microseconds(delay_us));
   standby.has_disk_fault = ack.has_disk_fault();
+  standby.is_replay_blocked = ack.is_replay_blocked();
   standby.checkpoint_bytes =
       ack.has_checkpoint_bytes() ? std::optional(ack.checkpoint_bytes()) : std::nullopt;
   if (ack.arrived_bytes() != standby.arrived_bytes) standby.arrival_time = now;

@@ -33,6 +33,7 @@ struct Progress {
   Lsn limit_lsn;
   std::vector<Duration> path_delays;
   bool has_disk_fault = false;
+  bool is_replay_blocked = false;
   std::optional<std::uint64_t> checkpoint_bytes;  // Left to copy, while it is being rebuilt.
   std::uint64_t arrived_bytes = 0;
   TimePoint arrival_time;  // When `arrived_bytes` last changed.
@@ -69,6 +70,7 @@ class ProgressTable {
   std::span<const rule::AckedLsns> get_acked_lsns() const { return acked_lsns_; }
   // The acknowledged read barriers, as LSNs, so that the rule evaluates them like the log.
   std::span<const rule::AckedLsns> get_acked_barriers() const { return acked_barriers_; }
+  const CommitTimeline& get_commits() const { return commits_; }
   Lsn get_lsn_at_own_level(std::size_t index) const;
   // The highest LSN at its own level that any process of the standby has acknowledged in this epoch.
   Lsn get_max_acked_lsn(std::size_t index) const;

@@ -18,9 +18,11 @@ struct ResolvedClause {
   std::vector<NodeSet> units;
   std::size_t required_count = 0;  // At least 1, so that a clause over an empty group is false.
   AckLevel min_level = AckLevel::kReceived;
+  NodeSet limited_nodes = 0;  // Members that cannot reach the level that this clause requires of them.
 
   std::size_t count_units(NodeSet standbys) const {
-    return std::ranges::count_if(units, [&](NodeSet unit) { return (unit & standbys) != 0; });
+    return std::ranges::count_if(units,
+                                 [&](NodeSet unit) { return (unit & standbys & ~limited_nodes) != 0; });
   }
 };
 
@@ -96,7 +98,7 @@ class Evaluator {
     std::array<std::uint64_t, kMaxMemberCount> offsets;  // The first `count` are set, in descending order.
     std::size_t count = 0;
     for (const NodeSet unit : clause.units) {
-      const std::uint64_t offset = evaluate_unit(unit, clause.min_level).get_offset();
+      const std::uint64_t offset = evaluate_unit(unit & ~clause.limited_nodes, clause.min_level).get_offset();
       std::size_t index = count++;
       for (; index > 0 && offsets[index - 1] < offset; --index) offsets[index] = offsets[index - 1];
       offsets[index] = offset;
@@ -180,6 +182,19 @@ Lsn Rule::compute_quorum_lsn(std::size_t primary_index, NodeSet voters,
   return formula_->make_evaluator(primary_index, voters, acked_lsns).evaluate_expression(formula_->tree.root);
 }
 
+Rule Rule::limit_levels(std::span<const std::optional<AckLevel>> max_levels) const {
+  const auto formula = std::make_shared<Formula>(*formula_);
+  for (std::vector<ResolvedClause>& clauses : formula->clauses_by_primary) {
+    for (ResolvedClause& clause : clauses) {
+      for (std::size_t index = 0; index < formula->members.size(); ++index) {
+        if (max_levels[index] < std::max(formula->members[index].ack_level, clause.min_level))
+          clause.limited_nodes |= make_node_set(index);
+      }
+    }
+  }
+  return Rule(formula);
+}
+
 bool Rule::is_satisfied(std::size_t primary_index, NodeSet standbys) const {
   return compute_quorum_lsn(primary_index, standbys, kCompleteAcks) != Lsn{};
 }
@@ -193,7 +208,7 @@ std::string Rule::describe_unmet_clauses(std::size_t primary_index, NodeSet stan
   std::vector<std::string> descriptions;
   for (const std::size_t clause_index : formula_->find_unmet_clauses(primary_index, standbys)) {
     const ResolvedClause& clause = formula_->clauses_by_primary[primary_index][clause_index];
-    const NodeSet missing_nodes = clause.group & ~standbys;
+    const NodeSet missing_nodes = clause.group & (~standbys | clause.limited_nodes);
     descriptions.push_back(fmt::format(
         "'{}' has {} of {} ({})", format_clause(formula_->tree.clauses[clause_index], formula_->members),
         clause.count_units(standbys), clause.required_count,
@@ -227,11 +242,22 @@ bool Rule::has_clause_at(AckLevel level) const {
                              [&](const Clause& clause) { return clause.level == level; });
 }
 
+AckLevel Rule::get_max_level(std::size_t primary_index, std::size_t member_index) const {
+  AckLevel level = formula_->members[member_index].ack_level;
+  for (const ResolvedClause& clause : formula_->clauses_by_primary[primary_index]) {
+    if (contains(clause.group, member_index)) level = std::max(level, clause.min_level);
+  }
+  return level;
+}
+
 bool Rule::are_interchangeable(std::size_t left_index, std::size_t right_index) const {
+  const auto is_symmetric = [&](NodeSet nodes) {
+    return contains(nodes, left_index) == contains(nodes, right_index);
+  };
   return formula_->members[left_index].site == formula_->members[right_index].site &&
-         std::ranges::all_of(formula_->tree.clauses, [&](const Clause& clause) {
-           return contains(clause.named_nodes, left_index) == contains(clause.named_nodes, right_index);
-         });
+         std::ranges::all_of(formula_->tree.clauses, is_symmetric, &Clause::named_nodes) &&
+         std::ranges::all_of(formula_->clauses_by_primary.front(), is_symmetric,
+                             &ResolvedClause::limited_nodes);
 }
 
 const std::vector<Member>& Rule::get_members() const { return formula_->members; }

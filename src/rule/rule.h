@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -70,6 +71,10 @@ class Rule {
   Lsn compute_quorum_lsn(std::size_t primary_index, NodeSet voters,
                          std::span<const AckedLsns> acked_lsns) const;
 
+  // Returns this rule with each member left out of the clauses that require more of it than its entry of
+  // `max_levels`, which is unset for a member that acknowledges nothing.
+  Rule limit_levels(std::span<const std::optional<AckLevel>> max_levels) const;
+
   // Whether the rule holds when exactly `standbys` have acknowledged at every level.
   bool is_satisfied(std::size_t primary_index, NodeSet standbys) const;
 
@@ -86,6 +91,9 @@ class Rule {
 
   // Whether any clause has `AT level`.
   bool has_clause_at(AckLevel level) const;
+
+  // The highest of the member's own level and the levels of the clauses whose groups contain it.
+  AckLevel get_max_level(std::size_t primary_index, std::size_t member_index) const;
 
   // Whether exchanging the two members, as standbys, never changes whether the rule holds. May return false
   // for members that are interchangeable only because a clause is redundant.

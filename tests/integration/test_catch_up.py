@@ -165,7 +165,7 @@ def test_flow_control_bounds_the_lag_of_the_spare(make_cluster, has_flow_control
         "replication.guaranteed_rate": "500KB"})
     cluster.change_link("nodes", "far1", "--bandwidth-mbit", 8, "--one-way")
     write_values(cluster, 24 * MIB)
-    cluster.wait_for_status(lambda status: status["expected_stall_ms"] > 2000,
+    cluster.wait_for_status(lambda status: (status["expected_stall_ms"] or 0) > 2000,
                             "the expected stall reflects the 1 MB/s of far1")
     assert (cluster.get_node_status("far1")["lag_bytes"] < 10 * MIB) == has_flow_control
     cluster.change_link("nodes", "far1", "--heal")

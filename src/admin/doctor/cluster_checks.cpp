@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "admin/doctor/doctor.h"
+#include "admin/log_copies.h"
 #include "admin/record_setup.h"
 #include "admin/setting_differences.h"
 #include "admin/sites.h"
@@ -10,8 +11,9 @@
 namespace sitelog::admin {
 namespace {
 
-Finding check_rule(const rule::Rule& rule, std::string_view source) {
-  const std::string risk = find_site_loss_risk(rule);
+Finding check_rule(const rule::Rule& rule, std::string_view source, const std::string& missing_copy = {}) {
+  std::string risk = find_site_loss_risk(rule);
+  if (risk.empty()) risk = missing_copy;
   return {risk.empty() ? Severity::kOk : Severity::kWarning, "rule",
           fmt::format("{} ({}): {}", rule.format(), source,
                       risk.empty() ? "confirmed writes survive the loss of any one site" : risk)};
@@ -83,8 +85,15 @@ Findings check_cluster(const config::Config& config) {
   const rule::Rule& rule = state->membership->get_rule();
   Findings findings{make_finding("writes", view.is_writable() ? "" : "stopped: " + view.reason(), "accepted"),
                     make_finding("failover", view.failover_blocker(), "available"),
-                    check_rule(rule, "in force"),
+                    check_rule(rule, "in force", find_missing_site_copy(*state, rule.get_members())),
                     {Severity::kOk, "sites", format_sites(rule.get_members())}};
+  if (const auto forecast = state->make_ack_forecast()) {
+    const rule::NodeSet unready_voters = state->get_healthy_voters() & ~forecast->find_ready_nodes();
+    for (std::size_t index = 0; index < rule.get_members().size(); ++index) {
+      if (rule::contains(unready_voters, index))
+        findings.push_back({Severity::kWarning, "voters", forecast->describe_standby(index)});
+    }
+  }
   if (!view.slow_primary().empty()) findings.push_back({Severity::kWarning, "latency", view.slow_primary()});
   if (const auto size =
           consensus::check_record_size(view.record(), config.etcd, consensus::kRecordWarningPercent);

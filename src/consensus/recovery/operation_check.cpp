@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "consensus/health/ack_forecast.h"
 #include "consensus/record/history.h"
 #include "consensus/record/record.h"
 #include "consensus/recovery/commit_sets.h"
@@ -64,6 +65,29 @@ rule::NodeSet find_ready_nodes(const RecoveryContext& context, const RecoveryPla
             (index == plan.primary_index || contains_name(peers, name)) &&
             (name == context.record.primary() || is_healthy_voter(context, name)));
   });
+}
+
+AckDelays find_ack_delays(const RecoveryContext& context, const std::string& name) {
+  const NodeStatus* status = context.find_registered_node(name);
+  if (status == nullptr) return {};
+  const PrimaryStatus* primary = context.find_primary_status();
+  const AckedLog& log =
+      get_acked_log(primary == nullptr ? PrimaryStatus::default_instance() : *primary, name);
+  AckDelays delays = read_ack_delays(log);
+  // A current node needs no estimate, which the primary has only for standbys that acknowledge in its epoch.
+  if (!delays.received && (log.node().empty() || Lsn{status->received_lsn()} >= context.earlier_commit_lsn))
+    delays = kZeroAckDelays;
+  delays.apply_faults(*status);
+  return delays;
+}
+
+// The recovery waits for a commit set, and drops an operation whose copy is slow. So a standby whose rate is
+// not measured yet counts as ready here.
+AckForecast make_ack_forecast(const RecoveryContext& context, const RecoveryPlan& plan) {
+  std::vector<AckDelays> delays;
+  for (const rule::Member& member : plan.membership.get_rule().get_members())
+    delays.push_back(find_ack_delays(context, member.name));
+  return {plan.membership.get_rule(), plan.primary_index, std::move(delays), kUnmeasuredAckDelay};
 }
 
 // Writes pause while the target replays its backlog. A healthy voter has that log, so `max_voter_lag`, which
@@ -132,7 +156,8 @@ Result<> check_availability(const RecoveryContext& context, const RecoveryPlan& 
   Operation& operation = approval.operation;
   const rule::NodeSet ready_nodes = find_ready_nodes(context, plan);
   const bool is_primary_ready = rule::contains(ready_nodes, plan.primary_index);
-  std::string blocker = plan.membership.get_rule().describe_unmet_clauses(plan.primary_index, ready_nodes);
+  const AckForecast forecast = make_ack_forecast(context, plan);
+  std::string blocker = forecast.describe_unmet_clauses(ready_nodes);
   if (blocker.empty() && !is_primary_ready) blocker = "it is lagging or has a disk fault";
   approval.expected_result.set_write_blocker(blocker);
 
@@ -141,7 +166,7 @@ Result<> check_availability(const RecoveryContext& context, const RecoveryPlan& 
            (!context.is_writable() && (is_primary_ready || operation.primary().empty()) &&
             keeps_commit_sets(context, operation, plan, assumed_nodes));
   };
-  if (!blocker.empty() && !is_harmless(ready_nodes)) {
+  if (!blocker.empty() && !is_harmless(ready_nodes & forecast.find_ready_nodes())) {
     const Configuration& old_configuration = context.record.configuration();
     const Configuration& configuration = plan.membership.get_configuration();
     const bool is_new_rule = configuration.rule() != old_configuration.rule() ||

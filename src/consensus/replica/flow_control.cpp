@@ -43,21 +43,9 @@ std::uint64_t FlowControl::compute_remote_replay_lag(const replication::Progress
   return commit_lsn - best_lsn.value_or(commit_lsn);
 }
 
-void FlowControl::update_expected_stall(std::uint64_t spare_lag_bytes, Lsn commit_lsn, TimePoint now) {
-  // Only a spare that has a backlog shows its bandwidth; a current one advances at the rate of the load.
-  if (spare_lag_bytes > config_.window_bytes) {
-    spare_rate_.update(static_cast<double>(commit_lsn.get_offset() - spare_lag_bytes), now);
-  } else {
-    spare_rate_ = {};
-  }
-  const std::uint64_t measured_rate = spare_rate_.get_bytes_per_second();
-  expected_stall_ms_ = spare_lag_bytes * 1000 / (measured_rate != 0 ? measured_rate : config_.catch_up_rate);
-}
-
 void FlowControl::update(const replication::ProgressTable& standbys, Lsn commit_lsn, TimePoint now) {
   const rule::NodeSet receiving = standbys.get_receiving(now) & standbys.get_acknowledging();
   const std::uint64_t spare_lag_bytes = compute_spare_lag(standbys, receiving, commit_lsn);
-  update_expected_stall(spare_lag_bytes, commit_lsn, now);
   is_limiting_ = config_.flow_control &&
                  (spare_lag_bytes > config_.max_spare_lag_bytes ||
                   compute_remote_replay_lag(standbys, receiving, commit_lsn) > config_.max_replay_lag_bytes);

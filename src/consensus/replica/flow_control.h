@@ -22,11 +22,8 @@ class FlowControl {
   void record_append(std::uint64_t byte_count, TimePoint now);
 
   bool is_limiting() const { return is_limiting_; }
-  // How long commits would wait for a spare after the worst failure of one standby that has a spare.
-  std::uint64_t get_expected_stall_ms() const { return expected_stall_ms_; }
 
  private:
-  void update_expected_stall(std::uint64_t spare_lag_bytes, Lsn commit_lsn, TimePoint now);
   std::uint64_t compute_spare_lag(const replication::ProgressTable& standbys, rule::NodeSet receiving,
                                   Lsn commit_lsn) const;
   std::uint64_t compute_remote_replay_lag(const replication::ProgressTable& standbys, rule::NodeSet receiving,
@@ -36,9 +33,7 @@ class FlowControl {
   const Membership& membership_;
   std::size_t primary_index_;
   TokenBucket bucket_;
-  RateMeter spare_rate_;
   bool is_limiting_ = false;
-  std::uint64_t expected_stall_ms_ = 0;
 };
 
 }  // namespace sitelog::consensus

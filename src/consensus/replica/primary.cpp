@@ -97,7 +97,11 @@ void Primary::restart_timers(TimePoint now) {
 void Primary::supervise_epoch(const ClusterRecord& record, const std::string& disk_fault,
                               bool can_change_voters, TimePoint now) {
   standbys_.update_health(storage_.get_end_lsn(), progress_.commit_lsn, now);
-  commit_stall_detector_.update(progress_.commit_lsn, storage_.get_end_lsn(), now);
+  ack_delays_.update(standbys_, now);
+  const AckForecast forecast(get_rule(), index_, ack_delays_.get_delays());
+  const bool can_commit = forecast.can_commit(voters_.get_counted());
+  // An idle primary has no commit that could stall, so the next write stands in for one.
+  commit_stall_detector_.update(progress_.commit_lsn, can_commit ? storage_.get_end_lsn() : Lsn::max(), now);
   barrier_stall_detector_.update(Lsn{confirmed_barrier_}, Lsn{sent_barrier_}, now);
   flow_control_.update(standbys_, progress_.commit_lsn, now);
   if (can_change_voters) needs_status_ |= voters_.follow_standbys(standbys_, progress_.commit_lsn);
@@ -106,10 +110,12 @@ void Primary::supervise_epoch(const ClusterRecord& record, const std::string& di
   recipients |= update_throttle(now) | live_stream_.update_live_nodes(now);
   live_stream_.handle_tick(now);
   if (amendments_.update(progress_.commit_lsn, can_change_voters, now)) recipients = all_standbys_;
-  is_awaiting_catch_up_ = disk_fault.empty() &&
-                          !get_rule().is_satisfied(index_, voters_.get_counted() & standbys_.get_healthy()) &&
-                          get_rule().is_satisfied(index_, routing_.get_progressing());
-  std::string write_refusal = find_write_refusal(disk_fault);
+  is_awaiting_catch_up_ =
+      disk_fault.empty() && (get_rule().is_satisfied(index_, voters_.get_counted() & standbys_.get_healthy())
+                                 ? commit_stall_detector_.is_stalled() && !can_commit &&
+                                       forecast.estimate_stall(all_standbys_).has_value()
+                                 : get_rule().is_satisfied(index_, routing_.get_progressing()));
+  std::string write_refusal = find_write_refusal(disk_fault, forecast);
   if (!write_refusal.empty() && !can_change_voters &&
       (standbys_.get_caught_up() & ~voters_.get_counted()) != 0) {
     write_refusal += "; no monitor is active, and no commit set is left to add a voter without one";
@@ -153,30 +159,37 @@ rule::NodeSet Primary::update_throttle(TimePoint now) {
   return throttle_.update(demand, storage_.get_end_lsn(), now) ? lagging : 0;
 }
 
-std::string Primary::find_write_refusal(const std::string& disk_fault) const {
+std::string Primary::find_write_refusal(const std::string& disk_fault, const AckForecast& forecast) const {
   if (!disk_fault.empty())
     return fmt::format("primary {} cannot flush: {}", membership_[index_].name, disk_fault);
   if (amendments_.is_freeze_stalled()) return amendments_.describe_stalled_freeze();
   rule::NodeSet usable_voters = voters_.get_counted() & standbys_.get_healthy();
-  if (get_rule().is_satisfied(index_, usable_voters)) {
+  std::string unmet_clauses = get_rule().describe_unmet_clauses(index_, usable_voters);
+  if (unmet_clauses.empty()) {
     if (!commit_stall_detector_.is_stalled()) return "";
-    // Every voter keeps up at its own level, so a clause with a higher level is waiting.
-    usable_voters &= membership_.select_nodes([&](std::size_t index) {
-      return standbys_.get_acked_lsns()[index].replayed_lsn > progress_.commit_lsn;
-    });
+    if (forecast.can_commit(usable_voters)) {
+      // Every voter keeps up at its own level, so a clause with a higher level is waiting.
+      usable_voters &= membership_.select_nodes([&](std::size_t index) {
+        return standbys_.get_acked_lsns()[index].replayed_lsn > progress_.commit_lsn;
+      });
+      if (storage_.get_end_lsn() > progress_.commit_lsn)
+        unmet_clauses = get_rule().describe_unmet_clauses(index_, usable_voters);
+    } else {
+      unmet_clauses = forecast.make_ready_rule().describe_unmet_clauses(index_, usable_voters);
+      usable_voters &= forecast.find_ready_nodes();
+    }
   }
-  const std::string unmet_clauses = get_rule().describe_unmet_clauses(index_, usable_voters);
   if (unmet_clauses.empty()) return "";
 
   std::vector<std::string> problems;
   for (std::size_t index = 0; index < membership_.size(); ++index) {
     if (rule::contains(all_standbys_ & ~usable_voters, index))
-      problems.push_back(describe_unusable_standby(index));
+      problems.push_back(describe_unusable_standby(index, forecast));
   }
   return problems.empty() ? unmet_clauses : fmt::format("{}: {}", unmet_clauses, fmt::join(problems, "; "));
 }
 
-std::string Primary::describe_unusable_standby(std::size_t index) const {
+std::string Primary::describe_unusable_standby(std::size_t index, const AckForecast& forecast) const {
   const std::string& name = membership_[index].name;
   const replication::Route& route = routing_.get_route(index);
   if (rule::contains(routing_.get_progressing(), index)) {
@@ -186,7 +199,9 @@ std::string Primary::describe_unusable_standby(std::size_t index) const {
   }
   if (!rule::contains(standbys_.get_healthy(), index) || standbys_[index].checkpoint_bytes)
     return standbys_.describe_standby(index);
-  return name + (rule::contains(voters_.get_counted(), index) ? " is not replaying" : " is not a voter yet");
+  if (!rule::contains(voters_.get_counted(), index)) return name + " is not a voter yet";
+  return rule::contains(forecast.find_ready_nodes(), index) ? name + " is not replaying"
+                                                            : forecast.describe_standby(index);
 }
 
 Lsn Primary::get_retain_lsn() const { return std::min(held_retain_lsn_, find_min_flushed_lsn()); }
@@ -235,12 +250,14 @@ PrimaryStatus Primary::make_status() const {
   const bool needs_monitor =
       !write_refusal_.empty() || barrier_stall_detector_.is_stalled(kBarrierFallbackDelay);
   if (needs_monitor && confirmed_barrier_ < sent_barrier_) status.set_barrier_sequence(sent_barrier_);
-  status.set_expected_stall_ms(flow_control_.get_expected_stall_ms());
   status.set_is_awaiting_catch_up(is_awaiting_catch_up_);
   status.set_is_flow_controlled(flow_control_.is_limiting());
   if (throttle_.has_demand()) status.set_catch_up_rate(throttle_.get_rate());
-  for (const rule::AckedLsns& lsns : standbys_.get_acked_lsns()) {
+  for (std::size_t index = 0; index < membership_.size(); ++index) {
+    const rule::AckedLsns& lsns = standbys_.get_acked_lsns()[index];
     AckedLog& acked_log = *status.add_acked_logs();
+    acked_log.set_node(membership_[index].name);
+    write_ack_delays(ack_delays_.get_delays()[index], acked_log);
     acked_log.set_received_lsn(lsns.received_lsn.get_offset());
     acked_log.set_flushed_lsn(lsns.flushed_lsn.get_offset());
     acked_log.set_replayed_lsn(lsns.replayed_lsn.get_offset());

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "config/config.h"
+#include "consensus/health/ack_delay_meter.h"
 #include "consensus/record/membership.h"
 #include "consensus/replica/amendment_author.h"
 #include "consensus/replica/flow_control.h"
@@ -71,8 +72,8 @@ class Primary {
   void send_pending_barrier(TimePoint now);
   void confirm_barrier(std::uint64_t sequence);
   void resume_blocked_writes(TimePoint now);
-  std::string find_write_refusal(const std::string& disk_fault) const;
-  std::string describe_unusable_standby(std::size_t index) const;
+  std::string find_write_refusal(const std::string& disk_fault, const AckForecast& forecast) const;
+  std::string describe_unusable_standby(std::size_t index, const AckForecast& forecast) const;
 
   const config::Config& config_;
   const Membership& membership_;
@@ -85,6 +86,7 @@ class Primary {
   VoterSet voters_;
   replication::ProgressTable standbys_;
   AmendmentAuthor amendments_{membership_, index_, epoch_, voters_, standbys_};
+  AckDelayMeter ack_delays_{config_.replication, membership_.size()};
   FlowControl flow_control_;
   replication::LogRouting routing_;
   replication::CatchUpThrottle throttle_;

@@ -49,7 +49,10 @@ void Replica::handle_tick(TimePoint now) {
   const auto checkpoint_bytes =
       rebuild_status_ ? std::optional(rebuild_status_->remaining_bytes()) : std::nullopt;
   rebuild_stall_detector_.update(checkpoint_bytes, now);
-  if (standby_) standby_->set_condition(checkpoint_bytes, !find_disk_fault().empty(), engine_, now);
+  if (standby_) {
+    standby_->set_condition(checkpoint_bytes, !find_disk_fault().empty(),
+                            is_replay_paused_ || storage_stalls_.is_replay_stalled(), engine_, now);
+  }
   reconcile_role();
   engine_.handle_tick();
 }

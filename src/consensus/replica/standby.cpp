@@ -79,11 +79,14 @@ void Standby::send_ack_if_due(TimePoint now) {
 }
 
 void Standby::set_condition(std::optional<std::uint64_t> checkpoint_bytes, bool has_disk_fault,
-                            const replication::Engine& engine, TimePoint now) {
+                            bool is_replay_blocked, const replication::Engine& engine, TimePoint now) {
   replication::Ack& ack = *ack_message_.mutable_ack();
   ack.clear_checkpoint_bytes();
   if (checkpoint_bytes) ack.set_checkpoint_bytes(*checkpoint_bytes);
+  if (has_disk_fault != ack.has_disk_fault() || is_replay_blocked != ack.is_replay_blocked())
+    next_ack_time_ = now;
   ack.set_has_disk_fault(has_disk_fault);
+  ack.set_is_replay_blocked(is_replay_blocked);
   ack.set_arrived_bytes(engine.get_arrived_bytes());
   engine.get_scheduler().report_delays(ack, now);
 }

@@ -109,7 +109,8 @@ function classifyNode(node) {
   if (node.role === "primary") return ["accent", "primary"];
   if (!node.reachable) return ["bad", "unreachable"];
   if (node.suspect) return ["warning", "suspect"];
-  return node.healthy_voter ? ["good", "voter"] : ["warning", "not counted"];
+  if (!node.healthy_voter) return ["warning", "not counted"];
+  return node.ready ? ["good", "voter"] : ["warning", "not ready"];
 }
 
 function createLagRow(label, byteCount) {

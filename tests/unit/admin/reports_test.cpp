@@ -31,6 +31,7 @@ class ReportTest : public testing::Test {
     for (const config::NodeConfig& node : config.nodes) {
       consensus::NodeStatus& status = nodes.emplace_back(consensus::NodeState{node.name}).status;
       status.set_is_registered(true);
+      status.set_cluster_id(record.cluster_id());
       status.set_epoch(1);
       status.set_received_lsn(kEndLsn);
       status.set_flushed_lsn(kEndLsn);
@@ -38,6 +39,7 @@ class ReportTest : public testing::Test {
     }
     get_primary_status().set_is_serving(true);
     *get_primary_status().mutable_healthy_voters() = record.voters();
+    set_acked_lsns(std::vector(nodes.size(), kEndLsn));
   }
 
   void add_epoch() {
@@ -53,7 +55,12 @@ class ReportTest : public testing::Test {
 
   void set_acked_lsns(const std::vector<std::uint64_t>& lsns) {
     get_primary_status().clear_acked_logs();
-    for (const std::uint64_t lsn : lsns) get_primary_status().add_acked_logs()->set_flushed_lsn(lsn);
+    for (std::size_t index = 0; index < lsns.size(); ++index) {
+      consensus::AckedLog& log = *get_primary_status().add_acked_logs();
+      log.set_node(config.nodes[index].name);
+      log.set_flushed_lsn(lsns[index]);
+      consensus::write_ack_delays(consensus::kZeroAckDelays, log);
+    }
   }
 
   ClusterState make_state() {
@@ -158,6 +165,40 @@ TEST_F(ReportTest, CanStopCountsOnlyHealthyVoters) {
   EXPECT_FALSE(report_can_stop(make_state(), {"dr3"}));
   get_primary_status().mutable_healthy_voters()->RemoveLast();
   EXPECT_FALSE(report_can_stop(make_state(), {"dr1"})->is_success);
+}
+
+TEST_F(ReportTest, StatusAndCanStopJudgeEachStandbyAtTheLevelOfItsClauses) {
+  nodes.back().status.set_is_replay_paused(true);
+  EXPECT_TRUE(report_can_stop(make_state(), {"dr1"})->is_success);
+  record.mutable_configuration()->set_rule("ANY 4 OF standbys AND ANY 1 OF remote AT replayed");
+  EXPECT_THAT(report_can_stop(make_state(), {"dr1"})->text, HasSubstr("dr2 is not replaying"));
+  EXPECT_TRUE(report_can_stop(make_state(), {"main2"})->is_success);
+  const Report report = report_status(make_state(), config, "f");
+  EXPECT_THAT(report.text, HasSubstr("1 more standby failure, such as dr1\n"));
+  EXPECT_THAT(report.text, HasSubstr("replay is paused"));
+  EXPECT_TRUE(report.json["expected_stall_ms"].is_null());
+  EXPECT_EQ(report.json["clauses"][0]["available_count"], 5);
+  EXPECT_EQ(report.json["clauses"][1]["available_count"], 1);
+  EXPECT_EQ(report.json["nodes"][4]["ready"], true);
+  EXPECT_EQ(report.json["nodes"][5]["ready"], false);
+}
+
+TEST_F(ReportTest, SiteLossNeedsTheConfirmedLogInTwoSites) {
+  const auto get_risk = [&] {
+    return report_status(make_state(), config, "f").json["site_loss_risk"].get<std::string>();
+  };
+  record.set_primary("main1");
+  nodes.front().status.set_commit_lsn(kEndLsn);
+  for (const std::size_t index : {4, 5}) nodes[index].status.set_flushed_lsn(kEndLsn - 1);
+  EXPECT_EQ(get_risk(), "");  // Their heartbeats are older than their acknowledgements.
+  for (const std::size_t index : {4, 5}) nodes[index].status.set_suspect_reason("its disk was a copy");
+  EXPECT_THAT(get_risk(), HasSubstr("outside site main"));
+
+  nodes[4].status.set_flushed_lsn(kEndLsn);
+  nodes[4].status.set_commit_lsn(kEndLsn);
+  EXPECT_EQ(get_risk(), "");
+  nodes.erase(nodes.begin(), nodes.begin() + 4);
+  EXPECT_THAT(get_risk(), HasSubstr("outside site dr"));
 }
 
 TEST_F(ReportTest, AuditChecksTheAcknowledgementsAgainstTheRuleOfTheTransfersEpoch) {

@@ -1,0 +1,87 @@
+#include "admin/log_copies.h"
+
+#include <algorithm>
+#include <set>
+
+#include "admin/sites.h"
+#include "consensus/record/history.h"
+
+namespace sitelog::admin {
+namespace {
+
+using consensus::NodeStatus;
+using consensus::NodeView;
+
+// Returns the part of `lsn`, which `status` reports, that is on the cluster's history.
+Lsn limit_to_history(const consensus::ClusterRecord& record, const NodeStatus& status, std::uint64_t lsn) {
+  if (status.cluster_id() != record.cluster_id() || !status.log_conflict().empty()) return {};
+  return std::min(Lsn{lsn}, consensus::History(record).get_cut_lsn(Epoch{status.epoch()}));
+}
+
+// The nodes' heartbeats differ in age, so under load one shows a commit that another's does not hold yet. The
+// primary's heartbeat compares them at one instant. Returns it if it is recent, and otherwise null.
+const NodeStatus* find_primary_heartbeat(const ClusterState& state) {
+  const consensus::ClusterView& view = state.view;
+  if (!view.serving_primary().empty()) return &state.get_node(view.serving_primary()).status();
+  const NodeView& node = state.get_node(view.record().primary());
+  const bool is_recent = node.silence_ms() < to_milliseconds(replication::kMaxCurrentDelay);
+  return is_recent && node.status().has_primary() && node.status().epoch() == view.record().epoch()
+             ? &node.status()
+             : nullptr;
+}
+
+Lsn find_confirmed_lsn(const ClusterState& state, const NodeStatus* primary) {
+  if (primary != nullptr) return Lsn{primary->commit_lsn()};
+  const consensus::ClusterRecord& record = state.view.record();
+  Lsn lsn = consensus::History(record).get_last_start_lsn();
+  for (const NodeView& node : state.view.nodes())
+    lsn = std::max(lsn, limit_to_history(record, node.status(), node.status().commit_lsn()));
+  return lsn;
+}
+
+// Returns 0 for a node that nobody hears: it may have been destroyed.
+Lsn find_held_lsn(const ClusterState& state, const NodeStatus* primary, const rule::Member& member) {
+  const NodeView& node = state.get_node(member.name);
+  const NodeStatus& status = node.status();
+  const auto select_lsn = [&](const auto& log) {
+    return member.ack_level == AckLevel::kReceived ? log.received_lsn() : log.flushed_lsn();
+  };
+  const Lsn reported_lsn =
+      node.is_reachable() ? limit_to_history(state.view.record(), status, select_lsn(status)) : Lsn{};
+  if (primary == nullptr) return reported_lsn;
+  // A process that has restarted can hold less than it acknowledged.
+  const bool is_ack_valid = node.is_reachable()
+                                ? status.is_registered() && status.suspect_reason().empty()
+                                : consensus::contains_name(primary->primary().healthy_voters(), member.name);
+  const Lsn acked_lsn{select_lsn(consensus::get_acked_log(primary->primary(), member.name))};
+  return is_ack_valid ? std::max(reported_lsn, acked_lsn) : reported_lsn;
+}
+
+}  // namespace
+
+std::string find_missing_site_copy(const ClusterState& state, std::span<const rule::Member> members) {
+  const NodeStatus* primary = find_primary_heartbeat(state);
+  const Lsn confirmed_lsn = find_confirmed_lsn(state, primary);
+  if (confirmed_lsn == Lsn{}) return "";
+  std::set<std::string> sites;
+  for (const rule::Member& member : members) {
+    if (find_held_lsn(state, primary, member) >= confirmed_lsn) sites.insert(member.site);
+  }
+  if (sites.size() >= 2) return "";
+  if (sites.empty())
+    return fmt::format("no reachable node holds the confirmed log up to LSN {}", confirmed_lsn);
+  return fmt::format(
+      "no reachable node outside site {} holds the confirmed log up to LSN {}, so losing that site can lose "
+      "confirmed writes",
+      *sites.begin(), confirmed_lsn);
+}
+
+std::string find_current_site_loss_risk(const ClusterState& state) {
+  const rule::Rule& rule = state.membership->get_rule();
+  const auto primary_index = state.membership->find_index(state.view.record().primary());
+  const std::string risk =
+      primary_index ? find_site_loss_risk(rule, rule::make_node_set(*primary_index)) : "";
+  return risk.empty() ? find_missing_site_copy(state, rule.get_members()) : risk;
+}
+
+}  // namespace sitelog::admin

@@ -33,5 +33,6 @@ foreach(name ${names})
                          "GTEST_TOTAL_SHARDS=${${name}_shard_count};GTEST_SHARD_INDEX=${shard}")
   endforeach()
 endforeach()
+target_link_libraries(prediction_test PRIVATE sitelog_admin)
 
 include(mutations.cmake)

@@ -108,6 +108,10 @@ bool CopyService::handle_tick(bool is_space_low) {
   client_.handle_tick();
   server_.get_checkpoints().handle_tick(is_space_low, replica_.get_retain_lsn());
   repairer_.handle_tick();
+  // A checkpoint replaces a damaged frame only if the store has applied it.
+  const std::optional<Lsn> unrepairable_lsn = repairer_.find_unrepairable_lsn(storage_.get_applied_lsn());
+  replica_.set_unrepairable_lsn(unrepairable_lsn);
+  server_.get_checkpoints().set_unrepairable_lsn(unrepairable_lsn);
   if (supervise_rebuild()) return true;
 
   std::optional<consensus::CatchUpStatus> status;
@@ -133,6 +137,7 @@ bool CopyService::supervise_rebuild() {
       record_version_ != replica_.get_record().version() || !state_.is_on_history)
     rebuild_->request_stop();
   if (state_.is_space_low) rebuild_->limit_log(config_.storage.max_log_bytes);
+  rebuild_->set_disk_full(storage_.is_disk_full());
   rebuild_->handle_tick();
   if (handover_ == Handover::kRunning) return false;
   if (rebuild_->is_stopped()) {

@@ -39,7 +39,7 @@ void LogFetcher::set_goal(std::optional<Goal> goal, TimePoint now) {
   receiver_->expect_pushed_bytes(goal_->target_lsn.get_offset());
   drain_rate_.update(get_backlog_bytes(), now);
   trimmed_timer_.update(receiver_->is_trimmed(), now);
-  append_frames();  // `max_lsn` may have risen.
+  append_frames();  // `max_lsn` may have risen, or disk space may have returned.
 }
 
 Lsn LogFetcher::get_limit_lsn() const {
@@ -55,7 +55,8 @@ void LogFetcher::extend_limit() {
 }
 
 Result<std::optional<log::Frame>> LogFetcher::take_valid_frame() {
-  if (assembler_.get_lsn() >= goal_->max_lsn) return std::nullopt;
+  // Credit cannot be withdrawn, so frames keep arriving after the disk has become full.
+  if (assembler_.get_lsn() >= goal_->max_lsn || storage_.is_disk_full()) return std::nullopt;
   const Epoch expected_epoch = state_.get_history().get_epoch_at(assembler_.get_lsn());
   auto frame = assembler_.take_frame();
   if (frame && *frame && (*frame)->get_epoch() != expected_epoch)

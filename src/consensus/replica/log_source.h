@@ -14,11 +14,14 @@ class LogSource final : public replication::ByteSource {
 
   // The log conforms to the history of `epoch`; unset while it may not.
   void set_epoch(std::optional<Epoch> epoch) { epoch_ = epoch; }
+  // No node can catch up across the frame at `lsn`, so the log up to it counts as trimmed.
+  void set_unrepairable_lsn(std::optional<Lsn> lsn) { unrepairable_lsn_ = lsn; }
 
   Availability get_availability(const std::string& /*peer*/, const replication::Object& object,
                                 std::uint64_t offset) override {
     if (Epoch{object.id} != epoch_) return {};  // One of the two nodes is about to adopt the other's record.
-    if (Lsn{offset} < storage_.get_start_lsn()) return {Availability::State::kTrimmed};
+    if (Lsn{offset} < storage_.get_start_lsn() || Lsn{offset} <= unrepairable_lsn_)
+      return {Availability::State::kTrimmed};
     return {.end_offset = storage_.get_end_lsn().get_offset()};
   }
   replication::Parts read_cached(const replication::Object& /*object*/, std::uint64_t offset,
@@ -38,6 +41,7 @@ class LogSource final : public replication::ByteSource {
   ReplicaHost& host_;
   ReplicaStorage& storage_;
   std::optional<Epoch> epoch_;
+  std::optional<Lsn> unrepairable_lsn_;
 };
 
 }  // namespace sitelog::consensus

@@ -77,6 +77,7 @@ class Replica {
   void set_store_loading(bool is_loading) { is_store_loading_ = is_loading; }
   void set_write_load(const WriteLoad& write_load) { write_load_ = write_load; }
   void set_log_health(LogHealth health) { log_health_ = std::move(health); }
+  void set_unrepairable_lsn(std::optional<Lsn> lsn) { log_source_.set_unrepairable_lsn(lsn); }
 
  private:
   bool is_active() const { return local_state_.is_registered() && local_state_.is_durable(); }

@@ -96,7 +96,8 @@ Result<> CheckpointSet::save_forwarded_checkpoint(const CopyDirectory& copy,
 Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller,
                                                        const OpenCheckpoint& request, std::uint64_t id,
                                                        const std::filesystem::path& path,
-                                                       const FileVersions& omitted_files) const {
+                                                       const FileVersions& omitted_files,
+                                                       std::optional<Lsn> unrepairable_lsn) const {
   env::FileSystem& file_system = disk_.file_system;
   const log::Log::Pin pin = origin_.log.pin_segments();
   SITELOG_RETURN_IF_ERROR(file_system.create_directory(root_));
@@ -116,7 +117,12 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
   // A rebuild omits the log that is retained only for members that lag, such as the caller itself.
   LsnRanges ranges = list_segments(origin_.log, state->position.lsn,
                                    request.is_for_backup() ? nullptr : &*state, origin_.min_log_bytes);
-  if (!request.is_for_backup()) ranges.push_back({state->position.lsn, Lsn::max()});
+  if (!request.is_for_backup()) {
+    std::erase_if(ranges, [&](store::LsnRange segment) {
+      return segment.begin <= unrepairable_lsn && !overlaps_range(state->log_payload_ranges, segment);
+    });
+    ranges.push_back({state->position.lsn, Lsn::max()});
+  }
   *manifest.mutable_log_ranges() = encode_ranges(merge_ranges(ranges));
 
   const auto names = file_system.list_directory(path);
@@ -149,9 +155,8 @@ void CheckpointSet::create_checkpoint(const std::string& caller, const OpenCheck
   checkpoints_[caller] = checkpoint;
   pinned_lsn_ = Lsn{};
   host_.run_job(
-      [this, caller, request, id, directory, omitted_files = unreadable_filter_files_] {
-        return create_files(caller, request, id, directory, omitted_files);
-      },
+      [this, caller, request, id, directory, omitted_files = unreadable_filter_files_,
+       lsn = unrepairable_lsn_] { return create_files(caller, request, id, directory, omitted_files, lsn); },
       [this, caller, checkpoint](Result<CheckpointManifest> manifest) {
         for (int index = 0; manifest && index < manifest->files_size(); ++index)
           checkpoint->held_files.insert(index);

@@ -40,6 +40,8 @@ class Copier {
   // For a full disk: takes a newer checkpoint if more than `max_log_bytes` of copied log follow the current
   // one.
   void limit_log(std::uint64_t max_log_bytes);
+  // Downloads pause while `is_full`. A newer checkpoint can still replace files of the copy.
+  void set_disk_full(bool is_full) { fetcher_.set_paused(is_full); }
   void request_stop();
   bool is_stopped();
 

@@ -51,6 +51,7 @@ void FileFetcher::advance_download(Download& download) {
       download.status ? range.offset() + download.written_bytes + kWindowChunkCount * disk_.chunk_bytes : 0);
   if (download.has_job) return;
   if (!download.status || download.written_bytes == range.byte_count()) return close_download(download);
+  if (is_paused_) return;
 
   std::vector<SharedBytes> parts;
   for (SharedBytes part = receiver.take_bytes(); !part.empty(); part = receiver.take_bytes()) {
@@ -97,13 +98,15 @@ LsnRanges FileFetcher::list_segment_downloads() const {
 }
 
 bool FileFetcher::is_limited_locally() {
-  return std::ranges::any_of(downloads_, &Download::has_job) || (!is_idle() && engine_.wait_for_rate_limit());
+  return is_paused_ || std::ranges::any_of(downloads_, &Download::has_job) ||
+         (!is_idle() && engine_.wait_for_rate_limit());
 }
 
 bool FileFetcher::is_waiting_for_store() {
-  return !engine_.wait_for_rate_limit() && std::ranges::any_of(downloads_, [](const Download& download) {
-    return !download.is_segment() && !download.has_job;
-  });
+  return !is_paused_ && !engine_.wait_for_rate_limit() &&
+         std::ranges::any_of(downloads_, [](const Download& download) {
+           return !download.is_segment() && !download.has_job;
+         });
 }
 
 std::uint64_t FileFetcher::count_written_bytes(Lsn end_lsn) const {

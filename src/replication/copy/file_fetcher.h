@@ -30,6 +30,8 @@ class FileFetcher {
   void cancel_downloads();
   // Call it whenever the holders or the rate limit may have changed.
   void update_downloads();
+  // Paused downloads write nothing, and resume at the next update_downloads.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
 
   LsnRanges list_segment_downloads() const;
   bool is_idle() const { return downloads_.empty(); }
@@ -63,6 +65,7 @@ class FileFetcher {
   HolderSet& holders_;
   const FinishHandler on_finish_;
   std::list<Download> downloads_;
+  bool is_paused_ = false;
   // The log here has arrived invalid. Its holder may be unable to repair it, so each peer is asked in turn.
   std::optional<Lsn> damaged_lsn_;
   std::size_t damaged_attempt_count_ = 0;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kReadBytes = 256 * kKiB;
 constexpr std::uint64_t kFailuresPerVerification = 10;
+constexpr std::uint64_t kUnrepairableFailureCount = 3;
 constexpr Duration kFetchTimeout = 60s;
 constexpr Duration kRetryDelay = 1s;
 
@@ -27,6 +28,14 @@ std::optional<LogRepairer::Damage> LogRepairer::find_damage(Lsn from_lsn) const 
     lsn = *verified_lsn;
   }
   return std::nullopt;
+}
+
+std::optional<Lsn> LogRepairer::find_unrepairable_lsn(Lsn end_lsn) const {
+  std::optional<Lsn> lsn;
+  for (const auto& [start_lsn, damage] : damages_) {
+    if (damage.failure_count >= kUnrepairableFailureCount && damage.lsn < end_lsn) lsn = damage.lsn;
+  }
+  return lsn;
 }
 
 void LogRepairer::handle_tick() {

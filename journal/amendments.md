@@ -26,7 +26,7 @@ it has it again.
 **Freeze.** The primary confirms nothing more, and lets no standby confirm a read barrier, until half of the witnesses have saved the
 end of the freeze. A recovery needs more than half of them fenced while they hold it. Those sets intersect, so at most one of the two
 happens. etcd cannot end a freeze: a record that `store rebuild` takes from the nodes could bring it back. If the witnesses are gone, a new
-epoch ends it.
+epoch ends it. The witnesses [change by further freezes](bug-no-failover-with-outdated-freeze-witnesses.md).
 
 **Added voter.** It counts once a commit set has saved it. Every recovery quorum contains the primary or a node of that set, so the monitor
 learns of the voter and requires a quorum of the larger set. The same holds for each later addition.

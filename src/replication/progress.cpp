@@ -99,7 +99,7 @@ void ProgressTable::update_health(Lsn end_lsn, Lsn commit_lsn, TimePoint now) {
     standby.rebuild_rate.update(standby.checkpoint_bytes.value_or(0), now);
     if (!standby.ack_time || now - *standby.ack_time >= silence_limit || standby.is_refusing) {
       standby.state = kUnreachable;
-    } else if (standby.stall_detector.is_stalled()) {
+    } else if (standby.stall_detector.is_stalled() || standby.has_disk_fault) {
       standby.state = kStalled;
     } else if (is_lagging(lsn)) {
       standby.state = kLagging;
@@ -129,11 +129,15 @@ NodeSet ProgressTable::select_by_state(Progress::State min_state) const {
                       [&](std::size_t index) { return rows_[index].state >= min_state; });
 }
 
+NodeSet ProgressTable::get_usable() const {
+  return filter_nodes(get_reachable(), [&](std::size_t index) { return !rows_[index].has_disk_fault; });
+}
+
 NodeSet ProgressTable::get_receiving(TimePoint now) const {
-  return get_alive() | filter_nodes(get_reachable(), [&](std::size_t index) {
+  return get_alive() | filter_nodes(get_usable(), [&](std::size_t index) {
            const Progress& standby = rows_[index];
            return standby.arrived_bytes != 0 && now - standby.arrival_time < kStallTimeout &&
-                  !standby.has_disk_fault && !standby.checkpoint_bytes &&
+                  !standby.checkpoint_bytes &&
                   get_lsn_at_own_level(index) == acked_lsns_[index].received_lsn &&
                   !standby.stall_detector.is_stalled(kLinkStallTimeout);
          });
@@ -153,6 +157,7 @@ std::string ProgressTable::describe_standby(std::size_t index) const {
   const Progress& standby = rows_[index];
   const std::string& name = members_[index].name;
   if (standby.state == kUnreachable) return fmt::format("{} is unreachable", name);
+  if (standby.has_disk_fault) return fmt::format("{} is stalled by a disk fault", name);
   if (const auto byte_count = standby.checkpoint_bytes) {
     return fmt::format("{} is {}rebuilding with {} MiB to go{}", name,
                        standby.rebuild_stall_detector.is_stalled() ? "stalled while " : "",

@@ -19,7 +19,7 @@ struct Progress {
   // Each state implies that the standby has none of the earlier ones' problems.
   enum class State : std::uint8_t {
     kUnreachable,
-    kStalled,         // Its LSN has stopped short of the log's end.
+    kStalled,         // Its LSN has stopped short of the log's end, or it has a disk fault.
     kLagging,         // See ProgressTable::is_lagging.
     kWithinLagLimit,  // It may stay a voter.
     kCaughtUp,        // It may become a voter.
@@ -83,6 +83,8 @@ class ProgressTable {
   // Have acknowledged in this epoch.
   NodeSet get_acknowledging() const { return acknowledging_; }
   NodeSet get_reachable() const { return select_by_state(Progress::State::kStalled); }
+  // Are reachable and have no disk fault, so they could answer a fence.
+  NodeSet get_usable() const;
   NodeSet get_alive() const { return select_by_state(Progress::State::kLagging); }
   NodeSet get_healthy() const { return select_by_state(Progress::State::kWithinLagLimit); }
   NodeSet get_caught_up() const { return select_by_state(Progress::State::kCaughtUp); }

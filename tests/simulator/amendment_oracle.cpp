@@ -1,6 +1,7 @@
 #include "simulator/amendment_oracle.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "simulator/violation.h"
 
@@ -20,8 +21,10 @@ void AmendmentOracle::observe_ack(const std::string& node, const consensus::Amen
 }
 
 void AmendmentOracle::observe_fence_report(const std::string& node, const consensus::Amendment& amendment) {
-  if (consensus::contains_name(amendment.freeze().witnesses(), node))
-    reported_freezes_[node] = amendment.freeze();
+  for (const consensus::Freeze& freeze : amendment.freezes()) {
+    if (consensus::contains_name(freeze.witnesses(), node))
+      reported_freezes_[node][freeze.sequence()] = freeze;
+  }
 }
 
 rule::NodeSet AmendmentOracle::get_holders(const consensus::Membership& membership,
@@ -59,21 +62,26 @@ bool AmendmentOracle::is_admitted(const consensus::Membership& membership, std::
 
 std::optional<Lsn> AmendmentOracle::find_frozen_lsn() const {
   std::map<std::uint64_t, int> report_counts;
-  for (const auto& [node, freeze] : reported_freezes_) {
-    if (2 * ++report_counts[freeze.sequence()] > freeze.witnesses_size()) return Lsn{freeze.commit_lsn()};
+  for (const auto& [node, freezes] : reported_freezes_) {
+    for (const auto& [sequence, freeze] : freezes) {
+      if (2 * ++report_counts[sequence] > freeze.witnesses_size()) return Lsn{freeze.commit_lsn()};
+    }
   }
   return std::nullopt;
 }
 
 void AmendmentOracle::check_confirmation(Lsn lsn) const {
-  std::map<std::uint64_t, std::uint64_t> last_sequences;  // Of the amendments with each freeze.
+  // By its sequence: each freeze, and the sequence of the last amendment that lists it.
+  std::map<std::uint64_t, std::pair<const consensus::Freeze*, std::uint64_t>> freezes;
   for (const auto& [sequence, amendment] : amendments_) {
-    if (amendment.has_freeze()) last_sequences[amendment.freeze().sequence()] = sequence;
+    for (const consensus::Freeze& freeze : amendment.freezes())
+      freezes[freeze.sequence()] = {&freeze, sequence};
   }
-  for (const auto& entry : last_sequences) {
-    const consensus::Freeze& freeze = amendments_.at(entry.second).freeze();
+  for (const auto& [sequence, entry] : freezes) {
+    const consensus::Freeze& freeze = *entry.first;
+    const std::uint64_t last_sequence = entry.second;
     const auto holder_count = std::ranges::count_if(freeze.witnesses(), [&](const std::string& node) {
-      return !stored_sequences_.contains(node) || stored_sequences_.at(node) <= entry.second;
+      return !stored_sequences_.contains(node) || stored_sequences_.at(node) <= last_sequence;
     });
     CHECK_INVARIANT(lsn <= Lsn{freeze.commit_lsn()} || 2 * holder_count <= freeze.witnesses_size(),
                     "LSN {} is confirmed while most witnesses could report a freeze at LSN {}", lsn,

@@ -38,7 +38,8 @@ class AmendmentOracle {
   std::uint64_t record_sequence_ = 0;
   std::map<std::uint64_t, consensus::Amendment> amendments_;  // By sequence.
   std::map<std::string, std::uint64_t> stored_sequences_;
-  std::map<std::string, consensus::Freeze> reported_freezes_;
+  std::map<std::string, std::map<std::uint64_t, consensus::Freeze>>
+      reported_freezes_;  // By node and sequence.
 };
 
 }  // namespace sitelog::simulator

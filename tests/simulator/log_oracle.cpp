@@ -150,7 +150,7 @@ void LogOracle::observe_amendment_message(const std::string& node, const std::st
   }
   if (!status.has_fence_report()) return;
   promises_[node].reporting_incarnation = status.incarnation();
-  if (!status.fence_report().is_suspect() && status.amendment().has_freeze())
+  if (!status.fence_report().is_suspect() && !status.amendment().freezes().empty())
     epochs_.at(Epoch{status.amendment().epoch()}).amendments.observe_fence_report(node, status.amendment());
 }
 

@@ -77,11 +77,11 @@ void SimulatedNode::handle_tick() {
   if (get_or_throw(replica_.value().get_config().find_node(get_name()))->site != get_site() &&
       (!world_.are_faults_enabled || world_.random.draw_percent(1)))
     throw test_support::SimulatedCrash("the operator corrected its site");
-  storage_->set_disk_full(full_disk_count_ != 0);
+  storage_->set_disk_full(full_disk_count_ != 0 || low_space_count_ != 0);
   replica_.value().record_cpu_usage(get_time(), cpu_.advance_by_tick());
   replica_.value().handle_tick(get_time());
   clients_.value().handle_tick();
-  copies_.handle_tick(full_disk_count_ != 0);
+  copies_.handle_tick(storage_->is_disk_full());
   if (world_.random.draw_percent(20)) maintain_store();
 }
 

@@ -39,6 +39,9 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void add_replay_stall(int count) { replay_stall_count_ += count; }
   void add_flush_delay(Duration delay) { flush_delay_ += delay; }
   void add_full_disk(int count);
+  void add_low_space(int count) {
+    low_space_count_ += count;
+  }  // Below `min_free_bytes`; writes still succeed.
   void set_cpu_load(const SimulatedCpu::Load& load) {
     cpu_.set_load(load);
     set_tick_delay(load.tick_delay);
@@ -89,6 +92,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   int flush_stall_count_ = 0;
   int replay_stall_count_ = 0;
   int full_disk_count_ = 0;
+  int low_space_count_ = 0;
   SimulatedCpu cpu_;
   Duration flush_delay_{};
 

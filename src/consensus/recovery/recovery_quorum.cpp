@@ -61,10 +61,11 @@ NodeSet find_possible_voters(const RecoveryContext& context, const NodeReports& 
 std::optional<Lsn> find_frozen_commit_lsn(const NodeReports& reports) {
   std::map<std::uint64_t, int> witness_counts;  // By the sequence of the freeze.
   for (const auto& [name, report] : reports) {
-    const Freeze& freeze = report.status->amendment().freeze();
-    if (contains_name(freeze.witnesses(), name) && is_evidence(name, reports) &&
-        2 * ++witness_counts[freeze.sequence()] > freeze.witnesses_size()) {
-      return Lsn{freeze.commit_lsn()};
+    for (const Freeze& freeze : report.status->amendment().freezes()) {
+      if (contains_name(freeze.witnesses(), name) && is_evidence(name, reports) &&
+          2 * ++witness_counts[freeze.sequence()] > freeze.witnesses_size()) {
+        return Lsn{freeze.commit_lsn()};
+      }
     }
   }
   return std::nullopt;

@@ -42,7 +42,7 @@ std::uint64_t AmendmentAuthor::advance_sequence() {
 }
 
 bool AmendmentAuthor::update(Lsn commit_lsn, bool has_active_monitor, TimePoint now) {
-  update_freeze(commit_lsn, now);
+  update_freezes(commit_lsn, has_active_monitor, now);
   const rule::NodeSet alive = standbys_.get_alive() & standbys_.get_acknowledging();
   // A monitor that has lost etcd takes seconds to say so.
   request_timer_.update(voters_.get_request().has_value(), now);
@@ -53,28 +53,72 @@ bool AmendmentAuthor::update(Lsn commit_lsn, bool has_active_monitor, TimePoint 
   return std::exchange(announced_sequence_, amendment_.sequence()) != amendment_.sequence();
 }
 
-void AmendmentAuthor::update_freeze(Lsn commit_lsn, TimePoint now) {
-  const bool can_meet_rule = membership_.get_rule().is_satisfied(primary_index_, standbys_.get_reachable());
-  outage_timer_.update(!can_meet_rule, now);
-  unfreeze_timer_.update(freeze_ && can_meet_rule, now);
-  if (can_meet_rule && amendment_.has_freeze()) {
-    amendment_.clear_freeze();
-    freeze_.value().end_sequence = advance_sequence();
+bool AmendmentAuthor::is_stored_by_half(rule::NodeSet witnesses, std::uint64_t sequence) const {
+  return 2 * std::popcount(witnesses & get_holders(sequence)) >= std::popcount(witnesses);
+}
+
+bool AmendmentAuthor::should_freeze_with(rule::NodeSet witnesses, bool has_active_monitor) const {
+  if (witnesses == 0) return false;
+  if (!amendment_.freezes().empty()) {
+    const rule::NodeSet old_witnesses = membership_.find_nodes(amendment_.freezes().rbegin()->witnesses());
+    if ((old_witnesses & ~witnesses) == 0) return witnesses != old_witnesses;
+    // A failed witness may return, so it stays unless its removal lowers the number of required reports.
+    if ((witnesses & ~old_witnesses) == 0 && std::popcount(witnesses) / 2 == std::popcount(old_witnesses) / 2)
+      return false;
   }
-  const rule::NodeSet witnesses = standbys_.get_alive() & standbys_.get_acknowledging();
-  if (freeze_ || witnesses == 0 || !outage_timer_.has_held_for(kFreezeDelay)) return;
-  spdlog::info("freezing commit_lsn={} while the rule cannot be met", commit_lsn);
-  freeze_ = {.witnesses = witnesses};
-  amendment_.mutable_freeze()->set_commit_lsn(commit_lsn.get_offset());
-  *amendment_.mutable_freeze()->mutable_witnesses() = membership_.get_names(witnesses);
-  amendment_.mutable_freeze()->set_sequence(advance_sequence());
+  // Only a monitor can end a freeze whose witnesses have failed.
+  const rule::NodeSet local_voters =
+      voters_.get_counted() & membership_.get_site_nodes(membership_[primary_index_].site);
+  return has_active_monitor || 2 * std::popcount(witnesses) > std::popcount(witnesses | local_voters);
+}
+
+void AmendmentAuthor::update_freezes(Lsn commit_lsn, bool has_active_monitor, TimePoint now) {
+  const bool can_meet_rule = membership_.get_rule().is_satisfied(primary_index_, standbys_.get_usable());
+  unfreeze_timer_.update(is_frozen() && can_meet_rule, now);
+  const rule::NodeSet witnesses = standbys_.get_healthy() & standbys_.get_acknowledging();
+  freeze_timer_.update(!can_meet_rule && should_freeze_with(witnesses, has_active_monitor), now);
+  const auto& freezes = amendment_.freezes();
+  if (can_meet_rule) {
+    while (!freezes.empty()) end_freeze(0);
+  } else if (freeze_timer_.has_held_for(kFreezeDelay)) {
+    // The first freeze stays listed until the witnesses of its replacement have stored that one.
+    if (freezes.size() == 2) end_freeze(1);
+    add_freeze(commit_lsn, witnesses);
+  } else if (freezes.size() == 2) {
+    const rule::NodeSet new_witnesses = membership_.find_nodes(freezes[1].witnesses());
+    const rule::NodeSet holders = new_witnesses & get_holders(freezes[1].sequence());
+    if (2 * std::popcount(holders) > std::popcount(new_witnesses) &&
+        (new_witnesses & witnesses & ~holders) == 0)
+      end_freeze(0);
+  }
+}
+
+void AmendmentAuthor::add_freeze(Lsn commit_lsn, rule::NodeSet witnesses) {
+  freeze_timer_.reset();
+  if (!amendment_.freezes().empty() && membership_.find_nodes(amendment_.freezes(0).witnesses()) == witnesses)
+    return;
+  freeze_end_sequences_[witnesses] = UINT64_MAX;
+  Freeze& freeze = *amendment_.add_freezes();
+  freeze.set_commit_lsn(commit_lsn.get_offset());
+  *freeze.mutable_witnesses() = membership_.get_names(witnesses);
+  freeze.set_sequence(advance_sequence());
+  spdlog::info("freezing commit_lsn={} with witnesses={} while the rule cannot be met", commit_lsn,
+               fmt::join(freeze.witnesses(), ","));
+}
+
+void AmendmentAuthor::end_freeze(int index) {
+  const rule::NodeSet witnesses = membership_.find_nodes(amendment_.freezes(index).witnesses());
+  amendment_.mutable_freezes()->DeleteSubrange(index, 1);
+  freeze_end_sequences_[witnesses] = advance_sequence();
 }
 
 std::string AmendmentAuthor::describe_stalled_freeze() const {
-  const Freeze& freeze = freeze_.value();
+  rule::NodeSet awaited_nodes = 0;
+  for (const auto& [witnesses, end_sequence] : freeze_end_sequences_)
+    awaited_nodes |= witnesses & ~get_holders(end_sequence);
   return fmt::format(
       "commits stopped while the rule could not be met, and only a new epoch or {} can restart them",
-      fmt::join(membership_.get_names(freeze.witnesses & ~get_holders(freeze.end_sequence)), ", "));
+      fmt::join(membership_.get_names(awaited_nodes), ", "));
 }
 
 void AmendmentAuthor::handle_ack(const std::string& peer, const AmendmentAck& ack) {
@@ -84,11 +128,9 @@ void AmendmentAuthor::handle_ack(const std::string& peer, const AmendmentAck& ac
     return;
   stored_sequences_[*index] = std::max(stored_sequences_[*index], ack.sequence());
   if (is_commit_set(get_holders(voters_.get_proposal_sequence()))) voters_.count_proposed_voters();
-  if (freeze_ && 2 * std::popcount(freeze_->witnesses & get_holders(freeze_->end_sequence)) >=
-                     std::popcount(freeze_->witnesses)) {
-    freeze_.reset();
-    unfreeze_timer_.reset();
-  }
+  std::erase_if(freeze_end_sequences_,
+                [&](const auto& entry) { return is_stored_by_half(entry.first, entry.second); });
+  if (!is_frozen()) unfreeze_timer_.reset();
 }
 
 bool AmendmentAuthor::handle_admission_request(const std::string& peer, const Admission& request) {
@@ -103,7 +145,7 @@ bool AmendmentAuthor::handle_admission_request(const std::string& peer, const Ad
       admission->start_count() == request.start_count()) {
     return is_commit_set(other_nodes & get_holders(admission->sequence()));
   }
-  if (!is_commit_set(other_nodes & standbys_.get_reachable()) ||
+  if (!is_commit_set(other_nodes & standbys_.get_usable()) ||
       (admission != nullptr && request.start_count() < admission->start_count())) {
     return false;
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,8 +15,8 @@ namespace sitelog::consensus {
 // The primary's side of the Amendment: the three changes that it can make without etcd. Each rests on an
 // intersection with the nodes that report to a recovery. See journal/amendments.md.
 //
-// Invariants: a voter is added, or a process admitted, only once a commit set has stored that. After a
-// freeze, the standbys confirm neither a write nor a read barrier until half of its witnesses have stored its
+// Invariants: a voter is added, or a process admitted, only once a commit set has stored that. The standbys
+// confirm neither a write nor a read barrier until, for every freeze, half of its witnesses have stored its
 // end.
 class AmendmentAuthor {
  public:
@@ -26,7 +26,7 @@ class AmendmentAuthor {
 
   // For every heartbeat, once its sequence is nonzero.
   const Amendment& get_amendment() const { return amendment_; }
-  bool is_frozen() const { return freeze_.has_value(); }
+  bool is_frozen() const { return !freeze_end_sequences_.empty(); }
   // The rule could be met, but too few witnesses store the end of the freeze. Only a new epoch helps.
   bool is_freeze_stalled() const { return unfreeze_timer_.has_held_for(kStallTimeout); }
   std::string describe_stalled_freeze() const;
@@ -38,15 +38,14 @@ class AmendmentAuthor {
   bool handle_admission_request(const std::string& peer, const Admission& request);
 
  private:
-  struct Freeze {
-    rule::NodeSet witnesses = 0;
-    std::uint64_t end_sequence = UINT64_MAX;  // Of the first amendment without it.
-  };
-
   bool is_commit_set(rule::NodeSet standbys) const;
   rule::NodeSet get_holders(std::uint64_t sequence) const;
   std::uint64_t advance_sequence();
-  void update_freeze(Lsn commit_lsn, TimePoint now);
+  bool is_stored_by_half(rule::NodeSet witnesses, std::uint64_t sequence) const;
+  bool should_freeze_with(rule::NodeSet witnesses, bool has_active_monitor) const;
+  void update_freezes(Lsn commit_lsn, bool has_active_monitor, TimePoint now);
+  void add_freeze(Lsn commit_lsn, rule::NodeSet witnesses);
+  void end_freeze(int index);  // `index` is in `amendment_.freezes()`.
 
   const Membership& membership_;
   std::size_t primary_index_;
@@ -55,9 +54,11 @@ class AmendmentAuthor {
   Amendment amendment_;
   std::uint64_t announced_sequence_ = 0;
   std::vector<std::uint64_t> stored_sequences_;  // By member index.
-  std::optional<Freeze> freeze_;
+  // By the witnesses of each freeze that a recovery could still use: the sequence of the first amendment
+  // without it, or UINT64_MAX.
+  std::map<rule::NodeSet, std::uint64_t> freeze_end_sequences_;
   ConditionTimer request_timer_;
-  ConditionTimer outage_timer_;
+  ConditionTimer freeze_timer_;
   ConditionTimer unfreeze_timer_;
 };
 

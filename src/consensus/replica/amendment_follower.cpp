@@ -54,24 +54,52 @@ bool AmendmentFollower::is_at_recorded_address() const {
   return is_member_in_file(member, config_);
 }
 
+bool AmendmentFollower::is_seeking_admission(TimePoint now) const {
+  return local_state_.is_unregistered_member() && now - start_time_ >= kRegistrationTimeout &&
+         is_at_recorded_address();
+}
+
+bool AmendmentFollower::needs_record(const ClusterRecord& record, TimePoint now) const {
+  return is_seeking_admission(now) && record.epoch() > local_state_.get_record().epoch() &&
+         record.fence_epoch() == record.epoch();
+}
+
 void AmendmentFollower::send_message_if_due(TimePoint now) {
   if (now < next_send_time_ || !local_state_.is_durable()) return;
-  const ClusterRecord& record = local_state_.get_record();
-  PeerMessage message;
-  if (local_state_.is_registered()) {
-    if (local_state_.get_amendment().sequence() == 0 || local_state_.is_fenced()) return;
-    AmendmentAck& ack = *message.mutable_amendment_ack();
-    ack.set_epoch(record.epoch());
-    ack.set_incarnation(incarnation_);
-    ack.set_sequence(local_state_.get_amendment().sequence());
+  if (is_seeking_admission(now)) {
+    request_admission();
+  } else if (local_state_.is_registered() && local_state_.get_amendment().sequence() != 0 &&
+             !local_state_.is_fenced()) {
+    send_ack();
   } else {
-    const auto request = local_state_.make_admission_request();
-    if (!request || now - start_time_ < kRegistrationTimeout || !is_at_recorded_address()) return;
-    if (!std::exchange(has_published_members_, true)) host_.publish_members(record.configuration());
-    *message.mutable_admission_request() = *request;
+    return;
   }
   next_send_time_ = now + config_.timeouts.heartbeat_interval;
-  host_.send_message(record.primary(), message);
+}
+
+void AmendmentFollower::send_ack() {
+  PeerMessage message;
+  AmendmentAck& ack = *message.mutable_amendment_ack();
+  ack.set_epoch(local_state_.get_record().epoch());
+  ack.set_incarnation(incarnation_);
+  ack.set_sequence(local_state_.get_amendment().sequence());
+  host_.send_message(local_state_.get_record().primary(), message);
+}
+
+// The record's epoch may have ended, and the current primary may be none of its members.
+void AmendmentFollower::request_admission() {
+  const ClusterRecord& record = local_state_.get_record();
+  if (std::exchange(published_epoch_, record.epoch()) != record.epoch())
+    host_.publish_members(record.configuration());
+  PeerMessage message;
+  message.mutable_record_query()->set_epoch(record.epoch());
+  for (const Member& member : record.configuration().members()) {
+    if (member.name() != name_) host_.send_message(member.name(), message);
+  }
+  if (const auto request = local_state_.make_admission_request()) {
+    *message.mutable_admission_request() = *request;
+    host_.send_message(record.primary(), message);
+  }
 }
 
 }  // namespace sitelog::consensus

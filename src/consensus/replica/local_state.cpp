@@ -123,15 +123,19 @@ void LocalState::apply_registration(const Registration& registration) {
   needs_save_ = true;
 }
 
+bool LocalState::is_unregistered_member() const {
+  return !is_registered_ && find_own_index() && state_.owner().node_name() == name_ &&
+         state_.log_conflict().empty();
+}
+
 std::optional<Admission> LocalState::make_admission_request() const {
   const ClusterRecord& record = get_record();
-  if (is_registered_ || is_fenced() || record.epoch() == 0 || record.primary() == name_ ||
-      !find_own_index() || state_.owner().node_name() != name_ || !state_.log_conflict().empty()) {
+  if (!is_unregistered_member() || is_fenced() || record.epoch() == 0 || record.primary() == name_)
     return std::nullopt;
-  }
   Admission request;
   request.set_cluster_id(record.cluster_id());
   request.set_epoch(record.epoch());
+  request.set_claim_id(record.claim_id());
   request.set_incarnation(incarnation_);
   request.set_start_count(state_.start_count());
   return request;

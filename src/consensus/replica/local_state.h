@@ -46,7 +46,9 @@ class LocalState {
   void adopt_record(const ClusterRecord& record);
   // Requires that the registration's record has been adopted, and that the log conforms to it.
   void apply_registration(const Registration& registration);
-  // Empty unless the node is an unregistered standby of its record's epoch, with a directory that names it.
+  // Whether the node is unregistered, its record and its directory name it, and it has no log conflict.
+  bool is_unregistered_member() const;
+  // Empty unless such a node is a standby of its record's epoch.
   std::optional<Admission> make_admission_request() const;
   // Registers the node for this epoch. Its disk has not been compared with etcd, so it becomes suspect.
   // It stays evidence for a recovery of this epoch if its log reaches `acked_lsn`; see Admission.

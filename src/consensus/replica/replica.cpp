@@ -66,7 +66,8 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
     amendments_.handle_admission_grant(message.admission_grant());
     reconcile_role();
   }
-  if (!local_state_.is_registered()) return;
+  const bool is_needed_record = message.has_record() && amendments_.needs_record(message.record(), now);
+  if (!local_state_.is_registered() && !is_needed_record) return;
 
   switch (message.body_case()) {
     case PeerMessage::kAck:
@@ -84,6 +85,9 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
     case PeerMessage::kRecord:
       if (!refuse_conflicting_record(message.record(), {})) adopt_record(message.record());
       reconcile_role();
+      break;
+    case PeerMessage::kRecordQuery:
+      if (!local_state_.is_fenced()) correct_outdated_peer(peer, message.record_query().epoch());
       break;
     case PeerMessage::kAmendmentAck:
       if (primary_) primary_->get_amendments().handle_ack(peer, message.amendment_ack());
@@ -116,7 +120,10 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
 void Replica::handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat) {
   correct_outdated_peer(peer, heartbeat.epoch());
   if (!standby_ || !standby_->handle_heartbeat(peer, heartbeat, now_)) return;
-  if (amendments_.handle_amendment(heartbeat.amendment())) reconcile_role();
+  // A save on a stalled disk would block this thread. A suspect needs the amendment before it is cleared.
+  const bool can_defer_amendment =
+      storage_stalls_.is_flush_stalled() && local_state_.get_suspect_reason().empty();
+  if (!can_defer_amendment && amendments_.handle_amendment(heartbeat.amendment())) reconcile_role();
   raise_commit_lsn(Lsn{heartbeat.commit_lsn()});
   update_fetch_goal();
 }
@@ -207,6 +214,7 @@ void Replica::end_role() {
 
 void Replica::handle_admission_request(const std::string& peer, const Admission& request) {
   if (!primary_ || request.cluster_id() != get_record().cluster_id() ||
+      request.claim_id() != get_record().claim_id() ||
       !primary_->get_amendments().handle_admission_request(peer, request))
     return;
   PeerMessage message;

@@ -12,6 +12,7 @@ with the acknowledgements in the same heartbeat of the primary, because under lo
 what it reports itself. A node that nobody hears does not count: a destroyed site looks like one that is cut off.
 
 **Cost.** `AT RISK` and its alert also appear while a whole site is merely unreachable.
+During a switchover under load, no primary compares the nodes, and the line can show a risk for less than a heartbeat (1 of 185 samples over four switchovers).
 
 **Test.** `WritesOfTheSiteLossRuleAreAtRiskUntilAnotherSiteHoldsThem` in `tests/simulator/prediction_test.cpp`, and `SiteLossNeedsTheConfirmedLogInTwoSites` in
 `tests/unit/admin/reports_test.cpp`.

@@ -18,4 +18,4 @@ because only it can tell an unreadable sector from an outage.
 
 **Cost.** The rebuilt node has no log before the damage.
 
-**Tests.** `damaged_log_test` in the simulator.
+**Tests.** `damaged_log_test` in the simulator. `test_standby_catches_up_across_a_damaged_payload` shows the limit, and is expected to fail.

@@ -320,9 +320,11 @@ void FaultInjector::slow_disks(const Targets& targets) {
 }
 
 void FaultInjector::fill_disks(const Targets& targets) {
-  for_each_node(targets, [this](SimulatedNode& node) {
-    node.add_full_disk(1);
-    schedule_undo([&node] { node.add_full_disk(-1); });
+  const auto add_fault =
+      world_.random.draw_percent(60) ? &SimulatedNode::add_full_disk : &SimulatedNode::add_low_space;
+  for_each_node(targets, [this, add_fault](SimulatedNode& node) {
+    (node.*add_fault)(1);
+    schedule_undo([&node, add_fault] { (node.*add_fault)(-1); });
   });
 }
 

@@ -2,8 +2,8 @@
 # a copy of one source file, which is linked into a separate simulator in place of the original.
 add_custom_target(check_mutations)
 
-# Both functions take: name file original replacement [original replacement]. SEMICOLON stands for ";".
-function(add_mutated_simulator name file)
+# Each function ends with: file original replacement [original replacement]. SEMICOLON stands for ";".
+function(add_mutated_simulator name main_file file)
   set(source_path ${PROJECT_SOURCE_DIR}/${file})
   set(mutated_path ${CMAKE_CURRENT_BINARY_DIR}/mutations/${name}.cpp)
   string(REPLACE "\n" "" edits "${ARGN}")
@@ -13,20 +13,29 @@ function(add_mutated_simulator name file)
             -P ${CMAKE_CURRENT_SOURCE_DIR}/mutate_source.cmake -- ${edits}
     DEPENDS ${source_path}
     VERBATIM)
-  add_executable(simulator_${name} EXCLUDE_FROM_ALL ${mutated_path} $<TARGET_OBJECTS:simulator_main>)
+  add_executable(simulator_${name} EXCLUDE_FROM_ALL ${mutated_path} ${main_file})
   set_target_properties(simulator_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
   target_compile_options(simulator_${name} PRIVATE -w)
   target_link_libraries(simulator_${name} PRIVATE simulator_library)
 endfunction()
 
 function(add_mutation name)
-  add_mutated_simulator(${ARGV})
+  add_mutated_simulator(${name} $<TARGET_OBJECTS:simulator_main> ${ARGN})
   add_custom_target(check_mutation_${name} COMMAND simulator_${name} --seeds 50000 --expect-violation USES_TERMINAL)
   add_dependencies(check_mutations check_mutation_${name})
 endfunction()
 
+# For a guard that random faults reach too rarely: an oracle must report a violation in the directed `test`.
+function(add_directed_mutation name test)
+  add_mutated_simulator(${name} ${test}.cpp ${ARGN})
+  target_link_libraries(simulator_${name} PRIVATE GTest::gmock_main)
+  add_custom_target(check_mutation_${name} COMMAND simulator_${name} | grep "^violation: " VERBATIM)
+  add_dependencies(check_mutations check_mutation_${name})
+endfunction()
+
 # The control: a mutation that only crashes must not count as caught.
-add_mutated_simulator(crash src/consensus/replica/member_contacts.cpp "PeerMessage message" "std::abort() SEMICOLON PeerMessage message")
+add_mutated_simulator(crash $<TARGET_OBJECTS:simulator_main> src/consensus/replica/member_contacts.cpp
+  "PeerMessage message" "std::abort() SEMICOLON PeerMessage message")
 add_custom_target(check_crash_is_not_caught COMMAND simulator_crash --seeds 3 --expect-violation | grep "NOT caught" VERBATIM)
 add_dependencies(check_mutations check_crash_is_not_caught)
 
@@ -45,6 +54,12 @@ add_mutation(trust_suspect src/consensus/recovery/recovery_quorum.cpp " || repor
 add_mutation(ignore_added_voters src/consensus/recovery/recovery_quorum.cpp
   "amendment.voter_sequence() > context.record.amendment_sequence()" "false")
 add_mutation(trust_one_witness src/consensus/recovery/recovery_quorum.cpp "> freeze.witnesses_size()" "> 0")
+add_directed_mutation(merge_freeze_reports voter_view_test src/consensus/recovery/recovery_quorum.cpp
+  "witness_counts[freeze.sequence()]" "witness_counts[0]")
+add_directed_mutation(forget_replaced_freeze voter_view_test src/consensus/replica/amendment_author.cpp
+  "freeze_end_sequences_[witnesses] = advance_sequence()"
+  "freeze_end_sequences_[witnesses] = advance_sequence() SEMICOLON
+   if (!amendment_.freezes().empty()) freeze_end_sequences_.erase(witnesses)")
 add_mutation(count_unstored_voter src/consensus/replica/amendment_author.cpp
   "is_commit_set(get_holders(voters_.get_proposal_sequence()))" "true" " && is_commit_set(alive)" " ")
 add_mutation(admit_unstored_process src/consensus/replica/amendment_author.cpp

@@ -178,6 +178,17 @@ TEST_P(VoterViewTest, ReplacedFreezeHoldsUntilItsOwnWitnessesStoreItsEnd) {
   EXPECT_TRUE(wait_for_confirmation(2s));
 }
 
+TEST_P(VoterViewTest, ReportsOfDifferentFreezesAreNoQuorum) {
+  start_cluster();
+  for (const char* target : {"main4", "dr", "main2"}) kill_and_wait(target);
+  start_and_wait("main4");
+  for (const char* name : {"main1", "main3"}) kill_processes(name);
+  start_processes("main2");
+  EXPECT_FALSE(wait_for_new_epoch(8s));
+  start_processes("main3");
+  EXPECT_TRUE(wait_for_new_epoch(5s));
+}
+
 TEST_P(VoterViewTest, WritesResumeWithoutMonitorsAfterTheOnlyReachableStandbyFails) {
   start_cluster();
   kill_and_wait("monitors");

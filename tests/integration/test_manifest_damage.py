@@ -4,6 +4,8 @@ from .support.polling import wait_until
 from .support.rebuild import BLOB_PAYLOADS, LAYOUT, write_beyond_retention
 from .support.storage import assert_payloads, flip_bit, write_transfers
 
+RECORD_HEADER_BYTES = 7
+
 
 def find_manifest(cluster, name):
     store_directory = cluster.directory / name / "store"
@@ -48,13 +50,17 @@ def test_node_with_an_unreadable_manifest_resets(make_cluster):
 def test_start_keeps_the_files_that_a_shortened_manifest_lacks(make_cluster):
     cluster = make_cluster(*LAYOUT, settings=BLOB_PAYLOADS)
     manifest_path = find_manifest(cluster, "dr1")
-    empty_store_bytes = manifest_path.stat().st_size
     positions = write_beyond_retention(cluster, absent_name=None, mebibytes=1)
     cluster.kill_processes("dr1")
     names = {path.name for path in manifest_path.parent.iterdir() if path.suffix in (".sst", ".blob")}
-    manifest_path.write_bytes(manifest_path.read_bytes()[:empty_store_bytes])
+    content = manifest_path.read_bytes()
+    offset = 0
+    while offset <= content.index(b"payload"):  # The record that creates the last column family.
+        offset += RECORD_HEADER_BYTES + int.from_bytes(content[offset + 4:offset + 6], "little")
+    manifest_path.write_bytes(content[:offset])
     cluster.start_processes("dr1")
     wait_until(lambda: list(cluster.directory.glob("dr1/aside-*/log")), "dr1 has reset")
     assert names and names <= {path.name for path in cluster.directory.glob("dr1/aside-*/store/*")}
+    assert "but the log has no data at LSN 0" in cluster.read_log("dr1")
     cluster.verify_replicas()
     assert_payloads(cluster.open_connection("dr1"), positions)

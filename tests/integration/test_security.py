@@ -273,6 +273,8 @@ def test_etcd_refuses_node_certificates_after_the_upgrade_step(cluster):
     copy_identity(directory, "main4", "old")
     assert can_write_to_etcd("old")
     assert "--revoke main4" in cluster.run_admin_command("doctor", check=False).stdout
+    cluster.run_admin_command("certificates", "--name", "main4")
+    assert "--revoke main4" in cluster.run_admin_command("doctor", check=False).stdout
 
     cluster.run_admin_command("certificates", "--revoke", "main4")
     assert not can_write_to_etcd("old")

@@ -6,6 +6,7 @@
 #include "admin/doctor/doctor.h"
 #include "net/tls/certificates.h"
 #include "net/tls/pem_file.h"
+#include "net/tls/revocation_list.h"
 #include "net/tls/tls.h"
 
 namespace sitelog::admin {
@@ -59,10 +60,16 @@ Finding check_certificate(const config::TlsConfig& tls, const net::CertificateSu
       !error && (status.permissions() & fs::perms::others_read) != fs::perms::none) {
     return {Severity::kWarning, subject.name, fmt::format("every user can read {}", key_path.string())};
   }
-  if (!subject.may_use_etcd && (X509_get_extended_key_usage(certificate.get()) & XKU_SSL_CLIENT) != 0) {
+  // A renewal keeps the key, so an earlier certificate counts until it is revoked or has expired.
+  const auto is_accepted_by_etcd = [&](const net::Certificate& issued) {
+    return (X509_get_extended_key_usage(issued.get()) & XKU_SSL_CLIENT) != 0 &&
+           verify_chain(*issued, tls).has_value();
+  };
+  if (!subject.may_use_etcd &&
+      std::ranges::any_of(net::list_issued_certificates(tls, subject.name), is_accepted_by_etcd)) {
     return {Severity::kWarning, subject.name,
-            fmt::format("etcd accepts {}; replace it with `sitelog certificates --revoke {}`", path.string(),
-                        subject.name)};
+            fmt::format("etcd accepts the key of {}; replace it with `sitelog certificates --revoke {}`",
+                        path.string(), subject.name)};
   }
   int day_count = 0;
   int second_count = 0;

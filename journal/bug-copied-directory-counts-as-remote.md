@@ -13,7 +13,7 @@ A node that has moved is like one that is down, until `member set --update-addre
 **Rejected.** Refusing only the registration leaves the copy's sessions displacing the real node's. Refusing the copy only while the recorded address
 answers fails during a cut, which is when a local copy would be the only "remote" voter.
 
-**Cost.** A moved node no longer reports to a recovery before its address is updated, so the nodes that stay must be able to run that change: move one site at a time.
+**Cost.** A moved node no longer reports to a recovery before its address is updated, which [needed a further fix](bug-moved-holder-blocks-failover.md).
 A copy whose host resolves the recorded name to itself still cannot be told from the original by its hello.
 
 **Tests.** `test_node_address.py`. `HandshakeTest.AcceptsNodeThatMovedWithItsData` asserted the bug, and is replaced by

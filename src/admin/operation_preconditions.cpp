@@ -36,6 +36,19 @@ std::vector<ObservedNode> observe_nodes(const ClusterClient& client) {
   return nodes;
 }
 
+Result<> request_resignation(const ClusterClient& client, const Member& member,
+                             const consensus::NodeStatus& status, consensus::Operation operation) {
+  operation.set_is_dry_run(true);
+  SITELOG_RETURN_IF_ERROR(client.submit_operation(operation));
+  node::NodeRequest request;
+  request.mutable_resign()->set_incarnation(status.incarnation());
+  const Result<node::NodeResponse> response = client.call_member(member, request, kProbeTimeout);
+  if (response) return {};
+  return make_error(
+      "{} is still the primary of epoch {}, and did not resign: {}; stop it, or run the command again",
+      member.name(), status.epoch(), response.error().message);
+}
+
 bool has_same_addresses(const Member& left, const Member& right) {
   return left.peer_address() == right.peer_address() && left.client_address() == right.client_address();
 }
@@ -50,7 +63,8 @@ Result<Member> fetch_own_entry(const ClusterClient& client, const ClusterState& 
 
 }  // namespace
 
-Result<> check_old_primary(const ClusterClient& client, const ClusterState& state) {
+Result<> depose_old_primary(const ClusterClient& client, const ClusterState& state,
+                            const consensus::Operation& operation) {
   const std::vector<ObservedNode> nodes = observe_nodes(client);
   const consensus::Membership& membership = state.membership.value();
   consensus::NameList running_names;
@@ -65,11 +79,15 @@ Result<> check_old_primary(const ClusterClient& client, const ClusterState& stat
     const bool is_committing = node.status.primary().write_refusal().empty();
     const bool can_resume = index && rule::contains(hidden_nodes, *index) &&
                             membership.get_rule().is_satisfied(*index, hidden_nodes);
-    if (!is_committing && !can_resume) continue;
+    if (!is_committing && !can_resume) {
+      if (index && rule::contains(hidden_nodes, *index) && !operation.is_dry_run())
+        SITELOG_RETURN_IF_ERROR(
+            request_resignation(client, membership.get_member(*index), node.status, operation));
+      continue;
+    }
     return make_error(
         "{0} reaches {1}, which is still the primary of epoch {2} and {3} writes that a forced promotion "
-        "would "
-        "lose; use `sitelog switchover`, or stop {1} first",
+        "would lose; use `sitelog switchover`, or stop {1} first",
         node.observer, node.name, node.status.epoch(), is_committing ? "confirms" : "can resume confirming");
   }
   return {};

@@ -9,8 +9,10 @@
 namespace sitelog::admin {
 
 // Fails if this host or any monitor reaches a primary that commits, or a whole commit set of which the active
-// monitor reaches, and so can fence, no node.
-Result<> check_old_primary(const ClusterClient& client, const ClusterState& state);
+// monitor reaches, and so can fence, no node. Another primary that only this host reaches could resume later,
+// so it is made to resign, once the monitor has approved a dry run of `operation`, a forced promotion.
+Result<> depose_old_primary(const ClusterClient& client, const ClusterState& state,
+                            const consensus::Operation& operation);
 
 // Fails if `configuration` gives a node other addresses than its own file does. Returns a warning for each
 // member that moves to a peer address at which it does not answer yet.

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "admin/address_change.h"
 #include "admin/log_copies.h"
 #include "admin/operation_preconditions.h"
 #include "admin/sites.h"
@@ -241,9 +242,11 @@ Result<Operation> make_forced_promotion(const ClusterState& state, const std::st
 
 Result<Report> run_operation(const ClusterClient& client, const ClusterState& state,
                              const Operation& operation) {
-  if (operation.accept_data_loss()) SITELOG_RETURN_IF_ERROR(check_old_primary(client, state));
+  if (operation.accept_data_loss()) SITELOG_RETURN_IF_ERROR(depose_old_primary(client, state, operation));
   const auto address_warnings = check_new_addresses(client, state, operation.configuration());
   SITELOG_RETURN_IF_ERROR(address_warnings);
+  if (address_warnings->empty() && needs_direct_address_change(state, operation))
+    return change_addresses_directly(client, state, operation);
   const Result<consensus::OperationResult> result = client.submit_operation(operation);
   SITELOG_RETURN_IF_ERROR(result);
   std::vector<std::string> warnings = list_rule_warnings(state, operation, *result);

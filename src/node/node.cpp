@@ -78,7 +78,8 @@ AdminService::Callbacks Node::make_admin_callbacks() {
       .find_expiry_lsn =
           [this](Duration retention) { return maintenance_.get_payload_clock().find_expiry_lsn(retention); },
       .start_barrier = [this] { return start_barrier(); },
-      .verify_store = std::bind_front(&DataDirectory::verify_store, &directory_)};
+      .verify_store = std::bind_front(&DataDirectory::verify_store, &directory_),
+      .request_restart = [this] { request_restart(); }};
 }
 
 replication::CopyOrigin Node::make_copy_origin() {

@@ -4,15 +4,17 @@ import shutil
 
 from .support.cluster import BINARY
 from .support.polling import wait_until
-from .support.resp import get_error_code
+from .support.resp import Connection, get_error_code
 from .test_identity import TWO_NODES, write_changed_config
+
+FIRST_UNUSED_PORT_OFFSET = 390
 
 
 def start_moved_node(cluster, start_program, name, replacements):
     """Starts `name` on unused ports, and returns its program and its configuration file."""
     for offset, kind in enumerate(("client", "peer", "http")):
         replacements[f'{kind}_address = "{cluster.get_address(name, kind)}"'] = (
-            f'{kind}_address = "127.0.0.1:{cluster.base_port + 390 + offset}"')
+            f'{kind}_address = "127.0.0.1:{cluster.base_port + FIRST_UNUSED_PORT_OFFSET + offset}"')
     config_path = write_changed_config(cluster, replacements)
     return start_program(cluster, BINARY, "node", "--config", config_path, "--name", name), config_path
 
@@ -48,3 +50,18 @@ def test_node_that_moved_with_its_disk_rejoins_after_the_address_is_updated(make
     cluster.run_admin_command("member", "set", "dr1", "--update-addresses")
     cluster.verify_replicas()
     assert cluster.connect_primary().run_command("SET", "y", "confirmed") == b"OK"
+
+
+def test_moved_node_that_a_recovery_needs_can_have_its_address_updated(make_cluster, start_program):
+    cluster = make_cluster(*TWO_NODES)
+    assert cluster.connect_primary().run_command("SET", "x", "confirmed") == b"OK"
+    cluster.kill_processes("main1", "dr1")
+    node, cluster.config_path = start_moved_node(cluster, start_program, "dr1", {})
+    wait_for_address_refusal(node, "dr1")
+    wait_until(lambda: cluster.run_admin_command("member", "set", "dr1", "--update-addresses",
+                                                 check=False).returncode == 0, "the address is updated")
+    cluster.wait_for_status(lambda status: status["primary"] == "dr1", "dr1 is the primary")
+    cluster.start_processes("main1")
+    cluster.verify_replicas()
+    with Connection(f"127.0.0.1:{cluster.base_port + FIRST_UNUSED_PORT_OFFSET}") as connection:
+        assert connection.run_command("GET", "x") == b"confirmed"

@@ -7,7 +7,7 @@ import pytest
 from .support.cluster import DEFAULT_RULE, DR_NODES, MAIN_NODES, run_sitelog
 from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
-from .support.resp import is_position, parse_position
+from .support.resp import get_error_code, is_position, parse_position
 
 SURVIVOR_RULE = "ANY 1 OF standbys"
 
@@ -54,6 +54,17 @@ def test_forced_promotion_is_refused_while_the_command_reaches_the_primary(make_
     cluster.kill_processes("dr1")
     wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss",
                                                  check=False).returncode == 0, "dr2 is promoted")
+
+
+def test_stalled_primary_that_only_the_command_reaches_never_resumes(make_cluster):
+    cluster = make_cluster("--intra-site-links")
+    hide_commit_set(cluster)
+    cluster.pause_processes("dr1")
+    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss",
+                                                 check=False).returncode == 0, "dr2 is promoted")
+    cluster.resume_processes("dr1")
+    wait_until(lambda: cluster.read_log("main1").count("started with the log") == 2, "main1 has restarted")
+    assert get_error_code(cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer")) == "READONLY"
 
 
 def test_primary_that_nothing_reaches_confirms_nothing_after_a_forced_promotion(make_cluster, tmp_path):

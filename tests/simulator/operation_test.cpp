@@ -99,6 +99,22 @@ TEST_P(OperationTest, ForcedPromotionWaitsForAPausedHolder) {
   EXPECT_EQ(get_start_lsn(), held_lsn);
 }
 
+TEST_P(OperationTest, ForcedPromotionIsRefusedIfTheHolderPausedBeforeTheCheck) {
+  start_with_two_survivors();
+  pause_processes("main2");
+  run_for(3s);
+  EXPECT_THAT(run_operation(make_promotion("dr2", /*is_forced=*/true)), HasSubstr("main2 may hold more log"));
+  run_for(3s);
+  EXPECT_EQ(run_operation(make_promotion("dr2", /*is_forced=*/true)), "");
+}
+
+TEST_P(OperationTest, ForcedPromotionIsRefusedIfOnlyTheTargetHearsTheHolder) {
+  start_with_two_survivors();
+  add_cut("main2", "monitors");
+  run_for(8s);
+  EXPECT_THAT(run_operation(make_promotion("dr2", /*is_forced=*/true)), HasSubstr("main2 may hold more log"));
+}
+
 TEST_P(OperationTest, ForcedPromotionFailsIfItsHolderDiesAndSucceedsOnRepetition) {
   start_with_two_survivors();
   const Lsn held_lsn = get_node("dr2").get_storage().get_flushed_lsn();

@@ -190,8 +190,16 @@ Result<> check_forced_promotion(const RecoveryContext& context, const NodeReport
   if (context.has_better_monitor)
     return make_error("another monitor reaches nodes that this one does not; run the command again");
   const History history(context.record);
+  const bool has_quorum = check_recovery_quorum(context, reports).has_value();
   for (const Member& member : context.record.configuration().members()) {
     const NodeStatus* status = context.peers.find_node(member.name());
+    if (status == nullptr && !has_quorum && !context.peers.is_refusing(member.name()) &&
+        context.peers.get_common_silence(member.name()) < context.config.timeouts.failure_timeout) {
+      return make_error(
+          "node {} may hold more log, and may be running: it does not answer this monitor, but has not been "
+          "silent everywhere for failure_timeout; wait, or stop it",
+          member.name());
+    }
     if (status == nullptr || status->cluster_id() != context.record.cluster_id() ||
         !status->log_conflict().empty()) {
       continue;
@@ -200,14 +208,13 @@ Result<> check_forced_promotion(const RecoveryContext& context, const NodeReport
     if (held_lsn <= plan.end_lsn) continue;
     return make_error(
         "node {0} is running with the log up to LSN {1}, but cannot report it: {2}; wait or repair it, or "
-        "stop "
-        "{0} to give up the log beyond LSN {3}",
+        "stop {0} to give up the log beyond LSN {3}",
         member.name(), held_lsn,
         status->disk_fault().empty() ? "it has not joined the current epoch" : status->disk_fault(),
         plan.end_lsn);
   }
   approval.operation.set_min_start_lsn(plan.end_lsn.get_offset());
-  approval.operation.set_needs_recovery_quorum(check_recovery_quorum(context, reports).has_value());
+  approval.operation.set_needs_recovery_quorum(has_quorum);
   return {};
 }
 

@@ -25,6 +25,7 @@ class AdminService {
     std::function<Lsn(Duration retention)> find_expiry_lsn;
     std::function<std::uint64_t()> start_barrier;  // As PrimaryPort::start_barrier.
     StoreCheck verify_store;                       // Unlike the others, called on the verification's thread.
+    std::function<void()> request_restart;         // The core thread runs no further handler.
   };
 
   // The references must outlive the service, whose destructor cancels and joins its threads.
@@ -38,6 +39,7 @@ class AdminService {
 
  private:
   void confirm_epoch(std::uint64_t epoch, Responder respond);
+  Result<> resign_as_primary(std::uint64_t incarnation) const;
   void start_audit(const std::string& transfer_id, Responder respond);
 
   const store::Database& database_;

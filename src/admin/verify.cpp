@@ -1,6 +1,7 @@
 #include "admin/verify.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -18,12 +19,15 @@ constexpr Duration kCatchUpTimeout = 30s;
 constexpr Duration kCatchUpPollInterval = 50ms;
 // Replay that a held node can finish before its hold expires.
 constexpr std::uint64_t kMaxReplayLagBytes = 8 * kMiB;
+constexpr Duration kMaxLagDuration = 1s;
 
-// Returns when every node that answers is close to the highest commit LSN, or after kCatchUpTimeout.
+// Returns when every node that answers is close to the highest commit LSN, in bytes and in time, or after
+// kCatchUpTimeout.
 void wait_for_catch_up(const std::vector<Connection>& connections) {
   node::NodeRequest request;
   request.mutable_get_state();
   const TimePoint deadline = std::chrono::steady_clock::now() + kCatchUpTimeout;
+  std::map<Lsn, TimePoint> commit_times;  // When each LSN was last seen as the highest.
   while (std::chrono::steady_clock::now() < deadline) {
     Lsn highest_lsn;
     Lsn lowest_lsn = Lsn::max();
@@ -37,7 +41,12 @@ void wait_for_catch_up(const std::vector<Connection>& connections) {
       lowest_lsn = std::min({lowest_lsn, Lsn{status.commit_lsn()}, Lsn{status.replayed_lsn()}});
       epochs.insert(status.epoch());
     }
-    if (epochs.size() <= 1 && highest_lsn - lowest_lsn <= kMaxReplayLagBytes) return;
+    const TimePoint now = get_time();
+    commit_times[highest_lsn] = now;
+    const auto unreached = commit_times.upper_bound(lowest_lsn);
+    const bool is_recent =
+        unreached != commit_times.begin() && now - std::prev(unreached)->second <= kMaxLagDuration;
+    if (epochs.size() <= 1 && highest_lsn - lowest_lsn <= kMaxReplayLagBytes && is_recent) return;
     std::this_thread::sleep_for(kCatchUpPollInterval);
   }
 }

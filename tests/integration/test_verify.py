@@ -1,7 +1,9 @@
 """`sitelog verify` covers the files that its digests do not read from the disk."""
 
 import random
+import time
 
+from .support.cluster import BINARY
 from .support.polling import wait_until
 from .support.storage import (MIB, SHORT_LOG, TRIM_TIMEOUT, damage_payload, find_segment, flip_bit,
                               get_lsn, write_transfers)
@@ -46,3 +48,12 @@ def test_verify_fails_for_store_files_that_are_cached_or_open(make_cluster):
     for path in [*cluster.directory.glob("main3/store/*.blob"), *cluster.directory.glob("dr1/store/*.sst")]:
         path.unlink()
     assert sorted(cluster.run_json_command("verify", check=False)["unverified_nodes"]) == sorted(names)
+
+
+def test_verify_waits_for_a_standby_that_lags_by_one_write(cluster, start_program):
+    cluster.run_admin_command("replay", "pause", "--node", "dr2")
+    assert cluster.connect_primary().run_command("SET", "key", "value") == b"OK"
+    verification = start_program(cluster, BINARY, "verify", "--config", cluster.config_path)
+    time.sleep(4)  # Longer than a node's hold.
+    cluster.run_admin_command("replay", "resume", "--node", "dr2")
+    assert "replicas are equal" in verification.finish()[-1]

@@ -87,15 +87,17 @@ def test_empty_node_catches_up_although_its_source_is_damaged(make_cluster):
     cluster = make_cluster(settings=NO_SCRUBBER)
     positions = fill_cluster(cluster, mebibytes=10)
     stop_with_applied_log(cluster)
-    # dr2 changes its source when the epoch starts. Each possible source has lost an early and a late frame,
-    # so dr2 meets damage wherever that happens.
+    # Each possible source has lost an early and a late frame.
     for name, first_index in itertools.product(set(NODES) - {"dr2"}, (20, 120)):
         transfer_id = f"old-{first_index + 20 * NODES.index(name)}"
         damage_payload(cluster, name, transfer_id, positions[transfer_id])
+    restart_cluster(cluster)  # First, because a new epoch can change dr2's source just before its damage.
     cluster.wipe_processes("dr2")
-    restart_cluster(cluster)
+    cluster.start_processes("dr2")
+    cluster.wait_until_healthy()
     assert_payloads(cluster.open_connection("dr2"), positions)
-    assert any(get_health(cluster, name)["repaired_segment_count"] for name in NODES)
+    wait_until(lambda: any(get_health(cluster, name)["repaired_segment_count"] for name in NODES),
+               "a source has repaired its log")
 
 
 def test_replay_continues_after_a_repair(make_cluster):

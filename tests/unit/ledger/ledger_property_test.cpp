@@ -38,20 +38,21 @@ class ModelLedger {
   std::optional<std::string> apply_legs(const InMemoryLedger::Request& request) {
     auto changed = accounts;
     for (std::size_t index = 2; index + 2 < request.size(); index += 3) {
-      const auto decline = [&](std::string_view reason) {
+      const auto decline = [&](std::string_view reason, bool is_debit) {
         const bool has_several_legs = request.size() >= 8;
-        return fmt::format("-DECLINED {}: {}", reason,
-                           has_several_legs ? fmt::format("leg {},", index / 3 + 1) : "");
+        return fmt::format("-DECLINED {}: {}{} account '{}'", reason,
+                           has_several_legs ? fmt::format("leg {}, ", index / 3 + 1) : "",
+                           is_debit ? "debit" : "credit", request[is_debit ? index : index + 1]);
       };
-      if (!changed.contains(request[index]) || !changed.contains(request[index + 1]))
-        return decline("unknown account");
+      if (!changed.contains(request[index])) return decline("unknown account", /*is_debit=*/true);
+      if (!changed.contains(request[index + 1])) return decline("unknown account", /*is_debit=*/false);
       ModelAccount& debit = changed[request[index]];
       const MoneySum amount = std::stoll(request[index + 2]);
       debit.balance -= amount;
-      if (debit.balance < -debit.overdraft) return decline("insufficient funds");
+      if (debit.balance < -debit.overdraft) return decline("insufficient funds", /*is_debit=*/true);
       ModelAccount& credit = changed[request[index + 1]];
       credit.balance += amount;
-      if (credit.balance > kMaxAmount) return decline("overflow");
+      if (credit.balance > kMaxAmount) return decline("overflow", /*is_debit=*/false);
     }
     accounts = changed;
     return std::nullopt;

@@ -324,10 +324,10 @@ TEST(WriteOrderTest, PipelineTakesEffectInOrderWhenSomeKeysAreCold) {
   std::vector<std::string> lines;
   std::vector<std::string> expected_replies;
   for (int index = 1; index <= 100; ++index) {
-    lines.insert(lines.end(), {fmt::format("SET cold{} x NX", index), fmt::format("SET warm {}00", index),
-                               "INCR warm", fmt::format("MGET warm absent{}", index), "INCR warm", "PING"});
+    lines.insert(lines.end(), {fmt::format("DEL cold{} warm", index), fmt::format("INCRBY warm {}01", index),
+                               fmt::format("MGET warm absent{}", index), "INCR warm", "PING"});
     expected_replies.insert(expected_replies.end(),
-                            {"OK", "OK", fmt::format("{}01", index), fmt::format("[{}01 nil]", index),
+                            {"1", fmt::format("{}01", index), fmt::format("[{}01 nil]", index),
                              fmt::format("{}02", index), "PONG"});
   }
   EXPECT_EQ(client.call_pipeline(lines), expected_replies);

@@ -18,4 +18,4 @@
 If a second process registers while the first is cut off, the first still answers `READONLY` reads, and they miss what the second acknowledges.
 The promise holds for what that process and its predecessors acknowledged. No local rule can extend it: the first process receives the same
 messages, none, whether its acknowledgement is awaited and nothing commits, or another process acknowledges. Only a round trip to the primary
-for each read, or a lease that delays every restart and trusts clocks, could tell the two apart. Its empty `LOG.READ` pages end once it is stale.
+for each read, or a lease that delays every restart and trusts clocks, could tell the two apart. Its reads [end once it is stale](bug-superseded-replayed-standby-reads.md).

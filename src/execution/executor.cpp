@@ -261,9 +261,9 @@ bool Executor::repeat_prefetch(Request& request) {
   request.add_keys(*keys);
   request.keys = keys;
   keys->set_max_value_bytes(kMaxInlinePrefetchBytes);
-  if (dependencies_.database.prefetch(*keys, store::IoMode::kNonBlocking) == store::LoadStatus::kLoaded) {
-    return true;
-  }
+  const auto inline_status = dependencies_.database.prefetch(*keys, store::IoMode::kNonBlocking);
+  batch_work_bytes_ += keys->get_byte_count() + keys->get_discarded_byte_count();
+  if (inline_status == store::LoadStatus::kLoaded) return true;
   // The worker gets a copy, because the request may be refused and destroyed before the worker finishes.
   const std::uint64_t prefetch_id = pending_prefetch_id_ = ++last_prefetch_id_;
   const auto worker_keys = std::make_shared<store::ReadSet>(*keys);

@@ -15,9 +15,11 @@ struct StateSnapshot {
   std::uint64_t version = 0;
   // How often this process has lost its primacy or become isolated. Each time, its connections close.
   std::uint64_t demotion_count = 0;
+  // The core thread has not run for kStallTimeout, so `serving` may be out of date.
+  bool is_core_blocked = false;
 };
 
-// Thread-safe; only the core thread modifies it.
+// Thread-safe; only the core thread modifies it, except through set_core_blocked.
 //
 // Read barriers are numbered by tickets. A request takes the ticket of the next barrier that will start, so a
 // completed ticket proves that the epoch was current at some time after the request arrived.
@@ -27,6 +29,12 @@ class PublishedState {
     const std::scoped_lock lock(mutex_);
     snapshot_.serving = std::move(serving);
     snapshot_.demotion_count += is_demotion ? 1 : 0;
+    version_ = ++snapshot_.version;
+  }
+
+  void set_core_blocked(bool is_blocked) {
+    const std::scoped_lock lock(mutex_);
+    snapshot_.is_core_blocked = is_blocked;
     version_ = ++snapshot_.version;
   }
 

@@ -31,6 +31,23 @@ ReadStatus redirect_read(Request& request, const consensus::ServingState& state,
   return ReadStatus::kDone;
 }
 
+// Returns why the cluster may have commits that will not reach this node, or an empty string.
+std::string_view get_stale_reason(const StateSnapshot& state) {
+  if (state.is_core_blocked) return "its core thread is blocked";
+  return state.serving->stale_reason;
+}
+
+ReadStatus redirect_stale_read(Request& request, const StateSnapshot& state) {
+  return redirect_read(request, *state.serving,
+                       fmt::format("this node may be behind: {}", get_stale_reason(state)));
+}
+
+// Another process may have registered under this node's name, and acknowledge writes that this one lacks.
+bool may_miss_replayed_writes(const StateSnapshot& state) {
+  return !state.serving->is_primary && state.serving->ack_level == AckLevel::kReplayed &&
+         !get_stale_reason(state).empty();
+}
+
 ReadStatus start_wait(Request& request, const StateSnapshot& state, ReadState::Wait wait) {
   wait.state_version = state.version;
   request.read->wait = wait;
@@ -203,8 +220,10 @@ ReadStatus Reader::read_keys(Request& request, const StateSnapshot& state, store
   if (!status) return redirect_read(request, *state.serving, status.error().message);
   if (!is_latest && !keys.get_version(0).value) return await_latest_state(request, state);
   if (!is_transfer_lookup(request) || !keys.get_version(0).value) {
-    const Lsn write_lsn =
-        is_inherited_log_replayed ? find_uncommitted_lsn(keys) : state.serving->inherited_lsn;
+    if (may_miss_replayed_writes(state)) return redirect_stale_read(request, state);
+    // A read of no keys reports only the position, which every write changes.
+    const bool is_limited_to_keys = is_inherited_log_replayed && keys.get_key_count() > 0;
+    const Lsn write_lsn = is_limited_to_keys ? find_uncommitted_lsn(keys) : get_max_acked_lsn(*state.serving);
     if (const auto wait = await_replayed_write(request, state, keys.get_position().lsn, write_lsn))
       return *wait;
   }
@@ -245,6 +264,7 @@ ReadStatus Reader::load_payloads(Request& request, const StateSnapshot& state, s
 ReadStatus Reader::read_scan(Request& request, const StateSnapshot& state, store::IoMode mode) const {
   if (!is_scan_continuation(*request.read)) {
     if (!has_latest_state(*request.read, *state.serving)) return await_latest_state(request, state);
+    if (may_miss_replayed_writes(state)) return redirect_stale_read(request, state);
     const Lsn acked_lsn = get_max_acked_lsn(*state.serving);
     if (const auto wait = await_replayed_write(request, state, database_.get_visible_lsn(), acked_lsn))
       return *wait;
@@ -279,7 +299,7 @@ void Reader::write_scan_page(Request& request) const {
   if (page->next_name) {
     next_cursor = scan_cursors_.add_cursor(scan.cursor, {scan.space, start->snapshot, *page->next_name}, now);
   } else {
-    scan_cursors_.finish_scan(snapshot);
+    scan_cursors_.finish_scan(*start);
   }
   if (!next_cursor) return request.refuse(Outcome::kBusy, "BUSY too many scans are open");
   resp::Writer writer(request.reply, request.version);
@@ -315,8 +335,7 @@ ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store:
     if (page.has_expired_payload) request.expiry_position = expiry->value().position;
   }
   // An empty page would tell the consumer that it has seen every commit.
-  if (page.record_count == 0 && !state.serving->stale_reason.empty())
-    return redirect_read(request, *state.serving, "this node may be behind: " + state.serving->stale_reason);
+  if (page.record_count == 0 && !get_stale_reason(state).empty()) return redirect_stale_read(request, state);
   if (page.record_count == 0 && state.serving->is_stalled)
     return redirect_read(request, *state.serving,
                          "this node is behind, and its log or replay does not advance");

@@ -30,6 +30,7 @@ std::optional<std::uint64_t> ScanCursors::add_cursor(std::uint64_t used_cursor, 
     scan = scans_.insert(scans_.end(), Scan{next.space, std::move(next.snapshot)});
   }
   scan->use_time = now;
+  scan->is_finished = false;
   std::vector<Page>& pages = scan->pages;
   if (const auto page = std::ranges::find(pages, next.start_name, &Page::start_name); page != pages.end())
     return page->cursor;
@@ -40,9 +41,12 @@ std::optional<std::uint64_t> ScanCursors::add_cursor(std::uint64_t used_cursor, 
   return pages.back().cursor;
 }
 
-void ScanCursors::finish_scan(const store::Snapshot& snapshot) {
+void ScanCursors::finish_scan(const Continuation& start) {
   const std::scoped_lock lock(mutex_);
-  scans_.remove_if([&](const Scan& scan) { return scan.snapshot.get() == &snapshot; });
+  const auto scan = std::ranges::find(scans_, start.snapshot, &Scan::snapshot);
+  if (scan == scans_.end()) return;
+  scan->is_finished =
+      std::ranges::none_of(scan->pages, [&](const Page& page) { return page.start_name > start.start_name; });
 }
 
 void ScanCursors::expire_scans(TimePoint now) {
@@ -55,8 +59,9 @@ bool ScanCursors::make_space(TimePoint now) {
     std::size_t snapshot_bytes = 0;
     for (const Scan& scan : scans_) snapshot_bytes += scan.snapshot->get_memory_bytes();
     if (scans_.size() < kMaxScanCount && snapshot_bytes < kMaxSnapshotBytes) return true;
-    const auto oldest = std::ranges::min_element(scans_, {}, &Scan::use_time);
-    if (now - oldest->use_time < kEvictionTimeout) return false;
+    const auto oldest = std::ranges::min_element(
+        scans_, {}, [](const Scan& scan) { return std::pair(!scan.is_finished, scan.use_time); });
+    if (!oldest->is_finished && now - oldest->use_time < kEvictionTimeout) return false;
     scans_.erase(oldest);
   }
 }

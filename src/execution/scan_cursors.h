@@ -35,7 +35,10 @@ class ScanCursors {
   // gets the same cursor. Returns nullopt if there is no space for another scan.
   std::optional<std::uint64_t> add_cursor(std::uint64_t used_cursor, Continuation next, TimePoint now);
 
-  void finish_scan(const store::Snapshot& snapshot);
+  // Reports that the page at `start` reached the end. The scan's cursors stay valid, because that reply may
+  // be lost, but a new scan may take its space at once, unless a repetition has returned a cursor beyond
+  // `start`.
+  void finish_scan(const Continuation& start);
   void expire_scans(TimePoint now);
 
  private:
@@ -50,6 +53,7 @@ class ScanCursors {
     std::shared_ptr<const store::Snapshot> snapshot;
     std::vector<Page> pages;  // The newest kMaxPageCount, oldest first.
     TimePoint use_time;
+    bool is_finished = false;
   };
 
   bool make_space(TimePoint now);

@@ -9,12 +9,15 @@ namespace {
 constexpr std::size_t kStorageBatchKeyCount = 64;
 // The storage holds all values of a batch at once, and any but an account's can have megabytes.
 constexpr std::size_t kMaxBatchLargeKeyCount = 8;
+// The storage copies a value even to test its presence, so a load remembers the keys of values this large.
+constexpr std::size_t kMinRememberedValueBytes = 4 * kKiB;
 
 }  // namespace
 
 template <class EntryVisitor>
 void Loader::visit_newest_entries(const Tail::Reader& reader, bool may_skip_keys, EntryVisitor visit) {
   keys_.values_.clear();
+  keys_.discarded_byte_count_ = 0;
   // The executor repeats a prefetch in another mode if a remembered key is not in the tail.
   const auto is_skipped = [&](const ReadSet::Slot& slot) {
     return slot.need == ReadSet::Need::kNothing ||
@@ -74,21 +77,23 @@ Result<LoadStatus> Loader::prefetch() {
 Result<LoadStatus> Loader::load_missing_keys() {
   if (!base_) return LoadStatus::kLoaded;
   std::array<Key, kStorageBatchKeyCount> batch_keys;
-  std::array<ReadSet::Slot*, kStorageBatchKeyCount> batch_slots{};
+  std::array<ReadSet::Index, kStorageBatchKeyCount> batch_indexes{};
   const StorageSnapshot::VersionVisitor visit = [&](std::size_t key_index, const Version& version) {
-    set_version(*batch_slots[key_index], version);
+    set_stored_version(batch_indexes[key_index], version);
   };
   // Once a value did not fit, an unloaded key may have a newer version in the tail than in the base.
-  for (ReadSet::Index index = 0; index < keys_.get_key_count() && !is_too_large_;) {
+  for (ReadSet::Index index = 0; index < keys_.get_key_count() && !has_reached_limit();) {
     std::size_t batch_size = 0;
     std::size_t large_key_count = 0;
     for (; index < keys_.get_key_count() && batch_size < kStorageBatchKeyCount &&
            large_key_count < kMaxBatchLargeKeyCount;
          ++index) {
-      if (keys_.is_loaded(index)) continue;
+      if (keys_.is_loaded(index) || reuse_presence(index)) continue;
       batch_keys[batch_size] = keys_.get_key(index);
-      if (mode_ == IoMode::kBlocking && batch_keys[batch_size].space != KeySpace::kAccount) ++large_key_count;
-      batch_slots[batch_size++] = &keys_.slots_[index];
+      const KeySpace space = batch_keys[batch_size].space;
+      if (space == KeySpace::kKeyValue || (mode_ == IoMode::kBlocking && space != KeySpace::kAccount))
+        ++large_key_count;
+      batch_indexes[batch_size++] = index;
     }
     if (auto result = base_->get_versions({batch_keys.data(), batch_size}, mode_, visit); !result) {
       return tl::unexpected(result.error());
@@ -99,6 +104,29 @@ Result<LoadStatus> Loader::load_missing_keys() {
     if (!keys_.is_loaded(index)) return LoadStatus::kWouldBlock;
   }
   return LoadStatus::kLoaded;
+}
+
+bool Loader::has_reached_limit() const {
+  return is_too_large_ ||
+         (mode_ != IoMode::kBlocking && keys_.discarded_byte_count_ > keys_.max_value_bytes_);
+}
+
+bool Loader::reuse_presence(ReadSet::Index index) {
+  ReadSet::Slot& slot = keys_.slots_[index];
+  if (slot.need != ReadSet::Need::kPresence) return false;
+  const auto entry = large_value_indexes_.find(slot.hash);
+  if (entry == large_value_indexes_.end() || keys_.get_key(entry->second) != keys_.get_key(index))
+    return false;
+  set_version(slot, keys_.get_version(entry->second));
+  return true;
+}
+
+void Loader::set_stored_version(ReadSet::Index index, const Version& version) {
+  ReadSet::Slot& slot = keys_.slots_[index];
+  set_version(slot, version);
+  if (!version.value || slot.need != ReadSet::Need::kPresence) return;
+  keys_.discarded_byte_count_ += version.value->size();
+  if (version.value->size() >= kMinRememberedValueBytes) large_value_indexes_.try_emplace(slot.hash, index);
 }
 
 void Loader::set_version(ReadSet::Slot& slot, const Version& version) {

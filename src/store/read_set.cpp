@@ -9,6 +9,7 @@ void ReadSet::clear() {
   slots_.clear();
   keys_.clear();
   values_.clear();
+  discarded_byte_count_ = 0;
   position_ = {};
 }
 

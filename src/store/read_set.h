@@ -29,6 +29,8 @@ class ReadSet {
 
   Index get_key_count() const { return static_cast<Index>(slots_.size()); }
   std::size_t get_byte_count() const { return keys_.size() + values_.size(); }
+  // The bytes of the Need::kPresence values that the last load read from the storage, which may copy them.
+  std::size_t get_discarded_byte_count() const { return discarded_byte_count_; }
 
   // The view is valid until the next add_key or clear.
   Key get_key(Index index) const;
@@ -50,7 +52,7 @@ class ReadSet {
   Position get_position() const { return position_; }
 
   // A load fails with LoadStatus::kTooLarge instead of copying more value bytes than this, or than a lower
-  // limit.
+  // limit. A non-blocking load also stops, with LoadStatus::kWouldBlock, once it has discarded more.
   static constexpr std::size_t kMaxValueByteCount = 128 * kMiB;
   void set_max_value_bytes(std::size_t byte_count) { max_value_bytes_ = byte_count; }
 
@@ -77,6 +79,7 @@ class ReadSet {
   std::vector<Slot> slots_;
   std::string keys_;
   std::string values_;
+  std::size_t discarded_byte_count_ = 0;
   std::size_t max_value_bytes_ = kMaxValueByteCount;
   Position position_;  // After a prefetch: the applied position that the loaded versions are not older than.
 };

@@ -6,6 +6,7 @@
 #include "config/resource_share.h"
 #include "net/periodic_timer.h"
 #include "net/thread_pool.h"
+#include "node/client/core_watchdog.h"
 #include "node/client/executor_driver.h"
 #include "node/client/io_thread.h"
 #include "node/client/listener.h"
@@ -93,6 +94,11 @@ struct ClientService::Components {
         listener(listener_context, context, groups),
         scan_expiry_timer(listener_context, kScanExpiryInterval,
                           [this] { scan_cursors.expire_scans(std::chrono::steady_clock::now()); }),
+        core_watchdog(listener_context, core_context,
+                      [this](bool is_blocked) {
+                        published_state.set_core_blocked(is_blocked);
+                        for (const auto& io_thread : io_threads) io_thread->notify_state_changed();
+                      }),
         listener_thread([this] {
           pthread_setname_np(pthread_self(), "client-accept");
           listener_context.run();
@@ -126,6 +132,7 @@ struct ClientService::Components {
   const std::vector<std::unique_ptr<IoThread>> io_threads;
   Listener listener;
   net::PeriodicTimer scan_expiry_timer;
+  CoreWatchdog core_watchdog;
   std::thread listener_thread;
 };
 

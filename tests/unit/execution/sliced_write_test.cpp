@@ -36,7 +36,7 @@ std::string format_reply(const Request* request) {
 // Drives the real Executor one run at a time, and confirms each frame after its run.
 class SlicedWriteTest : public testing::Test, private ExecutorHost, private PrimaryPort {
  protected:
-  SlicedWriteTest() {
+  explicit SlicedWriteTest(store::DatabaseOptions options = {}) : database_(options, storage_, *log_) {
     database_.start_executing(Epoch{1});
     set_primary(true);
     submit_write(0, {"ACCOUNT.CREATE", "a", "BALANCE", "100"});
@@ -56,7 +56,7 @@ class SlicedWriteTest : public testing::Test, private ExecutorHost, private Prim
     executor_.set_serving_state(std::move(state));
   }
 
-  Request* submit_write(std::size_t connection_index, Words words, bool should_prefetch = true) {
+  Request* prepare_write(std::size_t connection_index, Words words, bool should_prefetch = true) {
     const Words& stored_words = commands_.emplace_back(std::move(words));
     const std::vector<std::string_view> arguments(stored_words.begin(), stored_words.end());
     Request* const request = &requests_.emplace_back();
@@ -69,6 +69,11 @@ class SlicedWriteTest : public testing::Test, private ExecutorHost, private Prim
     request->add_keys(*keys);
     if (should_prefetch) get_or_throw(database_.prefetch(*keys, store::IoMode::kBlocking));
     request->keys = keys;
+    return request;
+  }
+
+  Request* submit_write(std::size_t connection_index, Words words, bool should_prefetch = true) {
+    Request* const request = prepare_write(connection_index, std::move(words), should_prefetch);
     executor_.add_requests({&request, 1});
     return request;
   }
@@ -87,7 +92,7 @@ class SlicedWriteTest : public testing::Test, private ExecutorHost, private Prim
   std::unique_ptr<log::Log> log_ =
       get_or_throw(log::Log::open(file_system_, "/log", {.segment_bytes = kMiB}, Lsn{}));
   test_support::MemoryStorage storage_;
-  store::Database database_{{}, storage_, *log_};
+  store::Database database_;
   PublishedState published_state_;
   config::Config config_;
   Executor executor_{{*this, database_, *this, published_state_, config_}};
@@ -243,7 +248,7 @@ TEST_F(ExecutorWorkTest, LargeRepliesOfTransactionsAreLimitedToARate) {
   EXPECT_EQ(run_exec(1), "");
 }
 
-TEST_F(SlicedWriteTest, StalePrefetchIsRepeatedWithoutReordering) {
+TEST_F(SlicedWriteTest, MissingPrefetchIsRepeatedWithoutReordering) {
   for (const bool is_cold : {false, true}) {
     storage_.set_cache_cold(is_cold);
     const std::string key = is_cold ? "cold" : "cached";
@@ -254,6 +259,86 @@ TEST_F(SlicedWriteTest, StalePrefetchIsRepeatedWithoutReordering) {
     if (is_cold) std::exchange(run_prefetch_, {})();
     run_until_idle();
     EXPECT_EQ(format_reply(first) + format_reply(second), ":40\r\n:41\r\n");
+  }
+}
+
+class StalePrefetchTest : public SlicedWriteTest {
+ protected:
+  static constexpr std::size_t kFillerCount = 16;
+
+  StalePrefetchTest() : SlicedWriteTest({.tail_bytes = 1 * kMiB}) {}
+
+  // Writes and applies four times tail_bytes, so that earlier versions leave the tail.
+  void write_fillers() {
+    for (std::size_t index = 0; index < kFillerCount; ++index) {
+      submit_write(1, {"SET", fmt::format("filler{}", index), std::string(256 * kKiB, 'v')});
+      run_until_idle();
+      database_.set_commit_lsn(log_->get_end_lsn());
+      database_.set_flushed_lsn(get_or_throw(log_->flush()).flushed_lsn);
+      while (get_or_throw(database_.apply_step(/*force=*/true))) continue;
+    }
+  }
+};
+
+// The INCRs are prefetched before their key changes and leaves the tail.
+TEST_F(StalePrefetchTest, StalePrefetchIsRepeatedWithoutReordering) {
+  for (const bool is_cold : {false, true}) {
+    const std::string key = is_cold ? "cold" : "cached";
+    const std::array requests{prepare_write(0, {"INCR", key}), prepare_write(0, {"INCR", key})};
+    const auto stale_keys = requests[0]->keys;
+    ASSERT_TRUE(requests[0]->is_loaded(*stale_keys));
+    submit_write(1, {"SET", key, "40"});
+    write_fillers();
+    storage_.set_cache_cold(is_cold);
+    executor_.add_requests(requests);
+    run_until_idle();
+    ASSERT_EQ(static_cast<bool>(run_prefetch_), is_cold);
+    if (is_cold) std::exchange(run_prefetch_, {})();
+    run_until_idle();
+    EXPECT_NE(requests[0]->keys, stale_keys) << "the prefetch was not repeated";
+    EXPECT_EQ(format_reply(requests[0]) + format_reply(requests[1]), ":41\r\n:42\r\n");
+  }
+}
+
+TEST_F(StalePrefetchTest, WorkerRepeatsPresenceChecksOfLargeValues) {
+  write_fillers();
+  Words words{"DEL"};
+  for (std::size_t index = 0; index < kFillerCount; ++index) words.push_back(fmt::format("filler{}", index));
+  const Request* deletion = submit_write(0, words, /*should_prefetch=*/false);
+  run_until_idle();
+  ASSERT_TRUE(run_prefetch_) << "the core thread read more than kMaxInlinePrefetchBytes";
+  std::exchange(run_prefetch_, {})();
+  run_until_idle();
+  EXPECT_EQ(format_reply(deletion), fmt::format(":{}\r\n", kFillerCount));
+}
+
+TEST_F(StalePrefetchTest, RepeatedPrefetchesCountTowardsTheWorkOfABatch) {
+  constexpr std::size_t kRequestCount = 100;
+  write_fillers();
+  std::vector<Request*> requests(kRequestCount);
+  for (Request*& request : requests)
+    request = submit_write(0, {"SET", "filler0", "1", "NX"}, /*should_prefetch=*/false);
+  const auto missing_keys = requests.back()->keys;
+  run_executor();
+  EXPECT_EQ(requests.back()->keys, missing_keys);
+  run_until_idle();
+  EXPECT_NE(requests.back()->keys, missing_keys);
+}
+
+TEST_F(StalePrefetchTest, RepeatedPresenceChecksOfAKeyShareItsLookup) {
+  constexpr std::size_t kRepetitionCount = 1000;
+  write_fillers();
+  store::ReadSet keys;
+  for (std::size_t count = 0; count < kRepetitionCount; ++count) {
+    for (const std::string_view name : {"filler0", "absent"})
+      keys.add_key({store::KeySpace::kKeyValue, name}, store::ReadSet::Need::kPresence);
+  }
+  keys.set_max_value_bytes(4 * kMiB);
+  ASSERT_EQ(get_or_throw(database_.read(keys, store::IoMode::kNonBlocking)), store::LoadStatus::kLoaded);
+  EXPECT_LE(keys.get_discarded_byte_count(), 2 * kMiB);
+  for (store::ReadSet::Index index = 0; index < keys.get_key_count(); ++index) {
+    EXPECT_EQ(keys.get_version(index).value.has_value(), index % 2 == 0);
+    EXPECT_EQ(keys.get_version(index).position, keys.get_version(index % 2).position);
   }
 }
 

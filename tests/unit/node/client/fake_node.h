@@ -31,6 +31,7 @@ class FakeNode final : private execution::PrimaryPort {
   TestClient connect(net::TlsContext* tls = nullptr) { return TestClient(address_.get_port(), tls); }
 
   // Each method below runs on the core thread and returns when it is done.
+  void run_on_core(const std::function<void()>& task);
   void hold_commits();
   void hold_barriers();
   void commit_log();  // Up to its end, or to `lsn`.
@@ -66,7 +67,6 @@ class FakeNode final : private execution::PrimaryPort {
   std::uint64_t get_write_budget() override { return write_budget_; }
   std::uint64_t start_barrier() override;
 
-  void run_on_core(const std::function<void()>& task);
   void publish_state();
   void publish_commit(Lsn lsn);
 

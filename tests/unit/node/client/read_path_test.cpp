@@ -196,7 +196,7 @@ TEST_F(ReadPathTest, ScanKeepsOneSnapshotAcrossPagesAndConnections) {
   EXPECT_THAT(repeated_page, testing::EndsWith(" [b]]"));
   EXPECT_THAT(client_.call("ACCOUNT.SCAN " + get_cursor(repeated_page)), StartsWith("-ERR cursor"));
   EXPECT_EQ(client_.call("SCAN " + get_cursor(repeated_page)), "[0 [c]]");
-  EXPECT_THAT(client_.call("SCAN " + get_cursor(repeated_page)), StartsWith("-ERR cursor"));
+  EXPECT_EQ(client_.call("SCAN " + get_cursor(repeated_page)), "[0 [c]]");
 }
 
 TEST(ScanCursorsTest, BoundsScanCountAndExpiresIdleScans) {
@@ -368,6 +368,95 @@ TEST_F(ReadPathTest, DelayedScanRequestLeavesLaterCursorsValid) {
     request = fmt::format("SCAN {} COUNT 1", get_cursor(page));
   }
   EXPECT_EQ(client_.call(request), "[0 [h]]");
+}
+
+TEST_F(ReadPathTest, DelayedRequestForTheLastPageLeavesCursorsValid) {
+  client_.call("MSET a 1 b 1 c 1 d 1");
+  const std::string cursor = get_cursor(client_.call("SCAN 0 COUNT 1"));
+  const std::string delayed_request = fmt::format("SCAN {} COUNT 100", cursor);
+  EXPECT_EQ(node_.connect().call(delayed_request), "[0 [b c d]]");
+  const std::string page = client_.call(fmt::format("SCAN {} COUNT 1", cursor));
+  ASSERT_THAT(page, testing::EndsWith(" [b]]"));
+  EXPECT_EQ(node_.connect().call(delayed_request), "[0 [b c d]]");
+  EXPECT_EQ(client_.call("SCAN " + get_cursor(page)), "[0 [c d]]");
+}
+
+TEST(ScanCursorsTest, OnlyAFinishedScanYieldsItsSpaceAtOnce) {
+  test_support::MemoryStorage storage;
+  ScanCursors cursors;
+  const TimePoint now;
+  const auto make_page = [&] {
+    return ScanCursors::Continuation{
+        store::KeySpace::kAccount,
+        std::make_shared<store::Snapshot>(Position{}, storage.create_snapshot(), std::vector<store::Row>{}),
+        "a"};
+  };
+  for (std::size_t count = 1; count < ScanCursors::kMaxScanCount; ++count)
+    ASSERT_TRUE(cursors.add_cursor(0, make_page(), now));
+  const ScanCursors::Continuation first_page = make_page();
+  const ScanCursors::Continuation second_page{first_page.space, first_page.snapshot, "b"};
+  const std::uint64_t first_cursor = cursors.add_cursor(0, first_page, now).value();
+  cursors.finish_scan(first_page);
+  const std::uint64_t second_cursor = cursors.add_cursor(first_cursor, second_page, now).value();
+  EXPECT_FALSE(cursors.add_cursor(0, make_page(), now));
+  cursors.finish_scan(first_page);
+  EXPECT_FALSE(cursors.add_cursor(0, make_page(), now));
+
+  cursors.finish_scan(second_page);
+  EXPECT_TRUE(cursors.add_cursor(0, make_page(), now));
+  EXPECT_FALSE(cursors.find_cursor(second_cursor, now));
+}
+
+TEST(ReplayedStandbyTest, FirstPositionWaitsForAReplayedWrite) {
+  FakeNode node;
+  const std::string position = log_uncommitted_write(node, "SET key 1");
+  node.become_standby();
+  node.update_state([](auto& state) { state.ack_level = AckLevel::kReplayed; });
+  TestClient client = node.connect();
+  TestClient multi_client = node.connect();
+  client.call("READONLY");
+  multi_client.call_pipeline({"READONLY", "MULTI", "POSITION"});
+  client.send_lines({"POSITION"});
+  multi_client.send_lines({"EXEC"});
+  EXPECT_FALSE(client.has_reply());
+  EXPECT_FALSE(multi_client.has_reply());
+  node.commit_log();
+  EXPECT_EQ(client.receive_reply(), position);
+  EXPECT_EQ(multi_client.receive_reply(), fmt::format("[{}]", position));
+}
+
+TEST(ReplayedStandbyTest, StaleStandbyAnswersOnlyReadsThatNoCommitCanChange) {
+  FakeNode node;
+  node.connect().call_pipeline({"MSET key 1 other 1", "TRANSFER t1 a b 1"});
+  const std::string cursor = get_cursor(node.connect().call("SCAN 0 COUNT 1"));
+  node.become_standby();
+  node.update_state([](auto& state) {
+    state.ack_level = AckLevel::kReplayed;
+    state.stale_reason = "cut off";
+  });
+  TestClient client = node.connect();
+  client.call("READONLY");
+  EXPECT_THAT(client.call_pipeline({"POSITION", "GET key", "AFTER 0-0 GET key", "SCAN 0", "TRANSFER.GET t2"}),
+              Each(kRedirect));
+  EXPECT_THAT(client.call_pipeline({"TRANSFER.GET t1", "SCAN " + cursor, "LOG.READ 0-0"}),
+              ElementsAre(HasSubstr("status"), "[0 [other]]", HasSubstr("key")));
+
+  node.update_state([](auto& state) { state.ack_level = AckLevel::kFlushed; });
+  EXPECT_EQ(client.call("GET key"), "1");
+}
+
+TEST_F(ReadPathTest, StandbyWithABlockedCoreThreadReturnsNoEmptyLogPage) {
+  const std::string request = "LOG.READ " + write_key("key");
+  node_.become_standby();
+  node_.update_state([](auto& state) { state.ack_level = AckLevel::kReplayed; });
+  TestClient client = node_.connect();
+  client.call("READONLY");
+  node_.run_on_core([&] {
+    EXPECT_EQ(client.call(request + " BLOCK 20000"), kRedirect);
+    EXPECT_THAT(client.call_pipeline({request, "GET key", "LOG.READ 0-0"}),
+                ElementsAre(kRedirect, kRedirect, HasSubstr("key")));
+  });
+  wait_until([&] { return client.call(request) == "[]"; });
 }
 
 }  // namespace

@@ -335,6 +335,7 @@ TEST_F(StalePrefetchTest, RepeatedPresenceChecksOfAKeyShareItsLookup) {
   }
   keys.set_max_value_bytes(4 * kMiB);
   ASSERT_EQ(get_or_throw(database_.read(keys, store::IoMode::kNonBlocking)), store::LoadStatus::kLoaded);
+  EXPECT_GE(keys.get_discarded_byte_count(), 256 * kKiB);
   EXPECT_LE(keys.get_discarded_byte_count(), 2 * kMiB);
   for (store::ReadSet::Index index = 0; index < keys.get_key_count(); ++index) {
     EXPECT_EQ(keys.get_version(index).value.has_value(), index % 2 == 0);

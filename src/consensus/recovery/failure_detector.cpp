@@ -124,10 +124,12 @@ std::optional<Operation> find_site_loss(const RecoveryContext& context) {
   return make_operation("a site was lost; site_loss_rule applies");
 }
 
-// A live primary that cannot commit is replaced only if writes would resume.
+// A live primary that cannot commit is replaced only if writes would resume. If this monitor does not reach
+// it, only its freeze shows that it cannot commit.
 std::optional<Operation> find_improvement(const RecoveryContext& context) {
   const std::string& primary = context.record.primary();
-  if (context.peers.find_node(primary) == nullptr) return std::nullopt;
+  if (context.peers.find_node(primary) == nullptr && !find_frozen_commit_lsn(predict_fence_reports(context)))
+    return std::nullopt;
   // The heartbeats differ in age. With half the timeout, all of them show a cut by the time that it counts,
   // whether it affects the primary alone or the other candidates too.
   RecoveryContext probe_context = context;

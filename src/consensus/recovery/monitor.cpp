@@ -241,6 +241,7 @@ void Monitor::update_recovery() {
       operation_->result.set_start_lsn(entry.start_lsn());
     }
   }
+  if (phase == Recovery::Phase::kClaimed && !operation_) recovery_->drop_blocked_configuration(context);
   // An automatic claim that has not landed is decided again from fresh evidence.
   const bool is_claim_outdated = phase == Recovery::Phase::kClaiming && !etcd_.is_reachable();
   if (phase == Recovery::Phase::kActivated || phase == Recovery::Phase::kSuperseded || is_claim_outdated ||

@@ -56,7 +56,11 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
   const TimePoint now = context.peers.get_time();
   const NodeReports reports = collect_fence_reports(context);
   track_progress(reports, now);
-  const auto plan = plan_recovery(context, reports, operation_);
+  // No byte count says how long a copy takes, so the first choice gets kCommitSetWait to make it.
+  RecoveryContext plan_context = context;
+  plan_context.prefers_holders =
+      !operation_.has_configuration() && now - first_plan_time_.value_or(now) >= kCommitSetWait;
+  const auto plan = plan_recovery(plan_context, reports, operation_);
   plan_timer_.update(plan.has_value(), now);
   if (!plan) {
     blocker_ = plan.error().message;
@@ -107,6 +111,11 @@ void Recovery::drop_operation() {
   const std::string cause = fmt::format("{} (not completed)", operation_.cause());
   operation_.Clear();
   operation_.set_cause(cause);
+}
+
+void Recovery::drop_blocked_configuration(const RecoveryContext& context) {
+  if (operation_.has_configuration() && (is_operation_stalled(context) || is_operation_delaying_writes(context)))
+    drop_operation();
 }
 
 ClusterRecord Recovery::make_claim(const ClusterRecord& record) const {

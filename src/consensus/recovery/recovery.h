@@ -34,6 +34,8 @@ class Recovery {
   bool is_waiting(TimePoint now) const;
   // Continues with the default choices, so that the fenced cluster gets a primary again.
   void drop_operation();
+  // For an automatic recovery: keeps the record's configuration if the operation's one holds up writes.
+  void drop_blocked_configuration(const RecoveryContext& context);
 
   const std::string& get_blocker() const { return blocker_; }
   // Of the last activation that run_next_step returned.

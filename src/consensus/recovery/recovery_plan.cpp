@@ -45,23 +45,26 @@ class Planner {
 
   Result<RecoveryPlan> make_plan(const std::string& requested_primary) const {
     std::optional<std::size_t> best_index;
+    Rank best_rank;
     for (std::size_t index = 0; index < membership_.size(); ++index) {
       if (find_report(index) == nullptr) continue;
       if (!requested_primary.empty() && membership_[index].name != requested_primary) continue;
-      if (!best_index || rank_candidate(index) > rank_candidate(*best_index)) best_index = index;
+      const Rank rank = rank_candidate(index);
+      if (best_index && rank <= best_rank) continue;
+      best_index = index;
+      best_rank = rank;
     }
     if (!best_index) {
       if (requested_primary.empty()) return make_error("no member is reachable");
       return make_error("node {} is not a reachable member", requested_primary);
     }
-    const NodeSet holders =
-        select_reporters([&](const NodeReport& report) { return report.end_lsn >= end_lsn_; });
+    const NodeSet holders = get_holders();
     return RecoveryPlan{.membership = membership_,
                         .primary_index = *best_index,
                         .end_lsn = end_lsn_,
                         .holders = holders,
                         .ready_nodes = get_ready_nodes(*best_index),
-                        .can_meet_rule = can_meet_rule(*best_index),
+                        .can_meet_rule = can_commit(*best_index, get_ready_nodes(*best_index)),
                         .is_log_protected = is_log_protected(*best_index, holders),
                         .leaving_holder = find_leaving_holder(*best_index, holders)};
   }
@@ -121,6 +124,8 @@ class Planner {
   }
 
  private:
+  using Rank = std::tuple<bool, bool, bool, bool, bool, bool, bool, bool, bool, bool, int, Lsn>;
+
   const NodeReport* find_report(std::size_t index) const {
     const auto report = reports_.find(membership_[index].name);
     return report == reports_.end() ? nullptr : &report->second;
@@ -132,6 +137,10 @@ class Planner {
       const NodeReport* report = find_report(index);
       return report != nullptr && predicate(*report);
     });
+  }
+
+  NodeSet get_holders() const {
+    return select_reporters([&](const NodeReport& report) { return report.end_lsn >= end_lsn_; });
   }
 
   // The log spreads only over the connections between nodes. A node that leaves the cluster can be a source.
@@ -173,10 +182,8 @@ class Planner {
            });
   }
 
-  bool can_meet_rule(std::size_t primary_index) const {
-    const NodeSet ready_nodes = get_ready_nodes(primary_index);
-    return contains(ready_nodes, primary_index) &&
-           membership_.get_rule().is_satisfied(primary_index, ready_nodes);
+  bool can_commit(std::size_t primary_index, NodeSet nodes) const {
+    return contains(nodes, primary_index) && membership_.get_rule().is_satisfied(primary_index, nodes);
   }
 
   // Returns the reporters that are not clearly slower than the fastest one.
@@ -193,20 +200,21 @@ class Planner {
   }
 
   // Higher is better. A suspect comes last, because its host or disk has just failed.
-  std::tuple<bool, bool, bool, bool, bool, bool, bool, bool, bool, int, Lsn> rank_candidate(
-      std::size_t index) const {
+  Rank rank_candidate(std::size_t index) const {
     const NodeReport& report = *find_report(index);
+    const NodeSet ready_nodes = get_ready_nodes(index);
     const config::ReplicationConfig& replication = context_.config.replication;
     const std::uint64_t replay_backlog_bytes = end_lsn_ - Lsn{report.status->replayed_lsn()};
-    const bool is_ready = contains(get_ready_nodes(index), index) && !report.status->is_replay_stalled() &&
+    const bool is_ready = contains(ready_nodes, index) && !report.status->is_replay_stalled() &&
                           !report.status->is_replay_paused() &&
                           replay_backlog_bytes <= 2 * replication.max_replay_lag_bytes;
     // The pauses of a first start say nothing about a host.
     const NodeSet fast_nodes =
-        (context_.record.epoch() == 0 ? 0 : find_fast_nodes()) & get_ready_nodes(index);
+        (context_.record.epoch() == 0 ? 0 : find_fast_nodes()) & ready_nodes;
     return {report.status->suspect_reason().empty(),
-            can_meet_rule(index),
+            can_commit(index, ready_nodes),
             is_ready,
+            context_.prefers_holders && can_commit(index, ready_nodes & get_holders()),
             !report.status->is_store_loading() ||
                 report.status->incarnation() == context_.record.primary_incarnation(),
             membership_[index].name == context_.record.primary(),

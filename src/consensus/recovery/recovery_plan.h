@@ -30,6 +30,8 @@ struct RecoveryContext {
   Lsn known_commit_lsn;  // The highest that any node or monitor has seen; at least the epoch's start LSN.
   Lsn earlier_commit_lsn = known_commit_lsn;  // The same, kMaxCurrentDelay ago.
   bool has_better_monitor = false;            // See LeasePolicy.
+  // Candidates whose commit set already holds the log rank above those that wait for a copy.
+  bool prefers_holders = false;
   // A plan uses no connection between two nodes that has been silent for this long in either direction.
   Duration max_connection_silence = peers.get_reachability_timeout();
 

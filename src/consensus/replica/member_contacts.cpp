@@ -25,6 +25,7 @@ void MemberContacts::set_members(const Configuration& configuration, const std::
 
 void MemberContacts::record_message(const std::string& peer, const PeerMessage& message, TimePoint now) {
   if (message.has_keepalive() && !message.keepalive().has_lost_all_data()) data_contact_times_[peer] = now;
+  if (message.has_keepalive() || message.has_heartbeat()) heard_members_.insert(peer);
   for (auto* times : {&contact_times_, &monitor_contact_times_}) {
     const auto entry = times->find(peer);
     if (entry == times->end()) continue;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/types.h"
@@ -26,6 +27,8 @@ class MemberContacts {
   // Time in which this process did not run is no silence.
   void skip_pause(Duration duration);
 
+  // Whether this process has had a keepalive or a heartbeat from `member`.
+  bool has_heard(const std::string& member) const { return heard_members_.contains(member); }
   void send_keepalives(ReplicaHost& host, const Keepalive& keepalive) const;
   void add_silences(NodeStatus& status, TimePoint now) const;
 
@@ -33,6 +36,7 @@ class MemberContacts {
   std::map<std::string, TimePoint> contact_times_;
   std::map<std::string, TimePoint> data_contact_times_;  // Of keepalives without `has_lost_all_data`.
   std::map<std::string, TimePoint> monitor_contact_times_;
+  std::set<std::string> heard_members_;
 };
 
 }  // namespace sitelog::consensus

@@ -100,7 +100,10 @@ NodeStatus Replica::make_status() const {
   *status.mutable_health() = health_.make_health(now_);
   status.set_is_replay_paused(is_replay_paused_);
   status.set_is_store_loading(is_store_loading_);
-  status.set_primary_silence_ms(standby_ ? to_milliseconds(standby_->get_primary_silence(now_)) : UINT32_MAX);
+  // A standby measures the silence from its own start, which is no contact.
+  status.set_primary_silence_ms(standby_ && contacts_.has_heard(get_record().primary())
+                                    ? to_milliseconds(standby_->get_primary_silence(now_))
+                                    : UINT32_MAX);
   status.set_is_primary_refusing(get_peer_state(get_record().primary()) == PeerState::kRefused);
   *status.mutable_log_health() = log_health_;
   *status.mutable_replication() = engine_.get_scheduler().make_status(now_);

@@ -27,4 +27,7 @@ primary does not help, since the snapshots hold the latest one.
 **Rejected.** Making recoveries wait for more nodes would let the primary proceed here, and would block the failover after the loss of `main`, or of the primary after `dr`.
 A lease for the primary would make safety depend on clocks, and would stop commits whenever the monitors are down.
 
-**Test.** `test_writes_resume_without_monitor` runs the four cases, and is expected to fail at its last assertion.
+**The refusal** is fixed. The primary called a standby unreachable if it did not acknowledge. It now says "dr1 is connected but has not joined epoch 1" and "no monitor is
+active to register dr1". An empty node rejects its peers, which the primary cannot tell from a cut, so the refusal names both causes.
+
+**Test.** `test_writes_resume_without_monitor` runs the four cases, requires that refusal, and is expected to fail at its last assertion.

@@ -10,6 +10,7 @@ import pytest
 
 from .support.cluster import DR_NODES
 from .support.known_bugs import expect_known_bug
+from .support.load import read_available_reply
 from .support.polling import wait_until
 
 # A crash is noticed at once, and a restarted standby asks for admission after 1 s.
@@ -80,4 +81,14 @@ def test_writes_resume_without_monitor(cluster, load, case):
         cluster.kill_processes(*killed_nodes)
     started_nodes = {"together": DR_NODES, "voter": ["dr2"]}.get(case, ["dr1"])
     cluster.start_processes(*started_nodes)
+    cause = ("is empty and needs an active monitor" if case == "empty"
+             else f"no monitor is active to register {', '.join(started_nodes)}")
+
+    def has_true_refusal():
+        with cluster.open_connection("main1") as connection:
+            connection.send_command("SET", "probe", 1)
+            refusal = str(read_available_reply(connection, timeout=1))
+        return cause in refusal and not any(f"{name} is unreachable" in refusal for name in started_nodes)
+
+    wait_until(has_true_refusal, f"the refusal says: {cause}")
     expect_writes_to_resume(load, "writes-stop-without-monitor")

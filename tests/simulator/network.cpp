@@ -113,6 +113,12 @@ test_support::BandwidthModel::Handle Network::add_random_bottleneck(const Proces
       {static_cast<double>(2 * kKiB << random_.draw_index(7)), is_selected, random_.draw_percent(40)});
 }
 
+void Network::add_ingress_bottleneck(const Process& receiver, double bytes_per_second) {
+  bandwidth_.add_bottleneck({bytes_per_second, [index = indexes_.at(receiver.get_name())](const auto& flow) {
+                               return flow.receiver == index;
+                             }});
+}
+
 void Network::update_sessions() {
   for (std::size_t sender = 0; sender < links_.size(); ++sender) {
     for (std::size_t receiver = 0; receiver < links_.size(); ++receiver) {

@@ -32,6 +32,7 @@ class Network {
   }
   // Limits the chunks that `process` sends, or those that it receives, together or for each flow.
   test_support::BandwidthModel::Handle add_random_bottleneck(const Process& process);
+  void add_ingress_bottleneck(const Process& receiver, double bytes_per_second);
   void remove_bottleneck(test_support::BandwidthModel::Handle handle);
   void set_message_fault_percent(unsigned percent) { message_fault_percent_ = percent; }
 

@@ -108,7 +108,9 @@ std::optional<Operation> find_rule_restoration(const RecoveryContext& context) {
                                       rule::make_node_set(primary_index);
   const bool is_needless_move =
       plan->primary_index != primary_index && rule.is_satisfied(primary_index, membership.get_all_nodes());
-  if (is_needless_move || !rule.is_satisfied(plan->primary_index, current_nodes)) return std::nullopt;
+  if (is_needless_move ||
+      !can_acknowledge(rule, plan->primary_index, current_nodes, predict_fence_reports(context)))
+    return std::nullopt;
   return operation;
 }
 
@@ -122,6 +124,15 @@ std::optional<Operation> find_site_loss(const RecoveryContext& context) {
   const auto plan = probe_recovery(context, {});
   if (!plan || !plan->membership.get_configuration().is_site_loss_rule_active()) return std::nullopt;
   return make_operation("a site was lost; site_loss_rule applies");
+}
+
+// Whether the primary would have a commit set if every standby replayed.
+bool is_awaiting_only_replay(const RecoveryContext& context) {
+  Operation operation;
+  operation.set_primary(context.record.primary());
+  const auto plan = probe_recovery(context, operation);
+  return plan && rule::contains(plan->ready_nodes, plan->primary_index) &&
+         plan->membership.get_rule().is_satisfied(plan->primary_index, plan->ready_nodes);
 }
 
 // A live primary that cannot commit is replaced only if writes would resume. If this monitor does not reach
@@ -142,6 +153,10 @@ std::optional<Operation> find_improvement(const RecoveryContext& context) {
                                !plan->membership.get_configuration().is_site_loss_rule_active();
     return restores_rule ? std::optional(operation) : std::nullopt;
   }
+  // A promotion would end the operator's pause, and cannot end a stall.
+  if (is_replay_blocked(*context.peers.find_node(plan->get_primary())) &&
+      is_awaiting_only_replay(probe_context))
+    return std::nullopt;
   operation.set_replaced_primary(primary);
   return operation;
 }

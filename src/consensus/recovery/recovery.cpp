@@ -114,7 +114,8 @@ void Recovery::drop_operation() {
 }
 
 void Recovery::drop_blocked_configuration(const RecoveryContext& context) {
-  if (operation_.has_configuration() && (is_operation_stalled(context) || is_operation_delaying_writes(context)))
+  if (operation_.has_configuration() &&
+      (is_operation_stalled(context) || is_operation_delaying_writes(context)))
     drop_operation();
 }
 

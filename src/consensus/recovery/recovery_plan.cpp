@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <optional>
 #include <tuple>
+#include <vector>
 
+#include "consensus/health/ack_forecast.h"
 #include "consensus/health/node_health.h"
 #include "consensus/recovery/commit_sets.h"
 #include "consensus/recovery/recovery_quorum.h"
@@ -183,7 +185,8 @@ class Planner {
   }
 
   bool can_commit(std::size_t primary_index, NodeSet nodes) const {
-    return contains(nodes, primary_index) && membership_.get_rule().is_satisfied(primary_index, nodes);
+    return contains(nodes, primary_index) &&
+           can_acknowledge(membership_.get_rule(), primary_index, nodes, reports_);
   }
 
   // Returns the reporters that are not clearly slower than the fastest one.
@@ -205,14 +208,13 @@ class Planner {
     const NodeSet ready_nodes = get_ready_nodes(index);
     const config::ReplicationConfig& replication = context_.config.replication;
     const std::uint64_t replay_backlog_bytes = end_lsn_ - Lsn{report.status->replayed_lsn()};
-    const bool is_ready = contains(ready_nodes, index) && !report.status->is_replay_stalled() &&
-                          !report.status->is_replay_paused() &&
+    const bool is_ready = contains(ready_nodes, index) && !is_replay_blocked(*report.status) &&
                           replay_backlog_bytes <= 2 * replication.max_replay_lag_bytes;
+    const bool can_serve = report.status->is_replay_paused() || !report.status->is_replay_stalled();
     // The pauses of a first start say nothing about a host.
-    const NodeSet fast_nodes =
-        (context_.record.epoch() == 0 ? 0 : find_fast_nodes()) & ready_nodes;
+    const NodeSet fast_nodes = (context_.record.epoch() == 0 ? 0 : find_fast_nodes()) & ready_nodes;
     return {report.status->suspect_reason().empty(),
-            can_commit(index, ready_nodes),
+            can_serve && can_commit(index, ready_nodes),
             is_ready,
             context_.prefers_holders && can_commit(index, ready_nodes & get_holders()),
             !report.status->is_store_loading() ||
@@ -396,6 +398,25 @@ bool RecoveryContext::is_writable() const {
 
 bool RecoveryContext::is_within_lag_limit(const std::string& name, Lsn lsn) const {
   return lsn >= earlier_commit_lsn && contains_name(record.voters(), name);
+}
+
+bool is_replay_blocked(const NodeStatus& status) {
+  return status.is_replay_paused() || status.is_replay_stalled();
+}
+
+bool can_acknowledge(const rule::Rule& rule, std::size_t primary_index, NodeSet standbys,
+                     const NodeReports& reports) {
+  if (std::ranges::none_of(reports,
+                           [](const auto& entry) { return is_replay_blocked(*entry.second.status); }))
+    return rule.is_satisfied(primary_index, standbys);
+  std::vector<AckDelays> delays;
+  for (const rule::Member& member : rule.get_members()) {
+    const auto report = reports.find(member.name);
+    delays.emplace_back(kZeroAckDelays)
+        .apply_faults(/*has_disk_fault=*/false,
+                      report != reports.end() && is_replay_blocked(*report->second.status));
+  }
+  return AckForecast(rule, primary_index, std::move(delays)).can_commit(standbys);
 }
 
 NodeReports collect_fence_reports(const RecoveryContext& context) {

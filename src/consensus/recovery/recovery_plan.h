@@ -46,6 +46,11 @@ struct RecoveryContext {
   bool is_within_lag_limit(const std::string& name, Lsn lsn) const;
 };
 
+bool is_replay_blocked(const NodeStatus& status);
+// Whether `standbys` meet `rule`, if those that report a blocked replay acknowledge nothing at `replayed`.
+bool can_acknowledge(const rule::Rule& rule, std::size_t primary_index, rule::NodeSet standbys,
+                     const NodeReports& reports);
+
 // Returns the answers to the fence that `context.record` claims.
 NodeReports collect_fence_reports(const RecoveryContext& context);
 // Returns what the reachable nodes would probably report. For probes only.
@@ -57,7 +62,7 @@ struct RecoveryPlan {
   Lsn end_lsn;
   rule::NodeSet holders = 0;      // Members that have flushed the log up to `end_lsn`.
   rule::NodeSet ready_nodes = 0;  // Members that the primary reaches and that can soon be holders.
-  bool can_meet_rule = false;     // `ready_nodes` include a commit set.
+  bool can_meet_rule = false;     // `ready_nodes` include a commit set that can acknowledge.
   // The log up to `end_lsn` is committed, or is flushed outside the old primary's site, and
   // `leaving_holder` is empty.
   bool is_log_protected = false;

@@ -51,6 +51,7 @@ bool Primary::handle_ack(const std::string& peer, const replication::Ack& ack, T
   const auto index = membership_.find_index(peer);
   if (!index || index == index_ || Epoch{ack.epoch()} != epoch_ || !standbys_.record_ack(*index, ack, now))
     return false;
+  unjoined_nodes_ &= ~rule::make_node_set(*index);
   flush_pacer_.record_flush(*index, Lsn{ack.flushed_lsn()}, now);
   if (confirmed_barrier_ < sent_barrier_ && !amendments_.is_frozen()) {
     confirm_barrier(get_rule()
@@ -85,8 +86,11 @@ bool Primary::update_commit(TimePoint now) {
 }
 
 void Primary::handle_peer_state(const std::string& peer, PeerState state) {
-  if (const auto index = membership_.find_index(peer))
-    standbys_.set_refusing(*index, state == PeerState::kRefused);
+  const auto index = membership_.find_index(peer);
+  if (!index) return;
+  standbys_.set_refusing(*index, state == PeerState::kRefused);
+  unjoined_nodes_ &= ~rule::make_node_set(*index);
+  if (state == PeerState::kConnected) unjoined_nodes_ |= rule::make_node_set(*index);
 }
 
 void Primary::restart_timers(TimePoint now) {
@@ -96,6 +100,7 @@ void Primary::restart_timers(TimePoint now) {
 
 void Primary::supervise_epoch(const ClusterRecord& record, const std::string& disk_fault,
                               bool can_change_voters, TimePoint now) {
+  has_active_monitor_ = can_change_voters;
   standbys_.update_health(storage_.get_end_lsn(), progress_.commit_lsn, now);
   ack_delays_.update(standbys_, now);
   const AckForecast forecast(get_rule(), index_, ack_delays_.get_delays());
@@ -120,6 +125,10 @@ void Primary::supervise_epoch(const ClusterRecord& record, const std::string& di
       (standbys_.get_caught_up() & ~voters_.get_counted()) != 0) {
     write_refusal += "; no monitor is active, and no commit set is left to add a voter without one";
     is_awaiting_catch_up_ = false;
+  }
+  if (!write_refusal.empty() && !can_change_voters && unjoined_nodes_ != 0) {
+    write_refusal += fmt::format("; no monitor is active to register {}",
+                                 fmt::join(membership_.get_names(unjoined_nodes_), ", "));
   }
   needs_status_ |= write_refusal.empty() != write_refusal_.empty() ||
                    barrier_stall_detector_.is_stalled(kBarrierFallbackDelay);
@@ -191,6 +200,12 @@ std::string Primary::find_write_refusal(const std::string& disk_fault, const Ack
 
 std::string Primary::describe_unusable_standby(std::size_t index, const AckForecast& forecast) const {
   const std::string& name = membership_[index].name;
+  if (rule::contains(unjoined_nodes_, index))
+    return fmt::format("{} is connected but has not joined epoch {}", name, epoch_);
+  // An empty node rejects every handshake until it is registered, which leaves its state as a cut does.
+  if (!has_active_monitor_ && !standbys_[index].is_refusing &&
+      !rule::contains(standbys_.get_reachable(), index))
+    return name + " is silent, or is empty and needs an active monitor";
   const replication::Route& route = routing_.get_route(index);
   if (rule::contains(routing_.get_progressing(), index)) {
     if (route.is_deferred)

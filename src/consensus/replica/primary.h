@@ -103,6 +103,8 @@ class Primary {
   Lsn quorum_lsn_;
   log::AckedLsns commit_evidence_;  // What the counted voters held when the commit LSN last advanced.
   StallDetector commit_stall_detector_;
+  rule::NodeSet unjoined_nodes_ = 0;  // Connected, with no acknowledgement in that session.
+  bool has_active_monitor_ = false;
   std::string write_refusal_;
   bool is_awaiting_catch_up_ = false;
   bool are_writes_blocked_ = false;

@@ -23,4 +23,4 @@ starts the new epoch at L, which in B voids the confirmed X, although the disk o
 acknowledgement, so under load the note is never there, and after a pause `received` costs a flush. A durable upper limit of what it may acknowledge proves nothing unless
 the log reaches that limit. The level `flushed`, the default, has no such wait.
 
-**Test.** `test_failover_after_primary_and_received_standbys_crash_together` requires that `status` names the three nodes, and is expected to fail at its last assertion.
+**Test.** `test_failover_after_primary_and_received_standbys_crash_together` requires that `status` names the three nodes and says why the running ones are suspect, and is expected to fail at its last assertion.

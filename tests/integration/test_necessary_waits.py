@@ -59,7 +59,9 @@ def test_failover_after_primary_and_received_standbys_crash_together(make_cluste
     load = start_load(cluster)
     kill_together(cluster, "main1", *DR_NODES)
     cluster.start_processes(*DR_NODES)
-    wait_until(lambda: all(cluster.get_node_status(name)["suspect"] for name in DR_NODES), "dr is suspect")
+    cluster.wait_for_status(
+        lambda status: all(f"{name} runs, but it acknowledged" in status["reason"] for name in DR_NODES),
+        "the reason names the suspicion")
     wait_for_missing_reports(cluster, "main1", *DR_NODES)
     expect_writes_to_resume(load, "no-failover-suspects-with-whole-log")
 

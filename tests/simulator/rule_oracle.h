@@ -29,12 +29,35 @@ class RuleOracle {
                      const consensus::ClusterRecord& record);
 
  private:
+  // Of the statuses that one process has sent to one monitor.
+  struct StatusSummary {
+    Lsn received_lsn;  // In the last one.
+    TimePoint last_time;
+    std::optional<TimePoint> behind_time;  // When one that lacked committed log was last replaced.
+  };
   struct Deliveries {
     TimePoint last_time;
     TimePoint silence_end_time;          // Of the last interval of `site_loss_timeout` without a delivery.
     std::optional<TimePoint> data_time;  // Of the last keepalive or status while both had their data.
+    std::map<std::uint64_t, StatusSummary> statuses;  // By incarnation.
   };
 
+  // One process of a node.
+  struct Incarnation {
+    std::uint64_t acked_epoch = 0;
+    Lsn acked_lsn;
+    // When it was first known to have acknowledged the commit LSN, or to be the primary.
+    TimePoint catch_up_time = TimePoint::max();
+  };
+
+  void observe_progress(const consensus::PeerMessage& message);
+  void observe_status(const std::string& node, const std::string& monitor,
+                      const consensus::NodeStatus& status);
+  // Whether, since the last claim, `monitor` has held a status of `node` without the committed log, from a
+  // process that had never caught up.
+  bool was_behind_since_start(const std::string& node, const std::string& monitor) const;
+  // A status that arrived before this time was outdated at the last claim.
+  TimePoint get_min_status_time() const;
   // Whether `receiver` had not heard `sender` for `site_loss_timeout`, at some time after the last claim.
   bool was_silent(const std::string& sender, const std::string& receiver) const;
   // Whether `node` had not caught up since an empty start, when it sent its last status before the last
@@ -48,6 +71,8 @@ class RuleOracle {
   const Scheduler& scheduler_;
   std::map<std::pair<std::string, std::string>, Deliveries> deliveries_;  // By sender and receiver.
   std::map<std::string, TimePoint> catch_up_times_;  // When each node caught up after its last empty start.
+  std::map<std::uint64_t, Incarnation> incarnations_;
+  Lsn commit_lsn_;  // The highest in any delivered message or written record.
   TimePoint claim_time_;
 };
 

@@ -104,12 +104,19 @@ std::optional<Operation> find_rule_restoration(const RecoveryContext& context) {
   const Membership& membership = context.membership;
   const rule::Rule& rule = membership.get_normal_rule();
   const std::size_t primary_index = membership.find_index(context.record.primary()).value();
-  const rule::NodeSet current_nodes = membership.find_nodes(context.find_primary_status()->healthy_voters()) |
-                                      rule::make_node_set(primary_index);
+  const NodeReports reports = predict_fence_reports(context);
+  // A voter that still awaits its data keeps its site lost, so site_loss_rule would start again at once.
+  const rule::NodeSet awaiting_nodes = membership.select_nodes([&](std::size_t index) {
+    const auto report = reports.find(membership[index].name);
+    return report != reports.end() &&
+           is_awaiting_data(*report->second.status, report->second.end_lsn, context.known_commit_lsn);
+  });
+  const rule::NodeSet current_nodes =
+      (membership.find_nodes(context.find_primary_status()->healthy_voters()) & ~awaiting_nodes) |
+      rule::make_node_set(primary_index);
   const bool is_needless_move =
       plan->primary_index != primary_index && rule.is_satisfied(primary_index, membership.get_all_nodes());
-  if (is_needless_move ||
-      !can_acknowledge(rule, plan->primary_index, current_nodes, predict_fence_reports(context)))
+  if (is_needless_move || !can_acknowledge(rule, plan->primary_index, current_nodes, reports))
     return std::nullopt;
   return operation;
 }
@@ -118,7 +125,7 @@ std::optional<Operation> find_site_loss(const RecoveryContext& context) {
   const Configuration& configuration = context.record.configuration();
   if (configuration.site_loss_rule().empty() || configuration.is_site_loss_rule_active() ||
       context.peers.find_node(context.record.primary()) == nullptr ||
-      !context.peers.is_required_site_lost(context.membership)) {
+      !context.peers.is_required_site_lost(context.membership, context.known_commit_lsn)) {
     return std::nullopt;
   }
   const auto plan = probe_recovery(context, {});

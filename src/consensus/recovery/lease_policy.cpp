@@ -68,7 +68,7 @@ void LeasePolicy::update(const RecoveryContext& context, bool is_holder) {
   NodeReports reports;
   for (const std::string& name : own_entry_.reachable_nodes()) {
     const NodeStatus* status = peers_.find_node(name);
-    if (status->has_lost_all_data()) own_entry_.add_empty_nodes(name);
+    if (!is_data_contact(*status)) own_entry_.add_empty_nodes(name);
     Duration silence = peers_.get_silence(name);
     // A recovery also needs the direction from this monitor to the node.
     for (const Silence& entry : status->monitor_silences()) {

@@ -39,7 +39,7 @@ void PeerTable::record_silence(const Silence& silence) {
 }
 
 bool PeerTable::update_node(const std::string& name, const NodeStatus& status) {
-  if (!status.has_lost_all_data()) record_data_contact(name, now_);
+  if (is_data_contact(status)) record_data_contact(name, now_);
   Peer& peer = peers_[name];
   if (const auto& stored = peer.node_status) {
     const bool is_outdated = status.incarnation() == stored->incarnation()
@@ -118,26 +118,28 @@ void PeerTable::add_silences(MonitorStatus& status) const {
     Silence& silence = *status.add_node_silences();
     silence.set_node(name);
     silence.set_duration_ms(to_milliseconds(get_silence(name)));
-    if (!find_last_status(name)->has_lost_all_data()) silence.set_data_duration_ms(silence.duration_ms());
+    if (is_data_contact(*find_last_status(name))) silence.set_data_duration_ms(silence.duration_ms());
   }
 }
 
-// Copying the database can take hours, so a node that returns empty is no better than one that stays away.
+// A copy can take hours, so a node that returns empty or with old data is no better than one that stays away.
 // Before it has registered, an empty node may belong to a new cluster.
-bool PeerTable::is_node_lost(const std::string& name) const {
+bool PeerTable::is_node_lost(const std::string& name, Lsn commit_lsn) const {
   const Peer* peer = find_peer(name);
   if (peer == nullptr) return true;
   const NodeStatus* status = find_node(name);
-  const bool is_empty = status != nullptr && status->is_registered() && status->has_lost_all_data();
+  const bool lacks_data = status != nullptr && status->is_registered() &&
+                          is_awaiting_data(*status, Lsn{status->received_lsn()}, commit_lsn);
   // The node can have acknowledged writes for one more interval after its last periodic message.
-  const TimePoint last_time = is_empty ? peer->data_time + timeouts_.heartbeat_interval : peer->contact_time;
+  const TimePoint last_time =
+      lacks_data ? peer->data_time + timeouts_.heartbeat_interval : peer->contact_time;
   return now_ - last_time >= timeouts_.site_loss_timeout;
 }
 
-bool PeerTable::is_required_site_lost(const Membership& membership) const {
+bool PeerTable::is_required_site_lost(const Membership& membership, Lsn commit_lsn) const {
   if (now_ - timer_start_time_ < timeouts_.site_loss_timeout) return false;
-  const rule::NodeSet surviving_nodes =
-      membership.select_nodes([&](std::size_t index) { return !is_node_lost(membership[index].name); });
+  const rule::NodeSet surviving_nodes = membership.select_nodes(
+      [&](std::size_t index) { return !is_node_lost(membership[index].name, commit_lsn); });
   const rule::NodeSet remaining_nodes = membership.select_nodes([&](std::size_t index) {
     return (membership.get_site_nodes(membership[index].site) & surviving_nodes) != 0;
   });

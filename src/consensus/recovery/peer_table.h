@@ -11,6 +11,17 @@
 
 namespace sitelog::consensus {
 
+// Whether `status` is from a node that is neither empty nor behind since its start.
+inline bool is_data_contact(const NodeStatus& status) {
+  return !status.has_lost_all_data() && !status.is_behind_since_start();
+}
+
+// Whether the node of `status`, whose log ends at `end_lsn`, has returned empty or without the committed log,
+// and has not caught up since.
+inline bool is_awaiting_data(const NodeStatus& status, Lsn end_lsn, Lsn commit_lsn) {
+  return status.has_lost_all_data() || (status.is_behind_since_start() && end_lsn < commit_lsn);
+}
+
 // What one monitor has heard from the nodes and the other monitors.
 class PeerTable {
  public:
@@ -46,8 +57,9 @@ class PeerTable {
 
   // Whether the normal rule cannot be met without the lost sites, whichever member is the primary. A site is
   // lost once each of its nodes is: for `site_loss_timeout`, neither this monitor nor any node or monitor
-  // that it hears has had a message from the node. Messages that a node sent without its data do not count.
-  bool is_required_site_lost(const Membership& membership) const;
+  // that it hears has had a message from the node. While a node awaits its data up to `commit_lsn`, only its
+  // data contacts count.
+  bool is_required_site_lost(const Membership& membership, Lsn commit_lsn) const;
 
  private:
   struct Peer {
@@ -57,13 +69,13 @@ class PeerTable {
     // Each pause of this process moves these three forward.
     TimePoint silence_start_time;
     TimePoint contact_time;
-    TimePoint data_time;  // As `contact_time`, for messages without `has_lost_all_data`.
+    TimePoint data_time;  // As `contact_time`, for data contacts.
     bool is_refusing = false;
   };
 
   void record_silence(const Silence& silence);
   bool is_reachable(const Peer& peer) const;
-  bool is_node_lost(const std::string& name) const;
+  bool is_node_lost(const std::string& name, Lsn commit_lsn) const;
   const Peer* find_peer(const std::string& name) const;
 
   const config::TimeoutConfig& timeouts_;

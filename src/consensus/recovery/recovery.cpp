@@ -22,6 +22,19 @@ constexpr Duration kCopyStallTimeout = 2 * kLinkStallTimeout;
 // How long an operator's request may keep a cluster fenced that could confirm writes without it.
 constexpr Duration kMaxOperationCopyTime = 4s;
 
+// Whether `plan` starts `site_loss_rule` beside a restarted node, whose copy may be short enough to avoid
+// that.
+bool may_avoid_site_loss_rule(const RecoveryContext& context, const RecoveryPlan& plan,
+                              const NodeReports& reports) {
+  return plan.membership.get_configuration().is_site_loss_rule_active() &&
+         !context.record.configuration().is_site_loss_rule_active() &&
+         std::ranges::any_of(plan.membership.get_names(plan.ready_nodes & ~plan.holders),
+                             [&](const std::string& name) {
+                               const NodeStatus& status = *reports.at(name).status;
+                               return status.is_behind_since_start() && !status.has_lost_all_data();
+                             });
+}
+
 }  // namespace
 
 Recovery::Recovery(MonitorHost& host, Operation operation, const RecoveryContext& context)
@@ -81,6 +94,8 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
                             plan->leaving_holder);
   send_fetch_orders(context, *plan, reports);
   if (!can_activate(*plan, now) || is_awaiting_reports(context, *plan, reports)) return std::nullopt;
+  if (!plan_timer_.has_held_for(kCommitSetWait) && may_avoid_site_loss_rule(context, *plan, reports))
+    return std::nullopt;
   result_ = make_operation_result(context, reports, *plan);
   return make_activation(context.record, *plan, reports);
 }

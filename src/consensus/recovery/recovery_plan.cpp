@@ -303,11 +303,12 @@ Result<RecoveryPlan> plan_for_configuration(const RecoveryContext& context, cons
   });
 }
 
-// An empty node is ready if the whole log is within `max_voter_lag_bytes`, but its copy can still be slow.
-bool can_meet_rule_without_empty_nodes(const RecoveryPlan& plan, const NodeReports& reports) {
+// A node that awaits its data is ready if it lacks at most `max_voter_lag_bytes`, but its copy can be slow.
+bool can_meet_rule_without_copies(const RecoveryPlan& plan, const NodeReports& reports, Lsn commit_lsn) {
   const NodeSet nodes_with_data = plan.membership.select_nodes([&](std::size_t index) {
-    return contains(plan.ready_nodes, index) &&
-           !reports.at(plan.membership[index].name).status->has_lost_all_data();
+    if (!contains(plan.ready_nodes, index)) return false;
+    const NodeReport& report = reports.at(plan.membership[index].name);
+    return !is_awaiting_data(*report.status, report.end_lsn, commit_lsn);
   });
   return plan.can_meet_rule && plan.membership.get_rule().is_satisfied(plan.primary_index, nodes_with_data);
 }
@@ -459,7 +460,7 @@ Result<RecoveryPlan> plan_recovery(const RecoveryContext& context, const NodeRep
   configuration.set_is_site_loss_rule_active(false);
   configuration.set_is_site_loss_rule_suspended(false);
   auto normal_plan = plan_for_configuration(context, reports, operation, configuration);
-  if ((normal_plan && can_meet_rule_without_empty_nodes(*normal_plan, reports)) ||
+  if ((normal_plan && can_meet_rule_without_copies(*normal_plan, reports, context.known_commit_lsn)) ||
       requested.site_loss_rule().empty())
     return normal_plan;
   if (requested.is_site_loss_rule_suspended()) {
@@ -469,8 +470,8 @@ Result<RecoveryPlan> plan_recovery(const RecoveryContext& context, const NodeRep
 
   // A change of the configuration never starts the site-loss rule, because the evidence concerns the old one.
   const bool was_weak = requested.is_site_loss_rule_active();
-  const bool may_weaken =
-      !operation.has_configuration() && context.peers.is_required_site_lost(context.membership);
+  const bool may_weaken = !operation.has_configuration() &&
+                          context.peers.is_required_site_lost(context.membership, context.known_commit_lsn);
   if (!was_weak && !may_weaken) return normal_plan;
   configuration.set_is_site_loss_rule_active(true);
   auto weak_plan = plan_for_configuration(context, reports, operation, configuration);

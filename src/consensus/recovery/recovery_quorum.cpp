@@ -46,6 +46,21 @@ bool has_quorum_of_directories(const Membership& membership, std::size_t primary
          membership.size() - intact_count <= rule::count_nodes(standby_sets->front());
 }
 
+// Says why the reachable nodes among `names` are no evidence.
+std::string describe_running_nodes(const RecoveryContext& context, const NameList& names) {
+  std::string text;
+  for (const std::string& name : names) {
+    const NodeStatus* status = context.peers.find_node(name);
+    if (status == nullptr) continue;
+    if (status->is_suspect_in_epoch()) {
+      text += fmt::format("; {} runs, but {}", name, status->suspect_reason());
+    } else if (status->is_disk_stalled()) {
+      text += fmt::format("; {} runs, but cannot write to its disk", name);
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 NodeSet find_possible_voters(const RecoveryContext& context, const NodeReports& reports) {
@@ -83,9 +98,10 @@ Result<> check_recovery_quorum(const RecoveryContext& context, const NodeReports
       has_quorum_of_directories(membership, *primary_index, voters, reports)) {
     return {};
   }
-  return make_error(
-      "a confirmed write may exist only on nodes that are unreachable or suspect: {}",
-      fmt::join(membership.get_names((voters | rule::make_node_set(*primary_index)) & ~reporters), ", "));
+  const NameList awaited_names =
+      membership.get_names((voters | rule::make_node_set(*primary_index)) & ~reporters);
+  return make_error("a confirmed write may exist only on nodes that are unreachable or suspect: {}{}",
+                    fmt::join(awaited_names, ", "), describe_running_nodes(context, awaited_names));
 }
 
 }  // namespace sitelog::consensus

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/timing.h"
+#include "replication/commit_timeline.h"
 
 namespace sitelog::consensus {
 
@@ -24,7 +25,9 @@ void MemberContacts::set_members(const Configuration& configuration, const std::
 }
 
 void MemberContacts::record_message(const std::string& peer, const PeerMessage& message, TimePoint now) {
-  if (message.has_keepalive() && !message.keepalive().has_lost_all_data()) data_contact_times_[peer] = now;
+  const Keepalive& keepalive = message.keepalive();
+  if (message.has_keepalive() && !keepalive.has_lost_all_data() && !keepalive.is_behind_since_start())
+    data_contact_times_[peer] = now;
   if (message.has_keepalive() || message.has_heartbeat()) heard_members_.insert(peer);
   for (auto* times : {&contact_times_, &monitor_contact_times_}) {
     const auto entry = times->find(peer);
@@ -32,6 +35,14 @@ void MemberContacts::record_message(const std::string& peer, const PeerMessage& 
     entry->second = now;
     return;
   }
+}
+
+// Under load, every heartbeat can overtake the log of a current standby, so an earlier commit LSN is enough.
+void MemberContacts::record_commit_lsn(Lsn commit_lsn, Lsn end_lsn, TimePoint now) {
+  if (end_lsn >= std::min(commit_lsn, target_lsn_)) is_behind_since_start_ = false;
+  if (now < target_expiry_time_) return;
+  target_lsn_ = commit_lsn;
+  target_expiry_time_ = now + replication::kMaxCurrentDelay;
 }
 
 void MemberContacts::skip_pause(Duration duration) {
@@ -43,6 +54,7 @@ void MemberContacts::skip_pause(Duration duration) {
 void MemberContacts::send_keepalives(ReplicaHost& host, const Keepalive& keepalive) const {
   PeerMessage message;
   *message.mutable_keepalive() = keepalive;
+  message.mutable_keepalive()->set_is_behind_since_start(is_behind_since_start_);
   for (const auto& [name, time] : contact_times_) host.send_message(name, message);
 }
 

@@ -24,19 +24,27 @@ class MemberContacts {
   void set_members(const Configuration& configuration, const std::string& own_name, bool has_lost_all_data,
                    TimePoint now);
   void record_message(const std::string& peer, const PeerMessage& message, TimePoint now);
+  // A heartbeat has carried `commit_lsn`, while this node's log ends at `end_lsn`.
+  void record_commit_lsn(Lsn commit_lsn, Lsn end_lsn, TimePoint now);
+  void record_primary_role() { is_behind_since_start_ = false; }
   // Time in which this process did not run is no silence.
   void skip_pause(Duration duration);
 
   // Whether this process has had a keepalive or a heartbeat from `member`.
   bool has_heard(const std::string& member) const { return heard_members_.contains(member); }
+  // As in NodeStatus.
+  bool is_behind_since_start() const { return is_behind_since_start_; }
   void send_keepalives(ReplicaHost& host, const Keepalive& keepalive) const;
   void add_silences(NodeStatus& status, TimePoint now) const;
 
  private:
   std::map<std::string, TimePoint> contact_times_;
-  std::map<std::string, TimePoint> data_contact_times_;  // Of keepalives without `has_lost_all_data`.
+  std::map<std::string, TimePoint> data_contact_times_;  // As `data_duration_ms` in Silence.
   std::map<std::string, TimePoint> monitor_contact_times_;
   std::set<std::string> heard_members_;
+  Lsn target_lsn_ = Lsn::max();  // A recent commit LSN.
+  TimePoint target_expiry_time_;
+  bool is_behind_since_start_ = true;
 };
 
 }  // namespace sitelog::consensus

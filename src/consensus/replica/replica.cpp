@@ -119,6 +119,8 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
 
 void Replica::handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat) {
   correct_outdated_peer(peer, heartbeat.epoch());
+  if (heartbeat.epoch() <= get_record().epoch() && local_state_.is_log_conforming())
+    contacts_.record_commit_lsn(Lsn{heartbeat.commit_lsn()}, storage_.get_end_lsn(), now_);
   if (!standby_ || !standby_->handle_heartbeat(peer, heartbeat, now_)) return;
   // A save on a stalled disk would block this thread. A suspect needs the amendment before it is cleared.
   const bool can_defer_amendment =
@@ -355,6 +357,7 @@ void Replica::start_role() {
   SITELOG_CHECK(storage_.get_end_lsn() == start_lsn, "end_lsn={} start_lsn={}", storage_.get_end_lsn(),
                 start_lsn);
   is_replay_paused_ = false;
+  contacts_.record_primary_role();
   health_.restart_timing(/*is_primary=*/true);
   primary_.emplace(config_, local_state_.get_membership(), record, host_, storage_, engine_, last_barrier_,
                    now_);

@@ -97,6 +97,7 @@ NodeStatus Replica::make_status() const {
     if (state == PeerState::kConnected) status.add_connected_peers(peer);
   }
   contacts_.add_silences(status, now_);
+  status.set_is_behind_since_start(contacts_.is_behind_since_start());
   *status.mutable_health() = health_.make_health(now_);
   status.set_is_replay_paused(is_replay_paused_);
   status.set_is_store_loading(is_store_loading_);

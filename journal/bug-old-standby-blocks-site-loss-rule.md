@@ -28,4 +28,5 @@ start as a contact with every member, so the timeout for the rest of its site ru
 
 **Cost.** Two message fields. Writes may be confirmed under `site_loss_rule` while a restarted standby catches up, where they used to wait.
 
-**Tests.** `OldStandbyTest`. `RuleOracle` derives from delivered acknowledgements and heartbeats which processes have caught up.
+**Tests.** `OldStandbyTest`. `RuleOracle` derives from delivered acknowledgements and heartbeats which processes have caught up. It catches the mutations
+`weaken_for_current_standby` (seed 250) and `weaken_for_slow_standby` (seed 686).

@@ -42,8 +42,12 @@ NodeSet find_connected_nodes(const Membership& membership, const NodeStatus& sta
 class Planner {
  public:
   Planner(const RecoveryContext& context, const NodeReports& reports, const Membership& membership,
-          Lsn end_lsn)
-      : context_(context), reports_(reports), membership_(membership), end_lsn_(end_lsn) {}
+          Lsn end_lsn, const Operation& operation)
+      : context_(context),
+        reports_(reports),
+        membership_(membership),
+        end_lsn_(end_lsn),
+        operation_(operation) {}
 
   Result<RecoveryPlan> make_plan(const std::string& requested_primary) const {
     std::optional<std::size_t> best_index;
@@ -211,10 +215,15 @@ class Planner {
     const bool is_ready = contains(ready_nodes, index) && !is_replay_blocked(*report.status) &&
                           replay_backlog_bytes <= 2 * replication.max_replay_lag_bytes;
     const bool can_serve = report.status->is_replay_paused() || !report.status->is_replay_stalled();
+    // A change of the configuration that needs a blocked replay is refused, instead of moving the primary.
+    const bool has_commit_set =
+        operation_.has_configuration()
+            ? contains(ready_nodes, index) && membership_.get_rule().is_satisfied(index, ready_nodes)
+            : can_serve && can_commit(index, ready_nodes);
     // The pauses of a first start say nothing about a host.
     const NodeSet fast_nodes = (context_.record.epoch() == 0 ? 0 : find_fast_nodes()) & ready_nodes;
     return {report.status->suspect_reason().empty(),
-            can_serve && can_commit(index, ready_nodes),
+            has_commit_set,
             is_ready,
             context_.prefers_holders && can_commit(index, ready_nodes & get_holders()),
             !report.status->is_store_loading() ||
@@ -232,6 +241,7 @@ class Planner {
   const NodeReports& reports_;
   const Membership& membership_;
   Lsn end_lsn_;
+  const Operation& operation_;
 };
 
 // Returns the commit LSN of the epoch's primary if that very process reported, or if it is frozen. Nothing
@@ -250,7 +260,7 @@ std::optional<Lsn> find_exact_commit_lsn(const RecoveryContext& context, const N
 Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const NodeReports& reports,
                                          const Operation& operation, const Membership& membership) {
   const Lsn longest_lsn = find_longest_log(reports);
-  const Planner planner(context, reports, membership, longest_lsn);
+  const Planner planner(context, reports, membership, longest_lsn, operation);
   auto plan = planner.make_plan(operation.primary());
   if (!plan) return plan;
   if (operation.accept_data_loss()) {
@@ -276,7 +286,7 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
   }
   if (planner.can_activate(*plan, planner.find_current_nodes())) return plan;
   if (const auto commit_lsn = find_exact_commit_lsn(context, reports)) {
-    return Planner(context, reports, membership, *commit_lsn).make_plan(operation.primary());
+    return Planner(context, reports, membership, *commit_lsn, operation).make_plan(operation.primary());
   }
   if (planner.can_activate(*plan, membership.get_all_nodes())) return plan;
 

@@ -15,7 +15,7 @@ library.
 end its meaning as the position of what the connection read.
 
 **Cost.** Such a `POSITION` takes one round trip to the standbys, and can fail as a read does. The first `POSITION` in a new
-connection's pipeline holds later writes back until the write before it is confirmed. A pool, or a connection on which another
-task has since sent `LOG.READ` or `AFTER`, still needs `MULTI`.
+connection's pipeline holds later writes back until the write before it is confirmed. A pool still needs `MULTI`.
+[Reads of an older state](bug-position-is-old-after-reconnect-and-log-read.md) no longer count.
 
 **Tests.** `ReconnectionTest` in `node_test`.

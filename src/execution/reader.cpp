@@ -137,10 +137,14 @@ void Reader::expire_read(Request& request, const StateSnapshot& state) const {
   }
 }
 
-bool Reader::needs_barrier(const Request& request, const consensus::ServingState& state) {
+bool Reader::needs_latest_state(const Request& request) {
   const ReadState& read = *request.read;
-  return state.is_primary && !read.after_position && !read.log_read && !is_scan_continuation(read) &&
+  return !read.after_position && !read.log_read && !is_scan_continuation(read) &&
          !is_transfer_lookup(request);
+}
+
+bool Reader::needs_barrier(const Request& request, const consensus::ServingState& state) {
+  return state.is_primary && needs_latest_state(request);
 }
 
 std::optional<ReadStatus> Reader::await_position(Request& request, const StateSnapshot& state,

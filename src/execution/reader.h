@@ -29,6 +29,9 @@ class Reader {
   // Answers a request whose wait has timed out.
   void expire_read(Request& request, const StateSnapshot& state) const;
 
+  // Returns false for a read that a primary may answer from a state older than the request.
+  static bool needs_latest_state(const Request& request);
+
   // Returns whether `request` is certain to wait for a barrier, which may then start before its turn.
   static bool needs_barrier(const Request& request, const consensus::ServingState& state);
 

@@ -87,7 +87,9 @@ class Pipeline {
   Position position_;            // The newest that the connection wrote or read.
   TimePoint last_timeout_time_;  // Of a read.
   std::optional<TimePoint> first_redirect_time_;
-  bool has_own_position_ = false;  // A retry does not count: it returns the position of its first attempt.
+  // position_ covers the writes of the client's earlier connections. A retry or a read of an older state does
+  // not.
+  bool has_own_position_ = false;
   bool can_block_ = true;
 };
 

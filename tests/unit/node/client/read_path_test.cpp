@@ -125,6 +125,7 @@ TEST_F(ReadPathTest, AfterWaitsForItsPosition) {
   const std::string position = log_uncommitted_write(node_, "SET key 1");
   node_.become_standby();
   TestClient client = node_.connect();
+  client.call("READONLY");
   client.send_lines({fmt::format("AFTER {} GET key", position), "POSITION"});
   EXPECT_FALSE(client.has_reply());
   node_.commit_log();
@@ -331,15 +332,17 @@ TEST_F(ReadPathTest, StalledStandbyReturnsNoEmptyLogPage) {
 }
 
 TEST_F(ReadPathTest, PositionCoversTheExpiryThatLogReadReported) {
+  TestClient consumer = node_.connect();
+  const std::string start_position = consumer.call_pipeline({"SET earlier 1", "POSITION"}).back();
   const std::string key_position = write_key("key");
   client_.call("TRANSFER t1 a b 1 document");
   node_.expire_payloads();
-  node_.wait_for_records(3);
+  node_.wait_for_records(4);
   node_.commit_log();
   const std::string expiry_position = format_position({Epoch{1}, node_.get_log().get_end_lsn()});
   write_key("later");
-  EXPECT_THAT(node_.connect().call_pipeline({"LOG.READ 0-0 COUNT 1", "POSITION",
-                                             fmt::format("LOG.READ {} COUNT 1", key_position), "POSITION"}),
+  EXPECT_THAT(consumer.call_pipeline({fmt::format("LOG.READ {} COUNT 1", start_position), "POSITION",
+                                      fmt::format("LOG.READ {} COUNT 1", key_position), "POSITION"}),
               ElementsAre(HasSubstr("key"), key_position, HasSubstr("payload_expired 1"), expiry_position));
 }
 

@@ -36,6 +36,19 @@ TEST_F(ReconnectionTest, PositionAfterARetryCoversLaterWrites) {
               ElementsAre(first_position, position, "OK"));
 }
 
+TEST_F(ReconnectionTest, PositionAfterAReadOfAnOlderStateCoversLaterWrites) {
+  node_.connect().call_pipeline({"MSET a 1 b 1", "TRANSFER t1 a b 1"});
+  const std::string page = node_.connect().call("SCAN 0 COUNT 1");
+  const std::vector<std::string> reads{"LOG.READ 0-0 COUNT 1", "SCAN " + page.substr(1, page.find(' ') - 1),
+                                       "AFTER 0-0 GET a", "TRANSFER.GET t1"};
+  const std::string position = write_key();
+  for (const std::string& read : reads)
+    EXPECT_EQ(node_.connect().call_pipeline({read, "POSITION"}).back(), position) << read;
+  node_.become_standby();
+  for (const std::string& read : reads)
+    EXPECT_EQ(node_.connect().call_pipeline({read, "POSITION"}).back(), kRedirect) << read;
+}
+
 TEST_F(ReconnectionTest, StandbyAnswersAFirstPositionOnlyAfterReadOnly) {
   const std::string position = write_key();
   node_.become_standby();

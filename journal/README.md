@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. Figures belong to the code of their
 time; [the manual](../docs/performance.md) has the current ones.
 
+Each `bug-NAME.md` describes one bug: who found it, how it showed, its cause, the fix, its cost and its test. The [README](../README.md#known-issues) lists the open ones.
+
 | Subject | Entries |
 |---|---|
 | Protocol | [Architecture](protocol.md), [rule evaluator](rule-evaluator.md), [recovery](recovery.md), [log streams](log-streams.md), [etcd and election](etcd-client.md), [site-loss evidence](site-loss-evidence.md), [amendments](amendments.md), [degraded etcd](degraded-etcd.md), [slow primary](slow-primary.md), [identity](cluster-identity.md) |

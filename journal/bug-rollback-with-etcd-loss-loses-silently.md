@@ -24,6 +24,22 @@ forced promotion in the first run above, which lost nothing, and whenever the su
 a wrong `--destroyed` worse: after a forced promotion, a holder that does return moves its log aside, whereas now it keeps it and raises
 `LOG CONFLICT`, from which the runbook recovers the transfers.
 
+**Failed attempt: require an acknowledgement, then start an ordinary epoch.** A model-labelled review proposed this for a rebuild in which a member's
+data is missing and a survivor has restarted. It is safe, and keeps `LOG CONFLICT`, but the reproductions contradict each other. Two prototypes ran:
+
+| Without the acknowledgement, the rebuild | This bug | `log-conflict-runbook-reuses-epoch`, `backup-keeps-discarded-history` | `backup-mixes-two-histories` |
+|---|---|---|---|
+| exits with 1 | Not run: it requires exit status 0 | Not run | Passes |
+| exits with 0, and nothing is promoted | Passes | Not run: no primary | Passes |
+
+The setup of the middle two is this bug. In all three, dr2 is down, dr1 is the only survivor of the commit set and is rolled back, every node restarts, etcd is
+emptied, and the only command is `store rebuild --destroyed`, which names the primary. This bug's reproduction requires that no primary then serves without the
+transfers. The other two require that one does, with no further command; the first even asserts that transfers were lost.
+
+The rebuild's inputs differ only in main3 and main4, which are destroyed here, and answer there with a log from before the transfers. That shows nothing: they were down and
+the rule did not need them. So a behaviour that passes all three must depend on how many nodes, or which site, `--destroyed` names, and would still lose the same
+transfers in the same way. That is a special case, so nothing was changed. An acknowledgement needs a decision to add that step to the two setups; it would save no transfer.
+
 **Cost.** A field in the record, of about 10 bytes and the names for each rebuild.
 
 **Tests.** `test_rebuild_states_and_records_a_possible_loss` in `tests/integration/test_etcd_loss.py` checks the statement and the record; its

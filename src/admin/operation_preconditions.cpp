@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "consensus/recovery/commit_sets.h"
+
 namespace sitelog::admin {
 namespace {
 
@@ -61,6 +63,31 @@ Result<Member> fetch_own_entry(const ClusterClient& client, const ClusterState& 
       [](const node::GetStateResponse& response) { return response.status().file_settings().member(); });
 }
 
+// Fails if writes could depend on one of `unverified_names`, which do not answer at their addresses in
+// `configuration`. The monitor compares commit sets by name, so it assumes that these nodes will run.
+Result<> check_unverified_nodes(const ClusterState& state, const consensus::Configuration& configuration,
+                                const consensus::NameList& unverified_names) {
+  const consensus::Membership& old_membership = state.membership.value();
+  const std::string& primary = state.view.record().primary();
+  if (unverified_names.empty() || primary.empty()) return {};
+  const auto membership = consensus::Membership::parse(configuration);
+  SITELOG_RETURN_IF_ERROR(membership);
+  const std::size_t primary_index = membership->find_index(primary).value();
+  const rule::NodeSet reachable_nodes =
+      membership->find_nodes(old_membership.get_names(state.get_reachable_nodes()));
+  const rule::NodeSet unverified_nodes = membership->find_nodes(unverified_names);
+  const auto is_commit_set = [&](rule::NodeSet nodes) {
+    return membership->get_rule().is_satisfied(primary_index, (nodes | reachable_nodes) & ~unverified_nodes);
+  };
+  if (consensus::holds_for_every_commit_set(
+          old_membership.get_rule(), old_membership.find_index(primary).value(), *membership, is_commit_set))
+    return {};
+  return make_error(
+      "writes could depend on {}, which does not answer at the peer_address in this file; first start it "
+      "there",
+      fmt::join(unverified_names, ", "));
+}
+
 }  // namespace
 
 Result<> depose_old_primary(const ClusterClient& client, const ClusterState& state,
@@ -96,6 +123,7 @@ Result<> depose_old_primary(const ClusterClient& client, const ClusterState& sta
 Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client, const ClusterState& state,
                                                      const consensus::Configuration& configuration) {
   std::vector<std::string> warnings;
+  consensus::NameList unverified_names;
   for (const Member& member : configuration.members()) {
     const auto old_index = state.membership->find_index(member.name());
     const Member* old_member = old_index ? &state.membership->get_member(*old_index) : nullptr;
@@ -108,7 +136,9 @@ Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client
           member.name(), own_entry->peer_address(), own_entry->client_address(), member.peer_address(),
           member.client_address());
     }
-    if (own_entry || old_member == nullptr) continue;
+    if (own_entry) continue;
+    *unverified_names.Add() = member.name();
+    if (old_member == nullptr) continue;
     if (member.peer_address() == old_member->peer_address()) {
       return make_error(R"(first start {} with client_address = "{}" in its own file: {})", member.name(),
                         member.client_address(), own_entry.error().message);
@@ -116,6 +146,7 @@ Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client
     warnings.push_back(fmt::format("{} counts for nothing until it runs at its new peer_address: {}",
                                    member.name(), own_entry.error().message));
   }
+  SITELOG_RETURN_IF_ERROR(check_unverified_nodes(state, configuration, unverified_names));
   return warnings;
 }
 

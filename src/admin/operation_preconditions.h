@@ -14,8 +14,8 @@ namespace sitelog::admin {
 Result<> depose_old_primary(const ClusterClient& client, const ClusterState& state,
                             const consensus::Operation& operation);
 
-// Fails if `configuration` gives a node other addresses than its own file does. Returns a warning for each
-// member that moves to a peer address at which it does not answer yet.
+// Fails if `configuration` gives a node other addresses than its own file does, or if writes could depend on
+// a new or moved member that does not answer at its peer address. Returns a warning for each other such move.
 Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client, const ClusterState& state,
                                                      const consensus::Configuration& configuration);
 

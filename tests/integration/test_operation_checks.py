@@ -64,7 +64,8 @@ def test_stalled_primary_that_only_the_command_reaches_never_resumes(make_cluste
                                                  check=False).returncode == 0, "dr2 is promoted")
     cluster.resume_processes("dr1")
     wait_until(lambda: cluster.read_log("main1").count("started with the log") == 2, "main1 has restarted")
-    assert get_error_code(cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer")) == "READONLY"
+    reply = cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer")
+    assert get_error_code(reply) == "READONLY"
 
 
 def test_primary_that_nothing_reaches_confirms_nothing_after_a_forced_promotion(make_cluster, tmp_path):
@@ -124,6 +125,21 @@ def test_destroyed_site_is_retired_as_the_runbook_says(make_cluster, start_load,
     load.finish_and_verify()
 
 
+def test_replacement_that_the_rule_requires_is_added_only_if_it_runs(make_cluster):
+    cluster = make_cluster("--rule", "ALL OF remote", "--spare", "dr3=dr")
+    cluster.wipe_processes(*DR_NODES)
+    cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
+    assert "writes could depend on dr3" in run_refused_command(cluster, "member", "add", "dr3")
+
+    cluster.start_processes("dr3")
+    for verb, name in (("add", "dr3"), ("remove", "dr1"), ("remove", "dr2")):
+        wait_until(lambda arguments=("member", verb, name):
+                   cluster.run_admin_command(*arguments, check=False).returncode == 0,
+                   f"member {verb} {name} succeeds")
+    cluster.wait_until_healthy()
+    assert is_position(cluster.connect_primary().run_command("ACCOUNT.CREATE", "payer"))
+
+
 def test_site_loss_rule_in_force_is_removed_only_with_stop_writes(make_cluster):
     cluster = make_cluster("--site-loss-rule", SURVIVOR_RULE,
                            settings={"timeouts.failure_timeout": "2s", "timeouts.site_loss_timeout": "3s"})
@@ -146,11 +162,17 @@ def test_addresses_are_updated_only_to_those_of_the_node(cluster, tmp_path):
 
     for name, kind in (("main1", "client"), ("dr1", "client"), ("dr1", "peer")):
         assert "in its own file" in get_refusal(update_address(name, kind))
-    cluster.kill_processes(*DR_NODES)
-    cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
+    cluster.kill_processes("dr1")
+    wait_until(lambda: not cluster.get_node_status("dr1")["reachable"], "dr1 is unreachable")
     assert "in its own file" in get_refusal(update_address("dr1", "client"))
     assert cluster.get_status()["fence_epoch"] == 1
 
     result = update_address("dr1", "peer")
     assert result.returncode == 0, result.stderr
     assert "until it runs at its new peer_address" in result.stdout
+
+    cluster.pause_processes("dr2")
+    wait_until(lambda: not cluster.get_node_status("dr2")["reachable"], "dr2 is unreachable")
+    assert "writes could depend on dr2" in get_refusal(update_address("dr2", "peer"))
+    cluster.resume_processes("dr2")
+    cluster.wait_for_status(lambda status: status["writable"], "writes resume")

@@ -234,6 +234,46 @@ TEST_P(OperationTest, RuleThatCannotBeMetIsRefusedDuringShortOutages) {
   }
 }
 
+TEST_P(OperationTest, HigherLevelIsRefusedWhileItsNodeIsPaused) {
+  start_cluster();
+  kill_processes("dr2");
+  get_node("dr1").set_replay_paused(true);
+  run_for(2s);
+  pause_processes("dr1");
+  run_for(2500ms);
+  ASSERT_FALSE(get_view("monitor3").is_writable());
+  Operation operation = make_reconfiguration();
+  auto& members = *operation.mutable_configuration()->mutable_members();
+  std::ranges::find(members, "dr1", &consensus::Member::name)->set_ack_level("replayed");
+  EXPECT_THAT(run_operation(operation), HasSubstr("writes would stop"));
+  EXPECT_THAT(run_operation(make_rule_change("ANY 1 OF remote AT replayed")), HasSubstr("add --stop-writes"));
+  resume_processes("dr1");
+  EXPECT_TRUE(wait_for_confirmation(10s));
+}
+
+TEST_P(OperationTest, MemberThatEveryCommitSetNeedsIsAddedOnlyAfterAFailure) {
+  add_node("dr3");
+  --world_.scenario.initial_member_count;
+  config_.rule = "ALL OF remote";
+  start_cluster();
+  kill_processes("main4");  // Otherwise dr2 could meet the rule as the primary.
+  run_for(2s);
+  Operation operation = make_reconfiguration();
+  *operation.mutable_configuration()->add_members() = consensus::make_member(config_.nodes.back());
+  pause_processes("dr1");
+  run_for(2500ms);
+  EXPECT_THAT(run_operation(operation), HasSubstr("writes would stop"));
+
+  kill_nodes({"dr1", "dr2"});
+  run_for(3s);
+  EXPECT_EQ(run_operation(operation), "");
+  for (const char* name : {"dr1", "dr2"}) {
+    run_for(3s);  // dr3 counts once it has reported the current epoch.
+    EXPECT_EQ(run_operation(make_removal(name)), "");
+  }
+  EXPECT_TRUE(wait_for_confirmation(3s));
+}
+
 TEST_P(OperationTest, SiteLossRuleThatIsDueOrInForceIsNotRemoved) {
   config_.site_loss_rule = kSurvivorRule;
   start_cluster();

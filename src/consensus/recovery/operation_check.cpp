@@ -125,28 +125,78 @@ rule::Rule get_rule_after_site_loss(const Membership& membership) {
   return Membership::parse(configuration).value_or(membership).get_rule();
 }
 
+// Whether node `name` is down, and not merely paused or briefly unreachable.
+bool has_node_failed(const RecoveryContext& context, const std::string& name) {
+  return context.peers.is_refusing(name) ||
+         context.peers.get_common_silence(name) >= context.config.timeouts.failure_timeout;
+}
+
+// Returns the members that `plan` adds, if failed nodes block the old rule. No monitor hears a node before it
+// is a member, so the operator's host verifies that it runs.
+rule::NodeSet find_replacement_nodes(const RecoveryContext& context, const RecoveryPlan& plan,
+                                     std::size_t old_primary_index) {
+  const Membership& old_membership = context.membership;
+  const rule::NodeSet surviving_nodes = old_membership.select_nodes(
+      [&](std::size_t index) { return !has_node_failed(context, old_membership[index].name); });
+  if (old_membership.get_rule().is_satisfied(old_primary_index, surviving_nodes)) return 0;
+  return plan.membership.select_nodes(
+      [&](std::size_t index) { return !old_membership.find_index(plan.membership[index].name); });
+}
+
+// The nodes in `names` return, but acknowledge at most `max_level`.
+struct LevelLimit {
+  std::vector<std::string> names;
+  AckLevel max_level = AckLevel::kReplayed;
+};
+
+rule::Rule apply_level_limit(const rule::Rule& rule, const LevelLimit& limit) {
+  std::vector<std::optional<AckLevel>> levels;
+  for (const rule::Member& member : rule.get_members()) {
+    const bool is_limited = std::ranges::count(limit.names, member.name) > 0;
+    levels.emplace_back(is_limited ? limit.max_level : AckLevel::kReplayed);
+  }
+  return rule.limit_levels(levels);
+}
+
+// Returns no limit, and each lower level for each old member outside `ready_nodes` and for all of them.
+std::vector<LevelLimit> list_level_limits(const RecoveryContext& context, const RecoveryPlan& plan,
+                                          rule::NodeSet ready_nodes) {
+  std::vector<std::string> names = rule::get_node_names(plan.membership.get_all_nodes() & ~ready_nodes,
+                                                        plan.membership.get_rule().get_members());
+  std::erase_if(names, [&](const std::string& name) { return !context.membership.find_index(name); });
+  std::vector<LevelLimit> limits(1);
+  for (const AckLevel level : {AckLevel::kFlushed, AckLevel::kReceived}) {
+    limits.push_back({names, level});
+    for (const std::string& name : names) limits.push_back({{name}, level});
+  }
+  return limits;
+}
+
 // While writes are stopped, nothing shows which nodes will return. Returns whether all nodes that would
 // resume writes without `operation` do so under `plan` too, with the help of `ready_nodes`.
 bool keeps_commit_sets(const RecoveryContext& context, const Operation& operation, const RecoveryPlan& plan,
-                       rule::NodeSet ready_nodes) {
+                       rule::NodeSet ready_nodes, const LevelLimit& limit) {
   const Membership& old_membership = context.membership;
   const bool is_switchover = !operation.primary().empty() && context.record.epoch() != 0;
   const std::size_t old_primary_index =
       old_membership.find_index(is_switchover ? context.record.primary() : plan.get_primary()).value();
+  ready_nodes |= find_replacement_nodes(context, plan, old_primary_index);
+  const rule::Rule new_rule = apply_level_limit(plan.membership.get_rule(), limit);
   const auto is_commit_set = [&](rule::NodeSet nodes) {
-    return plan.membership.get_rule().is_satisfied(plan.primary_index, nodes | ready_nodes);
+    return new_rule.is_satisfied(plan.primary_index, nodes | ready_nodes);
   };
-  if (!holds_for_every_commit_set(old_membership.get_rule(), old_primary_index, plan.membership,
-                                  is_commit_set))
+  if (!holds_for_every_commit_set(apply_level_limit(old_membership.get_rule(), limit), old_primary_index,
+                                  plan.membership, is_commit_set))
     return false;
   // Setting the normal rule again is the documented way to suspend `site_loss_rule`.
   const Configuration& configuration = plan.membership.get_configuration();
   if (configuration.is_site_loss_rule_suspended() &&
       plan.membership.get_normal_rule().format() == old_membership.get_normal_rule().format())
     return true;
-  const rule::Rule site_loss_rule = get_rule_after_site_loss(plan.membership);
+  const rule::Rule site_loss_rule = apply_level_limit(get_rule_after_site_loss(plan.membership), limit);
   return holds_for_every_commit_set(
-      get_rule_after_site_loss(old_membership), old_primary_index, plan.membership, [&](rule::NodeSet nodes) {
+      apply_level_limit(get_rule_after_site_loss(old_membership), limit), old_primary_index, plan.membership,
+      [&](rule::NodeSet nodes) {
         return is_commit_set(nodes) || site_loss_rule.is_satisfied(plan.primary_index, nodes | ready_nodes);
       });
 }
@@ -164,7 +214,10 @@ Result<> check_availability(const RecoveryContext& context, const RecoveryPlan& 
   const auto is_harmless = [&](rule::NodeSet assumed_nodes) {
     return operation.may_stop_writes() ||
            (!context.is_writable() && (is_primary_ready || operation.primary().empty()) &&
-            keeps_commit_sets(context, operation, plan, assumed_nodes));
+            std::ranges::all_of(list_level_limits(context, plan, assumed_nodes),
+                                [&](const LevelLimit& limit) {
+                                  return keeps_commit_sets(context, operation, plan, assumed_nodes, limit);
+                                }));
   };
   if (!blocker.empty() && !is_harmless(ready_nodes & forecast.find_ready_nodes())) {
     const Configuration& old_configuration = context.record.configuration();
@@ -193,8 +246,7 @@ Result<> check_forced_promotion(const RecoveryContext& context, const NodeReport
   const bool has_quorum = check_recovery_quorum(context, reports).has_value();
   for (const Member& member : context.record.configuration().members()) {
     const NodeStatus* status = context.peers.find_node(member.name());
-    if (status == nullptr && !has_quorum && !context.peers.is_refusing(member.name()) &&
-        context.peers.get_common_silence(member.name()) < context.config.timeouts.failure_timeout) {
+    if (status == nullptr && !has_quorum && !has_node_failed(context, member.name())) {
       return make_error(
           "node {} may hold more log, and may be running: it does not answer this monitor, but has not been "
           "silent everywhere for failure_timeout; wait, or stop it",

@@ -43,6 +43,15 @@ TEST_P(RebuildSourceTest, EachSourceIsTriedUntilOneDelivers) {
   EXPECT_TRUE(wait_for_rebuild(40s));
 }
 
+// The relay changes while both nodes are stalled.
+TEST_P(RebuildSourceTest, EmptiedSiteLeavesAPrimaryWithoutCheckpoints) {
+  ASSERT_NO_FATAL_FAILURE(empty_dr2());
+  get_node("main1").get_copies().fail_checkpoints();
+  get_node("dr1").replace_disk(std::make_unique<SimulatedDisk>(world_.random));
+  get_node("dr1").start();
+  EXPECT_TRUE(wait_for_rebuild(60s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RebuildSourceTest, testing::Range<std::uint64_t>(0, 3));
 
 }  // namespace

@@ -22,6 +22,7 @@ Result<std::string> read_store_file(env::FileSystem& file_system, const path& fi
 }  // namespace
 
 Result<store::StorageState> SimulatedCopyHost::create_checkpoint(SimulatedDisk& disk, const path& directory) {
+  if (fails_checkpoints_) return make_error("injected failure of the checkpoint");
   SITELOG_RETURN_IF_ERROR(disk.store.flush());
   SITELOG_RETURN_IF_ERROR(disk.file_system.create_directory(directory));
   for (int index = 0; index < kDataFileCount; ++index) {

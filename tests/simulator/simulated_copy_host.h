@@ -29,6 +29,8 @@ class SimulatedCopyHost final : private replication::CopyHost, private replicati
   void set_chunk_interval(Duration interval) { chunk_interval_ = interval; }
   // Fails every read of the first file of each of this node's checkpoints, as a bad sector would.
   void add_unreadable_file() { has_unreadable_file_ = true; }
+  // Fails the creation of each of this node's checkpoints.
+  void fail_checkpoints() { fails_checkpoints_ = true; }
 
  private:
   TimePoint get_time() const override { return world_.scheduler.get_time(); }
@@ -57,6 +59,7 @@ class SimulatedCopyHost final : private replication::CopyHost, private replicati
   const int& disk_stall_count_;
   Duration chunk_interval_ = world_.scenario.chunk_interval;
   bool has_unreadable_file_ = false;
+  bool fails_checkpoints_ = false;
   std::map<std::string, TimePoint> send_times_;  // Of the last chunk, by peer.
   std::string reading_peer_;                     // Of the last get_availability, which precedes each read.
   std::optional<replication::CopyDisk> copy_disk_;

@@ -16,16 +16,10 @@ constexpr int kMaxLostCheckpointCount = 3;
 
 }  // namespace
 
-void SourceFailureDetector::reset_idle_time() {
-  idle_time_ = {};
-  source_error_.clear();
-  local_error_.clear();
-}
-
 void SourceFailureDetector::record_new_checkpoint() {
   max_progress_bytes_ = 0;
   log_failures_.clear();
-  reset_idle_time();
+  idle_states_.clear();
 }
 
 void SourceFailureDetector::record_lost_checkpoint(const std::string& source, TimePoint now) {
@@ -34,7 +28,8 @@ void SourceFailureDetector::record_lost_checkpoint(const std::string& source, Ti
 }
 
 void SourceFailureDetector::record_error(const Error& error, bool is_local) {
-  (is_local ? local_error_ : source_error_) = error.message;
+  IdleState& idle = idle_states_[source_];
+  (is_local ? idle.local_error : idle.source_error) = error.message;
 }
 
 void SourceFailureDetector::record_log_failure(Lsn lsn, const Error& error, TimePoint now) {
@@ -45,21 +40,21 @@ void SourceFailureDetector::record_log_failure(Lsn lsn, const Error& error, Time
 }
 
 std::optional<CopyFailure> SourceFailureDetector::detect_failure(const CopyState& state, TimePoint now) {
-  if (std::exchange(source_, state.source) != state.source) reset_idle_time();
+  source_ = state.source;
   if (state.progress_bytes > max_progress_bytes_) {
     max_progress_bytes_ = state.progress_bytes;
     progress_time_ = now;
-    reset_idle_time();
+    idle_states_.clear();
   }
   std::erase_if(log_failures_,
                 [&](const auto& entry) { return now - entry.second.last_time > kIdleTimeout; });
   if (!state.is_waiting) return std::nullopt;
-  idle_time_ += kTickInterval;
+  idle_states_[source_].duration += kTickInterval;
   std::optional<CopyFailure> failure = find_failure(state);
   if (failure) {
     lost_checkpoint_counts_.erase(failure->source);
     log_failures_.clear();
-    reset_idle_time();
+    idle_states_.erase(source_);
   }
   return failure;
 }
@@ -70,10 +65,11 @@ std::optional<CopyFailure> SourceFailureDetector::find_failure(const CopyState& 
   for (const auto& [lsn, failure] : log_failures_) {
     if (failure.duration >= kErrorTimeout + state.extra_timeout) return CopyFailure{source_, failure.reason};
   }
-  const bool has_error = !source_error_.empty() || !local_error_.empty();
-  if (idle_time_ < (has_error ? kErrorTimeout : kIdleTimeout) + state.extra_timeout) return std::nullopt;
-  if (!local_error_.empty()) return CopyFailure{"", local_error_};
-  if (has_error) return CopyFailure{source_, source_error_};
+  const IdleState& idle = idle_states_[source_];
+  const bool has_error = !idle.source_error.empty() || !idle.local_error.empty();
+  if (idle.duration < (has_error ? kErrorTimeout : kIdleTimeout) + state.extra_timeout) return std::nullopt;
+  if (!idle.local_error.empty()) return CopyFailure{"", idle.local_error};
+  if (has_error) return CopyFailure{source_, idle.source_error};
   return CopyFailure{source_, state.awaited_checkpoint_lsn
                                   ? fmt::format("it has sent no checkpoint that includes LSN {}",
                                                 *state.awaited_checkpoint_lsn)

@@ -43,15 +43,21 @@ class SourceFailureDetector {
     std::string reason;
   };
 
+  // The wait for one source since the last progress of the copy.
+  struct IdleState {
+    Duration duration{};
+    std::string source_error;  // Both are the last ones.
+    std::string local_error;
+  };
+
   std::optional<CopyFailure> find_failure(const CopyState& state);
-  void reset_idle_time();
 
   std::string source_;
   std::uint64_t max_progress_bytes_ = 0;
   TimePoint progress_time_;
-  Duration idle_time_{};
-  std::string source_error_;  // Both are the last since the last progress.
-  std::string local_error_;
+  // By source. A stalled rebuild is reassigned sooner than a source can fail, so the times of its turns add
+  // up.
+  std::map<std::string, IdleState> idle_states_;
   std::map<Lsn, LogFailure> log_failures_;
   std::map<std::string, int> lost_checkpoint_counts_;  // By source.
 };

@@ -74,6 +74,17 @@ TEST_F(FailedSourceTest, RebuildLeavesASourceThatRefusesCheckpoints) {
   expect_only_failure("node1", "free disk space");
 }
 
+TEST_F(FailedSourceTest, RefusalsAddUpWhileTheStalledRebuildIsReassigned) {
+  hosts_[1].state.is_space_low = hosts_[2].state.is_space_low = true;
+  start_copy(/*is_for_backup=*/false);
+  for (std::size_t turn = 0; turn < 4; ++turn) {
+    copier_.value().set_sources(make_sources({1 + turn % 2}));
+    scheduler_.run_for(kLinkStallTimeout - 1s);
+  }
+  EXPECT_THAT(failures_, testing::ElementsAre(testing::Field(&CopyFailure::source, "node1"),
+                                              testing::Field(&CopyFailure::source, "node2")));
+}
+
 TEST_F(FailedSourceTest, RebuildLeavesASourceWhoseStoreFileNeverArrives) {
   damage_store();
   start_copy(/*is_for_backup=*/false);

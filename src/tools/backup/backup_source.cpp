@@ -60,8 +60,8 @@ std::vector<consensus::Member> rank_sources(const ClusterState& state,
   std::ranges::stable_sort(nodes, std::greater(), [&](const consensus::NodeState& node) {
     const consensus::NodeStatus& status = node.status;
     const bool is_current =
-        status.has_primary() ||
-        (consensus::contains_name(node.record.voters(), node.name) && !status.is_replay_stalled());
+        status.has_primary() || (consensus::contains_name(node.record.voters(), node.name) &&
+                                 !status.is_replay_paused() && !status.is_replay_stalled());
     return std::tuple(has_primary ? 0 : std::min(status.commit_lsn(), status.replayed_lsn()), is_current,
                       status.log_health().damaged_segment_count() == 0, !status.has_primary(),
                       node.name == previous_name);

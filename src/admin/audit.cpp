@@ -73,17 +73,6 @@ void add_evidence(const ClusterState& state, std::span<const EpochView> epochs, 
   }
 }
 
-// Returns `state` with the statuses of `nodes`, and with their record if the monitors have missed an epoch.
-Result<ClusterState> update_state(const ClusterState& state, const std::vector<consensus::NodeState>& nodes) {
-  consensus::ClusterView view = make_view_from_nodes(nodes);
-  if (view.record().epoch() <= state.view.record().epoch() ||
-      !consensus::has_last_epoch_of(view.record(), state.view.record())) {
-    *view.mutable_record() = state.view.record();
-    view.set_serving_primary(state.view.serving_primary());
-  }
-  return make_cluster_state(std::move(view), state.monitor_name);
-}
-
 }  // namespace
 
 Result<node::AuditResponse> choose_audit(const ClusterState& state,

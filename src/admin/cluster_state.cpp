@@ -194,4 +194,24 @@ Result<ClusterState> fetch_initialized_state(const ClusterClient& client) {
   return state;
 }
 
+Result<ClusterState> update_state(const ClusterState& state, const std::vector<consensus::NodeState>& nodes) {
+  consensus::ClusterView view = make_view_from_nodes(nodes);
+  if (view.record().epoch() <= state.view.record().epoch() ||
+      !consensus::has_last_epoch_of(view.record(), state.view.record())) {
+    *view.mutable_record() = state.view.record();
+    view.set_serving_primary(state.view.serving_primary());
+  }
+  return make_cluster_state(std::move(view), state.monitor_name);
+}
+
+Result<ClusterState> fetch_current_state(const ClusterClient& client) {
+  Result<ClusterState> state = fetch_initialized_state(client);
+  if (!state || std::ranges::none_of(state->view.nodes(), [&](const consensus::NodeView& node) {
+        return node.status().epoch() > state->view.record().epoch();
+      })) {
+    return state;
+  }
+  return update_state(*state, fetch_node_states(client));
+}
+
 }  // namespace sitelog::admin

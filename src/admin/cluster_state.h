@@ -52,4 +52,10 @@ Result<ClusterState> fetch_cluster_state(const ClusterClient& client);
 // Also fails if there is no record.
 Result<ClusterState> fetch_initialized_state(const ClusterClient& client);
 
+// Returns `state` with the statuses of `nodes`, and with their record if the monitors have missed an epoch.
+Result<ClusterState> update_state(const ClusterState& state, const std::vector<consensus::NodeState>& nodes);
+
+// fetch_initialized_state, followed by update_state if a node is in a later epoch than the monitors' record.
+Result<ClusterState> fetch_current_state(const ClusterClient& client);
+
 }  // namespace sitelog::admin

@@ -7,7 +7,7 @@ from .support.cluster import DR_NODES, MAIN_NODES, NODES
 from .support.http import fetch_metrics, fetch_path
 from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
-from .support.resp import get_error_code, is_position
+from .support.resp import get_error_code, is_position, parse_position
 
 
 def roll_back_directory(snapshot_directory, data_directory):
@@ -169,3 +169,7 @@ def test_reports_follow_the_primary_after_etcd_went_backwards(cluster, tmp_path)
     status = cluster.wait_for_status(lambda status: status["writable"] and "store rebuild" in
                                      status["next_command"], "status advises a rebuild")
     assert status["epoch"] == epoch and "went backwards" in status["failover_blocker"]
+    assert cluster.run_json_command("history")["epochs"][-1]["epoch"] == epoch
+    position = cluster.open_connection("main2").run_command("ACCOUNT.CREATE", "after-rollback")
+    backup_position = cluster.run_json_command("backup", "--to", tmp_path / "backups")["position"]
+    assert parse_position(backup_position.encode()) >= parse_position(position)

@@ -39,7 +39,7 @@ SourcePlan plan_sources(const ClusterClient& client, const BackupOptions& option
                         const std::string& previous_name) {
   const TimePoint deadline = std::chrono::steady_clock::now() + kPrimaryTimeout;
   while (true) {
-    const ClusterState state = get_or_throw(fetch_initialized_state(client));
+    const ClusterState state = get_or_throw(fetch_current_state(client));
     const Result<> confirmation = confirm_epoch(client, state);
     const std::vector<consensus::NodeState> nodes = fetch_node_states(client);
     const Result<Lsn> confirmed_lsn = find_confirmed_lsn(state, confirmation, nodes);

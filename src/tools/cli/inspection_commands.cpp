@@ -73,9 +73,11 @@ void add_audit_command(CLI::App& application) {
 void add_inspection_commands(CLI::App& application) {
   add_status_command(application);
   add_verify_command(application);
-  add_cluster_report_command(
+  add_report_command(
       application, "history", "List every epoch with its time, cause and rule",
-      [](const ClusterClient&, const ClusterState& state) { return admin::report_history(state); });
+      [](const ReportOptions& options) {
+        return admin::report_history(get_or_throw(admin::fetch_current_state(options.create_client())));
+      });
   add_audit_command(application);
 }
 

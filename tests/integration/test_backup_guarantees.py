@@ -68,6 +68,21 @@ def test_damaged_last_segment_is_reported_and_repaired(make_cluster):
     assert restore_backup(cluster)["position"] == first["position"]
 
 
+def test_log_dump_reports_each_missing_segment_of_a_backup(make_cluster):
+    cluster = make_cluster(*LAYOUT, settings=SMALL_SEGMENTS)
+    write_transfers(cluster.connect_primary(), "old", mebibytes=4)
+    report = create_backup(cluster)
+    first_path, middle_path, *_, last_path = sorted(pathlib.Path(report["path"], "log").iterdir())
+    for segment_path in (first_path, middle_path, last_path):
+        moved_path = segment_path.rename(cluster.directory / "moved-segment")
+        result = run_sitelog("log", "dump", "--json", report["path"], check=False)
+        damaged_names = [entry["file"] for entry in json.loads(result.stdout)
+                         if entry["condition"] == "damaged"]
+        assert (result.returncode, damaged_names) == (1, [segment_path.name])
+        moved_path.rename(segment_path)
+    assert is_log_intact(report)
+
+
 def test_resumed_primary_that_was_replaced_supplies_no_backup(make_cluster):
     cluster = make_cluster()
     host_processes = ("main1", "monitor1", "etcd1")

@@ -99,6 +99,29 @@ bool dump_segment(const DumpOptions& options, const log::SegmentName& name, Lsn 
   return diagnosis.condition != log::LogCondition::kDamaged;
 }
 
+// Lists the segments of the manifest that the directory lacks, and returns their number.
+unsigned dump_missing_segments(const DumpOptions& options, const admin::Backup& backup,
+                               ReportPrinter& printer) {
+  unsigned missing_count = 0;
+  for (const admin::BackupFile& file : backup.manifest.files()) {
+    const std::filesystem::path path = file.path();
+    const std::optional<log::SegmentName> name = log::parse_segment_name(path.filename().native());
+    if (path.parent_path() != "log" || !name || exists(options.directory / path.filename())) continue;
+    const Lsn end_lsn = name->end_lsn.value_or(name->start_lsn + file.byte_count());
+    if (end_lsn <= Lsn{options.from_offset} || name->start_lsn >= Lsn{options.to_offset}) continue;
+    printer.print_entry({{"type", "segment"},
+                         {"file", path.filename()},
+                         {"start_lsn", name->start_lsn.get_offset()},
+                         {"end_lsn", name->start_lsn.get_offset()},
+                         {"frame_count", 0},
+                         {"record_count", 0},
+                         {"condition", log::format_log_condition(log::LogCondition::kDamaged)},
+                         {"detail", "the backup's manifest lists this file, but it is missing"}});
+    ++missing_count;
+  }
+  return missing_count;
+}
+
 void dump_log(DumpOptions options) {
   if (options.from_offset > options.to_offset) {
     throw std::runtime_error(
@@ -121,6 +144,7 @@ void dump_log(DumpOptions options) {
     if (end_lsn > Lsn{options.from_offset} && !dump_segment(options, names[index], end_lsn, is_last, printer))
       ++damaged_count;
   }
+  if (backup) damaged_count += dump_missing_segments(options, *backup, printer);
   printer.finish_report();
   if (damaged_count > 0) throw std::runtime_error(fmt::format("damaged segments: {}", damaged_count));
 }

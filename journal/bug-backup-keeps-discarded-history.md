@@ -17,5 +17,5 @@ claim ids for the epochs that 0.2.0 reused. The discarded backup stays restorabl
 **Test.** `test_second_rebuild_from_one_record_starts_another_history` in `tests/integration/test_etcd_loss.py`.
 
 **Epochs that 0.2.0 reused.** A backup is on a record's history only if the claim ids of its epoch agree too
-(`NewestBackupTest.TwoHistoriesWithOneEpochNumberAreNotMixed`). An archived epoch has no claim id. `restore` then still refuses a log whose
+(`NewestBackupTest.TwoHistoriesWithOneEpochNumberAreNotMixed`). An archived epoch has no claim id, so its start, primary and time are compared. `restore` also refuses a log whose
 payloads do not match the store (`BackupContentTest.RestoreRefusesValidFramesWithOtherPayloads`).

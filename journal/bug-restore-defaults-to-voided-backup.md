@@ -7,7 +7,7 @@
 **Cause.** Backups were ordered by position. An epoch without a frame leaves the position in the old epoch, at a lower LSN.
 
 **Fix.** `find_newest_backup` takes the highest position that is valid in the latest record. That is the record of the last backup with `has_confirmed_epoch`,
-or of a later one whose epoch is not lower. `backup` uses the same choice for its previous backup.
+or of a later one that continues its history ([diverged ones are refused](bug-restore-defaults-to-discarded-history.md)). `backup` uses the same choice for its previous backup.
 
 | Rejected order | Why |
 |---|---|

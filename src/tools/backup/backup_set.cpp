@@ -8,6 +8,7 @@
 
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/history.h"
+#include "consensus/record/record.h"
 #include "env/file_system.h"
 
 namespace sitelog::admin {
@@ -16,10 +17,12 @@ namespace {
 constexpr std::uint32_t kManifestFormatVersion = 1;
 constexpr std::string_view kNamePrefix = "backup-";
 
+bool is_valid_position(const consensus::ClusterRecord& record, Position position) {
+  return consensus::History(record).check_position(position) == consensus::History::Validity::kValid;
+}
+
 bool contains_position(const Backup& backup, Position position) {
-  return position.lsn <= backup.get_position().lsn &&
-         consensus::History(backup.manifest.record()).check_position(position) ==
-             consensus::History::Validity::kValid;
+  return position.lsn <= backup.get_position().lsn && is_valid_position(backup.manifest.record(), position);
 }
 
 Position get_base_position(const Backup* base) { return base == nullptr ? Position{} : base->get_position(); }
@@ -31,10 +34,21 @@ bool can_replay_from(const Backup& backup, const Backup* base) {
          (base == nullptr || is_on_history(*base, backup.manifest.record()));
 }
 
-std::optional<std::uint64_t> find_claim_id(const consensus::ClusterRecord& record, Epoch epoch) {
-  const std::vector<consensus::EpochView> epochs = consensus::list_epochs(record);
-  const auto view = std::ranges::find(epochs, epoch, &consensus::EpochView::epoch);
-  return view == epochs.end() ? std::nullopt : view->claim_id;
+// Two runs of `store rebuild` before release 0.3.0 could start the same epoch. An archived one has no claim
+// id.
+bool has_conflicting_epoch(const consensus::ClusterRecord& left, const consensus::ClusterRecord& right,
+                           Epoch epoch) {
+  const auto find_epoch = [&](const consensus::ClusterRecord& record) {
+    const std::vector<consensus::EpochView> epochs = consensus::list_epochs(record);
+    const auto view = std::ranges::find(epochs, epoch, &consensus::EpochView::epoch);
+    return view == epochs.end() ? std::nullopt : std::optional(*view);
+  };
+  const auto left_view = find_epoch(left);
+  const auto right_view = find_epoch(right);
+  if (!left_view || !right_view) return false;
+  if (left_view->claim_id && right_view->claim_id) return left_view->claim_id != right_view->claim_id;
+  return left_view->start_lsn != right_view->start_lsn || left_view->primary != right_view->primary ||
+         left_view->unix_time_ms / 1000 != right_view->unix_time_ms / 1000;
 }
 
 // The null pointer stands for the empty store.
@@ -44,31 +58,61 @@ std::vector<const Backup*> list_bases(const std::vector<Backup>& backups) {
   return bases;
 }
 
-// The order of the commands decides, because a record that was rebuilt from an old one can have a lower epoch
-// than the history that it discards. A backup without a confirmed epoch can have a deposed primary's record.
-const consensus::ClusterRecord& find_latest_record(const std::vector<Backup>& backups) {
-  std::multimap<std::int64_t, const BackupManifest*> manifests;
+// Returns the last backup of each history that can be the current one, oldest first. A confirmed epoch rules
+// out the histories of all earlier backups. Otherwise, only a record that continues a history does: the time
+// does not, because a backup can have a deposed primary's record, and neither does the epoch, because a
+// record that was rebuilt from an old one can have a lower epoch than the history that it discards.
+std::vector<const Backup*> list_history_heads(const std::vector<Backup>& backups) {
+  std::multimap<std::int64_t, const Backup*> backups_by_time;
   for (const Backup& backup : backups)
-    manifests.emplace(parse_backup_time_ms(backup.path).value_or(backup.manifest.unix_time_ms()),
-                      &backup.manifest);
-  const BackupManifest* latest = manifests.begin()->second;
-  for (const auto& [time_ms, manifest] : manifests) {
-    if (manifest->has_confirmed_epoch() || manifest->record().epoch() >= latest->record().epoch())
-      latest = manifest;
+    backups_by_time.emplace(parse_backup_time_ms(backup.path).value_or(backup.manifest.unix_time_ms()),
+                            &backup);
+  const auto continues_history = [](const Backup* backup, const Backup* other) {
+    return consensus::has_last_epoch_of(backup->manifest.record(), other->manifest.record());
+  };
+  std::vector<const Backup*> heads;
+  for (const auto& entry : backups_by_time) {
+    const Backup* const backup = entry.second;
+    std::erase_if(heads, [&](const Backup* head) {
+      return backup->manifest.has_confirmed_epoch() || continues_history(backup, head);
+    });
+    if (std::ranges::none_of(heads, [&](const Backup* head) { return continues_history(head, backup); }))
+      heads.push_back(backup);
   }
-  return latest->record();
+  return heads;
+}
+
+const Backup& find_newest_on_history(const std::vector<Backup>& backups, const Backup& head) {
+  // `head` ends the search at the latest.
+  return *std::find_if(backups.rbegin(), backups.rend() - 1,
+                       [&](const Backup& backup) { return is_on_history(backup, head.manifest.record()); });
+}
+
+// Names the backups that only one of `heads` continues.
+std::string describe_histories(const std::vector<Backup>& backups, const std::vector<const Backup*>& heads) {
+  std::string text;
+  for (const Backup* head : heads) {
+    std::vector<std::string> names;
+    for (const Backup& backup : backups) {
+      const auto continues_backup = [&](const Backup* other) {
+        return consensus::has_last_epoch_of(other->manifest.record(), backup.manifest.record());
+      };
+      if (continues_backup(head) && std::ranges::count_if(heads, continues_backup) == 1)
+        names.push_back(backup.path.filename());
+    }
+    text += fmt::format("\n  the history up to position {}: {}",
+                        format_position(find_newest_on_history(backups, *head).get_position()),
+                        fmt::join(names, ", "));
+  }
+  return text;
 }
 
 }  // namespace
 
-// Two runs of `store rebuild` before release 0.3.0 could start the same epoch, but with different claims.
 bool is_on_history(const Backup& backup, const consensus::ClusterRecord& record) {
   const Position position = backup.get_position();
-  if (consensus::History(record).check_position(position) != consensus::History::Validity::kValid)
-    return false;
-  const auto claim_id = find_claim_id(record, position.epoch);
-  const auto backup_claim_id = find_claim_id(backup.manifest.record(), position.epoch);
-  return !claim_id || !backup_claim_id || claim_id == backup_claim_id;
+  return is_valid_position(record, position) &&
+         !has_conflicting_epoch(record, backup.manifest.record(), position.epoch);
 }
 
 bool has_backup_name(const std::filesystem::directory_entry& entry) {
@@ -114,10 +158,44 @@ void sort_backups(std::vector<Backup>& backups) {
 
 const Backup* find_newest_backup(const std::vector<Backup>& backups) {
   if (backups.empty()) return nullptr;
-  const consensus::ClusterRecord& record = find_latest_record(backups);
-  // The backup that has that record ends the search at the latest.
-  return &*std::find_if(backups.rbegin(), backups.rend() - 1,
-                        [&](const Backup& backup) { return is_on_history(backup, record); });
+  return &find_newest_on_history(backups, *list_history_heads(backups).back());
+}
+
+Result<> check_single_history(const std::vector<Backup>& backups) {
+  const std::vector<const Backup*> heads = list_history_heads(backups);
+  if (heads.size() <= 1) return {};
+  return make_error(
+      "the backups hold {} histories, and do not show which one was kept. Pass --position, or move the "
+      "backups of each discarded history out of the directory:{}",
+      heads.size(), describe_histories(backups, heads));
+}
+
+Result<std::vector<Backup>> select_history(const std::vector<Backup>& backups, Position target) {
+  const auto lacks_target = [&](const Backup& backup) {
+    return !is_valid_position(backup.manifest.record(), target);
+  };
+  std::vector<const Backup*> heads = list_history_heads(backups);
+  std::erase_if(heads, [&](const Backup* head) { return lacks_target(*head); });
+  std::vector<Backup> voided_backups;
+  if (heads.empty()) {  // `target` is void, so only a discarded history can have it.
+    std::ranges::remove_copy_if(backups, std::back_inserter(voided_backups), lacks_target);
+    heads = list_history_heads(voided_backups);
+  }
+  if (heads.empty()) return backups;
+  const auto is_conflicting = [&](const Backup* backup) {
+    return has_conflicting_epoch(heads.back()->manifest.record(), backup->manifest.record(), target.epoch);
+  };
+  if (std::ranges::any_of(heads, is_conflicting)) {
+    return make_error(
+        "position {} exists in several histories, and the backups do not show which one was kept. Move the "
+        "backups of each discarded history out of the directory:{}",
+        format_position(target), describe_histories(backups, heads));
+  }
+  std::vector<Backup> selected = backups;
+  std::erase_if(selected, [&](const Backup& backup) {
+    return backup.get_position().epoch >= target.epoch && is_conflicting(&backup);
+  });
+  return selected;
 }
 
 void write_manifest(const std::filesystem::path& path, const BackupManifest& manifest) {
@@ -158,15 +236,19 @@ Result<RestorePlan> plan_restore(const std::vector<Backup>& backups, Position ta
 std::vector<std::string> list_restorable_ranges(const std::vector<Backup>& backups) {
   const std::vector<const Backup*> bases = list_bases(backups);
   std::vector<std::pair<Position, Position>> ranges;
+  const Backup* previous = nullptr;
   for (const Backup& backup : backups) {
     // The search ends at `backup` itself at the latest.
     const Position start = get_base_position(*std::ranges::find_if(
         bases, [&](const Backup* base) { return base == &backup || can_replay_from(backup, base); }));
-    if (!ranges.empty() && start <= ranges.back().second && contains_position(backup, ranges.back().second)) {
+    if (previous != nullptr && start <= previous->get_position() &&
+        contains_position(backup, previous->get_position()) &&
+        is_on_history(*previous, backup.manifest.record())) {
       ranges.back() = {std::min(start, ranges.back().first), backup.get_position()};
     } else {
       ranges.emplace_back(start, backup.get_position());
     }
+    previous = &backup;
   }
   std::vector<std::string> texts;
   for (const auto& [start, end] : ranges)

@@ -49,8 +49,15 @@ BackupSet load_backups(const std::filesystem::path& directory);
 void sort_backups(std::vector<Backup>& backups);
 
 // Returns the backup with the highest position that the latest record in `backups` has not voided, or null if
-// there is no backup. `backups` is sorted.
+// there is no backup. `backups` is sorted. If check_single_history fails, it takes the last backup's history.
 const Backup* find_newest_backup(const std::vector<Backup>& backups);
+
+// Fails, and names the choices, if the records in `backups` diverge and no confirmed epoch decides.
+Result<> check_single_history(const std::vector<Backup>& backups);
+
+// Returns `backups` without those of a history that has another epoch with the number of `target.epoch`. The
+// current history is preferred. Fails, and names the choices, if `target` remains ambiguous.
+Result<std::vector<Backup>> select_history(const std::vector<Backup>& backups, Position target);
 
 // Durably replaces the manifest of the backup at `path`.
 void write_manifest(const std::filesystem::path& path, const BackupManifest& manifest);
@@ -65,7 +72,8 @@ struct RestorePlan {
   const Backup* log_source = nullptr;
 };
 
-// Chooses the plan that replays least. Does not check that a transaction ends at `target`.
+// Chooses the plan that replays least, among the result of select_history. Does not check that a transaction
+// ends at `target`.
 Result<RestorePlan> plan_restore(const std::vector<Backup>& backups, Position target);
 
 // Returns the positions for which plan_restore succeeds, such as "0-0 to 2-4096" and "3-9000".

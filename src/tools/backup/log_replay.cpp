@@ -1,6 +1,9 @@
 #include "tools/backup/log_replay.h"
 
+#include <algorithm>
+
 #include "log/segment_set.h"
+#include "tools/backup/damaged_file_error.h"
 #include "tools/backup/file_inspection.h"
 
 namespace sitelog::admin {
@@ -39,23 +42,29 @@ void apply_log(log::Log& log, store::Database& database, bool is_last_batch) {
 void replay_backup_log(const std::filesystem::path& source_directory, const consensus::History& history,
                        Position target, log::Log& log, store::Database& database) {
   env::FileSystem& file_system = env::get_posix_file_system();
-  log::SegmentSet segments(file_system, source_directory,
-                           get_or_throw(log::list_segment_names(file_system, source_directory)),
-                           /*max_open_count=*/1);
-  const auto throw_damage = [&](Lsn lsn, const std::string& reason) {
-    throw std::runtime_error(
-        fmt::format("{} is damaged at lsn={}: {}", source_directory.string(), lsn, reason));
+  if (log.get_end_lsn() >= target.lsn) return;
+  const auto make_damage_error = [&](const std::filesystem::path& name, Lsn lsn, const std::string& reason) {
+    return DamagedFileError(source_directory.parent_path(), source_directory.filename() / name,
+                            {fmt::format("at lsn={}: {}", lsn, reason)});
   };
+  const auto names = log::list_segment_names(file_system, source_directory);
+  if (!names || names->empty())
+    throw make_damage_error("", log.get_end_lsn(), names ? "it has no segment" : names.error().message);
+  log::SegmentSet segments(file_system, source_directory, *names, /*max_open_count=*/1);
   while (log.get_end_lsn() < target.lsn) {
     const Lsn lsn = log.get_end_lsn();
-    const log::FrameBatch batch =
-        get_or_throw(log::read_segment_frames(get_or_throw(segments.open_segment(lsn)), lsn, kBatchBytes));
-    if (batch.frames.empty()) throw_damage(lsn, batch.failure);
-    for (const log::Frame& frame : batch.frames) {
+    const Result<log::SegmentFile> segment = segments.open_segment(lsn);
+    if (!segment) throw make_damage_error("", lsn, segment.error().message);
+    const std::string name = log::format_segment_name(
+        *std::ranges::find(*names, segment->start_lsn, &log::SegmentName::start_lsn));
+    const Result<log::FrameBatch> batch = log::read_segment_frames(*segment, lsn, kBatchBytes);
+    if (!batch || batch->frames.empty())
+      throw make_damage_error(name, lsn, batch ? batch->failure : batch.error().message);
+    for (const log::Frame& frame : batch->frames) {
       if (frame.get_lsn() >= target.lsn) break;
       const EpochRange range{frame.get_epoch(), frame.get_lsn(), frame.get_end_lsn()};
       if (const Result<> checked = check_epoch_range(range, history); !checked)
-        throw_damage(frame.get_lsn(), checked.error().message);
+        throw make_damage_error(name, frame.get_lsn(), checked.error().message);
       log.append(frame.get_end_lsn() < target.lsn ? frame : cut_frame(frame, target));
     }
     apply_log(log, database, /*is_last_batch=*/log.get_end_lsn() == target.lsn);

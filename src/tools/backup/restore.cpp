@@ -16,6 +16,7 @@
 #include "replication/copy/copy_check.h"
 #include "store/payload_verifier.h"
 #include "tools/backup/backup_set.h"
+#include "tools/backup/damaged_file_error.h"
 #include "tools/backup/file_inspection.h"
 #include "tools/backup/log_replay.h"
 #include "tools/backup/restored_configuration.h"
@@ -28,25 +29,6 @@ using std::filesystem::path;
 // The old cluster, and any cluster restored from it earlier, used epochs that no backup knows. A random gap
 // keeps their positions from being valid in the new cluster.
 constexpr std::uint64_t kEpochGapRange = 2'000'000;
-
-class DamagedFileError : public std::runtime_error {
- public:
-  DamagedFileError(const path& backup_path, const path& name, const Error& error)
-      : std::runtime_error(fmt::format("{} is damaged: {}", (backup_path / name).string(), error.message)),
-        backup_path_(backup_path),
-        name_(name) {}
-
-  // Whether `backup` has the damaged file, or a hard link to it.
-  bool affects_backup(const Backup& backup) const {
-    std::error_code ignored;
-    return backup.path == backup_path_ ||
-           std::filesystem::equivalent(backup.path / name_, backup_path_ / name_, ignored);
-  }
-
- private:
-  path backup_path_;
-  path name_;
-};
 
 void check_empty(const path& data_directory) {
   for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
@@ -64,6 +46,7 @@ Position choose_position(const BackupSet& set, const RestoreOptions& options) {
   if (set.backups.empty())
     throw std::runtime_error(fmt::format("--from: {} holds no complete backup", options.directory.string()));
   if (options.position) return *options.position;
+  get_or_throw(check_single_history(set.backups));
   const Backup& newest = *find_newest_backup(set.backups);
   for (const UnreadableBackup& backup : set.unreadable_backups) {
     const std::optional<std::int64_t> time_ms = parse_backup_time_ms(backup.path);
@@ -215,8 +198,13 @@ Report execute_plan(const config::Config& file_config, const RestoreOptions& opt
 Report restore_backup(const config::Config& config, const RestoreOptions& options) {
   const BackupSet set = load_backups(options.directory);
   const Position position = choose_position(set, options);
-  // Every plan for one position gives the same state.
-  for (std::vector<Backup> usable_backups = set.backups;;) {
+  std::vector<Backup> usable_backups = get_or_throw(select_history(set.backups, position));
+  if (usable_backups.size() != set.backups.size()) {
+    spdlog::warn("ignoring the backups of another history that also has an epoch {}: {} of {}",
+                 position.epoch, set.backups.size() - usable_backups.size(), set.backups.size());
+  }
+  // Every plan for one position of one history gives the same state.
+  while (true) {
     try {
       return execute_plan(config, options, set.backups, get_or_throw(plan_restore(usable_backups, position)),
                           position);

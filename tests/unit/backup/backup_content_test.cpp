@@ -241,5 +241,38 @@ TEST_F(BackupContentTest, RestoreReachesThePositionOfADamagedBackupFromAnother) 
   expect_refusal("checksum mismatch");
 }
 
+TEST_F(BackupContentTest, RestoreReplaysTheLogOfAnotherBackupIfTheFirstIsDamaged) {
+  const Position position{Epoch{1}, frames[5].get_end_lsn()};
+  std::vector<path> segment_paths;
+  for (int index = 0; index < 3; ++index) {
+    write_mirror();
+    segment_paths.push_back(find_first_file(get_or_throw(publish_mirror()).path / "log", ".log"));
+  }
+  flip_bit(segment_paths[0], 1000);
+  remove(segment_paths[1]);
+  restore_directory(position);
+  flip_bit(segment_paths[2], 1000);
+  expect_refusal("is damaged: at lsn=0", position);
+}
+
+TEST_F(BackupContentTest, RestoreTakesOnlyTheKeptOneOfTwoHistoriesWithOneEpoch) {
+  const Position position{Epoch{1}, frames[5].get_end_lsn()};
+  write_mirror();
+  write_segments(mirror_path / "log", make_frames(Epoch{1}, 'q'));
+  publish_unverified_mirror();
+  empty_manifest.mutable_record()->mutable_history(0)->set_claim_id(8);
+  write_mirror();
+  publish_unverified_mirror();
+  expect_refusal("the backups hold 2 histories");
+  expect_refusal("exists in several histories", position);
+
+  empty_manifest.set_has_confirmed_epoch(true);
+  publish_unverified_mirror();
+  restore_directory(position);
+  std::ifstream segment(find_first_file(config.nodes[0].data_directory / "log", ".log"));
+  const std::string content{std::istreambuf_iterator<char>(segment), {}};
+  EXPECT_NE(content.find(std::string(kPayloadBytes, 'p')), std::string::npos);
+}
+
 }  // namespace
 }  // namespace sitelog::admin

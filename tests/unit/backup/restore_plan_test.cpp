@@ -7,6 +7,7 @@ namespace sitelog::admin {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 
 // `epoch_start_lsns` are those of epochs 1, 2 and so on; the backup is in the last.
 Backup make_backup(std::uint64_t log_start_lsn, std::uint64_t lsn,
@@ -81,6 +82,56 @@ TEST(NewestBackupTest, TwoHistoriesWithOneEpochNumberAreNotMixed) {
   discarded.manifest.mutable_record()->mutable_history(1)->set_claim_id(7);
   EXPECT_EQ(find_newest_position({discarded, make_backup(0, 130, {0, 100})}), "2-130");
   EXPECT_EQ(describe_plan({discarded, make_backup(0, 300, {0, 100})}, "2-200"), "store=empty log=2-300");
+}
+
+// A backup of a history whose epoch 2 starts at LSN 100 with `claim_id`.
+Backup make_branch_backup(std::uint64_t claim_id, std::int64_t time_ms, std::uint64_t lsn,
+                          const std::vector<std::uint64_t>& epoch_start_lsns = {0, 100}) {
+  Backup backup = make_backup(0, lsn, epoch_start_lsns);
+  backup.manifest.mutable_record()->mutable_history(1)->set_claim_id(claim_id);
+  backup.path = fmt::format("backup-{}", time_ms);
+  return backup;
+}
+
+std::string describe_selection(std::vector<Backup> backups, std::string_view position) {
+  sort_backups(backups);
+  const Result<std::vector<Backup>> selected = select_history(backups, parse_position(position).value());
+  return selected ? describe_plan(*selected, position) : selected.error().message;
+}
+
+TEST(HistorySelectionTest, PositionOfAReusedEpochIsTakenFromTheConfirmedHistory) {
+  Backup kept = make_branch_backup(8, 2, 300);
+  kept.manifest.set_has_confirmed_epoch(true);
+  const std::vector backups{make_branch_backup(7, 1, 200), kept};
+  EXPECT_TRUE(check_single_history(backups));
+  EXPECT_EQ(describe_selection(backups, "2-150"), "store=empty log=2-300");
+  EXPECT_EQ(describe_selection(backups, "2-200"), "store=empty log=2-300");
+  EXPECT_EQ(describe_selection({make_branch_backup(7, 1, 400), kept}, "2-350"), "refused");
+  EXPECT_THAT(list_restorable_ranges(backups), ElementsAre("0-0 to 2-200", "0-0 to 2-300"));
+}
+
+TEST(HistorySelectionTest, PositionThatOnlyADiscardedHistoryHasStaysRestorable) {
+  Backup kept = make_branch_backup(8, 2, 300, {0, 100, 120});
+  kept.manifest.set_has_confirmed_epoch(true);
+  EXPECT_EQ(describe_selection({make_branch_backup(7, 1, 200), kept}, "2-150"), "store=empty log=2-200");
+}
+
+TEST(HistorySelectionTest, DivergedHistoriesWithoutAConfirmedEpochAreRefused) {
+  const std::vector backups{make_branch_backup(8, 2, 300), make_branch_backup(7, 1, 250, {0, 100, 200})};
+  const auto names_choices =
+      testing::AllOf(HasSubstr("position 3-250: backup-1"), HasSubstr("position 2-300: backup-2"));
+  const Result<> checked = check_single_history(backups);
+  ASSERT_FALSE(checked);
+  EXPECT_THAT(checked.error().message, names_choices);
+  EXPECT_THAT(describe_selection(backups, "2-150"), names_choices);
+  EXPECT_EQ(describe_selection(backups, "2-280"), "store=empty log=2-300");
+  EXPECT_EQ(describe_selection(backups, "3-220"), "store=empty log=3-250");
+  EXPECT_EQ(describe_selection(backups, "1-50"), "store=empty log=2-300");
+}
+
+TEST(HistorySelectionTest, BackupOfADeposedPrimaryIsNoSecondHistory) {
+  EXPECT_TRUE(
+      check_single_history({make_branch_backup(7, 2, 300), make_branch_backup(7, 1, 250, {0, 100, 200})}));
 }
 
 }  // namespace

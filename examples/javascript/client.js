@@ -48,6 +48,11 @@ class FailoverClient extends Redis {
     return super.sendCommand(command, pipeline);
   }
 
+  // ioredis's own method returns a plain Redis.
+  duplicate(overrides) {
+    return new FailoverClient({ ...this.options, ...overrides });
+  }
+
   // A WATCH ends with its connection. The node refuses one without keys, and then fails the next EXEC.
   #guardWatch(name) {
     if (this.#watchSocket && this.#watchSocket !== this.stream) {

@@ -1,7 +1,7 @@
 // A connection to the primary with node-redis, for runWithRetry of client.js. It replaces createSentinel, which
 // holds every command while it waits for a monitor, and resends commands that may have taken effect.
 import { setTimeout as sleep } from "node:timers/promises";
-import { ErrorReply, RESP_TYPES, createClient } from "redis";
+import { ErrorReply, RESP_TYPES, TimeoutError, TimeoutReadError, createClient } from "redis";
 import { MONITOR_TIMEOUT_MS, NODE_TIMEOUT_MS, RETRY_INTERVAL_MS, SERVICE_NAME, credentials, monitors, tls } from "./client.js";
 
 // Amounts have 64 bits, so convert them with BigInt. Ids, values and payloads are arbitrary bytes.
@@ -28,12 +28,32 @@ async function requestPrimaryAddress(monitor) {
   return { host: String(address[0]), port: Number(address[1]) };
 }
 
+function isNodeFailure(error) {
+  if (error instanceof ErrorReply) return /^(READONLY|REDIRECT)\b/.test(error.message);
+  return error instanceof TimeoutError || error instanceof TimeoutReadError;
+}
+
+// node-redis has no event for a failed request. Every command, transaction and pipeline of `client` passes
+// through one of these methods of `_self`, the object that `client` inherits from.
+function observeRequestErrors(client, onError) {
+  for (const methodName of ["sendCommand", "_executeMulti", "_executePipeline"]) {
+    const method = client._self[methodName];
+    client._self[methodName] = function (...parameters) {
+      return method.apply(this, parameters).catch((error) => {
+        onError(error);
+        throw error;
+      });
+    };
+  }
+}
+
 export class PrimaryConnection {
   #client;
   #replacement; // The running attempt to replace #client.
   #failedClient;
 
-  // Returns a node-redis client. Run a WATCH and its EXEC on one result of this.
+  // Returns a node-redis client. Run a WATCH and its EXEC on one result of this. For a second connection, create
+  // another PrimaryConnection: the client's duplicate() stays with one node.
   async getClient() {
     if (!this.#client?.isReady) await this.#replaceClient();
     return this.#client;
@@ -45,7 +65,6 @@ export class PrimaryConnection {
       return await client.sendCommand(command.map((argument) => (Buffer.isBuffer(argument) ? argument : String(argument))));
     } catch (error) {
       if (error instanceof ErrorReply) error.name = "ReplyError"; // For isRetryable.
-      if (!(error instanceof ErrorReply) || /^(READONLY|REDIRECT)\b/.test(error.message)) this.#leaveNode(client);
       throw error;
     }
   }
@@ -63,6 +82,7 @@ export class PrimaryConnection {
       .then((client) => {
         this.#client?.destroy();
         this.#client = client;
+        observeRequestErrors(client, (error) => isNodeFailure(error) && this.#leaveNode(client));
       })
       .finally(() => (this.#replacement = undefined));
     return this.#replacement;

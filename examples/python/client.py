@@ -3,6 +3,7 @@
 import contextlib
 import os
 import pathlib
+import sys
 import time
 from collections.abc import Iterator
 from typing import Any
@@ -28,11 +29,13 @@ RETRYABLE_TYPES = (redis.ConnectionError, redis.TimeoutError, redis.ReadOnlyErro
 @contextlib.contextmanager
 def expose_connection_error() -> Iterator[None]:
     """redis-py reports a lost reply to a watched EXEC as WatchError, although it may have committed."""
+    outer_error = sys.exc_info()[1]  # An exception that the caller is handling also becomes __context__.
     try:
         yield
     except redis.WatchError as error:
-        if isinstance(error.__context__, (redis.ConnectionError, redis.TimeoutError)):
-            raise error.__context__ from None
+        cause = error.__context__
+        if cause is not outer_error and isinstance(cause, (redis.ConnectionError, redis.TimeoutError)):
+            raise cause from None
         raise
 
 

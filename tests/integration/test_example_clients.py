@@ -42,9 +42,11 @@ def run_python(request, shared_cluster, start_program):
                                       f"{PYTHON_PROLOGUE}{text}\nasyncio.run(main())", request.param).finish()
 
 
-def test_ioredis_exec_fails_if_its_watch_was_on_another_connection(cluster, start_javascript):
-    program = start_javascript(cluster, """
-        const primary = connectPrimary();
+@pytest.mark.parametrize("client_expression", ["connectPrimary()", "connectPrimary().duplicate()"])
+def test_ioredis_exec_fails_if_its_watch_was_on_another_connection(cluster, start_javascript,
+                                                                   client_expression):
+    program = start_javascript(cluster, f"""
+        const primary = {client_expression};
         await primary.watch("limit");
         console.log("watching");
         await waitForTest();
@@ -112,6 +114,44 @@ def test_node_redis_returns_exact_amounts_and_bytes(shared_cluster, start_javasc
         await printOutcome(runWithRetry(primary, ["TRANSFER", "declined", "large", "nobody", 1], 1e9));
         await primary.disconnect();
     """).finish() == [str(balance), "00c8", "DECLINED unknown account: credit account 'nobody'"]
+
+
+def test_node_redis_leaves_a_silent_primary_after_any_kind_of_request(cluster, start_javascript):
+    program = start_javascript(cluster, NODE_REDIS_IMPORT + """
+        const requests = [(client) => client.watch("key"), (client) => client.get("key"),
+                          (client) => client.multi().set("key", "1").exec(),
+                          (client) => client.multi().set("key", "2").execAsPipeline()];
+        const primaries = requests.map(() => new PrimaryConnection());
+        await Promise.all(primaries.map((primary) => runWithRetry(primary, ["PING"])));
+        console.log("connected");
+        await waitForTest();
+        const runRequest = async (request, index) => {
+          const callBuffer = () => primaries[index].getClient().then(request);
+          return runWithRetry({ callBuffer }, [], 30_000).then(() => "OK", (error) => error.message);
+        };
+        console.log((await Promise.all(requests.map(runRequest))).join());
+    """)
+    program.wait_for_lines(1)
+    cluster.pause_processes("main1")
+    assert program.finish() == ["connected", "OK,OK,OK,OK"]
+
+
+def test_redis_py_reports_a_conflict_inside_a_handler_of_a_connection_error(run_python):
+    assert run_python("""
+async def main():
+    try:
+        raise redis.ConnectionError("an earlier error")
+    except redis.ConnectionError:
+        pipeline = primary.pipeline()
+        await complete(pipeline.watch("conflict"))
+        await complete(primary.incr("conflict"))
+        pipeline.multi()
+        pipeline.incr("conflict")
+        try:
+            await complete(pipeline.execute())
+        except redis.RedisError as error:
+            print(type(error).__name__)
+""") == ["WatchError"]
 
 
 def test_redis_py_repeats_only_a_transaction_that_had_no_effect(run_python):

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "store/payload_reader.h"
-
 namespace sitelog::store {
 namespace {
 
@@ -31,7 +29,8 @@ Applier::Applier(const DatabaseOptions& options, Tail& tail, Storage& storage, c
       tail_(tail),
       storage_(storage),
       log_(log),
-      flushed_lsn_(tail.get_applied_mark().position.lsn) {}
+      flushed_lsn_(tail.get_applied_mark().position.lsn),
+      copier_(storage, log, options.apply_batch_bytes) {}
 
 Result<bool> Applier::apply_step(bool force) {
   if (max_lsn_.load() == Lsn{}) return false;
@@ -42,13 +41,10 @@ Result<bool> Applier::apply_step(bool force) {
 
   collector_.collect_rows(tail_.get_arena(), begin, plan->end, std::nullopt);
   StorageState state = make_state(plan->end.position);
-  const Result<LoggedPayloads> copied =
-      plan->copies_payloads ? take_oldest_payloads(log_, state.log_payload_ranges, options_.apply_batch_bytes)
-                            : LoggedPayloads{};
-  const Result<> result = copied.and_then([&](const LoggedPayloads& logged) {
-    return storage_.write({collector_.get_rows(), logged.payloads, std::move(state)});
-  });
+  const LoggedPayloads copied = plan->copies_payloads ? copier_.take_payloads(state) : LoggedPayloads{};
+  const Result<> result = storage_.write({collector_.get_rows(), copied.payloads, std::move(state)});
   if (!result) {
+    copier_.discard_progress();
     return wrap_error(result.error(), "cannot apply the log from lsn={} to lsn={}", begin.position.lsn,
                       plan->end.position.lsn);
   }
@@ -64,7 +60,7 @@ Position Applier::hold_position(Lsn max_lsn) {
 
 void Applier::release_position() { max_lsn_ = Lsn::max(); }
 
-std::optional<Applier::BatchPlan> Applier::plan_batch(const FrameMark& begin, bool force) const {
+std::optional<Applier::BatchPlan> Applier::plan_batch(const FrameMark& begin, bool force) {
   const FrameTracker& frames = tail_.get_frames();
   // The visible LSN is read first: truncation lowers the flushed LSN before the log above it can commit.
   const Lsn visible_lsn = frames.get_visible_position().lsn;
@@ -80,8 +76,8 @@ std::optional<Applier::BatchPlan> Applier::plan_batch(const FrameMark& begin, bo
   const bool is_replay_behind = flushed_lsn_.load() - frames.get_replayed_lsn() > options_.apply_batch_bytes;
   const bool copies_payloads = !options_.keep_payloads_in_log && !is_batch_full && !is_replay_behind;
   const bool is_copy_due =
-      copies_payloads && (end.payload_bytes - begin.payload_bytes >= options_.apply_batch_bytes / 2 ||
-                          !storage_.get_applied_state().log_payload_ranges.empty());
+      copies_payloads &&
+      (copier_.poll_for_work() || end.payload_bytes - begin.payload_bytes >= options_.apply_batch_bytes / 2);
   if (is_batch_full || is_copy_due || (has_rows && force)) return BatchPlan{end, copies_payloads};
   return std::nullopt;
 }
@@ -94,8 +90,13 @@ StorageState Applier::make_state(Position position) {
     if (row.key == kPayloadExpiryKey) state.payload_expiry_lsn = decode_payload_expiry(row.version.value);
   }
   if (const auto& payloads = collector_.get_payloads(); !payloads.empty()) {
-    add_range(log_, state.log_payload_ranges,
-              {payloads.front().address, payloads.back().address + payloads.back().size});
+    std::vector<LsnRange>& ranges = state.log_payload_ranges;
+    const LsnRange range{payloads.front().address, payloads.back().address + payloads.back().size};
+    if (!ranges.empty() && copier_.is_damaged(ranges.back())) {
+      ranges.push_back(range);
+    } else {
+      add_range(log_, ranges, range);
+    }
   }
   remove_ranges_below(state.log_payload_ranges, state.payload_expiry_lsn);
   return state;

@@ -6,6 +6,7 @@
 
 #include "log/log.h"
 #include "store/database.h"
+#include "store/payload_copier.h"
 #include "store/row_collector.h"
 #include "store/tail/tail.h"
 
@@ -30,7 +31,7 @@ class Applier {
     bool copies_payloads = false;
   };
 
-  std::optional<BatchPlan> plan_batch(const FrameMark& begin, bool force) const;
+  std::optional<BatchPlan> plan_batch(const FrameMark& begin, bool force);
   StorageState make_state(Position position);
 
   const DatabaseOptions options_;
@@ -40,8 +41,9 @@ class Applier {
   std::atomic<Lsn> flushed_lsn_;
   std::atomic<Lsn> max_lsn_ = Lsn::max();  // Lower during a hold.
 
-  std::mutex mutex_;  // Held during a step; guards collector_.
+  std::mutex mutex_;  // Held during a step; guards collector_ and copier_.
   RowCollector collector_;
+  PayloadCopier copier_;
 };
 
 }  // namespace sitelog::store

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+#include <string>
 #include <vector>
 
 #include "log/log.h"
@@ -9,7 +11,8 @@ namespace sitelog::store {
 
 struct LoggedPayloads {
   std::vector<log::Frame> frames;
-  std::vector<StoredPayload> payloads;  // Views into `frames`, ascending by address.
+  std::list<std::string> buffers;
+  std::vector<StoredPayload> payloads;  // Views into `frames` and `buffers`, ascending by address.
 };
 
 // Reads the oldest payloads in `ranges` (see StorageState::log_payload_ranges) until it has `min_bytes`, or

@@ -152,17 +152,116 @@ TEST_F(PayloadCopyTest, OneBatchOfSparsePayloadsSpansLittleLog) {
   EXPECT_EQ(count_copied_payloads(), kSparseCount);
 }
 
-TEST_F(PayloadCopyTest, StopsAtADamagedFrameAndReportsIt) {
-  write_payloads();
-  ASSERT_TRUE(apply_step(/*force=*/true));
-  const StorageState state = storage_->get_applied_state();
-  const log::SegmentInfo segment = replica_.log->find_segment(state.log_payload_ranges.at(0).begin).value();
-  const auto file = get_or_throw(
-      replica_.file_system.open_file(segment.path, env::OpenMode::kReadWrite, env::Caching::kBuffered));
-  get_or_throw(file->truncate(0));
+class DamagedPayloadCopyTest : public PayloadCopyTest {
+ protected:
+  static constexpr int kIdleStepCount = 200;  // Enough for several retries.
 
-  EXPECT_FALSE(replica_.database->apply_step(/*force=*/true));
-  EXPECT_EQ(storage_->get_applied_state(), state);
+  // Leaves 100 payloads in the log. The fifth is followed by a record without one.
+  DamagedPayloadCopyTest() {
+    reopen_database({.tail_bytes = kMiB, .keep_payloads_in_log = true});
+    write_payloads(5);
+    replica_.start_executing();
+    value_lsn_ = Lsn{replica_.put("plain", std::string(1000, 'v')).lsn - Lsn{500}};
+    replica_.commit_and_apply_all();
+    replica_.database->stop_executing();
+    write_payloads(95);
+    replica_.commit_and_apply_all();
+    reopen_database();
+  }
+
+  Lsn get_payload_address(int index) const {
+    return replica_.read(std::to_string(index)).get_version(0).payload.address;
+  }
+
+  std::shared_ptr<env::File> open_segment(Lsn lsn) {
+    return get_or_throw(replica_.file_system.open_file(replica_.log->find_segment(lsn).value().path,
+                                                       env::OpenMode::kReadWrite, env::Caching::kBuffered));
+  }
+
+  // A second call repairs the byte.
+  void flip_bit(Lsn lsn) {
+    const log::SegmentInfo segment = replica_.log->find_segment(lsn).value();
+    replica_.file_system.flip_bit(segment.path, lsn - segment.start_lsn);
+  }
+
+  void apply_and_trim() {
+    replica_.commit_and_apply_all();
+    for (int index = 0; index < kIdleStepCount; ++index) apply_step(/*force=*/true);
+    get_or_throw(storage_->flush());
+    replica_.trim_log();
+    EXPECT_EQ(replica_.database->get_applied_position().lsn, replica_.log->get_end_lsn());
+  }
+
+  Lsn value_lsn_;
+};
+
+TEST_F(DamagedPayloadCopyTest, CopiesIntactPayloadsOfADamagedSegmentAndTrimsIt) {
+  flip_bit(value_lsn_);
+  write_payloads(50);
+  apply_and_trim();
+  EXPECT_EQ(count_copied_payloads(), 150);
+  EXPECT_THAT(replica_.log->list_segments(), SizeIs(1));
+}
+
+TEST_F(DamagedPayloadCopyTest, KeepsOnlyTheSegmentOfADamagedPayloadUntilItsRepair) {
+  const Lsn damaged_lsn = get_payload_address(7);
+  flip_bit(damaged_lsn);
+  for (int restart_index = 0; restart_index < 2; ++restart_index) {
+    reopen_database();
+    write_payloads(25);
+    apply_and_trim();
+    ASSERT_TRUE(replica_.log->find_segment(damaged_lsn));
+    EXPECT_THAT(replica_.log->list_segments(), SizeIs(2));
+    for (int index = 0; index < payload_count_; ++index)
+      EXPECT_EQ(replica_.read_payload(std::to_string(index)).has_value(), index != 7) << index;
+  }
+  flip_bit(damaged_lsn);
+  apply_and_trim();
+  EXPECT_EQ(count_copied_payloads(), 150);
+  EXPECT_THAT(replica_.log->list_segments(), SizeIs(1));
+}
+
+TEST_F(DamagedPayloadCopyTest, ReleasesTheSegmentOnceItsDamagedPayloadExpires) {
+  flip_bit(get_payload_address(7));
+  apply_and_trim();
+  replica_.start_executing();
+  ASSERT_TRUE(
+      replica_.transaction->expire_payloads(replica_.prefetch(kPayloadExpiryKey), 0, get_payload_address(8)));
+  get_or_throw(replica_.commit_transaction());
+  apply_and_trim();
+  EXPECT_THAT(replica_.log->list_segments(), SizeIs(1));
+  for (int index = 8; index < payload_count_; ++index)
+    EXPECT_EQ(get_or_throw(replica_.read_payload(std::to_string(index))), make_payload_bytes(index));
+}
+
+TEST_F(DamagedPayloadCopyTest, LosesNoPayloadToTrimmingAndARestartAfterAnyStep) {
+  flip_bit(value_lsn_);
+  for (int step_count = 1; !storage_->get_applied_state().log_payload_ranges.empty(); ++step_count) {
+    ASSERT_LT(step_count, 20);
+    reopen_database();
+    for (int index = 0; index < step_count; ++index) apply_step(/*force=*/true);
+    get_or_throw(storage_->flush());
+    replica_.trim_log();
+    expect_readable_payloads();
+  }
+  EXPECT_EQ(count_copied_payloads(), 100);
+}
+
+TEST_F(DamagedPayloadCopyTest, ScansRowsInSeveralSteps) {
+  reopen_database({.tail_bytes = kMiB, .apply_batch_bytes = kKiB});
+  flip_bit(value_lsn_);
+  apply_and_trim();
+  EXPECT_EQ(count_copied_payloads(), 100);
+  EXPECT_THAT(replica_.log->list_segments(), SizeIs(1));
+}
+
+TEST_F(DamagedPayloadCopyTest, KeepsAnUnreadableSegmentAndReportsIt) {
+  const log::SegmentInfo segment = replica_.log->find_segment(get_payload_address(50)).value();
+  get_or_throw(open_segment(segment.start_lsn)->truncate(0));
+  apply_and_trim();
+  EXPECT_THAT(storage_->get_applied_state().log_payload_ranges,
+              testing::ElementsAre(LsnRange{segment.start_lsn, segment.end_lsn}));
+  EXPECT_THAT(replica_.log->list_segments(), SizeIs(2));
   EXPECT_THAT(replica_.log->take_damage_reports(), testing::ElementsAre(segment.start_lsn));
 }
 

@@ -36,6 +36,6 @@ Only a forced promotion resets without asking. A corrupt primary waits 5 s befor
 files. The copier's detection of a failing source ends that, after about 10 s.
 
 **Cost.** A reset takes one read of a member's store longer, and needs reachable intact members; otherwise an operator acts. Two peer messages.
-A node that cannot open its data is unreachable in `status` meanwhile. The verifying member checks that its log segments exist, but does not read them.
+A node that cannot open its data is unreachable in `status` meanwhile.
 
 **Tests.** `LiveFilesTest`, `ResetGuardTest`, `StoreAttestorTest`, and `tests/integration/test_shared_damage.py` with the same damage on all six nodes.

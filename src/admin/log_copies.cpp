@@ -39,10 +39,11 @@ Lsn find_confirmed_lsn(const ClusterState& state, const NodeStatus* primary) {
   return lsn;
 }
 
-// Returns 0 for a node that nobody hears: it may have been destroyed.
+// Returns 0 for a node that nobody hears: it may have been destroyed. Likewise for a corrupt store.
 Lsn find_held_lsn(const ClusterState& state, const NodeStatus* primary, const rule::Member& member) {
   const NodeView& node = state.get_node(member.name);
   const NodeStatus& status = node.status();
+  if (!status.log_health().store_corruption().empty()) return {};
   const auto select_lsn = [&](const auto& log) {
     return member.ack_level == AckLevel::kReceived ? log.received_lsn() : log.flushed_lsn();
   };

@@ -75,12 +75,26 @@ void add_warnings(const ClusterState& state, const config::Config& config, Json&
   for (const std::string& warning : warnings) rows.push_back({"Warning:", warning});
 }
 
+// A standby with a corrupt store still acknowledges, but can stop at any time, so it is no spare.
+rule::NodeSet find_corrupt_standbys(const ClusterState& state) {
+  return state.membership->select_nodes([&](std::size_t index) {
+    const std::string& name = (*state.membership)[index].name;
+    return name != state.view.serving_primary() &&
+           !state.get_node(name).status().log_health().store_corruption().empty();
+  });
+}
+
 void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& rows) {
   const auto primary_index = state.membership->find_index(state.view.serving_primary());
   const auto forecast = state.make_ack_forecast();
   if (!state.view.is_writable() || !primary_index || !forecast) return;
   const rule::Rule rule = forecast->make_ready_rule();
-  const auto blockers = rule::find_write_blockers(rule, *primary_index, state.get_healthy_voters());
+  // If writes already depend on a corrupt standby, its failure is the one that stops them.
+  const rule::NodeSet corrupt_nodes = find_corrupt_standbys(state);
+  const rule::NodeSet counted_nodes =
+      forecast->can_commit(state.get_healthy_voters() & ~corrupt_nodes) ? ~corrupt_nodes : ~rule::NodeSet{0};
+  const auto blockers =
+      rule::find_write_blockers(rule, *primary_index, state.get_healthy_voters() & counted_nodes);
   // The count is 0 in the first heartbeat of an epoch, which can precede the standbys' acknowledgements.
   json["failures_until_writes_stop"] = nullptr;
   if (const std::size_t count = blockers ? rule::count_nodes(blockers->front()) : 0; count > 0) {
@@ -93,7 +107,8 @@ void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& r
   rule::NodeSet irreplaceable_nodes = 0;
   for (std::size_t index = 0; index < state.membership->size(); ++index) {
     if (index == *primary_index) continue;
-    const auto delay = forecast->estimate_stall(state.get_reachable_nodes() & ~rule::make_node_set(index));
+    const auto delay =
+        forecast->estimate_stall(state.get_reachable_nodes() & counted_nodes & ~rule::make_node_set(index));
     stall = std::max(stall, delay.value_or(Duration{}));
     if (!delay) irreplaceable_nodes |= rule::make_node_set(index);
   }
@@ -180,8 +195,15 @@ Result<Report> report_can_stop(const ClusterState& state, const std::vector<std:
   } else if (rule::contains(stopped_nodes, *primary_index)) {
     reason = state.view.serving_primary() + " is the primary; run `sitelog switchover` first";
   } else {
-    reason = forecast->describe_unmet_clauses(state.get_healthy_voters() & ~stopped_nodes);
-    if (!reason.empty()) reason = "writes would stop: " + reason;
+    const rule::NodeSet standbys = state.get_healthy_voters() & ~stopped_nodes;
+    const rule::NodeSet corrupt_nodes = standbys & find_corrupt_standbys(state);
+    reason = forecast->describe_unmet_clauses(standbys);
+    if (!reason.empty()) {
+      reason = "writes would stop: " + reason;
+    } else if (!forecast->describe_unmet_clauses(standbys & ~corrupt_nodes).empty()) {
+      reason = "writes would depend on the corrupt store of " +
+               rule::format_node_set(corrupt_nodes, state.membership->get_rule().get_members());
+    }
   }
   return Report{{{"nodes", names}, {"can_stop", reason.empty()}, {"reason", reason}},
                 reason.empty() ? fmt::format("Yes: writes continue without {}.\n", fmt::join(names, ", "))

@@ -78,7 +78,8 @@ AdminService::Callbacks Node::make_admin_callbacks() {
       .find_expiry_lsn =
           [this](Duration retention) { return maintenance_.get_payload_clock().find_expiry_lsn(retention); },
       .start_barrier = [this] { return start_barrier(); },
-      .verify_store = std::bind_front(&DataDirectory::verify_store, &directory_),
+      .verify_store =
+          [this](const std::stop_token& stop_token) { return directory_.verify_store(stop_token, [] {}); },
       .request_restart = [this] { request_restart(); }};
 }
 
@@ -190,6 +191,7 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
   }
   if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
   if (message.has_store_query() || message.has_store_report()) return resets_.handle_message(peer, message);
+  if (message.has_monitor_status()) resets_.handle_message(peer, message);
   replica_.handle_message(get_time(), peer, message);
   if (message.has_registration() && replica_.get_record().version() != 0)
     network_.set_cluster_id(replica_.get_record().cluster_id());

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/system.h"
-#include "node/storage/segment_check.h"
+#include "node/repair/log_verification.h"
 
 namespace sitelog::node {
 namespace {
@@ -21,6 +21,10 @@ ResetService::ResetService(std::string node_name, DataDirectory& directory, cons
       send_message_(std::move(send_message)) {}
 
 void ResetService::handle_message(const std::string& peer, const consensus::PeerMessage& message) {
+  if (message.has_monitor_status()) {
+    if (guard_) guard_->handle_monitor_status(message.monitor_status(), get_time());
+    return;
+  }
   if (message.has_store_report()) {
     if (guard_) guard_->handle_report(peer, message.store_report(), get_time());
     return;
@@ -47,10 +51,12 @@ ResetService::Action ResetService::handle_tick(bool is_primary) {
                    send_message_);
     corruption_time_ = now;
   }
+  guard_->set_local_state({Epoch{state.get_record().epoch()}, directory_.get_storage().get_flushed_lsn()},
+                          is_primary);
   guard_->handle_tick(state.get_record(), state.get_membership(), now);
   if (guard_->is_reset_approved()) return Action::kReset;
   // The verification of a large store takes long, and another primary can serve every key meanwhile.
-  if (!is_primary || was_corrupt_at_start_ || !guard_->has_intact_member() ||
+  if (!is_primary || was_corrupt_at_start_ || !guard_->can_fail_over() ||
       now - corruption_time_ < kPrimaryRestartDelay)
     return Action::kNone;
   spdlog::warn("restarting, so that a member with an intact store becomes the primary");
@@ -63,13 +69,11 @@ void ResetService::describe_store(consensus::LogHealth& health) const {
   health.set_reset_blocker(guard_ ? guard_->get_blocker() : "it is not registered");
 }
 
-Result<> ResetService::verify_files(const std::stop_token& stop_token) {
-  SITELOG_RETURN_IF_ERROR(directory_.verify_store(stop_token));
-  log::Log& log = directory_.get_storage().get_log();
-  const log::Log::Pin pin = log.pin_segments();
-  for (const log::SegmentInfo& segment : log.list_segments())
-    SITELOG_RETURN_IF_ERROR(check_segment_exists(env::get_posix_file_system(), log, segment));
-  return {};
+Result<> ResetService::verify_files(const std::stop_token& stop_token,
+                                    const std::function<void()>& on_progress) {
+  SITELOG_RETURN_IF_ERROR(directory_.verify_store(stop_token, on_progress));
+  NodeStorage& storage = directory_.get_storage();
+  return verify_log(storage.get_log(), storage.get_database().get_visible_lsn(), stop_token, on_progress);
 }
 
 }  // namespace sitelog::node

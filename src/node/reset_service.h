@@ -18,14 +18,14 @@ class ResetService {
   ResetService(std::string node_name, DataDirectory& directory, const consensus::Replica& replica,
                ResetGuard::Sender send_message);
 
-  // Takes a StoreQuery or a StoreReport.
+  // Takes a StoreQuery, a StoreReport or a MonitorStatus.
   void handle_message(const std::string& peer, const consensus::PeerMessage& message);
   // Call it every kTickInterval.
   [[nodiscard]] Action handle_tick(bool is_primary);
   void describe_store(consensus::LogHealth& health) const;
 
  private:
-  Result<> verify_files(const std::stop_token& stop_token);
+  Result<> verify_files(const std::stop_token& stop_token, const std::function<void()>& on_progress);
 
   const std::string node_name_;
   DataDirectory& directory_;

@@ -66,8 +66,13 @@ class ResetWaiter final : private net::TransportHandler {
 
   void on_message(const std::string& peer, std::string_view bytes) override {
     consensus::PeerMessage message;
-    if (message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) && message.has_store_report())
-      guard_.handle_report(peer, message.store_report(), get_time());
+    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
+    if (message.has_store_report()) guard_.handle_report(peer, message.store_report(), get_time());
+    if (!message.has_store_query()) return;
+    consensus::PeerMessage reply;
+    reply.mutable_store_report()->set_query_id(message.store_query().query_id());
+    reply.mutable_store_report()->set_condition(consensus::StoreReport::CORRUPT);
+    transport_->send_message(peer, reply.SerializeAsString());
   }
   void on_bulk(const std::string& /*peer*/, std::size_t /*flow_index*/, SharedBytes /*bytes*/) override {}
   void on_peer_state(const std::string& /*peer*/, PeerState /*state*/) override {}

@@ -10,10 +10,10 @@ from .support.polling import wait_until
 from .support.storage import SMALL_SEGMENTS, assert_payloads, flip_bit, write_transfers
 
 
-def prepare_stopped_cluster(make_cluster):
+def prepare_stopped_cluster(make_cluster, mebibytes=1):
     """Returns a stopped cluster whose stores have applied its transfers, and their positions."""
     cluster = make_cluster(settings=SMALL_SEGMENTS | {"storage.scrub_rate": "0B"})
-    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes)
     cluster.verify_replicas()
     for name in NODES:  # A checkpoint waits until the store has applied the log.
         cluster.run_admin_command("backup", "--to", cluster.directory / "backups" / name, "--node", name)

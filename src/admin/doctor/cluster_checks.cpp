@@ -103,6 +103,16 @@ Findings check_cluster(const config::Config& config) {
     if (const std::string problem = find_health_problem(node.status());
         node.is_reachable() && !problem.empty())
       findings.push_back({Severity::kFailure, node.name(), problem});
+    const consensus::LogHealth& health = node.status().log_health();
+    if (node.is_reachable() && !health.store_corruption().empty()) {
+      findings.push_back({Severity::kFailure, node.name(),
+                          fmt::format("its store is corrupt, and kept because {}: {}", health.reset_blocker(),
+                                      health.store_corruption())});
+    }
+    if (node.is_reachable() && health.damaged_segment_count() != 0) {
+      findings.push_back({Severity::kFailure, node.name(),
+                          fmt::format("its log is damaged at LSN {}", health.first_damaged_lsn())});
+    }
   }
   for (const Json& difference : report_setting_differences(*state))
     findings.push_back({Severity::kWarning, "settings", difference.at("message")});

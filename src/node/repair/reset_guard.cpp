@@ -2,6 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+#include <tuple>
+
+#include "rule/analysis.h"
+
 namespace sitelog::node {
 namespace {
 
@@ -12,18 +17,26 @@ using rule::NodeSet;
 
 constexpr Duration kQueryInterval = std::chrono::milliseconds(100);
 constexpr Duration kReportLifetime = std::chrono::seconds(2);
+constexpr Duration kMaxCopyLag = std::chrono::milliseconds(500);
+
+Position get_position(const StoreReport& report) {
+  return {Epoch{report.epoch()}, Lsn{report.flushed_lsn()}};
+}
 
 bool can_meet_rule(const Membership& membership, NodeSet nodes) {
-  return membership.select_nodes([&](std::size_t index) {
-    return rule::contains(nodes, index) &&
-           membership.get_rule().is_satisfied(index, nodes & ~rule::make_node_set(index));
-  }) != 0;
+  return rule::find_writable_primaries(membership.get_rule(), nodes) != 0;
 }
 
 }  // namespace
 
 void ResetGuard::handle_report(const std::string& peer, const StoreReport& report, TimePoint now) {
   if (report.query_id() == options_.query_id) reports_[peer] = {report, now};
+}
+
+void ResetGuard::handle_monitor_status(const consensus::MonitorStatus& status, TimePoint now) {
+  if (!status.is_active() || !status.is_etcd_reachable()) return;
+  monitored_names_ = status.reachable_nodes();
+  monitor_status_time_ = now;
 }
 
 void ResetGuard::handle_tick(const ClusterRecord& record, const Membership& membership, TimePoint now) {
@@ -34,6 +47,15 @@ void ResetGuard::handle_tick(const ClusterRecord& record, const Membership& memb
         return report != nullptr && report->epoch() >= record.epoch();
       });
   choose_verifier(record, membership, intact_nodes);
+  if (has_recovery_quorum(record, membership, intact_nodes)) {
+    sample_required_position(membership, intact_nodes, now);
+  } else {
+    required_positions_.clear();
+  }
+  if (now - monitor_status_time_ > kReportLifetime) monitored_names_.Clear();
+  const NodeSet monitored_nodes = membership.find_nodes(monitored_names_);
+  is_failover_available_ = has_recovery_quorum(record, membership, intact_nodes & monitored_nodes);
+  can_fail_over_ = is_failover_available_ && can_meet_rule(membership, intact_nodes & monitored_nodes);
   blocker_ = find_blocker(record, membership, intact_nodes);
 
   if (now < next_query_time_) return;
@@ -63,43 +85,106 @@ void ResetGuard::choose_verifier(const ClusterRecord& record, const Membership& 
                                  NodeSet intact_nodes) {
   const NodeSet candidates = membership.select_nodes([&](std::size_t index) {
     if (!rule::contains(intact_nodes, index)) return false;
-    const StoreReport& report = *find_report(membership[index].name);
-    return Position{Epoch{report.epoch()}, Lsn{report.flushed_lsn()}} >= options_.commit_position;
+    return get_position(*find_report(membership[index].name)) >= options_.commit_position;
   });
   const std::vector<std::string> names =
       rule::get_node_names(candidates, membership.get_rule().get_members());
   const auto best = std::ranges::max_element(names, {}, [&](const std::string& name) {
-    return std::pair(name == verifier_name_, name != record.primary());
+    return std::tuple(find_report(name)->is_verified(), name == verifier_name_, name != record.primary());
   });
   verifier_name_ = best == names.end() ? "" : *best;
 }
 
-std::string ResetGuard::find_blocker(const ClusterRecord& record, const Membership& membership,
+// An intact member holds all the log before its epoch. Within the epoch, each commit set needs one.
+bool ResetGuard::has_recovery_quorum(const ClusterRecord& record, const Membership& membership,
                                      NodeSet intact_nodes) const {
-  if (verifier_name_.empty()) return "no reachable member is intact and current";
-  // An intact member holds all the log before its epoch. Within the epoch, each commit set needs one.
   const NodeSet later_nodes = membership.select_nodes([&](std::size_t index) {
     return rule::contains(intact_nodes, index) &&
            find_report(membership[index].name)->epoch() > record.epoch();
   });
   const auto primary_index = membership.find_index(record.primary());
-  if (later_nodes == 0 && !(primary_index && membership.get_rule().has_recovery_quorum(
-                                                 *primary_index, membership.get_all_nodes(), intact_nodes))) {
+  return later_nodes != 0 || (primary_index && membership.get_rule().has_recovery_quorum(
+                                                   *primary_index, membership.get_all_nodes(), intact_nodes));
+}
+
+// `intact_nodes` are a recovery quorum, so their longest log has every confirmed write.
+void ResetGuard::sample_required_position(const Membership& membership, NodeSet intact_nodes, TimePoint now) {
+  Position position;
+  for (const std::string& name : membership.get_names(intact_nodes))
+    position = std::max(position, get_position(*find_report(name)));
+  required_positions_.emplace_back(now, std::min(position, flushed_position_.value_or(position)));
+  while (now - required_positions_.front().first > kMaxCopyLag) required_positions_.pop_front();
+}
+
+std::string ResetGuard::find_blocker(const ClusterRecord& record, const Membership& membership,
+                                     NodeSet intact_nodes) const {
+  if (verifier_name_.empty()) return "no reachable member is intact and current";
+  if (!has_recovery_quorum(record, membership, intact_nodes)) {
     return fmt::format("a confirmed write may be missing on all the intact members ({})",
                        rule::format_node_set(intact_nodes, membership.get_rule().get_members()));
   }
   if (!find_report(verifier_name_)->is_verified())
     return fmt::format("{} is verifying its store", verifier_name_);
-  return find_earlier_reset(membership, intact_nodes);
+  if (is_primary_ && !is_failover_available_)
+    return "it is the primary, and no active monitor reaches etcd and the intact members";
+  const std::string blocker = find_earlier_reset(membership, intact_nodes);
+  return blocker.empty() ? find_missing_site_copy(membership, intact_nodes) : blocker;
+}
+
+// A member that cannot open its data reports no epoch.
+NodeSet ResetGuard::find_unopened_members(const Membership& membership) const {
+  return membership.select_nodes([&](std::size_t index) {
+    const StoreReport* report = find_report(membership[index].name);
+    return report != nullptr && report->condition() == StoreReport::CORRUPT && report->epoch() == 0;
+  });
+}
+
+// A reset must not leave the confirmed log in one other site alone. If every copy outside that site is
+// damaged, one is kept: a running node's rather than an unopened one, and then that of the last member.
+std::string ResetGuard::find_missing_site_copy(const Membership& membership, NodeSet intact_nodes) const {
+  const auto own_index = membership.find_index(options_.node_name);
+  if (!own_index) return "";
+  const NodeSet current_nodes = membership.select_nodes([&](std::size_t index) {
+    const StoreReport* report = find_report(membership[index].name);
+    return report != nullptr && get_position(*report) >= required_positions_.front().second;
+  });
+  const NodeSet holders = intact_nodes & current_nodes;
+  if (holders == 0) return "no reachable member is intact and current";
+  const std::string& site = membership[static_cast<std::size_t>(std::countr_zero(holders))].site;
+  const NodeSet remote_nodes = membership.get_all_nodes() & ~membership.get_site_nodes(site);
+  if (!rule::contains(remote_nodes, *own_index) || (holders & remote_nodes) != 0) return "";
+  // A rule that can be met inside `site` promises no copy outside it.
+  if (rule::find_writable_primaries(membership.get_normal_rule(), membership.get_site_nodes(site)) != 0)
+    return "";
+
+  const NodeSet later_nodes = ~rule::make_full_node_set(*own_index + 1);
+  const NodeSet running_nodes = find_members(membership, StoreReport::CORRUPT) & current_nodes;
+  const NodeSet retaining_nodes = options_.is_running
+                                      ? running_nodes & later_nodes
+                                      : running_nodes | (find_unopened_members(membership) & later_nodes);
+  if ((retaining_nodes & remote_nodes) != 0) return "";
+  // Only this node's reset can give the cluster a usable copy outside `site` again.
+  if (!options_.is_running && remote_nodes == rule::make_node_set(*own_index)) return "";
+  return fmt::format("no intact member outside site {} holds the confirmed log", site);
 }
 
 // If the commit rule needs some of the damaged nodes, they reset one at a time, in the order of the members.
 std::string ResetGuard::find_earlier_reset(const Membership& membership, NodeSet intact_nodes) const {
-  if (!options_.is_running || can_meet_rule(membership, intact_nodes)) return "";
-  const NodeSet earlier_nodes =
-      rule::make_full_node_set(membership.find_index(options_.node_name).value_or(0));
-  const NodeSet nodes = find_members(membership, StoreReport::CATCHING_UP) |
-                        (find_members(membership, StoreReport::CORRUPT) & earlier_nodes);
+  const auto own_index = membership.find_index(options_.node_name);
+  if (!options_.is_running || !own_index || can_meet_rule(membership, intact_nodes)) return "";
+  const NodeSet corrupt_nodes = find_members(membership, StoreReport::CORRUPT);
+  NodeSet nodes = find_members(membership, StoreReport::CATCHING_UP) |
+                  (corrupt_nodes & rule::make_full_node_set(*own_index));
+  // A reset that would stop writes also waits for the silent members, which may be in a rebuild.
+  const NodeSet other_nodes = intact_nodes | (corrupt_nodes & ~find_unopened_members(membership));
+  const NodeSet running_nodes = other_nodes | rule::make_node_set(*own_index);
+  if (can_meet_rule(membership, running_nodes) && !can_meet_rule(membership, other_nodes)) {
+    const NodeSet absent_nodes = membership.get_all_nodes() & ~running_nodes;
+    const NodeSet substitutes = absent_nodes & membership.select_nodes([&](std::size_t index) {
+      return can_meet_rule(membership, other_nodes | rule::make_node_set(index));
+    });
+    nodes |= substitutes != 0 ? substitutes : absent_nodes;
+  }
   if (nodes == 0) return "";
   return fmt::format("the commit rule needs this node until {} has caught up",
                      rule::format_node_set(nodes, membership.get_rule().get_members()));

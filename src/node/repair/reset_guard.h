@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -34,6 +35,12 @@ class ResetGuard {
       : options_(std::move(options)), send_message_(std::move(send_message)) {}
 
   void handle_report(const std::string& peer, const consensus::StoreReport& report, TimePoint now);
+  void handle_monitor_status(const consensus::MonitorStatus& status, TimePoint now);
+  // For a running node, before each tick.
+  void set_local_state(Position flushed_position, bool is_primary) {
+    flushed_position_ = flushed_position;
+    is_primary_ = is_primary;
+  }
 
   // Queries the members of `record` if that is due. Call it every kTickInterval.
   void handle_tick(const consensus::ClusterRecord& record, const consensus::Membership& membership,
@@ -42,7 +49,8 @@ class ResetGuard {
   // These describe the last tick.
   bool is_reset_approved() const { return blocker_.empty(); }
   const std::string& get_blocker() const { return blocker_; }
-  bool has_intact_member() const { return !verifier_name_.empty(); }
+  // Whether a monitor could make an intact member the primary, and writes would continue without this node.
+  bool can_fail_over() const { return can_fail_over_; }
 
  private:
   struct ReceivedReport {
@@ -57,6 +65,13 @@ class ResetGuard {
                        rule::NodeSet intact_nodes);
   std::string find_blocker(const consensus::ClusterRecord& record, const consensus::Membership& membership,
                            rule::NodeSet intact_nodes) const;
+  bool has_recovery_quorum(const consensus::ClusterRecord& record, const consensus::Membership& membership,
+                           rule::NodeSet intact_nodes) const;
+  void sample_required_position(const consensus::Membership& membership, rule::NodeSet intact_nodes,
+                                TimePoint now);
+  rule::NodeSet find_unopened_members(const consensus::Membership& membership) const;
+  std::string find_missing_site_copy(const consensus::Membership& membership,
+                                     rule::NodeSet intact_nodes) const;
   std::string find_earlier_reset(const consensus::Membership& membership, rule::NodeSet intact_nodes) const;
 
   const Options options_;
@@ -65,6 +80,15 @@ class ResetGuard {
   std::string verifier_name_;  // The intact member that is asked to verify its files.
   std::string blocker_ = "no member has answered yet";
   TimePoint next_query_time_;
+  std::optional<Position> flushed_position_;
+  bool is_primary_ = false;
+  // Recent samples of the log that other members must hold. Reports lag, so they are compared with the
+  // oldest.
+  std::deque<std::pair<TimePoint, Position>> required_positions_;
+  consensus::NameList monitored_names_;  // The nodes that an active monitor with access to etcd reaches.
+  TimePoint monitor_status_time_;
+  bool is_failover_available_ = false;  // Unlike `can_fail_over_`, it does not imply that writes continue.
+  bool can_fail_over_ = false;
 };
 
 }  // namespace sitelog::node

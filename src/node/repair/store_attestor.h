@@ -15,8 +15,9 @@ namespace sitelog::node {
 // Answers the queries of the other members' ResetGuards. Use it on one thread, which it never blocks.
 class StoreAttestor {
  public:
-  // Blocks, and runs on the attestor's own thread.
-  using Verification = std::function<Result<>(const std::stop_token&)>;
+  // Blocks, and runs on the attestor's own thread. Calls `on_progress` for each read.
+  using Verification =
+      std::function<Result<>(const std::stop_token&, const std::function<void()>& on_progress)>;
 
   explicit StoreAttestor(Verification verify_files) : verify_files_(std::move(verify_files)) {}
 
@@ -33,7 +34,9 @@ class StoreAttestor {
   const Verification verify_files_;
   std::map<std::string, std::uint64_t> verified_query_ids_;  // By peer.
   std::pair<std::string, std::uint64_t> running_query_;
-  TimePoint retry_time_;  // Of a failed verification. The node is not intact until then.
+  TimePoint retry_time_;     // Of a failed verification. The node is not intact until then.
+  TimePoint progress_time_;  // When the running verification was last seen to advance.
+  std::atomic<bool> has_progressed_ = false;
   std::atomic<Phase> phase_ = Phase::kIdle;
   std::jthread thread_;
 };

@@ -117,9 +117,10 @@ void DataDirectory::report_store_read_error(const store::FileRange& range) {
     report_store_corruption(*description);
 }
 
-Result<> DataDirectory::verify_store(const std::stop_token& stop_token) {
+Result<> DataDirectory::verify_store(const std::stop_token& stop_token,
+                                     const std::function<void()>& on_progress) {
   Result<> result = store::verify_open_store(
-      *store_, std::bind_front(&DataDirectory::report_store_read_error, this), stop_token);
+      *store_, std::bind_front(&DataDirectory::report_store_read_error, this), stop_token, on_progress);
   if (!result && result.error().code == ErrorCode::kCorruption)
     report_store_corruption(result.error().message);
   return result;

@@ -42,7 +42,7 @@ class DataDirectory {
   // Any thread. An error that persists while the rest of the disk works counts as corruption.
   void report_store_read_error(const store::FileRange& range);
   // Any thread. Blocks. Verifies the store's files on the disk, and reports their damage.
-  Result<> verify_store(const std::stop_token& stop_token);
+  Result<> verify_store(const std::stop_token& stop_token, const std::function<void()>& on_progress);
   bool is_store_corrupt() const { return is_store_corrupt_; }
   std::string get_corruption_description() const;  // Printable.
   // Whether the store refuses writes until it is opened again.

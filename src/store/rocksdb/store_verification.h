@@ -11,8 +11,9 @@ namespace sitelog::store {
 // compaction may have removed or shortened it.
 Result<> verify_live_file(const Storage& storage, const DataFiles::value_type& file, const ScrubHooks& hooks);
 
-// Verifies MANIFEST and every table and blob file of `storage`. Blocks.
-Result<> verify_open_store(const Storage& storage, const ReadErrorHandler& on_read_error,
-                           const std::stop_token& stop_token);
+// Verifies MANIFEST and every table and blob file of `storage`. Blocks. Calls `on_progress` before each read.
+Result<> verify_open_store(
+    const Storage& storage, const ReadErrorHandler& on_read_error, const std::stop_token& stop_token,
+    const std::function<void()>& on_progress = [] {});
 
 }  // namespace sitelog::store

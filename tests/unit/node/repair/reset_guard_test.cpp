@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kQueryId = 7;
 constexpr std::uint64_t kEpoch = 3;
 constexpr std::uint64_t kCommitLsn = 1000;
+constexpr const char* kMissingSiteCopy = "no intact member outside site main holds the confirmed log";
 
 consensus::ClusterRecord make_record() {
   consensus::ClusterRecord record;
@@ -63,6 +64,8 @@ class DamagedNode {
     return guard_.get_blocker();
   }
 
+  ResetGuard& get_guard() { return guard_; }
+  TimePoint get_current_time() const { return now_; }
   const std::set<std::string>& get_verifier_names() const { return verifier_names_; }
 
  private:
@@ -100,7 +103,7 @@ TEST(ResetGuardTest, IgnoresReportsThatProveNothing) {
         << report.DebugString();
   EXPECT_THAT(DamagedNode("dr1").receive_reports({"main1"}, make_report(), 3s),
               HasSubstr("no reachable member"));
-  EXPECT_EQ(DamagedNode("dr1").receive_reports({"main1"}), "");
+  EXPECT_EQ(DamagedNode("dr1").receive_reports({"main1", "main2", "dr2"}), "");
 }
 
 TEST(ResetGuardTest, NeedsAnIntactMemberInEveryCommitSetOrInALaterEpoch) {
@@ -123,7 +126,73 @@ TEST(ResetGuardTest, NodesThatTheRuleNeedsResetOneAtATime) {
               HasSubstr("until dr1 has caught up"));
   EXPECT_THAT(find_blocker(DamagedNode("dr1"), "dr2", StoreReport::CATCHING_UP),
               HasSubstr("until dr2 has caught up"));
-  EXPECT_EQ(find_blocker(DamagedNode("dr1", /*is_running=*/false), "dr2", StoreReport::CATCHING_UP), "");
+  EXPECT_EQ(find_blocker(DamagedNode("dr1", /*is_running=*/false), "dr2", StoreReport::CATCHING_UP),
+            kMissingSiteCopy);
+}
+
+TEST(ResetGuardTest, NodeThatTheRuleNeedsWaitsForASilentMember) {
+  DamagedNode node("main2");
+  EXPECT_THAT(node.receive_reports({"main1", "dr1"}), HasSubstr("until main3, main4, dr2 has caught up"));
+  EXPECT_EQ(node.receive_reports({"main3"}), "");
+}
+
+TEST(ResetGuardTest, KeepsTheOnlyCopyOutsideASite) {
+  for (const bool is_running : {true, false}) {
+    DamagedNode node("dr1", is_running);
+    EXPECT_NE(node.receive_reports({"main1", "main2", "main3", "main4"}), "");
+    StoreReport report = make_report();
+    report.set_flushed_lsn(kCommitLsn - 1);
+    EXPECT_EQ(node.receive_reports({"dr2"}, report), kMissingSiteCopy);
+    EXPECT_EQ(node.receive_reports({"dr2"}), "");
+  }
+}
+
+TEST(ResetGuardTest, OtherSiteMustHoldWhatWasAcknowledgedDuringTheWait) {
+  DamagedNode node("dr1");
+  node.get_guard().set_local_state({Epoch{kEpoch}, Lsn{2 * kCommitLsn}}, /*is_primary=*/false);
+  StoreReport report = make_report();
+  report.set_flushed_lsn(2 * kCommitLsn);
+  node.receive_reports({"main1", "main2"}, report);
+  EXPECT_EQ(node.receive_reports({"dr2"}), kMissingSiteCopy);
+  EXPECT_EQ(node.receive_reports({"dr2"}, report), "");
+}
+
+TEST(ResetGuardTest, ExactlyOneOfTwoDamagedRemoteNodesResets) {
+  const auto is_approved = [](const char* name, bool is_running, const char* peer, bool is_peer_running) {
+    DamagedNode node(name, is_running);
+    StoreReport report = make_report(StoreReport::CORRUPT);
+    if (!is_peer_running) report.clear_epoch();
+    node.receive_reports({peer}, report);
+    return node.receive_reports({"main1", "main2", "main3", "main4"}).empty();
+  };
+  for (const bool is_dr1_running : {true, false}) {
+    for (const bool is_dr2_running : {true, false}) {
+      const bool should_dr2_reset = is_dr1_running && !is_dr2_running;
+      EXPECT_EQ(is_approved("dr1", is_dr1_running, "dr2", is_dr2_running), !should_dr2_reset);
+      EXPECT_EQ(is_approved("dr2", is_dr2_running, "dr1", is_dr1_running), should_dr2_reset);
+    }
+  }
+}
+
+TEST(ResetGuardTest, PrimaryKeepsItsRoleUnlessAMonitorCanReplaceIt) {
+  const std::initializer_list<const char*> standbys{"main2", "main3", "main4", "dr1", "dr2"};
+  DamagedNode node("main1");
+  ResetGuard& guard = node.get_guard();
+  guard.set_local_state({Epoch{kEpoch}, Lsn{kCommitLsn}}, /*is_primary=*/true);
+  consensus::MonitorStatus status;
+  status.set_is_active(true);
+  for (const char* name : standbys) status.add_reachable_nodes(name);
+  for (const bool is_etcd_reachable : {false, true}) {
+    status.set_is_etcd_reachable(is_etcd_reachable);
+    guard.handle_monitor_status(status, node.get_current_time());
+    EXPECT_EQ(node.receive_reports(standbys).empty(), is_etcd_reachable);
+    EXPECT_EQ(guard.can_fail_over(), is_etcd_reachable);
+  }
+  node.receive_reports({}, make_report(), 3s);
+  EXPECT_THAT(node.receive_reports(standbys), HasSubstr("no active monitor"));
+  guard.handle_monitor_status(status, node.get_current_time());
+  node.receive_reports({"dr1", "dr2"}, make_report(StoreReport::UNKNOWN));
+  EXPECT_FALSE(guard.can_fail_over());
 }
 
 class StoreAttestorTest : public testing::Test {
@@ -137,7 +206,7 @@ class StoreAttestorTest : public testing::Test {
   }
 
   StoreReport send_query(Lsn epoch_start_lsn = {}) {
-    return attestor_.make_report("dr1", query_, status_, epoch_start_lsn, TimePoint{});
+    return attestor_.make_report("dr1", query_, status_, epoch_start_lsn, now_);
   }
 
   StoreReport wait_for_verification() {
@@ -151,10 +220,14 @@ class StoreAttestorTest : public testing::Test {
   consensus::NodeStatus status_;
   consensus::StoreQuery query_;
   std::atomic<bool> is_readable_ = true;
-  StoreAttestor attestor_{[this](const std::stop_token&) -> Result<> {
-    if (is_readable_) return {};
-    return make_error("a file is unreadable");
-  }};
+  std::atomic<bool> is_disk_hung_ = false;
+  TimePoint now_;
+  StoreAttestor attestor_{
+      [this](const std::stop_token& stop_token, const std::function<void()>&) -> Result<> {
+        while (is_disk_hung_ && !stop_token.stop_requested()) std::this_thread::yield();
+        if (is_readable_) return {};
+        return make_error("a file is unreadable");
+      }};
 };
 
 TEST_F(StoreAttestorTest, VerifiesTheFilesAgainForEachQuery) {
@@ -165,11 +238,22 @@ TEST_F(StoreAttestorTest, VerifiesTheFilesAgainForEachQuery) {
   EXPECT_EQ(wait_for_verification().condition(), StoreReport::UNKNOWN);
 }
 
+TEST_F(StoreAttestorTest, NodeIsNotIntactWhileItsVerificationMakesNoProgress) {
+  is_disk_hung_ = true;
+  send_query();
+  EXPECT_EQ(send_query().condition(), StoreReport::INTACT);
+  now_ += 11s;
+  EXPECT_EQ(send_query().condition(), StoreReport::UNKNOWN);
+  is_disk_hung_ = false;
+  while (!send_query().is_verified()) std::this_thread::yield();
+}
+
 TEST_F(StoreAttestorTest, NodeThatMayLackDataIsNotIntact) {
   EXPECT_EQ(send_query(Lsn{kCommitLsn + 1}).condition(), StoreReport::UNKNOWN);
   const consensus::NodeStatus intact_status = status_;
   for (const auto& change_status : std::initializer_list<std::function<void()>>{
            [&] { status_.set_is_registered(false); }, [&] { status_.set_is_suspect_in_epoch(true); },
+           [&] { status_.set_disk_fault("its disk is stalled"); },
            [&] { status_.set_has_lost_all_data(true); },
            [&] { status_.mutable_log_health()->set_damaged_segment_count(1); },
            [&] { status_.mutable_log_health()->set_store_corruption("a checksum mismatch"); }}) {

@@ -9,7 +9,7 @@ saved the freeze, but neither was promoted. And without monitors, a freeze whose
 
 **Fix.** The primary issues a further freeze, at the same LSN, when a healthy standby is no witness, or when fewer reports would be a majority of the
 healthy ones. An amendment lists the old freeze too until the new witnesses have saved the new one, so a crash during the change finds a
-majority of one of them. Only healthy standbys become witnesses, because one that is far behind can stay suspect for hours.
+majority of one of them. It [stays for longer](bug-replaced-freeze-blocks-failover.md) if the new one lacks one of its witnesses. Only healthy standbys become witnesses, because one that is far behind can stay suspect for hours.
 
 **Safety.** Each freeze has its own sequence, witnesses and end, which is the first amendment without it. A recovery needs more than half
 of the witnesses of *one* freeze fenced while they hold it, and never adds up reports of different freezes. The primary confirms nothing until, for

@@ -178,6 +178,31 @@ TEST_P(VoterViewTest, ReplacedFreezeHoldsUntilItsOwnWitnessesStoreItsEnd) {
   EXPECT_TRUE(wait_for_confirmation(2s));
 }
 
+TEST_P(VoterViewTest, FormerWitnessesThatReceiveHeartbeatsKeepTheirFreeze) {
+  start_cluster();
+  kill_and_wait("dr");
+  for (const char* name : {"main3", "main4"}) add_one_way_cut(name, "main1");
+  run_for(4s);
+  ASSERT_THAT(get_status("main3").amendment().freezes().rbegin()->witnesses(), testing::ElementsAre("main2"));
+  kill_processes("main2");
+  ASSERT_TRUE(wait_for_failover()) << get_view("monitor3").reason();
+  EXPECT_THAT(get_record().primary(), AnyOf("main3", "main4"));
+}
+
+TEST_P(VoterViewTest, FreezeWithFewerWitnessesEndsWhenTheOthersReturn) {
+  start_cluster();
+  pause_processes("dr");
+  run_for(4s);
+  for (const int increment : {1, -1, 1, -1}) {
+    for (const char* name : {"main3", "main4"}) add_one_way_cut(name, "main1", increment);
+    run_for(4s);
+    EXPECT_EQ(get_status("main2").amendment().freezes_size(), increment == 1 ? 2 : 1);
+  }
+  for (const char* target : {"monitors", "main2"}) kill_and_wait(target);
+  resume_processes("dr");
+  EXPECT_TRUE(wait_for_confirmation(2s));
+}
+
 TEST_P(VoterViewTest, ReportsOfDifferentFreezesAreNoQuorum) {
   start_cluster();
   for (const char* target : {"main4", "dr", "main2"}) kill_and_wait(target);

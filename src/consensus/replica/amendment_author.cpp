@@ -3,7 +3,9 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <bit>
+#include <iterator>
 #include <utility>
 
 #include "consensus/record/amendment.h"
@@ -13,6 +15,8 @@ namespace {
 
 constexpr Duration kFreezeDelay = 300ms;
 constexpr Duration kVoterRequestTimeout = 300ms;
+// Bounds the size of a heartbeat. Five standbys have only 31 sets of witnesses.
+constexpr int kMaxFreezeCount = 32;
 
 }  // namespace
 
@@ -81,24 +85,36 @@ void AmendmentAuthor::update_freezes(Lsn commit_lsn, bool has_active_monitor, Ti
   if (can_meet_rule) {
     while (!freezes.empty()) end_freeze(0);
   } else if (freeze_timer_.has_held_for(kFreezeDelay)) {
-    // The first freeze stays listed until the witnesses of its replacement have stored that one.
-    if (freezes.size() == 2) end_freeze(1);
     add_freeze(commit_lsn, witnesses);
-  } else if (freezes.size() == 2) {
-    const rule::NodeSet new_witnesses = membership_.find_nodes(freezes[1].witnesses());
-    const rule::NodeSet holders = new_witnesses & get_holders(freezes[1].sequence());
-    if (2 * std::popcount(holders) > std::popcount(new_witnesses) &&
-        (new_witnesses & witnesses & ~holders) == 0)
-      end_freeze(0);
+  } else if (freezes.size() > 1) {
+    // An earlier freeze ends only once the last one is stored and includes all of its witnesses. A standby
+    // that is no longer a witness may still store heartbeats, and would be left with no freeze to report.
+    const Freeze& last_freeze = *freezes.rbegin();
+    const rule::NodeSet new_witnesses = membership_.find_nodes(last_freeze.witnesses());
+    const rule::NodeSet holders = new_witnesses & get_holders(last_freeze.sequence());
+    if (2 * std::popcount(holders) <= std::popcount(new_witnesses) ||
+        (new_witnesses & witnesses & ~holders) != 0)
+      return;
+    for (int index = freezes.size() - 2; index >= 0; --index) {
+      if ((membership_.find_nodes(freezes[index].witnesses()) & ~new_witnesses) == 0) end_freeze(index);
+    }
   }
 }
 
 void AmendmentAuthor::add_freeze(Lsn commit_lsn, rule::NodeSet witnesses) {
   freeze_timer_.reset();
-  if (!amendment_.freezes().empty() && membership_.find_nodes(amendment_.freezes(0).witnesses()) == witnesses)
+  auto& freezes = *amendment_.mutable_freezes();
+  const auto listed_freeze = std::ranges::find_if(
+      freezes, [&](const Freeze& freeze) { return membership_.find_nodes(freeze.witnesses()) == witnesses; });
+  if (listed_freeze != freezes.end()) {
+    // It becomes the last one and keeps its sequence, so that the copies stored earlier still count.
+    std::rotate(listed_freeze, std::next(listed_freeze), freezes.end());
+    advance_sequence();
     return;
+  }
+  if (freezes.size() == kMaxFreezeCount) end_freeze(0);
   freeze_end_sequences_[witnesses] = UINT64_MAX;
-  Freeze& freeze = *amendment_.add_freezes();
+  Freeze& freeze = *freezes.Add();
   freeze.set_commit_lsn(commit_lsn.get_offset());
   *freeze.mutable_witnesses() = membership_.get_names(witnesses);
   freeze.set_sequence(advance_sequence());
@@ -117,7 +133,8 @@ std::string AmendmentAuthor::describe_stalled_freeze() const {
   for (const auto& [witnesses, end_sequence] : freeze_end_sequences_)
     awaited_nodes |= witnesses & ~get_holders(end_sequence);
   return fmt::format(
-      "commits stopped while the rule could not be met, and only a new epoch or {} can restart them",
+      "commits stopped while the rule could not be met, and only a new epoch or {} can restart them; "
+      "a standby that has restarted counts only once a monitor has registered it",
       fmt::join(membership_.get_names(awaited_nodes), ", "));
 }
 

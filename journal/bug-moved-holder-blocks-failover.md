@@ -10,6 +10,6 @@ The only way on was to promote the other node, and lose 200 confirmed transfers.
 **Fix.** While there is no primary and none can be promoted, the command writes a change of addresses alone to etcd, by compare-and-swap, within the epoch. It requires that the node answers at its
 new address, and that nothing answers at the old one. No quorum changes: the node registers and reports like any restarted one.
 
-**Cost.** `history` has no entry for such a change. Running nodes learn the address with the next epoch.
+**Cost.** `history` has no entry for such a change.
 
 **Test.** `test_moved_node_that_a_recovery_needs_can_have_its_address_updated`.

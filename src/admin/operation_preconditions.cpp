@@ -1,13 +1,18 @@
 #include "admin/operation_preconditions.h"
 
 #include <algorithm>
+#include <thread>
 
+#include "base/system.h"
 #include "consensus/recovery/commit_sets.h"
 
 namespace sitelog::admin {
 namespace {
 
 using consensus::Member;
+
+constexpr Duration kRestartTimeout = 10s;
+constexpr Duration kRestartPollInterval = 50ms;
 
 struct ObservedNode {
   std::string observer;
@@ -38,6 +43,22 @@ std::vector<ObservedNode> observe_nodes(const ClusterClient& client) {
   return nodes;
 }
 
+// A primary that has answered nobody may only be paused, unless its host refuses connections.
+Result<> check_silent_primary(const ClusterState& state, const std::vector<ObservedNode>& nodes,
+                              rule::NodeSet hidden_nodes) {
+  const consensus::Membership& membership = state.membership.value();
+  const std::string& name = state.view.record().primary();
+  const auto index = membership.find_index(name);
+  const bool is_state_known = std::ranges::any_of(nodes, [&](const ObservedNode& node) {
+    return node.name == name || node.status.is_primary_refusing();
+  });
+  if (!index || is_state_known || !membership.get_rule().is_satisfied(*index, hidden_nodes)) return {};
+  return make_error(
+      "the primary {0} does not answer, but can resume confirming writes with {1}, which the active monitor "
+      "cannot fence; stop {0} or those nodes first",
+      name, rule::format_node_set(hidden_nodes, membership.get_rule().get_members()));
+}
+
 Result<> request_resignation(const ClusterClient& client, const Member& member,
                              const consensus::NodeStatus& status, consensus::Operation operation) {
   operation.set_is_dry_run(true);
@@ -46,9 +67,14 @@ Result<> request_resignation(const ClusterClient& client, const Member& member,
   request.mutable_resign()->set_incarnation(status.incarnation());
   const Result<node::NodeResponse> response = client.call_member(member, request, kProbeTimeout);
   if (response) return {};
-  return make_error(
-      "{} is still the primary of epoch {}, and did not resign: {}; stop it, or run the command again",
-      member.name(), status.epoch(), response.error().message);
+  // The restart usually closes the connection before the response is sent.
+  for (const TimePoint deadline = get_time() + kRestartTimeout; get_time() < deadline;) {
+    const auto state = client.fetch_node_state(member);
+    if (state && state->status().incarnation() != status.incarnation()) return {};
+    std::this_thread::sleep_for(kRestartPollInterval);
+  }
+  return make_error("{} may still be the primary of epoch {}: {}; stop it, or run the command again",
+                    member.name(), status.epoch(), response.error().message);
 }
 
 bool has_same_addresses(const Member& left, const Member& right) {
@@ -117,7 +143,7 @@ Result<> depose_old_primary(const ClusterClient& client, const ClusterState& sta
         "would lose; use `sitelog switchover`, or stop {1} first",
         node.observer, node.name, node.status.epoch(), is_committing ? "confirms" : "can resume confirming");
   }
-  return {};
+  return check_silent_primary(state, nodes, hidden_nodes);
 }
 
 Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client, const ClusterState& state,

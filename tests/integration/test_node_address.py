@@ -65,3 +65,16 @@ def test_moved_node_that_a_recovery_needs_can_have_its_address_updated(make_clus
     cluster.verify_replicas()
     with Connection(f"127.0.0.1:{cluster.base_port + FIRST_UNUSED_PORT_OFFSET}") as connection:
         assert connection.run_command("GET", "x") == b"confirmed"
+
+
+def test_peers_accept_an_address_that_was_updated_without_a_recovery(make_cluster, start_program):
+    cluster = make_cluster("--sites", "main=3,dr=1", "--rule", "ANY 1 OF remote")
+    cluster.kill_processes("monitors")
+    cluster.kill_processes("main1", "main2", "dr1")
+    cluster.start_processes("monitors")
+    node, cluster.config_path = start_moved_node(cluster, start_program, "main2", {})
+    wait_for_address_refusal(node, "main2")
+    wait_until(lambda: cluster.run_admin_command("member", "set", "main2", "--update-addresses",
+                                                 check=False).returncode == 0, "the address is updated")
+    wait_until(lambda: "connected to main3" in node.read_errors(), "main3 accepts the moved node")
+    assert cluster.get_status()["epoch"] == 1

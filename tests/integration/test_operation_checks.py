@@ -60,18 +60,42 @@ def test_stalled_primary_that_only_the_command_reaches_never_resumes(make_cluste
     cluster = make_cluster("--intra-site-links")
     hide_commit_set(cluster)
     cluster.pause_processes("dr1")
-    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss",
-                                                 check=False).returncode == 0, "dr2 is promoted")
+    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--dry-run",
+                                                 check=False).returncode == 0, "dr2 can be promoted")
+    cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss")
     cluster.resume_processes("dr1")
     wait_until(lambda: cluster.read_log("main1").count("started with the log") == 2, "main1 has restarted")
     reply = cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer")
     assert get_error_code(reply) == "READONLY"
 
 
+def test_forced_promotion_is_refused_while_the_commit_set_of_a_paused_primary_runs(make_cluster):
+    cluster = make_cluster("--intra-site-links")
+    hide_commit_set(cluster)
+    cluster.pause_processes("main1")
+    assert "can resume" in run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
+
+
+def test_forced_promotion_keeps_the_log_of_a_holder_that_only_the_command_reaches(make_cluster):
+    cluster = make_cluster("--intra-site-links")
+    cluster.kill_processes("dr1")
+    assert cluster.connect_primary().run_command("SET", "key", "value") == b"OK"
+    cluster.change_link("main2", "all", "--cut")
+    cluster.kill_processes("main1", "main3", "main4", "dr2")
+    cluster.start_processes("dr1")
+    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr1", "--dry-run",
+                                                 check=False).returncode == 0, "dr1 can be promoted")
+    result = cluster.run_admin_command("promote", "--to", "dr1", "--accept-data-loss", check=False)
+    with expect_known_bug("promote-discards-holder-that-command-reaches", is_strict=False):
+        assert result.returncode == 1
+
+
 def test_primary_that_nothing_reaches_confirms_nothing_after_a_forced_promotion(make_cluster, tmp_path):
     cluster = make_cluster("--intra-site-links")
     hide_commit_set(cluster)
     config_path = write_wrong_address(cluster, "main1", "peer", tmp_path)
+    config_path.write_text(config_path.read_text().replace(
+        f'peer_address = "{cluster.get_address("dr1", "peer")}"', 'peer_address = "127.0.0.1:2"'))
     wait_until(lambda: run_sitelog("promote", "--to", "dr2", "--accept-data-loss", "--config", config_path,
                                    check=False).returncode == 0, "dr2 is promoted")
     reply = cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer")

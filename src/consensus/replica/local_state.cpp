@@ -79,8 +79,13 @@ void LocalState::adopt_record(const ClusterRecord& record) {
   const bool is_new_epoch = !membership_ || record.epoch() != get_record().epoch();
   // A change of voters alone is not saved, so that it never delays a commit. No promise depends on it.
   needs_save_ |= is_new_epoch || record.fence_epoch() != get_record().fence_epoch();
+  // An operator can change an address within an epoch, if no recovery can run without that node.
+  const bool has_new_address =
+      !std::ranges::equal(record.configuration().members(), get_record().configuration().members(), {},
+                          &Member::peer_address, &Member::peer_address);
   *state_.mutable_record() = record;
   state_.mutable_owner()->set_cluster_id(record.cluster_id());
+  if (!is_new_epoch && has_new_address && is_registered_) host_.publish_members(record.configuration());
   if (!is_new_epoch) return;
   state_.clear_amendment();
   // Only a higher start count supersedes the node's earlier processes beyond the epoch of the admission.

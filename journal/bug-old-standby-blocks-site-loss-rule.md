@@ -7,7 +7,7 @@
 **Cause.** Any message of a node with data ended its loss, although it could confirm nothing until it had caught up. The planner also counted it as ready for the normal rule.
 
 **Fix.** A process is *behind since its start* until its log reaches a commit LSN that a heartbeat carried within the last second, or it becomes the primary. Its keepalives and statuses say so,
-and count like those of an [empty node](bug-site-loss-rule-starts-early.md). The monitor applies that only while the node reports less log than is known to be committed. An epoch that
+and count like those of an [empty node](bug-site-loss-rule-starts-early.md). The monitor applies that only while the node reports less log than is known to be [confirmed](bug-site-loss-rule-starts-for-current-site.md). An epoch that
 would start `site_loss_rule` waits up to 1 s for such a node to fetch the log, so a short gap weakens nothing.
 
 **Why it is safe.** The quorum, the choice of the log and the commit path are unchanged, so only the start of the weaker rule needs an argument.
@@ -29,4 +29,4 @@ start as a contact with every member, so the timeout for the rest of its site ru
 **Cost.** Two message fields. Writes may be confirmed under `site_loss_rule` while a restarted standby catches up, where they used to wait.
 
 **Tests.** `OldStandbyTest`. `RuleOracle` derives from delivered acknowledgements and heartbeats which processes have caught up. It catches the mutations
-`weaken_for_current_standby` (seed 250) and `weaken_for_slow_standby` (seed 686).
+`weaken_for_current_standby` (seed 250) and `weaken_for_slow_standby` (in `OldStandbyTest`).

@@ -45,9 +45,9 @@ add_mutation(weaken_for_any_site src/consensus/recovery/peer_table.cpp
   "(possible_primaries & remaining_nodes) == 0" "remaining_nodes != membership.get_all_nodes()")
 add_mutation(weaken_after_catch_up src/consensus/replica/local_state.cpp "state_.clear_has_lost_all_data()" " ")
 add_mutation(weaken_on_own_view_of_data src/consensus/recovery/peer_table.cpp "lacks_data ? peer->data_time" "lacks_data ? TimePoint{}")
-add_mutation(weaken_for_current_standby src/consensus/recovery/peer_table.cpp
-  "is_awaiting_data(*status, Lsn{status->received_lsn()}, commit_lsn)" "!is_data_contact(*status)")
-add_mutation(weaken_for_slow_standby src/consensus/replica/member_contacts.cpp
+add_mutation(weaken_for_current_standby src/consensus/recovery/monitor.cpp
+  "!is_awaiting_data(status, Lsn{status.received_lsn()}, registrar_.get_confirmed_lsn())" "false")
+add_directed_mutation(weaken_for_slow_standby old_standby_test src/consensus/replica/member_contacts.cpp
   "end_lsn >= std::min(commit_lsn, target_lsn_)" "false")
 add_mutation(weaken_while_suspended src/consensus/recovery/recovery_plan.cpp
   "if (requested.is_site_loss_rule_suspended())" "if (requested.is_site_loss_rule_suspended() && operation.has_configuration())")

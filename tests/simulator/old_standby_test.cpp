@@ -94,6 +94,25 @@ TEST_P(OldStandbyTest, ShortCopyAfterAPowerLossWeakensNothing) {
   EXPECT_TRUE(wait_for_confirmation(1s));
 }
 
+TEST_P(OldStandbyTest, StandbyThatLacksOnlyUnconfirmedLogKeepsItsSite) {
+  config_.nodes.resize(2);
+  for (const char* name : {"dr1", "third1"}) add_node(name);
+  config_.rule = "ANY 2 SITES OF remote";
+  start_cluster();
+  world_.network.add_ingress_bottleneck(get_node("third1"), 10);
+  run_for(1s);
+  kill_processes("third1");
+  kill_processes("main1");
+  run_for(2s);
+  start_processes("third1");
+  EXPECT_FALSE(wait_for_weak_rule(20s));
+  // The new epoch adopted log that third1 is still copying.
+  EXPECT_NE(get_record().primary(), "main1");
+  EXPECT_FALSE(wait_for_confirmation(1s));
+  kill_processes("third1");
+  EXPECT_TRUE(wait_for_weak_rule(12s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OldStandbyTest, testing::Range<std::uint64_t>(0, 3));
 
 }  // namespace

@@ -125,7 +125,7 @@ std::optional<Operation> find_site_loss(const RecoveryContext& context) {
   const Configuration& configuration = context.record.configuration();
   if (configuration.site_loss_rule().empty() || configuration.is_site_loss_rule_active() ||
       context.peers.find_node(context.record.primary()) == nullptr ||
-      !context.peers.is_required_site_lost(context.membership, context.known_commit_lsn)) {
+      !context.peers.is_required_site_lost(context.membership)) {
     return std::nullopt;
   }
   const auto plan = probe_recovery(context, {});

@@ -82,6 +82,10 @@ void Monitor::handle_node_status(const std::string& name, const NodeStatus& stat
   etcd_.observe_node(name, status);
   registrar_.observe_node(name, status);
   if (etcd_.get_record() == nullptr) return;
+  // A restarted node that holds every confirmed write keeps its site, even while it copies the adopted log.
+  if (status.is_registered() &&
+      !is_awaiting_data(status, Lsn{status.received_lsn()}, registrar_.get_confirmed_lsn()))
+    peers_.record_data_contact(name, peers_.get_time());
   send_record(name);
   if (is_active()) registrar_.send_registration(name);
   if (status.primary().barrier_sequence() != 0 && status.cluster_id() == etcd_.get_record()->cluster_id() &&

@@ -124,22 +124,21 @@ void PeerTable::add_silences(MonitorStatus& status) const {
 
 // A copy can take hours, so a node that returns empty or with old data is no better than one that stays away.
 // Before it has registered, an empty node may belong to a new cluster.
-bool PeerTable::is_node_lost(const std::string& name, Lsn commit_lsn) const {
+bool PeerTable::is_node_lost(const std::string& name) const {
   const Peer* peer = find_peer(name);
   if (peer == nullptr) return true;
   const NodeStatus* status = find_node(name);
-  const bool lacks_data = status != nullptr && status->is_registered() &&
-                          is_awaiting_data(*status, Lsn{status->received_lsn()}, commit_lsn);
+  const bool lacks_data = status != nullptr && status->is_registered() && !is_data_contact(*status);
   // The node can have acknowledged writes for one more interval after its last periodic message.
   const TimePoint last_time =
       lacks_data ? peer->data_time + timeouts_.heartbeat_interval : peer->contact_time;
   return now_ - last_time >= timeouts_.site_loss_timeout;
 }
 
-bool PeerTable::is_required_site_lost(const Membership& membership, Lsn commit_lsn) const {
+bool PeerTable::is_required_site_lost(const Membership& membership) const {
   if (now_ - timer_start_time_ < timeouts_.site_loss_timeout) return false;
-  const rule::NodeSet surviving_nodes = membership.select_nodes(
-      [&](std::size_t index) { return !is_node_lost(membership[index].name, commit_lsn); });
+  const rule::NodeSet surviving_nodes =
+      membership.select_nodes([&](std::size_t index) { return !is_node_lost(membership[index].name); });
   const rule::NodeSet remaining_nodes = membership.select_nodes([&](std::size_t index) {
     return (membership.get_site_nodes(membership[index].site) & surviving_nodes) != 0;
   });

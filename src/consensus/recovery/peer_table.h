@@ -57,9 +57,9 @@ class PeerTable {
 
   // Whether the normal rule cannot be met without the lost sites, whichever member is the primary. A site is
   // lost once each of its nodes is: for `site_loss_timeout`, neither this monitor nor any node or monitor
-  // that it hears has had a message from the node. While a node awaits its data up to `commit_lsn`, only its
-  // data contacts count.
-  bool is_required_site_lost(const Membership& membership, Lsn commit_lsn) const;
+  // that it hears has had a message from the node. While a node is empty or behind since its start, only
+  // its data contacts count.
+  bool is_required_site_lost(const Membership& membership) const;
 
  private:
   struct Peer {
@@ -75,7 +75,7 @@ class PeerTable {
 
   void record_silence(const Silence& silence);
   bool is_reachable(const Peer& peer) const;
-  bool is_node_lost(const std::string& name, Lsn commit_lsn) const;
+  bool is_node_lost(const std::string& name) const;
   const Peer* find_peer(const std::string& name) const;
 
   const config::TimeoutConfig& timeouts_;

@@ -480,8 +480,8 @@ Result<RecoveryPlan> plan_recovery(const RecoveryContext& context, const NodeRep
 
   // A change of the configuration never starts the site-loss rule, because the evidence concerns the old one.
   const bool was_weak = requested.is_site_loss_rule_active();
-  const bool may_weaken = !operation.has_configuration() &&
-                          context.peers.is_required_site_lost(context.membership, context.known_commit_lsn);
+  const bool may_weaken =
+      !operation.has_configuration() && context.peers.is_required_site_lost(context.membership);
   if (!was_weak && !may_weaken) return normal_plan;
   configuration.set_is_site_loss_rule_active(true);
   auto weak_plan = plan_for_configuration(context, reports, operation, configuration);

@@ -19,6 +19,9 @@ void Registrar::observe_node(const std::string& name, const NodeStatus& status) 
   durable_position =
       std::max(durable_position, {epoch, Lsn{std::min(status.commit_lsn(), status.flushed_lsn())}});
   commit_position_ = std::max(commit_position_, {epoch, Lsn{status.commit_lsn()}});
+  const auto entry = std::ranges::find(record->history(), status.epoch(), &EpochEntry::epoch);
+  if (entry != record->history().end() && status.commit_lsn() > entry->start_lsn())
+    confirmed_lsn_ = std::max(confirmed_lsn_, Lsn{status.commit_lsn()});
 }
 
 Lsn Registrar::get_known_commit_lsn() const {
@@ -32,6 +35,13 @@ Lsn Registrar::get_known_commit_lsn() const {
   include(commit_position_);
   for (const auto& [name, observation] : etcd_.get_observations().nodes()) include(get_position(observation));
   return commit_lsn;
+}
+
+Lsn Registrar::get_confirmed_lsn() const {
+  const auto& history = etcd_.get_record()->history();
+  const Lsn commit_lsn = get_known_commit_lsn();
+  if (!history.empty() && commit_lsn > Lsn{history.rbegin()->start_lsn()}) return commit_lsn;
+  return std::min(confirmed_lsn_, commit_lsn);  // A forced promotion can void confirmed log.
 }
 
 const NodeStatus* Registrar::find_unregistered_node(const std::string& name) const {

@@ -23,6 +23,9 @@ class Registrar {
   // Remembers the committed log that `status` proves.
   void observe_node(const std::string& name, const NodeStatus& status);
   Lsn get_known_commit_lsn() const;
+  // Returns the known commit LSN without the log that an epoch has adopted but not yet confirmed. It is a
+  // lower bound: a monitor that started during such an epoch may know of no confirmation.
+  Lsn get_confirmed_lsn() const;
 
   // Whether an unregistered node awaits a read, or a write of its start count.
   bool needs_read() const;
@@ -62,6 +65,7 @@ class Registrar {
   std::map<std::string, std::uint64_t> verified_incarnations_;
   std::map<std::string, Position> durable_commit_positions_;
   Position commit_position_;
+  Lsn confirmed_lsn_;  // The highest reported commit LSN that exceeded the start LSN of its epoch.
 };
 
 }  // namespace sitelog::consensus

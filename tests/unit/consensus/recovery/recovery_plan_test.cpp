@@ -299,7 +299,7 @@ TEST_F(RecoveryPlanTest, EmptySiteIsLostEvenIfTheWholeLogIsWithinTheLagLimit) {
 
 TEST_F(RecoveryPlanTest, PauseOfTheMonitorIsNotSiteLoss) {
   peers_.advance_time(kStartTime + 2 * config_.timeouts.site_loss_timeout);
-  EXPECT_FALSE(peers_.is_required_site_lost(Membership::load(record_), kKnownCommitLsn));
+  EXPECT_FALSE(peers_.is_required_site_lost(Membership::load(record_)));
 }
 
 TEST_F(RecoveryPlanTest, LogCrossesTheLinkOnceUnlessTheRelayFails) {

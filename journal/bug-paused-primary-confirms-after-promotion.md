@@ -6,7 +6,7 @@
 
 **Cause.** [The check](bug-reachable-primary-confirms-after-promotion.md) looked at commit sets only for a primary that had answered.
 
-**Fix.** It also refuses if the record's primary has answered nobody, no node finds its host refusing connections, and nodes that the active monitor cannot fence meet the rule.
+**Fix.** It also refuses if the record's primary has answered nobody, and nodes that the active monitor cannot fence meet the rule. [Refused connections](bug-rejected-connection-hides-paused-primary.md) needed a second fix.
 
 **Cost.** The operator must stop those nodes, or reconnect them. The test of a commit set that nothing reaches now hides `dr1` from the command too.
 

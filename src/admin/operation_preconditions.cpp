@@ -43,16 +43,20 @@ std::vector<ObservedNode> observe_nodes(const ClusterClient& client) {
   return nodes;
 }
 
-// A primary that has answered nobody may only be paused, unless its host refuses connections.
+// A primary that has answered nobody may only be paused. A refused connection can come from a firewall, so it
+// only shows that the node which reports it cannot acknowledge.
 Result<> check_silent_primary(const ClusterState& state, const std::vector<ObservedNode>& nodes,
                               rule::NodeSet hidden_nodes) {
   const consensus::Membership& membership = state.membership.value();
   const std::string& name = state.view.record().primary();
   const auto index = membership.find_index(name);
-  const bool is_state_known = std::ranges::any_of(nodes, [&](const ObservedNode& node) {
-    return node.name == name || node.status.is_primary_refusing();
-  });
-  if (!index || is_state_known || !membership.get_rule().is_satisfied(*index, hidden_nodes)) return {};
+  consensus::NameList refused_names;
+  for (const ObservedNode& node : nodes) {
+    if (node.name == name) return {};
+    if (node.status.is_primary_refusing()) *refused_names.Add() = node.name;
+  }
+  hidden_nodes &= ~membership.find_nodes(refused_names);
+  if (!index || !membership.get_rule().is_satisfied(*index, hidden_nodes)) return {};
   return make_error(
       "the primary {0} does not answer, but can resume confirming writes with {1}, which the active monitor "
       "cannot fence; stop {0} or those nodes first",

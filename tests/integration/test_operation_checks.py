@@ -1,6 +1,7 @@
 """What the operator's commands refuse, and the documented ways to proceed."""
 
 import re
+import tomllib
 
 import pytest
 
@@ -74,6 +75,23 @@ def test_forced_promotion_is_refused_while_the_commit_set_of_a_paused_primary_ru
     hide_commit_set(cluster)
     cluster.pause_processes("main1")
     assert "can resume" in run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
+
+
+def test_connection_refused_outside_the_commit_set_does_not_hide_a_paused_primary(make_cluster):
+    cluster = make_cluster("--intra-site-links")
+    hide_commit_set(cluster)
+    text = cluster.config_path.read_text()
+    routes = next(node["routes"] for node in tomllib.loads(text)["node"] if node["name"] == "dr2")
+    cluster.config_path.write_text(text.replace(f'"{routes[cluster.get_address("main1", "peer")]}"',
+                                                '"127.0.0.1:1"'))
+    cluster.kill_processes("dr2")
+    cluster.start_processes("dr2")
+    cluster.pause_processes("main1")
+    assert "can resume" in run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
+
+    cluster.kill_processes("main1")
+    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss",
+                                                 check=False).returncode == 0, "dr2 is promoted")
 
 
 def test_forced_promotion_keeps_the_log_of_a_holder_that_only_the_command_reaches(make_cluster):

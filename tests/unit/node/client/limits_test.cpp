@@ -25,7 +25,17 @@ std::string make_batch(const std::string& id) {
 
 class LimitsTest : public testing::Test {
  protected:
-  LimitsTest() { EXPECT_EQ(client_.call("SET large " + large_value_), "OK"); }
+  LimitsTest() { store_large_value(); }
+
+  // Retries after BUSY, which a slow machine causes through kMaxQueueDelay.
+  void store_large_value() {
+    std::string reply;
+    wait_until([&] {
+      reply = client_.call("SET large " + large_value_);
+      return !reply.starts_with("-BUSY");
+    });
+    EXPECT_EQ(reply, "OK");
+  }
 
   // Returns the start of EXEC's reply.
   std::string run_exec(std::vector<std::string> lines, const std::string& line, std::size_t count) {
@@ -84,7 +94,7 @@ TEST_F(LimitsTest, CommandsThatIgnoreOldValuesHaveNoLimitOnThem) {
       {{"DEL" + keys}, "1"},
       {{"WATCH" + keys, "MULTI", "SET large 1 XX", "EXEC"}, "[OK]"}};
   for (const auto& [lines, expected_reply] : cases) {
-    client_.call("SET large " + large_value_);
+    store_large_value();
     node_.apply_log();
     EXPECT_EQ(client_.call_pipeline(lines).back(), expected_reply);
   }

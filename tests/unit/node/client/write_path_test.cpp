@@ -207,8 +207,11 @@ TEST_F(WritePathTest, TransactionsThatReadLargeValuesCauseNoBusyForTransfers) {
   std::vector<std::string> lines{"MULTI", "INCR counter"};
   lines.insert(lines.end(), 50, "GET large");
   lines.emplace_back("EXEC");
-  for (int count = 0; count < 3; ++count) other_client_.send_lines(lines);
-  node_.wait_for_records(kAccountCount + 4);
+  // One at a time, because a queued EXEC gets BUSY if those before it take longer than kMaxQueueDelay.
+  for (std::size_t count = 1; count <= 3; ++count) {
+    other_client_.send_lines(lines);
+    node_.wait_for_records(kAccountCount + 1 + count);
+  }
   client_.send_lines({"TRANSFER t1 a b 1"});
   ASSERT_FALSE(client_.has_reply());
   node_.wait_for_records(kAccountCount + 5);

@@ -34,6 +34,13 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
 | `backup --to` refuses a new volume that has `lost+found` | `backup.cpp` |
 
+## Not tried
+
+- Kept freezes without a monitor, and the limit of 32 freezes.
+- A repeated prefetch of thousands of distinct large values: the executor's queue waits for that worker.
+- `promote` when a node with an older record reports a refusal by an earlier primary, or a firewall resets the monitor's connections to a holder.
+- New variants of the faults behind the fixes to the core watchdog and to a holder whose address has changed.
+
 ## Tried, and held
 
 - An old value after `DEL` and a restart did not show in two runs against an exact model, without the scrubber.
@@ -46,3 +53,4 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - The simulator's forced promotion now always stops the old primary first. Only directed scenarios promote beside a running one.
 - The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.
 - The black box's `rule_weakened` does not yet excuse a [restarted standby that catches up](bug-old-standby-blocks-site-loss-rule.md), so it may report a violation that is none.
+- `test_addresses_are_updated_only_to_those_of_the_node` is stricter than before, since the change of address that it accepted was [a bug](bug-update-addresses-of-paused-node.md). But it no longer tests the refusal of a `client_address` while writes are stopped.

@@ -125,11 +125,10 @@ TEST_F(ReadPathTest, AfterWaitsForItsPosition) {
   const std::string position = log_uncommitted_write(node_, "SET key 1");
   node_.become_standby();
   TestClient client = node_.connect();
-  client.call("READONLY");
-  client.send_lines({fmt::format("AFTER {} GET key", position), "POSITION"});
+  client.send_lines({fmt::format("AFTER {} GET key", position), "READONLY", "POSITION"});
   EXPECT_FALSE(client.has_reply());
   node_.commit_log();
-  EXPECT_THAT(client.receive_replies(2), ElementsAre("1", position));
+  EXPECT_THAT(client.receive_replies(3), ElementsAre("1", "OK", position));
 }
 
 TEST_F(ReadPathTest, AfterIsCheckedAgainWhenHistoryChanges) {

@@ -72,8 +72,7 @@ void ResetService::describe_store(consensus::LogHealth& health) const {
 Result<> ResetService::verify_files(const std::stop_token& stop_token,
                                     const std::function<void()>& on_progress) {
   SITELOG_RETURN_IF_ERROR(directory_.verify_store(stop_token, on_progress));
-  NodeStorage& storage = directory_.get_storage();
-  return verify_log(storage.get_log(), storage.get_database().get_visible_lsn(), stop_token, on_progress);
+  return verify_log(directory_.get_storage().get_log(), stop_token, on_progress);
 }
 
 }  // namespace sitelog::node

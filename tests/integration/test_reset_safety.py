@@ -2,7 +2,8 @@
 
 from .support.cluster import NODES
 from .support.polling import wait_until
-from .support.storage import assert_payloads, damage_payload, write_transfers
+from .support.storage import (assert_payloads, damage_payload, list_segments, make_payload,
+                              wait_until_flushed, write_transfers)
 from .test_shared_damage import list_reset_nodes, prepare_stopped_cluster
 
 
@@ -46,3 +47,21 @@ def test_last_intact_log_is_kept_until_a_member_has_repaired_its_own(make_cluste
     wait_until(lambda: list_reset_nodes(cluster) == ["dr2"], "dr2 has reset")
     cluster.wait_until_writable()
     assert_payloads(cluster.connect_primary(), positions)
+
+
+def test_member_with_paused_replay_verifies_the_log_that_it_has_not_replayed(make_cluster):
+    cluster, _ = prepare_stopped_cluster(make_cluster)
+    cluster.run_cluster_command("up")
+    primary = cluster.wait_until_healthy()["primary"]
+    for name in set(NODES) - {primary, "dr2"}:
+        cluster.run_admin_command("replay", "pause", "--node", name)
+    positions = write_transfers(cluster.connect_primary(), "new", mebibytes=3)
+    wait_until_flushed(cluster, list(positions.values())[-1])
+    cluster.kill_processes("dr2")
+    for name in set(NODES) - {"dr2"}:
+        damage_payload(cluster, name, "new-1", positions["new-1"])
+    (cluster.directory / "dr2/store-corrupt").touch()
+    cluster.start_processes("dr2")
+    wait_until(lambda: list_reset_nodes(cluster) == ["dr2"], "dr2 has reset")
+    assert any(make_payload("new-1") in path.read_bytes()
+               for name in set(NODES) - {"dr2"} for path in list_segments(cluster, name))

@@ -1,7 +1,5 @@
 #include "node/repair/log_verification.h"
 
-#include <algorithm>
-
 namespace sitelog::node {
 namespace {
 
@@ -10,15 +8,15 @@ constexpr std::uint64_t kMaxReadBytes = kMiB;
 
 }  // namespace
 
-Result<> verify_log(const log::Log& log, Lsn commit_lsn, const std::stop_token& stop_token,
+Result<> verify_log(const log::Log& log, const std::stop_token& stop_token,
                     const std::function<void()>& on_progress) {
   Result<> result;
   for (const auto& [start_lsn, end_lsn] : log.list_segment_ranges()) {
-    for (Lsn lsn = start_lsn; lsn < std::min(end_lsn, commit_lsn);) {
+    for (Lsn lsn = start_lsn; lsn < end_lsn;) {
       if (stop_token.stop_requested()) return make_error("the node is closing its storage");
       on_progress();
       const Result<Lsn> verified_lsn = log.verify_frames(lsn, kMaxReadBytes);
-      if (!verified_lsn && log.find_segment(lsn)) {  // Otherwise it was trimmed meanwhile.
+      if (!verified_lsn && log.find_segment(lsn)) {  // Otherwise it was trimmed or truncated.
         log.report_damage(lsn);
         result = tl::unexpected(verified_lsn.error());
       }

@@ -17,6 +17,7 @@ using rule::NodeSet;
 
 constexpr Duration kQueryInterval = std::chrono::milliseconds(100);
 constexpr Duration kReportLifetime = std::chrono::seconds(2);
+constexpr Duration kVerificationLifetime = std::chrono::seconds(2);
 constexpr Duration kMaxCopyLag = std::chrono::milliseconds(500);
 
 Position get_position(const StoreReport& report) {
@@ -30,7 +31,9 @@ bool can_meet_rule(const Membership& membership, NodeSet nodes) {
 }  // namespace
 
 void ResetGuard::handle_report(const std::string& peer, const StoreReport& report, TimePoint now) {
-  if (report.query_id() == options_.query_id) reports_[peer] = {report, now};
+  if (report.query_id() != query_id_) return;
+  reports_[peer] = {report, now};
+  if (report.is_verified()) verification_times_.try_emplace(peer, now);
 }
 
 void ResetGuard::handle_monitor_status(const consensus::MonitorStatus& status, TimePoint now) {
@@ -57,15 +60,26 @@ void ResetGuard::handle_tick(const ClusterRecord& record, const Membership& memb
   is_failover_available_ = has_recovery_quorum(record, membership, intact_nodes & monitored_nodes);
   can_fail_over_ = is_failover_available_ && can_meet_rule(membership, intact_nodes & monitored_nodes);
   blocker_ = find_blocker(record, membership, intact_nodes);
+  // An expired verification is repeated only once nothing else blocks, since that wait has no time limit.
+  if (blocker_.empty() && now - verification_times_.at(verifier_name_) > kVerificationLifetime) {
+    restart_verification();
+    blocker_ = find_blocker(record, membership, intact_nodes);
+  }
 
   if (now < next_query_time_) return;
   next_query_time_ = now + kQueryInterval;
   consensus::PeerMessage message;
-  message.mutable_store_query()->set_query_id(options_.query_id);
+  message.mutable_store_query()->set_query_id(query_id_);
   for (const consensus::Member& member : membership.get_configuration().members()) {
     message.mutable_store_query()->set_should_verify(member.name() == verifier_name_);
     if (member.name() != options_.node_name) send_message_(member.name(), message);
   }
+}
+
+void ResetGuard::restart_verification() {
+  ++query_id_;
+  verification_times_.clear();
+  for (auto& [peer, received] : reports_) received.report.set_is_verified(false);
 }
 
 const StoreReport* ResetGuard::find_report(const std::string& peer) const {

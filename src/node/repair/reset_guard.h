@@ -73,9 +73,13 @@ class ResetGuard {
   std::string find_missing_site_copy(const consensus::Membership& membership,
                                      rule::NodeSet intact_nodes) const;
   std::string find_earlier_reset(const consensus::Membership& membership, rule::NodeSet intact_nodes) const;
+  void restart_verification();
 
   const Options options_;
   const Sender send_message_;
+  std::uint64_t query_id_ = options_.query_id;  // A member verifies its files once for each value.
+  std::map<std::string, TimePoint>
+      verification_times_;  // By peer: its first verified report for `query_id_`.
   std::map<std::string, ReceivedReport> reports_;
   std::string verifier_name_;  // The intact member that is asked to verify its files.
   std::string blocker_ = "no member has answered yet";

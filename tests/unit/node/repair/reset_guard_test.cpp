@@ -52,6 +52,7 @@ class DamagedNode {
       : guard_({std::move(name), kQueryId, {Epoch{kEpoch}, Lsn{kCommitLsn}}, is_running},
                [this](const std::string& peer, const consensus::PeerMessage& message) {
                  if (message.store_query().should_verify()) verifier_names_.insert(peer);
+                 last_query_id_ = message.store_query().query_id();
                }) {}
 
   // Returns the blocker after each of `peers` has sent `report`, and `delay` has passed.
@@ -65,6 +66,7 @@ class DamagedNode {
   }
 
   ResetGuard& get_guard() { return guard_; }
+  std::uint64_t get_last_query_id() const { return last_query_id_; }
   TimePoint get_current_time() const { return now_; }
   const std::set<std::string>& get_verifier_names() const { return verifier_names_; }
 
@@ -72,6 +74,7 @@ class DamagedNode {
   const consensus::ClusterRecord record_ = make_record();
   const consensus::Membership membership_ = consensus::Membership::load(record_);
   std::set<std::string> verifier_names_;
+  std::uint64_t last_query_id_ = 0;
   ResetGuard guard_;
   TimePoint now_;
 };
@@ -86,6 +89,24 @@ TEST(ResetGuardTest, WaitsUntilOneIntactStandbyHasVerifiedItsStore) {
   EXPECT_EQ(node.receive_reports({"main2"}, make_report(StoreReport::CORRUPT)),
             "main3 is verifying its store");
   EXPECT_EQ(node.receive_reports({"main3"}), "");
+}
+
+TEST(ResetGuardTest, RepeatsAVerificationThatExpiredDuringTheWait) {
+  const std::initializer_list<const char*> peers{"main1", "main2", "main3", "main4", "dr2"};
+  DamagedNode node("dr1", /*is_running=*/false);
+  for (int i = 0; i < 5; ++i)
+    EXPECT_EQ(node.receive_reports({"main1", "main2", "main3"}, make_report(), 1s), kMissingSiteCopy);
+  EXPECT_EQ(node.get_last_query_id(), kQueryId);
+
+  StoreReport report = make_report();
+  report.set_is_verified(false);
+  EXPECT_EQ(node.receive_reports({"dr2"}, report), "main2 is verifying its store");
+  EXPECT_EQ(node.receive_reports(peers), "main2 is verifying its store");  // Replies to the old query.
+  report.set_query_id(node.get_last_query_id());
+  for (int i = 0; i < 5; ++i)
+    EXPECT_EQ(node.receive_reports(peers, report, 1s), "main2 is verifying its store");
+  report.set_is_verified(true);
+  EXPECT_EQ(node.receive_reports({"main2"}, report), "");
 }
 
 TEST(ResetGuardTest, IgnoresReportsThatProveNothing) {

@@ -11,5 +11,6 @@
   - Requests that log nothing never filled a frame. A batch now ends after 4 MiB of requests and replies, and a connection whose large requests ended it goes behind the others.
   - Transactions with replies above 256 KiB share 256 MiB/s, because each can copy 64 MiB before it is refused.
   - A repeated prefetch copies at most 1 MiB on the core thread.
-- **Cost.** `BUSY` beyond that rate.
+- **Cost.** `BUSY` beyond that rate. The 500 ms queue limit now also applies between large transactions that 0.2.0 ran in one batch. Under ThreadSanitizer, the third of
+  three pipelined ones got `BUSY`, so `TransactionsThatReadLargeValuesCauseNoBusyForTransfers` now sends them one at a time.
 - **Tests.** `RetryDoesNotDecodeALargerStoredBatch`, `ExecutorWorkTest`.

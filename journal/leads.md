@@ -32,10 +32,13 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | With all monitors down, redis-py cannot reconnect after one timeout | `examples/python/client.py` |
 | After `QUIT`, a client that read 2 kB/s lost replies (one run) | `session.cpp` |
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
+| Failed backups keep a damaged segment whose payloads are already copied, so prompt repeats fail too; one succeeded after 75 s | `backup --node` |
+| `log dump` exits with 0 if the last segment is missing and the manifest is damaged too (one run) | `log dump` |
 | `backup --to` refuses a new volume that has `lost+found` | `backup.cpp` |
 
 ## Not tried
 
+- Payload expiry during the out-of-order copy of payloads.
 - Kept freezes without a monitor, and the limit of 32 freezes.
 - A repeated prefetch of thousands of distinct large values: the executor's queue waits for that worker.
 - `promote` when a node with an older record reports a refusal by an earlier primary, or a firewall resets the monitor's connections to a holder.

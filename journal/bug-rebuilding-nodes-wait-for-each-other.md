@@ -1,13 +1,17 @@
-# Open: two rebuilding nodes of one site wait for each other
+# Two rebuilding nodes of one site waited for each other
 
 **Who found it.** The simulator, at seed 804956 (1 of 5,000).
 
-**How it shows.** Both nodes of a third site needed a checkpoint. `node4` copied one from `node2`, and `node5` copied it from `node4`. All three lost power. Afterwards each of the two named the other
-as its source, and both still lacked the same 8,001 bytes 30 s after the last fault. The other sites went on confirming writes. Writes would stay stopped if the rule needed that site.
+**How it showed.** Both nodes of a third site needed a checkpoint. `node4` copied one from `node2`, and `node5` copied it from `node4`. All three lost power. Afterwards each of the two named the other
+as its source, and both still lacked the same 8,001 bytes 30 s after the last fault. The other sites went on confirming writes.
 
-**Cause.** Inferred from the code, not confirmed. `SourceSelector::choose_relay` alternates between relays that gain nothing. `HolderSet::choose_new_source` leaves a forwarding source only after it has
-been unassigned for 10 s, and each change of the relay restarts that count. Neither node takes the other's checkpoint as lost, because both are forwarding.
+**Cause.** `SourceSelector::choose_relay` alternates every 10 s between relays that gain nothing. `HolderSet::choose_new_source` leaves a forwarding source only after it has
+been unassigned for more than 10 s, and each of its turns as the relay restarted that count.
 
-**Why it is open.** No fix was tried. Whether 0.2.0 has the bug, and whether the wait ends after more than 30 s, was not checked.
+**Fix.** A turn as the relay restarts the count only if the source delivers store bytes.
 
-**Test.** `simulator_seed_804956` is skipped while it shows this failure. Other changes can alter what a seed does, so a fix needs a directed scenario.
+**Failed attempt.** A timeout of 1 s for a former relay passed the seed. But the timeout also grows with the bytes already copied, so a large copy would still have waited for ever.
+
+**Cost.** None known. The two nodes still wait for about 20 s, and longer after a large partial copy.
+
+**Tests.** `AlternatingRelayTest`, and `simulator_seed_804956`. Other changes can alter what that seed does, and the simulator has no directed scenario for this fault.

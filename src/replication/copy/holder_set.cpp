@@ -141,8 +141,12 @@ Holder* HolderSet::choose_new_source(const CheckpointState& state) {
 
   Holder& source = get_holder(state.progress.source());
   const bool is_usable = can_be_source(source) && source.offer.value().open_error().empty();
-  if (is_usable || !(state.needs_source || state.is_lost)) {
+  const bool has_progress = std::exchange(last_complete_bytes_, state.complete_bytes) != state.complete_bytes;
+  if (!state.needs_source && !state.is_lost) {
     source_outage_ = {};
+  } else if (is_usable) {
+    // Two nodes that copy from each other take turns as the relay, so a turn alone does not end the outage.
+    if (has_progress || !source.offer.value().is_forwarding()) source_outage_ = {};
   } else if (std::ranges::any_of(holders_,
                                  [](const auto& entry) { return entry.second.offer.has_value(); })) {
     // The time for which this node is itself cut off says nothing about the source.

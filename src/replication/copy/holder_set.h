@@ -79,6 +79,7 @@ class HolderSet {
   CopySources sources_;
   HolderMap holders_;
   Duration source_outage_{};
+  std::uint64_t last_complete_bytes_ = 0;
   Duration trial_duration_{};
   Duration trial_waiting_time_{};
   std::uint64_t trial_start_bytes_ = 0;

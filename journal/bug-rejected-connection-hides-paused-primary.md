@@ -7,10 +7,10 @@
 
 **Cause.** The first fix took one node's refused connection as proof that the primary was dead. A firewall or a gateway refuses connections too.
 
-**Fix.** A refusal only removes the node that reports it from the nodes that could acknowledge. The command refuses if the others still meet the rule.
+**Failed attempt.** A refusal only discounted the node that reported it. That left [a refusal inside the commit set](bug-transient-refusal-hides-paused-primary.md).
 
-**Cost.** If the primary is dead but a commit set that no monitor can fence does not see its refusal, the operator must stop or reconnect those nodes.
+**Fix.** The check ignores refusals.
 
-**Not checked.** A node's flag refers to the primary of its own record, whose epoch is not compared.
+**Cost.** Even if the primary is dead, the operator must stop or reconnect a commit set that no monitor can fence.
 
-**Test.** `test_connection_refused_outside_the_commit_set_does_not_hide_a_paused_primary`.
+**Test.** `test_refused_connection_does_not_hide_a_paused_primary`.

@@ -41,7 +41,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - Payload expiry during the out-of-order copy of payloads.
 - Kept freezes without a monitor, and the limit of 32 freezes.
 - A repeated prefetch of thousands of distinct large values: the executor's queue waits for that worker.
-- `promote` when a node with an older record reports a refusal by an earlier primary, or a firewall resets the monitor's connections to a holder.
+- `promote` when a firewall resets the monitor's connections to a holder.
 - New variants of the faults behind the fixes to the core watchdog and to a holder whose address has changed.
 
 ## Tried, and held

@@ -43,23 +43,18 @@ std::vector<ObservedNode> observe_nodes(const ClusterClient& client) {
   return nodes;
 }
 
-// A primary that has answered nobody may only be paused. A refused connection can come from a firewall, so it
-// only shows that the node which reports it cannot acknowledge.
+// A primary that has answered nobody may only be paused. A refused connection is no evidence against
+// that, because it can come from a firewall.
 Result<> check_silent_primary(const ClusterState& state, const std::vector<ObservedNode>& nodes,
                               rule::NodeSet hidden_nodes) {
   const consensus::Membership& membership = state.membership.value();
   const std::string& name = state.view.record().primary();
   const auto index = membership.find_index(name);
-  consensus::NameList refused_names;
-  for (const ObservedNode& node : nodes) {
-    if (node.name == name) return {};
-    if (node.status.is_primary_refusing()) *refused_names.Add() = node.name;
-  }
-  hidden_nodes &= ~membership.find_nodes(refused_names);
-  if (!index || !membership.get_rule().is_satisfied(*index, hidden_nodes)) return {};
+  const bool has_answered = std::ranges::count(nodes, name, &ObservedNode::name) != 0;
+  if (!index || has_answered || !membership.get_rule().is_satisfied(*index, hidden_nodes)) return {};
   return make_error(
       "the primary {0} does not answer, but can resume confirming writes with {1}, which the active monitor "
-      "cannot fence; stop {0} or those nodes first",
+      "cannot fence; stop or reconnect those nodes first",
       name, rule::format_node_set(hidden_nodes, membership.get_rule().get_members()));
 }
 

@@ -77,7 +77,7 @@ def test_forced_promotion_is_refused_while_the_commit_set_of_a_paused_primary_ru
     assert "can resume" in run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
 
 
-def test_connection_refused_outside_the_commit_set_does_not_hide_a_paused_primary(make_cluster):
+def test_refused_connection_does_not_hide_a_paused_primary(make_cluster):
     cluster = make_cluster("--intra-site-links")
     hide_commit_set(cluster)
     text = cluster.config_path.read_text()
@@ -89,7 +89,11 @@ def test_connection_refused_outside_the_commit_set_does_not_hide_a_paused_primar
     cluster.pause_processes("main1")
     assert "can resume" in run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
 
+    # The commit set now gets refusals too, as it would from a firewall.
     cluster.kill_processes("main1")
+    assert "can resume" in run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
+
+    cluster.kill_processes("dr1")
     wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss",
                                                  check=False).returncode == 0, "dr2 is promoted")
 

@@ -57,7 +57,7 @@ class FailoverClient extends Redis {
   #guardWatch(name) {
     if (this.#watchSocket && this.#watchSocket !== this.stream) {
       this.#watchSocket = this.stream;
-      this.call("WATCH").catch(() => {});
+      super.sendCommand(new Redis.Command("watch")).catch(() => {}); // Auto-pipelining would defer call().
     }
     if (name === "watch") this.#watchSocket = this.stream;
     if (["exec", "discard", "unwatch", "reset"].includes(name)) this.#watchSocket = undefined;

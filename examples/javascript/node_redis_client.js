@@ -1,7 +1,7 @@
 // A connection to the primary with node-redis, for runWithRetry of client.js. It replaces createSentinel, which
 // holds every command while it waits for a monitor, and resends commands that may have taken effect.
 import { setTimeout as sleep } from "node:timers/promises";
-import { ErrorReply, RESP_TYPES, TimeoutError, TimeoutReadError, createClient } from "redis";
+import { AbortReadError, ErrorReply, RESP_TYPES, TimeoutError, TimeoutReadError, createClient } from "redis";
 import { MONITOR_TIMEOUT_MS, NODE_TIMEOUT_MS, RETRY_INTERVAL_MS, SERVICE_NAME, credentials, monitors, tls } from "./client.js";
 
 // Amounts have 64 bits, so convert them with BigInt. Ids, values and payloads are arbitrary bytes.
@@ -82,10 +82,16 @@ export class PrimaryConnection {
       .then((client) => {
         this.#client?.destroy();
         this.#client = client;
-        observeRequestErrors(client, (error) => isNodeFailure(error) && this.#leaveNode(client));
+        observeRequestErrors(client, (error) => this.#handleRequestError(client, error));
       })
       .finally(() => (this.#replacement = undefined));
     return this.#replacement;
+  }
+
+  #handleRequestError(client, error) {
+    if (isNodeFailure(error)) this.#leaveNode(client);
+    // An abort can precede the timeout, so a PING without a signal tests the node.
+    if (error instanceof AbortReadError) client.ping().catch(() => {});
   }
 
   // Keeps `client` in use until another connection is open, because the monitors may be down.

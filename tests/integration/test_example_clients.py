@@ -65,6 +65,17 @@ def test_ioredis_exec_fails_if_its_watch_was_on_another_connection(cluster, star
     assert json.loads(next_outcome) == [[None, "new"], [None, "OK"]]
 
 
+def test_ioredis_exec_fails_after_a_reconnection_with_auto_pipelining(shared_cluster, start_javascript):
+    [outcome] = start_javascript(shared_cluster, """
+        const primary = connectPrimary().duplicate({ enableAutoPipelining: true });
+        await primary.watch("pipelined");
+        primary.stream.destroy();
+        await new Promise((resolve) => primary.once("ready", resolve));
+        await printOutcome(primary.multi().set("pipelined", "stale").exec());
+    """).finish()
+    assert outcome.startswith("EXECABORT")
+
+
 def test_ioredis_does_not_resend_a_command(shared_cluster, start_javascript):
     [outcome] = start_javascript(shared_cluster, """
         const primary = connectPrimary();
@@ -120,7 +131,8 @@ def test_node_redis_leaves_a_silent_primary_after_any_kind_of_request(cluster, s
     program = start_javascript(cluster, NODE_REDIS_IMPORT + """
         const requests = [(client) => client.watch("key"), (client) => client.get("key"),
                           (client) => client.multi().set("key", "1").exec(),
-                          (client) => client.multi().set("key", "2").execAsPipeline()];
+                          (client) => client.multi().set("key", "2").execAsPipeline(),
+                          (client) => client.withAbortSignal(AbortSignal.timeout(1000)).set("key", "3")];
         const primaries = requests.map(() => new PrimaryConnection());
         await Promise.all(primaries.map((primary) => runWithRetry(primary, ["PING"])));
         console.log("connected");
@@ -133,7 +145,7 @@ def test_node_redis_leaves_a_silent_primary_after_any_kind_of_request(cluster, s
     """)
     program.wait_for_lines(1)
     cluster.pause_processes("main1")
-    assert program.finish() == ["connected", "OK,OK,OK,OK"]
+    assert program.finish() == ["connected", "OK,OK,OK,OK,OK"]
 
 
 def test_redis_py_reports_a_conflict_inside_a_handler_of_a_connection_error(run_python):

@@ -1,6 +1,7 @@
 // What a request or a connection holds counts towards the documented limits.
 #include "node/client/limits.h"
 
+#include "execution/error_lines.h"
 #include "fake_node.h"
 #include "node/client/connection.h"
 #include "node/client/execution_names.h"
@@ -27,22 +28,24 @@ class LimitsTest : public testing::Test {
  protected:
   LimitsTest() { store_large_value(); }
 
-  // Retries after BUSY, which a slow machine causes through kMaxQueueDelay.
-  void store_large_value() {
+  // Returns the last reply. Repeats `lines` if a slow machine made their write exceed kMaxQueueDelay.
+  std::string call_with_retry(const std::vector<std::string>& lines) {
     std::string reply;
     wait_until([&] {
-      reply = client_.call("SET large " + large_value_);
-      return !reply.starts_with("-BUSY");
+      reply = client_.call_pipeline(lines).back();
+      return reply != fmt::format("-{}", execution::kQueueDelayError);
     });
-    EXPECT_EQ(reply, "OK");
+    return reply;
   }
+
+  void store_large_value() { EXPECT_EQ(call_with_retry({"SET large " + large_value_}), "OK"); }
 
   // Returns the start of EXEC's reply.
   std::string run_exec(std::vector<std::string> lines, const std::string& line, std::size_t count) {
     lines.insert(lines.begin(), "MULTI");
     lines.insert(lines.end(), count, line);
     lines.emplace_back("EXEC");
-    return client_.call_pipeline(lines).back().substr(0, 200);
+    return call_with_retry(lines).substr(0, 200);
   }
 
   std::string make_blocking_read() {
@@ -63,7 +66,7 @@ class LimitsTest : public testing::Test {
 
 TEST_F(LimitsTest, ReplyLimitCountsTheBytesThatAreSent) {
   const auto is_refused = StartsWith("-ERR the reply exceeds");
-  client_.call(make_batch("batch"));
+  ASSERT_THAT(call_with_retry({make_batch("batch")}), StartsWith("-DECLINED"));  // Its legs are stored.
   EXPECT_THAT(run_exec({"INCR counter"}, "TRANSFER.GET batch", 160), is_refused);
   EXPECT_THAT(run_exec({}, "TRANSFER.GET batch", 160), is_refused);
   const std::vector<std::string> echoes(20, "ECHO " + large_value_);
@@ -96,7 +99,7 @@ TEST_F(LimitsTest, CommandsThatIgnoreOldValuesHaveNoLimitOnThem) {
   for (const auto& [lines, expected_reply] : cases) {
     store_large_value();
     node_.apply_log();
-    EXPECT_EQ(client_.call_pipeline(lines).back(), expected_reply);
+    EXPECT_EQ(call_with_retry(lines), expected_reply);
   }
 }
 

@@ -42,10 +42,13 @@ ReadStatus redirect_stale_read(Request& request, const StateSnapshot& state) {
                        fmt::format("this node may be behind: {}", get_stale_reason(state)));
 }
 
+bool is_replayed_standby(const consensus::ServingState& state) {
+  return !state.is_primary && state.ack_level == AckLevel::kReplayed;
+}
+
 // Another process may have registered under this node's name, and acknowledge writes that this one lacks.
 bool may_miss_replayed_writes(const StateSnapshot& state) {
-  return !state.serving->is_primary && state.serving->ack_level == AckLevel::kReplayed &&
-         !get_stale_reason(state).empty();
+  return is_replayed_standby(*state.serving) && !get_stale_reason(state).empty();
 }
 
 ReadStatus start_wait(Request& request, const StateSnapshot& state, ReadState::Wait wait) {
@@ -143,6 +146,11 @@ bool Reader::needs_latest_state(const Request& request) {
          !is_transfer_lookup(request);
 }
 
+// On a `replayed` standby, a read of keys awaits only the writes of those keys.
+bool Reader::has_latest_position(const Request& request, const consensus::ServingState& state) {
+  return needs_latest_state(request) && (!is_replayed_standby(state) || request.has_position_step());
+}
+
 bool Reader::needs_barrier(const Request& request, const consensus::ServingState& state) {
   return state.is_primary && needs_latest_state(request);
 }
@@ -225,8 +233,8 @@ ReadStatus Reader::read_keys(Request& request, const StateSnapshot& state, store
   if (!is_latest && !keys.get_version(0).value) return await_latest_state(request, state);
   if (!is_transfer_lookup(request) || !keys.get_version(0).value) {
     if (may_miss_replayed_writes(state)) return redirect_stale_read(request, state);
-    // A read of no keys reports only the position, which every write changes.
-    const bool is_limited_to_keys = is_inherited_log_replayed && keys.get_key_count() > 0;
+    // Every write changes the position.
+    const bool is_limited_to_keys = is_inherited_log_replayed && !request.has_position_step();
     const Lsn write_lsn = is_limited_to_keys ? find_uncommitted_lsn(keys) : get_max_acked_lsn(*state.serving);
     if (const auto wait = await_replayed_write(request, state, keys.get_position().lsn, write_lsn))
       return *wait;

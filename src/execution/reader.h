@@ -32,6 +32,9 @@ class Reader {
   // Returns false for a read that a primary may answer from a state older than the request.
   static bool needs_latest_state(const Request& request);
 
+  // Returns whether the position of the finished read `request` is as fresh as a first POSITION must be.
+  static bool has_latest_position(const Request& request, const consensus::ServingState& state);
+
   // Returns whether `request` is certain to wait for a barrier, which may then start before its turn.
   static bool needs_barrier(const Request& request, const consensus::ServingState& state);
 

@@ -34,6 +34,10 @@ bool Request::has_missing_payload() const {
          });
 }
 
+bool Request::has_position_step() const {
+  return std::ranges::any_of(steps, [](const Step& step) { return step.kind == Step::Kind::kPosition; });
+}
+
 bool Request::is_lone_ledger_write() const {
   using enum ledger::CommandKind;
   if (is_exec) return false;

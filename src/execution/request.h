@@ -102,6 +102,7 @@ struct Request {
   void add_keys(store::ReadSet& read_set);
   bool is_loaded(const store::ReadSet& read_set) const;
   bool has_missing_payload() const;
+  bool has_position_step() const;
   // True for a transfer or an account command outside MULTI.
   bool is_lone_ledger_write() const;
   bool may_read_large_values() const { return !is_lone_ledger_write(); }

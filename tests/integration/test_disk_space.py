@@ -141,7 +141,11 @@ def test_store_resumes_after_a_failed_flush(make_cluster, start_load, fault, nam
     assert cluster.run_admin_command(*backup_command, check=False).returncode != 0
     assert (name in cluster.list_running("node")) == (fault != "fail_sync")
     if fault != "fail_sync":
-        assert_payloads(cluster.open_connection(name), positions)
+        try:
+            assert_payloads(cluster.open_connection(name), positions)
+        except ConnectionError:  # A primary that is replaced closes its connections, once.
+            assert name == "main1" and cluster.wait_for_new_epoch(1)["primary"] != name
+            assert_payloads(cluster.open_connection(name), positions)
         assert "reopen the store" not in cluster.read_log(name)
 
     cluster.disks.clear_all_faults()

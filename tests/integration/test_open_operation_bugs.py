@@ -1,14 +1,12 @@
-"""Open bugs in the checks of the operator's commands, and in POSITION."""
+"""Open bugs in the checks of the operator's commands."""
 
 from .support.cluster import run_sitelog
 from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
-from .support.resp import parse_position
 from .test_operation_checks import write_wrong_address
 
 # A node that is down for a few seconds has not exceeded failure_timeout, even on a loaded host.
 LONG_FAILURE_TIMEOUT = {"timeouts.failure_timeout": "60s"}
-ROUND_COUNT = 20
 
 
 def wait_until_unreachable(cluster, name):
@@ -54,20 +52,3 @@ def test_isolated_node_is_not_added_while_a_standby_restarts(make_cluster):
     result = cluster.run_admin_command("member", "add", "dr3", check=False)
     with expect_known_bug("member-add-accepted-during-restart", is_strict=False):
         assert result.returncode == 1
-
-
-def test_first_position_covers_a_replayed_write_after_a_read_of_another_key(make_cluster):
-    cluster = make_cluster("--sites", "main=3,dr=1", "--ack", "dr1=replayed")
-    primary = cluster.connect_primary()
-    assert primary.run_command("SET", "other", "value") == b"OK"
-    stale_position_count = 0
-    for index in range(ROUND_COUNT):
-        standby = cluster.open_connection("dr1")
-        assert standby.run_command("READONLY") == b"OK"
-        for command in (("MULTI",), ("SET", "key", index), ("POSITION",)):
-            primary.run_command(*command)
-        write_position = parse_position(primary.run_command("EXEC")[1])
-        assert standby.run_command("GET", "other") == b"value"
-        stale_position_count += parse_position(standby.run_command("POSITION")) < write_position
-    with expect_known_bug("position-misses-replayed-write-after-read", is_strict=False):
-        assert stale_position_count == 0

@@ -4,7 +4,7 @@ import contextlib
 
 from .support.cluster import NODES
 from .support.polling import wait_until
-from .support.resp import get_error_code
+from .support.resp import get_error_code, parse_position
 
 
 def test_log_read_is_redirected_while_replay_is_paused(cluster):
@@ -35,3 +35,17 @@ def test_stale_replayed_standby_stops_serving_reads(make_cluster):
     wait_until(lambda: read_key("main2") != b"old", "a refusal")
     assert get_error_code(read_key("main2")) in ("REDIRECT", "TRYAGAIN")
     assert read_key("main3") == b"old"
+
+
+def test_first_position_covers_a_replayed_write_after_a_read_of_another_key(make_cluster):
+    cluster = make_cluster("--sites", "main=3,dr=1", "--ack", "dr1=replayed")
+    primary = cluster.connect_primary()
+    assert primary.run_command("SET", "other", "value") == b"OK"
+    for index in range(20):
+        standby = cluster.open_connection("dr1")
+        assert standby.run_command("READONLY") == b"OK"
+        for command in (("MULTI",), ("SET", "key", index), ("POSITION",)):
+            primary.run_command(*command)
+        write_position = parse_position(primary.run_command("EXEC")[1])
+        assert standby.run_command("GET", "other") == b"value"
+        assert parse_position(standby.run_command("POSITION")) >= write_position

@@ -130,7 +130,8 @@ bool Pipeline::defer_large_request() {
 void Pipeline::finish_request(Request& request, std::string& output) {
   position_ = std::max({position_, request.position, request.expiry_position});
   has_own_position_ |= request.position != Position{} &&
-                       (request.is_logged || (request.read && Reader::needs_latest_state(request)));
+                       (request.is_logged || (request.read && Reader::has_latest_position(
+                                                                  request, *thread_->get_state().serving)));
   if (request.is_large) output.reserve(output.size() + request.count_reply_bytes());
   request.write_reply(output, position_);
   thread_->count_reply(request);

@@ -427,6 +427,25 @@ TEST(ReplayedStandbyTest, FirstPositionWaitsForAReplayedWrite) {
   EXPECT_EQ(multi_client.receive_reply(), fmt::format("[{}]", position));
 }
 
+TEST(ReplayedStandbyTest, FirstPositionWaitsForAReplayedWriteAfterAReadOfAnotherKey) {
+  FakeNode node;
+  ASSERT_EQ(node.connect().call("SET other 1"), "OK");
+  const std::string position = log_uncommitted_write(node, "SET key 1");
+  node.become_standby();
+  node.update_state([](auto& state) { state.ack_level = AckLevel::kReplayed; });
+  TestClient client = node.connect();
+  TestClient multi_client = node.connect();
+  EXPECT_THAT(client.call_pipeline({"READONLY", "GET other"}), ElementsAre("OK", "1"));
+  multi_client.call_pipeline({"READONLY", "MULTI", "GET other", "POSITION"});
+  client.send_lines({"POSITION"});
+  multi_client.send_lines({"EXEC"});
+  EXPECT_FALSE(client.has_reply());
+  EXPECT_FALSE(multi_client.has_reply());
+  node.commit_log();
+  EXPECT_EQ(client.receive_reply(), position);
+  EXPECT_EQ(multi_client.receive_reply(), fmt::format("[1 {}]", position));
+}
+
 TEST(ReplayedStandbyTest, StaleStandbyAnswersOnlyReadsThatNoCommitCanChange) {
   FakeNode node;
   node.connect().call_pipeline({"MSET key 1 other 1", "TRANSFER t1 a b 1"});

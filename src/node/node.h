@@ -24,6 +24,7 @@
 #include "node/reset_service.h"
 #include "node/storage/data_directory.h"
 #include "node/storage/disk_maintenance.h"
+#include "node/storage/disk_probe.h"
 #include "node/storage/inline_flusher.h"
 #include "node/write_load_meter.h"
 #include "store/database_driver.h"
@@ -115,6 +116,7 @@ class Node final : private consensus::ReplicaHost,
   ResetService resets_;
   AdminService admin_;
   DiskMaintenance maintenance_;
+  DiskProbe disk_probe_{env::get_posix_file_system(), directory_.get_path() / "log", storage_};
   LogScrubThread log_scrubber_;
   StoreScrubber store_scrubber_;
   log::LogWriter log_writer_;

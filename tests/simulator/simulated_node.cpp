@@ -79,10 +79,17 @@ void SimulatedNode::handle_tick() {
     throw test_support::SimulatedCrash("the operator corrected its site");
   storage_->set_disk_full(full_disk_count_ != 0 || low_space_count_ != 0);
   replica_.value().record_cpu_usage(get_time(), cpu_.advance_by_tick());
+  replica_.value().record_disk_probe(get_time(), update_disk_probe());
   replica_.value().handle_tick(get_time());
   clients_.value().handle_tick();
   copies_.handle_tick(storage_->is_disk_full());
   if (world_.random.draw_percent(20)) maintain_store();
+}
+
+// As node::DiskProbe, whose calls take no time unless the disk is stalled.
+std::optional<std::uint64_t> SimulatedNode::update_disk_probe() {
+  if (flush_stall_count_ == 0) progress_.probe_time = get_time() + 500ms;
+  return get_time() >= progress_.probe_time ? std::optional<std::uint64_t>(1) : std::nullopt;
 }
 
 void SimulatedNode::maintain_store() {

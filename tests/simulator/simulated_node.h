@@ -35,7 +35,11 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   SimulatedDisk& get_disk() { return *disk_; }
   void replace_disk(std::unique_ptr<SimulatedDisk> disk);  // Kills the process.
   // Overlapping faults are counted.
-  void add_flush_stall(int count) { flush_stall_count_ += count; }
+  void add_flush_stall(int count) {
+    flush_stall_count_ += count;
+    add_copy_stall(count);
+  }
+  void add_copy_stall(int count) { copy_stall_count_ += count; }  // As if only the volume of the store hung.
   void add_replay_stall(int count) { replay_stall_count_ += count; }
   void add_flush_delay(Duration delay) { flush_delay_ += delay; }
   void add_full_disk(int count);
@@ -84,12 +88,14 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void report_to_oracle();
   void report_appended_frames();
   void schedule_disk_work();
+  std::optional<std::uint64_t> update_disk_probe();
   void maintain_store();
 
   World& world_;
   const NodeList& nodes_;
   std::unique_ptr<SimulatedDisk> disk_;
   int flush_stall_count_ = 0;
+  int copy_stall_count_ = 0;
   int replay_stall_count_ = 0;
   int full_disk_count_ = 0;
   int low_space_count_ = 0;
@@ -99,10 +105,11 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   std::unique_ptr<node::NodeStorage> storage_;
   std::optional<SimulatedClients> clients_;
   std::optional<consensus::Replica> replica_;
-  SimulatedCopyHost copies_{world_, *this, flush_stall_count_};
+  SimulatedCopyHost copies_{world_, *this, copy_stall_count_};
   struct Progress {
     bool is_flushing = false;
     bool is_replaying = false;
+    TimePoint probe_time;
     Position reported_end;
     Epoch reported_fence_epoch{};
     std::optional<Position> confirmed_position;

@@ -166,9 +166,9 @@ TEST_P(SiteReturnTest, StuckRelayIsReplaced) {
   world_.scheduler.run_for(2s);
   const std::vector<std::string> relays = list_nodes_rebuilding_from("dr");
   ASSERT_EQ(relays.size(), 1);
-  get_node(relays.front()).add_flush_stall(1);  // It has no log to flush, so it reports no disk fault.
+  get_node(relays.front()).add_copy_stall(1);  // It reports no disk fault.
   EXPECT_TRUE(wait_for_writes(2 * replication::SourceSelector::kTrialDuration + kRebuildDuration + 2s));
-  get_node(relays.front()).add_flush_stall(-1);
+  get_node(relays.front()).add_copy_stall(-1);
   EXPECT_TRUE(wait_for_all_nodes());
 }
 

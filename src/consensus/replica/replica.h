@@ -40,6 +40,10 @@ class Replica {
   void handle_tick(TimePoint now);  // Every kTickInterval.
   // Call it before each handle_tick.
   void record_cpu_usage(TimePoint now, const CpuUsage& usage) { health_.record_cpu_usage(usage, now); }
+  // Likewise. `pending_call` is as in node::DiskProbe.
+  void record_disk_probe(TimePoint now, std::optional<std::uint64_t> pending_call) {
+    storage_stalls_.update_probe(pending_call, storage_.get_flushed_lsn(), now);
+  }
   void handle_message(TimePoint now, const std::string& peer, const PeerMessage& message);
   void handle_peer_state(TimePoint now, const std::string& peer, PeerState state);
   // The flushed or the replayed LSN advanced. Replay matters only if needs_replay_progress().

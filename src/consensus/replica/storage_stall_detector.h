@@ -1,6 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <utility>
 
 #include "base/timing.h"
 #include "config/config.h"
@@ -20,13 +23,22 @@ class StorageStallDetector {
     const Lsn final_lsn = std::min(storage.get_commit_lsn(), storage.get_flushed_lsn());
     apply_.update(storage.get_applied_lsn(), storage.is_tail_full() ? final_lsn : Lsn{}, now);
   }
+  // `pending_call` identifies the unfinished call of the disk probe. A flush of the log overrides the probe.
+  void update_probe(std::optional<std::uint64_t> pending_call, Lsn flushed_lsn, TimePoint now) {
+    const std::pair progress{pending_call, flushed_lsn};
+    probe_.update(std::exchange(probe_progress_, progress) == progress && pending_call.has_value(), now);
+  }
   void reset() {
+    probe_.reset();
     flush_.reset();
     replay_.reset();
     apply_.reset();
   }
 
-  bool is_flush_stalled() const { return flush_.is_stalled(get_disk_stall_timeout(config_.timeouts)); }
+  bool is_flush_stalled() const {
+    const Duration timeout = get_disk_stall_timeout(config_.timeouts);
+    return flush_.is_stalled(timeout) || probe_.has_held_for(timeout);
+  }
   bool is_replay_stalled() const { return replay_.is_stalled(); }
   // RocksDB can pause writes for seconds under overload, so this waits longer than the other stalls.
   bool is_store_stalled() const { return apply_.is_stalled(config_.timeouts.failure_timeout); }
@@ -34,6 +46,8 @@ class StorageStallDetector {
  private:
   const config::Config& config_;
   StallDetector flush_;
+  ConditionTimer probe_;
+  std::pair<std::optional<std::uint64_t>, Lsn> probe_progress_;
   StallDetector replay_;
   StallDetector apply_;  // Only while the tail is full.
 };

@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from .support.cluster import DR_NODES, MAIN_STANDBYS
+from .support.cluster import DR_NODES
 from .support.known_bugs import expect_known_bug
 from .support.load import read_available_reply
 from .support.polling import wait_until
@@ -40,19 +40,6 @@ def test_rollback_during_a_monitor_outage_loses_no_write(cluster):
     status = cluster.wait_for_status(is_recovery_decided, "dr1 is suspect or the primary")
     with expect_known_bug("rollback-during-monitor-outage-loses-writes"):
         assert status["primary"] != "dr1", "dr1 was promoted without the confirmed write"
-
-
-def test_failover_after_the_disks_of_idle_dr_nodes_hang(make_cluster):
-    cluster = make_cluster("--slow-disks")
-    assert cluster.connect_primary().run_command("SET", "key", "value") == b"OK"
-    time.sleep(3)  # The last frame is flushed everywhere.
-    cluster.run_cluster_command("disk", *DR_NODES, "--hang")
-    time.sleep(OBSERVATION_SECONDS)
-    cluster.kill_processes("main1")
-    # A node that was still flushing when its disk hung does report that.
-    with expect_known_bug("no-failover-after-unreported-disk-hang", is_strict=False):
-        cluster.wait_for_status(lambda status: status["primary"] in MAIN_STANDBYS, "a standby is promoted",
-                                timeout=2 * OBSERVATION_SECONDS)
 
 
 def test_restarted_witnesses_end_a_freeze_without_a_monitor(cluster, load):

@@ -26,3 +26,12 @@ def test_checker_accepts_site_loss_rule_after_site_loss(history_directory, comma
     history = load_history(history_directory)
     weaken_last_epoch(history, *((10, command) for command in commands))
     assert not list(check_rule_changes(history))
+
+
+def test_checker_accepts_site_loss_rule_while_a_restarted_node_is_behind(history_directory):
+    history = load_history(history_directory)
+    weaken_last_epoch(history, (11, "kill dr"), (8, "start dr2"))
+    for operation in history.operations:
+        if operation.node == "dr2" and operation.session_position is not None:
+            operation.session_position = history.run.start_position
+    assert not list(check_rule_changes(history))

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from itertools import chain, pairwise, product
 
 from ..history import ClusterCommand, Deployment, History
-from ..replies import is_result
+from ..replies import is_result, parse_position
 from .violation import Violation
 
 # After a fault ends, its processes may take this long to connect and be heard.
@@ -34,7 +34,7 @@ class Outage:
 
 @dataclass(frozen=True)
 class EmptyPeriod:
-    """From the wipe of `node` until it has caught up, so that it answers a client or rejoins."""
+    """From the wipe or the kill of `node` until it has caught up."""
 
     node: str
     start_time: float
@@ -88,6 +88,7 @@ def convert_silences(history: History) -> list[Outage]:
 
 
 def find_empty_periods(history: History, deployment: Deployment) -> Iterator[EmptyPeriod]:
+    """A wiped node has caught up once it answers a client or rejoins."""
     for wipe in (command for command in history.cluster_commands if command.arguments[0] == "wipe"):
         for node in deployment.node_sites.keys() & select_processes(deployment, wipe.arguments[1]):
             answer_times = (operation.return_time for operation in history.operations
@@ -97,6 +98,28 @@ def find_empty_periods(history: History, deployment: Deployment) -> Iterator[Emp
                             and sample.time > wipe.end_time + STALE_STATUS_SECONDS)
             end_time = min(chain(answer_times, rejoin_times), default=float("inf"))
             yield EmptyPeriod(node, wipe.start_time, end_time)
+
+
+def find_restart_periods(history: History, deployment: Deployment) -> Iterator[EmptyPeriod]:
+    """A killed node has caught up once it reports the newest position that a client had seen at its start."""
+    positions = [(operation.return_time, operation.node, parse_position(operation.session_position))
+                 for operation in history.operations if operation.session_position is not None]
+    for node in deployment.node_sites:
+        kill_time = None
+        for command in sorted(history.cluster_commands, key=lambda command: command.start_time):
+            verb, target, *_ = command.arguments
+            if node not in select_processes(deployment, target):
+                continue
+            if verb == "kill" and kill_time is None:
+                kill_time = command.start_time
+            elif verb == "start" and kill_time is not None:
+                newest_position = max((position for time, _, position in positions
+                                       if time < command.start_time), default=(0, 0))
+                end_time = min((time for time, source, position in positions
+                                if source == node and time > command.start_time
+                                and position >= newest_position), default=float("inf"))
+                yield EmptyPeriod(node, kill_time, end_time)
+                kill_time = None
 
 
 def is_any_site_lost(deployment: Deployment, outages: list[Outage], empty_periods: list[EmptyPeriod],
@@ -109,7 +132,7 @@ def is_any_site_lost(deployment: Deployment, outages: list[Outage], empty_period
                    and outage.processes in ({node}, {observer, node}) for outage in outages)
 
     def has_lost_node(observer: str, node: str) -> bool:
-        """A node that is still empty at `time` must have been separated only until its wipe."""
+        """A node that has not caught up at `time` must have been separated only until its wipe or kill."""
         last_time = min((period.start_time for period in empty_periods
                          if period.node == node and period.start_time <= time <= period.end_time),
                         default=time)
@@ -126,7 +149,7 @@ def is_any_site_lost(deployment: Deployment, outages: list[Outage], empty_period
 def check_rule_changes(history: History) -> Iterator[Violation]:
     for deployment in history.deployments:
         outages = find_outages(deployment, history.cluster_commands) + convert_silences(history)
-        empty_periods = list(find_empty_periods(history, deployment))
+        empty_periods = [*find_empty_periods(history, deployment), *find_restart_periods(history, deployment)]
         for earlier, later in pairwise(history.epochs):
             decision_times = (later.time - step * DECISION_STEP_SECONDS
                               for step in range(int(RECOVERY_SECONDS / DECISION_STEP_SECONDS)))

@@ -32,7 +32,7 @@ def return_empty_site(injector: Injector) -> None:
 
 
 def return_site_with_one_intact_node(injector: Injector) -> None:
-    """That node lags, and is suspect at level `received`. `rule_weakened` fails if it counts as lost."""
+    """That node lags, and is suspect at level `received`. It counts as lost only until it has caught up."""
     remote_nodes = get_site_nodes(get_other_site(NODE_SITES[injector.primary]))
     intact_node, *wiped_nodes = injector.generator.sample(remote_nodes, len(remote_nodes))
     injector.kill_targets(intact_node)

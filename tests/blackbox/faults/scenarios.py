@@ -10,6 +10,7 @@ from . import empty_site_scenarios as empty_sites
 from . import failure_scenarios as failures
 from . import mistake_scenarios as mistakes
 from . import operator_scenarios as operations
+from . import partial_fault_scenarios as partial_faults
 from . import procedure_scenarios as procedures
 from . import storage_scenarios as storage
 from .injector import Injector
@@ -50,5 +51,9 @@ SCENARIO_GROUPS["combinations"] = [
     combinations.fail_over_among_stalling_processes]
 SCENARIO_GROUPS["monitor-pauses"] = [combinations.pause_every_monitor]
 SCENARIO_GROUPS["empty-site"] = [empty_sites.return_empty_site, empty_sites.return_site_with_one_intact_node]
+SCENARIO_GROUPS["partial-faults"] = [
+    partial_faults.kill_primary_after_remote_disks_hang, partial_faults.leave_primary_only_local_standbys,
+    partial_faults.remove_silent_remote_holder, partial_faults.switch_to_paused_standby,
+    partial_faults.restart_old_standby_after_site_loss]
 SCENARIOS = {scenario.__name__: scenario for group in SCENARIO_GROUPS.values() for scenario in group}
 VOLUME_SCENARIO_NAMES = {storage.fill_disks.__name__}

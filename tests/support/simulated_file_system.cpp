@@ -115,7 +115,7 @@ tl::unexpected<Error> make_missing_error(const path& file_path) {
   return make_error(ErrorCode::kNotFound, "cannot access {}: No such file or directory", file_path.native());
 }
 
-tl::unexpected<Error> make_full_error() { return make_error("No space left on device"); }
+tl::unexpected<Error> make_full_error() { return make_error(ErrorCode::kNoSpace, "No space left on device"); }
 
 struct DiskState {
   std::mt19937_64 random;

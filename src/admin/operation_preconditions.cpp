@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "admin/address_change.h"
 #include "base/system.h"
-#include "consensus/recovery/commit_sets.h"
 
 namespace sitelog::admin {
 namespace {
@@ -13,6 +13,7 @@ using consensus::Member;
 
 constexpr Duration kRestartTimeout = 10s;
 constexpr Duration kRestartPollInterval = 50ms;
+constexpr Duration kConnectionProbeTimeout = 5s;  // Exceeds the node's own timeout for the attempt.
 
 struct ObservedNode {
   std::string observer;
@@ -88,36 +89,41 @@ Result<Member> fetch_own_entry(const ClusterClient& client, const ClusterState& 
       [](const node::GetStateResponse& response) { return response.status().file_settings().member(); });
 }
 
-// Fails if writes could depend on one of `unverified_names`, which do not answer at their addresses in
-// `configuration`. The monitor compares commit sets by name, so it assumes that these nodes will run.
-Result<> check_unverified_nodes(const ClusterState& state, const consensus::Configuration& configuration,
-                                const consensus::NameList& unverified_names) {
-  const consensus::Membership& old_membership = state.membership.value();
-  const std::string& primary = state.view.record().primary();
-  if (unverified_names.empty() || primary.empty()) return {};
-  const auto membership = consensus::Membership::parse(configuration);
-  SITELOG_RETURN_IF_ERROR(membership);
-  const std::size_t primary_index = membership->find_index(primary).value();
-  const rule::NodeSet reachable_nodes =
-      membership->find_nodes(old_membership.get_names(state.get_reachable_nodes()));
-  const rule::NodeSet unverified_nodes = membership->find_nodes(unverified_names);
-  const auto is_commit_set = [&](rule::NodeSet nodes) {
-    return membership->get_rule().is_satisfied(primary_index, (nodes | reachable_nodes) & ~unverified_nodes);
-  };
-  if (consensus::holds_for_every_commit_set(
-          old_membership.get_rule(), old_membership.find_index(primary).value(), *membership, is_commit_set))
-    return {};
-  return make_error(
-      "writes could depend on {}, which does not answer at the peer_address in this file; first start it "
-      "there",
-      fmt::join(unverified_names, ", "));
+Result<> probe_connection(const ClusterClient& client, const Member& source, const std::string& name,
+                          const std::string& peer_address) {
+  node::NodeRequest request;
+  request.mutable_probe_peer()->set_name(name);
+  request.mutable_probe_peer()->set_peer_address(peer_address);
+  if (const auto response = client.call_member(source, request, kConnectionProbeTimeout); !response)
+    return make_error("{} cannot connect to {}: {}", source.name(), name, response.error().message);
+  return {};
+}
+
+// That this host reaches `member` does not show that the cluster does. Probes its connections to the monitor,
+// and to and from the primary, or every possible one if none is in service.
+Result<> check_connections(const ClusterClient& client, const ClusterState& state, const Member& member) {
+  if (const auto monitor = client.get_config().find_monitor(state.monitor_name))
+    SITELOG_RETURN_IF_ERROR(probe_connection(client, member, (*monitor)->name, (*monitor)->peer_address));
+  const std::string& primary = state.view.serving_primary();
+  for (const Member& peer : state.view.record().configuration().members()) {
+    if (primary.empty() ? !state.get_node(peer.name()).is_reachable() : peer.name() != primary) continue;
+    SITELOG_RETURN_IF_ERROR(probe_connection(client, member, peer.name(), peer.peer_address()));
+    SITELOG_RETURN_IF_ERROR(probe_connection(client, peer, member.name(), member.peer_address()));
+  }
+  return {};
 }
 
 }  // namespace
 
 Result<> depose_old_primary(const ClusterClient& client, const ClusterState& state,
-                            const consensus::Operation& operation) {
+                            consensus::Operation& operation) {
   const std::vector<ObservedNode> nodes = observe_nodes(client);
+  for (const ObservedNode& node : nodes) {
+    if (std::ranges::count(operation.observed_nodes(), node.name, &consensus::NodeView::name) != 0) continue;
+    consensus::NodeView& entry = *operation.add_observed_nodes();
+    entry.set_name(node.name);
+    *entry.mutable_status() = node.status;
+  }
   const consensus::Membership& membership = state.membership.value();
   consensus::NameList running_names;
   consensus::NameList fenceable_names;
@@ -146,10 +152,9 @@ Result<> depose_old_primary(const ClusterClient& client, const ClusterState& sta
 }
 
 Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client, const ClusterState& state,
-                                                     const consensus::Configuration& configuration) {
+                                                     consensus::Operation& operation) {
   std::vector<std::string> warnings;
-  consensus::NameList unverified_names;
-  for (const Member& member : configuration.members()) {
+  for (const Member& member : operation.configuration().members()) {
     const auto old_index = state.membership->find_index(member.name());
     const Member* old_member = old_index ? &state.membership->get_member(*old_index) : nullptr;
     if (old_member != nullptr && has_same_addresses(member, *old_member)) continue;
@@ -161,17 +166,26 @@ Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client
           member.name(), own_entry->peer_address(), own_entry->client_address(), member.peer_address(),
           member.client_address());
     }
-    if (own_entry) continue;
-    *unverified_names.Add() = member.name();
+    const bool has_new_peer_address =
+        old_member == nullptr || member.peer_address() != old_member->peer_address();
+    if (own_entry) {
+      // A direct change stops no write, because there is no primary.
+      if (!has_new_peer_address || needs_direct_address_change(state, operation)) continue;
+      const Result<> result = check_connections(client, state, member);
+      if (result) continue;
+      operation.add_unverified_nodes(member.name());
+      warnings.push_back(result.error().message);
+      continue;
+    }
+    operation.add_unverified_nodes(member.name());
     if (old_member == nullptr) continue;
-    if (member.peer_address() == old_member->peer_address()) {
+    if (!has_new_peer_address) {
       return make_error(R"(first start {} with client_address = "{}" in its own file: {})", member.name(),
                         member.client_address(), own_entry.error().message);
     }
     warnings.push_back(fmt::format("{} counts for nothing until it runs at its new peer_address: {}",
                                    member.name(), own_entry.error().message));
   }
-  SITELOG_RETURN_IF_ERROR(check_unverified_nodes(state, configuration, unverified_names));
   return warnings;
 }
 

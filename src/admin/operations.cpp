@@ -8,6 +8,7 @@
 #include "admin/sites.h"
 #include "base/text.h"
 #include "consensus/record/epoch_list.h"
+#include "consensus/record/history.h"
 
 namespace sitelog::admin {
 namespace {
@@ -87,6 +88,20 @@ void add_state_warnings(const ClusterClient& client, const ClusterState& old_sta
     warnings.emplace_back(
         "site_loss_rule is suspended until this rule can be met, or until `rule set --site-loss-rule`");
   }
+}
+
+// The nodes of a partitioned site can know of commits that the monitor has not seen.
+Lsn find_observed_commit_lsn(const ClusterState& state, const Operation& operation) {
+  const consensus::ClusterRecord& record = state.view.record();
+  const consensus::History history(record);
+  Lsn commit_lsn;
+  for (const consensus::NodeView& node : operation.observed_nodes()) {
+    const consensus::NodeStatus& status = node.status();
+    if (status.cluster_id() != record.cluster_id() || !status.log_conflict().empty()) continue;
+    commit_lsn =
+        std::max(commit_lsn, std::min(Lsn{status.commit_lsn()}, history.get_cut_lsn(Epoch{status.epoch()})));
+  }
+  return commit_lsn;
 }
 
 void add_data_loss(const consensus::OperationResult& result, Report& report) {
@@ -240,15 +255,18 @@ Result<Operation> make_forced_promotion(const ClusterState& state, const std::st
   return operation;
 }
 
-Result<Report> run_operation(const ClusterClient& client, const ClusterState& state,
-                             const Operation& operation) {
+Result<Report> run_operation(const ClusterClient& client, const ClusterState& state, Operation operation) {
   if (operation.accept_data_loss()) SITELOG_RETURN_IF_ERROR(depose_old_primary(client, state, operation));
-  const auto address_warnings = check_new_addresses(client, state, operation.configuration());
+  const auto address_warnings = check_new_addresses(client, state, operation);
   SITELOG_RETURN_IF_ERROR(address_warnings);
   if (address_warnings->empty() && needs_direct_address_change(state, operation))
     return change_addresses_directly(client, state, operation);
-  const Result<consensus::OperationResult> result = client.submit_operation(operation);
+  Result<consensus::OperationResult> result = client.submit_operation(operation);
+  if (!result && !address_warnings->empty())
+    return make_error("{}\n  {}", result.error().message, fmt::join(*address_warnings, "\n  "));
   SITELOG_RETURN_IF_ERROR(result);
+  result->set_known_commit_lsn(
+      std::max(result->known_commit_lsn(), find_observed_commit_lsn(state, operation).get_offset()));
   std::vector<std::string> warnings = list_rule_warnings(state, operation, *result);
   warnings.insert(warnings.end(), address_warnings->begin(), address_warnings->end());
   if (!result->write_blocker().empty())

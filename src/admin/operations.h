@@ -40,6 +40,6 @@ Result<consensus::Operation> make_forced_promotion(const ClusterState& state, co
 
 // Returns once the monitors report the new epoch, so that a following `status` does not show the transition.
 Result<Report> run_operation(const ClusterClient& client, const ClusterState& state,
-                             const consensus::Operation& operation);
+                             consensus::Operation operation);
 
 }  // namespace sitelog::admin

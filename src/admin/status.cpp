@@ -190,7 +190,9 @@ Result<Report> report_can_stop(const ClusterState& state, const std::vector<std:
   const auto primary_index = state.membership->find_index(state.view.serving_primary());
   const auto forecast = state.make_ack_forecast();
   std::string reason;
-  if (!state.view.is_writable() || !primary_index || !forecast) {
+  if (primary_index && !rule::contains(state.get_reachable_nodes(), *primary_index)) {
+    reason = fmt::format("the primary {} does not answer", state.view.serving_primary());
+  } else if (!state.view.is_writable() || !primary_index || !forecast) {
     reason = "writes are already stopped: " + state.view.reason();
   } else if (rule::contains(stopped_nodes, *primary_index)) {
     reason = state.view.serving_primary() + " is the primary; run `sitelog switchover` first";

@@ -12,6 +12,7 @@
 #include "base/system.h"
 #include "config/resource_share.h"
 #include "net/tls/tls.h"
+#include "node/admin/peer_probe.h"
 #include "node/reset_waiter.h"
 
 namespace sitelog::node {
@@ -80,7 +81,8 @@ AdminService::Callbacks Node::make_admin_callbacks() {
       .start_barrier = [this] { return start_barrier(); },
       .verify_store =
           [this](const std::stop_token& stop_token) { return directory_.verify_store(stop_token, [] {}); },
-      .request_restart = [this] { request_restart(); }};
+      .request_restart = [this] { request_restart(); },
+      .probe_peer = std::bind_front(probe_peer, config_, node_config_)};
 }
 
 replication::CopyOrigin Node::make_copy_origin() {

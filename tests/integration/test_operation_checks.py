@@ -1,5 +1,6 @@
 """What the operator's commands refuse, and the documented ways to proceed."""
 
+import json
 import re
 import tomllib
 
@@ -30,6 +31,30 @@ def write_wrong_address(cluster, name, kind, output_directory):
     config_path = output_directory / "edited.toml"
     config_path.write_text(text.replace(old_line, f'{kind}_address = "127.0.0.1:1"'))
     return config_path
+
+
+def set_wrong_address(cluster, name, kind, output_directory):
+    config_path = write_wrong_address(cluster, name, kind, output_directory)
+    return run_sitelog("member", "set", name, "--update-addresses", "--config", config_path, check=False)
+
+
+def wait_until_unreachable(cluster, name):
+    wait_until(lambda: not cluster.get_node_status(name)["reachable"], f"{name} is unreachable")
+
+
+def wait_for_refusal(run_command, expected_text):
+    """Repeats `run_command` while it fails for another reason, such as an election. It must never succeed."""
+    wait_until(lambda: expected_text in get_refusal(run_command()), f"the refusal says {expected_text!r}")
+
+
+def wait_for_success(cluster, *arguments):
+    wait_until(lambda: cluster.run_admin_command(*arguments, check=False).returncode == 0,
+               f"{' '.join(arguments)} succeeds")
+
+
+def confirm_account(cluster):
+    """Returns the LSN of a confirmed write."""
+    return parse_position(cluster.connect_primary().run_command("ACCOUNT.CREATE", "payer"))[1]
 
 
 def hide_commit_set(cluster):
@@ -101,13 +126,31 @@ def test_refused_connection_does_not_hide_a_paused_primary(make_cluster):
 def test_forced_promotion_keeps_the_log_of_a_holder_that_only_the_command_reaches(make_cluster):
     cluster = make_cluster("--intra-site-links")
     cluster.kill_processes("dr1")
-    assert cluster.connect_primary().run_command("SET", "key", "value") == b"OK"
+    confirmed_lsn = confirm_account(cluster)
+    wait_until(lambda: cluster.get_node_status("main2")["flushed_lsn"] >= confirmed_lsn, "main2 has the write")
     cluster.change_link("main2", "all", "--cut")
     cluster.kill_processes("main1", "main3", "main4", "dr2")
     cluster.start_processes("dr1")
-    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr1", "--dry-run",
-                                                 check=False).returncode == 0, "dr1 can be promoted")
-    result = cluster.run_admin_command("promote", "--to", "dr1", "--accept-data-loss", check=False)
+    promotion = ("promote", "--to", "dr1", "--accept-data-loss")
+    wait_for_refusal(lambda: cluster.run_admin_command(*promotion, check=False), "main2 is running with the log")
+
+    cluster.change_link("main2", "all", "--heal")
+    wait_for_success(cluster, *promotion)
+    assert cluster.get_node_status("dr1")["flushed_lsn"] >= confirmed_lsn
+
+
+def test_forced_promotion_keeps_the_log_of_a_partitioned_site_that_the_command_reaches(make_cluster):
+    cluster = make_cluster("--sites", "main=3,dr=2")
+    cluster.kill_processes("dr2")
+    confirmed_lsn = confirm_account(cluster)
+    cluster.kill_processes("dr1")
+    cluster.change_link("main", "all", "--cut")
+    cluster.start_processes("dr2")
+    promotion = ("promote", "--to", "dr2", "--accept-data-loss")
+    dry_run = wait_until(lambda: cluster.run_admin_command(*promotion, "--dry-run", "--json", check=False).stdout,
+                         "the dry run succeeds")
+    assert json.loads(dry_run)["known_commit_lsn"] >= confirmed_lsn
+    result = cluster.run_admin_command(*promotion, check=False)
     with expect_known_bug("promote-discards-holder-that-command-reaches", is_strict=False):
         assert result.returncode == 1
 
@@ -203,8 +246,7 @@ def test_site_loss_rule_in_force_is_removed_only_with_stop_writes(make_cluster):
 
 def test_addresses_are_updated_only_to_those_of_the_node(cluster, tmp_path):
     def update_address(name, kind):
-        config_path = write_wrong_address(cluster, name, kind, tmp_path)
-        return run_sitelog("member", "set", name, "--update-addresses", "--config", config_path, check=False)
+        return set_wrong_address(cluster, name, kind, tmp_path)
 
     for name, kind in (("main1", "client"), ("dr1", "client"), ("dr1", "peer")):
         assert "in its own file" in get_refusal(update_address(name, kind))
@@ -219,6 +261,51 @@ def test_addresses_are_updated_only_to_those_of_the_node(cluster, tmp_path):
 
     cluster.pause_processes("dr2")
     wait_until(lambda: not cluster.get_node_status("dr2")["reachable"], "dr2 is unreachable")
-    assert "writes could depend on dr2" in get_refusal(update_address("dr2", "peer"))
+    cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
+    assert "in its own file" in get_refusal(update_address("dr2", "client"))
+    wait_for_refusal(lambda: update_address("dr2", "peer"), "writes could depend on dr2")
     cluster.resume_processes("dr2")
     cluster.wait_for_status(lambda status: status["writable"], "writes resume")
+
+
+def test_wrong_address_is_refused_if_the_other_standby_cannot_acknowledge(make_cluster, tmp_path):
+    cluster = make_cluster("--ack", "dr2=replayed")
+    cluster.run_admin_command("replay", "pause", "--node", "dr2")
+    confirm_account(cluster)
+    cluster.pause_processes("dr1")
+    cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
+    wait_until_unreachable(cluster, "dr1")
+    wait_for_refusal(lambda: set_wrong_address(cluster, "dr1", "peer", tmp_path), "writes could depend on dr1")
+
+
+def test_wrong_address_of_a_paused_primary_is_refused(make_cluster, tmp_path):
+    cluster = make_cluster("--sites", "main=2,dr=1")
+    primary_name = cluster.get_status()["primary"]
+    cluster.pause_processes(primary_name)
+    wait_until_unreachable(cluster, primary_name)
+    wait_for_refusal(lambda: set_wrong_address(cluster, primary_name, "peer", tmp_path),
+                     f"writes could depend on {primary_name}")
+
+
+@pytest.mark.parametrize("cut_names", [("main", "witness", "dr1", "dr2", "monitor2"), ("main1",)],
+                         ids=["everything", "primary"])
+def test_isolated_node_is_not_added_while_a_standby_restarts(make_cluster, cut_names):
+    # With this timeout, a stall of main1 causes no failover.
+    cluster = make_cluster("--rule", "ALL OF standbys AND ANY 1 OF remote", "--spare", "dr3=dr",
+                           "--intra-site-links", settings={"timeouts.failure_timeout": "60s"})
+    for name in cut_names:
+        cluster.change_link("dr3", name, "--cut")
+    cluster.start_processes("dr3")
+    cluster.kill_processes("dr1")
+    cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
+    wait_until_unreachable(cluster, "dr1")
+    wait_for_refusal(lambda: cluster.run_admin_command("member", "add", "dr3", check=False), "dr3 cannot connect")
+
+
+def test_can_stop_does_not_count_a_standby_that_has_just_paused(make_cluster):
+    # The monitors show a silent node as reachable for ten heartbeat intervals.
+    cluster = make_cluster(settings={"timeouts.heartbeat_interval": "300ms", "timeouts.failure_timeout": "20s",
+                                     "timeouts.site_loss_timeout": "60s"})
+    wait_for_success(cluster, "member", "can-stop", "dr2")
+    cluster.pause_processes("dr1")
+    assert cluster.run_admin_command("member", "can-stop", "dr2", check=False).returncode == 1

@@ -42,6 +42,15 @@ class OperationTest : public StandardClusterTest {
     return operation;
   }
 
+  // Adds the status that the operator's host would get from node `name`.
+  void observe_node(const std::string& name, Operation& operation) {
+    consensus::NodeView& node = *operation.add_observed_nodes();
+    node.set_name(name);
+    node.mutable_status()->set_cluster_id(get_record().cluster_id());
+    node.mutable_status()->set_epoch(get_record().epoch());
+    node.mutable_status()->set_flushed_lsn(get_node(name).get_storage().get_flushed_lsn().get_offset());
+  }
+
   void submit_operation(const Operation& operation) {
     monitor_ = &dynamic_cast<SimulatedMonitor&>(*find_processes(get_lease_holder()).at(0));
     monitor_->submit_operation(operation);
@@ -113,6 +122,24 @@ TEST_P(OperationTest, ForcedPromotionIsRefusedIfOnlyTheTargetHearsTheHolder) {
   add_cut("main2", "monitors");
   run_for(8s);
   EXPECT_THAT(run_operation(make_promotion("dr2", /*is_forced=*/true)), HasSubstr("main2 may hold more log"));
+}
+
+TEST_P(OperationTest, ForcedPromotionIsRefusedIfOnlyTheCommandReachesTheHolder) {
+  start_with_two_survivors();
+  add_cut("main2", "monitors");
+  add_cut("main2", "dr2");
+  run_for(8s);
+  Operation operation = make_promotion("dr2", /*is_forced=*/true);
+  observe_node("main2", operation);
+  EXPECT_THAT(run_operation(operation), HasSubstr("the active monitor does not reach it"));
+  EXPECT_EQ(get_record().fence_epoch(), 1U);
+}
+
+TEST_P(OperationTest, UnverifiedMemberThatHasResumedIsNotMoved) {
+  start_cluster();
+  Operation operation = make_reconfiguration();
+  operation.add_unverified_nodes("main1");
+  EXPECT_THAT(run_operation(operation), HasSubstr("runs at its old peer_address"));
 }
 
 TEST_P(OperationTest, ForcedPromotionFailsIfItsHolderDiesAndSucceedsOnRepetition) {

@@ -1,5 +1,7 @@
 #include "consensus/recovery/operation_check.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -132,7 +134,7 @@ bool has_node_failed(const RecoveryContext& context, const std::string& name) {
 }
 
 // Returns the members that `plan` adds, if failed nodes block the old rule. No monitor hears a node before it
-// is a member, so the operator's host verifies that it runs.
+// is a member, so the operator's host verifies that it runs and can connect.
 rule::NodeSet find_replacement_nodes(const RecoveryContext& context, const RecoveryPlan& plan,
                                      std::size_t old_primary_index) {
   const Membership& old_membership = context.membership;
@@ -173,7 +175,8 @@ std::vector<LevelLimit> list_level_limits(const RecoveryContext& context, const 
 }
 
 // While writes are stopped, nothing shows which nodes will return. Returns whether all nodes that would
-// resume writes without `operation` do so under `plan` too, with the help of `ready_nodes`.
+// resume writes without `operation` do so under `plan` too, with the help of `ready_nodes` and without its
+// `unverified_nodes`.
 bool keeps_commit_sets(const RecoveryContext& context, const Operation& operation, const RecoveryPlan& plan,
                        rule::NodeSet ready_nodes, const LevelLimit& limit) {
   const Membership& old_membership = context.membership;
@@ -182,9 +185,11 @@ bool keeps_commit_sets(const RecoveryContext& context, const Operation& operatio
       old_membership.find_index(is_switchover ? context.record.primary() : plan.get_primary()).value();
   ready_nodes |= find_replacement_nodes(context, plan, old_primary_index);
   const rule::Rule new_rule = apply_level_limit(plan.membership.get_rule(), limit);
-  const auto is_commit_set = [&](rule::NodeSet nodes) {
-    return new_rule.is_satisfied(plan.primary_index, nodes | ready_nodes);
+  const rule::NodeSet unverified_nodes = plan.membership.find_nodes(operation.unverified_nodes());
+  const auto meets_rule = [&](const rule::Rule& rule, rule::NodeSet nodes) {
+    return rule.is_satisfied(plan.primary_index, (nodes | ready_nodes) & ~unverified_nodes);
   };
+  const auto is_commit_set = [&](rule::NodeSet nodes) { return meets_rule(new_rule, nodes); };
   if (!holds_for_every_commit_set(apply_level_limit(old_membership.get_rule(), limit), old_primary_index,
                                   plan.membership, is_commit_set))
     return false;
@@ -196,9 +201,16 @@ bool keeps_commit_sets(const RecoveryContext& context, const Operation& operatio
   const rule::Rule site_loss_rule = apply_level_limit(get_rule_after_site_loss(plan.membership), limit);
   return holds_for_every_commit_set(
       apply_level_limit(get_rule_after_site_loss(old_membership), limit), old_primary_index, plan.membership,
-      [&](rule::NodeSet nodes) {
-        return is_commit_set(nodes) || site_loss_rule.is_satisfied(plan.primary_index, nodes | ready_nodes);
-      });
+      [&](rule::NodeSet nodes) { return is_commit_set(nodes) || meets_rule(site_loss_rule, nodes); });
+}
+
+// A member that has resumed at its old address since the operator's host probed it would count in the plan.
+Result<> check_unverified_nodes(const RecoveryContext& context, const Operation& operation) {
+  for (const std::string& name : operation.unverified_nodes()) {
+    if (context.membership.find_index(name) && context.peers.find_node(name) != nullptr)
+      return make_error("node {} runs at its old peer_address; first start it at the new one", name);
+  }
+  return {};
 }
 
 Result<> check_availability(const RecoveryContext& context, const RecoveryPlan& plan,
@@ -220,6 +232,11 @@ Result<> check_availability(const RecoveryContext& context, const RecoveryPlan& 
                                 }));
   };
   if (!blocker.empty() && !is_harmless(ready_nodes & forecast.find_ready_nodes())) {
+    if (!operation.unverified_nodes().empty()) {
+      return make_error(
+          "writes could depend on {}, which cannot be reached at the peer_address in this file: {}",
+          fmt::join(operation.unverified_nodes(), ", "), blocker);
+    }
     const Configuration& old_configuration = context.record.configuration();
     const Configuration& configuration = plan.membership.get_configuration();
     const bool is_new_rule = configuration.rule() != old_configuration.rule() ||
@@ -237,7 +254,25 @@ Result<> check_availability(const RecoveryContext& context, const RecoveryPlan& 
              : Result<>{};
 }
 
-// A forced promotion may give up only the log of nodes that are not running.
+const NodeStatus* find_observed_status(const Operation& operation, const std::string& name) {
+  const auto node = std::ranges::find(operation.observed_nodes(), name, &NodeView::name);
+  return node == operation.observed_nodes().end() ? nullptr : &node->status();
+}
+
+// Whether the old primary runs in `site`, of which this monitor reaches no node. A forced promotion then
+// abandons that side of the partition as a whole.
+bool is_partitioned_primary_site(const RecoveryContext& context, const Operation& operation,
+                                 const std::string& site) {
+  const Membership& membership = context.membership;
+  const rule::NodeSet site_nodes = membership.get_site_nodes(site);
+  const auto primary_index = membership.find_index(context.record.primary());
+  return primary_index && rule::contains(site_nodes, *primary_index) &&
+         find_observed_status(operation, context.record.primary()) != nullptr &&
+         (site_nodes & membership.find_nodes(context.peers.get_reachable_nodes())) == 0;
+}
+
+// A forced promotion may give up only the log of nodes that are not running, or of the primary's partitioned
+// site.
 Result<> check_forced_promotion(const RecoveryContext& context, const NodeReports& reports,
                                 const RecoveryPlan& plan, ApprovedOperation& approval) {
   if (context.has_better_monitor)
@@ -246,24 +281,27 @@ Result<> check_forced_promotion(const RecoveryContext& context, const NodeReport
   const bool has_quorum = check_recovery_quorum(context, reports).has_value();
   for (const Member& member : context.record.configuration().members()) {
     const NodeStatus* status = context.peers.find_node(member.name());
-    if (status == nullptr && !has_quorum && !has_node_failed(context, member.name())) {
+    const bool is_awaited = status == nullptr && !has_quorum;
+    if (is_awaited && !has_node_failed(context, member.name())) {
       return make_error(
           "node {} may hold more log, and may be running: it does not answer this monitor, but has not been "
           "silent everywhere for failure_timeout; wait, or stop it",
           member.name());
     }
+    if (is_awaited && !is_partitioned_primary_site(context, approval.operation, member.site()))
+      status = find_observed_status(approval.operation, member.name());
     if (status == nullptr || status->cluster_id() != context.record.cluster_id() ||
         !status->log_conflict().empty()) {
       continue;
     }
     const Lsn held_lsn = std::min(Lsn{status->flushed_lsn()}, history.get_cut_lsn(Epoch{status->epoch()}));
     if (held_lsn <= plan.end_lsn) continue;
+    std::string reason = is_awaited ? "the active monitor does not reach it" : status->disk_fault();
+    if (reason.empty()) reason = "it has not joined the current epoch";
     return make_error(
         "node {0} is running with the log up to LSN {1}, but cannot report it: {2}; wait or repair it, or "
         "stop {0} to give up the log beyond LSN {3}",
-        member.name(), held_lsn,
-        status->disk_fault().empty() ? "it has not joined the current epoch" : status->disk_fault(),
-        plan.end_lsn);
+        member.name(), held_lsn, reason, plan.end_lsn);
   }
   approval.operation.set_min_start_lsn(plan.end_lsn.get_offset());
   approval.operation.set_needs_recovery_quorum(has_quorum);
@@ -276,6 +314,7 @@ Result<ApprovedOperation> check_operation(const RecoveryContext& context, const 
   const NodeReports reports = predict_fence_reports(context);
   const auto plan =
       check_base_epoch(context.record, operation)
+          .and_then([&] { return check_unverified_nodes(context, operation); })
           .and_then([&] {
             return operation.accept_data_loss() ? Result<>{} : check_target(context, operation.primary());
           })

@@ -65,6 +65,12 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
       return confirm_epoch(request.confirm_epoch().epoch(), send_result);
     case NodeRequest::kResign:
       return send_result(resign_as_primary(request.resign().incarnation()).map([&] { return response; }));
+    case NodeRequest::kProbePeer:
+      return start_read(
+          [this, peer = request.probe_peer()] {
+            return callbacks_.probe_peer(peer).map([] { return NodeResponse(); });
+          },
+          send_result);
     default:
       return send_result(make_error("this node does not support the request"));
   }

@@ -63,6 +63,15 @@ void add_member_set_command(CLI::App& parent) {
                    "Copy its addresses from the configuration file");
 }
 
+// A monitor's view shows a node that has just failed as healthy, so the nodes must confirm an approval.
+Result<admin::Report> check_can_stop(const ClusterClient& client, const ClusterState& state,
+                                     const std::vector<std::string>& names) {
+  Result<admin::Report> report = admin::report_can_stop(state, names);
+  if (!report || !report->is_success) return report;
+  return admin::update_state(state, admin::fetch_node_states(client))
+      .and_then([&](const ClusterState& node_state) { return admin::report_can_stop(node_state, names); });
+}
+
 void add_membership_commands(CLI::App& application) {
   CLI::App& parent =
       *application.add_subcommand("member", "Add, remove or change nodes online")->require_subcommand(1);
@@ -84,8 +93,8 @@ void add_membership_commands(CLI::App& application) {
   add_member_set_command(parent);
   const auto names = std::make_shared<std::vector<std::string>>();
   add_cluster_report_command(parent, "can-stop", "Exit with 0 if writes would continue without these nodes",
-                             [names](const ClusterClient&, const ClusterState& state) {
-                               return admin::report_can_stop(state, *names);
+                             [names](const ClusterClient& client, const ClusterState& state) {
+                               return check_can_stop(client, state, *names);
                              })
       .add_option("NODE", *names, "The members to stop together")
       ->required();

@@ -319,14 +319,18 @@ TEST_P(DegradedControlPlaneTest, StandbyBecomesAVoterWithoutMonitorsAndRecoveryA
   kill_processes("monitors");
   resume_processes("dr2");
   run_for(2s);
-  kill_processes("dr1");
+  // Pauses, because a recovery would not rely on either node alone after a restart that no monitor observed.
+  pause_processes("dr1");
   run_for(1s);
   EXPECT_TRUE(wait_for_confirmation(1s));
 
-  kill_processes("all");
-  for (const char* name : {"dr1", "monitor3"}) start_processes(name);
+  kill_processes("main");
+  pause_processes("dr2");
+  resume_processes("dr1");
+  start_processes("monitor3");
   EXPECT_FALSE(wait_for_new_epoch(8s));
-  start_processes("dr2");
+  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("or suspect: main1, main2, main3, main4, dr2"));
+  resume_processes("dr2");
   EXPECT_TRUE(wait_for_new_epoch(5s));
 }
 

@@ -29,6 +29,8 @@ class LogOracle {
   void observe_message(const std::string& node, const std::string& receiver,
                        const consensus::PeerMessage& message);
   void observe_node(const std::string& node, const NodeFacts& facts, const consensus::History& history);
+  // `node` has lost log without a way to tell. Every later epoch must still contain the confirmed writes.
+  void observe_undetectable_rollback(const std::string& node) { promises_[node].acked_lsns.clear(); }
   // `node` lets clients read up to `position`.
   void observe_visible(const std::string& node, Position position);
   // The primary of `epoch` lets clients have their success up to `lsn`.

@@ -6,11 +6,24 @@
 #include "consensus/timeouts.h"
 
 namespace sitelog::consensus {
+namespace {
+
+// A rollback of a disk by up to this much can go unnoticed.
+constexpr Duration kMaxObservationGap = 1s;
+
+}  // namespace
 
 PeerTable::PeerTable(const config::TimeoutConfig& timeouts, TimePoint now)
     : timeouts_(timeouts), now_(now), timer_start_time_(now) {}
 
 Duration PeerTable::advance_time(TimePoint now) {
+  if (now - now_ > kMaxObservationGap) {
+    next_observation_time_ = now + kMaxObservationGap;
+    for (auto& [name, peer] : peers_) {
+      CommitObservation& observation = peer.commit_observation;
+      observation.is_interrupted |= is_reachable(peer) && observation.time == peer.status_time;
+    }
+  }
   const Duration interval = now - std::exchange(now_, now);
   if (interval <= get_pause_threshold(timeouts_)) return {};
   timer_start_time_ += interval;
@@ -120,6 +133,23 @@ void PeerTable::add_silences(MonitorStatus& status) const {
     silence.set_duration_ms(to_milliseconds(get_silence(name)));
     if (is_data_contact(*find_last_status(name))) silence.set_data_duration_ms(silence.duration_ms());
   }
+}
+
+void PeerTable::record_commit_observation(const std::string& name) {
+  Peer& peer = peers_.at(name);
+  const NodeStatus& status = peer.node_status.value();
+  if (!status.is_log_unverified() && now_ >= next_observation_time_)
+    peer.commit_observation = {status.epoch(), now_};
+}
+
+bool PeerTable::has_observed_commits(const ClusterRecord& record, const std::string& name) const {
+  const CommitObservation* last_observation = nullptr;
+  for (const Peer* peer : {find_peer(record.primary()), find_peer(name)}) {
+    if (peer == nullptr || peer->commit_observation.epoch != record.epoch()) continue;
+    if (last_observation == nullptr || peer->commit_observation.time > last_observation->time)
+      last_observation = &peer->commit_observation;
+  }
+  return last_observation != nullptr && !last_observation->is_interrupted;
 }
 
 // A copy can take hours, so a node that returns empty or with old data is no better than one that stays away.

@@ -55,6 +55,12 @@ class PeerTable {
   Duration get_common_silence(const std::string& name) const;
   void add_silences(MonitorStatus& status) const;
 
+  // The monitor has taken the commit LSN from the last status of `name`.
+  void record_commit_observation(const std::string& name);
+  // Whether this monitor saw how far `name` could acknowledge in the epoch of `record`: it heard the epoch's
+  // primary, or a process of `name` with a verified log, and was not paused when they went silent.
+  bool has_observed_commits(const ClusterRecord& record, const std::string& name) const;
+
   // Whether the normal rule cannot be met without the lost sites, whichever member is the primary. A site is
   // lost once each of its nodes is: for `site_loss_timeout`, neither this monitor nor any node or monitor
   // that it hears has had a message from the node. While a node is empty or behind since its start, only
@@ -62,6 +68,12 @@ class PeerTable {
   bool is_required_site_lost(const Membership& membership) const;
 
  private:
+  // The last status of a process that knew how far its node had come in `epoch`.
+  struct CommitObservation {
+    std::uint64_t epoch = 0;
+    TimePoint time;
+    bool is_interrupted = false;  // The process was reachable when a long pause of this monitor began.
+  };
   struct Peer {
     std::optional<NodeStatus> node_status;
     std::optional<MonitorStatus> monitor_status;
@@ -71,6 +83,7 @@ class PeerTable {
     TimePoint contact_time;
     TimePoint data_time;  // As `contact_time`, for data contacts.
     bool is_refusing = false;
+    CommitObservation commit_observation;
   };
 
   void record_silence(const Silence& silence);
@@ -81,6 +94,7 @@ class PeerTable {
   const config::TimeoutConfig& timeouts_;
   TimePoint now_;
   TimePoint timer_start_time_;
+  TimePoint next_observation_time_;  // Statuses that arrive earlier may have waited during a long pause.
   std::map<std::string, Peer> peers_;
 };
 

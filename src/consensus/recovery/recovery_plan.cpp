@@ -247,7 +247,7 @@ class Planner {
 // Returns the commit LSN of the epoch's primary if that very process reported, or if it is frozen. Nothing
 // beyond it was confirmed or read, so the rest of the log may be voided.
 std::optional<Lsn> find_exact_commit_lsn(const RecoveryContext& context, const NodeReports& reports) {
-  if (find_frozen_commit_lsn(reports)) return context.known_commit_lsn;
+  if (is_certainly_frozen(context, reports)) return context.known_commit_lsn;
   const auto report = reports.find(context.record.primary());
   if (report == reports.end() || report->second.is_suspect ||
       report->second.status->incarnation() != context.record.primary_incarnation()) {

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "consensus/record/amendment.h"
 #include "rule/analysis.h"
@@ -13,23 +14,28 @@ namespace {
 using rule::NodeSet;
 
 // A standby that the primary admitted may have forgotten a fence. So the only reports of it that count are
-// from that process, if it holds what the earlier ones acknowledged, or from a later one that has stored the
-// admission.
-bool is_evidence(const std::string& name, const NodeReports& reports) {
-  const auto report = reports.find(name);
-  if (report == reports.end() || report->second.is_suspect) return false;
-  const NodeStatus& status = *report->second.status;
-  return std::ranges::none_of(reports, [&](const auto& entry) {
+// from that process, or from a later one on the directory that it used. Either must hold what the earlier
+// ones acknowledged, unless the later one has stored the admission.
+bool is_void_by_admission(const std::string& name, const NodeReports& reports) {
+  const NodeReport& report = reports.at(name);
+  const NodeStatus& status = *report.status;
+  return std::ranges::any_of(reports, [&](const auto& entry) {
     const Amendment& amendment = entry.second.status->amendment();
     const Amendment& newest =
         amendment.sequence() > status.amendment().sequence() ? amendment : status.amendment();
     const Admission* admission = find_admission(newest, name);
     if (admission == nullptr) return false;
-    if (admission->incarnation() == status.incarnation())
-      return report->second.end_lsn < Lsn{admission->acked_lsn()};
-    return admission->sequence() > status.amendment().sequence() ||
-           admission->start_count() >= status.start_count();
+    const bool lacks_log = report.end_lsn < Lsn{admission->acked_lsn()};
+    if (admission->incarnation() == status.incarnation()) return lacks_log;
+    if (admission->start_count() >= status.start_count()) return true;
+    return admission->sequence() > status.amendment().sequence() &&
+           (lacks_log || std::ranges::count(status.admission_incarnations(), admission->incarnation()) == 0);
   });
+}
+
+bool is_evidence(const std::string& name, const NodeReports& reports) {
+  const auto report = reports.find(name);
+  return report != reports.end() && !report->second.is_suspect && !is_void_by_admission(name, reports);
 }
 
 // A directory that had no name may be any member's, so only the number of intact directories is evidence:
@@ -47,7 +53,8 @@ bool has_quorum_of_directories(const Membership& membership, std::size_t primary
 }
 
 // Says why the reachable nodes among `names` are no evidence.
-std::string describe_running_nodes(const RecoveryContext& context, const NameList& names) {
+std::string describe_running_nodes(const RecoveryContext& context, const NodeReports& reports,
+                                   const NameList& names) {
   std::string text;
   for (const std::string& name : names) {
     const NodeStatus* status = context.peers.find_node(name);
@@ -56,9 +63,41 @@ std::string describe_running_nodes(const RecoveryContext& context, const NameLis
       text += fmt::format("; {} runs, but {}", name, status->suspect_reason());
     } else if (status->is_disk_stalled()) {
       text += fmt::format("; {} runs, but cannot write to its disk", name);
+    } else if (reports.contains(name) && is_void_by_admission(name, reports)) {
+      text += fmt::format("; {} runs, but on an older disk than the one with which the primary admitted it",
+                          name);
     }
   }
   return text;
+}
+
+// Returns the primary and the voters that have not reported, less those that `store rebuild` has given up.
+NodeSet find_silent_holders(const RecoveryContext& context, const NodeReports& reports) {
+  const Membership& membership = context.membership;
+  const NodeSet voters = find_possible_voters(context, reports);
+  NodeSet nodes = membership.select_nodes([&](std::size_t index) {
+    const std::string& name = membership[index].name;
+    return (name == context.record.primary() || rule::contains(voters, index)) && !reports.contains(name);
+  });
+  const auto& rebuilds = context.record.rebuilds();
+  if (!rebuilds.empty() && rebuilds.rbegin()->fence_epoch() > context.record.epoch())
+    nodes &= ~membership.find_nodes(rebuilds.rbegin()->missing_nodes());
+  return nodes;
+}
+
+// Nothing reveals a rollback of a disk to a time after the monitors stopped observing. Returns the restarted
+// nodes whose rollback alone would make `predicate` wrong, unless no holder is left to wait for.
+NameList find_unobserved_nodes(const RecoveryContext& context, const NodeReports& reports,
+                               const std::function<bool(const NodeReports&)>& predicate) {
+  NameList names;
+  for (const auto& [name, report] : reports) {
+    if (!report.status->is_log_unverified() || context.peers.has_observed_commits(context.record, name))
+      continue;
+    NodeReports other_reports = reports;
+    other_reports.at(name).is_suspect = true;
+    if (!predicate(other_reports) && find_silent_holders(context, reports) != 0) *names.Add() = name;
+  }
+  return names;
 }
 
 }  // namespace
@@ -86,22 +125,43 @@ std::optional<Lsn> find_frozen_commit_lsn(const NodeReports& reports) {
   return std::nullopt;
 }
 
+bool is_certainly_frozen(const RecoveryContext& context, const NodeReports& reports) {
+  const auto is_frozen = [](const NodeReports& witness_reports) {
+    return find_frozen_commit_lsn(witness_reports).has_value();
+  };
+  return is_frozen(reports) && find_unobserved_nodes(context, reports, is_frozen).empty();
+}
+
 Result<> check_recovery_quorum(const RecoveryContext& context, const NodeReports& reports) {
   const Membership& membership = context.membership;
   const auto primary_index = membership.find_index(context.record.primary());
   if (!primary_index) return {};  // Epoch 0 has no commit set.
   const NodeSet voters = find_possible_voters(context, reports);
-  const NodeSet reporters = membership.select_nodes(
-      [&](std::size_t index) { return is_evidence(membership[index].name, reports); });
-  if (membership.get_rule().has_recovery_quorum(*primary_index, voters, reporters) ||
-      find_frozen_commit_lsn(reports) ||
-      has_quorum_of_directories(membership, *primary_index, voters, reports)) {
-    return {};
+  const auto find_reporters = [&](const NodeReports& counted_reports) {
+    return membership.select_nodes(
+        [&](std::size_t index) { return is_evidence(membership[index].name, counted_reports); });
+  };
+  const auto has_quorum = [&](const NodeReports& counted_reports) {
+    const NodeSet reporters = find_reporters(counted_reports);
+    return membership.get_rule().has_recovery_quorum(*primary_index, voters, reporters) ||
+           find_frozen_commit_lsn(counted_reports) ||
+           has_quorum_of_directories(membership, *primary_index, voters, counted_reports);
+  };
+  if (!has_quorum(reports)) {
+    const NameList awaited_names =
+        membership.get_names((voters | rule::make_node_set(*primary_index)) & ~find_reporters(reports));
+    return make_error("a confirmed write may exist only on nodes that are unreachable or suspect: {}{}",
+                      fmt::join(awaited_names, ", "),
+                      describe_running_nodes(context, reports, awaited_names));
   }
-  const NameList awaited_names =
-      membership.get_names((voters | rule::make_node_set(*primary_index)) & ~reporters);
-  return make_error("a confirmed write may exist only on nodes that are unreachable or suspect: {}{}",
-                    fmt::join(awaited_names, ", "), describe_running_nodes(context, awaited_names));
+  const NameList unobserved_names = find_unobserved_nodes(context, reports, has_quorum);
+  if (unobserved_names.empty()) return {};
+  return make_error(
+      "a confirmed write may exist only on nodes that are unreachable: {}; {} restarted, and this monitor "
+      "did "
+      "not observe the last commits, so it cannot rule out a rollback of a disk",
+      fmt::join(membership.get_names(find_silent_holders(context, reports)), ", "),
+      fmt::join(unobserved_names, ", "));
 }
 
 }  // namespace sitelog::consensus

@@ -65,6 +65,8 @@ bool AmendmentFollower::needs_record(const ClusterRecord& record, TimePoint now)
 }
 
 void AmendmentFollower::send_message_if_due(TimePoint now) {
+  if (is_seeking_admission(now) && local_state_.make_admission_request())
+    local_state_.record_admission_request();
   if (now < next_send_time_ || !local_state_.is_durable()) return;
   if (is_seeking_admission(now)) {
     request_admission();

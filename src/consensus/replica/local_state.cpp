@@ -9,6 +9,12 @@
 #include "consensus/record/record.h"
 
 namespace sitelog::consensus {
+namespace {
+
+// Bounds the size of the state file and of a status.
+constexpr int kMaxAdmissionIncarnationCount = 32;
+
+}  // namespace
 
 bool record_suspicion(DurableState& state, const std::string& reason) {
   if (!state.suspect_reason().empty() && state.first_intact_epoch() == 0 && !state.is_only_unnamed())
@@ -122,6 +128,7 @@ void LocalState::apply_registration(const Registration& registration) {
   // The loss preceded this start, when no epoch after the registration's had been activated.
   if (!state_.suspect_reason().empty() && state_.first_intact_epoch() == 0)
     state_.set_first_intact_epoch(get_record().epoch() + 1);
+  first_verified_epoch_ = std::min(first_verified_epoch_, get_record().epoch() + 1);
   state_.set_start_count(std::max(state_.start_count(), observation.start_count()) + 1);
   state_.clear_log_conflict();
   has_start_count_ = true;
@@ -146,10 +153,19 @@ std::optional<Admission> LocalState::make_admission_request() const {
   return request;
 }
 
+void LocalState::record_admission_request() {
+  auto& incarnations = *state_.mutable_admission_incarnations();
+  if (std::ranges::count(incarnations, incarnation_) != 0) return;
+  if (incarnations.size() >= kMaxAdmissionIncarnationCount) incarnations.erase(incarnations.begin());
+  incarnations.Add(incarnation_);
+  needs_save_ = true;
+}
+
 void LocalState::apply_admission(Lsn acked_lsn) {
   const bool is_intact = !is_suspect_in_epoch() && is_log_conforming() && storage_.get_end_lsn() >= acked_lsn;
   mark_suspect("it restarted while no monitor could register it");
   state_.set_first_intact_epoch(is_intact ? get_record().epoch() : get_record().epoch() + 1);
+  first_verified_epoch_ = state_.first_intact_epoch();
   saved_start_count_ = state_.start_count();
   is_registered_ = is_admitted_ = needs_save_ = true;
 }
@@ -174,6 +190,7 @@ void LocalState::mark_suspect(const std::string& reason) {
 }
 
 void LocalState::clear_suspect() {
+  first_verified_epoch_ = 0;
   if (state_.suspect_reason().empty()) return;
   spdlog::info("node {} is no longer suspect", name_);
   state_.clear_suspect_reason();

@@ -31,6 +31,8 @@ class LocalState {
   const std::string& get_suspect_reason() const { return state_.suspect_reason(); }
   // Whether the node may have lost log that it acknowledged in the record's epoch.
   bool is_suspect_in_epoch() const;
+  // As in NodeStatus. A disk that was rolled back cannot show this, so it is true after every start.
+  bool is_log_unverified() const { return get_record().epoch() < first_verified_epoch_; }
   bool has_lost_all_data() const { return state_.has_lost_all_data(); }
   bool is_only_unnamed() const { return state_.is_only_unnamed(); }
   const std::string& get_log_conflict() const { return state_.log_conflict(); }
@@ -50,12 +52,15 @@ class LocalState {
   bool is_unregistered_member() const;
   // Empty unless such a node is a standby of its record's epoch.
   std::optional<Admission> make_admission_request() const;
+  // Lists this process in the state file. It may request an admission once that is durable.
+  void record_admission_request();
+  const auto& get_admission_incarnations() const { return state_.admission_incarnations(); }
   // Registers the node for this epoch. Its disk has not been compared with etcd, so it becomes suspect.
   // It stays evidence for a recovery of this epoch if its log reaches `acked_lsn`; see Admission.
   void apply_admission(Lsn acked_lsn);
   const Amendment& get_amendment() const { return state_.amendment(); }
   void set_amendment(const Amendment& amendment);
-  void clear_suspect();
+  void clear_suspect();  // The log has all that the node's earlier processes acknowledged.
   void set_may_ack_unflushed(bool may_ack_unflushed);
 
   bool is_log_conforming() const { return !needs_truncation_; }  // To the record's history.
@@ -77,6 +82,7 @@ class LocalState {
   std::optional<Membership> membership_;
   bool has_start_count_ = false;
   std::uint64_t saved_start_count_ = 0;
+  std::uint64_t first_verified_epoch_ = UINT64_MAX;
   bool is_registered_ = false;
   bool is_admitted_ = false;
   bool has_refused_record_ = false;

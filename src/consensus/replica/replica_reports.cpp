@@ -18,6 +18,8 @@ void describe_local_state(const LocalState& local_state, NodeStatus& status) {
   status.set_is_registered(local_state.is_registered());
   status.set_suspect_reason(local_state.get_suspect_reason());
   status.set_is_suspect_in_epoch(local_state.is_suspect_in_epoch());
+  status.set_is_log_unverified(local_state.is_log_unverified());
+  *status.mutable_admission_incarnations() = local_state.get_admission_incarnations();
   status.set_is_only_unnamed(local_state.is_only_unnamed());
   status.set_has_lost_all_data(local_state.has_lost_all_data());
   status.set_log_conflict(local_state.get_log_conflict());

@@ -1,0 +1,157 @@
+// Whether a restarted standby is evidence for a recovery, if its disk may have been rolled back unobserved.
+#include "simulator/standard_cluster.h"
+
+namespace sitelog::simulator {
+namespace {
+
+using testing::HasSubstr;
+
+class RestartedEvidenceTest : public StandardClusterTest {
+ protected:
+  void start_cluster_without_dr2() {
+    start_cluster();
+    kill_processes("dr2");
+    EXPECT_TRUE(wait_until(3s, [&] { return !consensus::contains_name(get_record().voters(), "dr2"); }));
+  }
+
+  void kill_nodes() {
+    for (const auto& node : get_cluster().get_nodes()) node->kill();
+  }
+
+  // Confirms writes for 3 s, kills every node, and gives `name` its disk from before those writes.
+  void kill_nodes_and_roll_back(const std::string& name) {
+    run_for(200ms);
+    auto old_disk = get_node(name).get_disk().make_copy(world_.random);
+    run_for(3s);
+    EXPECT_TRUE(wait_for_confirmation(1s));
+    kill_nodes();
+    world_.log_oracle.observe_undetectable_rollback(name);
+    get_node(name).replace_disk(std::move(old_disk));
+  }
+
+  // The oracles check that the new epoch has every confirmed write.
+  void expect_wait_for_main() {
+    EXPECT_FALSE(wait_for_new_epoch(10s));
+    EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("main1, main2, main3, main4; dr1 restarted"));
+    EXPECT_EQ(get_view("monitor3").last_resort(), consensus::LAST_RESORT_FORCE_PROMOTION);
+    start_processes("main");
+    EXPECT_TRUE(wait_for_confirmation(5s));
+  }
+
+  // Afterwards main1 has admitted a process of dr2, which is dead and never received the grant.
+  void kill_dr2_before_its_grant() {
+    kill_processes("dr2");
+    start_processes("dr2");
+    EXPECT_TRUE(wait_until(
+        3s, [&] { return !get_node("dr1").get_replica().make_status().amendment().admissions().empty(); }));
+    EXPECT_FALSE(get_node("dr2").get_replica().make_status().is_registered());
+    kill_processes("dr2");
+  }
+};
+
+TEST_P(RestartedEvidenceTest, RollbackWhileTheMonitorsAreDownLosesNoWrite) {
+  start_cluster_without_dr2();
+  kill_processes("monitors");
+  kill_nodes_and_roll_back("dr1");
+  for (const char* name : {"dr1", "monitor2", "monitor3"}) start_processes(name);
+  expect_wait_for_main();
+}
+
+TEST_P(RestartedEvidenceTest, RollbackWhileTheMonitorsArePausedLosesNoWrite) {
+  start_cluster_without_dr2();
+  pause_processes("monitors");
+  add_cut("monitors", "main");
+  add_cut("monitors", "dr1");
+  kill_nodes_and_roll_back("dr1");
+  add_cut("monitors", "main", -1);
+  add_cut("monitors", "dr1", -1);
+  start_processes("dr1");
+  resume_processes("monitors");
+  expect_wait_for_main();
+}
+
+TEST_P(RestartedEvidenceTest, SecondRestartDoesNotHideTheRollback) {
+  start_cluster_without_dr2();
+  kill_processes("monitors");
+  kill_nodes_and_roll_back("dr1");
+  for (const char* name : {"dr1", "monitor2", "monitor3"}) start_processes(name);
+  run_for(4s);
+  ASSERT_TRUE(get_node("dr1").get_replica().make_status().is_registered());
+  kill_processes("dr1");
+  start_processes("dr1");
+  expect_wait_for_main();
+}
+
+TEST_P(RestartedEvidenceTest, SurvivingMonitorTakesTheLeaseAndFailsOverToRestartedNodes) {
+  start_cluster();
+  kill_nodes();
+  for (const char* name : {"monitor1", "monitor3"}) kill_processes(name);
+  pause_processes("monitor2");
+  run_for(500ms);
+  resume_processes("monitor2");
+  get_cluster().get_monitors().at(1)->add_etcd_cut(1);
+  for (const char* name : {"monitor3", "dr1", "dr2"}) start_processes(name);
+  ASSERT_FALSE(wait_for_new_epoch(6s));
+  ASSERT_EQ(get_lease_holder(), "monitor3");
+  get_cluster().get_monitors().at(1)->add_etcd_cut(-1);
+  EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor2").reason();
+}
+
+TEST_P(RestartedEvidenceTest, PauseAfterTheObservedCrashDoesNotBlockAFailover) {
+  start_cluster();
+  kill_nodes();
+  run_for(2s);
+  pause_processes("monitors");
+  run_for(5s);
+  resume_processes("monitors");
+  start_processes("dr");
+  EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor3").reason();
+}
+
+TEST_P(RestartedEvidenceTest, NewMonitorFailsOverToNodesThatDidNotRestart) {
+  start_cluster();
+  kill_processes("monitors");
+  kill_processes("main");
+  start_processes("monitor3");
+  EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor3").reason();
+}
+
+TEST_P(RestartedEvidenceTest, ClusterRecoversFromAPowerLossWithoutThePrimaryAndWithOneOldDisk) {
+  start_cluster();
+  kill_processes("monitors");
+  kill_nodes_and_roll_back("dr1");
+  for (const char* name : {"main2", "main3", "main4", "dr", "monitors"}) start_processes(name);
+  EXPECT_TRUE(wait_for_confirmation(8s)) << get_view("monitor3").reason();
+}
+
+TEST_P(RestartedEvidenceTest, StandbyThatRestartsBeforeItsGrantDoesNotBlockAFailover) {
+  start_cluster();
+  ++world_.etcd.outage_count;
+  run_for(3s);
+  kill_dr2_before_its_grant();
+  kill_processes("main");
+  --world_.etcd.outage_count;
+  start_processes("dr2");
+  EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor3").reason();
+}
+
+TEST_P(RestartedEvidenceTest, DiskFromBeforeTheRequestForAdmissionIsNoEvidence) {
+  start_cluster();
+  get_cluster().stop_load();
+  run_for(3s);
+  ++world_.etcd.outage_count;
+  run_for(3s);
+  auto old_disk = get_node("dr2").get_disk().make_copy(world_.random);
+  kill_dr2_before_its_grant();
+  kill_processes("main");
+  --world_.etcd.outage_count;
+  get_node("dr2").replace_disk(std::move(old_disk));
+  start_processes("dr2");
+  EXPECT_FALSE(wait_for_new_epoch(8s));
+  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("dr2 runs, but on an older disk"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RestartedEvidenceTest, testing::Range<std::uint64_t>(0, 4));
+
+}  // namespace
+}  // namespace sitelog::simulator

@@ -1,15 +1,18 @@
-# Open: during a restart of one standby, `member add` accepts a node that stops writes under `ALL`
+# During a restart of one standby, `member add` accepted a node that stopped writes under `ALL`
 
 **Who found it.** A model-labelled tester of the fixes to reads and operations.
 
-**How it shows.** The rule is `ALL OF standbys AND ANY 1 OF remote`. `dr3` answers the command, but no other process reaches it. `dr1` is down for about 2 s. Meanwhile `member add dr3` runs, and exits with 0.
-`dr1` returns, but no write was confirmed in the 35 s observed (2 of 2 runs). If `dr1` is paused for 3 s instead, the command is refused (1 run).
+**How it showed.** The rule was `ALL OF standbys AND ANY 1 OF remote`. `dr3` answered the command, but no other process reached it. `member add dr3` succeeded while `dr1` was down for 2 s.
+`dr1` returned, but no write was confirmed in 35 s.
 
-**Cause.** `has_node_failed` counts a node that refuses connections as failed at once, so `find_replacement_nodes` counts `dr3` as ready. From reading the code,
-[the fix for replacements](bug-replacement-refused-under-all-rule.md) introduced this; no earlier binary was run.
+**Cause.** [The fix for replacements](bug-replacement-refused-under-all-rule.md) counts a new member as ready once failed nodes block the rule. Its only evidence was that the node answered the operator's host.
 
-**Elsewhere.** With `ANY 2 OF standbys AND ALL OF remote`, the same command moved the primary to `dr2`, and writes resumed (1 run).
+**Fix.** The command has a new or moved member connect to the monitor, and to and from the primary, or every reachable member if there is none. If a probe fails, the member is
+[unverified](bug-update-addresses-of-paused-primary.md), so the change is refused if writes could depend on it, and otherwise has a warning.
 
-**Why it is open.** No fix was tried.
+**Rejected.** Counting a refusing node as failed only after `failure_timeout`: a reboot takes longer, and would have the same effect. Requiring that the monitor hears the new node: a monitor whose file
+does not list it accepts no session from it.
 
-**Test.** `test_isolated_node_is_not_added_while_a_standby_restarts` in `tests/integration/test_open_operation_bugs.py` is expected to fail.
+**Cost.** Three more handshakes, and a new call, `ProbePeerRequest`. A connectable node that is added during a restart still delays writes under `ALL` until its copy ends.
+
+**Test.** `test_isolated_node_is_not_added_while_a_standby_restarts`.

@@ -10,9 +10,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | A member's attestation never expires, however long the corrupt node then waits. The other site's copy may be 0.5 s behind at a reset | `StoreAttestor`, `ResetGuard` |
 | After etcd is restored from a snapshot, a second epoch 2 has the same history id, so a backup's mirror can mix the two | `make_history_id` |
 | A copy of a directory whose host resolves the recorded name to itself passes the handshake | `check_source_address` |
-| A direct change of address while the old process is only paused, or during another recovery | `address_change.cpp` |
 | `audit` from a host that reaches only an abandoned site confirms no epoch | `audit.cpp` |
-| `member can-stop` trusts a view of any age | `status.cpp` |
 | A `SET` that timed out may still execute from the old connection, after its retry and a later write | Client path |
 | `doctor` cannot list the certificate of a node that was removed before the upgrade, which etcd still accepts | `certificate_checks.cpp` |
 | `AT RISK` showed falsely in 1 of 185 samples during a switchover | `log_copies.cpp` |
@@ -27,8 +25,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | A freeze ends once a `dr` node is reachable, even an empty one, so a crash of the primary during its catch-up may block the failover | `AmendmentAuthor` |
 | A primary that no monitor reaches, with a hung disk, is not replaced while a commit set hears it | `FailureDetector` |
 | If every member has an unrepairable segment, a corrupt node waits for ever. A waiting node dials only its saved addresses | `ResetGuard`, `ResetWaiter` |
-| `member add` under `ALL OF remote` moved the primary to `dr` (3 of 3) | `recovery_plan.cpp` |
-| Just after a standby's restart, operations are refused with "writes would stop" while `status` says writable (seen twice) | `operation_check.cpp` |
 | With all monitors down, redis-py cannot reconnect after one timeout | `examples/python/client.py` |
 | After `QUIT`, a client that read 2 kB/s lost replies (one run) | `session.cpp` |
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
@@ -46,6 +42,8 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 ## Tried, and held
 
+- A direct change of address to a file-level copy, while the old primary or standby was only paused, lost nothing (one run each): the copy is suspect. One during another operator's recovery was not tried.
+- `member add` under `ALL OF remote` moves the primary to `dr`, because only a primary there can commit before the new node has its copy. The dry run says so, and `switchover` returns it.
 - An old value after `DEL` and a restart did not show in two runs against an exact model, without the scrubber.
 - RocksDB 7.8.3's read-only open has no fault beyond its [reader of `MANIFEST`](bug-manifest-zeros-drop-flush.md).
 - Five recorded histories on 3 to 5 sites with 7 to 20 nodes, of over 600,000 operations, broke no promise on 0.2.0. Nor did 982,577 operations under the faults of the fixes to voters and freezes.
@@ -56,4 +54,3 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - The simulator's forced promotion now always stops the old primary first. Only directed scenarios promote beside a running one.
 - The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.
 - The black box's `rule_weakened` does not yet excuse a [restarted standby that catches up](bug-old-standby-blocks-site-loss-rule.md), so it may report a violation that is none.
-- `test_addresses_are_updated_only_to_those_of_the_node` is stricter than before, since the change of address that it accepted was [a bug](bug-update-addresses-of-paused-node.md). But it no longer tests the refusal of a `client_address` while writes are stopped.

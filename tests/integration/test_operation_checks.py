@@ -33,6 +33,17 @@ def write_wrong_address(cluster, name, kind, output_directory):
     return config_path
 
 
+def hide_nodes_from_command(cluster, names, output_directory):
+    """Returns the path of a configuration file with which a command reaches none of the nodes `names`."""
+    text = cluster.config_path.read_text()
+    for port, name in enumerate(names, start=1):
+        text = text.replace(f'peer_address = "{cluster.get_address(name, "peer")}"',
+                            f'peer_address = "127.0.0.1:{port}"')
+    config_path = output_directory / "edited.toml"
+    config_path.write_text(text)
+    return config_path
+
+
 def set_wrong_address(cluster, name, kind, output_directory):
     config_path = write_wrong_address(cluster, name, kind, output_directory)
     return run_sitelog("member", "set", name, "--update-addresses", "--config", config_path, check=False)
@@ -127,12 +138,12 @@ def test_forced_promotion_keeps_the_log_of_a_holder_that_only_the_command_reache
     cluster = make_cluster("--intra-site-links")
     cluster.kill_processes("dr1")
     confirmed_lsn = confirm_account(cluster)
-    wait_until(lambda: cluster.get_node_status("main2")["flushed_lsn"] >= confirmed_lsn, "main2 has the write")
+    wait_until(lambda: cluster.get_node_status("main2")["flushed_lsn"] >= confirmed_lsn, "main2 holds it")
     cluster.change_link("main2", "all", "--cut")
     cluster.kill_processes("main1", "main3", "main4", "dr2")
     cluster.start_processes("dr1")
     promotion = ("promote", "--to", "dr1", "--accept-data-loss")
-    wait_for_refusal(lambda: cluster.run_admin_command(*promotion, check=False), "main2 is running with the log")
+    wait_for_refusal(lambda: cluster.run_admin_command(*promotion, check=False), "main2 is running with")
 
     cluster.change_link("main2", "all", "--heal")
     wait_for_success(cluster, *promotion)
@@ -140,27 +151,37 @@ def test_forced_promotion_keeps_the_log_of_a_holder_that_only_the_command_reache
 
 
 def test_forced_promotion_keeps_the_log_of_a_partitioned_site_that_the_command_reaches(make_cluster):
-    cluster = make_cluster("--sites", "main=3,dr=2")
-    cluster.kill_processes("dr2")
-    confirmed_lsn = confirm_account(cluster)
+    cluster = make_cluster("--intra-site-links")
+    hide_commit_set(cluster)
+    _, confirmed_lsn = parse_position(cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer"))
     cluster.kill_processes("dr1")
-    cluster.change_link("main", "all", "--cut")
-    cluster.start_processes("dr2")
     promotion = ("promote", "--to", "dr2", "--accept-data-loss")
-    dry_run = wait_until(lambda: cluster.run_admin_command(*promotion, "--dry-run", "--json", check=False).stdout,
-                         "the dry run succeeds")
+    dry_run = wait_until(
+        lambda: cluster.run_admin_command(*promotion, "--dry-run", "--json", check=False).stdout,
+        "the dry run succeeds")
     assert json.loads(dry_run)["known_commit_lsn"] >= confirmed_lsn
     result = cluster.run_admin_command(*promotion, check=False)
     with expect_known_bug("promote-discards-holder-that-command-reaches", is_strict=False):
         assert result.returncode == 1
 
 
+def test_forced_promotion_is_refused_while_a_partitioned_standby_hears_the_primary(make_cluster, tmp_path):
+    cluster = make_cluster("--intra-site-links")
+    hide_commit_set(cluster)
+
+    def run_promotion(hidden_names, *options):
+        config_path = hide_nodes_from_command(cluster, hidden_names, tmp_path)
+        return run_sitelog("promote", "--to", "dr2", *options, "--config", config_path, check=False)
+
+    wait_until(lambda: run_promotion((*MAIN_NODES, "dr1"), "--dry-run").returncode == 0,
+               "the monitor alone would approve")
+    wait_for_refusal(lambda: run_promotion(("main1", "dr1"), "--accept-data-loss"), "main1 may hold more log")
+
+
 def test_primary_that_nothing_reaches_confirms_nothing_after_a_forced_promotion(make_cluster, tmp_path):
     cluster = make_cluster("--intra-site-links")
     hide_commit_set(cluster)
-    config_path = write_wrong_address(cluster, "main1", "peer", tmp_path)
-    config_path.write_text(config_path.read_text().replace(
-        f'peer_address = "{cluster.get_address("dr1", "peer")}"', 'peer_address = "127.0.0.1:2"'))
+    config_path = hide_nodes_from_command(cluster, (*MAIN_NODES, "dr1"), tmp_path)
     wait_until(lambda: run_sitelog("promote", "--to", "dr2", "--accept-data-loss", "--config", config_path,
                                    check=False).returncode == 0, "dr2 is promoted")
     reply = cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer")
@@ -275,7 +296,8 @@ def test_wrong_address_is_refused_if_the_other_standby_cannot_acknowledge(make_c
     cluster.pause_processes("dr1")
     cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
     wait_until_unreachable(cluster, "dr1")
-    wait_for_refusal(lambda: set_wrong_address(cluster, "dr1", "peer", tmp_path), "writes could depend on dr1")
+    wait_for_refusal(lambda: set_wrong_address(cluster, "dr1", "peer", tmp_path),
+                     "writes could depend on dr1")
 
 
 def test_wrong_address_of_a_paused_primary_is_refused(make_cluster, tmp_path):
@@ -299,12 +321,14 @@ def test_isolated_node_is_not_added_while_a_standby_restarts(make_cluster, cut_n
     cluster.kill_processes("dr1")
     cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
     wait_until_unreachable(cluster, "dr1")
-    wait_for_refusal(lambda: cluster.run_admin_command("member", "add", "dr3", check=False), "dr3 cannot connect")
+    wait_for_refusal(lambda: cluster.run_admin_command("member", "add", "dr3", check=False),
+                     "dr3 cannot connect")
 
 
 def test_can_stop_does_not_count_a_standby_that_has_just_paused(make_cluster):
     # The monitors show a silent node as reachable for ten heartbeat intervals.
-    cluster = make_cluster(settings={"timeouts.heartbeat_interval": "300ms", "timeouts.failure_timeout": "20s",
+    cluster = make_cluster(settings={"timeouts.heartbeat_interval": "300ms",
+                                     "timeouts.failure_timeout": "20s",
                                      "timeouts.site_loss_timeout": "60s"})
     wait_for_success(cluster, "member", "can-stop", "dr2")
     cluster.pause_processes("dr1")

@@ -259,6 +259,19 @@ const NodeStatus* find_observed_status(const Operation& operation, const std::st
   return node == operation.observed_nodes().end() ? nullptr : &node->status();
 }
 
+// Whether node `name` answers neither this monitor nor the operator's host, but a node beyond a partition has
+// heard it within `failure_timeout`.
+bool is_heard_by_observed_node(const RecoveryContext& context, const Operation& operation,
+                               const std::string& name) {
+  if (context.peers.is_refusing(name) || find_observed_status(operation, name) != nullptr) return false;
+  return std::ranges::any_of(operation.observed_nodes(), [&](const NodeView& node) {
+    const auto& silences = node.status().member_silences();
+    const auto silence = std::ranges::find(silences, name, &Silence::node);
+    return silence != silences.end() &&
+           silence->duration_ms() < to_milliseconds(context.config.timeouts.failure_timeout);
+  });
+}
+
 // Whether the old primary runs in `site`, of which this monitor reaches no node. A forced promotion then
 // abandons that side of the partition as a whole.
 bool is_partitioned_primary_site(const RecoveryContext& context, const Operation& operation,
@@ -282,7 +295,8 @@ Result<> check_forced_promotion(const RecoveryContext& context, const NodeReport
   for (const Member& member : context.record.configuration().members()) {
     const NodeStatus* status = context.peers.find_node(member.name());
     const bool is_awaited = status == nullptr && !has_quorum;
-    if (is_awaited && !has_node_failed(context, member.name())) {
+    if (is_awaited && (!has_node_failed(context, member.name()) ||
+                       is_heard_by_observed_node(context, approval.operation, member.name()))) {
       return make_error(
           "node {} may hold more log, and may be running: it does not answer this monitor, but has not been "
           "silent everywhere for failure_timeout; wait, or stop it",

@@ -19,6 +19,8 @@ class HungDiskTest : public StandardClusterTest {
   void expect_failover_after_dr_disks_hang() {
     for (const char* name : {"dr1", "dr2"}) get_node(name).add_flush_stall(1);
     run_for(3500ms);
+    // A simulated stall does not block the save of a fence, as a hung disk does.
+    for (const char* name : {"dr1", "dr2"}) pause_processes(name);
     kill_processes("main1");
     EXPECT_TRUE(wait_for_new_epoch(3s));
   }

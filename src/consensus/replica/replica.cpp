@@ -397,7 +397,8 @@ void Replica::update_fetch_goal() {
   }
   log_fetcher_.set_goal(goal, now_);
   if (!goal) return;
-  if (goal->sources.is_deferred() ||
+  // Only new log ends a needless rebuild, and the order can be from before this node installed a checkpoint.
+  if ((goal->sources.is_deferred() && storage_.get_end_lsn() < goal->target_lsn) ||
       (log_fetcher_.is_log_trimmed() && (!standby_ || standby_->is_known_to_primary())))
     host_.request_rebuild(goal->sources.source(), goal->rate_limit);
 }

@@ -42,6 +42,7 @@ class ConditionTimer {
     start_time_ += duration;
     last_time_ += duration;
   }
+  Duration get_duration() const { return is_true_ ? last_time_ - start_time_ : Duration{}; }
   bool has_held_for(Duration duration) const { return is_true_ && last_time_ - start_time_ >= duration; }
 
  private:

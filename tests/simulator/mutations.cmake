@@ -33,6 +33,14 @@ function(add_directed_mutation name test)
   add_dependencies(check_mutations check_mutation_${name})
 endfunction()
 
+# For a guard of progress, which breaks no invariant: an expectation of the directed `test` must fail.
+function(add_progress_mutation name test)
+  add_mutated_simulator(${name} ${test}.cpp ${ARGN})
+  target_link_libraries(simulator_${name} PRIVATE GTest::gmock_main)
+  add_custom_target(check_mutation_${name} COMMAND simulator_${name} | grep "${test}.cpp:[0-9]*: Failure" VERBATIM)
+  add_dependencies(check_mutations check_mutation_${name})
+endfunction()
+
 # The control: a mutation that only crashes must not count as caught.
 add_mutated_simulator(crash $<TARGET_OBJECTS:simulator_main> src/consensus/replica/member_contacts.cpp
   "PeerMessage message" "std::abort() SEMICOLON PeerMessage message")
@@ -121,3 +129,11 @@ add_mutation(activate_without_cas tests/simulator/simulated_monitor.cpp
 add_mutation(ignore_site_conflict src/consensus/record/cluster_settings.cpp "member->site() == file.member().site()" "true")
 add_mutation(keep_file_settings src/consensus/record/cluster_settings.cpp
   "set_cluster_settings(get_cluster_settings(configuration)" "set_cluster_settings({}")
+add_progress_mutation(ignore_disk_probe hung_disk_test src/consensus/replica/replica.cpp
+  "storage_stalls_.update(storage_, now)" "storage_stalls_.update(storage_, now), record_disk_probe(now, std::nullopt)")
+add_progress_mutation(wait_for_idle_relay rebuild_relay_test src/replication/copy/holder_set.cpp
+  "has_progress || !source.offer.value().is_forwarding()" "true")
+add_progress_mutation(rebuild_current_node rebuild_relay_test src/consensus/replica/replica.cpp
+  " && storage_.get_end_lsn() < goal->target_lsn" " ")
+add_progress_mutation(ignore_relayed_refusal hidden_primary_test src/consensus/recovery/failure_detector.cpp
+  "status.has_primary_write_refusal()" "false")

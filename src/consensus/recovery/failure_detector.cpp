@@ -142,18 +142,36 @@ bool is_awaiting_only_replay(const RecoveryContext& context) {
          plan->membership.get_rule().is_satisfied(plan->primary_index, plan->ready_nodes);
 }
 
+// Returns the refusal of writes that a standby hears from the primary, if it has lasted long enough for a
+// failover to follow after kImprovementDelay.
+const WriteRefusal* find_relayed_refusal(const RecoveryContext& context) {
+  const rule::NodeSet standbys = get_hearing_standbys(context, context.peers.get_reachability_timeout());
+  for (const std::string& name : context.membership.get_names(standbys)) {
+    const NodeStatus& status = *context.find_registered_node(name);
+    if (status.epoch() == context.record.epoch() && status.has_primary_write_refusal() &&
+        std::chrono::milliseconds(status.primary_write_refusal().duration_ms()) >=
+            get_failure_timeout(context) - kImprovementDelay)
+      return &status.primary_write_refusal();
+  }
+  return nullptr;
+}
+
 // A live primary that cannot commit is replaced only if writes would resume. If this monitor does not reach
-// it, only its freeze shows that it cannot commit.
+// it, its freeze or its refusal of writes, as the standbys report them, shows that it cannot commit.
 std::optional<Operation> find_improvement(const RecoveryContext& context) {
   const std::string& primary = context.record.primary();
-  if (context.peers.find_node(primary) == nullptr && !find_frozen_commit_lsn(predict_fence_reports(context)))
-    return std::nullopt;
+  const bool is_hidden = context.peers.find_node(primary) == nullptr;
+  const WriteRefusal* refusal = is_hidden ? find_relayed_refusal(context) : nullptr;
+  const bool is_frozen = is_hidden && find_frozen_commit_lsn(predict_fence_reports(context));
+  if (is_hidden && refusal == nullptr && !is_frozen) return std::nullopt;
+  const bool is_hidden_and_intact = refusal != nullptr && !refusal->has_disk_fault();
   // The heartbeats differ in age. With half the timeout, all of them show a cut by the time that it counts,
   // whether it affects the primary alone or the other candidates too.
   RecoveryContext probe_context = context;
   probe_context.max_connection_silence /= 2;
   const auto plan = probe_recovery(probe_context, {});
-  if (!plan || !plan->can_meet_rule) return std::nullopt;
+  if (!plan || !(plan->can_meet_rule || (is_hidden_and_intact && plan->can_meet_rule_with_old_primary)))
+    return std::nullopt;
   Operation operation = make_operation(fmt::format("primary {} could not commit", primary));
   if (plan->get_primary() == primary) {
     const bool restores_rule = context.record.configuration().is_site_loss_rule_active() &&
@@ -162,7 +180,7 @@ std::optional<Operation> find_improvement(const RecoveryContext& context) {
   }
   // A promotion would end the operator's pause, and cannot end a stall.
   if (is_replay_blocked(*context.peers.find_node(plan->get_primary())) &&
-      is_awaiting_only_replay(probe_context))
+      ((is_hidden_and_intact && !is_frozen) || is_awaiting_only_replay(probe_context)))
     return std::nullopt;
   operation.set_replaced_primary(primary);
   return operation;

@@ -71,6 +71,8 @@ class Planner {
                         .holders = holders,
                         .ready_nodes = get_ready_nodes(*best_index),
                         .can_meet_rule = can_commit(*best_index, get_ready_nodes(*best_index)),
+                        .can_meet_rule_with_old_primary =
+                            can_commit_with_old_primary(*best_index, get_ready_nodes(*best_index)),
                         .is_log_protected = is_log_protected(*best_index, holders),
                         .leaving_holder = find_leaving_holder(*best_index, holders)};
   }
@@ -130,7 +132,7 @@ class Planner {
   }
 
  private:
-  using Rank = std::tuple<bool, bool, bool, bool, bool, bool, bool, bool, bool, bool, int, Lsn>;
+  using Rank = std::tuple<bool, bool, bool, bool, bool, bool, bool, bool, bool, bool, bool, int, Lsn>;
 
   const NodeReport* find_report(std::size_t index) const {
     const auto report = reports_.find(membership_[index].name);
@@ -193,6 +195,18 @@ class Planner {
            can_acknowledge(membership_.get_rule(), primary_index, nodes, reports_);
   }
 
+  // An old primary that this monitor does not reach learns of the new epoch from the candidate, and follows
+  // it.
+  bool can_commit_with_old_primary(std::size_t index, NodeSet ready_nodes) const {
+    const std::string& name = context_.record.primary();
+    const auto old_index = membership_.find_index(name);
+    return old_index && context_.peers.find_node(name) == nullptr &&
+           contains(find_connected_nodes(membership_, *find_report(index)->status,
+                                         context_.max_connection_silence),
+                    *old_index) &&
+           can_commit(index, ready_nodes | rule::make_node_set(*old_index));
+  }
+
   // Returns the reporters that are not clearly slower than the fastest one.
   NodeSet find_fast_nodes() const {
     std::optional<Duration> best_delay;
@@ -224,6 +238,7 @@ class Planner {
     const NodeSet fast_nodes = (context_.record.epoch() == 0 ? 0 : find_fast_nodes()) & ready_nodes;
     return {report.status->suspect_reason().empty(),
             has_commit_set,
+            has_commit_set || (is_ready && can_commit_with_old_primary(index, ready_nodes)),
             is_ready,
             context_.prefers_holders && can_commit(index, ready_nodes & get_holders()),
             !report.status->is_store_loading() ||

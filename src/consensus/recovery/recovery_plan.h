@@ -63,6 +63,8 @@ struct RecoveryPlan {
   rule::NodeSet holders = 0;      // Members that have flushed the log up to `end_lsn`.
   rule::NodeSet ready_nodes = 0;  // Members that the primary reaches and that can soon be holders.
   bool can_meet_rule = false;     // `ready_nodes` include a commit set that can acknowledge.
+  // They do with the old primary, if that sends this monitor nothing but is connected to the new one.
+  bool can_meet_rule_with_old_primary = false;
   // The log up to `end_lsn` is committed, or is flushed outside the old primary's site, and
   // `leaving_holder` is empty.
   bool is_log_protected = false;

@@ -96,6 +96,7 @@ void Primary::handle_peer_state(const std::string& peer, PeerState state) {
 void Primary::restart_timers(TimePoint now) {
   standbys_.restart_timers(now);
   commit_stall_detector_.reset();
+  write_refusal_timer_.reset();
 }
 
 void Primary::supervise_epoch(const ClusterRecord& record, const std::string& disk_fault,
@@ -133,6 +134,8 @@ void Primary::supervise_epoch(const ClusterRecord& record, const std::string& di
   needs_status_ |= write_refusal.empty() != write_refusal_.empty() ||
                    barrier_stall_detector_.is_stalled(kBarrierFallbackDelay);
   write_refusal_ = std::move(write_refusal);
+  write_refusal_timer_.update(!write_refusal_.empty(), now);
+  has_disk_fault_ = !disk_fault.empty();
 
   if (now >= next_heartbeat_time_) {
     next_heartbeat_time_ = now + config_.timeouts.heartbeat_interval;
@@ -239,6 +242,10 @@ void Primary::send_heartbeats(rule::NodeSet recipients) {
   heartbeat.set_barrier_sequence(sent_barrier_);
   if (amendments_.get_amendment().sequence() != 0)
     *heartbeat.mutable_amendment() = amendments_.get_amendment();
+  if (!write_refusal_.empty()) {
+    heartbeat.mutable_write_refusal()->set_duration_ms(to_milliseconds(write_refusal_timer_.get_duration()));
+    heartbeat.mutable_write_refusal()->set_has_disk_fault(has_disk_fault_);
+  }
   heartbeat.set_catch_up_rate(throttle_.get_rate());
   heartbeat.set_min_catch_up_rate(static_cast<std::uint64_t>(throttle_.get_min_rate()));
   for (std::size_t index = 0; index < membership_.size(); ++index) {

@@ -106,6 +106,8 @@ class Primary {
   rule::NodeSet unjoined_nodes_ = 0;  // Connected, with no acknowledgement in that session.
   bool has_active_monitor_ = false;
   std::string write_refusal_;
+  ConditionTimer write_refusal_timer_;
+  bool has_disk_fault_ = false;
   bool is_awaiting_catch_up_ = false;
   bool are_writes_blocked_ = false;
   bool needs_status_ = false;

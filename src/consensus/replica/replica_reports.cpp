@@ -107,6 +107,8 @@ NodeStatus Replica::make_status() const {
   status.set_primary_silence_ms(standby_ && contacts_.has_heard(get_record().primary())
                                     ? to_milliseconds(standby_->get_primary_silence(now_))
                                     : UINT32_MAX);
+  if (standby_ && standby_->get_write_refusal())
+    *status.mutable_primary_write_refusal() = standby_->get_write_refusal().value();
   status.set_is_primary_refusing(get_peer_state(get_record().primary()) == PeerState::kRefused);
   *status.mutable_log_health() = log_health_;
   *status.mutable_replication() = engine_.get_scheduler().make_status(now_);

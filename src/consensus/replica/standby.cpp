@@ -37,6 +37,7 @@ Standby::Standby(const config::Config& config, const Membership& membership, con
 bool Standby::handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat, TimePoint now) {
   if (Epoch{heartbeat.epoch()} != epoch_ || peer != primary_) return false;
   primary_contact_time_ = now;
+  write_refusal_ = heartbeat.has_write_refusal() ? std::optional(heartbeat.write_refusal()) : std::nullopt;
   goal_.target_lsn = std::max(goal_.target_lsn, Lsn{heartbeat.end_lsn()});
   retain_lsn_ = Lsn{heartbeat.retain_lsn()};
   flush_interval_ = std::min<Duration>(std::chrono::microseconds(heartbeat.flush_interval_us()),

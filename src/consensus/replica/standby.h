@@ -46,6 +46,7 @@ class Standby {
   bool has_caught_up() const { return catch_up_lsn_ && storage_.get_flushed_lsn() >= *catch_up_lsn_; }
   bool is_known_to_primary() const { return catch_up_lsn_.has_value(); }
   Duration get_primary_silence(TimePoint now) const { return now - primary_contact_time_; }
+  const std::optional<WriteRefusal>& get_write_refusal() const { return write_refusal_; }  // The primary's.
   bool acks_on_replay() const { return acks_on_replay_; }
   Lsn get_retain_lsn() const { return retain_lsn_; }
   Duration get_flush_interval() const { return flush_interval_; }
@@ -63,6 +64,7 @@ class Standby {
   bool acks_on_replay_;
 
   TimePoint primary_contact_time_;
+  std::optional<WriteRefusal> write_refusal_;
   Lsn retain_lsn_;
   Duration flush_interval_{};
   std::optional<Lsn> catch_up_lsn_;

@@ -44,6 +44,12 @@ Result<SharedBytes> BadBlockReader::read_bytes(env::File& file, std::uint64_t of
   return SharedBytes(std::move(output));
 }
 
+Result<SharedBytes> BadBlockReader::read_file_start(const std::filesystem::path& path,
+                                                    std::size_t byte_count) const {
+  return file_system_.open_file(path, env::OpenMode::kRead, env::Caching::kDirect)
+      .and_then([&](const auto& file) { return read_bytes(*file, 0, byte_count); });
+}
+
 Result<SharedBytes> BadBlockReader::read_whole_file(const std::filesystem::path& path) const {
   const auto file = file_system_.open_file(path, env::OpenMode::kRead, env::Caching::kDirect);
   SITELOG_RETURN_IF_ERROR(file);

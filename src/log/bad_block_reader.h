@@ -16,6 +16,7 @@ class BadBlockReader {
 
   // As File::read, but each byte of an unreadable block is 0xFF. Zeros would pass for a torn write.
   Result<SharedBytes> read_bytes(env::File& file, std::uint64_t offset, std::size_t byte_count) const;
+  Result<SharedBytes> read_file_start(const std::filesystem::path& path, std::size_t byte_count) const;
   Result<SharedBytes> read_whole_file(const std::filesystem::path& path) const;
   // Returns a file whose reads are those of read_bytes.
   std::shared_ptr<env::File> wrap_file(std::shared_ptr<env::File> file) const;

@@ -12,9 +12,7 @@ constexpr std::size_t kScanBatchBytes = 4 * kMiB;
 
 Result<> recover_spare(env::FileSystem& file_system, const std::filesystem::path& path,
                        const BadBlockReader& reader, LossRecord& loss_record) {
-  const auto header =
-      file_system.open_file(path, env::OpenMode::kRead, env::Caching::kDirect)
-          .and_then([&](const auto& file) { return reader.read_bytes(*file, 0, kFramePrefixBytes); });
+  const auto header = reader.read_file_start(path, kFramePrefixBytes);
   SITELOG_RETURN_IF_ERROR(header);
   const auto extent = parse_frame_extent(header->get_view());
   if (extent) return file_system.rename_file(path, path.parent_path() / format_segment_name({extent->lsn}));

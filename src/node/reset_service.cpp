@@ -37,6 +37,13 @@ void ResetService::handle_message(const std::string& peer, const consensus::Peer
   consensus::PeerMessage reply;
   *reply.mutable_store_report() =
       attestor_.make_report(peer, message.store_query(), status, start_lsn, get_time());
+  // A node that cannot open its data does not register, so it has no other source of the current members.
+  if (state.get_record().epoch() > message.store_query().epoch()) {
+    consensus::ClusterRecord& record = *reply.mutable_store_report()->mutable_record();
+    *record.mutable_configuration() = state.get_record().configuration();
+    record.set_epoch(state.get_record().epoch());
+    record.set_primary(state.get_record().primary());
+  }
   send_message_(peer, reply);
 }
 

@@ -5,11 +5,13 @@
 #include "base/system.h"
 #include "base/text.h"
 #include "consensus/record/record.h"
+#include "log/end_position.h"
 #include "net/periodic_timer.h"
 #include "node/admin/node_rpc.pb.h"
 #include "node/peer_network.h"
 #include "node/repair/reset_guard.h"
 #include "node/storage/state_file.h"
+#include "store/rocksdb/store_inspection.h"
 
 namespace sitelog::node {
 namespace {
@@ -30,18 +32,33 @@ consensus::DurableState load_state(const config::Config& config, const config::N
   return state;
 }
 
+// The store is ahead of the log if the log's volume is not mounted.
+Position read_data_end_position(const std::filesystem::path& directory) {
+  const Position log_position = get_or_throw(
+      log::read_end_position(env::get_posix_file_system(), directory / "log", directory / "log" / "owner"));
+  return std::max(log_position,
+                  store::inspect_store(directory / "store").value_or(store::StorageState{}).position);
+}
+
 class ResetWaiter final : private net::TransportHandler {
  public:
   ResetWaiter(const config::Config& config, const config::NodeConfig& node, std::string reason)
-      : reason_(std::move(reason)),
+      : config_(config),
+        node_(node),
+        reason_(std::move(reason)),
         state_(load_state(config, node)),
+        data_end_position_(read_data_end_position(node.data_directory)),
         transport_(get_or_throw(net::Transport::create(io_context_, config, node, *this))),
-        guard_({node.name, make_random_id(), {Epoch{state_.commit_epoch()}, Lsn{state_.commit_lsn()}}},
+        guard_({.node_name = node.name,
+                .query_id = make_random_id(),
+                .commit_position = {Epoch{state_.commit_epoch()}, Lsn{state_.commit_lsn()}},
+                .data_end_position = data_end_position_,
+                .last_epoch = std::max(Epoch{state_.record().epoch()}, data_end_position_.epoch)},
                [this](const std::string& peer, const consensus::PeerMessage& message) {
                  transport_->send_message(peer, message.SerializeAsString());
                }) {
     transport_->set_cluster_id(state_.owner().cluster_id());
-    transport_->set_peers(list_peers(config, node, state_.record().configuration()));
+    adopt_record(state_.record());
   }
 
   void wait_for_approval() {
@@ -50,9 +67,16 @@ class ResetWaiter final : private net::TransportHandler {
   }
 
  private:
+  // In memory only.
+  void adopt_record(const consensus::ClusterRecord& record) {
+    record_ = record;
+    membership_ = consensus::Membership::load(record_);
+    transport_->set_peers(list_peers(config_, node_, record_.configuration()));
+  }
+
   void handle_tick() {
     const TimePoint now = get_time();
-    guard_.handle_tick(state_.record(), membership_, now);
+    guard_.handle_tick(record_, membership_.value(), now);
     if (guard_.is_reset_approved()) return io_context_.stop();
     if (now < next_log_time_) return;
     next_log_time_ = now + kLogInterval;
@@ -68,10 +92,15 @@ class ResetWaiter final : private net::TransportHandler {
     consensus::PeerMessage message;
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
     if (message.has_store_report()) guard_.handle_report(peer, message.store_report(), get_time());
+    if (message.store_report().record().epoch() > record_.epoch())
+      adopt_record(message.store_report().record());
     if (!message.has_store_query()) return;
     consensus::PeerMessage reply;
-    reply.mutable_store_report()->set_query_id(message.store_query().query_id());
-    reply.mutable_store_report()->set_condition(consensus::StoreReport::CORRUPT);
+    consensus::StoreReport& report = *reply.mutable_store_report();
+    report.set_query_id(message.store_query().query_id());
+    report.set_condition(consensus::StoreReport::CORRUPT);
+    report.set_data_end_epoch(get_number(data_end_position_.epoch));
+    report.set_data_end_lsn(data_end_position_.lsn.get_offset());
     transport_->send_message(peer, reply.SerializeAsString());
   }
   void on_bulk(const std::string& /*peer*/, std::size_t /*flow_index*/, SharedBytes /*bytes*/) override {}
@@ -82,9 +111,13 @@ class ResetWaiter final : private net::TransportHandler {
     respond(SharedBytes(response.SerializeAsString()));
   }
 
+  const config::Config& config_;
+  const config::NodeConfig& node_;
   const std::string reason_;
   const consensus::DurableState state_;
-  const consensus::Membership membership_ = consensus::Membership::load(state_.record());
+  const Position data_end_position_;
+  consensus::ClusterRecord record_;
+  std::optional<consensus::Membership> membership_;
   asio::io_context io_context_{1};
   const std::unique_ptr<net::Transport> transport_;
   ResetGuard guard_;

@@ -47,7 +47,7 @@ void ResetGuard::handle_tick(const ClusterRecord& record, const Membership& memb
   const NodeSet intact_nodes =
       find_members(membership, StoreReport::INTACT) & membership.select_nodes([&](std::size_t index) {
         const StoreReport* report = find_report(membership[index].name);
-        return report != nullptr && report->epoch() >= record.epoch();
+        return report != nullptr && report->epoch() >= std::max(record.epoch(), get_last_epoch(record));
       });
   choose_verifier(record, membership, intact_nodes);
   if (has_recovery_quorum(record, membership, intact_nodes)) {
@@ -70,10 +70,15 @@ void ResetGuard::handle_tick(const ClusterRecord& record, const Membership& memb
   next_query_time_ = now + kQueryInterval;
   consensus::PeerMessage message;
   message.mutable_store_query()->set_query_id(query_id_);
+  message.mutable_store_query()->set_epoch(record.epoch());
   for (const consensus::Member& member : membership.get_configuration().members()) {
     message.mutable_store_query()->set_should_verify(member.name() == verifier_name_);
     if (member.name() != options_.node_name) send_message_(member.name(), message);
   }
+}
+
+std::uint64_t ResetGuard::get_last_epoch(const ClusterRecord& record) const {
+  return get_number(options_.last_epoch.value_or(Epoch{record.epoch()}));
 }
 
 void ResetGuard::restart_verification() {
@@ -114,7 +119,7 @@ bool ResetGuard::has_recovery_quorum(const ClusterRecord& record, const Membersh
                                      NodeSet intact_nodes) const {
   const NodeSet later_nodes = membership.select_nodes([&](std::size_t index) {
     return rule::contains(intact_nodes, index) &&
-           find_report(membership[index].name)->epoch() > record.epoch();
+           find_report(membership[index].name)->epoch() > get_last_epoch(record);
   });
   const auto primary_index = membership.find_index(record.primary());
   return later_nodes != 0 || (primary_index && membership.get_rule().has_recovery_quorum(
@@ -153,8 +158,22 @@ NodeSet ResetGuard::find_unopened_members(const Membership& membership) const {
   });
 }
 
+// Returns the unopened members whose data is kept rather than this node's. The order is total, and a higher
+// position has all the confirmed log of a lower one.
+NodeSet ResetGuard::find_preferred_unopened_members(const Membership& membership,
+                                                    std::size_t own_index) const {
+  const NodeSet unopened_nodes = find_unopened_members(membership);
+  return membership.select_nodes([&](std::size_t index) {
+    if (!rule::contains(unopened_nodes, index)) return false;
+    const StoreReport& report = *find_report(membership[index].name);
+    const Position end_position{Epoch{report.data_end_epoch()}, Lsn{report.data_end_lsn()}};
+    return std::tie(end_position, index) > std::tie(options_.data_end_position, own_index);
+  });
+}
+
 // A reset must not leave the confirmed log in one other site alone. If every copy outside that site is
-// damaged, one is kept: a running node's rather than an unopened one, and then that of the last member.
+// damaged, one is kept: a running node's rather than an unopened one, then the longest, then the last
+// member's.
 std::string ResetGuard::find_missing_site_copy(const Membership& membership, NodeSet intact_nodes) const {
   const auto own_index = membership.find_index(options_.node_name);
   if (!own_index) return "";
@@ -173,9 +192,9 @@ std::string ResetGuard::find_missing_site_copy(const Membership& membership, Nod
 
   const NodeSet later_nodes = ~rule::make_full_node_set(*own_index + 1);
   const NodeSet running_nodes = find_members(membership, StoreReport::CORRUPT) & current_nodes;
-  const NodeSet retaining_nodes = options_.is_running
-                                      ? running_nodes & later_nodes
-                                      : running_nodes | (find_unopened_members(membership) & later_nodes);
+  const NodeSet retaining_nodes =
+      options_.is_running ? running_nodes & later_nodes
+                          : running_nodes | find_preferred_unopened_members(membership, *own_index);
   if ((retaining_nodes & remote_nodes) != 0) return "";
   // Only this node's reset can give the cluster a usable copy outside `site` again.
   if (!options_.is_running && remote_nodes == rule::make_node_set(*own_index)) return "";

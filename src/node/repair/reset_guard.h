@@ -29,6 +29,9 @@ class ResetGuard {
     Position commit_position;    // The node knows that the log below it is committed.
     // The node still works as a member, so it delays its reset while the commit rule needs it.
     bool is_running = false;
+    // For a node that is not running: where its data ends, and the last epoch that it may have acknowledged.
+    Position data_end_position{};
+    std::optional<Epoch> last_epoch{};  // Defaults to that of the record.
   };
 
   ResetGuard(Options options, Sender send_message)
@@ -70,9 +73,12 @@ class ResetGuard {
   void sample_required_position(const consensus::Membership& membership, rule::NodeSet intact_nodes,
                                 TimePoint now);
   rule::NodeSet find_unopened_members(const consensus::Membership& membership) const;
+  rule::NodeSet find_preferred_unopened_members(const consensus::Membership& membership,
+                                                std::size_t own_index) const;
   std::string find_missing_site_copy(const consensus::Membership& membership,
                                      rule::NodeSet intact_nodes) const;
   std::string find_earlier_reset(const consensus::Membership& membership, rule::NodeSet intact_nodes) const;
+  std::uint64_t get_last_epoch(const consensus::ClusterRecord& record) const;
   void restart_verification();
 
   const Options options_;

@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "base/scheduling.h"
 
 namespace sitelog::node {
@@ -12,6 +14,7 @@ using consensus::StoreReport;
 
 constexpr Duration kRetryDelay = std::chrono::seconds(5);
 constexpr Duration kProgressTimeout = std::chrono::seconds(10);
+constexpr Duration kQueryTimeout = std::chrono::seconds(5);
 
 StoreReport::Condition find_condition(const consensus::NodeStatus& status, Lsn epoch_start_lsn) {
   if (!status.log_health().store_corruption().empty()) return StoreReport::CORRUPT;
@@ -28,6 +31,8 @@ StoreReport StoreAttestor::make_report(const std::string& peer, const consensus:
                                        const consensus::NodeStatus& status, Lsn epoch_start_lsn,
                                        TimePoint now) {
   collect_result(now);
+  // The peer dates a verification by its first report, which would hide the time that it was cut off.
+  if (now - std::exchange(query_times_[peer], now) > kQueryTimeout) verified_query_ids_.erase(peer);
   StoreReport report;
   report.set_query_id(query.query_id());
   report.set_epoch(status.epoch());

@@ -33,6 +33,7 @@ class StoreAttestor {
 
   const Verification verify_files_;
   std::map<std::string, std::uint64_t> verified_query_ids_;  // By peer.
+  std::map<std::string, TimePoint> query_times_;             // By peer: its last query.
   std::pair<std::string, std::uint64_t> running_query_;
   TimePoint retry_time_;     // Of a failed verification. The node is not intact until then.
   TimePoint progress_time_;  // When the running verification was last seen to advance.

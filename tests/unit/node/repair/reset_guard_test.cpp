@@ -48,8 +48,14 @@ StoreReport make_report(StoreReport::Condition condition = StoreReport::INTACT) 
 
 class DamagedNode {
  public:
-  explicit DamagedNode(std::string name, bool is_running = true)
-      : guard_({std::move(name), kQueryId, {Epoch{kEpoch}, Lsn{kCommitLsn}}, is_running},
+  explicit DamagedNode(std::string name, bool is_running = true, Position data_end_position = {},
+                       std::optional<Epoch> last_epoch = {})
+      : guard_({std::move(name),
+                kQueryId,
+                {Epoch{kEpoch}, Lsn{kCommitLsn}},
+                is_running,
+                data_end_position,
+                last_epoch},
                [this](const std::string& peer, const consensus::PeerMessage& message) {
                  if (message.store_query().should_verify()) verifier_names_.insert(peer);
                  last_query_id_ = message.store_query().query_id();
@@ -195,6 +201,37 @@ TEST(ResetGuardTest, ExactlyOneOfTwoDamagedRemoteNodesResets) {
   }
 }
 
+TEST(ResetGuardTest, UnopenedRemoteNodeWithTheHigherPositionIsKept) {
+  const auto find_blocker = [](const char* name, Position position, const char* peer,
+                               Position peer_position) {
+    DamagedNode node(name, /*is_running=*/false, position);
+    StoreReport report = make_report(StoreReport::CORRUPT);
+    report.clear_epoch();
+    report.set_data_end_epoch(get_number(peer_position.epoch));
+    report.set_data_end_lsn(peer_position.lsn.get_offset());
+    node.receive_reports({peer}, report);
+    return node.receive_reports({"main1", "main2", "main3", "main4"});
+  };
+  const Position current_position{Epoch{kEpoch}, Lsn{kCommitLsn}};
+  // The second has a void tail.
+  for (const Position stale_position :
+       {Position{Epoch{kEpoch}, Lsn{kCommitLsn - 1}}, Position{Epoch{kEpoch - 1}, Lsn{kCommitLsn + 1}}}) {
+    for (const auto& [holder_name, stale_name] : {std::pair("dr1", "dr2"), std::pair("dr2", "dr1")}) {
+      EXPECT_EQ(find_blocker(holder_name, current_position, stale_name, stale_position), kMissingSiteCopy);
+      EXPECT_EQ(find_blocker(stale_name, stale_position, holder_name, current_position), "");
+    }
+  }
+}
+
+TEST(ResetGuardTest, UnopenedNodeNeedsARecoveryQuorumOnlyOfItsOwnLastEpoch) {
+  const auto find_blocker = [](std::uint64_t last_epoch) {
+    return DamagedNode("main4", /*is_running=*/false, {}, Epoch{last_epoch}).receive_reports({"main2"});
+  };
+  EXPECT_EQ(find_blocker(kEpoch - 1), "");
+  EXPECT_THAT(find_blocker(kEpoch), HasSubstr("a confirmed write may be missing"));
+  EXPECT_THAT(find_blocker(kEpoch + 1), HasSubstr("no reachable member"));
+}
+
 TEST(ResetGuardTest, PrimaryKeepsItsRoleUnlessAMonitorCanReplaceIt) {
   const std::initializer_list<const char*> standbys{"main2", "main3", "main4", "dr1", "dr2"};
   DamagedNode node("main1");
@@ -257,6 +294,17 @@ TEST_F(StoreAttestorTest, VerifiesTheFilesAgainForEachQuery) {
   is_readable_ = false;
   query_.set_query_id(kQueryId + 1);
   EXPECT_EQ(wait_for_verification().condition(), StoreReport::UNKNOWN);
+}
+
+TEST_F(StoreAttestorTest, VerificationExpiresWhileThePeerIsSilent) {
+  EXPECT_TRUE(wait_for_verification().is_verified());
+  is_readable_ = false;
+  for (int i = 0; i < 10; ++i) {
+    now_ += 1s;
+    EXPECT_TRUE(send_query().is_verified());
+  }
+  now_ += 6s;
+  EXPECT_FALSE(wait_for_verification().is_verified());
 }
 
 TEST_F(StoreAttestorTest, NodeIsNotIntactWhileItsVerificationMakesNoProgress) {

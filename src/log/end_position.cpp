@@ -1,0 +1,54 @@
+#include "log/end_position.h"
+
+#include <map>
+
+#include "log/bad_block_reader.h"
+#include "log/segment_file.h"
+#include "log/spare_segments.h"
+
+namespace sitelog::log {
+namespace {
+
+constexpr std::size_t kScanBatchBytes = 4 * kMiB;
+
+using SegmentPaths = std::map<Lsn, std::filesystem::path>;  // By start LSN.
+
+// Includes the spares that hold frames, because a power loss can undo their renames.
+Result<SegmentPaths> list_segment_paths(env::FileSystem& file_system, const std::filesystem::path& directory,
+                                        const BadBlockReader& reader) {
+  const auto names = file_system.list_directory(directory);
+  if (!names && names.error().code == ErrorCode::kNotFound) return SegmentPaths{};
+  SITELOG_RETURN_IF_ERROR(names);
+  SegmentPaths paths;
+  for (const std::string& name : *names) {
+    if (const auto segment = parse_segment_name(name)) paths.emplace(segment->start_lsn, directory / name);
+    if (!name.starts_with(SpareSegments::kNamePrefix)) continue;
+    const auto header = reader.read_file_start(directory / name, kFramePrefixBytes);
+    SITELOG_RETURN_IF_ERROR(header);
+    if (const auto extent = parse_frame_extent(header->get_view())) paths[extent->lsn] = directory / name;
+  }
+  return paths;
+}
+
+}  // namespace
+
+Result<Position> read_end_position(env::FileSystem& file_system, const std::filesystem::path& directory,
+                                   const std::filesystem::path& probe_path) {
+  const BadBlockReader reader(file_system, probe_path);
+  const auto paths = list_segment_paths(file_system, directory, reader);
+  SITELOG_RETURN_IF_ERROR(paths);
+  Position end_position;
+  for (auto entry = paths->rbegin(); entry != paths->rend() && end_position == Position{}; ++entry) {
+    const auto& [start_lsn, path] = *entry;
+    const auto file = file_system.open_file(path, env::OpenMode::kRead, env::Caching::kDirect);
+    SITELOG_RETURN_IF_ERROR(file);
+    SITELOG_RETURN_IF_ERROR(scan_segment({reader.wrap_file(*file), start_lsn, Lsn::max()}, start_lsn,
+                                         kScanBatchBytes, [&](const Frame& frame) {
+                                           end_position = {frame.get_epoch(), frame.get_end_lsn()};
+                                           return true;
+                                         }));
+  }
+  return end_position;
+}
+
+}  // namespace sitelog::log

@@ -1,11 +1,16 @@
 # A start without the log volumes left every node suspect
 
-**Who found it.** A model-labelled tester of the fixes to storage.
+**Found by** a model-labelled tester of the fixes to storage.
 
-**How it showed.** Every node started once with an empty `log/`. None reset, but after the intact volumes were mounted all stayed suspect, and only a forced promotion was left.
+**Symptom.** Every node started once with an empty `log/`. None reset, but after the intact volumes were mounted all stayed suspect, and only a forced promotion was left.
 
-**Cause.** `NodeStorage::open` saves the suspicion before the reset guard has decided anything, and nothing withdraws it.
+**Cause.** `NodeStorage::open` saved the suspicion before the reset guard had decided anything. With both volumes missing, the node opened as an empty one, and its registration made it suspect.
 
-**Open.** No fix has been tried yet. Saving it only at the reset is the likely fix. It needs an argument that a waiting node's log and store cannot change meanwhile, so that the damage is found again.
+**Fix.** Only the reset saves the suspicion, before it moves anything. A waiting node acknowledges nothing, and the log records any loss in `log/data-loss` before it cuts a file,
+so the same files lead to the same verdict at the next start. A node that is not suspect, but has an empty log without `log/owner`, now waits too.
 
-**Test.** `test_cluster_recovers_after_a_start_without_the_log_volumes` is expected to fail.
+**Cost.** A node that keeps its `state` but gets two new volumes waits for the guard, as one with a new log volume did already.
+
+**Remaining.** With only the store's volume missing, the log is scanned from its start. Old damage in it then counts as lost log, instead of being repaired in place.
+
+**Tests.** `test_cluster_recovers_after_a_start_without_its_volumes`, `NodeStorageTest.UnmountedLogVolumeNeedsAResetButLeavesNoSuspicion`.

@@ -1,5 +1,7 @@
 """Damage to a store's MANIFEST is found without a restart, and a start deletes no file because of it."""
 
+import pytest
+
 from .support.polling import wait_until
 from .support.rebuild import BLOB_PAYLOADS, LAYOUT, write_beyond_retention
 from .support.storage import assert_payloads, flip_bit, write_transfers
@@ -30,10 +32,12 @@ def test_scrubber_verifies_the_manifest_of_an_idle_store(make_cluster):
     cluster.verify_replicas()
 
 
-def test_node_with_an_unreadable_manifest_resets(make_cluster):
+@pytest.mark.parametrize("file_name", ["MANIFEST", "IDENTITY"])
+def test_node_with_an_unreadable_manifest_resets(make_cluster, file_name):
     cluster = prepare_flushed_store(make_cluster, has_disk_faults=True)
     cluster.kill_processes("dr1")
-    cluster.disks.set_fault("fail_read", "dr1", path_prefix=f"store/{find_manifest(cluster, 'dr1').name}")
+    path_name = find_manifest(cluster, "dr1").name if file_name == "MANIFEST" else file_name
+    cluster.disks.set_fault("fail_read", "dr1", path_prefix=f"store/{path_name}")
 
     def restart_node():
         if not (cluster.directory / "dr1/store-corrupt").exists() and not has_reset(cluster, "dr1"):
@@ -41,7 +45,7 @@ def test_node_with_an_unreadable_manifest_resets(make_cluster):
         return has_reset(cluster, "dr1")
 
     wait_until(restart_node, "dr1 has reset", interval=0.5)
-    cluster.disks.clear_fault("dr1")  # The new store's MANIFEST can have the same name.
+    cluster.disks.clear_fault("dr1")  # The new store's file can have the same name.
     cluster.kill_processes("dr1")
     cluster.start_processes("dr1")
     cluster.verify_replicas()

@@ -1,5 +1,7 @@
 #include "simulator/simulated_disk.h"
 
+#include "node/storage/node_storage.h"
+
 namespace sitelog::simulator {
 namespace {
 
@@ -34,6 +36,7 @@ std::unique_ptr<SimulatedDisk> SimulatedDisk::make_reset_copy(Random& random) {
   copy->is_misplaced = is_misplaced;
   if (get_or_throw(file_system.has_file("/data/state")))
     copy_file(file_system, copy->file_system, "/data/state", kMiB);
+  get_or_throw(node::NodeStorage::save_suspect_reason(copy->file_system, "/data", "it was reset"));
   return copy;
 }
 

@@ -14,7 +14,7 @@ struct SimulatedDisk {
   explicit SimulatedDisk(Random& random) : file_system(random.draw_id()), store_id(random.draw_id()) {}
 
   std::unique_ptr<SimulatedDisk> make_copy(Random& random) const;
-  // Returns a disk with only this one's state file.
+  // Returns a disk with only this one's state file, in which the node is suspect.
   std::unique_ptr<SimulatedDisk> make_reset_copy(Random& random);
   // Reports `damaged_lsn` to `log`, or clears it once its segment is intact.
   void scrub_log(const log::Log& log);

@@ -33,6 +33,8 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
   get_or_throw(check_data_owner(env::get_posix_file_system(), path_, node_name_));
   volumes_.prepare_volumes();
   const Lsn verified_lsn = get_or_throw(replication::install_rebuilt_data(copy_disk_, path_));
+  // These files are also the probes by which the log and the store tell a bad sector from an outage.
+  get_or_throw(NodeStorage::repair_owner_files(env::get_posix_file_system(), path_, node_name_));
   const std::filesystem::path identity_path = path_ / "identity";
   const bool is_original = has_valid_identity(identity_path);
   const bool is_copy = !is_original && std::filesystem::exists(path_ / "state");

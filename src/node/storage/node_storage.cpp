@@ -44,11 +44,8 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
       return tl::unexpected(scheduled.error());
     if (!scheduled) reason = scheduled.error().message;
   }
-  if (!reason.empty()) {
-    // A missing state file stays missing, so that a crash before the reset leads here again.
-    if (*has_state_file) SITELOG_RETURN_IF_ERROR(node->mark_suspect(reason));
-    return NeedsReset{std::move(reason), node->has_applied_void_log(applied_position)};
-  }
+  // The next open finds the same reason in the same files: the log keeps its record of a loss until below.
+  if (!reason.empty()) return NeedsReset{std::move(reason), node->has_applied_void_log(applied_position)};
   if (!*has_state_file) SITELOG_RETURN_IF_ERROR(node->mark_suspect("its data directory was empty"));
   if (!options.suspect_reason.empty()) SITELOG_RETURN_IF_ERROR(node->mark_suspect(options.suspect_reason));
   if (report.has_lost_data()) {
@@ -79,6 +76,16 @@ Result<> NodeStorage::save_suspect_reason(env::FileSystem& file_system,
       [&](bool has_state_file) { return has_state_file ? node.mark_suspect(reason) : Result<>{}; });
 }
 
+Result<> NodeStorage::repair_owner_files(env::FileSystem& file_system, const std::filesystem::path& directory,
+                                         const std::string& node_name) {
+  const Result<consensus::DataOwner> owner = check_data_owner(file_system, directory, node_name);
+  SITELOG_RETURN_IF_ERROR(owner);
+  const std::optional<std::string> damage = find_owner_file_damage(file_system, directory);
+  if (!damage) return {};
+  SITELOG_RETURN_IF_ERROR(save_suspect_reason(file_system, directory, *damage));
+  return NodeStorage(file_system, directory).write_missing_owner_files(*owner);
+}
+
 Result<bool> NodeStorage::load_state() {
   auto state = read_state_file(file_system_, directory_);
   if (!state && state.error().code == ErrorCode::kCorruption) {
@@ -88,6 +95,14 @@ Result<bool> NodeStorage::load_state() {
   SITELOG_RETURN_IF_ERROR(state);
   if (*state) initial_state_ = std::move(**state);
   return state->has_value();
+}
+
+// A named node writes `log/owner` before it takes part in an epoch, and is suspect from its reset until then.
+bool NodeStorage::is_log_directory_missing() const {
+  return end_position_.lsn == Lsn{} && initial_state_.suspect_reason().empty() &&
+         initial_state_.start_count() != 0 && initial_state_.record().epoch() != 0 &&
+         !initial_state_.owner().node_name().empty() &&
+         file_system_.has_file(directory_ / "log" / "owner") == false;
 }
 
 std::string NodeStorage::find_reset_reason(bool has_state_file,
@@ -102,6 +117,7 @@ std::string NodeStorage::find_reset_reason(bool has_state_file,
     return fmt::format("its log did not cover LSN {}, which its store had applied. {}", applied_position.lsn,
                        report.detail);
   }
+  if (is_log_directory_missing()) return "its log directory was empty, as if its volume were not mounted";
   if (has_applied_void_log(applied_position)) {
     return fmt::format("a forced promotion voided log that its store had applied, up to {}",
                        format_position(applied_position));

@@ -27,7 +27,8 @@ class NodeStorage final : public consensus::ReplicaStorage {
     Lsn verified_lsn;
   };
 
-  // The log and the store cannot be used. The node is durably suspect; move both aside and open again.
+  // The log and the store cannot be used. The node is not suspect yet, because a volume may only be
+  // unmounted. To reset it, call save_suspect_reason, move both aside and open again.
   struct NeedsReset {
     std::string reason;
     bool is_forced =
@@ -44,6 +45,11 @@ class NodeStorage final : public consensus::ReplicaStorage {
   // Makes the node of a `directory` that is not open durably suspect.
   static Result<> save_suspect_reason(env::FileSystem& file_system, const std::filesystem::path& directory,
                                       const std::string& reason);
+
+  // Rewrites the damaged owner files of a `directory` that is not open, and makes its node suspect, because
+  // such a volume may be another member's. Fails, and changes nothing, if `directory` is another node's.
+  static Result<> repair_owner_files(env::FileSystem& file_system, const std::filesystem::path& directory,
+                                     const std::string& node_name);
 
   const consensus::DurableState& get_initial_state() const { return initial_state_; }
   Position get_end_position() const override { return end_position_; }
@@ -83,6 +89,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   bool has_applied_void_log(Position applied_position) const;
   Result<> drop_void_log(const consensus::ClusterRecord& record);
   Result<> mark_suspect(const std::string& reason);
+  bool is_log_directory_missing() const;
   std::string find_reset_reason(bool has_state_file, const store::StorageState& applied_state) const;
 
   env::FileSystem& file_system_;

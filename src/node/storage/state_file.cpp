@@ -1,5 +1,6 @@
 #include "node/storage/state_file.h"
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -33,6 +34,31 @@ Result<std::optional<Message>> ignore_damage(Result<std::optional<Message>> resu
   return result;
 }
 
+// Whether the open file cannot be read from the disk, both before and after a read of another file beside it.
+bool has_bad_sector(env::FileSystem& file_system, const path& file_path) {
+  const auto file = file_system.open_file(file_path, env::OpenMode::kRead, env::Caching::kDirect);
+  if (!file || (*file)->read(0, env::kBlockBytes)) return false;
+  // Zeros prove nothing, because the file system supplies unwritten blocks without the disk.
+  const auto has_readable_data = [&](const std::string& name) {
+    return file_system.open_file(file_path.parent_path() / name, env::OpenMode::kRead, env::Caching::kDirect)
+               .and_then([](const auto& probe) { return probe->read(0, env::kBlockBytes); })
+               .value_or(SharedBytes{})
+               .get_view()
+               .find_first_not_of('\0') != std::string_view::npos;
+  };
+  const auto names = file_system.list_directory(file_path.parent_path());
+  return names && std::ranges::any_of(*names, has_readable_data) && !(*file)->read(0, env::kBlockBytes);
+}
+
+// A bad sector counts as damage.
+Result<std::optional<DataOwner>> read_owner_file(env::FileSystem& file_system, const path& owned_directory) {
+  const path file_path = owned_directory / "owner";
+  auto owner = read_message_file<DataOwner>(file_system, file_path);
+  if (!owner && owner.error().code == ErrorCode::kIo && has_bad_sector(file_system, file_path))
+    owner.error().code = ErrorCode::kCorruption;
+  return owner;
+}
+
 }  // namespace
 
 Result<std::optional<DurableState>> read_state_file(env::FileSystem& file_system, const path& directory) {
@@ -49,10 +75,18 @@ Result<> write_state_file(env::FileSystem& file_system, const path& directory, c
                                      state.SerializeAsString());
 }
 
+std::optional<std::string> find_owner_file_damage(env::FileSystem& file_system, const path& directory) {
+  for (const char* name : kOwnedDirectoryNames) {
+    const auto owner = read_owner_file(file_system, directory / name);
+    if (!owner && owner.error().code == ErrorCode::kCorruption) return owner.error().message;
+  }
+  return std::nullopt;
+}
+
 Result<> write_owner_files(env::FileSystem& file_system, const path& directory, const DataOwner& owner) {
   for (const char* name : kOwnedDirectoryNames) {
     const path owner_path = directory / name / "owner";
-    const auto stored_owner = ignore_damage(read_message_file<DataOwner>(file_system, owner_path));
+    const auto stored_owner = ignore_damage(read_owner_file(file_system, directory / name));
     SITELOG_RETURN_IF_ERROR(stored_owner);
     if (*stored_owner) continue;
     SITELOG_RETURN_IF_ERROR(file_system.create_directory(directory / name));
@@ -72,7 +106,7 @@ Result<DataOwner> check_data_owner(env::FileSystem& file_system, const path& dir
     if (owner.cluster_id() == 0) owner.set_cluster_id((*state)->record().cluster_id());
   }
   for (const char* name : kOwnedDirectoryNames) {
-    const auto owner = ignore_damage(read_message_file<DataOwner>(file_system, directory / name / "owner"));
+    const auto owner = ignore_damage(read_owner_file(file_system, directory / name));
     SITELOG_RETURN_IF_ERROR(owner);
     if (*owner) parts.emplace_back(directory / name, **owner);
   }

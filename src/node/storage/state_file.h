@@ -18,6 +18,10 @@ Result<std::optional<consensus::DurableState>> read_state_file(env::FileSystem& 
 Result<> write_state_file(env::FileSystem& file_system, const std::filesystem::path& directory,
                           const consensus::DurableState& state);
 
+// Describes the first owner file that has a wrong checksum, or is unreadable while its volume works.
+std::optional<std::string> find_owner_file_damage(env::FileSystem& file_system,
+                                                  const std::filesystem::path& directory);
+
 // Writes those that are missing or damaged.
 Result<> write_owner_files(env::FileSystem& file_system, const std::filesystem::path& directory,
                            const consensus::DataOwner& owner);

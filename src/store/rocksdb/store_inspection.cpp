@@ -37,6 +37,15 @@ Result<std::unique_ptr<rocksdb::DB>> open_for_reading(const std::filesystem::pat
   return database;
 }
 
+// RocksDB tells no listener if it cannot read this file.
+Result<> check_identity_file(const RocksDbOptions& options) {
+  const std::filesystem::path path = options.directory / "IDENTITY";
+  const auto bytes = env::read_whole_file(env::get_posix_file_system(), path, env::Caching::kDirect);
+  if (bytes || bytes.error().code == ErrorCode::kNotFound) return {};
+  if (options.on_read_error) options.on_read_error({path, 0, env::kBlockBytes});
+  return tl::unexpected(bytes.error());
+}
+
 Result<StorageState> read_state(rocksdb::DB& database, const std::filesystem::path& directory) {
   std::string bytes;
   const rocksdb::Status status = database.Get({}, kStateKey, &bytes);
@@ -56,6 +65,7 @@ Result<StorageState> inspect_store(const std::filesystem::path& directory) {
 Result<> check_before_opening(const RocksDbOptions& options) {
   const auto names = env::get_posix_file_system().list_directory(options.directory);
   SITELOG_RETURN_IF_ERROR(names);
+  SITELOG_RETURN_IF_ERROR(check_identity_file(options));
   std::set<std::filesystem::path> paths;
   for (const std::string& name : *names) {
     if (name.ends_with(".sst") || name.ends_with(".blob")) paths.insert(options.directory / name);

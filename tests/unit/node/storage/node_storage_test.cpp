@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "consensus/record/record.h"
+#include "log/segment_file.h"
 #include "node/storage/state_file.h"
 #include "support/memory_storage.h"
 #include "support/simulated_file_system.h"
@@ -86,6 +87,41 @@ TEST_F(NodeStorageTest, LogOfUnknownClusterIsNotUsed) {
   for (const char* path : {"/data/state", "/data/log/owner", "/data/store/owner"})
     file_system_.flip_bit(path, 20);
   EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(get_or_throw(try_open())));
+}
+
+TEST_F(NodeStorageTest, UnmountedLogVolumeNeedsAResetButLeavesNoSuspicion) {
+  state_.set_start_count(1);
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  for (const Position applied_position : {Position{}, Position{Epoch{1}, end_lsn_}}) {
+    get_or_throw(store_.write({.state = {.position = applied_position}}));
+    get_or_throw(file_system_.rename_directory("/data/log", "/volume"));
+    for (int start_count = 0; start_count < 2; ++start_count)
+      EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(get_or_throw(try_open())));
+    get_or_throw(file_system_.remove_directory("/data/log"));
+    get_or_throw(file_system_.rename_directory("/volume", "/data/log"));
+    const auto storage = open_storage();
+    EXPECT_EQ(storage->get_initial_state().suspect_reason(), "");
+    EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
+  }
+}
+
+TEST_F(NodeStorageTest, UnreadableOwnerFileIsRewrittenAndMakesTheNodeSuspect) {
+  file_system_.make_block_unreadable("/data/log/owner", 0);
+  EXPECT_FALSE(NodeStorage::repair_owner_files(file_system_, "/data", "dr1"));
+  get_or_throw(NodeStorage::repair_owner_files(file_system_, "/data", "main1"));
+  EXPECT_EQ(find_owner_file_damage(file_system_, "/data"), std::nullopt);
+  const auto storage = open_storage();
+  EXPECT_THAT(storage->get_initial_state().suspect_reason(), HasSubstr("Input/output error"));
+  EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
+}
+
+TEST_F(NodeStorageTest, OutageOfTheLogVolumeChangesNothing) {
+  get_or_throw(open_storage()->get_log().prepare_segment(1));  // Its zeros stay readable.
+  file_system_.make_block_unreadable("/data/log/owner", 0);
+  file_system_.make_block_unreadable("/data/log/" + log::format_segment_name({}), 0);
+  const std::uint64_t written_byte_count = file_system_.get_written_byte_count();
+  EXPECT_FALSE(NodeStorage::repair_owner_files(file_system_, "/data", "main1"));
+  EXPECT_EQ(file_system_.get_written_byte_count(), written_byte_count);
 }
 
 TEST_F(NodeStorageTest, DropsVoidLogOnlyWithoutEvidenceOfItsCommit) {

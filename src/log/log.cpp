@@ -52,6 +52,7 @@ struct Log::State {
         writer(segments, spares, options) {}
 
   Result<> recover(bool has_segments, Lsn scan_from_lsn);
+  Result<> reset_end(Lsn end_lsn, bool may_damage_block);
   Result<> complete_truncation();
   // Opens the segment that holds `lsn`, limited to its flushed frames.
   Result<SegmentFile> open_flushed_segment(Lsn lsn);
@@ -119,11 +120,20 @@ Result<> Log::State::recover(bool has_segments, Lsn scan_from_lsn) {
         [&](const SpareSegments::Spare& first) { return segments.add_segment(first.path, end_lsn); }));
   }
   cache = std::make_unique<FrameCache>(end_lsn, options.cache_bytes);
-  return writer.reset_end(end_lsn);
+  // Unless it skipped damage, the scan has just read valid frames in the last block.
+  return reset_end(end_lsn, /*may_damage_block=*/open_report.skipped_segment_lsn.has_value());
+}
+
+Result<> Log::State::reset_end(Lsn end_lsn, bool may_damage_block) {
+  return writer.reset_end(end_lsn, may_damage_block).map([this](std::optional<Lsn> damaged_segment_lsn) {
+    const std::lock_guard lock(damage_mutex);
+    if (damaged_segment_lsn) damage_reports.insert(*damaged_segment_lsn);
+  });
 }
 
 Result<> Log::State::complete_truncation() {
-  if (is_truncation_pending) SITELOG_RETURN_IF_ERROR(writer.reset_end(cache->get_flushed_lsn()));
+  if (is_truncation_pending)
+    SITELOG_RETURN_IF_ERROR(reset_end(cache->get_flushed_lsn(), /*may_damage_block=*/true));
   is_truncation_pending = false;
   return {};
 }

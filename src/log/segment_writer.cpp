@@ -27,12 +27,18 @@ SegmentWriter::SegmentWriter(SegmentSet& segments, SpareSegments& spares, const 
       buffer_(env::allocate_aligned(options.max_write_bytes + 2 * env::kBlockBytes +
                                     get_max_prewrite_bytes(options))) {}
 
-Result<> SegmentWriter::reset_end(Lsn end_lsn) {
+Result<std::optional<Lsn>> SegmentWriter::reset_end(Lsn end_lsn, bool may_damage_block) {
   const auto segment = segments_.make_last_segment(end_lsn);
   SITELOG_RETURN_IF_ERROR(segment);
   const std::uint64_t end_offset = end_lsn - segment->start_lsn;
-  const auto partial_block = segments_.get_bad_block_reader().read_bytes(
-      *segment->file, align_down(end_offset, env::kBlockBytes), end_offset % env::kBlockBytes);
+  const std::uint64_t block_offset = align_down(end_offset, env::kBlockBytes);
+  auto partial_block = segment->file->read(block_offset, end_offset - block_offset);
+  std::optional<Lsn> damaged_segment_lsn;
+  if (!partial_block && may_damage_block) {
+    damaged_segment_lsn = segment->start_lsn;
+    partial_block =
+        segments_.get_bad_block_reader().read_bytes(*segment->file, block_offset, end_offset - block_offset);
+  }
   SITELOG_RETURN_IF_ERROR(partial_block);
   SITELOG_RETURN_IF_ERROR(segment->file->truncate(end_offset));
   segment->file->sync();
@@ -47,7 +53,7 @@ Result<> SegmentWriter::reset_end(Lsn end_lsn) {
     return write_range({}, end_lsn, end_lsn);
   });
   if (!result) spdlog::warn("cannot preallocate the last log segment: {}", result.error().message);
-  return {};
+  return damaged_segment_lsn;
 }
 
 // A write that does not fit leaves the rest of the segment unused, so large ones shrink towards its end.

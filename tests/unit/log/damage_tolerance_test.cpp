@@ -67,6 +67,27 @@ TEST_F(DamageToleranceTest, UnreadableDiskFailsTheOpenAndCutsNothing) {
   EXPECT_EQ(file_system_.get_written_byte_count(), written_bytes);
 }
 
+TEST_F(DamageToleranceTest, TruncationReportsAnUnreadableBlockThatItOverwrites) {
+  options_.cache_bytes = 64 * kKiB;  // So that nothing but the rewrite reads the block.
+  reopen_log();
+  write_frames(2, 1000);
+  file_system_.make_block_unreadable(path_, 30'500);
+  get_or_throw(log_->truncate(Lsn{31'000}));
+  repair_log(31'000);
+  EXPECT_EQ(reopen_log().condition, LogCondition::kClean);
+  expect_log_range(0, 31'000);
+}
+
+TEST_F(DamageToleranceTest, LastBlockThatFailsAfterTheScanIsNotOverwritten) {
+  log_.reset();
+  options_.can_repair = false;
+  // A log that ends below scan_from_lsn saves its loss record between the scan and the rewrite of the block.
+  file_system_.intercept_next_write([this] { file_system_.make_block_unreadable(path_, 29'500); });
+  EXPECT_THAT(get_error_message(Log::open(file_system_, "log", options_, Lsn{31'000})),
+              HasSubstr("Input/output error"));
+  EXPECT_FALSE(open_file(path_)->read(29'500, 1));  // A write would have made it readable.
+}
+
 TEST_F(DamageToleranceTest, TruncationPassesDamageBeforeTheCut) {
   file_system_.flip_bit(path_, 10'500);
   for (const Lsn cut_lsn : {Lsn{25'000}, Lsn{20'000}}) {

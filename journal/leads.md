@@ -6,8 +6,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 | Lead | Where |
 |---|---|
-| An unreadable last block is taken for 0xFF, which may then be written over valid frames without a report | `SegmentWriter::reset_end` |
-| A member's attestation never expires, however long the corrupt node then waits. The other site's copy may be 0.5 s behind at a reset | `StoreAttestor`, `ResetGuard` |
+| The other remote node's copy may be 0.5 s behind at the reset of a running node, which acknowledges until then. A loss needs that node, or the link, and then the primary's site to fail at that moment | `ResetGuard` |
 | After etcd is restored from a snapshot, a second epoch 2 has the same history id, so a backup's mirror can mix the two | `make_history_id` |
 | A copy of a directory whose host resolves the recorded name to itself passes the handshake | `check_source_address` |
 | `audit` from a host that reaches only an abandoned site confirms no epoch | `audit.cpp` |

@@ -15,6 +15,7 @@ constexpr Duration kMonitorProbeInterval = 2s;
 constexpr Duration kMonitorSilenceTimeout = 30s;
 constexpr Duration kElectionTimeout = 10s;
 constexpr Duration kElectionPollInterval = 200ms;
+constexpr Duration kOutdatedViewTimeout = 5s;
 
 template <class Response, class Request>
 Result<Response> call_process(const Connection& connection, const Request& request, Duration timeout) {
@@ -95,7 +96,7 @@ Result<consensus::OperationResult> ClusterClient::submit_operation(
   SITELOG_CHECK(get_cluster_id() != 0, "an operation needs a selected cluster");
   monitor::MonitorRequest request;
   *request.mutable_operation() = operation;
-  const TimePoint deadline = std::chrono::steady_clock::now() + kElectionTimeout;
+  const TimePoint start_time = std::chrono::steady_clock::now();
   while (true) {
     std::vector<std::string> problems;
     for (const config::ProcessConfig& monitor : config_.monitors) {
@@ -109,10 +110,12 @@ Result<consensus::OperationResult> ClusterClient::submit_operation(
         return make_error("{}; the outcome is unknown, so check `sitelog history`", response.error().message);
       const consensus::OperationResult& result = response->operation_result();
       if (result.error().empty()) return result;
-      if (!result.is_monitor_inactive()) return make_error("{}", result.error());
+      const bool is_awaiting_heartbeats =
+          result.is_view_outdated() && std::chrono::steady_clock::now() < start_time + kOutdatedViewTimeout;
+      if (!result.is_monitor_inactive() && !is_awaiting_heartbeats) return make_error("{}", result.error());
       problems.push_back(fmt::format("{}: {}", monitor.name, result.error()));
     }
-    if (std::chrono::steady_clock::now() >= deadline) {
+    if (std::chrono::steady_clock::now() >= start_time + kElectionTimeout) {
       return make_error("no monitor is active, so nothing was changed\n  {}", fmt::join(problems, "\n  "));
     }
     std::this_thread::sleep_for(kElectionPollInterval);

@@ -58,8 +58,8 @@ class ClusterClient {
   Result<node::GetStateResponse> fetch_node_state(const consensus::Member& member) const;
   Result<consensus::ClusterView> fetch_view(const config::ProcessConfig& monitor) const;
 
-  // Finds the active monitor, waiting briefly for an election. Never resends an operation that a monitor
-  // may have started.
+  // Finds the active monitor, waiting briefly for an election, or for heartbeats that it lacks. Never resends
+  // an operation that a monitor may have started.
   Result<consensus::OperationResult> submit_operation(const consensus::Operation& operation) const;
 
  private:

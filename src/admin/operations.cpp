@@ -256,7 +256,11 @@ Result<Operation> make_forced_promotion(const ClusterState& state, const std::st
 }
 
 Result<Report> run_operation(const ClusterClient& client, const ClusterState& state, Operation operation) {
-  if (operation.accept_data_loss()) SITELOG_RETURN_IF_ERROR(depose_old_primary(client, state, operation));
+  if (operation.accept_data_loss()) {
+    SITELOG_RETURN_IF_ERROR(depose_old_primary(client, state, operation));
+  } else if (state.view.is_writable()) {
+    *operation.mutable_healthy_voters() = state.get_primary_status().healthy_voters();
+  }
   const auto address_warnings = check_new_addresses(client, state, operation);
   SITELOG_RETURN_IF_ERROR(address_warnings);
   if (address_warnings->empty() && needs_direct_address_change(state, operation))

@@ -333,3 +333,16 @@ def test_can_stop_does_not_count_a_standby_that_has_just_paused(make_cluster):
     wait_for_success(cluster, "member", "can-stop", "dr2")
     cluster.pause_processes("dr1")
     assert cluster.run_admin_command("member", "can-stop", "dr2", check=False).returncode == 1
+
+
+def test_operation_is_accepted_as_soon_as_a_restarted_standby_has_resumed_writes(make_cluster):
+    # The primary reports at once that writes have resumed, but the standby only in its next heartbeat.
+    cluster = make_cluster("--sites", "main=2,dr=1", settings={"timeouts.heartbeat_interval": "500ms",
+                                                               "timeouts.failure_timeout": "20s",
+                                                               "timeouts.site_loss_timeout": "60s"})
+    for _ in range(3):
+        cluster.kill_processes("dr1")
+        cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
+        cluster.start_processes("dr1")
+        cluster.wait_until_writable()
+        cluster.run_admin_command("member", "set", "main2", "--priority", "3", "--dry-run")

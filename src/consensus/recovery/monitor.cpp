@@ -160,6 +160,7 @@ void Monitor::handle_operation(TimePoint now, std::uint64_t operation_id, const 
     result.set_error(fmt::format("another operation is in progress: {}", operation_->operation.cause()));
   } else if (auto approval = check_operation(make_context(), operation); !approval) {
     result.set_error(approval.error().message);
+    result.set_is_view_outdated(is_view_outdated(make_context(), operation));
   } else if (operation.is_dry_run()) {
     result = approval->expected_result;
   } else {

@@ -342,6 +342,14 @@ Result<ApprovedOperation> check_operation(const RecoveryContext& context, const 
   return approval;
 }
 
+bool is_view_outdated(const RecoveryContext& context, const Operation& operation) {
+  return std::ranges::any_of(operation.healthy_voters(), [&](const std::string& name) {
+    const NodeStatus* status = context.find_registered_node(name);
+    return !context.is_writable() || !is_healthy_voter(context, name) || status == nullptr ||
+           status->is_behind_since_start();
+  });
+}
+
 OperationResult make_operation_result(const RecoveryContext& context, const NodeReports& reports,
                                       const RecoveryPlan& plan) {
   OperationResult result;

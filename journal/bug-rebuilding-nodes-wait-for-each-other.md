@@ -12,6 +12,6 @@ been unassigned for more than 10 s, and each of its turns as the relay restarted
 
 **Failed attempt.** A timeout of 1 s for a former relay passed the seed. But the timeout also grows with the bytes already copied, so a large copy would still have waited for ever.
 
-**Cost.** None known. The two nodes still wait for about 20 s, and longer after a large partial copy.
+**Cost.** None known. Three nodes [still waited for over 30 s](bug-rebuilding-site-waits-for-every-relay.md).
 
 **Tests.** `AlternatingRelayTest`, and `simulator_seed_804956`. Other changes can alter what that seed does, and the simulator has no directed scenario for this fault.

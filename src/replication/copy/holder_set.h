@@ -79,6 +79,7 @@ class HolderSet {
   CopySources sources_;
   HolderMap holders_;
   Duration source_outage_{};
+  Duration forwarding_stall_{};  // For how long sources that are being rebuilt have delivered no store bytes.
   std::uint64_t last_complete_bytes_ = 0;
   Duration trial_duration_{};
   Duration trial_waiting_time_{};

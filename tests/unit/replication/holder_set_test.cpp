@@ -20,6 +20,7 @@ class AlternatingRelayTest : public testing::Test {
     CopySources sources;
     sources.peers.resize(1);
     sources.peers.front().set_name(assigned_name);
+    sources.peers.insert(sources.peers.end(), other_peers_.begin(), other_peers_.end());
     sources.initial_count = 1;
     holders_.set_sources(sources);
     for (Duration time{}; time < kLinkStallTimeout; time += kTickInterval) {
@@ -35,6 +36,7 @@ class AlternatingRelayTest : public testing::Test {
     return "";
   }
 
+  std::vector<CopyPeer> other_peers_;  // HolderSet discards the offer of a source that is no peer.
   CopyProgress progress_;
   HolderSet holders_;
   std::uint64_t complete_bytes_ = 0;
@@ -44,6 +46,21 @@ TEST_F(AlternatingRelayTest, LeavesASiblingThatDeliversNothingAsTheRelay) {
   ASSERT_EQ(run_turn("holder", 0), "");
   ASSERT_EQ(run_turn("sibling", 0), "");
   EXPECT_EQ(run_turn("holder", 0), "holder");
+}
+
+// Otherwise each node of a larger site would wait through a whole turn of its own.
+TEST_F(AlternatingRelayTest, LeavesItInTheFirstTurnAsTheRelay) {
+  ASSERT_EQ(run_turn("sibling", 0), "");
+  holders_.forget_offers();  // As after it has adopted the checkpoint of a sibling.
+  other_peers_ = {progress_.source()};
+  EXPECT_EQ(run_turn("holder", 0), "holder");
+}
+
+TEST_F(AlternatingRelayTest, KeepsItInTheFirstTurnAsTheRelayIfItHasJustDelivered) {
+  ASSERT_EQ(run_turn("sibling", 0), "");
+  ASSERT_EQ(run_turn("sibling", 1), "");
+  other_peers_ = {progress_.source()};
+  EXPECT_EQ(run_turn("holder", 0), "");
 }
 
 TEST_F(AlternatingRelayTest, KeepsASiblingThatDeliversAsTheRelay) {

@@ -12,6 +12,7 @@ cmake_host_system_information(RESULT core_count QUERY NUMBER_OF_LOGICAL_CORES)
 math(EXPR seed_count "${core_count} * 150")
 add_test(NAME simulator COMMAND simulator --seeds ${seed_count})
 add_test(NAME simulator_determinism COMMAND simulator --first-seed 1000000 --seeds 20 --repeat)
+add_test(NAME simulator_seed_4319 COMMAND simulator --first-seed 4319 --seeds 1)
 add_test(NAME simulator_seed_804956 COMMAND simulator --first-seed 804956 --seeds 1)
 
 # For a bug under the README's "Known issues". The test is skipped if the seed fails with `expected_error`.

@@ -28,7 +28,7 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
                                  {"slow disk", &FaultInjector::slow_disks},
                                  {"starved CPU", &FaultInjector::starve_cpus},
                                  {"repeated pauses", &FaultInjector::pause_repeatedly},
-                                 {"full disk", &FaultInjector::fill_disks},
+                                 {"full or nearly full disk", &FaultInjector::consume_disk_space},
                                  {"misplaced disk", &FaultInjector::misplace_disks},
                                  {"etcd outage", &FaultInjector::stop_etcd},
                                  {"rule set", &FaultInjector::restore_normal_rule},
@@ -41,8 +41,12 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
   }
   if (world.scenario.hazard == Scenario::Hazard::kNone && world.scenario.retained_log_bytes >= kGiB)
     faults.push_back({"damaged segment", &FaultInjector::damage_applied_log});
-  if (world.scenario.hazard == Scenario::Hazard::kForcedPromotion)
-    faults.push_back({"forced promotion", &FaultInjector::force_promotion});
+  if (world.scenario.has_more_full_disks) faults.push_back({"full disk", &FaultInjector::fill_disks});
+  if (world.scenario.hazard == Scenario::Hazard::kForcedPromotion) {
+    faults.insert(faults.end(),
+                  {{"forced promotion", &FaultInjector::force_promotion},
+                   {"unprepared forced promotion", &FaultInjector::force_unprepared_promotion}});
+  }
   if (world.scenario.hazard == Scenario::Hazard::kEtcdLoss)
     faults.push_back({"etcd loss", &FaultInjector::wipe_etcd});
   weighted_faults_.push_back(faults.front());
@@ -320,11 +324,17 @@ void FaultInjector::slow_disks(const Targets& targets) {
 }
 
 void FaultInjector::fill_disks(const Targets& targets) {
-  const auto add_fault =
-      world_.random.draw_percent(60) ? &SimulatedNode::add_full_disk : &SimulatedNode::add_low_space;
-  for_each_node(targets, [this, add_fault](SimulatedNode& node) {
-    (node.*add_fault)(1);
-    schedule_undo([&node, add_fault] { (node.*add_fault)(-1); });
+  for_each_node(targets, [this](SimulatedNode& node) {
+    node.add_full_disk(1);
+    schedule_undo([&node] { node.add_full_disk(-1); });
+  });
+}
+
+void FaultInjector::consume_disk_space(const Targets& targets) {
+  if (world_.random.draw_percent(60)) return fill_disks(targets);
+  for_each_node(targets, [this](SimulatedNode& node) {
+    node.add_low_space(1);
+    schedule_undo([&node] { node.add_low_space(-1); });
   });
 }
 
@@ -441,6 +451,20 @@ void FaultInjector::damage_applied_log(const Targets& targets) {
   });
 }
 
+void FaultInjector::submit_forced_promotion(const SimulatedNode& target) {
+  consensus::Operation operation;
+  operation.set_cause("forced promotion");
+  operation.set_primary(target.get_name());
+  operation.set_accept_data_loss(true);
+  cluster_.submit_operation(operation);
+}
+
+// No node is stopped first, so the old primary may be running, paused or cut off.
+void FaultInjector::force_unprepared_promotion(const Targets& /*targets*/) {
+  has_destroyed_data_ = true;
+  submit_forced_promotion(*world_.random.pick(cluster_.get_nodes()));
+}
+
 // As in the runbook, the old primary and other nodes are stopped first. The new primary lags, and the holders
 // of the longest log may go silent after the check.
 void FaultInjector::force_promotion(const Targets& /*targets*/) {
@@ -461,11 +485,7 @@ void FaultInjector::force_promotion(const Targets& /*targets*/) {
   });
   world_.scheduler.schedule(kLagDuration + kDetectionDelay, [this, target] {
     if (!world_.are_faults_enabled) return;
-    consensus::Operation operation;
-    operation.set_cause("forced promotion");
-    operation.set_primary(target->get_name());
-    operation.set_accept_data_loss(true);
-    cluster_.submit_operation(operation);
+    submit_forced_promotion(*target);
     if (!target->is_open() || world_.random.draw_percent(50)) return;
     for (const auto& node : cluster_.get_nodes()) {
       if (!node->is_open() || node->get_storage().get_end_lsn() <= target->get_storage().get_end_lsn())

@@ -44,6 +44,7 @@ class FaultInjector {
   void cut_links(const Links& links, Duration min_duration = {});
   void for_each_node(const Targets& targets, const std::function<void(SimulatedNode&)>& action);
   void restart_later(Process& process);
+  void submit_forced_promotion(const SimulatedNode& target);
   bool is_rollback_detectable(const std::string& name, const Backup& backup) const;
 
   void kill_processes(const Targets& targets);
@@ -62,6 +63,7 @@ class FaultInjector {
   void slow_disks(const Targets& targets);
   void starve_cpus(const Targets& targets);
   void fill_disks(const Targets& targets);
+  void consume_disk_space(const Targets& targets);
   void stop_monitors(const Targets& targets);
   void stop_etcd(const Targets& targets);
   void switch_over(const Targets& targets);
@@ -73,6 +75,7 @@ class FaultInjector {
   void flip_log_bits(const Targets& targets);
   void damage_applied_log(const Targets& targets);
   void force_promotion(const Targets& targets);
+  void force_unprepared_promotion(const Targets& targets);
   void wipe_etcd(const Targets& targets);
 
   World& world_;

@@ -28,8 +28,9 @@ SimulatedClients::SimulatedClients(World& world, Process& process, node::NodeSto
     : world_(world),
       process_(process),
       database_(storage.get_database()),
+      log_(storage.get_log()),
       replica_(replica),
-      reader_(database_, storage.get_log(), published_state_, scan_cursors_),
+      reader_(database_, log_, published_state_, scan_cursors_),
       executor_({*this, database_, *this, published_state_, world.scenario.config},
                 /*frame_buffer_bytes=*/16 * kKiB) {}
 
@@ -196,7 +197,9 @@ void SimulatedClients::check_reply(const Call& call) {
   if (request.outcome != Request::Outcome::kSucceeded) {
     CHECK_INVARIANT(!request.is_logged || request.outcome == Request::Outcome::kUnknown,
                     "a logged write was refused with {}", request.reply);
-    const bool is_trimmed = request.reply.starts_with("-TRIMMED");
+    const bool is_trimmed = request.kind == Request::Kind::kLogRead &&
+                            request.read->log_read->position.lsn < log_.get_start_lsn() &&
+                            request.reply.starts_with("-TRIMMED");
     CHECK_INVARIANT(request.outcome != Request::Outcome::kFailed || is_excused || is_trimmed,
                     "{} failed with {}", call.arguments.front(), request.reply);
     return;

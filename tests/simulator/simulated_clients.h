@@ -76,6 +76,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   World& world_;
   Process& process_;
   store::Database& database_;
+  const log::Log& log_;
   std::optional<consensus::Replica>& replica_;
   execution::PublishedState published_state_;
   execution::StateSnapshot state_;

@@ -113,7 +113,9 @@ class Simulation {
     // A standby that stored an amendment and failed before it acknowledged that cannot tell so afterwards.
     rule::NodeSet voters = world_.log_oracle.get_voters();
     const auto get_amendment = [&](std::size_t index) {
-      return cluster_.get_node(membership[index].name).get_replica().make_status().amendment();
+      const consensus::NodeStatus status =
+          cluster_.get_node(membership[index].name).get_replica().make_status();
+      return status.amendment().epoch() == record.epoch() ? status.amendment() : consensus::Amendment{};
     };
     for (std::size_t index = 0; index < membership.size(); ++index) {
       const consensus::Amendment amendment = get_amendment(index);

@@ -58,7 +58,9 @@ struct Etcd {
 
 // What the simulated processes share.
 struct World {
-  explicit World(std::uint64_t seed) : random(seed), scenario(make_scenario(random)) {}
+  explicit World(std::uint64_t seed) : random(seed), scenario(make_scenario(random)) {
+    scenario.has_more_full_disks = seed % 4 >= 2;
+  }
 
   Random random;
   Scenario scenario;

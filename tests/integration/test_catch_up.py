@@ -159,16 +159,19 @@ def test_writes_do_not_wait_for_a_site_that_returns_empty(make_cluster, start_lo
 
 
 @pytest.mark.parametrize("has_flow_control", [True, False])
-def test_flow_control_bounds_the_lag_of_the_spare(make_cluster, has_flow_control):
-    cluster = make_cluster("--sites", "main=4,dr=1,far=1", settings=SMALL_WINDOWS | {
+@pytest.mark.parametrize("spare, options", [
+    pytest.param("dr2", ["--intra-site-links"], id="two_sites"),  # The cap must cover the path from dr1.
+    pytest.param("far1", ["--sites", "main=4,dr=1,far=1"], id="three_sites")])
+def test_flow_control_bounds_the_lag_of_the_spare(make_cluster, spare, options, has_flow_control):
+    cluster = make_cluster(*options, settings=SMALL_WINDOWS | {
         "replication.flow_control": str(has_flow_control).lower(), "replication.max_spare_lag": "5MiB",
         "replication.guaranteed_rate": "500KB"})
-    cluster.change_link("nodes", "far1", "--bandwidth-mbit", 8, "--one-way")
+    cluster.change_link("nodes", spare, "--bandwidth-mbit", 8, "--one-way")
     write_values(cluster, 24 * MIB)
     cluster.wait_for_status(lambda status: (status["expected_stall_ms"] or 0) > 2000,
-                            "the expected stall reflects the 1 MB/s of far1")
-    assert (cluster.get_node_status("far1")["lag_bytes"] < 10 * MIB) == has_flow_control
-    cluster.change_link("nodes", "far1", "--heal")
+                            f"the expected stall reflects the 1 MB/s of {spare}")
+    assert (cluster.get_node_status(spare)["lag_bytes"] < 10 * MIB) == has_flow_control
+    cluster.change_link("nodes", spare, "--heal")
     cluster.wait_for_status(lambda status: not status["flow_controlled"], "flow control has ended")
     cluster.verify_replicas()
 

@@ -83,21 +83,36 @@ def test_failed_read_starts_a_repair(make_cluster, name, read_damaged_log):
     assert cluster.get_status()["epoch"] == epoch
 
 
-def test_empty_node_catches_up_although_its_source_is_damaged(make_cluster):
-    cluster = make_cluster(settings=NO_SCRUBBER)
+def stop_and_damage_sources_of_dr2(cluster):
+    """Each possible source loses an early and a late frame. Returns the positions by transfer id."""
     positions = fill_cluster(cluster, mebibytes=10)
     stop_with_applied_log(cluster)
-    # Each possible source has lost an early and a late frame.
     for name, first_index in itertools.product(set(NODES) - {"dr2"}, (20, 120)):
         transfer_id = f"old-{first_index + 20 * NODES.index(name)}"
         damage_payload(cluster, name, transfer_id, positions[transfer_id])
+    return positions
+
+
+def test_empty_node_catches_up_although_its_source_is_damaged(make_cluster):
+    cluster = make_cluster(settings=NO_SCRUBBER)
+    positions = stop_and_damage_sources_of_dr2(cluster)
     restart_cluster(cluster)  # First, because a new epoch can change dr2's source just before its damage.
+    assert not any(get_health(cluster, name)["repaired_segment_count"] for name in NODES)
     cluster.wipe_processes("dr2")
     cluster.start_processes("dr2")
     cluster.wait_until_healthy()
     assert_payloads(cluster.open_connection("dr2"), positions)
     wait_until(lambda: any(get_health(cluster, name)["repaired_segment_count"] for name in NODES),
                "a source has repaired its log")
+
+
+def test_empty_node_catches_up_from_damaged_sources_while_the_cluster_starts(make_cluster):
+    """The new epoch changes dr2's source, so a few runs meet no damage and need no repair."""
+    cluster = make_cluster(settings=NO_SCRUBBER)
+    positions = stop_and_damage_sources_of_dr2(cluster)
+    cluster.wipe_processes("dr2")
+    restart_cluster(cluster)
+    assert_payloads(cluster.open_connection("dr2"), positions)
 
 
 def test_replay_continues_after_a_repair(make_cluster):

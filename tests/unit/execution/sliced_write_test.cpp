@@ -248,6 +248,19 @@ TEST_F(ExecutorWorkTest, LargeRepliesOfTransactionsAreLimitedToARate) {
   EXPECT_EQ(run_exec(1), "");
 }
 
+TEST_F(ExecutorWorkTest, QueuedTransactionsThatReadLargeValuesCauseNoBusyForTransfers) {
+  Words words{"MGET"};
+  words.insert(words.end(), 50, "large");
+  std::vector<Request*> requests;
+  for (int count = 0; count < 3; ++count) requests.emplace_back(submit_write(0, words))->is_exec = true;
+  requests.push_back(submit_write(1, {"TRANSFER", "t1", "a", "b", "1"}));
+  run_until_idle();
+  for (const Request* request : requests)
+    EXPECT_EQ(request->outcome, Request::Outcome::kSucceeded) << request->reply;
+  EXPECT_TRUE(requests.back()->is_logged);
+  EXPECT_THAT(requests.front()->count_reply_bytes(), testing::Ge(50 * kMiB));
+}
+
 TEST_F(SlicedWriteTest, MissingPrefetchIsRepeatedWithoutReordering) {
   for (const bool is_cold : {false, true}) {
     storage_.set_cache_cold(is_cold);

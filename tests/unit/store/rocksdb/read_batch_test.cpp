@@ -90,17 +90,23 @@ void evict_files(const std::filesystem::path& directory) {
   }
 }
 
+bool supports_direct_reads(const std::filesystem::path& directory) {
+  const int descriptor = ::open((directory / "probe").c_str(), O_CREAT | O_RDWR | O_DIRECT | O_CLOEXEC, 0600);
+  return descriptor >= 0 && ::close(descriptor) == 0;
+}
+
 class ColdLookupTest : public testing::TestWithParam<bool> {};
 
 // The block cache is too small for the indexes and filters, and compactions replace the files meanwhile.
 TEST_P(ColdLookupTest, BatchesOfAnySizeAgreeWithTheModel) {
   constexpr std::uint64_t kKeyCount = 40000;
   const test_support::TemporaryDirectory directory;
+  if (GetParam() && !supports_direct_reads(directory.get_path())) GTEST_SKIP() << "this host has no O_DIRECT";
   const auto storage = open_rocksdb_storage({.directory = directory.get_path() / "store",
                                              .memory_bytes = 256 * kKiB,
                                              .min_ingested_row_count = 1,
                                              .use_direct_reads = GetParam()});
-  if (!storage && GetParam()) GTEST_SKIP() << storage.error().message;
+  ASSERT_TRUE(storage) << storage.error().message;
   std::mt19937_64 random(1);
   std::map<std::string, std::string> model;
   for (std::uint64_t step = 1; step <= 30; ++step) {

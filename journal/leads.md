@@ -50,6 +50,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 ## Tests that are narrower or stricter than the product
 
-- The simulator's forced promotion now always stops the old primary first. Only directed scenarios promote beside a running one.
+- A [review of the changed tests](changed-tests.md) left four gaps. No test runs node-redis's `createSentinel`. ThreadSanitizer ignores races in callbacks from RocksDB. A node whose `/health` returns 200 may refuse `LOG.READ` for 30 s. The black box's background load pauses while its consumer lags.
 - The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.
 - The black box's `rule_weakened` does not yet excuse a [restarted standby that catches up](bug-old-standby-blocks-site-loss-rule.md), so it may report a violation that is none.

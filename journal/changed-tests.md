@@ -1,0 +1,58 @@
+# Tests that were changed
+
+A fault test may be replaced only by one as strict. This is a model-labelled review, by a reviewer who wrote none of the changes, of every line that `tests/` lost between release 0.2.0 (`04c2dbe`) and `b183086`,
+and of the tests that were narrowed before 0.2.0. *Necessary* means that the old check contradicts the corrected product, and that the new one excuses no more than the correction needs.
+
+## Simulator
+
+| Change | Verdict |
+|---|---|
+| `-TRIMMED` was excused for every request | **Restored.** Only for a `LOG.READ` whose position precedes the node's log |
+| 40% of the full disks became low space | **Restored.** Half of the seeds have a second kind of fault that always fills the disk, which gives about the old rate. The other seeds, among them the pinned ones, keep their meaning. This found [a stall](bug-rebuilding-site-waits-for-every-relay.md) |
+| A forced promotion always stopped the old primary first | **Restored.** The old fault runs beside the new one |
+| The progress check excuses a stored but unacknowledged amendment | Necessary: a survivor cannot tell that its acknowledgement never left. **Narrowed** to amendments of the current epoch |
+| `RuleOracle` excuses a node that is behind since its start | [Necessary](bug-old-standby-blocks-site-loss-rule.md). The oracle derives that state from delivered messages, and two mutations test it. Its check of empty nodes became stricter |
+| `AmendmentOracle`, `LogOracle`, the simulated monitor and node, `mutations.cmake` | As strict or stricter: several freezes, removals, the start of a forced epoch |
+| `lose_main_after_admission` polls every 100 µs | The old test was wrong: it could miss the state that it is about. The assertions are the same |
+
+## Tests on real processes
+
+| Change | Verdict |
+|---|---|
+| `test_repair.py` wipes `dr2` after the restart, and polls for the repair | The old order could meet no damage, but it also covered a catch-up during the cluster's start. **Restored** as a second test. The first now also requires that nothing was repaired before the wipe |
+| `test_complete_copies.py` polls for the reset | Necessary: a node now resets only once intact members have vouched for the data |
+| `test_catch_up.py` tolerates a null `expected_stall_ms` | Null is the documented value while writes or the spare stall, and it raised a `TypeError`. The same number must still appear. No null occurred in 12 runs |
+| `javascript_load.mjs` uses the example's client, with its timeouts | Necessary: `createSentinel` [blocks](bug-node-redis-blocks-without-monitors.md), and the manual forbids it. The limits and the checks of the results are the same. Only unit tests now cover the Sentinel replies that it alone used |
+| `test_compatibility.py`, `test_examples.py`, `test_security.py`, `test_verify.py` | As strict or stricter |
+
+## Unit tests
+
+| Change | Verdict |
+|---|---|
+| `write_path_test` sends three large `EXEC`s one at a time | The old test depended on the machine's speed. **Restored** on a simulated clock, as `QueuedTransactionsThatReadLargeValuesCauseNoBusyForTransfers` |
+| Its order test uses `DEL`, and its stale prefetch moved to `StalePrefetchTest` | Necessary, since `MSET` loads nothing. The moved test also proves that the prefetch was repeated |
+| `sliced_write_test` reports an unexpected prefetch in `TearDown` | As strict |
+| `AfterWaitsForItsPosition` sends `READONLY` before `POSITION` | Necessary: that `POSITION` is now a read. `AFTER` still runs without `READONLY` |
+| `read_path_test` repeats a scan's last page | Necessary: the old test required an error for a valid retry. Expiry has its own tests |
+| `recovery_plan_test` waits one more heartbeat | As strict: the rule must stay for longer, and must change right afterwards |
+| `http/server_test` expects 200 for a bad `Range` | Stricter: the header is ignored |
+| `payload_copy_test` no longer expects a damaged frame to stop the copy | The old test required a bug. Six tests replace it, and they check the report and the kept segment |
+| `handshake_test`, `security_test` | Stricter: the old tests accepted a moved node and a missing revocation list |
+| `ledger_property_test` | Stricter: the model names the account |
+| `copy_check_test`, `rocksdb_storage_test`, `copy_server_test`, `slow_source_test` with `copy_fixture.h`, `reports_test`, `record_test`, `etcd_records_test`, `digest_worker_test`, `wire_test`, `fake_node.h` | As strict: new signatures, a new protocol version, or moved code |
+
+## Before 0.2.0
+
+| Change | Verdict |
+|---|---|
+| `slow_primary` allows the backoff (`e9663d1`) | Necessary. It is the documented delay, and zero for the first four replacements |
+| No crash of a `received` standby while the other site is destroyed (`e9663d1`) | Necessary: the guarantees then require a refusal. The standby is paused instead |
+| `brief_pause` is the first stall of its process (`3430d13`) | Follows the [product](../docs/slow-primary.md), which answers a second long stall with a switchover. `SlowPrimaryTest` checks both pauses |
+| `rule_weakened` counts a wiped node as lost until it has caught up (`571f327`, `d1f1a0c`) | Necessary. The limits of the runs on separate machines remain; those runs were not repeated |
+| The attribution of expired transfers (`fb84b82`) | The old checker was wrong, as `test_replay.py` shows |
+| The reference consumer's retry, and the pauses of the background load (`8cdd457`) | No assertion changed. **Still narrower:** a long run is not at the peak load throughout, and `rejoin_under_faults` counts only undisturbed time |
+| `LOG.READ` is retried after `/health` returns 200 (`8cc5d7c`) | The old test was wrong, since a node refuses reads while it joins an epoch. **Still narrower:** the refusal may last 30 s |
+| The slow spare moved to a third site (`78da055`) | **Restored.** The test runs on two sites too, with every path to `dr2` capped |
+| The corrupt read (`849944b`, `6b7140b`), the queue overflow (`30c2baa`) | As strict: only the setup changed, and a case was added |
+| Five tests skip on a host that lacks a feature | `ColdLookupTest` skipped after any failure to open the store. **Restored:** it skips only without `O_DIRECT`. The others probe the feature itself |
+| ThreadSanitizer ignores races with a frame in RocksDB or libcrypto | **Still narrower.** It needs instrumented builds of those libraries |

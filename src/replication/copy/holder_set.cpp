@@ -143,17 +143,17 @@ Holder* HolderSet::choose_new_source(const CheckpointState& state) {
   const bool is_usable = can_be_source(source) && source.offer.value().open_error().empty();
   const bool has_progress = std::exchange(last_complete_bytes_, state.complete_bytes) != state.complete_bytes;
   const bool needs_source = state.needs_source || state.is_lost;
-  const bool is_forwarding = source.offer && source.offer->is_forwarding();
-  if (!needs_source || has_progress || (source.offer && !is_forwarding)) {
+  const bool is_delivering = source.offer && (has_progress || !source.offer.value().is_forwarding());
+  if (!needs_source || is_delivering) {
     forwarding_stall_ = {};
-  } else if (is_forwarding) {
+  } else if (source.offer) {
     forwarding_stall_ += kTickInterval;
   }
   if (!needs_source) {
     source_outage_ = {};
   } else if (is_usable) {
     // Two nodes that copy from each other take turns as the relay, so a turn alone does not end the outage.
-    if (has_progress || !is_forwarding) source_outage_ = {};
+    if (is_delivering) source_outage_ = {};
   } else if (std::ranges::any_of(holders_,
                                  [](const auto& entry) { return entry.second.offer.has_value(); })) {
     // The time for which this node is itself cut off says nothing about the source.
@@ -165,7 +165,7 @@ Holder* HolderSet::choose_new_source(const CheckpointState& state) {
   // A turn as the relay ends before the timeout, so a new relay also counts the turns of its siblings.
   const bool is_relay = assigned.offer && !assigned.offer->is_forwarding();
   const Duration outage =
-      is_relay && is_forwarding ? std::max(source_outage_, forwarding_stall_) : source_outage_;
+      is_relay && source.offer ? std::max(source_outage_, forwarding_stall_) : source_outage_;
   // The usual minimum covers a restart.
   if (outage > (is_awaited ? 1s : 10s) +
                    estimate_copy_duration(equivalent != nullptr ? 0 : state.complete_bytes, is_awaited))

@@ -1,25 +1,54 @@
 # A disk rollback during a monitor outage loses confirmed writes
 
+**Fixed for monitors that are stopped or paused. It remains for a monitor that runs, but is cut off from the nodes.**
+
 **Found by** a model-labelled tester of the fixes to voters. 0.2.0 has it too.
 
 **Symptom.** `dr2` was down, and the monitors stopped. `dr1` acknowledged 100 transfers in 10 s. `main` and `dr1` crashed, and `dr1`'s files were rolled back in place by
 those 10 s. When `dr1` and two monitors started, `dr1` was promoted without the transfers.
 
-**Cause.** `LocalState::apply_registration` compares a restarted node's start count and log with its observation. Only monitors make observations (`Registrar::observe_node`), and
-commits go on without them. So the rollback that goes unnoticed is as long as the outage. `docs/guarantees.md` claimed at most a second, and is corrected.
+**Cause.** Only monitors observe how far a node's log has come, and commits go on without them. A restarted node that matched the last observation was evidence, however old that was.
 
-**Status: open.** No fix has been tried.
+## Why the recovery must wait
 
-**What the survivors know.** In this case, nothing. Compare a run in which `dr1` loses power at the time of the snapshot, so that the transfers are never confirmed. `dr1`'s disk, `dr2`'s
-disk and etcd are the same in both runs. The commit LSN and the acknowledgements were known only to `main` and to the lost state of `dr1`. A reachable node that holds the
-transfers, or only knows their commit LSN, needs no new check: a recovery starts from the longest log, and refuses one that ends before the highest commit LSN that a node reports.
+Compare a run in which every process loses power at the time of the snapshot, and `dr1` and two monitors return. Their disks and etcd are the same in both runs. So a recovery
+waits in both, or loses the transfers. No marker on `dr1` helps, because the snapshot can precede it. Nodes that write their own observations to etcd (considered, not built)
+would fail in the same way when etcd stops with the monitors, and commits must continue then.
 
-**What a fix would need.** One of these:
+## Fix
 
-- *A wait in both runs.* A node that restarts after an interval that no monitor observed counts only if the recovery would also have a quorum without it. The
-  monitors must record those intervals. The failover above would wait for `main` or a forced promotion, and so would the one after a power loss of both sites from which only `dr` returns.
-  It protects against one rolled-back disk, and changes the recovery quorum, its prediction and the simulator's oracles.
-- *A second record of the progress.* Nodes write their observations to etcd themselves while no monitor is active. That restores the bound of a second, but not while etcd is down too,
-  and nodes would need access to etcd.
+- A process is *unverified* in an epoch if an earlier one could have acknowledged in it, until it has caught up with that epoch's primary, or that primary has admitted it with a
+  complete log. The flag is in memory, so no disk can clear it.
+- A monitor has *observed* a node's commits if it has heard the epoch's primary, or a verified process of that node. A pause of over 1 s cancels that if the process
+  was reachable when it began. Statuses that arrive within 1 s of such a pause do not count, because they may have been queued.
+- `check_recovery_quorum` requires that the quorum also holds without any one node that is unverified and not observed. So does the use of a freeze to void log.
+- That is waived if the primary and every voter have reported, or `store rebuild` has given up the others. No holder is left to wait for.
 
-**Test.** `test_rollback_during_a_monitor_outage_loses_no_write` is expected to fail.
+**Safety.** Let one disk be rolled back, on node N. N has restarted. If it is verified, the primary has shown that N holds all that it acknowledged. If the monitor has observed it, the monitor
+knows the commit LSN to within a heartbeat, and step 5 refuses a shorter log. Otherwise the quorum holds without N, and so has an intact node of every commit set.
+
+The observation is in the monitor's memory, like that commit LSN. It needs no sharing: a monitor that reaches a quorum already takes the lease from one that does not.
+
+## Cost
+
+A recovery newly waits, for a silent voter or a forced promotion, only if no monitor that observed the last commits is still running, and a restarted node is the only evidence of some commit set.
+
+| Run, under the default rule | Before | Now |
+|---|---|---|
+| Any fault that one monitor survives, including a power loss in both data sites | No wait | No wait |
+| The monitors restart and `main` is lost; `dr` keeps running | No wait | No wait |
+| Every machine loses power, and all nodes return | No wait | No wait |
+| The same, and any five return; all acknowledge at `flushed` | No wait | No wait |
+| The same, and only `dr` returns | Promoted, but writes need `rule set` or `site_loss_rule` | Waits for `main` |
+| The same, and only `main1` returns | Promoted, without writes | Waits for more nodes |
+
+There is one more field in `NodeStatus`, and no stored one. `StandbyBecomesAVoterWithoutMonitorsAndRecoveryAwaitsIt` ended with the fifth run. It now pauses the `dr` nodes instead of restarting them.
+
+## What remains
+
+- **A cut.** If a monitor runs but hears no node of the commit set, it takes their silence for their end. It sees exactly the same when both data sites lose power, after which promise 5
+  requires a failover to a `dr` node that returns. `RunningMonitorsFailOverAfterEveryNodeLosesPowerSilently` and `RollbackWhileTheMonitorsAreCutOffLosesNoWrite` are those two runs. A wait in both would
+  end the automatic failover whenever `main` is lost while the needed `dr` node reboots, because a host without power refuses no connection. The second test is skipped while it shows the loss.
+- **Two rolled-back disks** of one commit set vouch for each other. To exclude that, every voter would have to return after a power loss on every machine.
+
+**Tests.** `test_rollback_during_a_monitor_outage_loses_no_write`; `restarted_evidence_test`; the mutations `trust_unobserved_restart` and `observe_while_paused`.

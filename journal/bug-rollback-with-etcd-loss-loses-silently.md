@@ -40,6 +40,13 @@ The rebuild's inputs differ only in main3 and main4, which are destroyed here, a
 the rule did not need them. So a behaviour that passes all three must depend on how many nodes, or which site, `--destroyed` names, and would still lose the same
 transfers in the same way. That is a special case, so nothing was changed. An acknowledgement needs a decision to add that step to the two setups; it would save no transfer.
 
+**Failed attempt: the [wait for a node that restarted unobserved](bug-rollback-during-monitor-outage-loses-writes.md).** dr1 is such a node here. A third prototype applied that
+wait after a rebuild too, and gave the second row of the table again: this bug passes, and the middle two find no primary. In all three, dr1 is the only survivor of `main1`, `main2` and `dr1`.
+That wait is useful because a silent holder may return. After `--destroyed`, the operator has stated that none will, so the product waives it.
+
+**No fix is left to try.** The transfers are on no surviving disk, so no program can serve them. It can only serve without them, or refuse to. It cannot refuse in this run alone, because
+the run without a rollback leaves the same bytes. A refusal in both ends only when the operator accepts a possible loss, which `--destroyed` already states, and then the same transfers are absent.
+
 **Cost.** A field in the record, of about 10 bytes and the names for each rebuild.
 
 **Tests.** `test_rebuild_states_and_records_a_possible_loss` in `tests/integration/test_etcd_loss.py` checks the statement and the record; its

@@ -65,7 +65,7 @@ def test_swapped_directories_do_not_open(cluster):
 
 
 def test_committed_log_outlives_a_history_that_voids_it(cluster):
-    """An unobserved rollback of dr1's log, with `main` down, breaks an assumption of docs/guarantees.md."""
+    """dr1's log is rolled back, and `main` is wrongly stated as destroyed. Both break an assumption."""
     cluster.pause_processes("dr1")
     shutil.copytree(cluster.directory / "dr1/log", cluster.directory / "old-log")
     cluster.resume_processes("dr1")
@@ -73,7 +73,11 @@ def test_committed_log_outlives_a_history_that_voids_it(cluster):
     confirm_unobserved_write(cluster)
     swap_paths(cluster.directory / "dr1/log", cluster.directory / "old-log")
     shutil.rmtree(cluster.directory / "dr1/store")
-    cluster.start_processes(*MONITORS, *DR_NODES)
+    cluster.wipe_processes(*ETCD_MEMBERS)
+    cluster.start_processes(*ETCD_MEMBERS, *MONITORS, *DR_NODES)
+    wait_until(lambda: cluster.run_admin_command("store", "rebuild", "--destroyed", ",".join(MAIN_NODES),
+                                                 check=False).returncode == 0,
+               "etcd stores a record without main", interval=0.5)
     cluster.wait_for_status(lambda status: status["primary"] in DR_NODES, "a node of dr is the primary")
 
     def has_conflict(status):

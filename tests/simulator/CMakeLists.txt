@@ -13,15 +13,9 @@ math(EXPR seed_count "${core_count} * 150")
 add_test(NAME simulator COMMAND simulator --seeds ${seed_count})
 add_test(NAME simulator_determinism COMMAND simulator --first-seed 1000000 --seeds 20 --repeat)
 add_test(NAME simulator_seed_4319 COMMAND simulator --first-seed 4319 --seeds 1)
+add_test(NAME simulator_seed_800205 COMMAND simulator --first-seed 800205 --seeds 1)
+add_test(NAME simulator_seed_803317 COMMAND simulator --first-seed 803317 --seeds 1)
 add_test(NAME simulator_seed_804956 COMMAND simulator --first-seed 804956 --seeds 1)
-
-# For a bug under the README's "Known issues". The test is skipped if the seed fails with `expected_error`.
-function(add_known_bug_test seed expected_error)
-  add_test(NAME simulator_seed_${seed} COMMAND simulator --first-seed ${seed} --seeds 1)
-  set_tests_properties(simulator_seed_${seed} PROPERTIES SKIP_REGULAR_EXPRESSION "${expected_error}")
-endfunction()
-add_known_bug_test(800205 "no write succeeded for 30 s after the faults ended")
-add_known_bug_test(803317 "no write succeeded for 30 s after the faults ended")
 
 # These take minutes, so each of their seeds is a test of its own.
 set(site_return_shard_count 10)

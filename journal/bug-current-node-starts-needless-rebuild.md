@@ -11,4 +11,4 @@ needless rebuild, and until then the node offers its neighbour that empty copy i
 
 **Cost.** None known.
 
-**Test.** `RebuildRelayTest`, which the mutation `rebuild_current_node` fails.
+**Tests.** `OrderToCopyFromARelayStartsARebuildOnlyIfLogIsMissing`, and `RebuildRelayTest` at some seeds.

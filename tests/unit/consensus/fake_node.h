@@ -45,7 +45,7 @@ struct FakeNode : ReplicaHost, ReplicaStorage {
   void publish_commit_progress(CommitProgress new_progress) override { progress = new_progress; }
   void complete_barrier(std::uint64_t) override {}
   void resume_writes() override {}
-  void request_rebuild(const std::string&, std::uint64_t) override {}
+  void request_rebuild(const std::string&, std::uint64_t) override { is_rebuild_requested = true; }
   void request_restart() override { is_restart_requested = true; }
   std::int64_t get_unix_time_us() override { return 0; }
 
@@ -56,6 +56,7 @@ struct FakeNode : ReplicaHost, ReplicaStorage {
   replication::ChunkHeader subscription;
   int sent_chunk_count = 0;
   CommitProgress progress;
+  bool is_rebuild_requested = false;
   bool is_restart_requested = false;
 };
 

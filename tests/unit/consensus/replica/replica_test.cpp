@@ -143,6 +143,23 @@ TEST_F(ReplicaTest, VoidTailDoesNotHideARolledBackDisk) {
               testing::HasSubstr("its log ends at LSN 500, but it had flushed LSN 800"));
 }
 
+TEST_F(ReplicaTest, OrderToCopyFromARelayStartsARebuildOnlyIfLogIsMissing) {
+  node_.end = {Epoch{1}, Lsn{1000}};
+  Replica& replica = start_replica("dr1");
+  PeerMessage message;
+  Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_epoch(record_.epoch());
+  heartbeat.set_standby_incarnation(kIncarnation);
+  heartbeat.mutable_sources()->set_source("main1");
+  heartbeat.mutable_sources()->set_is_deferred(true);
+  heartbeat.set_end_lsn(1000);
+  replica.handle_message(kNow, "main1", message);
+  EXPECT_FALSE(node_.is_rebuild_requested);
+  heartbeat.set_end_lsn(1001);
+  replica.handle_message(kNow, "main1", message);
+  EXPECT_TRUE(node_.is_rebuild_requested);
+}
+
 TEST_F(ReplicaTest, VoidTailAloneIsNotSuspect) {
   node_.end = {Epoch{1}, Lsn{1000}};
   activate_epoch(500);

@@ -14,4 +14,4 @@ been unassigned for more than 10 s, and each of its turns as the relay restarted
 
 **Cost.** None known. Three nodes [still waited for over 30 s](bug-rebuilding-site-waits-for-every-relay.md).
 
-**Tests.** `AlternatingRelayTest`, and `simulator_seed_804956`. Other changes can alter what that seed does, and the simulator has no directed scenario for this fault.
+**Tests.** `AlternatingRelayTest`, `simulator_seed_804956`, and the directed scenario `NodesThatTakeTurnsAsTheRelayFinish`.

@@ -20,9 +20,9 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | Lead | Where |
 |---|---|
 | With 64 members, planning after a site loss seemed to saturate the monitor, and a healthy primary was deposed in 2 of 3 runs on a loaded host | `rank_candidate` |
-| `site_loss_rule` does not apply to a site whose disks hang, nor while a standby that returned from a pause or a cut catches up | `PeerTable::is_node_lost` |
+| `site_loss_rule` does not apply to a site whose disks hang (documented, and required by `SiteWithOneIntactNodeIsNotLost`), nor while a standby that returned from a pause or a cut catches up | `PeerTable::is_node_lost` |
 | A freeze ends once a `dr` node is reachable, even an empty one, so a crash of the primary during its catch-up may block the failover | `AmendmentAuthor` |
-| A primary that no monitor reaches, with a hung disk, is not replaced while a commit set hears it | `FailureDetector` |
+| Only the volume of the log is probed. If a separate volume for `state` hangs, a node acknowledges but cannot save a fence | `DiskProbe` |
 | If every member has an unrepairable segment, a corrupt node waits for ever. A waiting node dials only its saved addresses | `ResetGuard`, `ResetWaiter` |
 | With all monitors down, redis-py cannot reconnect after one timeout | `examples/python/client.py` |
 | After `QUIT`, a client that read 2 kB/s lost replies (one run) | `session.cpp` |

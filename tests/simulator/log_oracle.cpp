@@ -56,15 +56,22 @@ void LogOracle::check_activation(const consensus::ClusterRecord& record) {
 void LogOracle::check_removals(const consensus::ClusterRecord& record,
                                const consensus::Membership& membership) {
   const std::size_t primary_index = membership.find_index(record.primary()).value();
-  const rule::NodeSet holders = membership.find_nodes(record.voters()) | rule::make_node_set(primary_index);
+  const rule::NodeSet corrupt_nodes = membership.select_nodes(
+      [&](std::size_t index) { return promises_[membership[index].name].is_store_corrupt; });
+  const rule::NodeSet holders =
+      (membership.find_nodes(record.voters()) | rule::make_node_set(primary_index)) & ~corrupt_nodes;
   if (record.history().rbegin()->start_lsn() == 0 ||
       membership.get_normal_rule().is_satisfied(primary_index, holders))
     return;
   for (const consensus::Member& member : record_.configuration().members()) {
+    const rule::NodeSet site_nodes = membership.get_site_nodes(member.site());
+    CHECK_INVARIANT(
+        membership.find_index(member.name()) || site_nodes == 0 || (site_nodes & ~corrupt_nodes) != 0,
+        "epoch {} removes {}, and leaves only corrupt stores in site {}", record.epoch(), member.name(),
+        member.site());
     CHECK_INVARIANT(
         membership.find_index(member.name()) ||
-            promises_[member.name()].fence_epoch >= Epoch{record.epoch()} ||
-            (holders & membership.get_site_nodes(member.site())) != 0,
+            promises_[member.name()].fence_epoch >= Epoch{record.epoch()} || (holders & site_nodes) != 0,
         "epoch {} removes the silent member {}, but neither a commit set nor site {} holds the log",
         record.epoch(), member.name(), member.site());
   }

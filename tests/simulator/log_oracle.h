@@ -31,6 +31,9 @@ class LogOracle {
   void observe_node(const std::string& node, const NodeFacts& facts, const consensus::History& history);
   // `node` has lost log without a way to tell. Every later epoch must still contain the confirmed writes.
   void observe_undetectable_rollback(const std::string& node) { promises_[node].acked_lsns.clear(); }
+  void observe_store_corruption(const std::string& node, bool is_corrupt) {
+    promises_[node].is_store_corrupt = is_corrupt;
+  }
   // `node` lets clients read up to `position`.
   void observe_visible(const std::string& node, Position position);
   // The primary of `epoch` lets clients have their success up to `lsn`.
@@ -66,6 +69,7 @@ class LogOracle {
     std::uint64_t reporting_incarnation = 0;
     std::map<Epoch, Lsn> reported_lsns;  // For each fence, the least that it reported while not suspect.
     std::map<Epoch, Lsn> acked_lsns;
+    bool is_store_corrupt = false;
   };
 
   void observe_amendment_message(const std::string& node, const std::string& receiver,

@@ -80,6 +80,8 @@ add_mutation(commit_while_frozen src/consensus/replica/primary.cpp " || amendmen
 add_mutation(skip_start_check src/consensus/recovery/recovery_plan.cpp "longest_lsn < context.known_commit_lsn" "false")
 add_mutation(force_shorter_log src/consensus/recovery/recovery_plan.cpp "longest_lsn < Lsn{operation.min_start_lsn()}" "false")
 add_mutation(remove_silent_holder src/consensus/recovery/recovery_plan.cpp "reports_.end() ? end_lsn_" "reports_.end() ? Lsn{}")
+add_directed_mutation(count_corrupt_copy corrupt_store_test src/consensus/recovery/recovery_plan.cpp
+  "intact_nodes = ~find_corrupt_nodes()" "intact_nodes = ~NodeSet{0}")
 add_mutation(skip_registration src/consensus/replica/local_state.cpp
   "membership_ = Membership::load(get_record())"
   "membership_ = Membership::load(get_record()), is_registered_ = true, saved_start_count_ = state_.start_count()")

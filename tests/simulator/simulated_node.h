@@ -31,6 +31,13 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
     schedule_step(0ms, [this, is_paused] { replica_.value().set_replay_paused(is_paused); });
   }
 
+  // Only sets the node's status, as while it waits for the approval of its reset.
+  void set_store_corrupt(bool is_corrupt) {
+    consensus::LogHealth health;
+    health.set_store_corruption(is_corrupt ? "a checksum mismatch" : "");
+    schedule_step(0ms, [this, health] { replica_.value().set_log_health(health); });
+  }
+
   SimulatedCopyHost& get_copies() { return copies_; }
   SimulatedDisk& get_disk() { return *disk_; }
   void replace_disk(std::unique_ptr<SimulatedDisk> disk);  // Kills the process.

@@ -91,19 +91,24 @@ class Planner {
 
   // Returns a member that leaves the cluster while the others may not hold its confirmed writes as the normal
   // rule requires, or an empty string. `holders` count as having the whole log, and so does a member that
-  // leaves without a report. `site_loss_rule` is no operator's consent to give up a copy.
+  // leaves without a report. `site_loss_rule` is no operator's consent to give up a copy. A corrupt store
+  // replaces no copy, because the log that it has applied may be trimmed.
   std::string find_leaving_holder(std::size_t primary_index, NodeSet holders) const {
     const Membership& old_membership = context_.membership;
     const auto old_primary_index = old_membership.find_index(context_.record.primary());
     const rule::Rule& rule = membership_.get_normal_rule();
-    if (!old_primary_index || rule.is_satisfied(primary_index, holders)) return "";
+    const NodeSet intact_nodes = ~find_corrupt_nodes();
+    if (!old_primary_index ||
+        (contains(intact_nodes, primary_index) && rule.is_satisfied(primary_index, holders & intact_nodes)))
+      return "";
     for (const rule::Member& member : old_membership.get_rule().get_members()) {
       if (membership_.find_index(member.name)) continue;
       const auto report = reports_.find(member.name);
       const Lsn held_lsn = report == reports_.end() ? end_lsn_ : std::min(report->second.end_lsn, end_lsn_);
       if (held_lsn == Lsn{}) continue;
       const NodeSet copies =
-          holders | select_reporters([&](const NodeReport& other) { return other.end_lsn >= held_lsn; });
+          intact_nodes &
+          (holders | select_reporters([&](const NodeReport& other) { return other.end_lsn >= held_lsn; }));
       const auto is_replaced = [&](NodeSet commit_set) {
         return rule.is_satisfied(primary_index, commit_set | copies);
       };
@@ -118,6 +123,11 @@ class Planner {
 
   NodeSet get_reporters() const {
     return select_reporters([](const NodeReport&) { return true; });
+  }
+
+  NodeSet find_corrupt_nodes() const {
+    return select_reporters(
+        [](const NodeReport& report) { return !report.status->log_health().store_corruption().empty(); });
   }
 
   // Returns the reporters that do not lag. Uncommitted log is no lag.
@@ -292,6 +302,12 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
   }
   const NodeSet reporters = planner.get_reporters();
   if (const std::string name = planner.find_leaving_holder(plan->primary_index, reporters); !name.empty()) {
+    if (const NodeSet corrupt_nodes = planner.find_corrupt_nodes(); corrupt_nodes != 0) {
+      return make_error(
+          "node {} may hold confirmed writes that the remaining members do not hold as the rule requires, "
+          "because the store of {} is corrupt; wait until that is replaced, or first start or add standbys",
+          name, fmt::join(membership.get_names(corrupt_nodes), ", "));
+    }
     return make_error(
         "writes would stop without node {}, and it may hold confirmed writes that the remaining members do "
         "not "

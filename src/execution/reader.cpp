@@ -130,7 +130,9 @@ bool Reader::is_wait_over(const ReadState& read, const StateSnapshot& state) con
 
 void Reader::expire_read(Request& request, const StateSnapshot& state) const {
   const ReadState::Wait& wait = *request.read->wait;
-  if (wait.is_for_new_records) {
+  if (wait.is_for_new_records && request.read->log_read->is_block_unlimited) {
+    redirect_read(request, *state.serving, "this node stopped waiting before a transaction arrived");
+  } else if (wait.is_for_new_records) {
     resp::Writer(request.reply).write_array_header(0);
   } else {
     redirect_read(request, *state.serving,

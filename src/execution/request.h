@@ -48,6 +48,7 @@ struct ReadState {
     Position position;
     std::size_t record_count = 0;
     std::optional<Duration> block_timeout;
+    bool is_block_unlimited = false;  // BLOCK 0, whose reply is never an empty array.
   };
 
   // The read is attempted again when one of these is met, or when the ServingState changes.

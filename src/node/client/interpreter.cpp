@@ -79,6 +79,7 @@ Result<> parse_log_read_options(resp::Arguments options, ReadState::LogRead& log
     if (is_count) {
       log_read.record_count = static_cast<std::size_t>(*number);
     } else {
+      log_read.is_block_unlimited = *number == 0;
       log_read.block_timeout =
           std::chrono::milliseconds(*number == 0 ? kMaxBlockMs : std::min(*number, kMaxBlockMs));
     }

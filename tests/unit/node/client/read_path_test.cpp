@@ -245,6 +245,13 @@ TEST_F(ReadPathTest, LogReadBlocksUntilCommitOrDisconnect) {
   EXPECT_EQ(client_.receive_reply(), fmt::format("[{}]", format_set_record(position, "a")));
 }
 
+TEST_F(ReadPathTest, LogReadWithoutATimeoutIsRedirectedByADemotion) {
+  client_.send_lines({"LOG.READ 0-0 BLOCK 0"});
+  node_.wait_for_commands(1);
+  node_.become_standby();
+  EXPECT_EQ(client_.receive_reply(), kRedirect);
+}
+
 TEST_F(ReadPathTest, LogReadOfDamagedLogFailsOrRedirects) {
   client_.call("SET key " + std::string(64 * kKiB, 'v'));
   write_key("a");

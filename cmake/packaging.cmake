@@ -2,8 +2,8 @@
 include(GNUInstallDirs)
 
 install(TARGETS sitelog)
-install(FILES README.md CHANGELOG.md TYPE DOC)
-install(DIRECTORY docs examples TYPE DOC PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
+install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)
+install(DIRECTORY docs examples journal TYPE DOC PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
 
 # systemd finds `sitelog` in /usr/local/bin or /usr/bin, so the units do not depend on the prefix.
 install(FILES packaging/sitelog-node@.service packaging/sitelog-monitor@.service DESTINATION lib/systemd/system)

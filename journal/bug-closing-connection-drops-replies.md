@@ -14,4 +14,6 @@ for authentication is never extended.
 
 **Cost.** A connection that reads nothing is closed after up to 20 s instead of 10 s.
 
+A [later fix](bug-quit-drops-replies-of-slow-reader.md) replaced this rule.
+
 **Tests.** `test_closing_connection.py`.

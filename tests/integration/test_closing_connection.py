@@ -7,19 +7,23 @@ VALUE = b"x" * 100_000
 READ_COUNT = 500
 
 
-def test_close_timeout_applies_only_without_progress(cluster):
+def test_close_timeout_applies_only_after_the_last_reply(cluster):
     observer, slow_reader, idle_reader = (cluster.open_connection("main1") for _ in range(3))
     assert observer.run_command("SET", "report", VALUE) == b"OK"
-    assert idle_reader.run_command("CLIENT", "SETNAME", "idle") == b"OK"
     for connection in (slow_reader, idle_reader):
         connection.send_bytes(encode_command("GET", "report") * READ_COUNT + encode_command("QUIT"))
     slow_replies = []
 
-    def read_until_idle_reader_is_closed():
-        slow_replies.append(slow_reader.read_reply())
-        return b"name=idle" not in observer.run_command("CLIENT", "LIST")
+    def read_until_finished_client_is_closed():
+        if len(slow_replies) < READ_COUNT:
+            slow_replies.append(slow_reader.read_reply())
+        return b"name=finished" not in observer.run_command("CLIENT", "LIST")
 
-    assert not read_until_idle_reader_is_closed()
-    wait_until(read_until_idle_reader_is_closed, "the idle reader is closed", timeout=45, interval=0.1)
-    slow_replies += [slow_reader.read_reply() for _ in range(READ_COUNT + 1 - len(slow_replies))]
-    assert slow_replies == [VALUE] * READ_COUNT + [b"OK"]
+    for _ in range(2):  # Two close timeouts pass.
+        finished_client = cluster.open_connection("main1")
+        assert finished_client.run_pipeline([("CLIENT", "SETNAME", "finished"), ("QUIT",)]) == [b"OK"] * 2
+        wait_until(read_until_finished_client_is_closed, "the finished client is closed", timeout=45,
+                   interval=0.1)
+    for connection, replies in ((slow_reader, slow_replies), (idle_reader, [])):
+        replies += [connection.read_reply() for _ in range(READ_COUNT + 1 - len(replies))]
+        assert replies == [VALUE] * READ_COUNT + [b"OK"]

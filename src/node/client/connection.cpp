@@ -65,7 +65,6 @@ void Connection::send_output() {
   const std::size_t byte_count =
       stream_.write_some(asio::const_buffer(asio::buffer(output_) + sent_byte_count_), error);
   sent_byte_count_ += byte_count;
-  pending_byte_count_ += static_cast<std::int64_t>(byte_count);
   is_broken_ = error && error != asio::error::would_block;
   if (get_unsent_bytes() == 0) {
     clear_buffer(output_);
@@ -80,11 +79,9 @@ void Connection::send_output() {
   }
 }
 
-// The kernel holds megabytes, so a slow client can read for a long time between two writes.
-bool Connection::poll_output_progress() {
-  int unacked_byte_count = 0;  // With the overhead of TLS, which can only understate the progress.
-  if (ioctl(get_descriptor(), SIOCOUTQ, &unacked_byte_count) != 0) return false;
-  return std::exchange(pending_byte_count_, unacked_byte_count) > unacked_byte_count;
+bool Connection::has_unacked_output() {
+  int unacked_byte_count = 0;
+  return ioctl(get_descriptor(), SIOCOUTQ, &unacked_byte_count) == 0 && unacked_byte_count > 0;
 }
 
 void Connection::shut_down_output() {

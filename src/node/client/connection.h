@@ -26,8 +26,8 @@ class Connection {
   std::string& get_output() { return output_; }
   void send_output();
 
-  // Returns whether the client has accepted output since the previous call.
-  bool poll_output_progress();
+  // True while the kernel holds output that the client's host has not acknowledged.
+  bool has_unacked_output();
 
   // Ends the output stream. The socket stays open until the client closes it, because closing with unread
   // input would send a reset that discards replies the client has not read yet.
@@ -52,8 +52,6 @@ class Connection {
   std::size_t parsed_byte_count_ = 0;  // Of input_.
   std::string output_;
   std::size_t sent_byte_count_ = 0;  // Of output_.
-  // The output that the kernel has taken, less what was acknowledged at the last poll_output_progress.
-  std::int64_t pending_byte_count_ = 0;
   bool is_handshake_done_;
   bool can_read_buffered_input_ = false;  // TLS holds input that the socket's readiness does not announce.
   bool is_input_ended_ = false;

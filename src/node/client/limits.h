@@ -36,7 +36,7 @@ inline constexpr std::size_t kMaxUnauthenticatedOutputBytes = 16 * kKiB;
 inline constexpr unsigned kMaxAuthenticationFailureCount = 5;
 inline constexpr Duration kAuthenticationTimeout = std::chrono::seconds(10);
 
-// A closing connection is closed after a period of this length in which it accepts none of its last replies.
+// A closing connection is closed at most this long after its client's host has acknowledged the last reply.
 inline constexpr Duration kCloseTimeout = std::chrono::seconds(10);
 
 }  // namespace sitelog::node

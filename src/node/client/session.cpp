@@ -211,20 +211,17 @@ void Session::apply_authentication_state() {
   deadline_ = is_authenticated_ ? std::nullopt : std::optional(thread_->get_time() + kAuthenticationTimeout);
 }
 
+// TCP shows no difference between a client that reads slowly and one that does not read.
 void Session::handle_deadline() {
-  if (!is_authenticated_ || !connection_.poll_output_progress()) return close();
+  if (!is_authenticated_ || !connection_.has_unacked_output()) return close();
   deadline_ = thread_->get_time() + kCloseTimeout;
 }
 
 void Session::continue_closing() {
-  if (phase_ == Phase::kDraining &&
-      (pipeline_.is_empty() || connection_.get_unsent_bytes() > get_read_ahead_bytes()) && !deadline_) {
-    deadline_ = thread_->get_time() + kCloseTimeout;
-    connection_.poll_output_progress();
-  }
   if (phase_ == Phase::kDraining && pipeline_.is_empty() && connection_.get_unsent_bytes() == 0) {
     phase_ = Phase::kLingering;
     connection_.shut_down_output();
+    if (!deadline_) deadline_ = thread_->get_time() + kCloseTimeout;
   }
   if (phase_ == Phase::kLingering && connection_.is_input_ended()) close();
 }

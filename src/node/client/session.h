@@ -61,9 +61,9 @@ class Session {
   std::uint32_t get_awaited_events() const;
   int get_descriptor() { return connection_.get_descriptor(); }
   std::uint64_t get_demotion_count() const { return demotion_count_; }
-  // When the connection is closed for not authenticating or for not accepting its last replies.
+  // When the connection is closed for not authenticating or for staying open after its last reply.
   std::optional<TimePoint> get_deadline() const { return is_closed() ? std::nullopt : deadline_; }
-  // Closes the connection, or extends the deadline if the client is still accepting its last replies.
+  // Closes the connection, or extends the deadline if the client has not received its last replies.
   void handle_deadline();
   const ReadState* get_waiting_read() const {
     return has_paused_reads_ ? nullptr : pipeline_.get_waiting_read();

@@ -10,7 +10,7 @@ The node cannot tell such an `EXEC` from one that never had a watch.
 
 **Fix.** The example's `FailoverClient` remembers the socket of an open `WATCH`. On another socket it first sends a `WATCH`
 without keys, which the node refuses, so the next `EXEC` gets `EXECABORT`. It also throws on a `MULTI` outside a pipeline, whose
-later commands would run unqueued after a reconnection. redis-py raises `WatchError` in this case, and the node-redis example
+later commands would run unqueued after a reconnection. redis-py had [a similar bug](bug-redis-py-exec-loses-watch.md), and the node-redis example
 never reconnects a client.
 
 **Rejected.** Rejecting only the `EXEC` in the client would leave the connection inside `MULTI`.

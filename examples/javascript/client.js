@@ -2,7 +2,7 @@
 import { isUtf8 } from "node:buffer";
 import fs from "node:fs";
 import { setTimeout } from "node:timers/promises";
-import Redis from "ioredis";
+import Redis, { SentinelConnector } from "ioredis";
 
 export const SERVICE_NAME = "sitelog";
 export const NODE_TIMEOUT_MS = 2000;
@@ -30,10 +30,42 @@ async function requirePrimary(monitor) {
 
 const canDiscoverPrimary = () => Promise.any(monitors.map(requirePrimary)).then(() => true, () => false);
 
+// After a normal close, the kernel keeps sending a timed-out write, which may undo a later one. This makes every
+// close of the connected `socket` act as resetAndDestroy(), which itself refuses a TLS socket.
+export function enableResetOnClose(socket) {
+  const tcpHandle = socket._handle._parent ?? socket._handle;
+  tcpHandle.close = tcpHandle.reset;
+  socket.end = () => socket.destroy(); // A reset fails while a shutdown is pending.
+}
+
+// Names the last known node while no monitor answers. A deposed primary refuses commands.
+class FallbackConnector extends SentinelConnector {
+  #lastResult;
+  #failureCount = 0;
+
+  async resolve(...parameters) {
+    let result;
+    try {
+      result = await super.resolve(...parameters);
+    } catch (error) {
+      if (!this.#lastResult || ++this.#failureCount < monitors.length) throw error;
+      result = this.#lastResult;
+    }
+    this.#failureCount = 0;
+    this.#lastResult = result ?? this.#lastResult;
+    return result;
+  }
+}
+
 // ioredis replaces a lost connection without telling the program, and keeps a silent one.
 class FailoverClient extends Redis {
   #watchSocket; // The socket of the WATCH that guards the next EXEC.
   #isLeavingNode = false;
+
+  constructor(options) {
+    super({ ...options, Connector: FallbackConnector });
+    this.on("connect", () => this.stream.writable && enableResetOnClose(this.stream));
+  }
 
   sendCommand(command, pipeline) {
     const name = command.name.toLowerCase();
@@ -90,6 +122,7 @@ function connectNode(role) {
     failoverDetector: true, // Leaves a silent primary as soon as a monitor announces its successor.
     disconnectTimeout: 0, // A silent primary never answers the close.
     autoResendUnfulfilledCommands: false, // A resent SET NX, DEL or INCRBY would meet its own effect.
+    autoPipeliningIgnoredCommands: ["MULTI"], // ioredis excludes only "multi" by itself.
     commandTimeout: NODE_TIMEOUT_MS,
     connectTimeout: MONITOR_TIMEOUT_MS,
     sentinelCommandTimeout: MONITOR_TIMEOUT_MS,

@@ -1,11 +1,32 @@
 // A connection to the primary with node-redis, for runWithRetry of client.js. It replaces createSentinel, which
 // holds every command while it waits for a monitor, and resends commands that may have taken effect.
+import { Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
-import { AbortReadError, ErrorReply, RESP_TYPES, TimeoutError, TimeoutReadError, createClient } from "redis";
-import { MONITOR_TIMEOUT_MS, NODE_TIMEOUT_MS, RETRY_INTERVAL_MS, SERVICE_NAME, credentials, monitors, tls } from "./client.js";
+import { AbortReadError, ErrorReply, RESP_TYPES, RedisClient, TimeoutError, TimeoutReadError } from "redis";
+import {
+  MONITOR_TIMEOUT_MS, NODE_TIMEOUT_MS, RETRY_INTERVAL_MS, SERVICE_NAME, credentials, enableResetOnClose, monitors, tls,
+} from "./client.js";
 
 // Amounts have 64 bits, so convert them with BigInt. Ids, values and payloads are arbitrary bytes.
 const typeMapping = { [RESP_TYPES.NUMBER]: String, [RESP_TYPES.BLOB_STRING]: Buffer, [RESP_TYPES.MAP]: Array };
+
+// node-redis's own createClient builds a class for each address, which blocks the event loop for about 70 ms.
+const createClient = RedisClient.factory({});
+
+class NoPrimaryError extends Error {}
+
+// node-redis keeps its socket private, but opens it before client.connect() returns.
+function connectWithResetOnClose(client) {
+  const { connect } = Socket.prototype;
+  Socket.prototype.connect = function (...parameters) {
+    return connect.apply(this, parameters).once("connect", () => enableResetOnClose(this));
+  };
+  try {
+    return client.connect();
+  } finally {
+    Socket.prototype.connect = connect;
+  }
+}
 
 // The client never reconnects, so it neither resends a command nor loses a WATCH.
 async function openClient(address, timeoutMs) {
@@ -17,14 +38,14 @@ async function openClient(address, timeoutMs) {
   client.on("error", () => {}); // The commands fail too.
   let handshakeTimer; // A paused process accepts connections, and the handshake has no timeout of its own.
   client.once("connect", () => (handshakeTimer = setTimeout(() => client.destroy(), MONITOR_TIMEOUT_MS)));
-  return client.connect().finally(() => clearTimeout(handshakeTimer));
+  return connectWithResetOnClose(client).finally(() => clearTimeout(handshakeTimer));
 }
 
 async function requestPrimaryAddress(monitor) {
   const client = await openClient(monitor, MONITOR_TIMEOUT_MS);
   const command = ["SENTINEL", "GET-MASTER-ADDR-BY-NAME", SERVICE_NAME];
   const address = await client.sendCommand(command).finally(() => client.destroy());
-  if (!address) throw new Error(`the monitor ${monitor.host}:${monitor.port} names no primary`);
+  if (!address) throw new NoPrimaryError(`the monitor ${monitor.host}:${monitor.port} names no primary`);
   return { host: String(address[0]), port: Number(address[1]) };
 }
 
@@ -47,8 +68,21 @@ function observeRequestErrors(client, onError) {
   }
 }
 
+// node-redis skips a command that it cannot encode, and commits the rest of its transaction.
+function validateTransactions(client) {
+  const { _executeMulti: executeMulti } = client._self;
+  client._self._executeMulti = async function (commands, ...parameters) {
+    for (const argument of commands.flatMap(({ args }) => args)) {
+      if (typeof argument === "string" || Buffer.isBuffer(argument)) continue;
+      throw new TypeError(`an argument in a transaction must be a string or a Buffer, got ${typeof argument}`);
+    }
+    return executeMulti.call(this, commands, ...parameters);
+  };
+}
+
 export class PrimaryConnection {
   #client;
+  #address; // The last that a monitor named.
   #replacement; // The running attempt to replace #client.
   #failedClient;
 
@@ -76,12 +110,24 @@ export class PrimaryConnection {
     } while (this.#client?.isOpen);
   }
 
+  // A closed client reconnects to the last known primary while no monitor answers. A deposed one refuses commands.
+  async #discoverPrimary() {
+    try {
+      this.#address = await Promise.any(monitors.map(requestPrimaryAddress));
+    } catch (error) {
+      const hasAnswer = error.errors.some((cause) => cause instanceof NoPrimaryError);
+      if (hasAnswer || !this.#address || this.#client?.isReady) throw error;
+    }
+    return this.#address;
+  }
+
   #replaceClient() {
-    this.#replacement ??= Promise.any(monitors.map(requestPrimaryAddress))
+    this.#replacement ??= this.#discoverPrimary()
       .then((address) => openClient(address, NODE_TIMEOUT_MS))
       .then((client) => {
         this.#client?.destroy();
         this.#client = client;
+        validateTransactions(client);
         observeRequestErrors(client, (error) => this.#handleRequestError(client, error));
       })
       .finally(() => (this.#replacement = undefined));

@@ -1,6 +1,7 @@
 """The functions of client.py, for asyncio."""
 
 import asyncio
+import contextlib
 import time
 from typing import Any
 
@@ -8,14 +9,56 @@ import redis.asyncio.client
 import redis.asyncio.retry
 import redis.asyncio.sentinel
 
-from client import (RETRY_INTERVAL, SERVICE_NAME, connect_monitors, expose_connection_error, is_redirect,
-                    is_retryable)
+from client import (LOST_WATCH_MESSAGE, RETRY_INTERVAL, SERVICE_NAME, connect_monitors,
+                    enable_reset_on_close, expose_connection_error, is_redirect, is_retryable)
+from client import Pipeline as BlockingPipeline
+
+
+class Connection(redis.asyncio.sentinel.SentinelManagedConnection):  # type: ignore[misc]
+    async def _connect(self) -> None:
+        await super()._connect()
+        enable_reset_on_close(self._writer.get_extra_info("socket"))
+
+    async def disconnect(self, *arguments: Any, **options: Any) -> None:
+        if self.is_connected and not self._writer.is_closing():
+            self._writer.transport.abort()  # close() would first send its buffer and shut TLS down.
+        await super().disconnect(*arguments, **options)
+
+    async def send_packed_command(self, *arguments: Any, **options: Any) -> None:
+        await self.connect()  # redis-py 7 would reconnect to the same node without asking the monitors.
+        await super().send_packed_command(*arguments, **options)
+
+
+class TlsConnection(Connection, redis.asyncio.SSLConnection):  # type: ignore[misc]
+    pass
 
 
 class Pipeline(redis.asyncio.client.Pipeline):  # type: ignore[misc]
+    watching: bool
+    annotate_exception = BlockingPipeline.annotate_exception
+
+    async def immediate_execute_command(self, *arguments: Any, **options: Any) -> Any:
+        await self._check_watch()
+        return await super().immediate_execute_command(*arguments, **options)
+
     async def execute(self, raise_on_error: bool = True) -> Any:
+        await self._check_watch()
         with expose_connection_error():
             return await super().execute(raise_on_error)
+
+    async def reset(self) -> None:
+        try:
+            if self.watching and self.connection.is_connected:
+                with contextlib.suppress(redis.ConnectionError, redis.TimeoutError):
+                    await self._send_command_parse_response(self.connection, "UNWATCH", "UNWATCH")
+        finally:
+            self.watching = False
+            await super().reset()
+
+    async def _check_watch(self) -> None:
+        if self.watching and not self.connection.is_connected:
+            await self.reset()
+            raise redis.WatchError(LOST_WATCH_MESSAGE)
 
 
 class Client(redis.asyncio.Redis):  # type: ignore[misc]
@@ -23,8 +66,30 @@ class Client(redis.asyncio.Redis):  # type: ignore[misc]
         return Pipeline(self.connection_pool, self.response_callbacks, transaction, shard_hint)
 
 
+class Sentinel(redis.asyncio.sentinel.Sentinel):  # type: ignore[misc]
+    _primary_address: Any = None
+    _is_primary_down = False
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        connection_class = TlsConnection if options.get("ssl") else Connection
+        super().__init__(*arguments, connection_class=connection_class, **options)
+
+    def check_master_state(self, state: Any, service_name: str) -> bool:
+        self._is_primary_down = not super().check_master_state(state, service_name)
+        return not self._is_primary_down
+
+    async def discover_master(self, service_name: str) -> Any:
+        self._is_primary_down = False
+        try:
+            self._primary_address = await super().discover_master(service_name)
+        except redis.asyncio.sentinel.MasterNotFoundError:
+            if self._is_primary_down or not self._primary_address:
+                raise
+        return self._primary_address
+
+
 def connect_primary() -> Any:
-    monitors = connect_monitors(redis.asyncio.sentinel.Sentinel, redis.asyncio.retry.Retry)
+    monitors = connect_monitors(Sentinel, redis.asyncio.retry.Retry)
     return monitors.master_for(SERVICE_NAME, redis_class=Client)
 
 

@@ -3,6 +3,8 @@
 import contextlib
 import os
 import pathlib
+import socket
+import struct
 import sys
 import time
 from collections.abc import Iterator
@@ -24,6 +26,47 @@ RETRYABLE_CODES = ("NOQUORUM", "BUSY", "UNKNOWN", "REDIRECT", "TRYAGAIN")
 # redis-py turns READONLY and TRYAGAIN into classes of their own.
 RETRYABLE_TYPES = (redis.ConnectionError, redis.TimeoutError, redis.ReadOnlyError,
                    redis.exceptions.TryAgainError)
+LOST_WATCH_MESSAGE = "the connection that sent WATCH is closed"
+
+
+def enable_reset_on_close(tcp_socket: Any) -> None:
+    """After a normal close, the kernel keeps sending a timed-out write, which may undo a later one."""
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+
+@contextlib.contextmanager
+def disconnect_on_failure(connection: Any) -> Iterator[None]:
+    """After a timeout or an exception from a signal handler, the next command would get an unread reply."""
+    try:
+        yield
+    except (redis.ResponseError, redis.WatchError):
+        raise  # Every reply has been read.
+    except BaseException:
+        connection.disconnect()
+        raise
+
+
+class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc]
+    @property
+    def is_connected(self) -> bool:
+        return self._sock is not None
+
+    def _connect(self) -> Any:
+        tcp_socket = super()._connect()
+        enable_reset_on_close(tcp_socket)
+        return tcp_socket
+
+    def send_packed_command(self, *arguments: Any, **options: Any) -> None:
+        self.connect()  # redis-py 7 would reconnect to the same node without asking the monitors.
+        super().send_packed_command(*arguments, **options)
+
+    def read_response(self, *arguments: Any, **options: Any) -> Any:
+        with disconnect_on_failure(self):
+            return super().read_response(*arguments, **options)
+
+
+class TlsConnection(Connection, redis.SSLConnection):  # type: ignore[misc]
+    pass
 
 
 @contextlib.contextmanager
@@ -39,17 +82,80 @@ def expose_connection_error() -> Iterator[None]:
         raise
 
 
-class Pipeline(redis.client.Pipeline):  # type: ignore[misc]
-    def execute(self, raise_on_error: bool = True) -> Any:
-        with expose_connection_error():
-            return super().execute(raise_on_error)
-
-
 class Client(redis.Redis):  # type: ignore[misc]
     """Raises WatchError only for a transaction that had no effect, so transaction() may repeat it."""
 
-    def pipeline(self, transaction: bool = True, shard_hint: Any = None) -> Pipeline:
+    def pipeline(self, transaction: bool = True, shard_hint: Any = None) -> "Pipeline":
         return Pipeline(self.connection_pool, self.response_callbacks, transaction, shard_hint)
+
+    def _send_command_parse_response(self, connection: Any, *arguments: Any, **options: Any) -> Any:
+        with disconnect_on_failure(connection):
+            return super()._send_command_parse_response(connection, *arguments, **options)
+
+
+class Pipeline(redis.client.Pipeline, Client):  # type: ignore[misc]
+    """A WATCH ends with its connection, which redis-py would reopen without an error."""
+
+    watching: bool
+
+    def immediate_execute_command(self, *arguments: Any, **options: Any) -> Any:
+        self._check_watch()
+        return super().immediate_execute_command(*arguments, **options)
+
+    def execute(self, raise_on_error: bool = True) -> Any:
+        self._check_watch()
+        with expose_connection_error():
+            return super().execute(raise_on_error)
+
+    def reset(self) -> None:
+        try:
+            if self.watching and self.connection.is_connected:
+                with contextlib.suppress(redis.ConnectionError, redis.TimeoutError):
+                    self._send_command_parse_response(self.connection, "UNWATCH", "UNWATCH")
+        finally:
+            self.watching = False
+            super().reset()
+
+    def annotate_exception(self, exception: Exception, number: int, command: Any) -> None:
+        """redis-py would put its note before the error's code, which is_retryable reads."""
+        exception.args = (f"{exception} (command {number} of the pipeline)",)
+
+    def _check_watch(self) -> None:
+        if self.watching and not self.connection.is_connected:
+            self.reset()
+            raise redis.WatchError(LOST_WATCH_MESSAGE)
+
+    def _execute_transaction(self, connection: Any, *arguments: Any) -> Any:
+        with disconnect_on_failure(connection):
+            return super()._execute_transaction(connection, *arguments)
+
+    def _execute_pipeline(self, connection: Any, *arguments: Any) -> Any:
+        with disconnect_on_failure(connection):
+            return super()._execute_pipeline(connection, *arguments)
+
+
+class Sentinel(redis.sentinel.Sentinel):  # type: ignore[misc]
+    """Names the last known primary while the monitors are down. A deposed one refuses commands."""
+
+    _primary_address: Any = None
+    _is_primary_down = False
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        connection_class = TlsConnection if options.get("ssl") else Connection
+        super().__init__(*arguments, connection_class=connection_class, **options)
+
+    def check_master_state(self, state: Any, service_name: str) -> bool:
+        self._is_primary_down = not super().check_master_state(state, service_name)
+        return not self._is_primary_down
+
+    def discover_master(self, service_name: str) -> Any:
+        self._is_primary_down = False
+        try:
+            self._primary_address = super().discover_master(service_name)
+        except redis.sentinel.MasterNotFoundError:
+            if self._is_primary_down or not self._primary_address:
+                raise
+        return self._primary_address
 
 
 def make_connection_options(timeout_seconds: float, retry_class: Any) -> dict[str, Any]:
@@ -64,8 +170,7 @@ def make_connection_options(timeout_seconds: float, retry_class: Any) -> dict[st
     return options
 
 
-def connect_monitors(sentinel_class: Any = redis.sentinel.Sentinel,
-                     retry_class: Any = redis.retry.Retry) -> Any:
+def connect_monitors(sentinel_class: Any = Sentinel, retry_class: Any = redis.retry.Retry) -> Any:
     addresses = [address.rsplit(":", 1) for address in os.environ["SITELOG_MONITORS"].split(",")]
     return sentinel_class([(host.strip("[]"), int(port)) for host, port in addresses],
                           sentinel_kwargs=make_connection_options(MONITOR_TIMEOUT, retry_class),
@@ -74,6 +179,10 @@ def connect_monitors(sentinel_class: Any = redis.sentinel.Sentinel,
 
 def connect_primary() -> Any:
     return connect_monitors().master_for(SERVICE_NAME, redis_class=Client)
+
+
+def connect_standby() -> Any:
+    return connect_monitors().slave_for(SERVICE_NAME, redis_class=Client)
 
 
 def is_retryable(error: redis.RedisError) -> bool:

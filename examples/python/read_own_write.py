@@ -7,12 +7,12 @@ import sys
 
 import redis
 
-from client import SERVICE_NAME, connect_monitors, connect_primary, is_retryable, parse_map, run_with_retry
+from client import connect_primary, connect_standby, is_retryable, parse_map, run_with_retry
 
 if len(sys.argv) != 5:
     sys.exit(__doc__)
 transfer_id, debit, credit, amount = sys.argv[1:]
-primary, standby = connect_primary(), connect_monitors().slave_for(SERVICE_NAME)
+primary, standby = connect_primary(), connect_standby()
 
 position = run_with_retry(primary, "TRANSFER", transfer_id, debit, credit, amount)
 read_command = ("AFTER", position, "ACCOUNT.GET", credit)

@@ -1,10 +1,12 @@
 """The connections of examples/, when a connection is lost, silent, or open to the wrong node."""
 
+import contextlib
 import json
 
 import pytest
 
 from .stock_clients import failover_matrix
+from .support.polling import wait_until
 from .support.programs import EXAMPLES, PYTHON
 from .support.resp import parse_address
 
@@ -42,6 +44,73 @@ def run_python(request, shared_cluster, start_program):
                                       f"{PYTHON_PROLOGUE}{text}\nasyncio.run(main())", request.param).finish()
 
 
+@pytest.fixture
+def start_every_client(start_program, start_javascript):
+    """Returns start(cluster, python_text, javascript_text) -> the Programs by name, once all are connected.
+
+    Each text runs after Program.finish is called, with the variables `primary` and `name`.
+    """
+    def start(cluster, python_text, javascript_text):
+        programs = {name: start_program(cluster, PYTHON, "-c", f"""{PYTHON_PROLOGUE}
+async def main(name):
+    print(await complete(module.run_with_retry(primary, "CLIENT", "SETNAME", "example")), flush=True)
+    sys.stdin.read()
+{python_text}
+asyncio.run(main(sys.argv[1]))""", name) for name in ("client", "asyncio_client")}
+        for name, expression in (("ioredis", "connectPrimary()"), ("node-redis", "new PrimaryConnection()")):
+            programs[name] = start_javascript(cluster, f"""{NODE_REDIS_IMPORT}
+                const [name, primary] = ["{name}", {expression}];
+                console.log(await runWithRetry(primary, ["CLIENT", "SETNAME", "example"]));
+                await waitForTest();
+                {javascript_text}""")
+        for program in programs.values():
+            program.wait_for_lines(1)
+        return programs
+
+    return start
+
+
+@pytest.mark.parametrize("options", [(), ("--tls",)], ids=["plain", "tls"])
+def test_timed_out_write_is_discarded_with_its_connection(make_cluster, start_every_client, options):
+    cluster = make_cluster(*options, settings={"timeouts.failure_timeout": "60s"})
+    programs = start_every_client(cluster, """
+    try:
+        await complete(primary.set(name, "late"))
+    except redis.TimeoutError:
+        print("failed")
+    """, """
+        await primary.callBuffer("SET", name, "late").catch(() => console.log("failed"));
+        await primary.disconnect();
+    """)
+    cluster.pause_processes("main1")
+    for program in programs.values():
+        assert program.finish()[1:] == ["failed"]
+    cluster.resume_processes("main1")
+
+    def read_values():
+        with contextlib.suppress(OSError):
+            if b"name=example" not in cluster.open_connection("main1").run_command("CLIENT", "LIST"):
+                connection = cluster.open_connection(cluster.wait_until_writable()["primary"])
+                status, values = connection.run_pipeline([("SET", "later", 1), ("MGET", *programs)])
+                return status == b"OK" and isinstance(values, list) and values
+
+    assert wait_until(read_values, "the clients are gone, and a write is confirmed") == [None] * len(programs)
+
+
+def test_clients_reconnect_without_monitors(make_cluster, start_every_client):
+    cluster = make_cluster(settings={"timeouts.failure_timeout": "60s"})
+    programs = start_every_client(cluster, """
+    await complete(primary.connection_pool.disconnect())
+    print(await complete(module.run_with_retry(primary, "SET", name, 1, timeout_seconds=20)) and "OK")
+    """, """
+        (primary.stream ?? (await primary.getClient())).destroy();
+        console.log(await runWithRetry(primary, ["SET", name, 1], 20_000));
+    """)
+    cluster.kill_processes("monitor1", "monitor2", "monitor3")
+    for program in programs.values():
+        assert program.finish()[1:] == ["OK"]
+
+
 @pytest.mark.parametrize("client_expression", ["connectPrimary()", "connectPrimary().duplicate()"])
 def test_ioredis_exec_fails_if_its_watch_was_on_another_connection(cluster, start_javascript,
                                                                    client_expression):
@@ -74,6 +143,14 @@ def test_ioredis_exec_fails_after_a_reconnection_with_auto_pipelining(shared_clu
         await printOutcome(primary.multi().set("pipelined", "stale").exec());
     """).finish()
     assert outcome.startswith("EXECABORT")
+
+
+def test_ioredis_refuses_a_lone_multi_with_auto_pipelining(shared_cluster, start_javascript):
+    [outcome] = start_javascript(shared_cluster, """
+        const primary = connectPrimary().duplicate({ enableAutoPipelining: true });
+        await printOutcome(Promise.resolve().then(() => primary.call("MULTI")));
+    """).finish()
+    assert outcome.startswith("use multi()...exec()")
 
 
 def test_ioredis_does_not_resend_a_command(shared_cluster, start_javascript):
@@ -146,6 +223,112 @@ def test_node_redis_leaves_a_silent_primary_after_any_kind_of_request(cluster, s
     program.wait_for_lines(1)
     cluster.pause_processes("main1")
     assert program.finish() == ["connected", "OK,OK,OK,OK,OK"]
+
+
+def test_node_redis_sends_no_part_of_a_transaction_that_it_cannot_encode(shared_cluster, start_javascript):
+    assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + """
+        const primary = new PrimaryConnection();
+        await runWithRetry(primary, ["PING"]);
+        const transaction = (await primary.getClient()).multi().set("half", "1");
+        await transaction.addCommand(["SET", "other", 1n]).exec().catch((error) => console.log(error.name));
+        await printOutcome(runWithRetry(primary, ["GET", "half"]));
+    """).finish() == ["TypeError", "null"]
+
+
+def test_node_redis_builds_its_client_class_once(shared_cluster, start_javascript):
+    assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + """
+        const classes = new Set();
+        for (const primary of [new PrimaryConnection(), new PrimaryConnection()]) {
+          await runWithRetry(primary, ["PING"]);
+          classes.add((await primary.getClient()).constructor);
+        }
+        console.log(classes.size);
+    """).finish() == ["1"]
+
+
+def test_redis_py_does_not_return_the_reply_of_an_interrupted_command(shared_cluster, start_program):
+    """redis-py 4.3 itself handles the signal, so there only the other interruptions test the example."""
+    assert start_program(shared_cluster, PYTHON, "-c", PYTHON_PROLOGUE + """
+import contextlib, signal, time
+from unittest import mock
+
+def interrupt_with_signal(command):
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    signal.setitimer(signal.ITIMER_REAL, 0.2)
+    primary.execute_command(*command)
+    time.sleep(60)
+
+def interrupt_command(command):
+    with mock.patch.object(primary, "parse_response", side_effect=KeyboardInterrupt):
+        primary.execute_command(*command)
+
+def interrupt_pipeline(command):
+    pipeline = primary.pipeline(transaction=False).execute_command(*command)
+    with mock.patch.object(pipeline, "parse_response", side_effect=KeyboardInterrupt):
+        pipeline.execute()
+
+for interrupt in (interrupt_with_signal, interrupt_command, interrupt_pipeline):
+    position = module.run_with_retry(primary, "POSITION")
+    with contextlib.suppress(KeyboardInterrupt):
+        interrupt(("LOG.READ", position, "BLOCK", 1000))
+    print(module.run_with_retry(primary, "ECHO", "own"))
+""", "client").finish() == ["b'own'"] * 3
+
+
+def test_redis_py_exec_fails_if_its_watch_was_on_another_connection(run_python):
+    assert run_python("""
+async def main():
+    for has_read in (True, False):
+        pipeline = primary.pipeline()
+        await complete(module.run_with_retry(pipeline, "WATCH", "lost"))
+        await complete(pipeline.connection.disconnect())  # As a timeout or a cancellation does.
+        await complete(module.run_with_retry(primary, "SET", "lost", "new"))
+        try:
+            if has_read:
+                await complete(pipeline.get("other"))
+            pipeline.multi()
+            pipeline.set("lost", "stale")
+            await complete(pipeline.execute())
+        except redis.WatchError:
+            print("WatchError")
+        print(await complete(module.run_with_retry(primary, "GET", "lost")))
+""") == ["WatchError", "b'new'"] * 2
+
+
+@pytest.mark.parametrize("module_name", ["client", "asyncio_client"])
+def test_redis_py_pipeline_leaves_a_silent_primary(cluster, start_program, module_name):
+    program = start_program(cluster, PYTHON, "-c", PYTHON_PROLOGUE + """
+async def main():
+    pipeline = primary.pipeline()
+    print(await complete(module.run_with_retry(pipeline, "WATCH", "key")), flush=True)
+    sys.stdin.read()
+    await complete(pipeline.reset())  # Its UNWATCH times out.
+    for _ in range(300):
+        try:
+            await complete(pipeline.watch("key"))
+            pipeline.multi()
+            pipeline.set("key", 1)
+            return print(await complete(pipeline.execute()))
+        except redis.RedisError as error:
+            assert isinstance(error, redis.WatchError) or module.is_retryable(error)
+        await asyncio.sleep(0.1)
+
+asyncio.run(main())""", module_name)
+    program.wait_for_lines(1)
+    cluster.pause_processes("main1")
+    assert program.finish()[1:] == ["[True]"]
+
+
+def test_redis_py_pipeline_error_starts_with_its_code(run_python):
+    assert run_python("""
+async def main():
+    primary.execute_command = (
+        lambda *command: primary.pipeline(transaction=False).execute_command(*command).execute())
+    try:
+        await complete(module.run_with_retry(primary, "TRANSFER", "pipelined", "nobody", "nobody", 1))
+    except redis.ResponseError as error:
+        print(str(error).split()[0])
+""") == ["DECLINED"]
 
 
 def test_redis_py_reports_a_conflict_inside_a_handler_of_a_connection_error(run_python):

@@ -10,7 +10,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | After etcd is restored from a snapshot, a second epoch 2 has the same history id, so a backup's mirror can mix the two | `make_history_id` |
 | A copy of a directory whose host resolves the recorded name to itself passes the handshake | `check_source_address` |
 | `audit` from a host that reaches only an abandoned site confirms no epoch | `audit.cpp` |
-| A `SET` that timed out may still execute from the old connection, after its retry and a later write | Client path |
+| A write that timed out may still execute after its retry and a later write, if a proxy holds it, or if a stalled node has it and the client's reset is lost | Client path |
 | `doctor` cannot list the certificate of a node that was removed before the upgrade, which etcd still accepts | `certificate_checks.cpp` |
 | `AT RISK` showed falsely in 1 of 185 samples during a switchover | `log_copies.cpp` |
 | `SitelogStoreCorrupt` cannot fire for a store that does not open. Two alerts need a job named `sitelog.*` | `alerts.yml` |
@@ -24,8 +24,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | A freeze ends once a `dr` node is reachable, even an empty one, so a crash of the primary during its catch-up may block the failover | `AmendmentAuthor` |
 | Only the volume of the log is probed. If a separate volume for `state` hangs, a node acknowledges but cannot save a fence | `DiskProbe` |
 | If every member has an unrepairable segment, a corrupt node waits for ever. A waiting node dials only its saved addresses | `ResetGuard`, `ResetWaiter` |
-| With all monitors down, redis-py cannot reconnect after one timeout | `examples/python/client.py` |
-| After `QUIT`, a client that read 2 kB/s lost replies (one run) | `session.cpp` |
+| A request that starts just before a failover ends can wait its whole timeout of 2 s | `examples/` |
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
 | Failed backups keep a damaged segment whose payloads are already copied, so prompt repeats fail too; one succeeded after 75 s | `backup --node` |
 | `log dump` exits with 0 if the last segment is missing and the manifest is damaged too (one run) | `log dump` |

@@ -23,6 +23,8 @@ would fail in the same way when etcd stops with the monitors, and commits must c
   was reachable when it began. Statuses that arrive within 1 s of such a pause do not count, because they may have been queued.
 - `check_recovery_quorum` requires that the quorum also holds without any one node that is unverified and not observed. So does the use of a freeze to void log.
 - That is waived if the primary and every voter have reported, or `store rebuild` has given up the others. No holder is left to wait for.
+- A voter whose data does not open tells the monitors where that data ends, and is not awaited if a reported log is as long. The first version lacked this, and `test_nodes_keep_their_logs_if_no_store_opens`
+  deadlocked: the last remote copy was kept until a new epoch had copied the log, and the recovery waited for its node. If that data is longer than every reported log, the wait remains.
 
 **Safety.** Let one disk be rolled back, on node N. N has restarted. If it is verified, the primary has shown that N holds all that it acknowledged. If the monitor has observed it, the monitor
 knows the commit LSN to within a heartbeat, and step 5 refuses a shorter log. Otherwise the quorum holds without N, and so has an intact node of every commit set.

@@ -78,9 +78,23 @@ class ResetWaiter final : private net::TransportHandler {
     const TimePoint now = get_time();
     guard_.handle_tick(record_, membership_.value(), now);
     if (guard_.is_reset_approved()) return io_context_.stop();
+    if (now >= next_report_time_) {
+      next_report_time_ = now + config_.timeouts.heartbeat_interval;
+      for (const config::ProcessConfig& monitor : config_.monitors) send_report(monitor.name, /*query_id=*/0);
+    }
     if (now < next_log_time_) return;
     next_log_time_ = now + kLogInterval;
     spdlog::error("{}", describe_wait());
+  }
+
+  void send_report(const std::string& peer, std::uint64_t query_id) {
+    consensus::PeerMessage reply;
+    consensus::StoreReport& report = *reply.mutable_store_report();
+    report.set_query_id(query_id);
+    report.set_condition(consensus::StoreReport::CORRUPT);
+    report.set_data_end_epoch(get_number(data_end_position_.epoch));
+    report.set_data_end_lsn(data_end_position_.lsn.get_offset());
+    transport_->send_message(peer, reply.SerializeAsString());
   }
 
   std::string describe_wait() const {
@@ -94,14 +108,7 @@ class ResetWaiter final : private net::TransportHandler {
     if (message.has_store_report()) guard_.handle_report(peer, message.store_report(), get_time());
     if (message.store_report().record().epoch() > record_.epoch())
       adopt_record(message.store_report().record());
-    if (!message.has_store_query()) return;
-    consensus::PeerMessage reply;
-    consensus::StoreReport& report = *reply.mutable_store_report();
-    report.set_query_id(message.store_query().query_id());
-    report.set_condition(consensus::StoreReport::CORRUPT);
-    report.set_data_end_epoch(get_number(data_end_position_.epoch));
-    report.set_data_end_lsn(data_end_position_.lsn.get_offset());
-    transport_->send_message(peer, reply.SerializeAsString());
+    if (message.has_store_query()) send_report(peer, message.store_query().query_id());
   }
   void on_bulk(const std::string& /*peer*/, std::size_t /*flow_index*/, SharedBytes /*bytes*/) override {}
   void on_peer_state(const std::string& /*peer*/, PeerState /*state*/) override {}
@@ -121,6 +128,7 @@ class ResetWaiter final : private net::TransportHandler {
   asio::io_context io_context_{1};
   const std::unique_ptr<net::Transport> transport_;
   ResetGuard guard_;
+  TimePoint next_report_time_;
   TimePoint next_log_time_ = get_time() + kFirstLogDelay;
 };
 

@@ -67,6 +67,7 @@ void Monitor::handle_tick(TimePoint now) {
 
 void Monitor::handle_message(TimePoint now, const std::string& peer, const PeerMessage& message) {
   advance_time(now);
+  if (message.has_store_report()) return peers_.update_unopened_node(peer, message.store_report());
   peers_.record_message(peer);
   if (message.has_monitor_status()) {
     if (config_.find_monitor(peer)) peers_.update_monitor(peer, message.monitor_status());

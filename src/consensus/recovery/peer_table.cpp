@@ -75,6 +75,18 @@ void PeerTable::update_monitor(const std::string& name, const MonitorStatus& sta
   for (const Silence& silence : status.node_silences()) record_silence(silence);
 }
 
+void PeerTable::update_unopened_node(const std::string& name, const StoreReport& report) {
+  Peer& peer = peers_[name];
+  peer.unopened_data_end = {Epoch{report.data_end_epoch()}, Lsn{report.data_end_lsn()}};
+  peer.unopened_expiry_time = now_ + get_reachability_timeout();
+}
+
+std::optional<Position> PeerTable::find_unopened_data_end(const std::string& name) const {
+  const Peer* peer = find_peer(name);
+  if (peer == nullptr || now_ >= peer->unopened_expiry_time) return std::nullopt;
+  return peer->unopened_data_end;
+}
+
 void PeerTable::update_connection(const std::string& name, PeerState state) {
   peers_[name].is_refusing = state == PeerState::kRefused;
 }

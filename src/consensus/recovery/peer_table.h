@@ -40,12 +40,16 @@ class PeerTable {
   // Returns false if `status` is older than the stored one.
   bool update_node(const std::string& name, const NodeStatus& status);
   void update_monitor(const std::string& name, const MonitorStatus& status);
+  // `report` is from a node that runs, but cannot open its data. That does not make it reachable.
+  void update_unopened_node(const std::string& name, const StoreReport& report);
   void update_connection(const std::string& name, PeerState state);
 
   // These return null unless the peer is reachable.
   const NodeStatus* find_node(const std::string& name) const;
   const MonitorStatus* find_monitor(const std::string& name) const;
   const NodeStatus* find_last_status(const std::string& name) const;
+  // Returns the end of the data of `name`, while that node reports that it cannot open it.
+  std::optional<Position> find_unopened_data_end(const std::string& name) const;
 
   Duration get_reachability_timeout() const { return timeouts_.heartbeat_interval * kMissedHeartbeatLimit; }
   NameList get_reachable_nodes() const;
@@ -84,6 +88,8 @@ class PeerTable {
     TimePoint data_time;  // As `contact_time`, for data contacts.
     bool is_refusing = false;
     CommitObservation commit_observation;
+    Position unopened_data_end;
+    TimePoint unopened_expiry_time;
   };
 
   void record_silence(const Silence& silence);

@@ -71,13 +71,25 @@ std::string describe_running_nodes(const RecoveryContext& context, const NodeRep
   return text;
 }
 
-// Returns the primary and the voters that have not reported, less those that `store rebuild` has given up.
+// A node that cannot open its data makes no report, and may keep that data until a new epoch has copied the
+// log.
+bool is_unopened_data_covered(const RecoveryContext& context, const NodeReports& reports,
+                              const std::string& name) {
+  const std::optional<Position> data_end = context.peers.find_unopened_data_end(name);
+  return data_end && std::ranges::any_of(reports, [&](const auto& entry) {
+           return *data_end <= Position{Epoch{context.record.epoch()}, entry.second.end_lsn};
+         });
+}
+
+// Returns the primary and the voters that may hold more than `reports`, less those that `store rebuild` has
+// given up.
 NodeSet find_silent_holders(const RecoveryContext& context, const NodeReports& reports) {
   const Membership& membership = context.membership;
   const NodeSet voters = find_possible_voters(context, reports);
   NodeSet nodes = membership.select_nodes([&](std::size_t index) {
     const std::string& name = membership[index].name;
-    return (name == context.record.primary() || rule::contains(voters, index)) && !reports.contains(name);
+    return (name == context.record.primary() || rule::contains(voters, index)) && !reports.contains(name) &&
+           !is_unopened_data_covered(context, reports, name);
   });
   const auto& rebuilds = context.record.rebuilds();
   if (!rebuilds.empty() && rebuilds.rbegin()->fence_epoch() > context.record.epoch())

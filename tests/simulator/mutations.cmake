@@ -63,6 +63,10 @@ add_mutation(majority_gate src/consensus/recovery/recovery_quorum.cpp
   "membership.get_rule().has_recovery_quorum(*primary_index, voters, reporters)"
   "2 * __builtin_popcountl(reporters) >= membership.size()")
 add_mutation(trust_suspect src/consensus/recovery/recovery_quorum.cpp " || report->second.is_suspect" " ")
+add_directed_mutation(trust_unobserved_restart restarted_evidence_test src/consensus/recovery/recovery_quorum.cpp
+  "unobserved_names.empty()" "true")
+add_directed_mutation(observe_while_paused restarted_evidence_test src/consensus/recovery/peer_table.cpp
+  "now - now_ > kMaxObservationGap" "false")
 add_mutation(ignore_added_voters src/consensus/recovery/recovery_quorum.cpp
   "amendment.voter_sequence() > context.record.amendment_sequence()" "false")
 add_mutation(trust_one_witness src/consensus/recovery/recovery_quorum.cpp "> freeze.witnesses_size()" "> 0")

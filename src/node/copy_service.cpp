@@ -109,9 +109,10 @@ bool CopyService::handle_tick(bool is_space_low) {
   server_.get_checkpoints().handle_tick(is_space_low, replica_.get_retain_lsn());
   repairer_.handle_tick();
   // A checkpoint replaces a damaged frame only if the store has applied it.
-  const std::optional<Lsn> unrepairable_lsn = repairer_.find_unrepairable_lsn(storage_.get_applied_lsn());
-  replica_.set_unrepairable_lsn(unrepairable_lsn);
-  server_.get_checkpoints().set_unrepairable_lsn(unrepairable_lsn);
+  std::vector<Lsn> unrepairable_lsns = repairer_.list_unrepairable_lsns(storage_.get_applied_lsn());
+  replica_.set_unrepairable_lsn(unrepairable_lsns.empty() ? std::nullopt
+                                                          : std::optional(unrepairable_lsns.back()));
+  server_.get_checkpoints().set_unrepairable_lsns(std::move(unrepairable_lsns));
   if (supervise_rebuild()) return true;
 
   std::optional<consensus::CatchUpStatus> status;

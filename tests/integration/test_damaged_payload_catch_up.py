@@ -1,33 +1,49 @@
 """A lagging standby needs a segment with payloads, and the only copy of it is damaged."""
 
-import time
+import contextlib
 
-from .support.known_bugs import expect_known_bug
+import pytest
+
+from .support.cluster import MAIN_NODES
 from .support.polling import wait_until
-from .support.storage import SMALL_SEGMENTS, damage_payload, write_transfers
+from .support.storage import (SMALL_SEGMENTS, assert_payloads, damage_payload, make_payload, read_transfer,
+                              write_transfers)
 
-# Three failed repairs take 3 s, and a rebuild of this size about 2 s.
-OBSERVATION_SECONDS = 8
-DAMAGED_ID = "old-40"
+# The standby first tries for 10 s to get an intact copy.
+CATCH_UP_TIMEOUT = 60
 
 
-def test_standby_catches_up_across_a_damaged_payload(make_cluster):
-    cluster = make_cluster("--rule", "ANY 1 OF standbys",
-                           settings=SMALL_SEGMENTS | {"storage.payload_storage": "log"})
+@pytest.mark.parametrize("payload_storage", ["log", "blob"])
+def test_standby_catches_up_across_a_damaged_payload(make_cluster, payload_storage):
+    cluster = make_cluster("--rule", "ANY 1 OF standbys", settings=SMALL_SEGMENTS)
     cluster.kill_processes("dr2")
     cluster.wait_for_voter_removal("dr2")
     positions = write_transfers(cluster.connect_primary(), "old", mebibytes=6)
     cluster.run_admin_command("switchover", "--to", "dr1")
     # The backup flushes the store, so the restarted node neither caches nor replays the damaged frame.
     cluster.run_admin_command("backup", "--to", cluster.directory / "backups", "--node", "dr1")
-    cluster.kill_processes("main1", "main2", "main3", "main4", "dr1")
-    damage_payload(cluster, "dr1", DAMAGED_ID, positions[DAMAGED_ID])
+    cluster.kill_processes(*MAIN_NODES, "dr1")
+    damaged_id = "old-40"
+    damaged_position = positions.pop(damaged_id)
+    damage_payload(cluster, "dr1", damaged_id, damaged_position)
+    config_text = cluster.config_path.read_text()
+    cluster.config_path.write_text(
+        config_text.replace("[storage]\n", f'[storage]\npayload_storage = "{payload_storage}"\n'))
     cluster.start_processes("dr1", "dr2")
-    wait_until(lambda: "cannot repair the log" in cluster.read_log("dr1"), "dr1 has found the damage")
-    time.sleep(OBSERVATION_SECONDS)
-    was_writable = cluster.get_status()["writable"]
 
-    damage_payload(cluster, "dr1", DAMAGED_ID, positions[DAMAGED_ID])  # Restores the bit.
-    cluster.wait_until_writable()
-    with expect_known_bug("damaged-frame-blocks-writes"):
-        assert was_writable
+    def set_key():
+        with contextlib.suppress(OSError), contextlib.closing(cluster.open_connection("dr1")) as connection:
+            return connection.run_command("SET", "key", "value") == b"OK"
+
+    wait_until(set_key, "dr2 acknowledges a write", CATCH_UP_TIMEOUT, interval=0.5)
+    assert "copying the damaged log" in cluster.read_log("dr2")
+    assert not list((cluster.directory / "dr2/store").glob("*.damaged"))
+    connection = cluster.open_connection("dr2")
+    assert_payloads(connection, positions)  # Some share the damaged frame.
+    assert read_transfer(connection, damaged_id, damaged_position) is None
+
+    cluster.start_processes(*MAIN_NODES)
+    for name in ("dr1", "dr2"):
+        fields = wait_until(lambda: read_transfer(cluster.open_connection(name), damaged_id, damaged_position),
+                            f"{name} has repaired its log", interval=0.5)
+        assert fields["payload"] == make_payload(damaged_id)

@@ -1,5 +1,6 @@
 // The only copy of a frame that lagging nodes need is damaged, but its holder's store has applied it.
 #include "simulator/standard_cluster.h"
+#include "simulator/violation.h"
 
 namespace sitelog::simulator {
 namespace {
@@ -7,8 +8,9 @@ namespace {
 class DamagedLogTest : public StandardClusterTest {
  protected:
   // Stops `lagging_nodes`, and damages a frame of dr1 that they lack.
-  void damage_missed_frame(const std::vector<std::string>& lagging_nodes) {
-    world_.scenario.storage.database.keep_payloads_in_log = false;
+  void damage_missed_frame(const std::vector<std::string>& lagging_nodes, bool has_payloads = false) {
+    world_.scenario.storage.database.keep_payloads_in_log = has_payloads;
+    if (has_payloads) world_.scenario.payload_retention_bytes = 0;
     world_.scenario.checkpoint_bytes = 64 * kKiB;
     world_.scenario.chunk_interval = 1ms;
     start_cluster();
@@ -22,7 +24,15 @@ class DamagedLogTest : public StandardClusterTest {
              lsn + world_.scenario.storage.log.cache_bytes + 2 * world_.scenario.storage.log.segment_bytes;
     }));
     holder.get_disk().flip_log_bit(holder.get_storage().get_log(), lsn);
+    damaged_lsn_ = lsn;
   }
+
+  log::Log& get_log(const std::string& name) { return get_node(name).get_storage().get_log(); }
+  std::string read_frame_prefix(const std::string& name, Lsn lsn) {
+    return std::string(get_or_throw(get_log(name).read_stored_range(lsn, log::kFramePrefixBytes)).get_view());
+  }
+
+  Lsn damaged_lsn_;
 };
 
 TEST_P(DamagedLogTest, StandbyCopiesACheckpointInstead) {
@@ -32,6 +42,34 @@ TEST_P(DamagedLogTest, StandbyCopiesACheckpointInstead) {
   start_processes("dr2");
   EXPECT_TRUE(wait_for_confirmation(30s)) << get_view("monitor3").reason();
   EXPECT_EQ(world_.statistics.rebuild_count, 1);
+}
+
+TEST_P(DamagedLogTest, StandbyCopiesADamagedFrameBetweenPayloads) {
+  config_.site_loss_rule = "ANY 1 OF standbys";
+  ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}, /*has_payloads=*/true));
+  kill_processes("main");
+  start_processes("dr2");
+  ASSERT_TRUE(wait_for_confirmation(30s)) << get_view("monitor3").reason();
+  CHECK_INVARIANT(read_frame_prefix("dr2", damaged_lsn_) == read_frame_prefix("dr1", damaged_lsn_),
+                  "dr2 lacks the readable bytes of the frame at lsn={}", damaged_lsn_);
+
+  start_processes("main");
+  for (const char* name : {"dr1", "dr2"})
+    EXPECT_TRUE(wait_until(30s, [&] { return get_log(name).verify_frames(damaged_lsn_, 1).has_value(); }));
+}
+
+// Each copy of the first frame can have payloads that are damaged in the other.
+TEST_P(DamagedLogTest, StandbyKeepsItsOwnCopyOfADamagedFrame) {
+  config_.site_loss_rule = "ANY 1 OF standbys";
+  ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}, /*has_payloads=*/true));
+  kill_processes("main");
+  const Lsn first_lsn;
+  get_node("dr1").get_disk().flip_log_bit(get_log("dr1"), first_lsn);
+  get_node("dr2").get_disk().file_system.flip_bit(get_log("dr1").find_segment(first_lsn).value().path, 1);
+  start_processes("dr2");
+  run_for(60s);
+  CHECK_INVARIANT(read_frame_prefix("dr2", first_lsn) != read_frame_prefix("dr1", first_lsn),
+                  "dr2 has replaced its copy of the frame at lsn={}", first_lsn);
 }
 
 TEST_P(DamagedLogTest, RecoveryCopiesACheckpointInstead) {

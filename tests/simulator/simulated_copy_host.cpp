@@ -62,7 +62,8 @@ void SimulatedCopyHost::open_disk(SimulatedDisk& disk) {
           return snapshot->store.get_applied_state();
         });
       },
-      [&file_system](const path& file_path, const path& /*extension*/) {
+      [&file_system](const path& file_path, const path& extension) {
+        if (extension == ".damaged") return Result<>{};  // Only the store's own files have its checksums.
         return read_store_file(file_system, file_path).map([](const auto&) {});
       },
       env::kBlockBytes});

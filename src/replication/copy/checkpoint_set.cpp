@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "base/timing.h"
 #include "replication/copy/copy_check.h"
+#include "replication/copy/damaged_frames.h"
 
 namespace sitelog::replication {
 namespace {
@@ -97,7 +98,7 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
                                                        const OpenCheckpoint& request, std::uint64_t id,
                                                        const std::filesystem::path& path,
                                                        const FileVersions& omitted_files,
-                                                       std::optional<Lsn> unrepairable_lsn) const {
+                                                       const std::vector<Lsn>& unrepairable_lsns) const {
   env::FileSystem& file_system = disk_.file_system;
   const log::Log::Pin pin = origin_.log.pin_segments();
   SITELOG_RETURN_IF_ERROR(file_system.create_directory(root_));
@@ -119,8 +120,16 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
                                    request.is_for_backup() ? nullptr : &*state, origin_.min_log_bytes);
   if (!request.is_for_backup()) {
     std::erase_if(ranges, [&](store::LsnRange segment) {
-      return segment.begin <= unrepairable_lsn && !overlaps_range(state->log_payload_ranges, segment);
+      return !unrepairable_lsns.empty() && segment.begin <= unrepairable_lsns.back() &&
+             !overlaps_range(state->log_payload_ranges, segment);
     });
+    for (const Lsn lsn : unrepairable_lsns) {
+      if (!request.accepts_damaged_frames() || !overlaps_range(ranges, {lsn, lsn + 1})) continue;
+      const auto damaged_ranges =
+          export_damaged_frames(file_system, origin_.log, lsn, state->position.lsn, path);
+      SITELOG_RETURN_IF_ERROR(damaged_ranges);
+      ranges = subtract_ranges(ranges, *damaged_ranges);
+    }
     ranges.push_back({state->position.lsn, Lsn::max()});
   }
   *manifest.mutable_log_ranges() = encode_ranges(merge_ranges(ranges));
@@ -156,7 +165,9 @@ void CheckpointSet::create_checkpoint(const std::string& caller, const OpenCheck
   pinned_lsn_ = Lsn{};
   host_.run_job(
       [this, caller, request, id, directory, omitted_files = unreadable_filter_files_,
-       lsn = unrepairable_lsn_] { return create_files(caller, request, id, directory, omitted_files, lsn); },
+       lsns = unrepairable_lsns_] {
+        return create_files(caller, request, id, directory, omitted_files, lsns);
+      },
       [this, caller, checkpoint](Result<CheckpointManifest> manifest) {
         for (int index = 0; manifest && index < manifest->files_size(); ++index)
           checkpoint->held_files.insert(index);

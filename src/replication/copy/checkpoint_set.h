@@ -41,8 +41,9 @@ class CheckpointSet {
   std::optional<std::filesystem::path> find_file(const Object& object) const;
   // Removes the checkpoint, and reports corruption if that file is damaged and the store still uses it.
   void handle_damage(const Object& object);
-  // A rebuild's checkpoint omits the segments up to the one with `lsn`, unless they hold payloads.
-  void set_unrepairable_lsn(std::optional<Lsn> lsn) { unrepairable_lsn_ = lsn; }
+  // A rebuild's checkpoint omits the segments up to the one with the last of `lsns`, unless they hold
+  // payloads. For those, see damaged_frames.h.
+  void set_unrepairable_lsns(std::vector<Lsn> lsns) { unrepairable_lsns_ = std::move(lsns); }
   // Call it every kTickInterval.
   void handle_tick(bool is_space_low, Lsn retain_lsn);
 
@@ -78,7 +79,7 @@ class CheckpointSet {
   Result<CheckpointManifest> create_files(const std::string& caller, const OpenCheckpoint& request,
                                           std::uint64_t id, const std::filesystem::path& path,
                                           const FileVersions& omitted_files,
-                                          std::optional<Lsn> unrepairable_lsn) const;
+                                          const std::vector<Lsn>& unrepairable_lsns) const;
   Result<> save_manifest(const std::string& caller, const CheckpointManifest& manifest,
                          const std::filesystem::path& path) const;
   void create_checkpoint(const std::string& caller, const OpenCheckpoint& request);
@@ -94,7 +95,7 @@ class CheckpointSet {
   std::map<std::string, CheckpointPointer> checkpoints_;  // By caller.
   FileVersions unreadable_filter_files_;  // Later checkpoints omit them, and their receivers scan the ids.
   std::uint64_t last_directory_id_ = static_cast<std::uint64_t>(host_.get_time().time_since_epoch().count());
-  std::optional<Lsn> unrepairable_lsn_;
+  std::vector<Lsn> unrepairable_lsns_;
   TimePoint space_check_time_;
   std::atomic<Lsn> pinned_lsn_;
 };

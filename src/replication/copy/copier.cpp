@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/timing.h"
+#include "replication/copy/damaged_frames.h"
 
 namespace sitelog::replication {
 namespace {
@@ -24,7 +25,10 @@ bool is_valid_manifest(const CheckpointManifest& manifest, const Copier::Options
     return path.parent_path() == "store" && path.has_filename() && !path.filename().native().starts_with('.');
   };
   const Result<LsnRanges> ranges = parse_ranges(manifest.log_ranges());
-  return manifest.checkpoint_id() != 0 && Lsn{manifest.lsn()} >= options.min_lsn && ranges &&
+  // The old data may have the last intact copy of a frame below `min_lsn`, or of its payloads.
+  const auto is_new_log = [&](store::LsnRange range) { return range.begin + 1 >= options.min_lsn; };
+  return std::ranges::all_of(list_damaged_frames(manifest), is_new_log) && manifest.checkpoint_id() != 0 &&
+         Lsn{manifest.lsn()} >= options.min_lsn && ranges &&
          contains_range(*ranges, {Lsn{manifest.lsn()}, Lsn::max()}) != options.is_for_backup &&
          std::ranges::all_of(manifest.files(), is_valid_path, &CheckpointFile::path);
 }
@@ -213,6 +217,8 @@ void Copier::poll_holder(Holder& holder) {
     poll.mutable_open()->set_open_id(open_id_);
     poll.mutable_open()->set_min_lsn(options_.min_lsn.get_offset());
     poll.mutable_open()->set_is_for_backup(options_.is_for_backup);
+    // A holder that has failed is chosen again only once every holder that answers has failed.
+    poll.mutable_open()->set_accepts_damaged_frames(!options_.is_for_backup && holder.failure_count != 0);
   }
   holder.is_polling = true;
   holder.poll_time = get_time();
@@ -247,6 +253,10 @@ void Copier::handle_offer(Holder& holder) {
 }
 
 void Copier::adopt_checkpoint(const Holder& holder, const CheckpointManifest& manifest) {
+  for (const store::LsnRange range : list_damaged_frames(manifest)) {
+    spdlog::error("copying the damaged log from lsn={} to lsn={}, because {} cannot repair it", range.begin,
+                  range.end, holder.peer.name());
+  }
   if (!options_.is_for_backup) {
     spdlog::info("rebuilding from {}, whose checkpoint is at {}", holder.peer.name(),
                  format_position(get_position(manifest)));

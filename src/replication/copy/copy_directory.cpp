@@ -5,6 +5,7 @@
 
 #include "log/segment_file.h"
 #include "replication/copy/copy_check.h"
+#include "replication/copy/damaged_frames.h"
 #include "replication/copy/file_writer.h"
 
 namespace sitelog::replication {
@@ -97,9 +98,11 @@ Result<CopyDirectory> change_checkpoint(const CopyDisk& disk, const CopyDirector
                                         const CopyProgress& progress) {
   const CheckpointManifest& manifest = progress.manifest();
   const LsnRanges required_log = parse_ranges(manifest.log_ranges()).value_or(LsnRanges{});
+  const LsnRanges damaged_log = list_damaged_frames(old_copy.get_manifest());
   SITELOG_RETURN_IF_ERROR(remove_files(disk.file_system, old_copy.path / "log", [&](const std::string& text) {
     const auto name = log::parse_segment_name(text);
     return name && name->end_lsn && overlaps_range(required_log, {name->start_lsn, *name->end_lsn}) &&
+           !overlaps_range(damaged_log, {name->start_lsn, *name->end_lsn}) &&
            *name->end_lsn <= required_log.back().end;
   }));
 
@@ -122,10 +125,13 @@ Result<CopyDirectory> change_checkpoint(const CopyDisk& disk, const CopyDirector
 
 Result<> finish_copy(const CopyDisk& disk, const CopyDirectory& copy, Lsn end_lsn) {
   env::FileSystem& file_system = disk.file_system;
+  SITELOG_RETURN_IF_ERROR(import_damaged_frames(file_system, copy));
   CopyDirectory listing{copy.path};
   SITELOG_RETURN_IF_ERROR(load_segments(file_system, listing));
-  // If the peers have trimmed the log just below `end_lsn`, only an empty segment can state the end.
-  if (copy.segments.empty() || copy.segments.back().end < end_lsn) {
+  // If the log just below `end_lsn` is trimmed or damaged, only an empty segment can state the end.
+  const LsnRanges damaged_log = list_damaged_frames(copy.get_manifest());
+  if (copy.segments.empty() || copy.segments.back().end < end_lsn ||
+      (!damaged_log.empty() && damaged_log.back().end == end_lsn)) {
     const auto file = file_system.open_file(copy.path / "log" / log::format_segment_name({end_lsn}),
                                             env::OpenMode::kCreate, env::Caching::kDirect);
     SITELOG_RETURN_IF_ERROR(file);

@@ -30,12 +30,12 @@ std::optional<LogRepairer::Damage> LogRepairer::find_damage(Lsn from_lsn) const 
   return std::nullopt;
 }
 
-std::optional<Lsn> LogRepairer::find_unrepairable_lsn(Lsn end_lsn) const {
-  std::optional<Lsn> lsn;
+std::vector<Lsn> LogRepairer::list_unrepairable_lsns(Lsn end_lsn) const {
+  std::vector<Lsn> lsns;
   for (const auto& [start_lsn, damage] : damages_) {
-    if (damage.failure_count >= kUnrepairableFailureCount && damage.lsn < end_lsn) lsn = damage.lsn;
+    if (damage.failure_count >= kUnrepairableFailureCount && damage.lsn < end_lsn) lsns.push_back(damage.lsn);
   }
-  return lsn;
+  return lsns;
 }
 
 void LogRepairer::handle_tick() {

@@ -39,8 +39,9 @@ class LogRepairer {
   void handle_tick();
 
   const DamageMap& get_damages() const { return damages_; }
-  // Returns the last damaged frame below `end_lsn` whose repair has failed repeatedly.
-  std::optional<Lsn> find_unrepairable_lsn(Lsn end_lsn) const;
+  // Returns each segment's first damaged frame, if that is below `end_lsn` and its repair has failed
+  // repeatedly. Ascending.
+  std::vector<Lsn> list_unrepairable_lsns(Lsn end_lsn) const;
   std::uint64_t get_repaired_segment_count() const { return repaired_segment_count_; }
 
  private:

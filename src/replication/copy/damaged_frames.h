@@ -1,0 +1,25 @@
+// A rebuild's checkpoint carries the frames that its source cannot repair, if no other source can deliver.
+// They travel unverified as store files, because each intact payload in them is still readable. The receiver
+// makes them segments, and so has the source's damage, which it repairs like any other. The functions block.
+#pragma once
+
+#include "log/log.h"
+#include "replication/copy/copy_directory.h"
+
+namespace sitelog::replication {
+
+// Writes the damaged frames of one segment, from `first_lsn` to at most `end_lsn`, to files in
+// `output_directory`, and returns their ranges. Unreadable blocks become zeros.
+Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log::Log& log, Lsn first_lsn,
+                                        Lsn end_lsn, const std::filesystem::path& output_directory);
+
+// Returns the ranges of the files of that kind in `manifest`.
+LsnRanges list_damaged_frames(const CheckpointManifest& manifest);
+
+// Makes segments of them, unless `copy` already has that log.
+Result<> import_damaged_frames(env::FileSystem& file_system, const CopyDirectory& copy);
+
+// Removes the files that export_damaged_frames wrote from `directory`.
+Result<> remove_damaged_frames(env::FileSystem& file_system, const std::filesystem::path& directory);
+
+}  // namespace sitelog::replication

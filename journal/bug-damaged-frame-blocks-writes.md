@@ -13,9 +13,8 @@ because only it can tell an unreadable sector from an outage.
 
 **Safety.** The rebuild is unchanged: its checkpoint is committed and beyond the node's log, and it is discarded if that log grows.
 
-**Limit.** If the damaged segment holds retained payloads, the copy needs it. The standby then still waits until the range is
-[taken from a backup](../docs/storage.md#scrubbing-and-repair).
+A segment that holds retained payloads needed [a second fix](bug-damaged-payload-blocks-writes.md).
 
 **Cost.** The rebuilt node has no log before the damage.
 
-**Tests.** `damaged_log_test` in the simulator. `test_standby_catches_up_across_a_damaged_payload` shows the limit, and is expected to fail.
+**Tests.** `damaged_log_test` in the simulator.

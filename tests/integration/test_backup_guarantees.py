@@ -10,10 +10,11 @@ import subprocess
 
 import pytest
 
-from .support.cluster import BINARY, REPOSITORY_ROOT, run_sitelog
+from .support.cluster import BINARY, MAIN_NODES, REPOSITORY_ROOT, run_sitelog
 from .support.polling import wait_until
 from .support.rebuild import LAYOUT
-from .support.storage import SMALL_SEGMENTS, flip_bit, get_lsn, measure_files, write_transfers
+from .support.storage import (MIB, SMALL_SEGMENTS, damage_payload, flip_bit, get_lsn, measure_files,
+                              wait_until_flushed, write_transfers)
 
 
 def create_backup(cluster, *options):
@@ -176,3 +177,84 @@ def test_documented_restore_works_on_a_new_data_disk(make_cluster):
     result = subprocess.run(["unshare", "--mount", "sh", "-ec", setup + commands, "sh", BINARY,
                              cluster.directory], capture_output=True, text=True)
     assert f"Restored position {position}" in result.stdout, result.stderr
+
+
+def test_log_dump_fails_for_a_backup_without_a_valid_manifest(make_cluster):
+    cluster = make_cluster(*LAYOUT)
+    write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    report = create_backup(cluster)
+    manifest_path = pathlib.Path(report["path"], "manifest")
+    assert is_log_intact(report)
+    flip_bit(manifest_path, 30)
+    assert not is_log_intact(report)
+    manifest_path.unlink()
+    assert not is_log_intact(report)
+
+
+def test_backup_and_restore_accept_new_volumes(make_cluster):
+    cluster = make_cluster(*LAYOUT)
+    write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    (cluster.directory / "backups/lost+found").mkdir(parents=True)
+    report = create_backup(cluster)
+    cluster.wipe_processes("main1")
+    (cluster.directory / "main1").mkdir(exist_ok=True)
+    volumes = [cluster.directory / "main1" / name for name in ("log", "store")]
+    for volume in volumes:
+        (cluster.directory / f"{volume.name}-volume/lost+found").mkdir(parents=True)
+        volume.symlink_to(cluster.directory / f"{volume.name}-volume")
+    restore_command = ("restore", "--from", cluster.directory / "backups", "--node", "main1")
+
+    segment_path = min(pathlib.Path(report["path"], "log").iterdir())
+    flip_bit(segment_path, 100_000)
+    assert "not empty" not in cluster.run_admin_command(*restore_command, check=False).stderr
+    assert [[path.name for path in volume.iterdir()] for volume in volumes] == [["lost+found"]] * 2
+    flip_bit(segment_path, 100_000)
+    assert cluster.run_json_command(*restore_command)["position"] == report["position"]
+    assert all(volume.is_symlink() and measure_files(volume) > 0 for volume in volumes)
+    assert "not empty" in cluster.run_admin_command(*restore_command, check=False).stderr
+
+
+def test_failed_backup_releases_its_checkpoint(make_cluster):
+    cluster = make_cluster(*LAYOUT, settings=SMALL_SEGMENTS)
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=4)
+    wait_until_flushed(cluster, max(positions.values(), key=get_lsn))
+    for name in cluster.list_running("node"):
+        damage_payload(cluster, name, "old-3", positions["old-3"])
+    result = cluster.run_admin_command("backup", "--to", cluster.directory / "backups", "--node", "main2",
+                                       check=False)
+    assert result.returncode == 1 and "cannot copy from main2" in result.stderr
+    # An abandoned checkpoint expires after 60 s.
+    wait_until(lambda: not list(cluster.directory.glob("main2/checkpoints/*")), "the checkpoint is removed")
+
+
+def test_backup_replaces_the_log_of_a_history_with_the_same_epochs(make_cluster):
+    cluster = make_cluster("--site-loss-rule", "ANY 1 OF standbys")
+
+    def wait_for_site_loss_rule():
+        return cluster.wait_for_status(lambda status: status["writable"] and status["site_loss_rule_active"],
+                                       "one site commits alone", timeout=60)
+
+    cluster.kill_processes("monitors", "etcd")
+    etcd_paths = [cluster.directory / f"etcd{number}" for number in (1, 2, 3)]
+    for path in etcd_paths:
+        shutil.copytree(path, path.with_suffix(".old"))
+    cluster.start_processes("etcd", "monitors")
+    cluster.wait_until_healthy()
+    cluster.kill_processes("dr1", "dr2")
+    wait_for_site_loss_rule()
+    # Each history then writes in its epoch 3.
+    wait_until(lambda: cluster.run_admin_command("switchover", "--to", "main2", check=False).returncode == 0,
+               "main2 is the primary", interval=0.5)
+    write_transfers(cluster.open_connection(wait_for_site_loss_rule()["primary"]), "old", mebibytes=1)
+    create_backup(cluster)
+
+    cluster.kill_processes("monitors", "etcd")
+    cluster.wipe_processes(*MAIN_NODES)
+    for path in etcd_paths:
+        shutil.rmtree(path)
+        path.with_suffix(".old").rename(path)
+    cluster.start_processes("etcd", "monitors", "dr1", "dr2")
+    write_transfers(cluster.open_connection(wait_for_site_loss_rule()["primary"]), "newer", mebibytes=2)
+    position = create_backup(cluster)["position"]
+    assert restore_backup(cluster, "--position", position)["position"] == position
+    assert create_backup(cluster)["transferred_bytes"] < 2 * MIB

@@ -18,6 +18,7 @@
 #include "tools/backup/backup_source.h"
 #include "tools/backup/backup_staging.h"
 #include "tools/backup/mirror.h"
+#include "tools/backup/mirror_history.h"
 
 namespace sitelog::admin {
 namespace {
@@ -128,7 +129,7 @@ void repair_backups(const std::vector<DamagedFile>& damaged_files, const Backup&
 
 Report create_backup(const ClusterClient& client, const ClusterState& state, const BackupOptions& options) {
   const std::filesystem::path mirror_path = options.directory / "mirror";
-  if (exists(options.directory) && !std::filesystem::is_empty(options.directory) && !exists(mirror_path) &&
+  if (exists(options.directory) && !list_volume_entries(options.directory).empty() && !exists(mirror_path) &&
       std::ranges::none_of(std::filesystem::directory_iterator(options.directory), has_backup_name)) {
     throw std::runtime_error(
         fmt::format("--to: {} is neither empty nor a backup directory", options.directory.string()));
@@ -163,6 +164,7 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
                                   .name();
   if (mirror_source.empty() && previous != nullptr) mirror_source = previous->manifest.source();
   const SourcePlan plan = plan_sources(client, options, mirror_source);
+  discard_diverged_mirror(mirror_path, previous, plan.record);
   const std::filesystem::path staging_path = options.directory / kStagingName;
   std::uint64_t transferred_bytes = 0;
   for (int attempt_count = 1;; ++attempt_count) {
@@ -175,6 +177,7 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
         plan.sources, options.rate_limit.value_or(client.get_config().replication.catch_up_rate));
     transferred_bytes += copy.transferred_bytes;
     BackupManifest manifest = make_manifest(client, plan, copy, mirror_path);
+    save_mirror_record(mirror_path, manifest.record());
     const Result<> staged = stage_files(mirror_path, staging_path, previous, manifest);
     if (staged) {
       const Backup backup = publish_backup(staging_path, std::move(manifest));

@@ -115,6 +115,12 @@ bool is_on_history(const Backup& backup, const consensus::ClusterRecord& record)
          !has_conflicting_epoch(record, backup.manifest.record(), position.epoch);
 }
 
+std::vector<std::filesystem::path> list_volume_entries(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths(std::filesystem::directory_iterator(directory), {});
+  std::erase(paths, directory / "lost+found");
+  return paths;
+}
+
 bool has_backup_name(const std::filesystem::directory_entry& entry) {
   return entry.path().filename().native().starts_with(kNamePrefix);
 }

@@ -26,6 +26,9 @@ struct Backup {
 // Whether the position of `backup` is valid in the history of `record`.
 bool is_on_history(const Backup& backup, const consensus::ClusterRecord& record);
 
+// Returns the entries of `directory`, except the lost+found of a new file system.
+std::vector<std::filesystem::path> list_volume_entries(const std::filesystem::path& directory);
+
 // Whether `entry` is named like a backup.
 bool has_backup_name(const std::filesystem::directory_entry& entry);
 // Returns the time in the name of a backup, unless it was renamed.

@@ -93,24 +93,35 @@ MirrorUpdate update_mirror(const ClusterClient& client, const replication::Copie
                              copy_sources);
   const absl::Cleanup stop_jobs = [&] { guest.host.stop_jobs(); };
 
+  std::set<std::string> used_sources;
+  std::string error;
   const net::PeriodicTimer timer(guest.io_context, kTickInterval, [&] {
     guest.client.handle_tick();
     guest.engine.handle_tick();
+    if (!error.empty()) return;
+    used_sources.insert(copier.get_source_name());
     copier.handle_tick();
     const std::optional<replication::CopyFailure> failure = copier.take_failure();
     if (!failure) return;
     if (failure->source.empty() || copy_sources.peers.size() == 1) {
-      throw std::runtime_error(fmt::format(
+      error = fmt::format(
           "cannot copy {}: {}. Run the command again to resume",
           failure->source.empty() ? "to " + options.directory.string() : "from " + failure->source,
-          failure->reason));
+          failure->reason);
+      return;
     }
     spdlog::warn("cannot copy from {}: {}", failure->source, failure->reason);
     std::erase_if(copy_sources.peers,
                   [&](const replication::CopyPeer& peer) { return peer.name() == failure->source; });
     copier.set_sources(copy_sources);
   });
-  while (!copier.is_complete()) guest.io_context.run_one();
+  while (!copier.is_complete() && error.empty()) guest.io_context.run_one();
+  if (!error.empty()) {
+    // Otherwise prompt repeats would keep a damaged segment from being trimmed.
+    copier.request_stop();
+    for (const std::string& name : used_sources) release_checkpoint(guest, name, options.history_id);
+    throw std::runtime_error(error);
+  }
 
   const replication::CopyProgress& progress = copier.find_directory()->progress;
   release_checkpoint(guest, progress.source().name(), options.history_id);

@@ -30,12 +30,28 @@ using std::filesystem::path;
 // keeps their positions from being valid in the new cluster.
 constexpr std::uint64_t kEpochGapRange = 2'000'000;
 
-void check_empty(const path& data_directory) {
-  for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
-    if (entry.path().filename() == "lock" || entry.path().filename() == "lost+found") continue;
+// Returns `log/` and `store/`, if they exist. They can be volumes.
+std::set<path> check_empty(const path& data_directory) {
+  std::set<path> volumes;
+  for (const path& entry : list_volume_entries(data_directory)) {
+    if (entry.filename() == "lock") continue;
+    if (std::ranges::count(kBackupSubdirectories, entry.filename()) != 0 && is_directory(entry) &&
+        list_volume_entries(entry).empty()) {
+      volumes.insert(entry);
+      continue;
+    }
     throw std::runtime_error(
         fmt::format("the data directory {} is not empty: it has {}. Move its contents away",
-                    data_directory.string(), entry.path().filename().string()));
+                    data_directory.string(), entry.filename().string()));
+  }
+  return volumes;
+}
+
+void remove_restored_data(const path& data_directory, const std::set<path>& volumes) {
+  for (const char* name : {"state", "identity", "store", "log"}) {
+    const path entry = data_directory / name;
+    for (const path& removed : volumes.contains(entry) ? list_volume_entries(entry) : std::vector{entry})
+      std::filesystem::remove_all(removed);
   }
 }
 
@@ -166,7 +182,7 @@ Report execute_plan(const config::Config& file_config, const RestoreOptions& opt
   state.mutable_owner()->set_node_name(options.node_name);
 
   const node::DirectoryLock lock(data_directory);
-  check_empty(data_directory);
+  const std::set<path> volumes = check_empty(data_directory);
   store::StateDigest digest;
   try {
     digest = restore_data(config.storage, plan, position, data_directory);
@@ -174,8 +190,7 @@ Report execute_plan(const config::Config& file_config, const RestoreOptions& opt
     node::write_identity(data_directory / "identity");
     get_or_throw(node::write_state_file(env::get_posix_file_system(), data_directory, state));
   } catch (const std::exception&) {
-    for (const char* name : {"state", "identity", "store", "log"})
-      std::filesystem::remove_all(data_directory / name);
+    remove_restored_data(data_directory, volumes);
     throw;
   }
 

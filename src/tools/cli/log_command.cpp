@@ -147,6 +147,11 @@ void dump_log(DumpOptions options) {
   if (backup) damaged_count += dump_missing_segments(options, *backup, printer);
   printer.finish_report();
   if (damaged_count > 0) throw std::runtime_error(fmt::format("damaged segments: {}", damaged_count));
+  const std::filesystem::directory_entry parent(canonical(options.directory).parent_path());
+  if (!backup && (exists(parent.path() / "manifest") || admin::has_backup_name(parent))) {
+    throw std::runtime_error(fmt::format("cannot check {} for missing segments: {}", parent.path().string(),
+                                         backup.error().message));
+  }
 }
 
 }  // namespace

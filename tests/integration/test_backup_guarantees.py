@@ -240,7 +240,7 @@ def test_backup_replaces_the_log_of_a_history_with_the_same_epochs(make_cluster)
         shutil.copytree(path, path.with_suffix(".old"))
     cluster.start_processes("etcd", "monitors")
     cluster.wait_until_healthy()
-    cluster.kill_processes("dr1", "dr2")
+    cluster.pause_processes("dr1", "dr2")
     wait_for_site_loss_rule()
     # Each history then writes in its epoch 3.
     wait_until(lambda: cluster.run_admin_command("switchover", "--to", "main2", check=False).returncode == 0,
@@ -253,7 +253,8 @@ def test_backup_replaces_the_log_of_a_history_with_the_same_epochs(make_cluster)
     for path in etcd_paths:
         shutil.rmtree(path)
         path.with_suffix(".old").rename(path)
-    cluster.start_processes("etcd", "monitors", "dr1", "dr2")
+    cluster.start_processes("etcd", "monitors")
+    cluster.resume_processes("dr1", "dr2")
     write_transfers(cluster.open_connection(wait_for_site_loss_rule()["primary"]), "newer", mebibytes=2)
     position = create_backup(cluster)["position"]
     assert restore_backup(cluster, "--position", position)["position"] == position

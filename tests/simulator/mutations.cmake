@@ -143,3 +143,7 @@ add_progress_mutation(rebuild_current_node rebuild_relay_test src/consensus/repl
   " && storage_.get_end_lsn() < goal->target_lsn" " ")
 add_progress_mutation(ignore_relayed_refusal hidden_primary_test src/consensus/recovery/failure_detector.cpp
   "status.has_primary_write_refusal()" "false")
+add_directed_mutation(copy_zeros_for_damage damaged_log_test src/replication/copy/damaged_frames.cpp
+  "return std::string(bytes.get_view())" "return std::string(bytes.size(), char{})")
+add_directed_mutation(replace_own_damaged_frame damaged_log_test src/replication/copy/copier.cpp
+  "range.begin + 1 >= options.min_lsn" "true")

@@ -44,6 +44,7 @@ def test_standby_catches_up_across_a_damaged_payload(make_cluster, payload_stora
 
     cluster.start_processes(*MAIN_NODES)
     for name in ("dr1", "dr2"):
-        fields = wait_until(lambda: read_transfer(cluster.open_connection(name), damaged_id, damaged_position),
-                            f"{name} has repaired its log", interval=0.5)
+        fields = wait_until(
+            lambda: read_transfer(cluster.open_connection(name), damaged_id, damaged_position),
+            f"{name} has repaired its log", interval=0.5)
         assert fields["payload"] == make_payload(damaged_id)

@@ -62,7 +62,7 @@ add_mutation(weaken_while_suspended src/consensus/recovery/recovery_plan.cpp
 add_mutation(majority_gate src/consensus/recovery/recovery_quorum.cpp
   "membership.get_rule().has_recovery_quorum(*primary_index, voters, reporters)"
   "2 * __builtin_popcountl(reporters) >= membership.size()")
-add_mutation(trust_suspect src/consensus/recovery/recovery_quorum.cpp " || report->second.is_suspect" " ")
+add_mutation(trust_suspect src/consensus/recovery/recovery_quorum.cpp " && !report->second.is_suspect" " ")
 add_directed_mutation(trust_unobserved_restart restarted_evidence_test src/consensus/recovery/recovery_quorum.cpp
   "unobserved_names.empty()" "true")
 add_directed_mutation(observe_while_paused restarted_evidence_test src/consensus/recovery/peer_table.cpp

@@ -8,10 +8,11 @@ import time
 
 import pytest
 
-from .support.cluster import DR_NODES
+from .support.cluster import DR_NODES, MAIN_NODES, NODES
 from .support.known_bugs import expect_known_bug
 from .support.load import read_available_reply
 from .support.polling import wait_until
+from .support.storage import list_segments
 
 # A crash is noticed at once, and a restarted standby asks for admission after 1 s.
 OBSERVATION_SECONDS = 4
@@ -64,6 +65,24 @@ def test_failover_after_primary_and_received_standbys_crash_together(make_cluste
         "the reason names the suspicion")
     wait_for_missing_reports(cluster, "main1", *DR_NODES)
     expect_writes_to_resume(load, "no-failover-suspects-with-whole-log")
+
+
+def test_failover_after_the_only_site_with_a_recovered_tail_is_lost(make_cluster):
+    cluster = make_cluster("--slow-disks")
+    connection = cluster.open_connection("main1")
+    cluster.run_cluster_command("disk", *MAIN_NODES, "--hang")
+    connection.send_command("SET", "key", "unconfirmed")
+    wait_until(lambda: any(b"unconfirmed" in path.read_bytes() for path in list_segments(cluster, "dr1")),
+               "dr1 has written the tail")
+    cluster.kill_processes(*MAIN_NODES)
+    cluster.run_cluster_command("disk", *MAIN_NODES, "--heal")
+    epoch = cluster.wait_for_status(lambda status: status["primary"] in DR_NODES, "dr is promoted")["epoch"]
+    cluster.wipe_processes(*DR_NODES)
+    cluster.start_processes(*NODES)
+    status = cluster.wait_for_status(
+        lambda status: status["epoch"] > epoch or "is committed" in status["reason"], "the recovery decides")
+    with expect_known_bug("recovered-tail-in-one-site-blocks-failover", is_strict=False):
+        assert status["epoch"] > epoch
 
 
 @pytest.mark.parametrize("case", ["together", "empty", "voter", "few"])

@@ -60,17 +60,6 @@ Finding check_certificate(const config::TlsConfig& tls, const net::CertificateSu
       !error && (status.permissions() & fs::perms::others_read) != fs::perms::none) {
     return {Severity::kWarning, subject.name, fmt::format("every user can read {}", key_path.string())};
   }
-  // A renewal keeps the key, so an earlier certificate counts until it is revoked or has expired.
-  const auto is_accepted_by_etcd = [&](const net::Certificate& issued) {
-    return (X509_get_extended_key_usage(issued.get()) & XKU_SSL_CLIENT) != 0 &&
-           verify_chain(*issued, tls).has_value();
-  };
-  if (!subject.may_use_etcd &&
-      std::ranges::any_of(net::list_issued_certificates(tls, subject.name), is_accepted_by_etcd)) {
-    return {Severity::kWarning, subject.name,
-            fmt::format("etcd accepts the key of {}; replace it with `sitelog certificates --revoke {}`",
-                        path.string(), subject.name)};
-  }
   int day_count = 0;
   int second_count = 0;
   ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(certificate.get()));
@@ -78,6 +67,31 @@ Finding check_certificate(const config::TlsConfig& tls, const net::CertificateSu
           fmt::format("expires in {} days", day_count)};
 } catch (const std::runtime_error& error) {
   return {Severity::kFailure, subject.name, error.what()};
+}
+
+// Examines every certificate in the directory, because etcd also accepts those of removed processes.
+Findings check_etcd_access(const config::TlsConfig& tls,
+                           const std::vector<net::CertificateSubject>& subjects) try {
+  const auto is_accepted_by_etcd = [&](const net::Certificate& issued) {
+    return X509_check_ca(issued.get()) == 0 &&
+           (X509_get_extended_key_usage(issued.get()) & XKU_SSL_CLIENT) != 0 &&
+           verify_chain(*issued, tls).has_value();
+  };
+  Findings findings;
+  for (const std::string& name : net::list_issued_names(tls)) {
+    const auto subject = std::ranges::find(subjects, name, &net::CertificateSubject::name);
+    if (subject != subjects.end() && subject->may_use_etcd) continue;
+    // A renewal keeps the key, so an earlier certificate counts until it is revoked or has expired.
+    if (std::ranges::none_of(net::list_issued_certificates(tls, name), is_accepted_by_etcd)) continue;
+    findings.push_back(
+        {Severity::kWarning, name,
+         fmt::format("etcd accepts the key of {}; {} it with `sitelog certificates --revoke {}`",
+                     net::get_certificate_path(tls, name).string(),
+                     subject == subjects.end() ? "revoke" : "replace", name)});
+  }
+  return findings;
+} catch (const std::runtime_error& error) {
+  return {{Severity::kFailure, "tls", error.what()}};
 }
 
 bool is_needed_here(const config::Config& config, const std::string& name) {
@@ -113,6 +127,7 @@ Findings check_certificates(const config::Config& config) {
       findings.push_back(check_certificate(*config.tls, subject));
     }
   }
+  std::ranges::move(check_etcd_access(*config.tls, *subjects), std::back_inserter(findings));
   return findings;
 }
 

@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -38,11 +39,27 @@ Result<Duration> measure_flush(const fs::path& directory) {
   return durations[durations.size() / 2];
 }
 
-Finding check_disk(const config::NodeConfig& node, const config::StorageConfig& storage) {
-  // The node creates its directory, so before the first start the nearest existing ancestor stands in.
-  fs::path directory = node.data_directory;
+// The node creates its directories, so before the first start the nearest existing ancestor stands in.
+fs::path find_existing_directory(fs::path directory) {
+  struct stat status {};
+  while (lstat(directory.c_str(), &status) != 0 && errno == ENOENT) directory = directory.parent_path();
+  return directory;
+}
+
+bool is_same_file_system(const fs::path& left, const fs::path& right) {
+  struct stat left_status {};
+  struct stat right_status {};
+  return stat(left.c_str(), &left_status) == 0 && stat(right.c_str(), &right_status) == 0 &&
+         left_status.st_dev == right_status.st_dev;
+}
+
+Finding check_disk(const config::NodeConfig& node, const config::StorageConfig& storage,
+                   const fs::path& directory, bool holds_log) {
   struct statfs file_system {};
-  while (statfs(directory.c_str(), &file_system) != 0 && errno == ENOENT) directory = directory.parent_path();
+  if (statfs(directory.c_str(), &file_system) != 0) {
+    return {Severity::kFailure, node.name,
+            fmt::format("cannot read {}: {}", directory.string(), std::generic_category().message(errno))};
+  }
   const Result<Duration> flush_duration = measure_flush(directory);
   if (!flush_duration) return {Severity::kFailure, node.name, flush_duration.error().message};
 
@@ -57,9 +74,9 @@ Finding check_disk(const config::NodeConfig& node, const config::StorageConfig& 
   if (free_bytes < storage.min_free_bytes) return make_finding(Severity::kFailure, "below min_free_bytes");
   if (file_system.f_type == TMPFS_MAGIC)
     return make_finding(Severity::kWarning, "tmpfs loses its data at a reboot");
-  if (*flush_duration > kSlowFlushDuration)
+  if (holds_log && *flush_duration > kSlowFlushDuration)
     return make_finding(Severity::kWarning, "commits wait for this flush");
-  if (free_bytes < storage.max_log_bytes)
+  if (holds_log && free_bytes < storage.max_log_bytes)
     return make_finding(Severity::kWarning, "an absent member's log (max_log_bytes) can fill it");
   return make_finding(Severity::kOk, "");
 }
@@ -69,7 +86,13 @@ Finding check_disk(const config::NodeConfig& node, const config::StorageConfig& 
 Findings check_disks(const config::Config& config) {
   Findings findings;
   for (const config::NodeConfig& node : config.nodes) {
-    if (is_on_this_host(node)) findings.push_back(check_disk(node, config.storage));
+    if (!is_on_this_host(node)) continue;
+    // Each of the two directories can be a volume.
+    const fs::path log_directory = find_existing_directory(node.data_directory / "log");
+    const fs::path store_directory = find_existing_directory(node.data_directory / "store");
+    findings.push_back(check_disk(node, config.storage, log_directory, /*holds_log=*/true));
+    if (store_directory != log_directory && !is_same_file_system(log_directory, store_directory))
+      findings.push_back(check_disk(node, config.storage, store_directory, /*holds_log=*/false));
   }
   return findings;
 }

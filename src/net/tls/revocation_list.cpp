@@ -32,8 +32,10 @@ RevocationList read_or_make_revocation_list(const config::TlsConfig& tls, const 
   return list;
 }
 
+fs::path get_replaced_directory(const config::TlsConfig& tls) { return tls.directory / "replaced"; }
+
 fs::path get_replaced_certificates_path(const config::TlsConfig& tls, const std::string& name) {
-  return tls.directory / "replaced" / (name + ".pem");
+  return get_replaced_directory(tls) / (name + ".pem");
 }
 
 }  // namespace
@@ -65,6 +67,19 @@ std::vector<Certificate> list_issued_certificates(const config::TlsConfig& tls, 
   std::vector<Certificate> certificates = read_certificates(get_replaced_certificates_path(tls, name));
   std::ranges::copy(read_certificates(get_certificate_path(tls, name)), std::back_inserter(certificates));
   return certificates;
+}
+
+std::set<std::string> list_issued_names(const config::TlsConfig& tls) {
+  std::set<std::string> names;
+  for (const fs::path& directory : {tls.directory, get_replaced_directory(tls)}) {
+    if (!fs::exists(directory)) continue;
+    for (const fs::path& path : fs::directory_iterator(directory)) {
+      const std::string name = path.stem();
+      if (path == get_certificate_path(tls, name) || path == get_replaced_certificates_path(tls, name))
+        names.insert(name);
+    }
+  }
+  return names;
 }
 
 void save_replaced_certificates(const config::TlsConfig& tls, const std::string& name) {

@@ -2,6 +2,7 @@
 // on failure. tls.h reads the list.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,5 +21,8 @@ void save_replaced_certificates(const config::TlsConfig& tls, const std::string&
 
 // Returns the replaced certificates of `name` and its current one.
 std::vector<Certificate> list_issued_certificates(const config::TlsConfig& tls, const std::string& name);
+
+// Returns each name that has a current or a replaced certificate in the directory, the CA's included.
+std::set<std::string> list_issued_names(const config::TlsConfig& tls);
 
 }  // namespace sitelog::net

@@ -73,6 +73,34 @@ TEST_F(DoctorTest, WarnsBeforeACertificateExpires) {
   EXPECT_THAT(list_subjects(check_certificates(config), Severity::kWarning), testing::Contains("main1"));
 }
 
+TEST_F(DoctorTest, ListsEveryUnneededCertificateThatEtcdAccepts) {
+  const config::TlsConfig& tls = *config.tls;
+  // Like the node certificates of 0.2.0, these have the usage clientAuth. dr2 and dr3 are not in the file.
+  get_or_throw(net::issue_certificates(tls, {{"dr1"}, {"dr2"}, {"dr3"}}));
+  get_or_throw(net::issue_certificates(tls, {{.name = "dr3", .may_use_etcd = false}}));
+  config.nodes[1].peer_address = "192.0.2.1:3";  // Another host. The check only binds a local socket.
+  issue_certificates(tls);
+  for (const char* name : {"dr1.key", "dr3.key", "dr3.crt"}) fs::remove(tls.directory / name);
+  EXPECT_THAT(list_subjects(check_certificates(config), Severity::kWarning),
+              ElementsAre("dr1", "dr2", "dr3"));
+
+  for (const char* name : {"dr1", "dr2", "dr3"}) get_or_throw(net::revoke_certificates(tls, name));
+  EXPECT_THAT(list_subjects(check_certificates(config), Severity::kWarning), IsEmpty());
+}
+
+TEST_F(DoctorTest, ChecksTheVolumesOfTheLogAndTheStore) {
+  config.storage.min_free_bytes = 0;
+  // No file can be created in /proc. The target of the other link is missing, as if it were not mounted.
+  for (const fs::path& target : {fs::path("/proc"), directory.get_path() / "missing"}) {
+    for (const char* name : {"log", "store"}) {
+      const fs::path path = config.nodes[1].data_directory / name;
+      fs::create_directory_symlink(target, path);
+      EXPECT_THAT(list_subjects(check_disks(config), Severity::kFailure), ElementsAre("dr1")) << path;
+      fs::remove(path);
+    }
+  }
+}
+
 TEST_F(DoctorTest, ChecksFreeSpaceAndLeavesNoFile) {
   config.storage.min_free_bytes = 0;
   EXPECT_THAT(list_subjects(check_disks(config), Severity::kFailure), IsEmpty());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "admin/epoch_confirmation.h"
 #include "base/text.h"
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/history.h"
@@ -113,6 +114,7 @@ Result<Report> run_audit(const ClusterClient& client, const ClusterState& monito
   SITELOG_RETURN_IF_ERROR(node::check_transfer_id(transfer_id));
   const Result<ClusterState> state = update_state(monitor_state, fetch_node_states(client));
   SITELOG_RETURN_IF_ERROR(state);
+  SITELOG_RETURN_IF_ERROR(confirm_history(client, *state));
   node::NodeRequest request;
   request.mutable_audit()->set_transfer_id(transfer_id);
   const auto audits =

@@ -8,7 +8,8 @@
 
 namespace sitelog::admin {
 
-// Asks every member, because they retain different amounts of log. Requires `monitor_state.membership`.
+// Asks every member, because they retain different amounts of log. Fails unless confirm_history succeeds.
+// Requires `monitor_state.membership`.
 Result<Report> run_audit(const ClusterClient& client, const ClusterState& monitor_state,
                          const std::string& transfer_id);
 

@@ -84,6 +84,13 @@ rule::NodeSet ClusterState::get_healthy_voters() const {
   return membership->find_nodes(get_primary_status().healthy_voters()) & get_reachable_nodes();
 }
 
+rule::NodeSet ClusterState::find_corrupt_standbys() const {
+  return membership->select_nodes([&](std::size_t index) {
+    const std::string& name = (*membership)[index].name;
+    return name != view.serving_primary() && !get_node(name).status().log_health().store_corruption().empty();
+  });
+}
+
 std::string find_health_problem(const consensus::NodeStatus& status) {
   if (!status.site_conflict().empty()) return status.site_conflict();
   if (!status.log_conflict().empty()) return "log conflict: " + status.log_conflict();

@@ -1,6 +1,7 @@
 // Finds out the cluster's state from the monitors, or else from the nodes.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,10 +28,13 @@ struct ClusterState {
   rule::NodeSet get_reachable_nodes() const;
   // The reachable voters whose acknowledgements the primary is counting.
   rule::NodeSet get_healthy_voters() const;
+  // A standby with a corrupt store still acknowledges, but can stop at any time, so it is no spare.
+  rule::NodeSet find_corrupt_standbys() const;
 
   consensus::ClusterView view;
   std::string monitor_name;                         // The source of `view`; empty if no monitor answered.
   std::optional<consensus::Membership> membership;  // Of `view.record`; unset if nobody has a record.
+  std::map<std::string, std::string> node_errors;   // By node name; see fetch_node_errors.
 };
 
 // Returns an empty string if the node is healthy.

@@ -38,12 +38,14 @@ Json report_clauses(const ClusterState& state) {
   // Otherwise no commit is pending, or the pending ones wait for the primary's own flush.
   const bool is_rule_holding_commits = !rule.is_satisfied(*primary_index, voters) ||
                                        (quorum_lsn < end_lsn && quorum_lsn <= Lsn{primary.flushed_lsn()});
+  const auto intact_clauses =
+      rule.explain_quorum_lsn(*primary_index, voters & ~state.find_corrupt_standbys(), acked_lsns);
   for (const rule::ClauseProgress& clause : rule.explain_quorum_lsn(*primary_index, voters, acked_lsns)) {
     const bool can_be_met = clause.available_count >= clause.required_count;
     clauses.push_back({{"text", clause.text},
                        {"nodes", rule::get_node_names(clause.group, rule.get_members())},
                        {"required_count", clause.required_count},
-                       {"available_count", clause.available_count},
+                       {"available_count", intact_clauses.at(clauses.size()).available_count},
                        {"pending_bytes", can_be_met ? Json(end_lsn - clause.lsn) : Json()},
                        {"holding_commits", is_rule_holding_commits && clause.is_limiting}});
   }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "admin/epoch_confirmation.h"
 #include "consensus/record/epoch_list.h"
 
 namespace sitelog::admin {
@@ -66,6 +67,19 @@ Result<Report> report_history(const ClusterState& state) {
                                 entry.cause)});
   }
   return Report{{{"epochs", epochs}}, format_table(rows)};
+}
+
+Result<Report> run_history(const ClusterClient& client, const ClusterState& state) {
+  const Result<> confirmation = confirm_history(client, state);
+  return report_history(state).map([&](Report report) {
+    report.is_success = confirmation.has_value();
+    report.json["warnings"] = Json::array();
+    if (!confirmation) {
+      report.json["warnings"].push_back(confirmation.error().message);
+      report.text += fmt::format("Warning: {}.\n", confirmation.error().message);
+    }
+    return report;
+  });
 }
 
 }  // namespace sitelog::admin

@@ -134,6 +134,8 @@ Json report_node(const ClusterState& state, const consensus::Member& member, boo
   const std::uint64_t lag_bytes = target_lsn - progress.flushed_lsn;
   const std::uint64_t replay_lag_bytes = target_lsn - progress.replayed_lsn;
   std::vector<std::string> notes = list_node_notes(node);
+  if (const auto error = state.node_errors.find(member.name()); error != state.node_errors.end())
+    notes.push_back("NOT IN SERVICE: " + error->second);
   Json json{
       {"name", member.name()},
       {"site", member.site()},
@@ -184,7 +186,9 @@ void add_node_table(const ClusterState& state, const config::Config& config, Rep
   std::vector<TableRow> rows{
       {"NODE", "SITE", "ROLE", "ACK", "VOTER", "FLUSHED LSN", "LAG", "REPLAY LAG", "CLIENT ADDRESS", ""}};
   const auto forecast = state.make_ack_forecast();
-  const rule::NodeSet ready_nodes = forecast ? forecast->find_ready_nodes() & state.get_healthy_voters() : 0;
+  const rule::NodeSet ready_nodes =
+      forecast ? forecast->find_ready_nodes() & state.get_healthy_voters() & ~state.find_corrupt_standbys()
+               : 0;
   for (std::size_t index = 0; const consensus::Member& member : list_members(state, config))
     report.json["nodes"].push_back(report_node(state, member, rule::contains(ready_nodes, index++), rows));
   report.text += '\n' + format_table(rows);

@@ -75,22 +75,13 @@ void add_warnings(const ClusterState& state, const config::Config& config, Json&
   for (const std::string& warning : warnings) rows.push_back({"Warning:", warning});
 }
 
-// A standby with a corrupt store still acknowledges, but can stop at any time, so it is no spare.
-rule::NodeSet find_corrupt_standbys(const ClusterState& state) {
-  return state.membership->select_nodes([&](std::size_t index) {
-    const std::string& name = (*state.membership)[index].name;
-    return name != state.view.serving_primary() &&
-           !state.get_node(name).status().log_health().store_corruption().empty();
-  });
-}
-
 void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& rows) {
   const auto primary_index = state.membership->find_index(state.view.serving_primary());
   const auto forecast = state.make_ack_forecast();
   if (!state.view.is_writable() || !primary_index || !forecast) return;
   const rule::Rule rule = forecast->make_ready_rule();
   // If writes already depend on a corrupt standby, its failure is the one that stops them.
-  const rule::NodeSet corrupt_nodes = find_corrupt_standbys(state);
+  const rule::NodeSet corrupt_nodes = state.find_corrupt_standbys();
   const rule::NodeSet counted_nodes =
       forecast->can_commit(state.get_healthy_voters() & ~corrupt_nodes) ? ~corrupt_nodes : ~rule::NodeSet{0};
   const auto blockers =
@@ -198,7 +189,7 @@ Result<Report> report_can_stop(const ClusterState& state, const std::vector<std:
     reason = state.view.serving_primary() + " is the primary; run `sitelog switchover` first";
   } else {
     const rule::NodeSet standbys = state.get_healthy_voters() & ~stopped_nodes;
-    const rule::NodeSet corrupt_nodes = standbys & find_corrupt_standbys(state);
+    const rule::NodeSet corrupt_nodes = standbys & state.find_corrupt_standbys();
     reason = forecast->describe_unmet_clauses(standbys);
     if (!reason.empty()) {
       reason = "writes would stop: " + reason;

@@ -14,6 +14,8 @@ using consensus::NodeView;
 constexpr const char* kDiagnosticCommand = "sitelog doctor";
 // More than the age of a reachable node's status, so a crash does not look like a partition.
 constexpr std::uint64_t kSilenceMarginMs = 1000;
+// The nodes close their connections to a silent process sooner, so no request waits for a paused one.
+constexpr std::uint64_t kDisconnectionDelayMs = 3000;
 
 // Whether a standby has heard the primary since the monitor last did.
 bool is_primary_hidden(const ClusterState& state) {
@@ -115,6 +117,27 @@ Result<ClusterState> fetch_checked_state(const ClusterClient& client) {
       fetch_node_states(client), [&] { return monitor::EtcdRecords(client.get_config()).read_snapshot(); },
       view);
   return make_cluster_state(std::move(view), state->monitor_name);
+}
+
+std::map<std::string, std::string> fetch_node_errors(const ClusterClient& client, const ClusterState& state) {
+  std::vector<consensus::Member> members;
+  for (const consensus::Member& member : state.view.record().configuration().members()) {
+    const NodeView& node = state.get_node(member.name());
+    if (node.is_reachable() || (node.has_status() && node.silence_ms() < kDisconnectionDelayMs)) continue;
+    if (std::ranges::any_of(state.view.nodes(), [&](const NodeView& peer) {
+          return peer.is_reachable() &&
+                 consensus::contains_name(peer.status().connected_peers(), member.name());
+        })) {
+      members.push_back(member);
+    }
+  }
+  const auto responses = map_in_parallel(
+      members, [&](const consensus::Member& member) { return client.fetch_node_state(member); });
+  std::map<std::string, std::string> errors;
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    if (!responses[index]) errors[members[index].name()] = responses[index].error().message;
+  }
+  return errors;
 }
 
 }  // namespace sitelog::admin

@@ -18,4 +18,8 @@ void check_view(const std::vector<consensus::NodeState>& nodes,
 // fetch_cluster_state, followed by check_view if the view gives a reason for it.
 Result<ClusterState> fetch_checked_state(const ClusterClient& client);
 
+// Asks the unreachable nodes that are connected to other nodes, and returns their errors by name. A node that
+// cannot open its data is one, and answers with the cause.
+std::map<std::string, std::string> fetch_node_errors(const ClusterClient& client, const ClusterState& state);
+
 }  // namespace sitelog::admin

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "admin/cluster_state.h"
+#include "base/text.h"
 #include "http/core_query.h"
 #include "http/metric_set.h"
 #include "http/process_metrics.h"
@@ -68,9 +69,16 @@ void add_client_metrics(const ClientMetrics& clients, MetricSet& metrics) {
                         make_latency_histogram(clients));
 }
 
-void add_status_metrics(const NodeStatus& status, MetricSet& metrics) {
+// The metrics that a node has even if it cannot open its data.
+void add_health_metrics(const NodeStatus& status, MetricSet& metrics) {
   metrics.add_gauge("node_healthy", "1 if /health succeeds.", find_health_problem(status).empty());
   metrics.add_gauge("node_writable", "1 if /primary succeeds.", find_write_problem(status).empty());
+  metrics.add_gauge("node_store_corrupt", "1 if the store is corrupt and not replaced yet.",
+                    !status.log_health().store_corruption().empty());
+}
+
+void add_status_metrics(const NodeStatus& status, MetricSet& metrics) {
+  add_health_metrics(status, metrics);
   metrics.add_gauge("node_primary", "1 if this node is the primary of its epoch.", status.has_primary());
   metrics.add_gauge("node_epoch", "The newest activated epoch that this node knows.", status.epoch());
   metrics.add_gauge("node_suspect", "1 if this node may have lost log that it acknowledged.",
@@ -86,8 +94,6 @@ void add_status_metrics(const NodeStatus& status, MetricSet& metrics) {
                     status.log_health().damaged_segment_count());
   metrics.add_gauge("node_repaired_log_segments", "Log segments repaired since the node opened its storage.",
                     status.log_health().repaired_segment_count());
-  metrics.add_gauge("node_store_corrupt", "1 if the store is corrupt and not replaced yet.",
-                    !status.log_health().store_corruption().empty());
   metrics.add_gauge("node_connected_peers", "Connected nodes and monitors.", status.connected_peers_size());
   metrics.add_gauge("node_catch_up_remaining_bytes", "Bytes left in a catch-up or rebuild.",
                     status.catch_up().remaining_bytes());
@@ -153,6 +159,23 @@ Routes make_node_routes(node::Node& node, const config::Config& config,
              process_metrics.add_metrics(metrics);
              return metrics.make_response();
            })}};
+}
+
+Routes make_unopened_node_routes(const config::Config& config, const config::NodeConfig& node_config,
+                                 const std::string& reason) {
+  const std::string problem = "cannot open its data: " + make_printable(reason);
+  NodeStatus status;
+  status.mutable_log_health()->set_store_corruption(problem);
+  const ProcessMetrics process_metrics(config, node_config.name);
+  const Handler check = [problem](const std::stop_token&) { return make_check_response(problem); };
+  return {{"/health", check},
+          {"/primary", check},
+          {"/metrics", [status, process_metrics](const std::stop_token&) {
+             MetricSet metrics;
+             add_health_metrics(status, metrics);
+             process_metrics.add_metrics(metrics);
+             return metrics.make_response();
+           }}};
 }
 
 }  // namespace sitelog::http

@@ -9,4 +9,8 @@ namespace sitelog::http {
 Routes make_node_routes(node::Node& node, const config::Config& config,
                         const config::NodeConfig& node_config);
 
+// The same paths, for a node that cannot open its data because of `reason`, and waits for its reset.
+Routes make_unopened_node_routes(const config::Config& config, const config::NodeConfig& node_config,
+                                 const std::string& reason);
+
 }  // namespace sitelog::http

@@ -13,7 +13,6 @@
 #include "config/resource_share.h"
 #include "net/tls/tls.h"
 #include "node/admin/peer_probe.h"
-#include "node/reset_waiter.h"
 
 namespace sitelog::node {
 namespace {
@@ -22,12 +21,11 @@ constexpr std::size_t kReadThreadCount = 4;
 
 }  // namespace
 
-Node::Node(const config::Config& config, const config::NodeConfig& node_config, bool should_reset)
+Node::Node(const config::Config& config, const config::NodeConfig& node_config,
+           const DataDirectory::ResetApproval& reset_approval)
     : config_(config),
       node_config_(node_config),
-      directory_(config.storage, node_config.data_directory, node_config.name,
-                 {should_reset,
-                  std::bind_front(wait_for_reset_approval, std::cref(config), std::cref(node_config))}),
+      directory_(config.storage, node_config.data_directory, node_config.name, reset_approval),
       storage_(directory_.get_storage()),
       cpu_usage_reader_(config::compute_resource_share(config, node_config).core_count),
       replica_(config, node_config.name, make_random_id(), storage_.get_initial_state(), *this, storage_,

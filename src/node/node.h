@@ -40,8 +40,9 @@ class Node final : private consensus::ReplicaHost,
   enum class Exit : std::uint8_t { kStop, kRestart, kReset };
 
   // Opens the data directory and the ports; throws on failure. The references must outlive the node.
-  // `should_reset` is whether the previous incarnation has just returned Exit::kReset.
-  Node(const config::Config& config, const config::NodeConfig& node_config, bool should_reset);
+  // `reset_approval.is_granted` is whether the previous incarnation has just returned Exit::kReset.
+  Node(const config::Config& config, const config::NodeConfig& node_config,
+       const DataDirectory::ResetApproval& reset_approval);
   ~Node() override { copy_host_.stop_jobs(); }
 
   // Returns after SIGTERM or SIGINT, or when the storage has to be reopened.

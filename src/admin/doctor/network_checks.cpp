@@ -21,6 +21,16 @@ Finding check_process(const ClusterClient& client, const config::ProcessConfig& 
           fmt::format("{} accepted a connection in {}", process.peer_address, format_time_since(start_time))};
 }
 
+// A node that cannot open its data accepts connections, and answers every request with the cause.
+Finding check_silent_member(const ClusterClient& client, const config::NodeConfig& node) {
+  const Finding finding = check_process(client, node);
+  if (finding.severity != Severity::kOk) return finding;
+  const auto state = client.fetch_node_state(consensus::make_member(node));
+  if (state) return finding;
+  return {Severity::kFailure, node.name,
+          "accepts connections, but is not in service: " + state.error().message};
+}
+
 // Reports the pairs of running members that are not connected, as the nodes themselves see it.
 Findings check_links(const ClusterState& state, const std::vector<consensus::NodeState>& nodes) {
   Findings findings;
@@ -62,9 +72,12 @@ Findings check_processes(const config::Config& config) {
   const std::string caller_name = select_caller_name(config);
   const Result<ClusterClient> client = ClusterClient::create_as(config, caller_name);
   if (!client) return {{Severity::kFailure, caller_name, client.error().message}};
-  const Result<ClusterState> state = fetch_initialized_state(*client);  // Also selects the cluster.
+  const Result<ClusterState> state = fetch_current_state(*client);  // Also selects the cluster.
   Findings findings = map_in_parallel(config.list_processes(), [&](const config::ProcessConfig& process) {
-    return check_process(*client, process);
+    const auto node = config.find_node(process.name);
+    return node && state && !state->get_node(process.name).is_reachable()
+               ? check_silent_member(*client, **node)
+               : check_process(*client, process);
   });
 
   if (!state) {

@@ -7,9 +7,6 @@
 namespace sitelog::admin {
 namespace {
 
-// Covers a confirmation through etcd, whose calls fail after 3 s.
-constexpr Duration kConfirmationTimeout = 3s;
-
 bool is_eligible(const ClusterState& state, const consensus::NodeState& node) {
   return node.status.is_registered() && node.status.suspect_reason().empty() &&
          node.status.cluster_id() == state.view.record().cluster_id() &&
@@ -17,18 +14,6 @@ bool is_eligible(const ClusterState& state, const consensus::NodeState& node) {
 }
 
 }  // namespace
-
-Result<> confirm_epoch(const ClusterClient& client, const ClusterState& state) {
-  const auto index = state.membership->find_index(state.view.record().primary());
-  if (!index) return make_error("no epoch has started");
-  node::NodeRequest request;
-  request.mutable_confirm_epoch()->set_epoch(state.view.record().epoch());
-  const consensus::Member& primary = state.membership->get_member(*index);
-  const auto response = client.call_member(primary, request, kConfirmationTimeout);
-  if (response) return {};
-  return wrap_error(response.error(), "{} has not confirmed epoch {}", primary.name(),
-                    state.view.record().epoch());
-}
 
 Result<Lsn> find_confirmed_lsn(const ClusterState& state, const Result<>& confirmation,
                                const std::vector<consensus::NodeState>& nodes) {

@@ -5,12 +5,9 @@
 #include <vector>
 
 #include "admin/cluster_state.h"
+#include "admin/epoch_confirmation.h"
 
 namespace sitelog::admin {
-
-// Succeeds if the epoch of `state` had not been replaced at some time during the call. No view proves that:
-// a process that was paused or is cut off does not know that it is outdated.
-Result<> confirm_epoch(const ClusterClient& client, const ClusterState& state);
 
 // Returns an LSN that covers every write that was confirmed before the confirm_epoch call of `confirmation`.
 // `nodes` were fetched after that. Only the current primary knows such an LSN: the standbys and the monitors

@@ -27,9 +27,10 @@ void add_status_command(CLI::App& application) {
                      [is_watching](const ReportOptions& options) {
                        const ClusterClient client = options.create_client();
                        while (true) {
+                         ClusterState state = get_or_throw(admin::fetch_checked_state(client));
+                         state.node_errors = admin::fetch_node_errors(client, state);
                          admin::Report report =
-                             admin::report_status(get_or_throw(admin::fetch_checked_state(client)),
-                                                  client.get_config(), options.config_path);
+                             admin::report_status(state, client.get_config(), options.config_path);
                          if (!*is_watching) return report;
                          report.text = isatty(STDOUT_FILENO) != 0 ? std::string(kClearScreen) + report.text
                                                                   : report.text + '\n';
@@ -73,11 +74,8 @@ void add_audit_command(CLI::App& application) {
 void add_inspection_commands(CLI::App& application) {
   add_status_command(application);
   add_verify_command(application);
-  add_report_command(
-      application, "history", "List every epoch with its time, cause and rule",
-      [](const ReportOptions& options) {
-        return admin::report_history(get_or_throw(admin::fetch_current_state(options.create_client())));
-      });
+  add_cluster_report_command(application, "history", "List every epoch with its time, cause and rule",
+                             admin::run_history);
   add_audit_command(application);
 }
 

@@ -18,6 +18,7 @@
 #include "http/node_routes.h"
 #include "monitor/monitor_process.h"
 #include "node/node.h"
+#include "node/reset_waiter.h"
 #include "node/storage/storage_options.h"
 #include "tools/cli/commands.h"
 
@@ -36,10 +37,17 @@ struct ProcessOptions {
 // Opening the store and the log writes to the disk, so this waits while the disk is full.
 std::unique_ptr<node::Node> open_node(const config::Config& config, const config::NodeConfig& node_config,
                                       bool should_reset) {
+  const auto wait_for_grant = [&](const std::string& reason) {
+    const http::Server http_server(config, node_config,
+                                   http::make_unopened_node_routes(config, node_config, reason));
+    node::wait_for_reset_approval(config, node_config, reason);
+  };
   while (true) {
     try {
       // The approval of a reset does not outlast the wait.
-      return std::make_unique<node::Node>(config, node_config, std::exchange(should_reset, false));
+      return std::make_unique<node::Node>(
+          config, node_config,
+          node::DataDirectory::ResetApproval{std::exchange(should_reset, false), wait_for_grant});
     } catch (const std::runtime_error& exception) {
       if (convert_exception(exception).code != ErrorCode::kNoSpace) throw;
       spdlog::error("waiting for disk space to start: {}", exception.what());

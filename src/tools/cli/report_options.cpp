@@ -32,20 +32,22 @@ CLI::App& add_report_command(CLI::App& parent, const std::string& name, const st
 
 CLI::App& add_cluster_report_command(CLI::App& parent, const std::string& name,
                                      const std::string& description, MakeClusterReport make_report) {
-  return add_report_command(
-      parent, name, description, [make_report = std::move(make_report)](const ReportOptions& options) {
-        const admin::ClusterClient client = options.create_client();
-        return make_report(client, get_or_throw(admin::fetch_initialized_state(client)));
-      });
+  return add_report_command(parent, name, description,
+                            [make_report = std::move(make_report)](const ReportOptions& options) {
+                              const admin::ClusterClient client = options.create_client();
+                              return make_report(client, get_or_throw(admin::fetch_current_state(client)));
+                            });
 }
 
 CLI::App& add_operation_command(CLI::App& parent, const std::string& name, const std::string& description,
                                 MakeOperation make_operation) {
   const auto is_dry_run = std::make_shared<bool>(false);
-  CLI::App& command = add_cluster_report_command(
+  CLI::App& command = add_report_command(
       parent, name, description,
-      [is_dry_run, make_operation = std::move(make_operation)](const admin::ClusterClient& client,
-                                                               const admin::ClusterState& state) {
+      [is_dry_run, make_operation = std::move(make_operation)](const ReportOptions& options) {
+        const admin::ClusterClient client = options.create_client();
+        // The monitor applies the operation to its own record, even if the nodes have a later one.
+        const admin::ClusterState state = get_or_throw(admin::fetch_initialized_state(client));
         consensus::Operation operation = get_or_throw(make_operation(client.get_config(), state));
         operation.set_is_dry_run(*is_dry_run);
         return admin::run_operation(client, state, operation);

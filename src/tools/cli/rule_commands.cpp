@@ -19,7 +19,7 @@ struct RuleContext {
 RuleContext load_rule_context(const ReportOptions& options) {
   if (options.config_path.empty()) return {};
   const config::Config config = get_or_throw(config::load_config(options.config_path));
-  const auto state = admin::ClusterClient::create(config).and_then(admin::fetch_initialized_state);
+  const auto state = admin::ClusterClient::create(config).and_then(admin::fetch_current_state);
   if (!state)
     return {config.get_rule_members(), config.rule, config.site_loss_rule, "the configuration file"};
   const consensus::Configuration& configuration = state->membership->get_configuration();

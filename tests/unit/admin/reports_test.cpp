@@ -93,6 +93,15 @@ TEST_F(ReportTest, StatusCountsTheFailuresThatStopWrites) {
   EXPECT_TRUE(report.json["expected_stall_ms"].is_null());
 }
 
+TEST_F(ReportTest, StandbyWithACorruptStoreIsNotReady) {
+  nodes.back().status.mutable_log_health()->set_store_corruption("a checksum mismatch");
+  const Json status = report_status(make_state(), config, "f").json;
+  EXPECT_EQ(status["nodes"][4]["ready"], true);
+  EXPECT_EQ(status["nodes"][5]["ready"], false);
+  EXPECT_EQ(status["clauses"][0]["available_count"], 4);
+  EXPECT_EQ(status["clauses"][1]["available_count"], 1);
+}
+
 TEST_F(ReportTest, StatusDoesNotShowAnOlderHeartbeatAsLag) {
   nodes.front().status.set_received_lsn(kEndLsn + 8 * kMiB);
   set_acked_lsns({0, 0, 0, 0, 0, kEndLsn + 8 * kMiB - 100});

@@ -13,4 +13,12 @@
 **Cost.** A row has 4 more bytes, which earlier releases cannot read. Hashing 2 KB takes 1.7 µs on a client I/O thread (`openssl speed`, with SHA extensions), or 7% of one core at 40,000 transfers/s.
 Ids from earlier releases keep the weaker comparison.
 
+The table compares 0.2.0 with 09a5c7b, which has this and the other fixes to the commit path. Each figure is the median and range of three alternating runs of
+`sitelog bench` on a local cluster in tmpfs, on an idle machine with 32 cores: 6 s at `--rate 40000 --poisson`, then 4 s at `--rate 0`. The ranges overlap.
+
+| | p50 at 40,000/s, ms | p99, ms | Closed loop, transfers/s |
+|---|---|---|---|
+| 0.2.0 | 4.76 (4.70 to 4.80) | 6.8 (5.9 to 7.7) | 259,000 (179,000 to 265,000) |
+| With the fixes | 4.82 (4.79 to 4.91) | 6.5 (5.9 to 7.7) | 275,000 (231,000 to 290,000) |
+
 **Tests.** `PayloadHashTest.PayloadsWithOneXxh3HashConflict`; `test_compatibility.py` retries an id of each release.

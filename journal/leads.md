@@ -7,13 +7,10 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | Lead | Where |
 |---|---|
 | The other remote node's copy may be 0.5 s behind at the reset of a running node, which acknowledges until then. A loss needs that node, or the link, and then the primary's site to fail at that moment | `ResetGuard` |
-| After etcd is restored from a snapshot, a second epoch 2 has the same history id, so a backup's mirror can mix the two | `make_history_id` |
+| After etcd is restored from a snapshot, a second epoch 2 has the same history id, which a node's partial rebuild and its log repair use | `make_history_id` |
 | A copy of a directory whose host resolves the recorded name to itself passes the handshake | `check_source_address` |
-| `audit` from a host that reaches only an abandoned site confirms no epoch | `audit.cpp` |
 | A write that timed out may still execute after its retry and a later write, if a proxy holds it, or if a stalled node has it and the client's reset is lost | Client path |
-| `doctor` cannot list the certificate of a node that was removed before the upgrade, which etcd still accepts | `certificate_checks.cpp` |
-| `AT RISK` showed falsely in 1 of 185 samples during a switchover | `log_copies.cpp` |
-| `SitelogStoreCorrupt` cannot fire for a store that does not open. Two alerts need a job named `sitelog.*` | `alerts.yml` |
+| Two alerts need a job named `sitelog.*` | `alerts.yml` |
 
 ## Hangs
 
@@ -26,9 +23,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | If every member has an unrepairable segment, a corrupt node waits for ever. A waiting node dials only its saved addresses | `ResetGuard`, `ResetWaiter` |
 | A request that starts just before a failover ends can wait its whole timeout of 2 s | `examples/` |
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
-| Failed backups keep a damaged segment whose payloads are already copied, so prompt repeats fail too; one succeeded after 75 s | `backup --node` |
-| `log dump` exits with 0 if the last segment is missing and the manifest is damaged too (one run) | `log dump` |
-| `backup --to` refuses a new volume that has `lost+found` | `backup.cpp` |
 
 ## Not tried
 
@@ -36,7 +30,8 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - Kept freezes without a monitor, and the limit of 32 freezes.
 - A repeated prefetch of thousands of distinct large values: the executor's queue waits for that worker.
 - `promote` when a firewall resets the monitor's connections to a holder.
-- New variants of the faults behind the fixes to the core watchdog and to a holder whose address has changed.
+- Alerts over TLS, and 13 of the 18 alerts on a real Prometheus. The package's units under systemd.
+- go-redis 9, Jedis and Lettuce, which neither Debian 12 nor conda-forge has. `LOG.READ` consumers of the examples under random faults.
 
 ## Tried, and held
 
@@ -45,10 +40,12 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - An old value after `DEL` and a restart did not show in two runs against an exact model, without the scrubber.
 - RocksDB 7.8.3's read-only open has no fault beyond its [reader of `MANIFEST`](bug-manifest-zeros-drop-flush.md).
 - Five recorded histories on 3 to 5 sites with 7 to 20 nodes, of over 600,000 operations, broke no promise on 0.2.0. Nor did 982,577 operations under the faults of the fixes to voters and freezes.
+- Seven recorded histories of 3.1 million operations and 355 epochs on b183086, with overlapping faults, power losses and continuous scrubbing, lost no write and showed no wrong value.
+- `AT RISK` showed falsely once during a switchover, and in none of 2,226 later samples. New variants of a hung verifier and of a blocked core thread held.
+- The upgrade from 0.2.0 with TLS, and the package's contents. redis-py 7.4.0 and go-redis 5.2.9 in the failover sequences.
 - The runbook for a full etcd, a record of 200,000 epochs, 30 random upgrades from 0.1.0, and a power loss after 12 backups and 5 restores.
 
 ## Tests that are narrower or stricter than the product
 
 - A [review of the changed tests](changed-tests.md) left four gaps. No test runs node-redis's `createSentinel`. ThreadSanitizer ignores races in callbacks from RocksDB. A node whose `/health` returns 200 may refuse `LOG.READ` for 30 s. The black box's background load pauses while its consumer lags.
 - The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.
-- The black box's `rule_weakened` does not yet excuse a [restarted standby that catches up](bug-old-standby-blocks-site-loss-rule.md), so it may report a violation that is none.

@@ -17,7 +17,7 @@ below the end of its own log, because its old data may have the last intact copy
 **Rejected.** A gap or zeros in place of the frame: a frame holds many payloads, and the intact ones would stay on one node. Accepting damage at the first attempt: with blob files, another source can have the
 payloads although nobody has the frame.
 
-**Cost.** One field in `OpenCheckpoint`. The receiver shows `LOG DAMAGED` only once a read or its scrubber reaches the frame. Each further damaged segment that the source has not found yet adds 10 s.
+**Cost.** One field in `OpenCheckpoint`. The first version [forgot the damage](bug-copied-damage-is-never-repaired.md). Each further damaged segment that the source has not found yet adds 10 s.
 A receiver that holds a damaged copy of the same frame still waits for the operator.
 
 **Tests.** `test_standby_catches_up_across_a_damaged_payload`; `StandbyCopiesADamagedFrameBetweenPayloads` and `StandbyKeepsItsOwnCopyOfADamagedFrame` in the simulator, which catch

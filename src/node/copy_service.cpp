@@ -1,8 +1,11 @@
 #include "node/copy_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "consensus/record/record.h"
+#include "replication/copy/damaged_frames.h"
 #include "replication/copy/rebuild_directory.h"
 
 namespace sitelog::node {
@@ -29,6 +32,14 @@ CopyService::CopyService(const config::Config& config, const config::ProcessConf
       repairer_(host, replica.get_engine(), storage.get_log(), repair_context_) {
   for (const auto kind : {replication::ObjectKind::kCommittedLog, replication::ObjectKind::kCheckpoint})
     replica.get_engine().get_sender().set_source(kind, &server_);
+  report_copied_damage();
+}
+
+void CopyService::report_copied_damage() const {
+  if (const Result<> reported =
+          replication::report_damaged_frames(disk_.file_system, origin_.log, origin_.directory / "store");
+      !reported)
+    spdlog::warn("cannot check for damaged log that a rebuild has copied: {}", reported.error().message);
 }
 
 void CopyService::update_state() {

@@ -36,6 +36,7 @@ class CopyService {
  private:
   enum class Handover : std::uint8_t { kDue, kRunning, kDone };
 
+  void report_copied_damage() const;  // Blocks.
   void update_state();
   bool supervise_rebuild();
 

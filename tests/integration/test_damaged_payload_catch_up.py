@@ -37,12 +37,17 @@ def test_standby_catches_up_across_a_damaged_payload(make_cluster, payload_stora
 
     wait_until(set_key, "dr2 acknowledges a write", CATCH_UP_TIMEOUT, interval=0.5)
     assert "copying the damaged log" in cluster.read_log("dr2")
-    assert not list((cluster.directory / "dr2/store").glob("*.damaged"))
     connection = cluster.open_connection("dr2")
     assert_payloads(connection, positions)  # Some share the damaged frame.
     assert read_transfer(connection, damaged_id, damaged_position) is None
 
-    cluster.start_processes(*MAIN_NODES)
+    # While dr1 is down, no read of the frame can remind dr2 of the damage.
+    cluster.kill_processes("dr1", "dr2")
+    repair_count = cluster.read_log("dr2").count("cannot repair the log")
+    cluster.start_processes("dr2")
+    wait_until(lambda: cluster.read_log("dr2").count("cannot repair the log") > repair_count, "dr2 retries")
+
+    cluster.start_processes(*MAIN_NODES, "dr1")
     for name in ("dr1", "dr2"):
         fields = wait_until(
             lambda: read_transfer(cluster.open_connection(name), damaged_id, damaged_position),

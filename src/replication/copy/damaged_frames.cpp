@@ -52,6 +52,19 @@ Lsn find_frame_end(const log::Log& log, const log::SegmentInfo& segment, Lsn fra
   return end_lsn;
 }
 
+// Returns nullopt if the frames of `range` are intact or trimmed.
+std::optional<Lsn> find_damaged_frame(const log::Log& log, store::LsnRange range) {
+  for (Lsn lsn = range.begin; lsn < range.end;) {
+    const std::optional<log::SegmentInfo> segment = log.find_segment_from(lsn);
+    if (!segment || segment->start_lsn >= range.end || segment->end_lsn <= lsn) break;
+    lsn = std::max(lsn, segment->start_lsn);
+    const Result<Lsn> verified_lsn = log.verify_frames(lsn, kBatchBytes);
+    if (!verified_lsn) return lsn;
+    lsn = *verified_lsn;
+  }
+  return std::nullopt;
+}
+
 // `read_part` takes an LSN and a byte count.
 Result<> write_range(env::FileSystem& file_system, const path& file_path, store::LsnRange range,
                      const std::function<Result<std::string>(Lsn, std::size_t)>& read_part) {
@@ -74,11 +87,8 @@ Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log:
   const log::SegmentInfo segment = log.find_segment(first_lsn).value_or(log::SegmentInfo{});
   end_lsn = std::min(end_lsn, segment.end_lsn);
   LsnRanges ranges;
-  for (Lsn lsn = first_lsn; lsn < end_lsn;) {
-    const Result<Lsn> verified_lsn = log.verify_frames(lsn, kBatchBytes);
-    if (!verified_lsn) ranges.push_back({lsn, find_frame_end(log, segment, lsn, end_lsn)});
-    lsn = verified_lsn ? *verified_lsn : ranges.back().end;
-  }
+  while (const auto lsn = find_damaged_frame(log, {ranges.empty() ? first_lsn : ranges.back().end, end_lsn}))
+    ranges.push_back({*lsn, find_frame_end(log, segment, *lsn, end_lsn)});
   ranges = merge_ranges(ranges);
   for (const store::LsnRange range : ranges) {
     SITELOG_RETURN_IF_ERROR(write_range(file_system, output_directory / format_file_name(range), range,
@@ -119,11 +129,18 @@ Result<> import_damaged_frames(env::FileSystem& file_system, const CopyDirectory
   return {};
 }
 
-Result<> remove_damaged_frames(env::FileSystem& file_system, const path& directory) {
-  const auto names = file_system.list_directory(directory);
+Result<> report_damaged_frames(env::FileSystem& file_system, const log::Log& log,
+                               const path& store_directory) {
+  const auto names = file_system.list_directory(store_directory);
   SITELOG_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
-    if (parse_file_name(name)) SITELOG_RETURN_IF_ERROR(file_system.remove_file(directory / name));
+    const std::optional<store::LsnRange> range = parse_file_name(name);
+    if (!range) continue;
+    if (const std::optional<Lsn> lsn = find_damaged_frame(log, *range)) {
+      log.report_damage(*lsn);
+    } else {
+      SITELOG_RETURN_IF_ERROR(file_system.remove_file(store_directory / name));
+    }
   }
   return {};
 }

@@ -19,7 +19,9 @@ LsnRanges list_damaged_frames(const CheckpointManifest& manifest);
 // Makes segments of them, unless `copy` already has that log.
 Result<> import_damaged_frames(env::FileSystem& file_system, const CopyDirectory& copy);
 
-// Removes the files that export_damaged_frames wrote from `directory`.
-Result<> remove_damaged_frames(env::FileSystem& file_system, const std::filesystem::path& directory);
+// The files stay in the receiver's `store_directory`, as its record of the damage. Reports each of their
+// ranges to `log`, and removes the file of one that has been repaired or trimmed.
+Result<> report_damaged_frames(env::FileSystem& file_system, const log::Log& log,
+                               const std::filesystem::path& store_directory);
 
 }  // namespace sitelog::replication

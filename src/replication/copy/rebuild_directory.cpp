@@ -5,7 +5,6 @@
 #include "log/segment_file.h"
 #include "replication/copy/copy_check.h"
 #include "replication/copy/copy_directory.h"
-#include "replication/copy/damaged_frames.h"
 
 namespace sitelog::replication {
 namespace {
@@ -73,7 +72,6 @@ Result<Lsn> install_rebuilt_data(const CopyDisk& disk, const path& data_director
     SITELOG_RETURN_IF_ERROR(move_directory(file_system, data_directory / name, replaced_path / name));
     SITELOG_RETURN_IF_ERROR(move_directory(file_system, committed_path / name, data_directory / name));
   }
-  SITELOG_RETURN_IF_ERROR(remove_damaged_frames(file_system, data_directory / "store"));
   SITELOG_RETURN_IF_ERROR(file_system.remove_directory(committed_path));
   SITELOG_RETURN_IF_ERROR(file_system.sync_directory(data_directory));
   const auto names = log::list_segment_names(file_system, data_directory / "log");

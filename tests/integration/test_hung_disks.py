@@ -41,3 +41,11 @@ def test_failover_after_the_disks_of_idle_dr_nodes_hang(make_cluster):
     cluster.wait_for_status(would_fail_over, "the standbys have saved the freeze")
     cluster.kill_processes("main1")
     cluster.wait_for_status(lambda status: status["primary"] in MAIN_STANDBYS, "a standby is promoted")
+
+
+def test_one_unwritable_probe_block_is_no_disk_fault(make_cluster):
+    cluster = make_cluster(has_disk_faults=True)
+    cluster.disks.set_fault("fail_write", "dr1", path_prefix="log")
+    wait_until(lambda: cluster.get_node_status("dr1")["disk_fault"], "the failure of every write is a fault")
+    cluster.disks.set_fault("fail_write", "dr1", path_prefix="log/write-probe")
+    wait_until(lambda: not cluster.get_node_status("dr1")["disk_fault"], "the fault has ended")

@@ -3,7 +3,6 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include <array>
 #include <utility>
 
 #include "base/system.h"
@@ -12,13 +11,14 @@ namespace sitelog::node {
 namespace {
 
 constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
+constexpr std::array kFileNames{"write-probe", "second-write-probe"};
 
 }  // namespace
 
 DiskProbe::DiskProbe(env::FileSystem& file_system, const std::filesystem::path& log_directory,
                      const NodeStorage& storage)
     : file_system_(file_system),
-      path_(log_directory / "write-probe"),
+      log_directory_(log_directory),
       storage_(storage),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
@@ -42,21 +42,27 @@ void DiskProbe::run(const std::stop_token& stop_token) {
     if (!result && !was_failing) spdlog::warn("cannot probe the disk: {}", result.error().message);
     was_failing = !result;
     // A file that does not open, as at the limit of descriptors, says nothing about the open log.
-    if (result || !file_ || result.error().code == ErrorCode::kNoSpace) pending_call_ = 0;
+    if (result || !files_.front() || result.error().code == ErrorCode::kNoSpace) {
+      pending_call_ = 0;
+    } else {
+      file_index_ = (file_index_ + 1) % files_.size();
+    }
   }
 }
 
 Result<> DiskProbe::probe_disk() {
   if (pending_call_ == 0) pending_call_ = ++call_count_;
-  if (!file_) {
-    auto file = file_system_.open_file(path_, env::OpenMode::kCreate, env::Caching::kDirect);
-    SITELOG_RETURN_IF_ERROR(file);
-    file_ = std::move(*file);
+  std::shared_ptr<env::File>& file = files_.at(file_index_);
+  if (!file) {
+    auto opened = file_system_.open_file(log_directory_ / kFileNames.at(file_index_), env::OpenMode::kCreate,
+                                         env::Caching::kDirect);
+    SITELOG_RETURN_IF_ERROR(opened);
+    file = std::move(*opened);
   }
   alignas(env::kBlockBytes) static constexpr std::array<char, env::kBlockBytes> kBlock{};
-  SITELOG_RETURN_IF_ERROR(file_->write(0, {kBlock.data(), kBlock.size()}));
+  SITELOG_RETURN_IF_ERROR(file->write(0, {kBlock.data(), kBlock.size()}));
   pending_call_ = ++call_count_;
-  file_->sync();
+  file->sync();
   return {};
 }
 

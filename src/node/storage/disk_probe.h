@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
@@ -29,11 +30,12 @@ class DiskProbe {
   Result<> probe_disk();
 
   env::FileSystem& file_system_;
-  const std::filesystem::path path_;
+  const std::filesystem::path log_directory_;
   const NodeStorage& storage_;
   std::atomic<std::uint64_t> pending_call_ = 0;  // 0 if there is none.
-  std::uint64_t call_count_ = 0;                 // This member and the next belong to the thread.
-  std::shared_ptr<env::File> file_;
+  std::uint64_t call_count_ = 0;                 // This member and the next two belong to the thread.
+  std::array<std::shared_ptr<env::File>, 2> files_;
+  std::size_t file_index_ = 0;  // Changes after each failure, so that one bad block is no failed disk.
   std::jthread thread_;
 };
 

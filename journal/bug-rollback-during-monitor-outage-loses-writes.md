@@ -19,10 +19,10 @@ would fail in the same way when etcd stops with the monitors, and commits must c
 
 - A process is *unverified* in an epoch if an earlier one could have acknowledged in it, until it has caught up with that epoch's primary, or that primary has admitted it with a
   complete log. The flag is in memory, so no disk can clear it.
-- A monitor has *observed* a node's commits if it has heard the epoch's primary, or a verified process of that node. A pause of over 1 s cancels that if the process
-  was reachable when it began. Statuses that arrive within 1 s of such a pause do not count, because they may have been queued.
+- A monitor has *observed* a node's commits if it has heard the epoch's primary, or a verified process of that node. A pause of over 1 s cancels that,
+  [unless the primary had stopped](bug-rollback-during-monitor-pause-loses-writes.md). Statuses that arrive within 1 s of such a pause do not count, because they may have been queued.
 - `check_recovery_quorum` requires that the quorum also holds without any one node that is unverified and not observed. So does the use of a freeze to void log.
-- That is waived if the primary and every voter have reported, or `store rebuild` has given up the others. No holder is left to wait for.
+- The quorum's condition is waived if the primary and every [possible voter](bug-rollback-forgets-added-voter.md) have reported, or `store rebuild` has given up the others. No holder is left to wait for.
 - A voter whose data does not open tells the monitors where that data ends, and is not awaited if a reported log is as long. The first version lacked this, and `test_nodes_keep_their_logs_if_no_store_opens`
   deadlocked: the last remote copy was kept until a new epoch had copied the log, and the recovery waited for its node. If that data is longer than every reported log, the wait remains.
 
@@ -43,6 +43,9 @@ A recovery newly waits, for a silent voter or a forced promotion, only if no mon
 | The same, and any five return; all acknowledge at `flushed` | No wait | No wait |
 | The same, and only `dr` returns | Promoted, but writes need `rule set` or `site_loss_rule` | Waits for `main` |
 | The same, and only `main1` returns | Promoted, without writes | Waits for more nodes |
+| The same, and only `main` returns | Promoted, without writes | Waits for `dr` |
+
+Under other rules, [one missing node](bug-power-loss-with-one-lost-node-stops-writes.md) can stop writes that resumed before.
 
 There is one more field in `NodeStatus`, and no stored one. `StandbyBecomesAVoterWithoutMonitorsAndRecoveryAwaitsIt` ended with the fifth run. It now pauses the `dr` nodes instead of restarting them.
 

@@ -73,6 +73,15 @@ Result<Report> explain_primary(const Rule& rule, const std::optional<Rule>& site
   report.json["write_blockers"] = report_patterns(*write_blockers, members, report.text);
   report.text += "  Failover waits if the primary and all nodes on one line fail:\n";
   report.json["failover_blockers"] = report_patterns(*failover_blockers, members, report.text);
+  // It distinguishes more nodes than the other lists, so it can exceed the limit that they meet.
+  const auto restart_blockers = rule::find_restart_blockers(rule, index);
+  report.text +=
+      "  After a power loss on every machine, recovery waits if all nodes on one line stay down:\n";
+  if (restart_blockers) {
+    report.json["restart_blockers"] = report_patterns(*restart_blockers, members, report.text);
+  } else {
+    report.text += fmt::format("    not listed: {}\n", restart_blockers.error().message);
+  }
 
   for (const std::string& site : rule::get_site_names(members)) {
     const OutcomeText& outcome = kOutcomeTexts.at(

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <functional>
+#include <iterator>
 
 namespace sitelog::rule {
 namespace {
@@ -37,9 +38,8 @@ NodePattern make_pattern(NodeSet nodes, std::span<const NodeSet> classes) {
   return pattern;
 }
 
-Result<std::vector<NodePattern>> find_minimal_sets(const Rule& rule, NodeSet universe,
+Result<std::vector<NodePattern>> find_minimal_sets(std::span<const NodeSet> classes,
                                                    const std::function<bool(NodeSet)>& has_property) {
-  const std::vector<NodeSet> classes = find_node_classes(rule, universe);
   std::size_t combination_count = 1;
   for (const NodeSet node_class : classes) {
     combination_count *= std::popcount(node_class) + 1;
@@ -82,16 +82,36 @@ std::vector<NodeSet> find_node_classes(const Rule& rule, NodeSet nodes) {
 
 Result<std::vector<NodePattern>> find_write_blockers(const Rule& rule, std::size_t primary_index,
                                                      NodeSet standbys) {
-  return find_minimal_sets(rule, standbys & ~make_node_set(primary_index), [&](NodeSet failed) {
-    return !rule.is_satisfied(primary_index, standbys & ~failed);
-  });
+  return find_minimal_sets(
+      find_node_classes(rule, standbys & ~make_node_set(primary_index)),
+      [&](NodeSet failed) { return !rule.is_satisfied(primary_index, standbys & ~failed); });
 }
 
 Result<std::vector<NodePattern>> find_failover_blockers(const Rule& rule, std::size_t primary_index,
                                                         NodeSet voters) {
   const NodeSet standbys = voters & ~make_node_set(primary_index);
-  return find_minimal_sets(rule, standbys, [&](NodeSet failed) {
+  return find_minimal_sets(find_node_classes(rule, standbys), [&](NodeSet failed) {
     return !rule.has_recovery_quorum(primary_index, standbys, standbys & ~failed);
+  });
+}
+
+Result<std::vector<NodePattern>> find_restart_blockers(const Rule& rule, std::size_t primary_index) {
+  const std::vector<Member>& members = rule.get_members();
+  const NodeSet all_nodes = make_full_node_set(members.size());
+  const NodeSet standbys = all_nodes & ~make_node_set(primary_index);
+  NodeSet suspects = 0;
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    if (members[index].ack_level == AckLevel::kReceived) suspects |= standbys & make_node_set(index);
+  }
+  std::vector<NodeSet> classes{make_node_set(primary_index)};
+  for (const NodeSet nodes : {standbys & ~suspects, suspects})
+    std::ranges::copy(find_node_classes(rule, nodes), std::back_inserter(classes));
+  return find_minimal_sets(classes, [&](NodeSet failed) {
+    const NodeSet reporters = all_nodes & ~failed & ~suspects;
+    return failed != 0 && std::ranges::any_of(classes, [&](NodeSet node_class) {
+             const NodeSet rolled_back_node = std::bit_floor(node_class & reporters);
+             return !rule.has_recovery_quorum(primary_index, standbys, reporters & ~rolled_back_node);
+           });
   });
 }
 

@@ -23,7 +23,7 @@ std::size_t count_nodes(const NodePattern& pattern);
 // Partitions `nodes` into classes of interchangeable members.
 std::vector<NodeSet> find_node_classes(const Rule& rule, NodeSet nodes);
 
-// The next two functions enumerate node counts per class, not subsets. They return minimal sets, smallest
+// The next three functions enumerate node counts per class, not subsets. They return minimal sets, smallest
 // first, and fail if the rule distinguishes too many nodes for that.
 
 // The subsets of `standbys` whose failure leaves the rest of `standbys` unable to satisfy the rule.
@@ -33,6 +33,10 @@ Result<std::vector<NodePattern>> find_write_blockers(const Rule& rule, std::size
 // The subsets of `voters` whose failure, together with the primary's, leaves no recovery quorum.
 Result<std::vector<NodePattern>> find_failover_blockers(const Rule& rule, std::size_t primary_index,
                                                         NodeSet voters);
+
+// The sets of members, which may include the primary, whose absence blocks the recovery after a power loss on
+// every machine. Any one disk may then have been rolled back, and standbys at `received` are no evidence.
+Result<std::vector<NodePattern>> find_restart_blockers(const Rule& rule, std::size_t primary_index);
 
 // The members of `nodes` that, as primary, could satisfy the rule with the other members of `nodes`.
 NodeSet find_writable_primaries(const Rule& rule, NodeSet nodes);

@@ -1,8 +1,10 @@
 """Failovers that rest on one restarted node, whose disk may have been rolled back."""
 
 import contextlib
+import re
 import shutil
 
+from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
 
 
@@ -40,3 +42,19 @@ def test_rollback_during_a_monitor_outage_loses_no_write(cluster):
             return cluster.open_connection(primary).run_command("GET", "key") == b"confirmed"
 
     wait_until(has_confirmed_write, "the new primary returns the confirmed write")
+
+
+def test_writes_resume_after_a_power_loss_that_destroys_one_of_three_nodes(make_cluster):
+    cluster = make_cluster("--sites", "a=1,b=1,c=1", "--rule", "ANY 1 OF remote")
+    cluster.kill_processes("monitors")
+    cluster.kill_processes("nodes")
+    cluster.start_processes("monitors", "a1", "c1")
+    expected_reason = r"unreachable: b1; (a1|c1) restarted, and this monitor"
+
+    status = cluster.wait_for_status(
+        lambda status: status["writable"] or re.search(expected_reason, status["reason"]),
+        "writes resume, or the recovery waits for b1")
+    cluster.start_processes("b1")
+    cluster.wait_until_writable()
+    with expect_known_bug("power-loss-with-one-lost-node-stops-writes"):
+        assert status["writable"], status["reason"]

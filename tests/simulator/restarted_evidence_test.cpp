@@ -37,7 +37,7 @@ class RestartedEvidenceTest : public StandardClusterTest {
   // The oracles check that the new epoch has every confirmed write.
   void expect_wait_for_main() {
     EXPECT_FALSE(wait_for_new_epoch(10s));
-    EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("main1, main2, main3, main4; dr1 restarted"));
+    EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("main1, main2, main3, main4, dr2; dr1 restarted"));
     EXPECT_EQ(get_view("monitor3").last_resort(), consensus::LAST_RESORT_FORCE_PROMOTION);
     start_processes("main");
     EXPECT_TRUE(wait_for_confirmation(5s));
@@ -71,6 +71,54 @@ TEST_P(RestartedEvidenceTest, RollbackWhileTheMonitorsArePausedLosesNoWrite) {
   start_processes("dr1");
   resume_processes("monitors");
   expect_wait_for_main();
+}
+
+TEST_P(RestartedEvidenceTest, MonitorPauseThatBeginsWhileTheNodesAreSilentCancelsTheObservation) {
+  start_cluster_without_dr2();
+  add_monitor_cut(1);
+  run_for(2s);
+  pause_processes("monitors");
+  kill_nodes_and_roll_back("dr1");
+  add_monitor_cut(-1);
+  start_processes("dr1");
+  resume_processes("monitors");
+  expect_wait_for_main();
+}
+
+TEST_P(RestartedEvidenceTest, RollbackToBeforeAnAmendmentDoesNotHideTheAddedVoter) {
+  start_cluster();
+  pause_processes("dr2");
+  ASSERT_TRUE(wait_until(5s, [&] { return !consensus::contains_name(get_record().voters(), "dr2"); }));
+  kill_processes("monitors");
+  run_for(2s);
+  auto old_disk = get_node("dr1").get_disk().make_copy(world_.random);
+  resume_processes("dr2");
+  run_for(4s);
+  kill_processes("dr1");
+  ASSERT_TRUE(wait_for_confirmation(3s));
+  kill_nodes();
+  world_.log_oracle.observe_undetectable_rollback("dr1");
+  get_node("dr1").replace_disk(std::move(old_disk));
+  for (const char* name : {"main1", "main2", "main3", "main4"})
+    get_node(name).replace_disk(std::make_unique<SimulatedDisk>(world_.random));
+  for (const char* name : {"main", "dr1", "monitors"}) start_processes(name);
+  ASSERT_FALSE(wait_for_new_epoch(10s));
+  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("unreachable: dr2; dr1 restarted"));
+  start_processes("dr2");
+  EXPECT_TRUE(wait_for_confirmation(10s)) << get_view("monitor3").reason();
+}
+
+// The standbys at `received` are suspect, but their state files show that main4 was not added as a voter.
+TEST_P(RestartedEvidenceTest, PowerLossAtLevelReceivedDoesNotAwaitAFormerVoter) {
+  for (config::NodeConfig& node : config_.nodes) {
+    if (node.site == "dr") node.ack_level = AckLevel::kReceived;
+  }
+  start_cluster();
+  kill_processes("main4");
+  ASSERT_TRUE(wait_until(3s, [&] { return !consensus::contains_name(get_record().voters(), "main4"); }));
+  kill_processes("all");
+  for (const char* name : {"main1", "main2", "main3", "dr", "monitors"}) start_processes(name);
+  EXPECT_TRUE(wait_for_confirmation(8s)) << get_view("monitor3").reason();
 }
 
 TEST_P(RestartedEvidenceTest, SecondRestartDoesNotHideTheRollback) {

@@ -43,7 +43,7 @@ bool Monitor::is_active() const {
 }
 
 void Monitor::advance_time(TimePoint now) {
-  const Duration pause = peers_.advance_time(now);
+  const Duration pause = peers_.advance_time(now, etcd_.get_record());
   if (pause == Duration{}) return;
   failure_detector_.skip_pause(pause);
   lease_policy_.handle_pause(config_.timeouts);

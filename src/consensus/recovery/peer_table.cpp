@@ -16,13 +16,20 @@ constexpr Duration kMaxObservationGap = 1s;
 PeerTable::PeerTable(const config::TimeoutConfig& timeouts, TimePoint now)
     : timeouts_(timeouts), now_(now), timer_start_time_(now) {}
 
-Duration PeerTable::advance_time(TimePoint now) {
+// Whether the epoch of `record` can commit no more. Silence does not show that: the primary may be paused.
+bool PeerTable::has_primary_stopped(const ClusterRecord& record) const {
+  const NodeStatus* status = find_last_status(record.primary());
+  return is_refusing(record.primary()) ||
+         (status != nullptr && status->epoch() == record.epoch() &&
+          (status->incarnation() != record.primary_incarnation() || status->fence_epoch() > record.epoch()));
+}
+
+Duration PeerTable::advance_time(TimePoint now, const ClusterRecord* record) {
   if (now - now_ > kMaxObservationGap) {
     next_observation_time_ = now + kMaxObservationGap;
-    for (auto& [name, peer] : peers_) {
-      CommitObservation& observation = peer.commit_observation;
-      observation.is_interrupted |= is_reachable(peer) && observation.time == peer.status_time;
-    }
+    const std::uint64_t ended_epoch = record != nullptr && has_primary_stopped(*record) ? record->epoch() : 0;
+    for (auto& [name, peer] : peers_)
+      peer.commit_observation.is_interrupted |= peer.commit_observation.epoch != ended_epoch;
   }
   const Duration interval = now - std::exchange(now_, now);
   if (interval <= get_pause_threshold(timeouts_)) return {};

@@ -28,8 +28,8 @@ class PeerTable {
   PeerTable(const config::TimeoutConfig& timeouts, TimePoint now);
 
   // Must precede every other call of an event. Returns for how long this process was paused before it, or
-  // zero. That time counts as no peer's silence.
-  Duration advance_time(TimePoint now);
+  // zero. That time counts as no peer's silence. `record` is the monitor's, if it has one.
+  Duration advance_time(TimePoint now, const ClusterRecord* record = nullptr);
   TimePoint get_time() const { return now_; }
 
   void record_message(const std::string& name) { record_contact(name, now_); }
@@ -62,7 +62,7 @@ class PeerTable {
   // The monitor has taken the commit LSN from the last status of `name`.
   void record_commit_observation(const std::string& name);
   // Whether this monitor saw how far `name` could acknowledge in the epoch of `record`: it heard the epoch's
-  // primary, or a process of `name` with a verified log, and was not paused when they went silent.
+  // primary, or a process of `name` with a verified log, and no pause has interrupted that since.
   bool has_observed_commits(const ClusterRecord& record, const std::string& name) const;
 
   // Whether the normal rule cannot be met without the lost sites, whichever member is the primary. A site is
@@ -76,7 +76,7 @@ class PeerTable {
   struct CommitObservation {
     std::uint64_t epoch = 0;
     TimePoint time;
-    bool is_interrupted = false;  // The process was reachable when a long pause of this monitor began.
+    bool is_interrupted = false;  // A long pause of this monitor followed, in which `epoch` could commit.
   };
   struct Peer {
     std::optional<NodeStatus> node_status;
@@ -94,6 +94,7 @@ class PeerTable {
 
   void record_silence(const Silence& silence);
   bool is_reachable(const Peer& peer) const;
+  bool has_primary_stopped(const ClusterRecord& record) const;
   bool is_node_lost(const std::string& name) const;
   const Peer* find_peer(const std::string& name) const;
 

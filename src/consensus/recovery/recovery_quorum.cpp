@@ -3,9 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <functional>
+#include <map>
 
 #include "consensus/record/amendment.h"
+#include "consensus/record/suspect_reason.h"
 #include "rule/analysis.h"
 
 namespace sitelog::consensus {
@@ -58,6 +59,8 @@ std::string describe_running_nodes(const RecoveryContext& context, const NodeRep
   std::string text;
   for (const std::string& name : names) {
     const NodeStatus* status = context.peers.find_node(name);
+    if (context.peers.find_unopened_data_end(name))
+      text += fmt::format("; {} runs, but cannot open its data", name);
     if (status == nullptr) continue;
     if (status->is_suspect_in_epoch()) {
       text += fmt::format("; {} runs, but {}", name, status->suspect_reason());
@@ -81,15 +84,32 @@ bool is_unopened_data_covered(const RecoveryContext& context, const NodeReports&
          });
 }
 
-// Returns the primary and the voters that may hold more than `reports`, less those that `store rebuild` has
-// given up.
-NodeSet find_silent_holders(const RecoveryContext& context, const NodeReports& reports) {
+// Returns the nodes that can have been in a commit set, if only the evidence in `reports` is trusted. A
+// commit set stores each added voter, so any member may be one unless every commit set has a node with its
+// amendment.
+NodeSet find_possible_holders(const RecoveryContext& context, const NodeReports& reports) {
   const Membership& membership = context.membership;
+  const std::size_t primary_index = membership.find_index(context.record.primary()).value();
   const NodeSet voters = find_possible_voters(context, reports);
+  const NodeSet amendment_holders = membership.select_nodes([&](std::size_t index) {
+    const std::string& name = membership[index].name;
+    if (!reports.contains(name)) return false;
+    const NodeStatus& status = *reports.at(name).status;
+    return is_evidence(name, reports) ||
+           (status.is_suspect_in_epoch() && status.suspect_reason() == kUnflushedLogReason &&
+            !is_void_by_admission(name, reports));
+  });
+  return membership.get_rule().is_satisfied(primary_index, voters & ~amendment_holders)
+             ? membership.get_all_nodes()
+             : voters | rule::make_node_set(primary_index);
+}
+
+// Returns the members that may hold more than `reports`, less those that `store rebuild` has given up.
+NodeSet find_silent_members(const RecoveryContext& context, const NodeReports& reports) {
+  const Membership& membership = context.membership;
   NodeSet nodes = membership.select_nodes([&](std::size_t index) {
     const std::string& name = membership[index].name;
-    return (name == context.record.primary() || rule::contains(voters, index)) && !reports.contains(name) &&
-           !is_unopened_data_covered(context, reports, name);
+    return !reports.contains(name) && !is_unopened_data_covered(context, reports, name);
   });
   const auto& rebuilds = context.record.rebuilds();
   if (!rebuilds.empty() && rebuilds.rbegin()->fence_epoch() > context.record.epoch())
@@ -97,19 +117,16 @@ NodeSet find_silent_holders(const RecoveryContext& context, const NodeReports& r
   return nodes;
 }
 
-// Nothing reveals a rollback of a disk to a time after the monitors stopped observing. Returns the restarted
-// nodes whose rollback alone would make `predicate` wrong, unless no holder is left to wait for.
-NameList find_unobserved_nodes(const RecoveryContext& context, const NodeReports& reports,
-                               const std::function<bool(const NodeReports&)>& predicate) {
-  NameList names;
+// Nothing reveals a rollback of a disk to a time after the monitors stopped observing. Returns, for each node
+// that may have had one, the reports that can be trusted in that case.
+std::map<std::string, NodeReports> make_rollback_cases(const RecoveryContext& context,
+                                                       const NodeReports& reports) {
+  std::map<std::string, NodeReports> cases;
   for (const auto& [name, report] : reports) {
-    if (!report.status->is_log_unverified() || context.peers.has_observed_commits(context.record, name))
-      continue;
-    NodeReports other_reports = reports;
-    other_reports.at(name).is_suspect = true;
-    if (!predicate(other_reports) && find_silent_holders(context, reports) != 0) *names.Add() = name;
+    if (report.status->is_log_unverified() && !context.peers.has_observed_commits(context.record, name))
+      (cases[name] = reports).at(name).is_suspect = true;
   }
-  return names;
+  return cases;
 }
 
 }  // namespace
@@ -138,10 +155,10 @@ std::optional<Lsn> find_frozen_commit_lsn(const NodeReports& reports) {
 }
 
 bool is_certainly_frozen(const RecoveryContext& context, const NodeReports& reports) {
-  const auto is_frozen = [](const NodeReports& witness_reports) {
-    return find_frozen_commit_lsn(witness_reports).has_value();
-  };
-  return is_frozen(reports) && find_unobserved_nodes(context, reports, is_frozen).empty();
+  return find_frozen_commit_lsn(reports) &&
+         std::ranges::all_of(make_rollback_cases(context, reports), [](const auto& entry) {
+           return find_frozen_commit_lsn(entry.second).has_value();
+         });
 }
 
 Result<> check_recovery_quorum(const RecoveryContext& context, const NodeReports& reports) {
@@ -166,14 +183,24 @@ Result<> check_recovery_quorum(const RecoveryContext& context, const NodeReports
                       fmt::join(awaited_names, ", "),
                       describe_running_nodes(context, reports, awaited_names));
   }
-  const NameList unobserved_names = find_unobserved_nodes(context, reports, has_quorum);
+  // The invariant: whichever one disk was rolled back, either the other reports are a quorum, or no node that
+  // can have been in a commit set is left to wait for.
+  NameList unobserved_names;
+  NodeSet awaited_nodes = 0;
+  for (const auto& [name, trusted_reports] : make_rollback_cases(context, reports)) {
+    if (has_quorum(trusted_reports)) continue;
+    const NodeSet silent_holders =
+        find_possible_holders(context, trusted_reports) & find_silent_members(context, reports);
+    if (silent_holders != 0) *unobserved_names.Add() = name;
+    awaited_nodes |= silent_holders;
+  }
   if (unobserved_names.empty()) return {};
+  const NameList awaited_names = membership.get_names(awaited_nodes);
   return make_error(
       "a confirmed write may exist only on nodes that are unreachable: {}; {} restarted, and this monitor "
-      "did "
-      "not observe the last commits, so it cannot rule out a rollback of a disk",
-      fmt::join(membership.get_names(find_silent_holders(context, reports)), ", "),
-      fmt::join(unobserved_names, ", "));
+      "did not observe the last commits, so it cannot rule out a rollback of a disk{}",
+      fmt::join(awaited_names, ", "), fmt::join(unobserved_names, ", "),
+      describe_running_nodes(context, reports, awaited_names));
 }
 
 }  // namespace sitelog::consensus

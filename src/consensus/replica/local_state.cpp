@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "consensus/record/record.h"
+#include "consensus/record/suspect_reason.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -17,7 +18,9 @@ constexpr int kMaxAdmissionIncarnationCount = 32;
 }  // namespace
 
 bool record_suspicion(DurableState& state, const std::string& reason) {
-  if (!state.suspect_reason().empty() && state.first_intact_epoch() == 0 && !state.is_only_unnamed())
+  const bool is_new_loss = state.suspect_reason() == kUnflushedLogReason && reason != kUnflushedLogReason;
+  if (!state.suspect_reason().empty() && state.first_intact_epoch() == 0 && !state.is_only_unnamed() &&
+      !is_new_loss)
     return false;
   state.set_is_only_unnamed(false);
   state.set_suspect_reason(make_printable(reason));  // A state file with invalid UTF-8 would not parse.
@@ -35,7 +38,7 @@ LocalState::LocalState(std::string name, std::uint64_t incarnation, DurableState
       history_(state_.record()) {
   if (get_record().version() != 0) membership_ = Membership::load(get_record());
   if (state_.may_ack_unflushed())
-    mark_suspect("it acknowledged at level received and did not shut down cleanly");
+    mark_suspect(get_suspect_reason().empty() ? std::string(kUnflushedLogReason) : get_suspect_reason());
   // The registration saves this before the node fetches anything.
   if (!state_.suspect_reason().empty() && storage_.get_end_lsn() == Lsn{}) state_.set_has_lost_all_data(true);
 }

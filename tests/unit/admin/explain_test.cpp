@@ -28,6 +28,26 @@ TEST(ExplainTest, ListsTheMinimalFailuresOfTheDefaultRule) {
   EXPECT_EQ(report.json["primaries"][1]["tolerated_standby_failures"], 3);
 }
 
+TEST(ExplainTest, ListsTheNodesThatARecoveryAwaitsAfterAPowerLoss) {
+  const auto explain_members = [](std::string_view text, std::vector<rule::Member> members) {
+    return get_or_throw(
+        explain_rule(get_or_throw(rule::Rule::parse(text, std::move(members))), std::nullopt));
+  };
+  EXPECT_THAT(explain_text(config::kDefaultRule).text,
+              HasSubstr("stay down:\n"
+                        "    main1 + any 1 of (main2, main3, main4)\n"
+                        "    main1 + any 1 of (dr1, dr2)\n"
+                        "    any 1 of (main2, main3, main4) + any 1 of (dr1, dr2)\n"
+                        "    dr1 + dr2\n  If"));
+  EXPECT_THAT(explain_members("ANY 1 OF remote", {{"a1", "a"}, {"b1", "b"}, {"c1", "c"}}).text,
+              HasSubstr("stay down:\n    a1\n    b1\n    c1\n  If"));
+  std::vector<rule::Member> members = make_default_members();
+  members[4].ack_level = members[5].ack_level = AckLevel::kReceived;
+  EXPECT_THAT(explain_members(config::kDefaultRule, members).text,
+              HasSubstr("stay down:\n    main1\n    any 1 of (main2, main3, main4)\n"
+                        "    any 1 of (dr1, dr2)\n  If"));
+}
+
 TEST(ExplainTest, WarnsAboutAPrimaryThatCannotCommitAndAboutASingleSiteCommit) {
   const Report report = explain_text("ANY 2 OF site(dr) OR ANY 3 OF local");
   EXPECT_EQ(report.json["primaries"][0]["site_loss"]["main"], "confirmed_writes_at_risk");

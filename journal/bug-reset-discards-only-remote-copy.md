@@ -12,7 +12,7 @@ data does not open follows the same rule, and now answers queries, so that two s
 
 **Cost.** A running node that is the only member outside a site never resets without an operator. One whose data does not open keeps writes stopped while the other remote node is down.
 
-**Remaining.** Reports lag, so the other copy may be up to 0.5 s behind at the reset, as after the failure of a disk. The only member outside
+**Remaining.** The only member outside
 a site still resets if its data does not open, since nothing can serve that copy.
 
 **Tests.** `ResetGuardTest.KeepsTheOnlyCopyOutsideASite`, `OtherSiteMustHoldWhatWasAcknowledgedDuringTheWait`, `ExactlyOneOfTwoDamagedRemoteNodesResets`; `test_reset_safety.py`.

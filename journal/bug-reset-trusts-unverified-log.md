@@ -11,7 +11,7 @@ the verifying member's replay was paused before the payload was written, or the 
 
 **Cost.** A reset that waited for another condition then waits for a second read of a member's store and log.
 
-**Remaining.** A verification is one pass. It misses damage that arises in a file that it has already read, and log that is flushed after its read of the log began.
+**Remaining.** A verification is one pass. It misses damage that arises in a file that it has already read.
 Its age counts from the first report that arrives, so a partition can hide some of it.
 
 **Tests.** `test_member_with_paused_replay_verifies_the_log_that_it_has_not_replayed`, `ResetGuardTest.RepeatsAVerificationThatExpiredDuringTheWait`.

@@ -6,7 +6,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 | Lead | Where |
 |---|---|
-| The other remote node's copy may be 0.5 s behind at the reset of a running node, which acknowledges until then. A loss needs that node, or the link, and then the primary's site to fail at that moment | `ResetGuard` |
 | After etcd is restored from a snapshot, a second epoch 2 has the same history id, which a node's partial rebuild and its log repair use | `make_history_id` |
 | A copy of a directory whose host resolves the recorded name to itself passes the handshake | `check_source_address` |
 | A write that timed out may still execute after its retry and a later write, if a proxy holds it, or if a stalled node has it and the client's reset is lost | Client path |

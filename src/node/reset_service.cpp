@@ -13,7 +13,7 @@ constexpr Duration kPrimaryRestartDelay = std::chrono::seconds(5);
 
 }  // namespace
 
-ResetService::ResetService(std::string node_name, DataDirectory& directory, const consensus::Replica& replica,
+ResetService::ResetService(std::string node_name, DataDirectory& directory, consensus::Replica& replica,
                            ResetGuard::Sender send_message)
     : node_name_(std::move(node_name)),
       directory_(directory),
@@ -58,9 +58,10 @@ ResetService::Action ResetService::handle_tick(bool is_primary) {
                    send_message_);
     corruption_time_ = now;
   }
-  guard_->set_local_state({Epoch{state.get_record().epoch()}, directory_.get_storage().get_flushed_lsn()},
+  guard_->set_local_state({Epoch{state.get_record().epoch()}, directory_.get_storage().get_end_lsn()},
                           is_primary);
   guard_->handle_tick(state.get_record(), state.get_membership(), now);
+  replica_.set_log_paused(guard_->should_pause_log());
   if (guard_->is_reset_approved()) return Action::kReset;
   // The verification of a large store takes long, and another primary can serve every key meanwhile.
   if (!is_primary || was_corrupt_at_start_ || !guard_->can_fail_over() ||
@@ -76,10 +77,10 @@ void ResetService::describe_store(consensus::LogHealth& health) const {
   health.set_reset_blocker(guard_ ? guard_->get_blocker() : "it is not registered");
 }
 
-Result<> ResetService::verify_files(const std::stop_token& stop_token,
+Result<> ResetService::verify_files(const StoreAttestor::Scope& scope, const std::stop_token& stop_token,
                                     const std::function<void()>& on_progress) {
-  SITELOG_RETURN_IF_ERROR(directory_.verify_store(stop_token, on_progress));
-  return verify_log(directory_.get_storage().get_log(), stop_token, on_progress);
+  if (scope.includes_store) SITELOG_RETURN_IF_ERROR(directory_.verify_store(stop_token, on_progress));
+  return verify_log(directory_.get_storage().get_log(), scope.from_lsn, stop_token, on_progress);
 }
 
 }  // namespace sitelog::node

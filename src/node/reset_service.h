@@ -15,21 +15,22 @@ class ResetService {
   enum class Action : std::uint8_t { kNone, kRestart, kReset };
 
   // The references must outlive the service.
-  ResetService(std::string node_name, DataDirectory& directory, const consensus::Replica& replica,
+  ResetService(std::string node_name, DataDirectory& directory, consensus::Replica& replica,
                ResetGuard::Sender send_message);
 
   // Takes a StoreQuery, a StoreReport or a MonitorStatus.
   void handle_message(const std::string& peer, const consensus::PeerMessage& message);
-  // Call it every kTickInterval.
+  // Call it every kTickInterval. After kReset, the node must append nothing to its log.
   [[nodiscard]] Action handle_tick(bool is_primary);
   void describe_store(consensus::LogHealth& health) const;
 
  private:
-  Result<> verify_files(const std::stop_token& stop_token, const std::function<void()>& on_progress);
+  Result<> verify_files(const StoreAttestor::Scope& scope, const std::stop_token& stop_token,
+                        const std::function<void()>& on_progress);
 
   const std::string node_name_;
   DataDirectory& directory_;
-  const consensus::Replica& replica_;
+  consensus::Replica& replica_;
   const ResetGuard::Sender send_message_;
   const bool was_corrupt_at_start_ = directory_.is_store_corrupt();
   std::optional<ResetGuard> guard_;  // Once the store is corrupt.

@@ -278,7 +278,14 @@ void Replica::append_frame(TimePoint now, log::Frame frame) {
   health_.record_append(storage_.get_end_lsn(), now);
 }
 
+void Replica::set_log_paused(bool is_paused) {
+  if (std::exchange(is_log_paused_, is_paused) == is_paused) return;
+  update_fetch_goal();
+  if (!is_paused && is_executing_) host_.resume_writes();
+}
+
 std::uint64_t Replica::get_write_budget(TimePoint now) {
+  if (is_log_paused_) return 0;
   const std::uint64_t budget = primary_.value().get_write_budget(now);
   if (budget == 0) health_.record_backpressure(now);
   return budget;
@@ -395,6 +402,7 @@ void Replica::update_fetch_goal() {
     goal = {
         .sources = fetch_order_->sources(), .target_lsn = end_lsn, .pull_lsn = end_lsn, .max_lsn = end_lsn};
   }
+  if (is_log_paused_) goal.reset();
   log_fetcher_.set_goal(goal, now_);
   if (!goal) return;
   // Only new log ends a needless rebuild, and the order can be from before this node installed a checkpoint.

@@ -76,6 +76,8 @@ class Replica {
     is_replay_paused_ = is_paused && !primary_;
     next_status_time_ = now_;
   }
+  // While this holds, the node fetches no log and admits no write, so that the others can reach its end LSN.
+  void set_log_paused(bool is_paused);
   // Replaces the catch-up status while the host copies a checkpoint.
   void set_rebuild_status(std::optional<CatchUpStatus> status) { rebuild_status_ = std::move(status); }
   void set_store_loading(bool is_loading) { is_store_loading_ = is_loading; }
@@ -134,6 +136,7 @@ class Replica {
   std::optional<Standby> standby_;
   bool is_executing_ = false;
   bool is_replay_paused_ = false;
+  bool is_log_paused_ = false;
   bool is_store_loading_ = false;
   std::uint64_t last_barrier_ = 0;
 

@@ -8,11 +8,11 @@ constexpr std::uint64_t kMaxReadBytes = kMiB;
 
 }  // namespace
 
-Result<> verify_log(const log::Log& log, const std::stop_token& stop_token,
+Result<> verify_log(const log::Log& log, Lsn from_lsn, const std::stop_token& stop_token,
                     const std::function<void()>& on_progress) {
   Result<> result;
   for (const auto& [start_lsn, end_lsn] : log.list_segment_ranges()) {
-    for (Lsn lsn = start_lsn; lsn < end_lsn;) {
+    for (Lsn lsn = std::max(start_lsn, from_lsn); lsn < end_lsn;) {
       if (stop_token.stop_requested()) return make_error("the node is closing its storage");
       on_progress();
       const Result<Lsn> verified_lsn = log.verify_frames(lsn, kMaxReadBytes);

@@ -7,9 +7,10 @@
 
 namespace sitelog::node {
 
-// Blocks. Reads every flushed frame from the disk, replayed or not, and reports each damaged segment to
-// `log`. Calls `on_progress` before each read. Does not pin the log, since it can run for hours.
-Result<> verify_log(const log::Log& log, const std::stop_token& stop_token,
+// Blocks. Reads every flushed frame from the boundary `from_lsn` on, replayed or not, from the disk, and
+// reports each damaged segment to `log`. Calls `on_progress` before each read. Does not pin the log, since it
+// can run for hours.
+Result<> verify_log(const log::Log& log, Lsn from_lsn, const std::stop_token& stop_token,
                     const std::function<void()>& on_progress);
 
 }  // namespace sitelog::node

@@ -18,7 +18,7 @@ using rule::NodeSet;
 constexpr Duration kQueryInterval = std::chrono::milliseconds(100);
 constexpr Duration kReportLifetime = std::chrono::seconds(2);
 constexpr Duration kVerificationLifetime = std::chrono::seconds(2);
-constexpr Duration kMaxCopyLag = std::chrono::milliseconds(500);
+constexpr Duration kMaxPauseDuration = std::chrono::seconds(1);
 
 Position get_position(const StoreReport& report) {
   return {Epoch{report.epoch()}, Lsn{report.flushed_lsn()}};
@@ -33,7 +33,6 @@ bool can_meet_rule(const Membership& membership, NodeSet nodes) {
 void ResetGuard::handle_report(const std::string& peer, const StoreReport& report, TimePoint now) {
   if (report.query_id() != query_id_) return;
   reports_[peer] = {report, now};
-  if (report.is_verified()) verification_times_.try_emplace(peer, now);
 }
 
 void ResetGuard::handle_monitor_status(const consensus::MonitorStatus& status, TimePoint now) {
@@ -49,22 +48,23 @@ void ResetGuard::handle_tick(const ClusterRecord& record, const Membership& memb
         const StoreReport* report = find_report(membership[index].name);
         return report != nullptr && report->epoch() >= std::max(record.epoch(), get_last_epoch(record));
       });
+  sample_required_position(record, membership, intact_nodes, now);
   choose_verifier(record, membership, intact_nodes);
-  if (has_recovery_quorum(record, membership, intact_nodes)) {
-    sample_required_position(membership, intact_nodes, now);
-  } else {
-    required_positions_.clear();
-  }
+  if (is_verified_up_to(get_recent_position())) verification_times_.try_emplace(verifier_name_, now);
   if (now - monitor_status_time_ > kReportLifetime) monitored_names_.Clear();
   const NodeSet monitored_nodes = membership.find_nodes(monitored_names_);
   is_failover_available_ = has_recovery_quorum(record, membership, intact_nodes & monitored_nodes);
   can_fail_over_ = is_failover_available_ && can_meet_rule(membership, intact_nodes & monitored_nodes);
-  blocker_ = find_blocker(record, membership, intact_nodes);
+  blocker_ = find_blocker(record, membership, intact_nodes, get_recent_position());
   // An expired verification is repeated only once nothing else blocks, since that wait has no time limit.
   if (blocker_.empty() && now - verification_times_.at(verifier_name_) > kVerificationLifetime) {
     restart_verification();
-    blocker_ = find_blocker(record, membership, intact_nodes);
+    blocker_ = find_blocker(record, membership, intact_nodes, get_recent_position());
   }
+  // During a pause the oldest sample reaches the newest, which ends it with an approval or a blocker.
+  should_pause_log_ = blocker_.empty();
+  if (blocker_.empty())
+    blocker_ = find_blocker(record, membership, intact_nodes, required_positions_.back().second);
 
   if (now < next_query_time_) return;
   next_query_time_ = now + kQueryInterval;
@@ -104,7 +104,11 @@ void ResetGuard::choose_verifier(const ClusterRecord& record, const Membership& 
                                  NodeSet intact_nodes) {
   const NodeSet candidates = membership.select_nodes([&](std::size_t index) {
     if (!rule::contains(intact_nodes, index)) return false;
-    return get_position(*find_report(membership[index].name)) >= options_.commit_position;
+    const StoreReport& report = *find_report(membership[index].name);
+    // A brief lag behind a growing log must not end a long verification.
+    const bool is_verifying =
+        end_position_ && membership[index].name == verifier_name_ && !report.is_verified();
+    return is_verifying || get_position(report) >= std::max(options_.commit_position, get_recent_position());
   });
   const std::vector<std::string> names =
       rule::get_node_names(candidates, membership.get_rule().get_members());
@@ -126,28 +130,48 @@ bool ResetGuard::has_recovery_quorum(const ClusterRecord& record, const Membersh
                                                    *primary_index, membership.get_all_nodes(), intact_nodes));
 }
 
-// `intact_nodes` are a recovery quorum, so their longest log has every confirmed write.
-void ResetGuard::sample_required_position(const Membership& membership, NodeSet intact_nodes, TimePoint now) {
+void ResetGuard::sample_required_position(const ClusterRecord& record, const Membership& membership,
+                                          NodeSet intact_nodes, TimePoint now) {
+  if (end_position_) {
+    required_positions_.emplace_back(now, *end_position_);
+    while (now - required_positions_.front().first > kMaxPauseDuration) required_positions_.pop_front();
+    return;
+  }
+  // Damage can hide the end of this node's log. But every report is newer than its last acknowledgement, so
+  // each sample is a bound, and the lowest is kept.
+  if (!has_recovery_quorum(record, membership, intact_nodes)) return;
   Position position;
-  for (const std::string& name : membership.get_names(intact_nodes))
-    position = std::max(position, get_position(*find_report(name)));
-  required_positions_.emplace_back(now, std::min(position, flushed_position_.value_or(position)));
-  while (now - required_positions_.front().first > kMaxCopyLag) required_positions_.pop_front();
+  for (const std::string& name : membership.get_names(intact_nodes)) {
+    const StoreReport& report = *find_report(name);
+    position =
+        std::max({position, get_position(report), {Epoch{report.epoch()}, Lsn{report.received_lsn()}}});
+  }
+  if (required_positions_.empty() || position < get_recent_position())
+    required_positions_ = {{now, position}};
+}
+
+Position ResetGuard::get_recent_position() const {
+  return required_positions_.empty() ? Position{} : required_positions_.front().second;
+}
+
+bool ResetGuard::is_verified_up_to(Position position) const {
+  const StoreReport* report = find_report(verifier_name_);
+  return report != nullptr && report->is_verified() &&
+         Position{Epoch{report->epoch()}, Lsn{report->verified_lsn()}} >= position;
 }
 
 std::string ResetGuard::find_blocker(const ClusterRecord& record, const Membership& membership,
-                                     NodeSet intact_nodes) const {
+                                     NodeSet intact_nodes, Position required_position) const {
   if (verifier_name_.empty()) return "no reachable member is intact and current";
   if (!has_recovery_quorum(record, membership, intact_nodes)) {
     return fmt::format("a confirmed write may be missing on all the intact members ({})",
                        rule::format_node_set(intact_nodes, membership.get_rule().get_members()));
   }
-  if (!find_report(verifier_name_)->is_verified())
-    return fmt::format("{} is verifying its store", verifier_name_);
+  if (!is_verified_up_to(required_position)) return fmt::format("{} is verifying its store", verifier_name_);
   if (is_primary_ && !is_failover_available_)
     return "it is the primary, and no active monitor reaches etcd and the intact members";
   const std::string blocker = find_earlier_reset(membership, intact_nodes);
-  return blocker.empty() ? find_missing_site_copy(membership, intact_nodes) : blocker;
+  return blocker.empty() ? find_missing_site_copy(membership, intact_nodes, required_position) : blocker;
 }
 
 // A member that cannot open its data reports no epoch.
@@ -174,12 +198,13 @@ NodeSet ResetGuard::find_preferred_unopened_members(const Membership& membership
 // A reset must not leave the confirmed log in one other site alone. If every copy outside that site is
 // damaged, one is kept: a running node's rather than an unopened one, then the longest, then the last
 // member's.
-std::string ResetGuard::find_missing_site_copy(const Membership& membership, NodeSet intact_nodes) const {
+std::string ResetGuard::find_missing_site_copy(const Membership& membership, NodeSet intact_nodes,
+                                               Position required_position) const {
   const auto own_index = membership.find_index(options_.node_name);
   if (!own_index) return "";
   const NodeSet current_nodes = membership.select_nodes([&](std::size_t index) {
     const StoreReport* report = find_report(membership[index].name);
-    return report != nullptr && get_position(*report) >= required_positions_.front().second;
+    return report != nullptr && get_position(*report) >= required_position;
   });
   const NodeSet holders = intact_nodes & current_nodes;
   if (holders == 0) return "no reachable member is intact and current";

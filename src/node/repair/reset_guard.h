@@ -15,6 +15,11 @@ namespace sitelog::node {
 // Decides whether a node with damaged data may move its log and store aside. The verdict of corruption can be
 // wrong, or the same on every replica, so the other members must first show that they hold the data.
 //
+// The required position bounds every write that was or will be confirmed with this node's copy. For a running
+// node it is the end of its log at the approving tick. For any other it is the longest log of a recovery
+// quorum after the node has stopped. An approval needs one member that has read its store, and its log up to
+// that position, from the disk; and a second site that has flushed up to it, if the rule promises one.
+//
 // From the guard's creation until it has caught up again, the node must not report itself as intact. Every
 // report answers a query that was sent in that time, so of two damaged nodes at least one knows of the other.
 //
@@ -40,8 +45,8 @@ class ResetGuard {
   void handle_report(const std::string& peer, const consensus::StoreReport& report, TimePoint now);
   void handle_monitor_status(const consensus::MonitorStatus& status, TimePoint now);
   // For a running node, before each tick.
-  void set_local_state(Position flushed_position, bool is_primary) {
-    flushed_position_ = flushed_position;
+  void set_local_state(Position end_position, bool is_primary) {
+    end_position_ = end_position;
     is_primary_ = is_primary;
   }
 
@@ -52,6 +57,8 @@ class ResetGuard {
   // These describe the last tick.
   bool is_reset_approved() const { return blocker_.empty(); }
   const std::string& get_blocker() const { return blocker_; }
+  // Whether only the newest log is missing elsewhere, so that the node must let its log stop growing.
+  bool should_pause_log() const { return should_pause_log_; }
   // Whether a monitor could make an intact member the primary, and writes would continue without this node.
   bool can_fail_over() const { return can_fail_over_; }
 
@@ -67,16 +74,19 @@ class ResetGuard {
   void choose_verifier(const consensus::ClusterRecord& record, const consensus::Membership& membership,
                        rule::NodeSet intact_nodes);
   std::string find_blocker(const consensus::ClusterRecord& record, const consensus::Membership& membership,
-                           rule::NodeSet intact_nodes) const;
+                           rule::NodeSet intact_nodes, Position required_position) const;
+  bool is_verified_up_to(Position position) const;
   bool has_recovery_quorum(const consensus::ClusterRecord& record, const consensus::Membership& membership,
                            rule::NodeSet intact_nodes) const;
-  void sample_required_position(const consensus::Membership& membership, rule::NodeSet intact_nodes,
+  void sample_required_position(const consensus::ClusterRecord& record,
+                                const consensus::Membership& membership, rule::NodeSet intact_nodes,
                                 TimePoint now);
+  Position get_recent_position() const;
   rule::NodeSet find_unopened_members(const consensus::Membership& membership) const;
   rule::NodeSet find_preferred_unopened_members(const consensus::Membership& membership,
                                                 std::size_t own_index) const;
-  std::string find_missing_site_copy(const consensus::Membership& membership,
-                                     rule::NodeSet intact_nodes) const;
+  std::string find_missing_site_copy(const consensus::Membership& membership, rule::NodeSet intact_nodes,
+                                     Position required_position) const;
   std::string find_earlier_reset(const consensus::Membership& membership, rule::NodeSet intact_nodes) const;
   std::uint64_t get_last_epoch(const consensus::ClusterRecord& record) const;
   void restart_verification();
@@ -85,15 +95,16 @@ class ResetGuard {
   const Sender send_message_;
   std::uint64_t query_id_ = options_.query_id;  // A member verifies its files once for each value.
   std::map<std::string, TimePoint>
-      verification_times_;  // By peer: its first verified report for `query_id_`.
+      verification_times_;  // By peer: when its verification for `query_id_` first sufficed.
   std::map<std::string, ReceivedReport> reports_;
   std::string verifier_name_;  // The intact member that is asked to verify its files.
   std::string blocker_ = "no member has answered yet";
   TimePoint next_query_time_;
-  std::optional<Position> flushed_position_;
+  std::optional<Position> end_position_;
+  bool should_pause_log_ = false;
   bool is_primary_ = false;
-  // Recent samples of the log that other members must hold. Reports lag, so they are compared with the
-  // oldest.
+  // Recent samples of the required position. Reports lag, so the oldest chooses the verifier and starts the
+  // pause. Only the newest approves.
   std::deque<std::pair<TimePoint, Position>> required_positions_;
   consensus::NameList monitored_names_;  // The nodes that an active monitor with access to etcd reaches.
   TimePoint monitor_status_time_;

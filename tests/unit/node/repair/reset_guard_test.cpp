@@ -42,6 +42,7 @@ StoreReport make_report(StoreReport::Condition condition = StoreReport::INTACT) 
   report.set_condition(condition);
   report.set_epoch(kEpoch);
   report.set_flushed_lsn(kCommitLsn);
+  report.set_verified_lsn(kCommitLsn);
   report.set_is_verified(condition == StoreReport::INTACT);
   return report;
 }
@@ -179,9 +180,56 @@ TEST(ResetGuardTest, OtherSiteMustHoldWhatWasAcknowledgedDuringTheWait) {
   node.get_guard().set_local_state({Epoch{kEpoch}, Lsn{2 * kCommitLsn}}, /*is_primary=*/false);
   StoreReport report = make_report();
   report.set_flushed_lsn(2 * kCommitLsn);
+  report.set_verified_lsn(2 * kCommitLsn);
   node.receive_reports({"main1", "main2"}, report);
   EXPECT_EQ(node.receive_reports({"dr2"}), kMissingSiteCopy);
   EXPECT_EQ(node.receive_reports({"dr2"}, report), "");
+}
+
+StoreReport make_report_at(std::uint64_t flushed_lsn, std::uint64_t verified_lsn) {
+  StoreReport report = make_report();
+  report.set_flushed_lsn(flushed_lsn);
+  report.set_verified_lsn(verified_lsn);
+  return report;
+}
+
+TEST(ResetGuardTest, LaggingMemberIsNoVerifier) {
+  DamagedNode node("main4", /*is_running=*/false);
+  StoreReport report = make_report_at(2 * kCommitLsn, 0);
+  report.set_is_verified(false);
+  node.receive_reports({"main2"});
+  EXPECT_EQ(node.receive_reports({"main1", "dr1"}, report), "dr1 is verifying its store");
+  EXPECT_EQ(node.receive_reports({"dr1"}, make_report_at(3 * kCommitLsn, 2 * kCommitLsn - 1)),
+            "dr1 is verifying its store");
+  EXPECT_EQ(node.receive_reports({"dr1"}, make_report_at(3 * kCommitLsn, 2 * kCommitLsn)), "");
+}
+
+TEST(ResetGuardTest, RunningNodePausesUntilItsWholeLogIsVerifiedAndInTheOtherSite) {
+  DamagedNode node("dr1");
+  ResetGuard& guard = node.get_guard();
+  guard.set_local_state({Epoch{kEpoch}, Lsn{kCommitLsn}}, /*is_primary=*/false);
+  node.receive_reports({"main1", "main2"});
+  EXPECT_FALSE(guard.should_pause_log());
+  guard.set_local_state({Epoch{kEpoch}, Lsn{kCommitLsn + 1}}, /*is_primary=*/false);
+  EXPECT_EQ(node.receive_reports({"dr2"}), "main2 is verifying its store");
+  EXPECT_TRUE(guard.should_pause_log());
+  const StoreReport report = make_report_at(kCommitLsn + 1, kCommitLsn + 1);
+  EXPECT_EQ(node.receive_reports({"main1", "main2"}, report), kMissingSiteCopy);
+  EXPECT_TRUE(guard.should_pause_log());
+  EXPECT_EQ(node.receive_reports({"dr2"}, report), "");
+}
+
+TEST(ResetGuardTest, PauseEndsIfTheOtherSiteDoesNotCatchUp) {
+  DamagedNode node("dr1");
+  ResetGuard& guard = node.get_guard();
+  const StoreReport report = make_report_at(kCommitLsn + 1, kCommitLsn + 1);
+  guard.set_local_state({Epoch{kEpoch}, Lsn{kCommitLsn}}, /*is_primary=*/false);
+  node.receive_reports({"main1", "main2"}, report);
+  guard.set_local_state({Epoch{kEpoch}, Lsn{kCommitLsn + 1}}, /*is_primary=*/false);
+  for (int tick_count = 0; tick_count < 12; ++tick_count) {
+    EXPECT_EQ(node.receive_reports({"dr2"}), kMissingSiteCopy);
+    EXPECT_EQ(guard.should_pause_log(), tick_count < 10);
+  }
 }
 
 TEST(ResetGuardTest, ExactlyOneOfTwoDamagedRemoteNodesResets) {
@@ -279,13 +327,15 @@ class StoreAttestorTest : public testing::Test {
   consensus::StoreQuery query_;
   std::atomic<bool> is_readable_ = true;
   std::atomic<bool> is_disk_hung_ = false;
+  StoreAttestor::Scope last_scope_;  // Read it only after the verification has been reported.
   TimePoint now_;
-  StoreAttestor attestor_{
-      [this](const std::stop_token& stop_token, const std::function<void()>&) -> Result<> {
-        while (is_disk_hung_ && !stop_token.stop_requested()) std::this_thread::yield();
-        if (is_readable_) return {};
-        return make_error("a file is unreadable");
-      }};
+  StoreAttestor attestor_{[this](const StoreAttestor::Scope& scope, const std::stop_token& stop_token,
+                                 const std::function<void()>&) -> Result<> {
+    last_scope_ = scope;
+    while (is_disk_hung_ && !stop_token.stop_requested()) std::this_thread::yield();
+    if (is_readable_) return {};
+    return make_error("a file is unreadable");
+  }};
 };
 
 TEST_F(StoreAttestorTest, VerifiesTheFilesAgainForEachQuery) {
@@ -294,6 +344,21 @@ TEST_F(StoreAttestorTest, VerifiesTheFilesAgainForEachQuery) {
   is_readable_ = false;
   query_.set_query_id(kQueryId + 1);
   EXPECT_EQ(wait_for_verification().condition(), StoreReport::UNKNOWN);
+}
+
+TEST_F(StoreAttestorTest, VerifiesNewLogAndTheLogOfANewEpoch) {
+  EXPECT_EQ(wait_for_verification().verified_lsn(), kCommitLsn);
+  EXPECT_TRUE(last_scope_.includes_store);
+  status_.set_flushed_lsn(2 * kCommitLsn);
+  EXPECT_EQ(send_query().verified_lsn(), kCommitLsn);
+  while (send_query().verified_lsn() != 2 * kCommitLsn) std::this_thread::yield();
+  EXPECT_FALSE(last_scope_.includes_store);
+  EXPECT_EQ(last_scope_.from_lsn, Lsn{kCommitLsn});
+
+  status_.set_epoch(kEpoch + 1);
+  EXPECT_FALSE(send_query().is_verified());
+  EXPECT_EQ(wait_for_verification().verified_lsn(), 2 * kCommitLsn);
+  EXPECT_EQ(last_scope_.from_lsn, Lsn{});
 }
 
 TEST_F(StoreAttestorTest, VerificationExpiresWhileThePeerIsSilent) {

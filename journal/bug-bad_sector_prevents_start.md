@@ -11,6 +11,8 @@ spares, the quarantine, the writer's last block and the copy of void log. Zeros 
 while `log/owner` is readable, because an outage of shared storage must not cut every replica's log. The quarantine now keeps the original file and
 continues on a copy, since the block may become readable again.
 
+Three failures were too little evidence: see [the start](bug-brief-read-error-at-start-cuts-log.md) and [the truncation](bug-truncation-overwrites-unreadable-block.md).
+
 **Cost.** A failed read is repeated block by block. If the block with the log's end is lost and the store has applied all the log, the node
 resets, as it does if that block is zeroed.
 

@@ -8,6 +8,8 @@
 
 **Fix.** A truncation reports the segment for repair; it cannot fail instead, because the repair needs peers. An open fails and changes no frame, unless its scan skipped damage. The next scan then reads the block, or keeps its file.
 
+A truncation [no longer overwrites the block](bug-truncation-overwrites-unreadable-block.md).
+
 **Cost.** One more restart for a sector that fails between the scan and the rewrite.
 
-**Tests.** `DamageToleranceTest.TruncationReportsAnUnreadableBlockThatItOverwrites`, `LastBlockThatFailsAfterTheScanIsNotOverwritten`.
+**Tests.** `DamageToleranceTest.TruncationReportsAnUnreadableBlockAndDoesNotOverwriteIt`, `LastBlockThatFailsAfterTheScanIsNotOverwritten`.

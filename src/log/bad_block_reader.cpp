@@ -78,10 +78,14 @@ Result<> BadBlockReader::append_range(env::File& file, std::uint64_t offset, std
 
 Result<> BadBlockReader::append_block(env::File& file, std::uint64_t offset, std::size_t byte_count,
                                       std::string& output) const {
-  for (int attempt_count = 0; attempt_count < kAttemptCount; ++attempt_count) {
+  const auto can_read = [&] { return file.read(offset, byte_count).has_value(); };
+  for (int attempt_count = 1;; ++attempt_count) {
     const Result<SharedBytes> bytes = file.read(offset, byte_count);
     if (bytes || !can_read_probe())
       return bytes.map([&](const SharedBytes& block) { output += block.get_view(); });
+    if (attempt_count >= kAttemptCount &&
+        (loss_approval_ == nullptr || (*loss_approval_)(bytes.error().message, can_read)))
+      break;
   }
   output.append(byte_count, '\xFF');
   return {};

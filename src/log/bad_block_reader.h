@@ -1,6 +1,7 @@
 #pragma once
 
 #include "env/file_system.h"
+#include "log/log_types.h"
 
 namespace sitelog::log {
 
@@ -8,11 +9,12 @@ namespace sitelog::log {
 //
 // A block counts as unreadable only if it fails repeatedly while `probe_path`, a file on the same disk, is
 // readable. An outage of the whole disk stays an error, because it may end. With an empty `probe_path`, so
-// does every failed read.
+// does every failed read. If `loss_approval` is set, it must also approve each such block.
 class BadBlockReader {
  public:
-  BadBlockReader(env::FileSystem& file_system, std::filesystem::path probe_path)
-      : file_system_(file_system), probe_path_(std::move(probe_path)) {}
+  BadBlockReader(env::FileSystem& file_system, std::filesystem::path probe_path,
+                 const LossApproval* loss_approval = nullptr)
+      : file_system_(file_system), probe_path_(std::move(probe_path)), loss_approval_(loss_approval) {}
 
   // As File::read, but each byte of an unreadable block is 0xFF. Zeros would pass for a torn write.
   Result<SharedBytes> read_bytes(env::File& file, std::uint64_t offset, std::size_t byte_count) const;
@@ -31,6 +33,7 @@ class BadBlockReader {
 
   env::FileSystem& file_system_;
   const std::filesystem::path probe_path_;
+  const LossApproval* const loss_approval_;
 };
 
 }  // namespace sitelog::log

@@ -47,12 +47,12 @@ struct Log::State {
       : options(log_options),
         loss_record(file_system, directory),
         segments(file_system, directory, names, options.max_open_segment_count,
-                 get_probe_path(directory, options)),
+                 get_probe_path(directory, options), options.loss_approval),
         spares(file_system, directory, options.segment_bytes),
         writer(segments, spares, options) {}
 
   Result<> recover(bool has_segments, Lsn scan_from_lsn);
-  Result<> reset_end(Lsn end_lsn, bool may_damage_block);
+  Result<> reset_end(Lsn end_lsn, bool may_skip_block);
   Result<> complete_truncation();
   // Opens the segment that holds `lsn`, limited to its flushed frames.
   Result<SegmentFile> open_flushed_segment(Lsn lsn);
@@ -121,11 +121,11 @@ Result<> Log::State::recover(bool has_segments, Lsn scan_from_lsn) {
   }
   cache = std::make_unique<FrameCache>(end_lsn, options.cache_bytes);
   // Unless it skipped damage, the scan has just read valid frames in the last block.
-  return reset_end(end_lsn, /*may_damage_block=*/open_report.skipped_segment_lsn.has_value());
+  return reset_end(end_lsn, /*may_skip_block=*/open_report.skipped_segment_lsn.has_value());
 }
 
-Result<> Log::State::reset_end(Lsn end_lsn, bool may_damage_block) {
-  return writer.reset_end(end_lsn, may_damage_block).map([this](std::optional<Lsn> damaged_segment_lsn) {
+Result<> Log::State::reset_end(Lsn end_lsn, bool may_skip_block) {
+  return writer.reset_end(end_lsn, may_skip_block).map([this](std::optional<Lsn> damaged_segment_lsn) {
     const std::lock_guard lock(damage_mutex);
     if (damaged_segment_lsn) damage_reports.insert(*damaged_segment_lsn);
   });
@@ -133,7 +133,7 @@ Result<> Log::State::reset_end(Lsn end_lsn, bool may_damage_block) {
 
 Result<> Log::State::complete_truncation() {
   if (is_truncation_pending)
-    SITELOG_RETURN_IF_ERROR(reset_end(cache->get_flushed_lsn(), /*may_damage_block=*/true));
+    SITELOG_RETURN_IF_ERROR(reset_end(cache->get_flushed_lsn(), /*may_skip_block=*/true));
   is_truncation_pending = false;
   return {};
 }
@@ -178,8 +178,8 @@ Result<std::unique_ptr<Log>> Log::open(env::FileSystem& file_system, const std::
   SITELOG_RETURN_IF_ERROR(validate_options(options));
   SITELOG_RETURN_IF_ERROR(file_system.create_directory(directory));
   LossRecord loss_record(file_system, directory);
-  SITELOG_RETURN_IF_ERROR(
-      recover_spares(file_system, directory, {file_system, get_probe_path(directory, options)}, loss_record));
+  const BadBlockReader reader(file_system, get_probe_path(directory, options), options.loss_approval);
+  SITELOG_RETURN_IF_ERROR(recover_spares(file_system, directory, reader, loss_record));
   const auto names = list_segment_names(file_system, directory);
   SITELOG_RETURN_IF_ERROR(names);
   auto state = std::make_unique<State>(file_system, directory, options, *names);
@@ -368,9 +368,11 @@ Result<> Log::repair_frames(std::span<const Frame> frames) {
     read_lock.unlock();
     write_lock.lock();
   }
+  // The last segment can have grown before the lock was taken.
+  const Lsn segment_end_lsn = find_segment(segment->start_lsn).value_or(*segment).end_lsn;
   SITELOG_RETURN_IF_ERROR(
       state_->segments.open_for_repair(segment->start_lsn).and_then([&](const auto& file) {
-        return overwrite_frames({file, segment->start_lsn, segment->end_lsn}, frames);
+        return overwrite_frames({file, segment->start_lsn, segment_end_lsn}, frames);
       }));
   if (!write_lock) return {};
   state_->is_truncation_pending = true;

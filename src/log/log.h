@@ -100,7 +100,8 @@ class Log {
   // their end, or an error if the first is invalid or unreadable.
   Result<Lsn> verify_frames(Lsn from_lsn, std::size_t max_bytes) const;
   // Blocks. Durably overwrites flushed log within one segment with a peer's copy of the same contiguous
-  // frames. The caller ensures that they are the same, and that they will not be truncated.
+  // frames. The caller ensures that they are the same, and that they will not be truncated. An unreadable
+  // block is left alone unless `frames` hold all of its log.
   Result<> repair_frames(std::span<const Frame> frames);
   // Makes the gap between two segments a damaged segment, whose file repair_frames creates. Returns false
   // unless one segment ends at `start_lsn` and the next starts at `end_lsn`. Call it before other threads use

@@ -3,12 +3,17 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
 #include "base/types.h"
 
 namespace sitelog::log {
+
+// Blocks until `can_read` returns true, and then returns false; or until the log at and after an unreadable
+// block may be given up, and then returns true. `can_read` is thread-safe.
+using LossApproval = std::function<bool(const std::string& error, const std::function<bool()>& can_read)>;
 
 struct LogOptions {
   // The preallocated size of a segment. Frames never span segments, so a large frame extends its file.
@@ -27,9 +32,11 @@ struct LogOptions {
   // It quarantines the log that follows any later damage.
   // Only for an owner that calls repair_frames; any other needs the cut. See journal/log-repair.md.
   bool can_repair = false;
-  // If set, recovery and truncation treat an unreadable block as damage while the file with this name in the
-  // log's directory is readable.
+  // If set, recovery treats an unreadable block as damage while the file with this name in the log's
+  // directory is readable.
   const char* probe_name = nullptr;
+  // If set, recovery asks it first, except for a block that it skips without a change.
+  const LossApproval* loss_approval = nullptr;
 };
 
 enum class LogCondition : std::uint8_t {

@@ -79,19 +79,20 @@ Result<OpenReport> scan_log(SegmentSet& segments, BoundaryIndex& boundaries, con
   for (Lsn lsn = std::max(segments.get_start_lsn(), Lsn{scan_from_lsn - Lsn{1}});;) {
     auto segment = segments.open_segment(lsn);
     SITELOG_RETURN_IF_ERROR(segment);
+    const SegmentFile plain_segment = *segment;
     segment->file = segments.get_bad_block_reader().wrap_file(segment->file);
     const std::size_t batch_bytes = std::min<std::size_t>(kScanBatchBytes, options.segment_bytes);
-    auto scan = scan_segment(*segment, segment->start_lsn, batch_bytes, visit_frame);
-    SITELOG_RETURN_IF_ERROR(scan);
-    if (options.can_repair && scan->end_lsn < scan_from_lsn) {
+    // Skipping an unreadable block gives nothing up, so it needs no approval.
+    const bool may_skip = options.can_repair && segment->start_lsn < scan_from_lsn;
+    auto scan =
+        scan_segment(may_skip ? plain_segment : *segment, segment->start_lsn, batch_bytes, visit_frame);
+    if (may_skip && (!scan || scan->end_lsn < scan_from_lsn)) {
       const auto can_skip = has_reached_lsn(*segment, scan_from_lsn);
       SITELOG_RETURN_IF_ERROR(can_skip);
-      if (*can_skip) {
-        report.skipped_segment_lsn = segment->start_lsn;
-        scan = scan_segment(*segment, scan_from_lsn, batch_bytes, visit_frame);
-        SITELOG_RETURN_IF_ERROR(scan);
-      }
+      if (*can_skip) report.skipped_segment_lsn = segment->start_lsn;
+      scan = scan_segment(*segment, *can_skip ? scan_from_lsn : segment->start_lsn, batch_bytes, visit_frame);
     }
+    SITELOG_RETURN_IF_ERROR(scan);
     lsn = scan->end_lsn;
     if (lsn == segment->end_lsn) continue;
 

@@ -13,15 +13,24 @@ Result<> overwrite_frames(const SegmentFile& segment, std::span<const Frame> fra
   const std::size_t byte_count = align_up(frames.back().get_end_lsn() - buffer_lsn, env::kBlockBytes);
   const std::shared_ptr<char> buffer = env::allocate_aligned(byte_count);
   std::fill_n(buffer.get(), byte_count, 0);
-  for (const std::size_t block_offset : {std::size_t{0}, byte_count - env::kBlockBytes}) {
-    // An unreadable block is lost already, and only a write makes the disk remap it. The caller's next
-    // verification finds the zeros.
-    if (const auto block = segment.file->read(offset + block_offset, env::kBlockBytes))
-      std::ranges::copy(block->get_view(), buffer.get() + block_offset);
-  }
+  const auto load_block = [&](std::size_t block_offset) {
+    const auto block = segment.file->read(offset + block_offset, env::kBlockBytes);
+    if (block) std::ranges::copy(block->get_view(), buffer.get() + block_offset);
+    return block.has_value();
+  };
+  // Only a write makes the disk remap a bad sector. But a read error may end, and a write would then have
+  // destroyed the other frames of its block.
+  const Lsn end_lsn = frames.back().get_end_lsn();
+  const bool can_write_first = load_block(0) || frames.front().get_lsn() == buffer_lsn;
+  const bool can_write_last = load_block(byte_count - env::kBlockBytes) ||
+                              end_lsn == buffer_lsn + byte_count || end_lsn == segment.end_lsn;
+  const std::size_t begin_index = can_write_first ? 0 : env::kBlockBytes;
+  const std::size_t end_index = can_write_last ? byte_count : byte_count - env::kBlockBytes;
+  if (begin_index >= end_index) return {};
   for (const Frame& frame : frames)
     std::ranges::copy(frame.get_bytes().get_view(), buffer.get() + (frame.get_lsn() - buffer_lsn));
-  SITELOG_RETURN_IF_ERROR(segment.file->write(offset, {buffer.get(), byte_count}));
+  SITELOG_RETURN_IF_ERROR(
+      segment.file->write(offset + begin_index, {buffer.get() + begin_index, end_index - begin_index}));
   segment.file->sync();
   return {};
 }

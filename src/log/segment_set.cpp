@@ -6,11 +6,11 @@ namespace sitelog::log {
 
 SegmentSet::SegmentSet(env::FileSystem& file_system, std::filesystem::path directory,
                        const std::vector<SegmentName>& names, std::size_t max_open_count,
-                       std::filesystem::path probe_path)
+                       std::filesystem::path probe_path, const LossApproval* loss_approval)
     : file_system_(file_system),
       directory_(std::move(directory)),
       max_open_count_(max_open_count),
-      bad_block_reader_(file_system, std::move(probe_path)) {
+      bad_block_reader_(file_system, std::move(probe_path), loss_approval) {
   for (const SegmentName& name : names)
     entries_.emplace_hint(entries_.end(), name.start_lsn, Entry{name.end_lsn});
   if (!entries_.empty()) update_start_lsn();

@@ -22,7 +22,7 @@ class SegmentSet {
  public:
   SegmentSet(env::FileSystem& file_system, std::filesystem::path directory,
              const std::vector<SegmentName>& names, std::size_t max_open_count,
-             std::filesystem::path probe_path = {});
+             std::filesystem::path probe_path = {}, const LossApproval* loss_approval = nullptr);
 
   const BadBlockReader& get_bad_block_reader() const { return bad_block_reader_; }
 

@@ -27,20 +27,27 @@ SegmentWriter::SegmentWriter(SegmentSet& segments, SpareSegments& spares, const 
       buffer_(env::allocate_aligned(options.max_write_bytes + 2 * env::kBlockBytes +
                                     get_max_prewrite_bytes(options))) {}
 
-Result<std::optional<Lsn>> SegmentWriter::reset_end(Lsn end_lsn, bool may_damage_block) {
-  const auto segment = segments_.make_last_segment(end_lsn);
+Result<std::optional<Lsn>> SegmentWriter::reset_end(Lsn end_lsn, bool may_skip_block) {
+  auto segment = segments_.make_last_segment(end_lsn);
   SITELOG_RETURN_IF_ERROR(segment);
-  const std::uint64_t end_offset = end_lsn - segment->start_lsn;
-  const std::uint64_t block_offset = align_down(end_offset, env::kBlockBytes);
-  auto partial_block = segment->file->read(block_offset, end_offset - block_offset);
+  const std::size_t partial_bytes = (end_lsn - segment->start_lsn) % env::kBlockBytes;
+  Result<SharedBytes> partial_block = SharedBytes{};
+  if (partial_bytes != 0)
+    partial_block = segment->file->read(end_lsn - segment->start_lsn - partial_bytes, partial_bytes);
   std::optional<Lsn> damaged_segment_lsn;
-  if (!partial_block && may_damage_block) {
+  // The error may end, and the block may hold the only copy of confirmed frames.
+  if (!partial_block && may_skip_block) {
+    spdlog::warn("starting a log segment at lsn={}: {}", end_lsn, partial_block.error().message);
     damaged_segment_lsn = segment->start_lsn;
-    partial_block =
-        segments_.get_bad_block_reader().read_bytes(*segment->file, block_offset, end_offset - block_offset);
+    segment->file->sync();
+    segment = spares_.take_spare()
+                  .and_then([&](const auto& spare) { return segments_.add_segment(spare.path, end_lsn); })
+                  .and_then([&] { return segments_.make_last_segment(end_lsn); });
+    SITELOG_RETURN_IF_ERROR(segment);
+    partial_block = SharedBytes{};
   }
   SITELOG_RETURN_IF_ERROR(partial_block);
-  SITELOG_RETURN_IF_ERROR(segment->file->truncate(end_offset));
+  SITELOG_RETURN_IF_ERROR(segment->file->truncate(end_lsn - segment->start_lsn));
   segment->file->sync();
 
   segment_ = *segment;

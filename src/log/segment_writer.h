@@ -19,9 +19,10 @@ class SegmentWriter {
   SegmentWriter(SegmentSet& segments, SpareSegments& spares, const LogOptions& options);
 
   // Durably erases everything from `end_lsn` and continues there. Must succeed before write_frames.
-  // It rewrites the block that holds `end_lsn`. If that is unreadable, it fails and changes no frame before
-  // `end_lsn`, unless `may_damage_block`: then it returns the start LSN of the segment that needs a repair.
-  Result<std::optional<Lsn>> reset_end(Lsn end_lsn, bool may_damage_block);
+  // It rewrites the block that holds `end_lsn`. If that is unreadable, it fails, unless `may_skip_block`:
+  // then it starts a segment at `end_lsn`, and returns the start LSN of the previous one, which may need a
+  // repair. It never changes a frame before `end_lsn`.
+  Result<std::optional<Lsn>> reset_end(Lsn end_lsn, bool may_skip_block);
   // Writes and syncs one frame of any size, or several within max_write_bytes, that start at the flushed
   // LSN. After an error, the caller passes the same first frame again or calls reset_end.
   Result<> write_frames(std::span<const Frame> frames);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/system.h"
 #include "base/text.h"
 #include "consensus/record/record.h"
@@ -10,6 +12,7 @@
 #include "node/admin/node_rpc.pb.h"
 #include "node/peer_network.h"
 #include "node/repair/reset_guard.h"
+#include "node/storage/read_error_tracker.h"
 #include "node/storage/state_file.h"
 #include "store/rocksdb/store_inspection.h"
 
@@ -18,6 +21,8 @@ namespace {
 
 constexpr Duration kFirstLogDelay = std::chrono::seconds(1);
 constexpr Duration kLogInterval = std::chrono::seconds(10);
+constexpr Duration kReadRetryInterval = std::chrono::milliseconds(500);
+constexpr Position kMaxPosition{Epoch{UINT64_MAX}, Lsn::max()};
 
 // Without a saved record, the members are those of the configuration file, at epoch 0.
 consensus::DurableState load_state(const config::Config& config, const config::NodeConfig& node) {
@@ -32,12 +37,19 @@ consensus::DurableState load_state(const config::Config& config, const config::N
   return state;
 }
 
+// The position at which a node's data ends.
+struct DataEnd {
+  Position min_position;
+  bool is_exact = false;  // False after a read error, which can hide any amount of log.
+};
+
 // The store is ahead of the log if the log's volume is not mounted.
-Position read_data_end_position(const std::filesystem::path& directory) {
-  const Position log_position = get_or_throw(
-      log::read_end_position(env::get_posix_file_system(), directory / "log", directory / "log" / "owner"));
-  return std::max(log_position,
-                  store::inspect_store(directory / "store").value_or(store::StorageState{}).position);
+DataEnd read_data_end(const std::filesystem::path& directory) {
+  const Result<Position> log_position =
+      log::read_end_position(env::get_posix_file_system(), directory / "log");
+  return {std::max(log_position.value_or(Position{}),
+                   store::inspect_store(directory / "store").value_or(store::StorageState{}).position),
+          log_position.has_value()};
 }
 
 class ResetWaiter final : private net::TransportHandler {
@@ -47,13 +59,13 @@ class ResetWaiter final : private net::TransportHandler {
         node_(node),
         reason_(std::move(reason)),
         state_(load_state(config, node)),
-        data_end_position_(read_data_end_position(node.data_directory)),
+        data_end_(read_data_end(node.data_directory)),
         transport_(get_or_throw(net::Transport::create(io_context_, config, node, *this))),
         guard_({.node_name = node.name,
                 .query_id = make_random_id(),
                 .commit_position = {Epoch{state_.commit_epoch()}, Lsn{state_.commit_lsn()}},
-                .data_end_position = data_end_position_,
-                .last_epoch = std::max(Epoch{state_.record().epoch()}, data_end_position_.epoch)},
+                .data_end_position = data_end_.is_exact ? data_end_.min_position : kMaxPosition,
+                .last_epoch = std::max(Epoch{state_.record().epoch()}, data_end_.min_position.epoch)},
                [this](const std::string& peer, const consensus::PeerMessage& message) {
                  transport_->send_message(peer, message.SerializeAsString());
                }) {
@@ -61,9 +73,19 @@ class ResetWaiter final : private net::TransportHandler {
     adopt_record(state_.record());
   }
 
-  void wait_for_approval() {
+  bool wait_for_approval(const std::function<bool()>& can_read) {
+    std::jthread retry_thread;  // A failed read of a real disk can take seconds.
+    if (can_read) {
+      first_query_time_ = get_time() + std::chrono::milliseconds(ReadErrorTracker::kConfirmationDelayMs);
+      retry_thread = std::jthread([&](const std::stop_token& stop_token) {
+        while (sleep_unless_stopped(kReadRetryInterval, stop_token)) {
+          if (can_read()) return io_context_.stop();
+        }
+      });
+    }
     const net::PeriodicTimer timer(io_context_, kTickInterval, [this] { handle_tick(); });
     io_context_.run();
+    return guard_.is_reset_approved();
   }
 
  private:
@@ -76,9 +98,9 @@ class ResetWaiter final : private net::TransportHandler {
 
   void handle_tick() {
     const TimePoint now = get_time();
-    guard_.handle_tick(record_, membership_.value(), now);
+    if (now >= first_query_time_) guard_.handle_tick(record_, membership_.value(), now);
     if (guard_.is_reset_approved()) return io_context_.stop();
-    if (now >= next_report_time_) {
+    if (data_end_.is_exact && now >= next_report_time_) {
       next_report_time_ = now + config_.timeouts.heartbeat_interval;
       for (const config::ProcessConfig& monitor : config_.monitors) send_report(monitor.name, /*query_id=*/0);
     }
@@ -92,13 +114,14 @@ class ResetWaiter final : private net::TransportHandler {
     consensus::StoreReport& report = *reply.mutable_store_report();
     report.set_query_id(query_id);
     report.set_condition(consensus::StoreReport::CORRUPT);
-    report.set_data_end_epoch(get_number(data_end_position_.epoch));
-    report.set_data_end_lsn(data_end_position_.lsn.get_offset());
+    report.set_data_end_epoch(get_number(data_end_.min_position.epoch));
+    report.set_data_end_lsn(data_end_.min_position.lsn.get_offset());
     transport_->send_message(peer, reply.SerializeAsString());
   }
 
   std::string describe_wait() const {
-    return fmt::format("this node cannot open its data, and keeps it because {}: {}", guard_.get_blocker(),
+    return fmt::format("this node cannot open its data, and keeps it because {}: {}",
+                       get_time() < first_query_time_ ? "the read error may end" : guard_.get_blocker(),
                        reason_);
   }
 
@@ -122,21 +145,22 @@ class ResetWaiter final : private net::TransportHandler {
   const config::NodeConfig& node_;
   const std::string reason_;
   const consensus::DurableState state_;
-  const Position data_end_position_;
+  const DataEnd data_end_;
   consensus::ClusterRecord record_;
   std::optional<consensus::Membership> membership_;
   asio::io_context io_context_{1};
   const std::unique_ptr<net::Transport> transport_;
   ResetGuard guard_;
+  TimePoint first_query_time_;
   TimePoint next_report_time_;
   TimePoint next_log_time_ = get_time() + kFirstLogDelay;
 };
 
 }  // namespace
 
-void wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
-                             const std::string& reason) {
-  ResetWaiter(config, node, reason).wait_for_approval();
+bool wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
+                             const std::string& reason, const std::function<bool()>& can_read) {
+  return ResetWaiter(config, node, reason).wait_for_approval(can_read);
 }
 
 }  // namespace sitelog::node

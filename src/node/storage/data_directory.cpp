@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
 #include <utility>
 
 #include "base/system.h"
@@ -18,6 +19,14 @@ namespace {
 constexpr std::string_view kCorruptionFileName = "store-corrupt";
 constexpr std::string_view kReadErrorFileName = "store-read-error";
 constexpr std::uint32_t kCorruptionFormatVersion = 1;
+constexpr Duration kOwnerRetryInterval = std::chrono::milliseconds(100);
+
+// An unreadable owner file makes the node suspect, and a suspect last holder is never promoted.
+void wait_for_readable_owner_files(const std::filesystem::path& directory) {
+  const TimePoint deadline = get_time() + std::chrono::milliseconds(ReadErrorTracker::kConfirmationDelayMs);
+  while (get_time() < deadline && has_unreadable_owner_file(env::get_posix_file_system(), directory))
+    std::this_thread::sleep_for(kOwnerRetryInterval);
+}
 
 }  // namespace
 
@@ -29,7 +38,12 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
       volumes_(path_),
       copy_disk_{volumes_, replication::get_posix_copy_disk().inspect_store,
                  replication::get_posix_copy_disk().verify_store_file},
-      read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "owner") {
+      read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "owner"),
+      loss_approval_([approval = approval](const std::string& reason, const auto& can_read) mutable {
+        if (!approval.is_granted) approval.is_granted = approval.wait_for_grant(reason, can_read);
+        return approval.is_granted;
+      }) {
+  wait_for_readable_owner_files(path_);
   get_or_throw(check_data_owner(env::get_posix_file_system(), path_, node_name_));
   volumes_.prepare_volumes();
   const Lsn verified_lsn = get_or_throw(replication::install_rebuilt_data(copy_disk_, path_));
@@ -42,7 +56,7 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
   load_corruption();
   if (const auto reset =
           approval.is_granted ? make_corruption_reset() : try_open(config, suspect_reason, verified_lsn)) {
-    if (!approval.is_granted && !reset->is_forced) approval.wait_for_grant(reset->reason);
+    if (!reset->is_forced) loss_approval_(reset->reason, /*can_read=*/{});
     quarantine_data(reset->reason);
     if (const auto second_reset = try_open(config, suspect_reason, Lsn{}))
       throw std::runtime_error(
@@ -92,6 +106,7 @@ std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::Sto
   options.node_name = node_name_;
   options.log.can_repair = true;
   options.log.probe_name = "owner";
+  options.log.loss_approval = &loss_approval_;
   options.suspect_reason = suspect_reason;
   options.verified_lsn = verified_lsn;
   auto result = get_or_throw(NodeStorage::open(env::get_posix_file_system(), *store_, options));

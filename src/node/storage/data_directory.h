@@ -24,8 +24,8 @@ class DataDirectory {
   // A reset moves the log and the store aside, which needs the approval of a ResetGuard.
   struct ResetApproval {
     bool is_granted = false;  // To the incarnation that has just ended.
-    // Blocks until it is granted. Called if the data cannot be opened, because of `reason`.
-    std::function<void(const std::string& reason)> wait_for_grant;
+    // Called if the data cannot be opened. `can_read` is empty unless the cause is a read error.
+    log::LossApproval wait_for_grant;
   };
 
   DataDirectory(const config::StorageConfig& config, std::filesystem::path path, std::string node_name,
@@ -61,6 +61,7 @@ class DataDirectory {
   VolumeFileSystem volumes_;
   const replication::CopyDisk copy_disk_;
   ReadErrorTracker read_errors_;
+  log::LossApproval loss_approval_;  // One grant holds for all the data, until the constructor returns.
   mutable std::mutex corruption_mutex_;
   std::string corruption_description_;
   std::atomic<bool> is_store_corrupt_ = false;

@@ -75,6 +75,12 @@ Result<> write_state_file(env::FileSystem& file_system, const path& directory, c
                                      state.SerializeAsString());
 }
 
+bool has_unreadable_owner_file(env::FileSystem& file_system, const path& directory) {
+  return std::ranges::any_of(kOwnedDirectoryNames, [&](const char* name) {
+    return has_bad_sector(file_system, directory / name / "owner");
+  });
+}
+
 std::optional<std::string> find_owner_file_damage(env::FileSystem& file_system, const path& directory) {
   for (const char* name : kOwnedDirectoryNames) {
     const auto owner = read_owner_file(file_system, directory / name);

@@ -33,4 +33,7 @@ Result<consensus::DataOwner> check_data_owner(env::FileSystem& file_system,
                                               const std::filesystem::path& directory,
                                               const std::string& node_name);
 
+// Whether an owner file fails to read while another file beside it is readable.
+bool has_unreadable_owner_file(env::FileSystem& file_system, const std::filesystem::path& directory);
+
 }  // namespace sitelog::node

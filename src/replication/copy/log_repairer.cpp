@@ -57,7 +57,8 @@ void LogRepairer::start_repair() {
       std::min(log_.find_segment(lsn).value_or(log::SegmentInfo{}).end_lsn, context_.commit_lsn);
   if (lsn >= end_lsn) return handle_failure(next->first, "it is not known to be committed");
   fetch_ = Fetch{.start_lsn = next->first,
-                 .target_lsn = std::min(end_lsn, lsn + kReadBytes),
+                 .target_lsn = std::min(end_lsn, lsn + kReadBytes + env::kBlockBytes),
+                 .max_lsn = end_lsn,
                  .receiver = std::make_unique<Receiver>(engine_, make_object(context_.history_id),
                                                         lsn.get_offset(), [this] { receive_frames(); }),
                  .assembler = FrameAssembler(lsn),
@@ -85,7 +86,7 @@ void LogRepairer::confirm_reports(std::vector<Lsn> start_lsns) {
 }
 
 void LogRepairer::receive_frames() {
-  auto& [start_lsn, target_lsn, receiver, assembler, frames, deadline] = fetch_.value();
+  auto& [start_lsn, target_lsn, max_lsn, receiver, assembler, frames, deadline] = fetch_.value();
   for (SharedBytes bytes = receiver->take_bytes(); !bytes.empty(); bytes = receiver->take_bytes())
     assembler.append_bytes(bytes);
   while (assembler.get_lsn() < target_lsn) {
@@ -94,6 +95,10 @@ void LogRepairer::receive_frames() {
     if (frame && !*frame) break;
     // An epoch and an LSN identify a frame, because one process wrote all the log of an epoch.
     if (frame && (*frame)->get_epoch() == context_.get_epoch_at(lsn)) {
+      // The failed read covered kReadBytes or the first frame, and an unreadable block is only replaced
+      // whole.
+      if (frames.empty())
+        target_lsn = std::clamp((*frame)->get_end_lsn() + env::kBlockBytes, target_lsn, max_lsn);
       frames.push_back(**frame);
     } else {
       assembler = FrameAssembler(lsn);
@@ -127,7 +132,7 @@ void LogRepairer::write_frames(Lsn start_lsn, const std::vector<log::Frame>& fra
         } else {
           damages_.erase(start_lsn);
           ++repaired_segment_count_;
-          log_.report_damage(start_lsn);  // See overwrite_frames: the first block may have been unreadable.
+          log_.report_damage(start_lsn);  // Its reports were ignored during the repair.
         }
         start_repair();
       });

@@ -57,6 +57,7 @@ class LogRepairer {
   struct Fetch {
     Lsn start_lsn;  // Of the segment.
     Lsn target_lsn;
+    Lsn max_lsn;  // The end of the committed frames of the segment.
     std::unique_ptr<Receiver> receiver;
     FrameAssembler assembler;
     std::vector<log::Frame> frames;

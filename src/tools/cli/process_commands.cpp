@@ -37,10 +37,10 @@ struct ProcessOptions {
 // Opening the store and the log writes to the disk, so this waits while the disk is full.
 std::unique_ptr<node::Node> open_node(const config::Config& config, const config::NodeConfig& node_config,
                                       bool should_reset) {
-  const auto wait_for_grant = [&](const std::string& reason) {
+  const auto wait_for_grant = [&](const std::string& reason, const std::function<bool()>& can_read) {
     const http::Server http_server(config, node_config,
                                    http::make_unopened_node_routes(config, node_config, reason));
-    node::wait_for_reset_approval(config, node_config, reason);
+    return node::wait_for_reset_approval(config, node_config, reason, can_read);
   };
   while (true) {
     try {

@@ -67,15 +67,56 @@ TEST_F(DamageToleranceTest, UnreadableDiskFailsTheOpenAndCutsNothing) {
   EXPECT_EQ(file_system_.get_written_byte_count(), written_bytes);
 }
 
-TEST_F(DamageToleranceTest, TruncationReportsAnUnreadableBlockThatItOverwrites) {
+TEST_F(DamageToleranceTest, TruncationReportsAnUnreadableBlockAndDoesNotOverwriteIt) {
   options_.cache_bytes = 64 * kKiB;  // So that nothing but the rewrite reads the block.
   reopen_log();
   write_frames(2, 1000);
   file_system_.make_block_unreadable(path_, 30'500);
   get_or_throw(log_->truncate(Lsn{31'000}));
+  write_frames(1, 1000, Epoch{2});
+  EXPECT_FALSE(open_file(path_)->read(30'500, 1));  // A write would have made it readable.
   repair_log(31'000);
   EXPECT_EQ(reopen_log().condition, LogCondition::kClean);
-  expect_log_range(0, 31'000);
+  expect_log_range(0, 32'000);
+}
+
+TEST_F(DamageToleranceTest, TruncationAtAnUnreadableBlockIsDurable) {
+  file_system_.make_block_unreadable(path_, 25'000);
+  get_or_throw(log_->truncate(Lsn{25'000}));
+  log_.reset();
+  file_system_.lose_power();
+  EXPECT_EQ(reopen_log(Lsn{25'000}).condition, LogCondition::kClean);
+  repair_log(25'000);
+  expect_log_range(0, 25'000);
+}
+
+TEST_F(DamageToleranceTest, RepairOverwritesOnlyTheUnreadableBlocksThatItsFramesFill) {
+  for (const std::uint64_t offset : {5'000, 10'000, 14'000})
+    file_system_.make_block_unreadable(path_, offset);
+  std::vector<Frame> frames;
+  for (Lsn lsn{5'000}; lsn < Lsn{14'000}; lsn = lsn + 1000) frames.push_back(make_frame(lsn, 1000));
+  get_or_throw(log_->repair_frames(frames));
+  EXPECT_FALSE(open_file(path_)->read(5'000, 1));
+  EXPECT_EQ(get_or_throw(open_file(path_)->read(8'192, 4'096)).get_view(),
+            appended_bytes_.substr(8'192, 4'096));
+  EXPECT_FALSE(open_file(path_)->read(14'000, 1));
+}
+
+TEST_F(DamageToleranceTest, OpenCutsNothingWithoutTheApprovalAndSkipsWithoutAsking) {
+  int call_count = 0;
+  const LossApproval approval = [&](const std::string& /*error*/, const std::function<bool()>& can_read) {
+    EXPECT_FALSE(can_read());
+    // The write stands for the end of the read error.
+    if (++call_count == 5) get_or_throw(open_file(path_)->write(0, appended_bytes_.substr(0, 12'288)));
+    return false;
+  };
+  options_.loss_approval = &approval;
+  file_system_.make_block_unreadable(path_, 10'000);
+  EXPECT_EQ(reopen_log(Lsn{20'000}).condition, LogCondition::kClean);
+  EXPECT_EQ(call_count, 0);
+  EXPECT_EQ(reopen_log(Lsn{5'000}).condition, LogCondition::kClean);
+  EXPECT_EQ(call_count, 5);
+  expect_log_range(0, 30'000);
 }
 
 TEST_F(DamageToleranceTest, LastBlockThatFailsAfterTheScanIsNotOverwritten) {

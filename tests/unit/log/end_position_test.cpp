@@ -10,7 +10,7 @@ class EndPositionTest : public LogFixture {
  protected:
   Position read_position(const std::filesystem::path& directory = "log") {
     const std::uint64_t written_bytes = file_system_.get_written_byte_count();
-    const Position position = get_or_throw(read_end_position(file_system_, directory, directory / "owner"));
+    const Position position = get_or_throw(read_end_position(file_system_, directory));
     EXPECT_EQ(file_system_.get_written_byte_count(), written_bytes);
     return position;
   }
@@ -30,14 +30,10 @@ TEST_F(EndPositionTest, FindsTheLastFrameInASegmentOrASpare) {
   EXPECT_EQ(read_position(), expected_position);
 }
 
-TEST_F(EndPositionTest, StopsAtAnUnreadableBlockButFailsInAnOutage) {
-  get_or_throw(open_file("log/owner", env::OpenMode::kCreate)->write(0, "owner"));
+TEST_F(EndPositionTest, FailsAtAnUnreadableBlockInsteadOfReturningALowerEnd) {
   write_frames(40, 1000);
-  const SegmentInfo last_segment = log_->list_segments().back();
-  file_system_.make_block_unreadable(last_segment.path, 0);
-  EXPECT_EQ(read_position(), (Position{Epoch{1}, last_segment.start_lsn}));
-  file_system_.make_block_unreadable("log/owner", 0);
-  EXPECT_FALSE(read_end_position(file_system_, "log", "log/owner"));
+  file_system_.make_block_unreadable(log_->list_segments().back().path, 0);
+  EXPECT_FALSE(read_end_position(file_system_, "log"));
 }
 
 }  // namespace

@@ -99,6 +99,16 @@ TEST_F(LogRepairTest, RepairsAnyByteAndKeepsAppending) {
   expect_log_range(0, kLogBytes + 2 * kFrameBytes);
 }
 
+TEST_F(LogRepairTest, RepairsAnyUnreadableBlock) {
+  for (std::uint64_t lsn = 3; lsn < kLogBytes; lsn += 1999) {
+    const log::SegmentInfo segment = log_->find_segment(Lsn{lsn}).value();
+    file_system_.make_block_unreadable(segment.path, Lsn{lsn} - segment.start_lsn);
+    log_->report_damage(Lsn{lsn});
+    ASSERT_EQ(repair_log(), 1U) << lsn;
+  }
+  expect_log_range(0, kLogBytes);
+}
+
 TEST_F(LogRepairTest, TakesOnlyCommittedFramesOfTheHistory) {
   flip_bit(40'500);
   log_->report_damage(Lsn{40'500});

@@ -14,9 +14,7 @@ what it has not handed to the executor, whose queue is ahead of the retry.
 **Rejected.** The node cannot do it alone: it does not know which connections belong to one client, and a normal close looks
 like a half-close, whose requests must run. Retrying on the old connection keeps the order, but hangs if that connection is dead.
 
-**Not covered.** From the code: the attempt can still run late if a proxy holds it, if it has reached a stalled node and the reset is
-lost, or if a JavaScript process exits without closing. A complete fence needs a new command, with which a client has the node close
-its old connection before the retry. It was not built.
+**Not covered.** A reset is no fence: see [bug-lost-reset-runs-timed-out-write.md](bug-lost-reset-runs-timed-out-write.md), which added one.
 
 **Cost.** Node.js has no public call that resets a TLS socket, and node-redis hides its socket, so both JavaScript examples use internals.
 ioredis's `disconnect()` now also discards commands that the node has not read.

@@ -2,6 +2,7 @@
 import { isUtf8 } from "node:buffer";
 import fs from "node:fs";
 import { setTimeout } from "node:timers/promises";
+import { createSecureContext } from "node:tls";
 import Redis, { SentinelConnector } from "ioredis";
 
 export const SERVICE_NAME = "sitelog";
@@ -17,7 +18,8 @@ export const monitors = process.env.SITELOG_MONITORS.split(",").map((address) =>
 });
 
 const { SITELOG_CA_FILE: caFile, SITELOG_USER: username, SITELOG_PASSWORD_FILE: passwordFile } = process.env;
-export const tls = caFile ? { ca: fs.readFileSync(caFile) } : undefined;
+// Without `secureContext`, every connection builds its own, which blocks the event loop.
+export const tls = caFile ? { secureContext: createSecureContext({ ca: fs.readFileSync(caFile) }) } : undefined;
 export const credentials = username ? { username, password: fs.readFileSync(passwordFile, "utf8").trimEnd() } : {};
 
 async function requirePrimary(monitor) {
@@ -30,12 +32,22 @@ async function requirePrimary(monitor) {
 
 const canDiscoverPrimary = () => Promise.any(monitors.map(requirePrimary)).then(() => true, () => false);
 
-// After a normal close, the kernel keeps sending a timed-out write, which may undo a later one. This makes every
-// close of the connected `socket` act as resetAndDestroy(), which itself refuses a TLS socket.
+// After a normal close, the kernel keeps sending a timed-out write, even when the program has ended. This makes
+// every close of the connected `socket` act as resetAndDestroy(), which itself refuses a TLS socket.
 export function enableResetOnClose(socket) {
   const tcpHandle = socket._handle._parent ?? socket._handle;
   tcpHandle.close = tcpHandle.reset;
   socket.end = () => socket.destroy(); // A reset fails while a shutdown is pending.
+}
+
+// A node may still hold writes of a client's previous connection, which could undo later ones. Await this before
+// the new connection's first command. `connectionIds` has the id of the client's last connection to each address.
+export async function killPreviousConnection(connectionIds, address, sendCommand) {
+  const previousId = connectionIds.get(address);
+  const [id] = await Promise.all([
+    sendCommand(["CLIENT", "ID"]), previousId && sendCommand(["CLIENT", "KILL", "ID", previousId]),
+  ]);
+  connectionIds.set(address, String(id));
 }
 
 // Names the last known node while no monitor answers. A deposed primary refuses commands.
@@ -61,9 +73,10 @@ class FallbackConnector extends SentinelConnector {
 class FailoverClient extends Redis {
   #watchSocket; // The socket of the WATCH that guards the next EXEC.
   #isLeavingNode = false;
+  #connectionIds = new Map();
 
   constructor(options) {
-    super({ ...options, Connector: FallbackConnector });
+    super({ ...options, Connector: FallbackConnector, enableReadyCheck: true });
     this.on("connect", () => this.stream.writable && enableResetOnClose(this.stream));
   }
 
@@ -83,6 +96,16 @@ class FailoverClient extends Redis {
   // ioredis's own method returns a plain Redis.
   duplicate(overrides) {
     return new FailoverClient({ ...this.options, ...overrides });
+  }
+
+  // ioredis holds the program's commands until `callback` is called.
+  _readyCheck(callback) {
+    if (!this.stream.writable) return callback(new Error("the connection closed during its handshake"));
+    const address = `${this.stream.remoteAddress}:${this.stream.remotePort}`;
+    const sendCommand = ([name, ...parameters]) => super.sendCommand(new Redis.Command(name.toLowerCase(), parameters));
+    const killed = killPreviousConnection(this.#connectionIds, address, sendCommand);
+    killed.catch(() => {}); // It may fail before the ready check ends.
+    super._readyCheck((error, info) => killed.then(() => callback(error, info), callback));
   }
 
   // A WATCH ends with its connection. The node refuses one without keys, and then fails the next EXEC.

@@ -4,7 +4,8 @@ import { Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { AbortReadError, ErrorReply, RESP_TYPES, RedisClient, TimeoutError, TimeoutReadError } from "redis";
 import {
-  MONITOR_TIMEOUT_MS, NODE_TIMEOUT_MS, RETRY_INTERVAL_MS, SERVICE_NAME, credentials, enableResetOnClose, monitors, tls,
+  MONITOR_TIMEOUT_MS, NODE_TIMEOUT_MS, RETRY_INTERVAL_MS, SERVICE_NAME, credentials, enableResetOnClose,
+  killPreviousConnection, monitors, tls,
 } from "./client.js";
 
 // Amounts have 64 bits, so convert them with BigInt. Ids, values and payloads are arbitrary bytes.
@@ -49,6 +50,13 @@ async function requestPrimaryAddress(monitor) {
   return { host: String(address[0]), port: Number(address[1]) };
 }
 
+// All PrimaryConnections share a running discovery, because each one costs a handshake with every monitor.
+let discovery;
+function discoverPrimaryAddress() {
+  discovery ??= Promise.any(monitors.map(requestPrimaryAddress)).finally(() => (discovery = undefined));
+  return discovery;
+}
+
 function isNodeFailure(error) {
   if (error instanceof ErrorReply) return /^(READONLY|REDIRECT)\b/.test(error.message);
   return error instanceof TimeoutError || error instanceof TimeoutReadError;
@@ -85,6 +93,7 @@ export class PrimaryConnection {
   #address; // The last that a monitor named.
   #replacement; // The running attempt to replace #client.
   #failedClient;
+  #connectionIds = new Map();
 
   // Returns a node-redis client. Run a WATCH and its EXEC on one result of this. For a second connection, create
   // another PrimaryConnection: the client's duplicate() stays with one node.
@@ -113,7 +122,7 @@ export class PrimaryConnection {
   // A closed client reconnects to the last known primary while no monitor answers. A deposed one refuses commands.
   async #discoverPrimary() {
     try {
-      this.#address = await Promise.any(monitors.map(requestPrimaryAddress));
+      this.#address = await discoverPrimaryAddress();
     } catch (error) {
       const hasAnswer = error.errors.some((cause) => cause instanceof NoPrimaryError);
       if (hasAnswer || !this.#address || this.#client?.isReady) throw error;
@@ -121,9 +130,21 @@ export class PrimaryConnection {
     return this.#address;
   }
 
+  async #openNodeClient(address) {
+    const client = await openClient(address, NODE_TIMEOUT_MS);
+    try {
+      const sendCommand = (command) => client.sendCommand(command);
+      await killPreviousConnection(this.#connectionIds, `${address.host}:${address.port}`, sendCommand);
+    } catch (error) {
+      client.destroy();
+      throw error;
+    }
+    return client;
+  }
+
   #replaceClient() {
     this.#replacement ??= this.#discoverPrimary()
-      .then((address) => openClient(address, NODE_TIMEOUT_MS))
+      .then((address) => this.#openNodeClient(address))
       .then((client) => {
         this.#client?.destroy();
         this.#client = client;

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from typing import Any
 
@@ -9,23 +10,43 @@ import redis.asyncio.client
 import redis.asyncio.retry
 import redis.asyncio.sentinel
 
-from client import (LOST_WATCH_MESSAGE, RETRY_INTERVAL, SERVICE_NAME, connect_monitors,
-                    enable_reset_on_close, expose_connection_error, is_redirect, is_retryable)
+from client import (LOST_WATCH_MESSAGE, RETRY_INTERVAL, SERVICE_NAME, connect_monitors, copy_sentinel,
+                    enable_reset_on_close, expose_connection_error, get_closed_ids, is_redirect, is_retryable,
+                    record_closed_id)
 from client import Pipeline as BlockingPipeline
 
 
 class Connection(redis.asyncio.sentinel.SentinelManagedConnection):  # type: ignore[misc]
+    client_id: int | None = None
+
+    async def connect(self) -> None:
+        if self.is_connected:
+            return
+        try:
+            await super().connect()
+            await self.send_command("CLIENT", "ID")
+            self.owner_pid = os.getpid()
+            self.client_id = await self.read_response()
+        except BaseException:
+            await self.disconnect()
+            raise
+
     async def _connect(self) -> None:
         await super()._connect()
         enable_reset_on_close(self._writer.get_extra_info("socket"))
 
     async def disconnect(self, *arguments: Any, **options: Any) -> None:
+        record_closed_id(self)
         if self.is_connected and not self._writer.is_closing():
             self._writer.transport.abort()  # close() would first send its buffer and shut TLS down.
         await super().disconnect(*arguments, **options)
 
     async def send_packed_command(self, *arguments: Any, **options: Any) -> None:
         await self.connect()  # redis-py 7 would reconnect to the same node without asking the monitors.
+        if self.client_id is not None and (ids := get_closed_ids(self).copy()):
+            await super().send_packed_command(self.pack_command("CLIENT", "KILL", "ID", *ids))
+            await self.read_response()
+            get_closed_ids(self).difference_update(ids)
         await super().send_packed_command(*arguments, **options)
 
 
@@ -67,23 +88,25 @@ class Client(redis.asyncio.Redis):  # type: ignore[misc]
 
 
 class Sentinel(redis.asyncio.sentinel.Sentinel):  # type: ignore[misc]
+    sentinels: list[Any]
     _primary_address: Any = None
-    _is_primary_down = False
+    _has_answer = False
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         connection_class = TlsConnection if options.get("ssl") else Connection
         super().__init__(*arguments, connection_class=connection_class, **options)
 
     def check_master_state(self, state: Any, service_name: str) -> bool:
-        self._is_primary_down = not super().check_master_state(state, service_name)
-        return not self._is_primary_down
+        self._has_answer = True
+        return bool(super().check_master_state(state, service_name))
 
     async def discover_master(self, service_name: str) -> Any:
-        self._is_primary_down = False
+        attempt = copy_sentinel(self)
         try:
-            self._primary_address = await super().discover_master(service_name)
+            self._primary_address = await super(Sentinel, attempt).discover_master(service_name)
+            self.sentinels = attempt.sentinels
         except redis.asyncio.sentinel.MasterNotFoundError:
-            if self._is_primary_down or not self._primary_address:
+            if attempt._has_answer or not self._primary_address:
                 raise
         return self._primary_address
 

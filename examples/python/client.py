@@ -1,6 +1,7 @@
 """Discovery and retries for the examples. docs/clients.md lists the $SITELOG_ variables."""
 
 import contextlib
+import copy
 import os
 import pathlib
 import socket
@@ -27,10 +28,12 @@ RETRYABLE_CODES = ("NOQUORUM", "BUSY", "UNKNOWN", "REDIRECT", "TRYAGAIN")
 RETRYABLE_TYPES = (redis.ConnectionError, redis.TimeoutError, redis.ReadOnlyError,
                    redis.exceptions.TryAgainError)
 LOST_WATCH_MESSAGE = "the connection that sent WATCH is closed"
+# The ids of this process's closed connections, by host, port and user. A node may still hold their writes.
+closed_connection_ids: dict[tuple[str, int, str | None], set[int]] = {}
 
 
 def enable_reset_on_close(tcp_socket: Any) -> None:
-    """After a normal close, the kernel keeps sending a timed-out write, which may undo a later one."""
+    """After a normal close, the kernel keeps sending a timed-out write, even when the program has ended."""
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
@@ -46,10 +49,41 @@ def disconnect_on_failure(connection: Any) -> Iterator[None]:
         raise
 
 
+def get_closed_ids(connection: Any) -> set[int]:
+    return closed_connection_ids.setdefault((connection.host, connection.port, connection.username), set())
+
+
+def record_closed_id(connection: Any) -> None:
+    # A forked child closes only its copy of the socket.
+    if connection.client_id is not None and connection.owner_pid == os.getpid():
+        get_closed_ids(connection).add(connection.client_id)
+    connection.client_id = None
+
+
 class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc]
+    """Kills the closed connections on the node before a command, so that none of their writes follows it."""
+
+    client_id: int | None = None  # None until the handshake is complete.
+
     @property
     def is_connected(self) -> bool:
         return self._sock is not None
+
+    def connect(self) -> None:
+        if self.is_connected:
+            return
+        try:
+            super().connect()
+            self.send_command("CLIENT", "ID")
+            self.owner_pid = os.getpid()
+            self.client_id = self.read_response()
+        except BaseException:  # redis-py keeps a connection whose handshake was interrupted.
+            self.disconnect()
+            raise
+
+    def disconnect(self, *arguments: Any, **options: Any) -> None:
+        record_closed_id(self)
+        super().disconnect(*arguments, **options)
 
     def _connect(self) -> Any:
         tcp_socket = super()._connect()
@@ -58,6 +92,11 @@ class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc
 
     def send_packed_command(self, *arguments: Any, **options: Any) -> None:
         self.connect()  # redis-py 7 would reconnect to the same node without asking the monitors.
+        if self.client_id is not None and (ids := get_closed_ids(self).copy()):
+            with disconnect_on_failure(self):
+                super().send_packed_command(self.pack_command("CLIENT", "KILL", "ID", *ids))
+                self.read_response()
+            get_closed_ids(self).difference_update(ids)
         super().send_packed_command(*arguments, **options)
 
     def read_response(self, *arguments: Any, **options: Any) -> Any:
@@ -134,28 +173,49 @@ class Pipeline(redis.client.Pipeline, Client):  # type: ignore[misc]
             return super()._execute_pipeline(connection, *arguments)
 
 
-class Sentinel(redis.sentinel.Sentinel):  # type: ignore[misc]
-    """Names the last known primary while the monitors are down. A deposed one refuses commands."""
+def copy_sentinel(sentinel: Any) -> Any:
+    """Each discovery needs its own copy: concurrent ones would lose monitors as they reorder the list."""
+    attempt = copy.copy(sentinel)
+    attempt.sentinels = list(sentinel.sentinels)
+    return attempt
 
+
+class Sentinel(redis.sentinel.Sentinel):  # type: ignore[misc]
+    """Names the last known nodes while the monitors are down. A deposed primary refuses commands."""
+
+    sentinels: list[Any]
     _primary_address: Any = None
-    _is_primary_down = False
+    _standby_addresses: Any = ()
+    _has_answer = False  # Set only on a result of copy_sentinel.
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         connection_class = TlsConnection if options.get("ssl") else Connection
         super().__init__(*arguments, connection_class=connection_class, **options)
 
     def check_master_state(self, state: Any, service_name: str) -> bool:
-        self._is_primary_down = not super().check_master_state(state, service_name)
-        return not self._is_primary_down
+        self._has_answer = True
+        return bool(super().check_master_state(state, service_name))
+
+    def filter_slaves(self, states: Any) -> Any:
+        self._has_answer = True
+        return super().filter_slaves(states)
 
     def discover_master(self, service_name: str) -> Any:
-        self._is_primary_down = False
+        attempt = copy_sentinel(self)
         try:
-            self._primary_address = super().discover_master(service_name)
+            self._primary_address = super(Sentinel, attempt).discover_master(service_name)
+            self.sentinels = attempt.sentinels
         except redis.sentinel.MasterNotFoundError:
-            if self._is_primary_down or not self._primary_address:
+            if attempt._has_answer or not self._primary_address:
                 raise
         return self._primary_address
+
+    def discover_slaves(self, service_name: str) -> Any:
+        attempt = copy_sentinel(self)
+        addresses = super(Sentinel, attempt).discover_slaves(service_name)
+        if attempt._has_answer:
+            self._standby_addresses = addresses
+        return self._standby_addresses
 
 
 def make_connection_options(timeout_seconds: float, retry_class: Any) -> dict[str, Any]:

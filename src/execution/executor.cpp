@@ -175,6 +175,11 @@ void Executor::execute_payload_expiry() {
 }
 
 bool Executor::execute_request(Request& request) {
+  // Only a check on this thread orders the write before every write that follows the reply to CLIENT KILL.
+  if (request.is_session_killed != nullptr && *request.is_session_killed) {
+    refuse_request(request, Outcome::kBusy, "BUSY CLIENT KILL has closed this connection");
+    return true;
+  }
   if (request.slicing == Request::Slicing::kPrepared) {
     finish_request(request, sliced_write_.get_summary(), sliced_write_.get_transaction());
     return true;

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -132,9 +133,10 @@ struct Request {
   absl::InlinedVector<Step, 1> steps;
   Position expiry_position;  // Covers the expiry of each payload that a reply reports as expired.
 
-  node::Session* session = nullptr;   // Only the owner dereferences it.
-  std::size_t byte_count = 0;         // Charged to the session while the request exists.
-  std::size_t buffer_byte_count = 0;  // The same, but charged as a buffer.
+  node::Session* session = nullptr;                      // Only the owner dereferences it.
+  std::size_t byte_count = 0;                            // Charged to the session while the request exists.
+  std::size_t buffer_byte_count = 0;                     // The same, but charged as a buffer.
+  const std::atomic<bool>* is_session_killed = nullptr;  // Set by CLIENT KILL on any thread.
   TimePoint arrival_time;
   std::string reply;  // Serialized. If it is empty, the steps' replies are the answer.
   std::unique_ptr<ReadState> read;

@@ -97,6 +97,62 @@ def test_timed_out_write_is_discarded_with_its_connection(make_cluster, start_ev
     assert wait_until(read_values, "the clients are gone, and a write is confirmed") == [None] * len(programs)
 
 
+# Holds the socket argv[1], as a forked worker or a proxy does, and sends a write on it when its input ends.
+LATE_WRITER = """
+import contextlib, os, select, sys
+sys.stdin.read()
+descriptor = int(sys.argv[1])
+with contextlib.suppress(ConnectionError):
+    os.write(descriptor, f"SET {sys.argv[2]} late\\r\\n".encode())
+    select.select([descriptor], [], [])
+"""
+
+
+def test_write_of_a_closed_connection_does_not_follow_a_later_write(make_cluster, start_every_client):
+    cluster = make_cluster(settings={"timeouts.failure_timeout": "60s"})
+    _, port = parse_address(cluster.get_address("main1"))
+    programs = start_every_client(cluster, f"""
+    import socket, subprocess
+    socket.socket.shutdown = lambda *_: None  # The end of the stream is delayed too.
+    [old] = primary.connection_pool._available_connections
+    descriptor = (getattr(old, "_sock", None) or old._writer.get_extra_info("socket")).fileno()
+    writer = subprocess.Popen([sys.executable, "-c", {LATE_WRITER!r}, str(descriptor), name],
+                              stdin=subprocess.PIPE, pass_fds=[descriptor])
+    other = module.connect_primary()  # Its connection is open already, as another one of a pool may be.
+    await complete(module.run_with_retry(other, "PING"))
+    await complete(old.disconnect())
+    await complete(module.run_with_retry(other, "SET", name, "new"))
+    writer.communicate()
+    print(writer.returncode, (await complete(module.run_with_retry(other, "GET", name))).decode())
+    """, f"""
+        const {{ spawn }} = await import("node:child_process");
+        const socket = process._getActiveHandles().find((handle) => handle.remotePort === {port});
+        const writer = spawn("{PYTHON}", ["-c", {json.dumps(LATE_WRITER)}, "3", name],
+                             {{ stdio: ["pipe", "inherit", "inherit", socket._handle.fd] }});
+        (primary.stream ?? (await primary.getClient())).destroy();
+        await runWithRetry(primary, ["SET", name, "new"]);
+        writer.stdin.end();
+        const [exitCode] = await once(writer, "exit");
+        console.log(`${{exitCode}} ${{await runWithRetry(primary, ["GET", name])}}`);
+    """)
+    outputs = {name: program.finish()[1:] for name, program in programs.items()}
+    assert outputs == dict.fromkeys(programs, ["0 new"])
+
+
+def test_forked_child_does_not_kill_the_connection_of_its_parent(shared_cluster, start_program):
+    assert start_program(shared_cluster, PYTHON, "-c", PYTHON_PROLOGUE + """
+import os
+module.run_with_retry(primary, "PING")
+[connection] = primary.connection_pool._available_connections
+parent_id = connection.client_id
+if os.fork() == 0:
+    connection.disconnect()  # As the garbage collector does.
+    print(module.get_closed_ids(connection) & {parent_id}, flush=True)
+    os._exit(0)
+os.wait()
+""", "client").finish() == ["set()"]
+
+
 def test_clients_reconnect_without_monitors(make_cluster, start_every_client):
     cluster = make_cluster(settings={"timeouts.failure_timeout": "60s"})
     programs = start_every_client(cluster, """
@@ -109,6 +165,73 @@ def test_clients_reconnect_without_monitors(make_cluster, start_every_client):
     cluster.kill_processes("monitor1", "monitor2", "monitor3")
     for program in programs.values():
         assert program.finish()[1:] == ["OK"]
+
+
+def test_redis_py_reconnects_to_a_standby_without_monitors(make_cluster, start_program):
+    cluster = make_cluster(settings={"timeouts.failure_timeout": "60s"})
+    program = start_program(cluster, PYTHON, "-c", PYTHON_PROLOGUE + """
+standby = module.connect_standby()
+while module.run_with_retry(standby, "ROLE")[0] != b"slave":
+    standby.connection_pool.disconnect()
+print("connected", flush=True)
+sys.stdin.read()
+standby.connection_pool.disconnect()
+print(module.run_with_retry(standby, "ROLE", timeout_seconds=20)[0])
+""", "client")
+    program.wait_for_lines(1)
+    cluster.kill_processes("monitor1", "monitor2", "monitor3")
+    assert program.finish()[1:] == ["b'slave'"]
+
+
+def test_redis_py_discoveries_share_no_state(run_python):
+    assert run_python("""
+monitors = primary.connection_pool.sentinel_manager
+is_asyncio = inspect.iscoroutinefunction(monitors.discover_master)
+
+class Monitor:
+    # Each outcome is the primary's is_sdown flag, or None for a timeout.
+    def __init__(self, *outcomes, runs_second_discovery=False):
+        self.outcomes, self.runs_second_discovery = list(outcomes), runs_second_discovery
+
+    def get_states(self, outcome):
+        if outcome is None:
+            raise redis.TimeoutError
+        return {"sitelog": {"ip": "primary", "port": 1, "is_master": True, "is_sdown": outcome,
+                            "is_odown": False, "num-other-sentinels": 2}}
+
+    async def await_states(self, outcome, discovery):
+        await complete(discovery)
+        return self.get_states(outcome)
+
+    def sentinel_masters(self):
+        outcome, discovery = self.outcomes.pop(0), None
+        if self.runs_second_discovery:
+            self.runs_second_discovery = False
+            discovery = monitors.discover_master("sitelog")
+        return self.await_states(outcome, discovery) if is_asyncio else self.get_states(outcome)
+
+async def main():
+    monitors.sentinels = [Monitor(None, None), Monitor(False, False, runs_second_discovery=True)]
+    await complete(monitors.discover_master("sitelog"))
+    print(len(set(monitors.sentinels)))
+    monitors.sentinels = [Monitor(True, None), Monitor(None, None, runs_second_discovery=True)]
+    try:
+        print(await complete(monitors.discover_master("sitelog")))
+    except redis.ConnectionError as error:
+        print(type(error).__name__)
+""") == ["2", "MasterNotFoundError"]
+
+
+def test_javascript_clients_build_one_tls_context(make_cluster, start_javascript):
+    assert start_javascript(make_cluster("--tls"), NODE_REDIS_IMPORT + """
+        const { default: tls } = await import("node:tls");
+        const { createSecureContext } = tls;
+        let contextCount = 0;
+        tls.createSecureContext = (options) => (contextCount++, createSecureContext(options));
+        await runWithRetry(connectPrimary(), ["PING"]);
+        await runWithRetry(new PrimaryConnection(), ["PING"]);
+        console.log(contextCount);
+    """).finish() == ["0"]
 
 
 @pytest.mark.parametrize("client_expression", ["connectPrimary()", "connectPrimary().duplicate()"])
@@ -246,6 +369,21 @@ def test_node_redis_builds_its_client_class_once(shared_cluster, start_javascrip
     """).finish() == ["1"]
 
 
+def test_node_redis_connections_share_a_discovery(shared_cluster, start_javascript):
+    _, port = parse_address(shared_cluster.get_address("monitor1"))
+    assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + f"""
+        const {{ Socket }} = await import("node:net");
+        const {{ connect }} = Socket.prototype;
+        let connectionCount = 0;
+        Socket.prototype.connect = function (...parameters) {{
+          connectionCount += parameters.flat()[0].port === {port};
+          return connect.apply(this, parameters);
+        }};
+        await Promise.allSettled(Array.from({{ length: 10 }}, () => new PrimaryConnection().getClient()));
+        console.log(connectionCount);
+    """).finish() == ["1"]
+
+
 def test_redis_py_does_not_return_the_reply_of_an_interrupted_command(shared_cluster, start_program):
     """redis-py 4.3 itself handles the signal, so there only the other interruptions test the example."""
     assert start_program(shared_cluster, PYTHON, "-c", PYTHON_PROLOGUE + """
@@ -273,6 +411,38 @@ for interrupt in (interrupt_with_signal, interrupt_command, interrupt_pipeline):
         interrupt(("LOG.READ", position, "BLOCK", 1000))
     print(module.run_with_retry(primary, "ECHO", "own"))
 """, "client").finish() == ["b'own'"] * 3
+
+
+def test_redis_py_does_not_return_the_reply_of_an_interrupted_handshake(run_python):
+    assert run_python("""
+import contextlib
+
+class DeadlineError(Exception):
+    pass
+
+def interrupt_handshake(connection):
+    connection.redis_connect_func = None
+    connection._parser.on_connect(connection)
+    connection.send_command("LOG.READ", position, "BLOCK", 1000)
+    raise DeadlineError
+
+async def interrupt_asyncio_handshake(connection):
+    connection.redis_connect_func = None
+    connection._parser.on_connect(connection)
+    await connection.send_command("LOG.READ", position, "BLOCK", 1000)
+    raise DeadlineError
+
+async def main():
+    global position
+    position = await complete(module.run_with_retry(primary, "POSITION"))
+    [connection] = primary.connection_pool._available_connections
+    await complete(connection.disconnect())
+    is_asyncio = inspect.iscoroutinefunction(connection.connect)
+    connection.redis_connect_func = interrupt_asyncio_handshake if is_asyncio else interrupt_handshake
+    with contextlib.suppress(DeadlineError):
+        await complete(module.run_with_retry(primary, "PING"))
+    print(await complete(module.run_with_retry(primary, "ECHO", "own")))
+""") == ["b'own'"]
 
 
 def test_redis_py_exec_fails_if_its_watch_was_on_another_connection(run_python):

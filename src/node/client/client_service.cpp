@@ -60,6 +60,9 @@ struct ClientService::Components {
              store::Database& database, log::Log& log, execution::PrimaryPort& primary_port)
       : core_count(config::compute_resource_share(config, node).core_count),
         authenticator(get_or_throw(net::Authenticator::load(config.users))),
+        connections([this] {
+          for (const auto& io_thread : io_threads) io_thread->notify_state_changed();
+        }),
         reader(database, log, published_state, scan_cursors),
         write_admission(config.replication.guaranteed_rate),
         prefetch_pool(net::start_thread_pool("prefetch", config.clients.prefetch_thread_count,

@@ -51,6 +51,24 @@ bool set_label(const CommandCall& call, std::string& label, std::string_view tex
   return true;
 }
 
+void run_client_kill(const CommandCall& call) {
+  std::vector<std::uint64_t> ids;
+  for (const std::string_view argument : call.arguments.subspan(3)) {
+    const std::optional<std::int64_t> id = resp::parse_integer(argument);
+    if (!id || *id < 1) {
+      return call.get_writer().write_error(
+          fmt::format("ERR a connection id must be a positive integer, got {}", quote_text(argument)));
+    }
+    ids.push_back(static_cast<std::uint64_t>(*id));
+  }
+  const ConnectionInfo& caller = call.settings.info;
+  std::int64_t killed_count = 0;
+  for (const std::uint64_t id : ids) {
+    if (id != caller.id && call.context.connections.kill_connection(id, caller.user)) ++killed_count;
+  }
+  call.get_writer().write_integer(killed_count);
+}
+
 void write_hello_reply(const CommandCall& call) {
   resp::Writer writer = call.get_writer();
   const auto write_field = [&](std::string_view name, std::string_view value) {
@@ -151,6 +169,8 @@ void run_client(const CommandCall& call) {
     }
     return writer.write_verbatim_text(call.context.connections.format_connections());
   }
+  if (arguments.size() > 3 && matches_keyword(arguments[1], "KILL") && matches_keyword(arguments[2], "ID"))
+    return run_client_kill(call);
 
   std::string* label = nullptr;
   if (is_subcommand("SETNAME", 3)) label = &info.name;
@@ -159,7 +179,7 @@ void run_client(const CommandCall& call) {
   if (label == nullptr) {
     return writer.write_error(
         fmt::format("ERR unknown subcommand or wrong arguments for {}; CLIENT has ID, INFO, LIST, GETNAME, "
-                    "SETNAME and SETINFO",
+                    "SETNAME, SETINFO and KILL ID",
                     quote_text(arguments[1])));
   }
   if (set_label(call, *label, arguments.back())) writer.write_ok();

@@ -20,6 +20,18 @@ void ConnectionRegistry::remove_connection(std::uint64_t id) {
   connections_.erase(id);
 }
 
+bool ConnectionRegistry::kill_connection(std::uint64_t id, std::string_view user) {
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = connections_.find(id);
+    if (entry == connections_.end() || entry->second.user != user) return false;
+    if (entry->second.is_killed->exchange(true)) return false;
+  }
+  ++kill_count_;
+  on_kill_();
+  return true;
+}
+
 std::size_t ConnectionRegistry::get_connection_count() const {
   const std::scoped_lock lock(mutex_);
   return connections_.size();

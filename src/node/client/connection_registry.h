@@ -1,7 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <string>
 
@@ -17,6 +20,7 @@ struct ConnectionInfo {
   std::string name;
   std::string library_name;
   std::string library_version;
+  std::shared_ptr<std::atomic<bool>> is_killed = std::make_shared<std::atomic<bool>>();  // Shared by copies.
 };
 
 // Returns the line of CLIENT INFO and CLIENT LIST.
@@ -25,12 +29,20 @@ std::string format_connection_info(const ConnectionInfo& info);
 // The open connections of all I/O threads. Thread-safe.
 class ConnectionRegistry {
  public:
+  // `on_kill` runs on the thread that calls kill_connection.
+  explicit ConnectionRegistry(std::function<void()> on_kill) : on_kill_(std::move(on_kill)) {}
+
   void put_connection(const ConnectionInfo& info);
   void remove_connection(std::uint64_t id);
+  // Sets `is_killed` and returns true, if the connection `id` is open and belongs to `user`.
+  bool kill_connection(std::uint64_t id, std::string_view user);
+  std::uint64_t get_kill_count() const { return kill_count_; }
   std::size_t get_connection_count() const;
   std::string format_connections() const;
 
  private:
+  const std::function<void()> on_kill_;
+  std::atomic<std::uint64_t> kill_count_ = 0;
   mutable std::mutex mutex_;
   std::map<std::uint64_t, ConnectionInfo> connections_;
 };

@@ -85,6 +85,7 @@ void IoThread::adopt_session(std::unique_ptr<Session> owner, std::uint32_t sessi
   session.bookkeeping.awaited_events = session.get_awaited_events();
   if (!poller_.add_descriptor(session.get_descriptor(), session.bookkeeping.awaited_events, &session))
     session.close();
+  if (*session.get_info().is_killed) session.close();
   sessions_.emplace(&session, std::move(owner));
   if (session.get_demotion_count() < handled_demotion_count_) session.start_closing();
   schedule_session(session);
@@ -201,6 +202,7 @@ void IoThread::run_pass() {
   receive_messages();
   refresh_state();
   if (state_.demotion_count != handled_demotion_count_) close_demoted_sessions();
+  if (context_.connections.get_kill_count() != handled_kill_count_) close_killed_sessions();
   for (const epoll_event& event : events) {
     if (event.data.ptr != nullptr) handle_socket_event(*static_cast<Session*>(event.data.ptr), event.events);
   }
@@ -254,6 +256,15 @@ void IoThread::close_demoted_sessions() {
   for (const auto& [session, owner] : sessions_) {
     if (session->get_demotion_count() >= handled_demotion_count_) continue;
     session->start_closing();
+    schedule_session(*session);
+  }
+}
+
+void IoThread::close_killed_sessions() {
+  handled_kill_count_ = context_.connections.get_kill_count();
+  for (const auto& [session, owner] : sessions_) {
+    if (!*session->get_info().is_killed) continue;
+    session->close();
     schedule_session(*session);
   }
 }

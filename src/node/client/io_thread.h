@@ -77,6 +77,7 @@ class IoThread {
   void move_session(Session& session);
   void start_worker_jobs();
   void close_demoted_sessions();
+  void close_killed_sessions();
   void schedule_session(Session& session);
   void schedule_ready_reads();
   void close_expired_sessions();
@@ -120,6 +121,7 @@ class IoThread {
   TimePoint now_;
   StateSnapshot state_;
   std::uint64_t handled_demotion_count_ = 0;
+  std::uint64_t handled_kill_count_ = 0;
   Prefetcher prefetcher_;
   absl::flat_hash_map<Session*, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_set<Session*> waiting_sessions_;

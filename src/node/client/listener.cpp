@@ -23,6 +23,13 @@ asio::ip::tcp::acceptor open_acceptor(asio::io_context& io_context, std::string_
   return acceptor;
 }
 
+// Connection ids start at this number, so that CLIENT KILL with an id from before a restart finds nothing. It
+// is below 2^53, and so exact in JavaScript.
+std::uint64_t get_unix_microseconds() {
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  return static_cast<std::uint64_t>(std::chrono::floor<std::chrono::microseconds>(time).count());
+}
+
 }  // namespace
 
 Listener::Listener(asio::io_context& io_context, const ClientContext& context, ThreadGroups& groups)
@@ -30,6 +37,7 @@ Listener::Listener(asio::io_context& io_context, const ClientContext& context, T
       groups_(groups),
       tls_(get_or_throw(
           net::TlsContext::create(context.config.tls, net::TlsMode::kServer, context.node.name))),
+      base_connection_id_(get_unix_microseconds()),
       accept_loop_(open_acceptor(io_context, context.node.client_address),
                    [this](asio::ip::tcp::socket socket) { admit_connection(std::move(socket)); }) {}
 
@@ -54,7 +62,7 @@ void Listener::admit_connection(asio::ip::tcp::socket socket) {
     return;
   }
   const asio::ip::tcp::endpoint peer = socket.remote_endpoint(ignored);
-  const ConnectionInfo info{.id = ++accepted_count_,
+  const ConnectionInfo info{.id = base_connection_id_ + ++accepted_count_,
                             .address = fmt::format("{}:{}", peer.address().to_string(), peer.port()),
                             .accept_time = std::chrono::steady_clock::now()};
   context_.connections.put_connection(info);

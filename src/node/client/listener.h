@@ -27,6 +27,7 @@ class Listener {
   const ClientContext& context_;
   ThreadGroups& groups_;
   const std::shared_ptr<net::TlsContext> tls_;
+  const std::uint64_t base_connection_id_;
   std::atomic<std::uint64_t> accepted_count_ = 0;
   std::atomic<std::uint64_t> rejected_count_ = 0;
   TimePoint last_arrival_time_;

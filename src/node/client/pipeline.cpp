@@ -47,6 +47,7 @@ bool needs_primary(const ReadState& read) {
 
 void Pipeline::add_request(std::unique_ptr<Request> request, Session& session) {
   request->session = &session;
+  request->is_session_killed = session.get_info().is_killed.get();
   request->arrival_time = thread_->get_time();
   byte_count_ += request->byte_count;
   Request& added = *requests_.emplace_back(std::move(request));

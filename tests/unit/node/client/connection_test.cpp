@@ -240,6 +240,17 @@ TEST_F(SecureConnectionTest, EnforcesRoles) {
       ElementsAre(HasSubstr("server sitelog"), "OK", StartsWith("-NOPERM"), "RESET", StartsWith("-NOAUTH")));
 }
 
+TEST_F(SecureConnectionTest, ClientKillClosesOnlyConnectionsOfTheSameUser) {
+  const std::string kill =
+      "CLIENT KILL ID " + client_.call_pipeline({"AUTH app app_password", "CLIENT ID"}).back();
+  TestClient other_client = node_.connect(tls_.get());
+  EXPECT_THAT(other_client.call_pipeline({kill, "AUTH default_password", kill}),
+              ElementsAre(StartsWith("-NOAUTH"), "OK", "0"));
+  EXPECT_EQ(client_.call("SET key 1"), "OK");
+  EXPECT_EQ(other_client.call_pipeline({"AUTH app app_password", kill}).back(), "1");
+  EXPECT_EQ(client_.receive_reply(), TestClient::kClosed);
+}
+
 TEST_F(SecureConnectionTest, CarriesLargePipelinesAfterAuthentication) {
   const std::string value(kMiB, 'v');
   client_.send_lines({"AUTH app app_password", "SET key " + value, "GET key", "GET key", "PING"});

@@ -81,12 +81,22 @@ bool has_same_addresses(const Member& left, const Member& right) {
   return left.peer_address() == right.peer_address() && left.client_address() == right.client_address();
 }
 
-// Returns the entry of `member` in the file of its running process.
-Result<Member> fetch_own_entry(const ClusterClient& client, const ClusterState& state, const Member& member) {
+// Returns the status of the running process of `member`.
+Result<consensus::NodeStatus> fetch_own_status(const ClusterClient& client, const ClusterState& state,
+                                               const Member& member) {
   const consensus::NodeView& node = state.get_node(member.name());
-  if (node.is_reachable()) return node.status().file_settings().member();
+  if (node.is_reachable()) return node.status();
   return client.fetch_node_state(member).map(
-      [](const node::GetStateResponse& response) { return response.status().file_settings().member(); });
+      [](const node::GetStateResponse& response) { return response.status(); });
+}
+
+// No monitor hears a node before it is a member, so only this host can see that it would not acknowledge.
+Result<> check_new_member(const Member& member, const consensus::NodeStatus& status) {
+  if (const std::string& site = status.file_settings().member().site(); site != member.site())
+    return make_error(R"({} runs with site = "{}" instead of "{}")", member.name(), site, member.site());
+  if (!status.disk_fault().empty())
+    return make_error("{} cannot flush: {}", member.name(), status.disk_fault());
+  return {};
 }
 
 Result<> probe_connection(const ClusterClient& client, const Member& source, const std::string& name,
@@ -158,7 +168,9 @@ Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client
     const auto old_index = state.membership->find_index(member.name());
     const Member* old_member = old_index ? &state.membership->get_member(*old_index) : nullptr;
     if (old_member != nullptr && has_same_addresses(member, *old_member)) continue;
-    const Result<Member> own_entry = fetch_own_entry(client, state, member);
+    const Result<consensus::NodeStatus> own_status = fetch_own_status(client, state, member);
+    const Result<Member> own_entry =
+        own_status.map([](const consensus::NodeStatus& status) { return status.file_settings().member(); });
     if (own_entry && !has_same_addresses(member, *own_entry)) {
       return make_error(
           R"(node {} runs with peer_address = "{}" and client_address = "{}"; first start it with "{}" and "{}" )"
@@ -171,7 +183,8 @@ Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client
     if (own_entry) {
       // A direct change stops no write, because there is no primary.
       if (!has_new_peer_address || needs_direct_address_change(state, operation)) continue;
-      const Result<> result = check_connections(client, state, member);
+      Result<> result = check_connections(client, state, member);
+      if (result && old_member == nullptr) result = check_new_member(member, *own_status);
       if (result) continue;
       operation.add_unverified_nodes(member.name());
       warnings.push_back(result.error().message);

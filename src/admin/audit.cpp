@@ -13,9 +13,29 @@ namespace sitelog::admin {
 namespace {
 
 constexpr Duration kAuditTimeout = 10s;
+constexpr std::string_view kUnconfirmedAbsenceMessage =
+    "no reachable node has the transfer in the cluster's history, and no primary is in service to confirm "
+    "its absence";
 
 using consensus::EpochView;
 using consensus::Membership;
+
+// Succeeds if one process was the serving primary both in `state` and after its lookup. A monitor can still
+// name a primary that has restarted, and a restarted process may lack confirmed transfers.
+Result<> check_primary_continuity(const ClusterClient& client, const ClusterState& state) {
+  const std::string& name = state.view.serving_primary();
+  const consensus::NodeStatus& old_status = state.get_node(name).status();
+  const auto is_serving = [&](const consensus::NodeStatus& status) {
+    return status.primary().is_serving() && status.epoch() == state.view.record().epoch() &&
+           status.incarnation() == old_status.incarnation();
+  };
+  if (is_serving(old_status)) {
+    const auto response =
+        client.fetch_node_state(state.membership->get_member(state.membership->find_index(name).value()));
+    if (response && is_serving(response->status())) return {};
+  }
+  return make_error("{}", kUnconfirmedAbsenceMessage);
+}
 
 // Adds the standbys in `holders` to the report.
 void add_holders(const Membership& membership, rule::NodeSet holders, const std::string& label, Json& json,
@@ -100,12 +120,8 @@ Result<node::AuditResponse> choose_audit(const ClusterState& state,
   if (best != nullptr) return *best;
 
   const auto primary_index = state.membership->find_index(state.view.serving_primary());
-  if (!primary_index || (audits[*primary_index] && audits[*primary_index]->is_found())) {
-    return make_error(
-        "no reachable node has the transfer in the cluster's history, and no primary is in service to "
-        "confirm "
-        "its absence");
-  }
+  if (!primary_index || (audits[*primary_index] && audits[*primary_index]->is_found()))
+    return make_error("{}", kUnconfirmedAbsenceMessage);
   return audits[*primary_index];
 }
 
@@ -123,9 +139,10 @@ Result<Report> run_audit(const ClusterClient& client, const ClusterState& monito
           return response.audit();
         });
       });
-  return choose_audit(*state, audits).and_then([&](const node::AuditResponse& audit) {
-    return report_audit(*state, transfer_id, audit);
-  });
+  const Result<node::AuditResponse> audit = choose_audit(*state, audits);
+  SITELOG_RETURN_IF_ERROR(audit);
+  if (!audit->is_found()) SITELOG_RETURN_IF_ERROR(check_primary_continuity(client, *state));
+  return report_audit(*state, transfer_id, *audit);
 }
 
 Result<Report> report_audit(const ClusterState& state, const std::string& transfer_id,

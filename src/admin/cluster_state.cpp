@@ -32,6 +32,18 @@ bool is_foreign(const ClusterClient& client, const consensus::ClusterRecord& rec
   return record.version() != 0 && record.cluster_id() != client.get_cluster_id();
 }
 
+// Only the active monitor starts epochs. Any other may have missed some, and so may an active one that hears
+// no primary, if etcd went backwards.
+bool may_have_missed_epoch(const ClusterState& state) {
+  const ClusterView& view = state.view;
+  const auto monitor = std::ranges::find(view.monitors(), state.monitor_name, &consensus::MonitorView::name);
+  return monitor == view.monitors().end() || !monitor->status().is_active() ||
+         !monitor->status().is_etcd_reachable() || view.serving_primary().empty() ||
+         std::ranges::any_of(view.nodes(), [&](const consensus::NodeView& node) {
+           return node.status().epoch() > view.record().epoch();
+         });
+}
+
 }  // namespace
 
 const consensus::NodeView& ClusterState::get_node(std::string_view name) const {
@@ -203,22 +215,27 @@ Result<ClusterState> fetch_initialized_state(const ClusterClient& client) {
 
 Result<ClusterState> update_state(const ClusterState& state, const std::vector<consensus::NodeState>& nodes) {
   consensus::ClusterView view = make_view_from_nodes(nodes);
-  if (view.record().epoch() <= state.view.record().epoch() ||
-      !consensus::has_last_epoch_of(view.record(), state.view.record())) {
-    *view.mutable_record() = state.view.record();
-    view.set_serving_primary(state.view.serving_primary());
+  *view.mutable_monitors() = state.view.monitors();
+  const consensus::ClusterRecord& old_record = state.view.record();
+  const bool is_successor = consensus::has_last_epoch_of(view.record(), old_record);
+  if (view.record().epoch() <= old_record.epoch() || !is_successor) {
+    // The nodes' primary stands in for one that the monitor does not hear, unless the monitor has fenced it.
+    if (!state.view.serving_primary().empty() || !is_successor ||
+        view.record().fence_epoch() != old_record.fence_epoch()) {
+      view.set_serving_primary(state.view.serving_primary());
+    }
+    *view.mutable_record() = old_record;
   }
   return make_cluster_state(std::move(view), state.monitor_name);
 }
 
 Result<ClusterState> fetch_current_state(const ClusterClient& client) {
   Result<ClusterState> state = fetch_initialized_state(client);
-  if (!state || std::ranges::none_of(state->view.nodes(), [&](const consensus::NodeView& node) {
-        return node.status().epoch() > state->view.record().epoch();
-      })) {
-    return state;
-  }
-  return update_state(*state, fetch_node_states(client));
+  if (!state || state->monitor_name.empty() || !may_have_missed_epoch(*state)) return state;
+  Result<ClusterState> node_state = update_state(*state, fetch_node_states(client));
+  const bool is_unchanged = node_state && node_state->view.record().epoch() == state->view.record().epoch() &&
+                            node_state->view.serving_primary() == state->view.serving_primary();
+  return is_unchanged ? state : node_state;
 }
 
 }  // namespace sitelog::admin

@@ -59,7 +59,7 @@ Result<ClusterState> fetch_initialized_state(const ClusterClient& client);
 // Returns `state` with the statuses of `nodes`, and with their record if the monitors have missed an epoch.
 Result<ClusterState> update_state(const ClusterState& state, const std::vector<consensus::NodeState>& nodes);
 
-// fetch_initialized_state, followed by update_state if a node is in a later epoch than the monitors' record.
+// fetch_initialized_state, followed by update_state if the monitor has missed an epoch or the primary.
 Result<ClusterState> fetch_current_state(const ClusterClient& client);
 
 }  // namespace sitelog::admin

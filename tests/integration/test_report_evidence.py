@@ -98,3 +98,46 @@ def test_checks_use_the_current_configuration_after_etcd_went_backwards(make_clu
     cluster.wipe_processes("dr3")
     result = cluster.run_admin_command("verify", check=False)
     assert result.returncode == 1 and "dr3" in result.stdout + result.stderr
+
+
+def test_audit_takes_no_absence_from_a_restarted_primary(make_cluster):
+    # The monitors name a silent primary for ten heartbeat intervals, and start no failover.
+    cluster = make_cluster("--intra-site-links", settings={"timeouts.heartbeat_interval": "1s",
+                                                           "timeouts.failure_timeout": "120s",
+                                                           "timeouts.site_loss_timeout": "300s"})
+    primary = cluster.wait_until_writable()["primary"]
+
+    def run_audit():
+        return cluster.run_admin_command("audit", "unknown", check=False)
+
+    wait_until(lambda: "absent so far" in run_audit().stdout, "the primary confirms the absence")
+    cluster.change_link(primary, "all", "--cut")
+    cluster.wipe_processes(primary)
+    cluster.start_processes(primary)
+
+    def is_absence_refused():
+        audit = run_audit()
+        assert audit.stdout == ""
+        return "no primary is in service to confirm its absence" in audit.stderr
+
+    wait_until(is_absence_refused, "audit names the missing primary")
+
+
+def test_reports_ignore_the_record_of_an_isolated_monitor(make_cluster):
+    cluster = make_cluster()
+    cluster.wait_until_healthy()
+    cluster.change_link("witness", "all", "--cut")
+    rule = "ANY 1 OF remote"
+
+    def is_rule_explained():
+        return f'"{rule}"' in cluster.run_admin_command("rule", "explain", "--json").stdout
+
+    def set_rule():
+        cluster.run_admin_command("rule", "set", rule, check=False)
+        status = cluster.get_status()
+        return status["rule"] == rule and status["writable"]
+
+    assert not is_rule_explained()
+    wait_until(set_rule, "the rule is in force")
+    cluster.kill_processes("monitor1", "monitor2")
+    wait_until(is_rule_explained, "rule explain uses the nodes' record")

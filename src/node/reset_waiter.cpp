@@ -12,6 +12,7 @@
 #include "node/admin/node_rpc.pb.h"
 #include "node/peer_network.h"
 #include "node/repair/reset_guard.h"
+#include "node/storage/log_loss.h"
 #include "node/storage/read_error_tracker.h"
 #include "node/storage/state_file.h"
 #include "store/rocksdb/store_inspection.h"
@@ -41,15 +42,18 @@ consensus::DurableState load_state(const config::Config& config, const config::N
 struct DataEnd {
   Position min_position;
   bool is_exact = false;  // False after a read error, which can hide any amount of log.
+  consensus::StoreReport::LogLoss log_loss = consensus::StoreReport::NO_KNOWN_LOSS;
 };
 
 // The store is ahead of the log if the log's volume is not mounted.
 DataEnd read_data_end(const std::filesystem::path& directory) {
-  const Result<Position> log_position =
-      log::read_end_position(env::get_posix_file_system(), directory / "log");
-  return {std::max(log_position.value_or(Position{}),
-                   store::inspect_store(directory / "store").value_or(store::StorageState{}).position),
-          log_position.has_value()};
+  env::FileSystem& file_system = env::get_posix_file_system();
+  const Result<Position> log_position = log::read_end_position(file_system, directory / "log");
+  const store::StorageState store_state =
+      store::inspect_store(directory / "store").value_or(store::StorageState{});
+  const auto log_end_lsn = log_position ? std::optional(log_position->lsn) : std::nullopt;
+  return {std::max(log_position.value_or(Position{}), store_state.position), log_position.has_value(),
+          find_log_loss(file_system, directory / "log", log_end_lsn, store_state)};
 }
 
 class ResetWaiter final : private net::TransportHandler {
@@ -65,7 +69,8 @@ class ResetWaiter final : private net::TransportHandler {
                 .query_id = make_random_id(),
                 .commit_position = {Epoch{state_.commit_epoch()}, Lsn{state_.commit_lsn()}},
                 .data_end_position = data_end_.is_exact ? data_end_.min_position : kMaxPosition,
-                .last_epoch = std::max(Epoch{state_.record().epoch()}, data_end_.min_position.epoch)},
+                .last_epoch = std::max(Epoch{state_.record().epoch()}, data_end_.min_position.epoch),
+                .log_loss = data_end_.log_loss},
                [this](const std::string& peer, const consensus::PeerMessage& message) {
                  transport_->send_message(peer, message.SerializeAsString());
                }) {
@@ -116,6 +121,7 @@ class ResetWaiter final : private net::TransportHandler {
     report.set_condition(consensus::StoreReport::CORRUPT);
     report.set_data_end_epoch(get_number(data_end_.min_position.epoch));
     report.set_data_end_lsn(data_end_.min_position.lsn.get_offset());
+    report.set_log_loss(data_end_.log_loss);
     transport_->send_message(peer, reply.SerializeAsString());
   }
 

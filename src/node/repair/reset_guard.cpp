@@ -182,8 +182,9 @@ NodeSet ResetGuard::find_unopened_members(const Membership& membership) const {
   });
 }
 
-// Returns the unopened members whose data is kept rather than this node's. The order is total, and a higher
-// position has all the confirmed log of a lower one.
+// Returns the unopened members whose data is kept rather than this node's. A higher position has all the
+// confirmed log of a lower one, unless it has lost more. Two nodes never prefer each other, and if each may
+// hold what the other lacks, both keep their data.
 NodeSet ResetGuard::find_preferred_unopened_members(const Membership& membership,
                                                     std::size_t own_index) const {
   const NodeSet unopened_nodes = find_unopened_members(membership);
@@ -191,7 +192,9 @@ NodeSet ResetGuard::find_preferred_unopened_members(const Membership& membership
     if (!rule::contains(unopened_nodes, index)) return false;
     const StoreReport& report = *find_report(membership[index].name);
     const Position end_position{Epoch{report.data_end_epoch()}, Lsn{report.data_end_lsn()}};
-    return std::tie(end_position, index) > std::tie(options_.data_end_position, own_index);
+    return report.log_loss() <= options_.log_loss &&
+           std::tuple(end_position, options_.log_loss, index) >
+               std::tuple(options_.data_end_position, report.log_loss(), own_index);
   });
 }
 

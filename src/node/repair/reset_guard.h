@@ -37,6 +37,7 @@ class ResetGuard {
     // For a node that is not running: where its data ends, and the last epoch that it may have acknowledged.
     Position data_end_position{};
     std::optional<Epoch> last_epoch{};  // Defaults to that of the record.
+    consensus::StoreReport::LogLoss log_loss = consensus::StoreReport::NO_KNOWN_LOSS;
   };
 
   ResetGuard(Options options, Sender send_message)

@@ -48,7 +48,8 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
   volumes_.prepare_volumes();
   const Lsn verified_lsn = get_or_throw(replication::install_rebuilt_data(copy_disk_, path_));
   // These files are also the probes by which the log and the store tell a bad sector from an outage.
-  get_or_throw(NodeStorage::repair_owner_files(env::get_posix_file_system(), path_, node_name_));
+  get_or_throw(NodeStorage::repair_owner_files(env::get_posix_file_system(), path_, node_name_,
+                                               volumes_.is_volume(path_ / "log")));
   const std::filesystem::path identity_path = path_ / "identity";
   const bool is_original = has_valid_identity(identity_path);
   const bool is_copy = !is_original && std::filesystem::exists(path_ / "state");
@@ -94,9 +95,15 @@ std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::Sto
   store_options.on_corruption = [this](const std::string& text) { report_store_corruption(text); };
   store_options.on_read_error = [this](const store::FileRange& range) { report_store_read_error(range); };
   store_options.on_write_failure = [this] { has_store_failed_ = true; };
-  store_options.check_deletion =
-      std::bind_front(check_store_deletion, std::ref(env::get_posix_file_system()), path_ / "log");
+  Result<> deletion_check;
+  store_options.check_deletion = [&](const store::StorageState& state, const auto& unlisted_paths) {
+    return deletion_check =
+               check_store_deletion(env::get_posix_file_system(), path_ / "log", state, unlisted_paths);
+  };
   auto store = store::open_rocksdb_storage(store_options);
+  // This verdict is not saved, because the log's volume may only be unmounted. Each start repeats the check.
+  if (!deletion_check && deletion_check.error().code == ErrorCode::kCorruption)
+    return NodeStorage::NeedsReset{"its store did not fit its log: " + deletion_check.error().message};
   if (!store && store.error().code == ErrorCode::kCorruption) report_store_corruption(store.error().message);
   if (!store && store.error().code != ErrorCode::kNoSpace && is_store_corrupt_)
     return make_corruption_reset();

@@ -77,12 +77,14 @@ Result<> NodeStorage::save_suspect_reason(env::FileSystem& file_system,
 }
 
 Result<> NodeStorage::repair_owner_files(env::FileSystem& file_system, const std::filesystem::path& directory,
-                                         const std::string& node_name) {
+                                         const std::string& node_name, bool is_log_a_volume) {
   const Result<consensus::DataOwner> owner = check_data_owner(file_system, directory, node_name);
   SITELOG_RETURN_IF_ERROR(owner);
   const std::optional<std::string> damage = find_owner_file_damage(file_system, directory);
   if (!damage) return {};
-  SITELOG_RETURN_IF_ERROR(save_suspect_reason(file_system, directory, *damage));
+  spdlog::warn("rewriting an owner file: {}", *damage);
+  if (is_log_a_volume && is_log_owner_unknown(file_system, directory))
+    SITELOG_RETURN_IF_ERROR(save_suspect_reason(file_system, directory, *damage));
   return NodeStorage(file_system, directory).write_missing_owner_files(*owner);
 }
 

@@ -46,10 +46,11 @@ class NodeStorage final : public consensus::ReplicaStorage {
   static Result<> save_suspect_reason(env::FileSystem& file_system, const std::filesystem::path& directory,
                                       const std::string& reason);
 
-  // Rewrites the damaged owner files of a `directory` that is not open, and makes its node suspect, because
-  // such a volume may be another member's. Fails, and changes nothing, if `directory` is another node's.
+  // Rewrites the damaged owner files of a `directory` that is not open. Its node becomes suspect if the log
+  // is a volume that may be another member's. Another member's store is harmless: it has only committed data.
+  // Fails, and changes nothing, if `directory` is another node's.
   static Result<> repair_owner_files(env::FileSystem& file_system, const std::filesystem::path& directory,
-                                     const std::string& node_name);
+                                     const std::string& node_name, bool is_log_a_volume);
 
   const consensus::DurableState& get_initial_state() const { return initial_state_; }
   Position get_end_position() const override { return end_position_; }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <numeric>
 #include <vector>
 
 #include "base/text.h"
@@ -87,6 +89,18 @@ std::optional<std::string> find_owner_file_damage(env::FileSystem& file_system, 
     if (!owner && owner.error().code == ErrorCode::kCorruption) return owner.error().message;
   }
   return std::nullopt;
+}
+
+bool is_log_owner_unknown(env::FileSystem& file_system, const path& directory) {
+  if (read_owner_file(file_system, directory / "log")) return false;
+  if (!read_owner_file(file_system, directory / "store")) return true;
+  const auto log_file = env::read_whole_file(file_system, directory / "log/owner", env::Caching::kBuffered);
+  const auto store_file =
+      env::read_whole_file(file_system, directory / "store/owner", env::Caching::kBuffered);
+  if (!log_file || !store_file || log_file->size() != store_file->size()) return true;
+  const std::string_view bytes = log_file->get_view();
+  return std::inner_product(bytes.begin(), bytes.end(), store_file->get_view().begin(), 0, std::plus{},
+                            std::not_equal_to{}) > 1;
 }
 
 Result<> write_owner_files(env::FileSystem& file_system, const path& directory, const DataOwner& owner) {

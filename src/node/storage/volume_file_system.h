@@ -17,6 +17,7 @@ class VolumeFileSystem final : public env::FileSystem {
   // Completes a rename to a volume that a crash interrupted, removes abandoned copies, and links
   // `checkpoints/` to a store volume. Call it first. Throws on failure.
   void prepare_volumes();
+  bool is_volume(const std::filesystem::path& path) const;
 
   Result<> create_directory(const std::filesystem::path& directory) override;
   // A rename from a volume is not atomic. Repeating it completes it, and then does nothing.
@@ -48,8 +49,6 @@ class VolumeFileSystem final : public env::FileSystem {
   }
 
  private:
-  bool is_volume(const std::filesystem::path& path) const;
-
   env::FileSystem& base_ = env::get_posix_file_system();
   const std::filesystem::path data_directory_;
   std::vector<std::filesystem::path> volumes_;

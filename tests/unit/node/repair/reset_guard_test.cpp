@@ -50,13 +50,14 @@ StoreReport make_report(StoreReport::Condition condition = StoreReport::INTACT) 
 class DamagedNode {
  public:
   explicit DamagedNode(std::string name, bool is_running = true, Position data_end_position = {},
-                       std::optional<Epoch> last_epoch = {})
+                       std::optional<Epoch> last_epoch = {}, StoreReport::LogLoss log_loss = {})
       : guard_({std::move(name),
                 kQueryId,
                 {Epoch{kEpoch}, Lsn{kCommitLsn}},
                 is_running,
                 data_end_position,
-                last_epoch},
+                last_epoch,
+                log_loss},
                [this](const std::string& peer, const consensus::PeerMessage& message) {
                  if (message.store_query().should_verify()) verifier_names_.insert(peer);
                  last_query_id_ = message.store_query().query_id();
@@ -268,6 +269,34 @@ TEST(ResetGuardTest, UnopenedRemoteNodeWithTheHigherPositionIsKept) {
       EXPECT_EQ(find_blocker(holder_name, current_position, stale_name, stale_position), kMissingSiteCopy);
       EXPECT_EQ(find_blocker(stale_name, stale_position, holder_name, current_position), "");
     }
+  }
+}
+
+TEST(ResetGuardTest, UnopenedRemoteNodeDoesNotResetForOneThatLostMoreLog) {
+  using Extent = std::pair<std::uint64_t, StoreReport::LogLoss>;  // The first is the end LSN.
+  const auto is_approved = [](const char* name, Extent extent, const char* peer, Extent peer_extent) {
+    DamagedNode node(name, /*is_running=*/false, {Epoch{kEpoch}, Lsn{extent.first}}, {}, extent.second);
+    StoreReport report = make_report(StoreReport::CORRUPT);
+    report.clear_epoch();
+    report.set_data_end_epoch(kEpoch);
+    report.set_data_end_lsn(peer_extent.first);
+    report.set_log_loss(peer_extent.second);
+    node.receive_reports({peer}, report);
+    return node.receive_reports({"main1", "main2", "main3", "main4"}).empty();
+  };
+  for (const auto& [minor_loss, major_loss] :
+       {std::pair(StoreReport::NO_KNOWN_LOSS, StoreReport::PARTIAL_LOSS),
+        std::pair(StoreReport::PARTIAL_LOSS, StoreReport::TOTAL_LOSS)}) {
+    for (const auto& [holder_name, other_name] : {std::pair("dr1", "dr2"), std::pair("dr2", "dr1")}) {
+      for (const std::uint64_t other_lsn : {kCommitLsn - 1, kCommitLsn, kCommitLsn + 1}) {
+        const Extent holder{kCommitLsn, minor_loss};
+        const Extent other{other_lsn, major_loss};
+        EXPECT_FALSE(is_approved(holder_name, holder, other_name, other));
+        EXPECT_EQ(is_approved(other_name, other, holder_name, holder), other_lsn <= kCommitLsn);
+      }
+    }
+    const Extent extent{kCommitLsn, major_loss};
+    EXPECT_NE(is_approved("dr1", extent, "dr2", extent), is_approved("dr2", extent, "dr1", extent));
   }
 }
 

@@ -107,12 +107,34 @@ TEST_F(NodeStorageTest, UnmountedLogVolumeNeedsAResetButLeavesNoSuspicion) {
 
 TEST_F(NodeStorageTest, UnreadableOwnerFileIsRewrittenAndMakesTheNodeSuspect) {
   file_system_.make_block_unreadable("/data/log/owner", 0);
-  EXPECT_FALSE(NodeStorage::repair_owner_files(file_system_, "/data", "dr1"));
-  get_or_throw(NodeStorage::repair_owner_files(file_system_, "/data", "main1"));
+  EXPECT_FALSE(NodeStorage::repair_owner_files(file_system_, "/data", "dr1", /*is_log_a_volume=*/true));
+  get_or_throw(NodeStorage::repair_owner_files(file_system_, "/data", "main1", /*is_log_a_volume=*/true));
   EXPECT_EQ(find_owner_file_damage(file_system_, "/data"), std::nullopt);
   const auto storage = open_storage();
   EXPECT_THAT(storage->get_initial_state().suspect_reason(), HasSubstr("Input/output error"));
   EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
+}
+
+TEST_F(NodeStorageTest, DamagedOwnerFileLeavesNoSuspicionUnlessTheLogMayBeAnotherNodes) {
+  const auto repair_and_get_suspicion = [&](bool is_log_a_volume) {
+    EXPECT_NE(find_owner_file_damage(file_system_, "/data"), std::nullopt);
+    get_or_throw(NodeStorage::repair_owner_files(file_system_, "/data", "main1", is_log_a_volume));
+    EXPECT_EQ(find_owner_file_damage(file_system_, "/data"), std::nullopt);
+    return open_storage()->get_initial_state().suspect_reason();
+  };
+  file_system_.flip_bit("/data/log/owner", 20);
+  EXPECT_EQ(repair_and_get_suspicion(true), "");
+  for (const std::uint64_t offset : {20U, 21U}) file_system_.flip_bit("/data/store/owner", offset);
+  EXPECT_EQ(repair_and_get_suspicion(true), "");
+  for (const std::uint64_t offset : {20U, 21U}) file_system_.flip_bit("/data/log/owner", offset);
+  EXPECT_EQ(repair_and_get_suspicion(false), "");
+
+  consensus::DataOwner other_owner = state_.owner();
+  other_owner.set_node_name("main3");
+  get_or_throw(
+      env::write_checksummed_file(file_system_, "/data/log/owner", 1, other_owner.SerializeAsString()));
+  file_system_.flip_bit("/data/log/owner", 20);
+  EXPECT_THAT(repair_and_get_suspicion(true), HasSubstr("damaged"));
 }
 
 TEST_F(NodeStorageTest, OutageOfTheLogVolumeChangesNothing) {
@@ -120,7 +142,7 @@ TEST_F(NodeStorageTest, OutageOfTheLogVolumeChangesNothing) {
   file_system_.make_block_unreadable("/data/log/owner", 0);
   file_system_.make_block_unreadable("/data/log/" + log::format_segment_name({}), 0);
   const std::uint64_t written_byte_count = file_system_.get_written_byte_count();
-  EXPECT_FALSE(NodeStorage::repair_owner_files(file_system_, "/data", "main1"));
+  EXPECT_FALSE(NodeStorage::repair_owner_files(file_system_, "/data", "main1", /*is_log_a_volume=*/true));
   EXPECT_EQ(file_system_.get_written_byte_count(), written_byte_count);
 }
 

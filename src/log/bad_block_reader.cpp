@@ -83,8 +83,9 @@ Result<> BadBlockReader::append_block(env::File& file, std::uint64_t offset, std
     const Result<SharedBytes> bytes = file.read(offset, byte_count);
     if (bytes || !can_read_probe())
       return bytes.map([&](const SharedBytes& block) { output += block.get_view(); });
+    // The error can end just before the approval.
     if (attempt_count >= kAttemptCount &&
-        (loss_approval_ == nullptr || (*loss_approval_)(bytes.error().message, can_read)))
+        (loss_approval_ == nullptr || ((*loss_approval_)(bytes.error().message, can_read) && !can_read())))
       break;
   }
   output.append(byte_count, '\xFF');

@@ -119,6 +119,17 @@ TEST_F(DamageToleranceTest, OpenCutsNothingWithoutTheApprovalAndSkipsWithoutAski
   expect_log_range(0, 30'000);
 }
 
+TEST_F(DamageToleranceTest, BlockThatIsReadableAtTheApprovalIsNotCut) {
+  const LossApproval approval = [&](const std::string& /*error*/, const std::function<bool()>& /*can_read*/) {
+    get_or_throw(open_file(path_)->write(0, appended_bytes_.substr(0, 12'288)));
+    return true;
+  };
+  options_.loss_approval = &approval;
+  file_system_.make_block_unreadable(path_, 10'000);
+  EXPECT_EQ(reopen_log().condition, LogCondition::kClean);
+  expect_log_range(0, 30'000);
+}
+
 TEST_F(DamageToleranceTest, LastBlockThatFailsAfterTheScanIsNotOverwritten) {
   log_.reset();
   options_.can_repair = false;

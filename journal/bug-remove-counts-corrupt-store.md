@@ -9,7 +9,7 @@
 **Fix.** A node that reports `store_corruption` replaces no copy, in the check and again in the recovery. The corrupt node itself can leave, and so can a member that intact nodes replace.
 `ready`, `available_count`, `cluster_healthy_remote_standbys` and `clause_margin` no longer count such a standby either.
 
-**Rejected.** Counting a damaged log segment too: damage that no member can repair would prevent every removal.
+A damaged log segment is the subject of [remove-counts-damaged-segment](bug-remove-counts-damaged-segment.md).
 
 **Cost.** Such a removal waits for the reset, or for a `member add`.
 

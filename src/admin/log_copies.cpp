@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <set>
+#include <vector>
 
 #include "admin/sites.h"
+#include "consensus/health/log_damage.h"
 #include "consensus/record/history.h"
 
 namespace sitelog::admin {
@@ -39,11 +41,21 @@ Lsn find_confirmed_lsn(const ClusterState& state, const NodeStatus* primary) {
   return lsn;
 }
 
-// Returns 0 for a node that nobody hears: it may have been destroyed. Likewise for a corrupt store.
+std::vector<const NodeStatus*> list_reachable_statuses(const ClusterState& state) {
+  std::vector<const NodeStatus*> statuses;
+  for (const NodeView& node : state.view.nodes()) {
+    if (node.is_reachable()) statuses.push_back(&node.status());
+  }
+  return statuses;
+}
+
+// Returns 0 for a node that nobody hears: it may have been destroyed. Likewise for a corrupt store or a
+// damaged log.
 Lsn find_held_lsn(const ClusterState& state, const NodeStatus* primary, const rule::Member& member) {
   const NodeView& node = state.get_node(member.name);
   const NodeStatus& status = node.status();
   if (!status.log_health().store_corruption().empty()) return {};
+  if (consensus::has_repairable_log_damage(status, list_reachable_statuses(state))) return {};
   const auto select_lsn = [&](const auto& log) {
     return member.ack_level == AckLevel::kReceived ? log.received_lsn() : log.flushed_lsn();
   };

@@ -22,8 +22,9 @@ struct ObservedNode {
   bool is_observer_active = false;  // The active monitor reaches the node, and so can fence it.
 };
 
-// Returns one entry for each node and for each of this host and the monitors that reach it.
-std::vector<ObservedNode> observe_nodes(const ClusterClient& client) {
+// Returns one entry for each node and for each of this host and the monitors that reach it. Adds the
+// monitors' other entries to the `unreachable_nodes` of `operation`.
+std::vector<ObservedNode> observe_nodes(const ClusterClient& client, consensus::Operation& operation) {
   std::vector<ObservedNode> nodes;
   for (const consensus::NodeState& node : fetch_node_states(client))
     nodes.push_back({"this host", node.name, node.status});
@@ -38,7 +39,11 @@ std::vector<ObservedNode> observe_nodes(const ClusterClient& client) {
           return entry.name() == name && entry.status().is_active() && entry.status().is_etcd_reachable();
         });
     for (const consensus::NodeView& node : views[index]->nodes()) {
-      if (node.is_reachable()) nodes.push_back({name, node.name(), node.status(), is_active});
+      if (node.is_reachable()) {
+        nodes.push_back({name, node.name(), node.status(), is_active});
+      } else {
+        *operation.add_unreachable_nodes() = node;
+      }
     }
   }
   return nodes;
@@ -127,7 +132,7 @@ Result<> check_connections(const ClusterClient& client, const ClusterState& stat
 
 Result<> depose_old_primary(const ClusterClient& client, const ClusterState& state,
                             consensus::Operation& operation) {
-  const std::vector<ObservedNode> nodes = observe_nodes(client);
+  const std::vector<ObservedNode> nodes = observe_nodes(client, operation);
   for (const ObservedNode& node : nodes) {
     if (std::ranges::count(operation.observed_nodes(), node.name, &consensus::NodeView::name) != 0) continue;
     consensus::NodeView& entry = *operation.add_observed_nodes();

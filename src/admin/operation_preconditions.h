@@ -11,7 +11,7 @@ namespace sitelog::admin {
 // Fails if this host or any monitor reaches a primary that commits, or a whole commit set of which the active
 // monitor reaches, and so can fence, no node. Another primary that only this host reaches could resume later,
 // so it is made to resign, once the monitor has approved a dry run of `operation`, a forced promotion.
-// Sets the `observed_nodes` of `operation`.
+// Sets the `observed_nodes` and `unreachable_nodes` of `operation`.
 Result<> depose_old_primary(const ClusterClient& client, const ClusterState& state,
                             consensus::Operation& operation);
 

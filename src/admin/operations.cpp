@@ -95,7 +95,9 @@ Lsn find_observed_commit_lsn(const ClusterState& state, const Operation& operati
   const consensus::ClusterRecord& record = state.view.record();
   const consensus::History history(record);
   Lsn commit_lsn;
-  for (const consensus::NodeView& node : operation.observed_nodes()) {
+  auto nodes = operation.observed_nodes();
+  nodes.MergeFrom(operation.unreachable_nodes());
+  for (const consensus::NodeView& node : nodes) {
     const consensus::NodeStatus& status = node.status();
     if (status.cluster_id() != record.cluster_id() || !status.log_conflict().empty()) continue;
     commit_lsn =

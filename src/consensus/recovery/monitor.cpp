@@ -396,6 +396,9 @@ ClusterView Monitor::get_view() const {
     node.set_is_reachable(peers_.find_node(name) != nullptr);
     node.set_silence_ms(to_milliseconds(peers_.get_silence(name)));
     if (const NodeStatus* status = peers_.find_last_status(name)) *node.mutable_status() = *status;
+    const Position unopened_end = peers_.find_unopened_data_end(name).value_or(Position{});
+    node.set_unopened_end_epoch(get_number(unopened_end.epoch));
+    node.set_unopened_end_lsn(unopened_end.lsn.get_offset());
   };
   for (const config::ProcessConfig& monitor : config_.monitors) {
     MonitorView& entry = *view.add_monitors();

@@ -259,17 +259,33 @@ const NodeStatus* find_observed_status(const Operation& operation, const std::st
   return node == operation.observed_nodes().end() ? nullptr : &node->status();
 }
 
-// Whether node `name` answers neither this monitor nor the operator's host, but a node beyond a partition has
-// heard it within `failure_timeout`.
+// Whether node `name` answers neither this monitor nor the operator's host, but a node or a monitor beyond a
+// partition has heard it within `failure_timeout`.
 bool is_heard_by_observed_node(const RecoveryContext& context, const Operation& operation,
                                const std::string& name) {
   if (context.peers.is_refusing(name) || find_observed_status(operation, name) != nullptr) return false;
-  return std::ranges::any_of(operation.observed_nodes(), [&](const NodeView& node) {
-    const auto& silences = node.status().member_silences();
-    const auto silence = std::ranges::find(silences, name, &Silence::node);
-    return silence != silences.end() &&
-           silence->duration_ms() < to_milliseconds(context.config.timeouts.failure_timeout);
-  });
+  const auto timeout_ms = to_milliseconds(context.config.timeouts.failure_timeout);
+  const bool is_heard_by_monitor =
+      std::ranges::any_of(operation.unreachable_nodes(), [&](const NodeView& node) {
+        return node.name() == name && node.has_status() && node.silence_ms() < timeout_ms;
+      });
+  return is_heard_by_monitor || std::ranges::any_of(operation.observed_nodes(), [&](const NodeView& node) {
+           const auto& silences = node.status().member_silences();
+           const auto silence = std::ranges::find(silences, name, &Silence::node);
+           return silence != silences.end() && silence->duration_ms() < timeout_ms;
+         });
+}
+
+// Returns the end of the data that the running node `name` cannot open, as this or another monitor knows it.
+Position find_unopened_end(const RecoveryContext& context, const Operation& operation,
+                           const std::string& name) {
+  Position end_position = context.peers.find_unopened_data_end(name).value_or(Position{});
+  for (const NodeView& node : operation.unreachable_nodes()) {
+    if (node.name() != name) continue;
+    end_position =
+        std::max(end_position, Position{Epoch{node.unopened_end_epoch()}, Lsn{node.unopened_end_lsn()}});
+  }
+  return end_position;
 }
 
 // Whether the old primary runs in `site`, of which this monitor reaches no node. A forced promotion then
@@ -292,9 +308,11 @@ Result<> check_forced_promotion(const RecoveryContext& context, const NodeReport
     return make_error("another monitor reaches nodes that this one does not; run the command again");
   const History history(context.record);
   const bool has_quorum = check_recovery_quorum(context, reports).has_value();
+  // A quorum holds what its epoch has confirmed, but can lack the log before that epoch.
+  const bool is_lossless = has_quorum && plan.end_lsn >= context.known_commit_lsn;
   for (const Member& member : context.record.configuration().members()) {
     const NodeStatus* status = context.peers.find_node(member.name());
-    const bool is_awaited = status == nullptr && !has_quorum;
+    const bool is_awaited = status == nullptr && !is_lossless;
     if (is_awaited && (!has_node_failed(context, member.name()) ||
                        is_heard_by_observed_node(context, approval.operation, member.name()))) {
       return make_error(
@@ -302,20 +320,26 @@ Result<> check_forced_promotion(const RecoveryContext& context, const NodeReport
           "silent everywhere for failure_timeout; wait, or stop it",
           member.name());
     }
-    if (is_awaited && !is_partitioned_primary_site(context, approval.operation, member.site()))
+    const auto check_held_log = [&](Position end_position, const std::string& reason) -> Result<> {
+      const Lsn held_lsn = std::min(end_position.lsn, history.get_cut_lsn(end_position.epoch));
+      if (held_lsn <= plan.end_lsn) return {};
+      return make_error(
+          "node {0} is running with the log up to LSN {1}, but cannot report it: {2}; wait or repair it, or "
+          "stop {0} to give up the log beyond LSN {3}",
+          member.name(), held_lsn, reason, plan.end_lsn);
+    };
+    if (is_awaited && !is_partitioned_primary_site(context, approval.operation, member.site())) {
+      SITELOG_RETURN_IF_ERROR(check_held_log(find_unopened_end(context, approval.operation, member.name()),
+                                             "it cannot open its data"));
       status = find_observed_status(approval.operation, member.name());
+    }
     if (status == nullptr || status->cluster_id() != context.record.cluster_id() ||
         !status->log_conflict().empty()) {
       continue;
     }
-    const Lsn held_lsn = std::min(Lsn{status->flushed_lsn()}, history.get_cut_lsn(Epoch{status->epoch()}));
-    if (held_lsn <= plan.end_lsn) continue;
     std::string reason = is_awaited ? "the active monitor does not reach it" : status->disk_fault();
     if (reason.empty()) reason = "it has not joined the current epoch";
-    return make_error(
-        "node {0} is running with the log up to LSN {1}, but cannot report it: {2}; wait or repair it, or "
-        "stop {0} to give up the log beyond LSN {3}",
-        member.name(), held_lsn, reason, plan.end_lsn);
+    SITELOG_RETURN_IF_ERROR(check_held_log({Epoch{status->epoch()}, Lsn{status->flushed_lsn()}}, reason));
   }
   approval.operation.set_min_start_lsn(plan.end_lsn.get_offset());
   approval.operation.set_needs_recovery_quorum(has_quorum);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "consensus/health/ack_forecast.h"
+#include "consensus/health/log_damage.h"
 #include "consensus/health/node_health.h"
 #include "consensus/recovery/commit_sets.h"
 #include "consensus/recovery/recovery_quorum.h"
@@ -92,12 +93,12 @@ class Planner {
   // Returns a member that leaves the cluster while the others may not hold its confirmed writes as the normal
   // rule requires, or an empty string. `holders` count as having the whole log, and so does a member that
   // leaves without a report. `site_loss_rule` is no operator's consent to give up a copy. A corrupt store
-  // replaces no copy, because the log that it has applied may be trimmed.
+  // replaces no copy, because the log that it has applied may be trimmed. Nor does a damaged log.
   std::string find_leaving_holder(std::size_t primary_index, NodeSet holders) const {
     const Membership& old_membership = context_.membership;
     const auto old_primary_index = old_membership.find_index(context_.record.primary());
     const rule::Rule& rule = membership_.get_normal_rule();
-    const NodeSet intact_nodes = ~find_corrupt_nodes();
+    const NodeSet intact_nodes = ~find_corrupt_nodes() & ~find_damaged_nodes();
     if (!old_primary_index ||
         (contains(intact_nodes, primary_index) && rule.is_satisfied(primary_index, holders & intact_nodes)))
       return "";
@@ -128,6 +129,13 @@ class Planner {
   NodeSet find_corrupt_nodes() const {
     return select_reporters(
         [](const NodeReport& report) { return !report.status->log_health().store_corruption().empty(); });
+  }
+
+  NodeSet find_damaged_nodes() const {
+    std::vector<const NodeStatus*> statuses;
+    for (const auto& [name, report] : reports_) statuses.push_back(report.status);
+    return select_reporters(
+        [&](const NodeReport& report) { return has_repairable_log_damage(*report.status, statuses); });
   }
 
   // Returns the reporters that do not lag. Uncommitted log is no lag.
@@ -307,6 +315,12 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
           "node {} may hold confirmed writes that the remaining members do not hold as the rule requires, "
           "because the store of {} is corrupt; wait until that is replaced, or first start or add standbys",
           name, fmt::join(membership.get_names(corrupt_nodes), ", "));
+    }
+    if (const NodeSet damaged_nodes = planner.find_damaged_nodes(); damaged_nodes != 0) {
+      return make_error(
+          "node {} may hold confirmed writes that the remaining members do not hold as the rule requires, "
+          "because the log of {} is damaged; wait until that is repaired, or first start or add standbys",
+          name, fmt::join(membership.get_names(damaged_nodes), ", "));
     }
     return make_error(
         "writes would stop without node {}, and it may hold confirmed writes that the remaining members do "

@@ -102,6 +102,18 @@ TEST_F(ReportTest, StandbyWithACorruptStoreIsNotReady) {
   EXPECT_EQ(status["clauses"][1]["available_count"], 1);
 }
 
+TEST_F(ReportTest, DamagedLogIsNoCopyForASiteLoss) {
+  record.set_primary("main1");
+  const auto survives_site_loss = [&] {
+    return report_status(make_state(), config, "f").json["survives_site_loss"];
+  };
+  nodes.front().status.set_commit_lsn(kEndLsn);
+  nodes[5].status.mutable_log_health()->set_damaged_segment_count(1);
+  EXPECT_EQ(survives_site_loss(), true);
+  nodes[4].status.mutable_log_health()->set_damaged_segment_count(1);
+  EXPECT_EQ(survives_site_loss(), false);
+}
+
 TEST_F(ReportTest, StatusDoesNotShowAnOlderHeartbeatAsLag) {
   nodes.front().status.set_received_lsn(kEndLsn + 8 * kMiB);
   set_acked_lsns({0, 0, 0, 0, 0, kEndLsn + 8 * kMiB - 100});

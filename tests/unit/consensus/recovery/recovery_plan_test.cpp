@@ -302,6 +302,109 @@ TEST_F(RecoveryPlanTest, PauseOfTheMonitorIsNotSiteLoss) {
   EXPECT_FALSE(peers_.is_required_site_lost(Membership::load(record_)));
 }
 
+// Only dr1 answers, and every other node has been silent for `failure_timeout`.
+class ForcedPromotionTest : public RecoveryPlanTest {
+ protected:
+  ForcedPromotionTest() {
+    for (TimePoint time = kStartTime; time <= kStartTime + config_.timeouts.failure_timeout; time += 10ms)
+      peers_.advance_time(time);
+    NodeStatus status;
+    status.set_is_registered(true);
+    status.set_cluster_id(record_.cluster_id());
+    status.set_received_lsn(100);
+    peers_.update_node("dr1", status);
+    operation_.set_primary("dr1");
+    operation_.set_accept_data_loss(true);
+  }
+
+  std::string check_promotion(Lsn commit_lsn = kKnownCommitLsn) const {
+    const auto result =
+        check_operation({config_, record_, Membership::load(record_), peers_, commit_lsn}, operation_);
+    return result ? "accepted" : result.error().message;
+  }
+
+  Operation operation_;
+};
+
+TEST_F(ForcedPromotionTest, KeepsTheLongerLogOfANodeThatCannotOpenItsData) {
+  StoreReport report;
+  report.set_data_end_lsn(100);
+  peers_.update_unopened_node("dr2", report);
+  EXPECT_EQ(check_promotion(), "accepted");
+  report.set_data_end_lsn(101);
+  peers_.update_unopened_node("dr2", report);
+  EXPECT_THAT(check_promotion(), HasSubstr("node dr2 is running with the log up to LSN 101"));
+}
+
+TEST_F(ForcedPromotionTest, QuorumThatLacksCommittedLogDoesNotReplaceARunningHolder) {
+  record_.clear_voters();  // The epoch can have confirmed nothing, so any report is a quorum.
+  StoreReport report;
+  report.set_data_end_lsn(101);
+  peers_.update_unopened_node("dr2", report);
+  EXPECT_EQ(check_promotion(), "accepted");
+  EXPECT_THAT(check_promotion(Lsn{101}), HasSubstr("node dr2 is running"));
+}
+
+TEST_F(ForcedPromotionTest, KeepsTheUnopenedLogThatAnotherMonitorKnows) {
+  NodeView& node = *operation_.add_unreachable_nodes();
+  node.set_name("dr2");
+  node.set_unopened_end_lsn(101);
+  EXPECT_THAT(check_promotion(), HasSubstr("it cannot open its data"));
+}
+
+TEST_F(ForcedPromotionTest, WaitsUntilNoMonitorHasHeardThePrimaryWithinFailureTimeout) {
+  NodeView& node = *operation_.add_unreachable_nodes();
+  node.set_name("main1");
+  node.set_silence_ms(to_milliseconds(config_.timeouts.failure_timeout) - 1);
+  EXPECT_EQ(check_promotion(), "accepted");  // That monitor has just started, and has never heard main1.
+  node.mutable_status()->set_is_registered(true);
+  EXPECT_THAT(check_promotion(), HasSubstr("node main1 may hold more log"));
+  node.set_silence_ms(node.silence_ms() + 1);
+  EXPECT_EQ(check_promotion(), "accepted");
+}
+
+class DamagedLogRemovalTest : public RecoveryPlanTest {
+ protected:
+  DamagedLogRemovalTest() {
+    for (const config::NodeConfig& node : config_.nodes) add_report(node.name, 100);
+  }
+
+  void set_damage(const std::string& name, std::uint64_t segment_count, const std::string& repair_error) {
+    LogHealth& health = *statuses_.at(name).mutable_log_health();
+    health.set_damaged_segment_count(segment_count);
+    health.set_repair_error(repair_error);
+  }
+
+  std::string check_removal(const std::string& name) const {
+    Operation operation;
+    *operation.mutable_configuration() = record_.configuration();
+    auto& members = *operation.mutable_configuration()->mutable_members();
+    members.erase(std::ranges::find(members, name, &Member::name));
+    const auto plan = make_plan(operation);
+    return plan ? "accepted" : plan.error().message;
+  }
+};
+
+TEST_F(DamagedLogRemovalTest, LastIntactRemoteMemberStaysUntilTheOtherIsRepaired) {
+  for (const char* repair_error : {"", "the disk did not keep the repair"}) {
+    set_damage("dr2", 1, repair_error);
+    EXPECT_THAT(check_removal("dr1"), HasSubstr("the log of dr2 is damaged"));
+    for (const char* name : {"dr2", "main4"}) EXPECT_EQ(check_removal(name), "accepted");
+  }
+  set_damage("dr2", 0, "");
+  EXPECT_EQ(check_removal("dr1"), "accepted");
+}
+
+TEST_F(DamagedLogRemovalTest, DamageThatNoMemberCanRepairPreventsNoRemoval) {
+  const std::string repair_error = "no reachable member has an intact copy of it";
+  for (const config::NodeConfig& node : config_.nodes) set_damage(node.name, 1, repair_error);
+  EXPECT_EQ(check_removal("dr1"), "accepted");
+  reports_.erase("dr1");
+  EXPECT_EQ(check_removal("dr1"), "accepted");
+  set_damage("dr2", 2, repair_error);
+  EXPECT_THAT(check_removal("dr1"), HasSubstr("the log of dr2 is damaged"));
+}
+
 TEST_F(RecoveryPlanTest, LogCrossesTheLinkOnceUnlessTheRelayFails) {
   add_report("main2", 900);
   NodeStatus& relay = add_report("dr1", 200);

@@ -1,6 +1,7 @@
 #include "node/client/connection.h"
 
 #include <linux/sockios.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 
@@ -84,6 +85,15 @@ bool Connection::has_unacked_output() {
   return ioctl(get_descriptor(), SIOCOUTQ, &unacked_byte_count) == 0 && unacked_byte_count > 0;
 }
 
+bool Connection::flush_socket() {
+  int unsent_byte_count = 0;
+  constexpr int kLowWatermarkBytes = 1;  // EPOLLOUT then means that nothing is unsent.
+  is_flushing_ =
+      ioctl(get_descriptor(), SIOCOUTQNSD, &unsent_byte_count) == 0 && unsent_byte_count > 0 &&
+      setsockopt(get_descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kLowWatermarkBytes, sizeof(int)) == 0;
+  return !is_flushing_;
+}
+
 void Connection::shut_down_output() {
   asio::error_code error;
   stream_.shut_down_output(error);
@@ -100,7 +110,7 @@ void Connection::close() {
 
 std::uint32_t Connection::get_awaited_events(bool should_read) const {
   std::uint32_t events = 0;
-  if (get_unsent_bytes() > 0) events |= EPOLLOUT;
+  if (get_unsent_bytes() > 0 || is_flushing_) events |= EPOLLOUT;
   if (should_read)
     events |= stream_.get_read_wait_type() == net::Stream::Socket::wait_read ? EPOLLIN : EPOLLOUT;
   return events;

@@ -29,6 +29,10 @@ class Connection {
   // True while the kernel holds output that the client's host has not acknowledged.
   bool has_unacked_output();
 
+  // Returns true if the kernel has sent all output. Otherwise get_awaited_events includes that event. Call it
+  // only after the last reply.
+  bool flush_socket();
+
   // Ends the output stream. The socket stays open until the client closes it, because closing with unread
   // input would send a reset that discards replies the client has not read yet.
   void shut_down_output();
@@ -56,6 +60,7 @@ class Connection {
   bool can_read_buffered_input_ = false;  // TLS holds input that the socket's readiness does not announce.
   bool is_input_ended_ = false;
   bool is_broken_ = false;
+  bool is_flushing_ = false;
 };
 
 }  // namespace sitelog::node

@@ -217,8 +217,11 @@ void Session::handle_deadline() {
   deadline_ = thread_->get_time() + kCloseTimeout;
 }
 
+// The kernel gives up the unsent output of a closed socket after some minutes, so the socket stays open for
+// it.
 void Session::continue_closing() {
-  if (phase_ == Phase::kDraining && pipeline_.is_empty() && connection_.get_unsent_bytes() == 0) {
+  if (phase_ == Phase::kDraining && pipeline_.is_empty() && connection_.get_unsent_bytes() == 0 &&
+      connection_.flush_socket()) {
     phase_ = Phase::kLingering;
     connection_.shut_down_output();
     if (!deadline_) deadline_ = thread_->get_time() + kCloseTimeout;

@@ -11,6 +11,6 @@ so the same files lead to the same verdict at the next start. A node that is not
 
 **Cost.** A node that keeps its `state` but gets two new volumes waits for the guard, as one with a new log volume did already.
 
-**Remaining.** With only the store's volume missing, the log is scanned from its start. Old damage in it then counts as lost log, instead of being repaired in place.
+**Related.** [A missing store volume](bug-missing-store-volume-cuts-log.md) and [an unfinished flush](bug-missing-log-volume-marks-store-corrupt.md).
 
 **Tests.** `test_cluster_recovers_after_a_start_without_its_volumes`, `NodeStorageTest.UnmountedLogVolumeNeedsAResetButLeavesNoSuspicion`.

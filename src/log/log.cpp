@@ -91,6 +91,8 @@ Result<> Log::State::recover(bool has_segments, Lsn scan_from_lsn) {
   if (has_segments) {
     auto report = scan_log(segments, boundaries, options, scan_from_lsn);
     SITELOG_RETURN_IF_ERROR(report);
+    if (report->has_lost_data() && !options.can_cut_at_damage)
+      return make_error(ErrorCode::kCorruption, "{}", report->detail);
     open_report = std::move(*report);
     if (open_report.skipped_segment_lsn) damage_reports.insert(*open_report.skipped_segment_lsn);
   }

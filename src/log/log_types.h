@@ -37,6 +37,8 @@ struct LogOptions {
   const char* probe_name = nullptr;
   // If set, recovery asks it first, except for a block that it skips without a change.
   const LossApproval* loss_approval = nullptr;
+  // If false, Log::open fails with ErrorCode::kCorruption instead of cutting the log at damage.
+  bool can_cut_at_damage = true;
 };
 
 enum class LogCondition : std::uint8_t {

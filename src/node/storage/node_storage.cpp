@@ -29,8 +29,18 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   *node->initial_state_.mutable_owner() = *owner;
   const store::StorageState applied_state = storage.get_applied_state();
   const Position applied_position = applied_state.position;
-  auto log = log::Log::open(file_system, options.directory / "log", options.log,
+  // A store whose volume is only unmounted may have applied a damaged frame, and needs the log after it.
+  const bool is_store_missing = applied_position.lsn == Lsn{} &&
+                                file_system.has_file(options.directory / "log" / "owner") == true &&
+                                file_system.has_file(options.directory / "store" / "owner") == false;
+  log::LogOptions log_options = options.log;
+  log_options.can_cut_at_damage = !is_store_missing;
+  auto log = log::Log::open(file_system, options.directory / "log", log_options,
                             std::max(applied_position.lsn, options.verified_lsn));
+  if (!log && is_store_missing && log.error().code == ErrorCode::kCorruption) {
+    return NeedsReset{fmt::format("its store directory was empty, as if its volume were not mounted, and {}",
+                                  log.error().message)};
+  }
   SITELOG_RETURN_IF_ERROR(log);
   node->log_ = std::move(*log);
   const log::OpenReport& report = node->log_->get_open_report();

@@ -105,6 +105,21 @@ TEST_F(NodeStorageTest, UnmountedLogVolumeNeedsAResetButLeavesNoSuspicion) {
   }
 }
 
+TEST_F(NodeStorageTest, DamagedLogIsNotCutWhileTheStoreVolumeIsUnmounted) {
+  const std::string segment_path = "/data/log/" + log::format_segment_name({});
+  get_or_throw(file_system_.rename_directory("/data/store", "/volume"));
+  file_system_.flip_bit(segment_path, 20);
+  const std::uint64_t written_byte_count = file_system_.get_written_byte_count();
+  for (int start_count = 0; start_count < 2; ++start_count)
+    EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(get_or_throw(try_open())));
+  EXPECT_EQ(file_system_.get_written_byte_count(), written_byte_count);
+
+  file_system_.flip_bit(segment_path, 20);  // An intact log opens without a store, and is replayed.
+  const auto storage = open_storage();
+  EXPECT_EQ(storage->get_initial_state().suspect_reason(), "");
+  EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
+}
+
 TEST_F(NodeStorageTest, UnreadableOwnerFileIsRewrittenAndMakesTheNodeSuspect) {
   file_system_.make_block_unreadable("/data/log/owner", 0);
   EXPECT_FALSE(NodeStorage::repair_owner_files(file_system_, "/data", "dr1", /*is_log_a_volume=*/true));

@@ -106,6 +106,8 @@ Result<> check_target(const RecoveryContext& context, const std::string& name) {
   if (!status->suspect_reason().empty()) {
     return make_error("node {} is suspect until it has caught up: {}", name, status->suspect_reason());
   }
+  if (const std::string& corruption = status->log_health().store_corruption(); !corruption.empty())
+    return make_error("the store of node {} is corrupt; wait until it is rebuilt: {}", name, corruption);
   if (status->is_replay_paused())
     return make_error("the replay of node {0} is paused; run `sitelog replay resume --node {0}`", name);
   const std::uint64_t backlog_bytes =
@@ -234,7 +236,7 @@ Result<> check_availability(const RecoveryContext& context, const RecoveryPlan& 
   if (!blocker.empty() && !is_harmless(ready_nodes & forecast.find_ready_nodes())) {
     if (!operation.unverified_nodes().empty()) {
       return make_error(
-          "writes could depend on {}, which cannot be reached at the peer_address in this file: {}",
+          "writes could depend on {}, which cannot acknowledge them at the peer_address in this file: {}",
           fmt::join(operation.unverified_nodes(), ", "), blocker);
     }
     const Configuration& old_configuration = context.record.configuration();

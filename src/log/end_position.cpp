@@ -1,5 +1,6 @@
 #include "log/end_position.h"
 
+#include <iterator>
 #include <map>
 
 #include "log/segment_file.h"
@@ -47,6 +48,22 @@ Result<Position> read_end_position(env::FileSystem& file_system, const std::file
         }));
   }
   return end_position;
+}
+
+Result<std::vector<Frame>> read_unopened_frames(env::FileSystem& file_system,
+                                                const std::filesystem::path& directory, Lsn lsn,
+                                                std::size_t max_bytes) {
+  const auto paths = list_segment_paths(file_system, directory);
+  SITELOG_RETURN_IF_ERROR(paths);
+  const auto next_entry = paths->upper_bound(lsn);
+  if (next_entry == paths->begin()) return make_error("no segment has lsn={}", lsn);
+  const auto& [start_lsn, path] = *std::prev(next_entry);
+  const auto file = file_system.open_file(path, env::OpenMode::kRead, env::Caching::kDirect);
+  SITELOG_RETURN_IF_ERROR(file);
+  auto batch = read_segment_frames({*file, start_lsn, Lsn::max()}, lsn, max_bytes);
+  SITELOG_RETURN_IF_ERROR(batch);
+  if (batch->frames.empty()) return make_error("no valid frame at lsn={}: {}", lsn, batch->failure);
+  return std::move(batch->frames);
 }
 
 }  // namespace sitelog::log

@@ -23,6 +23,7 @@ namespace {
 constexpr Duration kFirstLogDelay = std::chrono::seconds(1);
 constexpr Duration kLogInterval = std::chrono::seconds(10);
 constexpr Duration kReadRetryInterval = std::chrono::milliseconds(500);
+constexpr std::size_t kLogTailPartBytes = kMiB;
 constexpr Position kMaxPosition{Epoch{UINT64_MAX}, Lsn::max()};
 
 // Without a saved record, the members are those of the configuration file, at epoch 0.
@@ -105,9 +106,13 @@ class ResetWaiter final : private net::TransportHandler {
     const TimePoint now = get_time();
     if (now >= first_query_time_) guard_.handle_tick(record_, membership_.value(), now);
     if (guard_.is_reset_approved()) return io_context_.stop();
-    if (data_end_.is_exact && now >= next_report_time_) {
+    if (data_end_.is_exact && data_end_.log_loss != consensus::StoreReport::TOTAL_LOSS &&
+        now >= next_report_time_) {
       next_report_time_ = now + config_.timeouts.heartbeat_interval;
       for (const config::ProcessConfig& monitor : config_.monitors) send_report(monitor.name, /*query_id=*/0);
+      for (const consensus::Member& member : record_.configuration().members()) {
+        if (member.name() != node_.name) send_log_tail(member.name(), /*start_lsn=*/0, /*data=*/"");
+      }
     }
     if (now < next_log_time_) return;
     next_log_time_ = now + kLogInterval;
@@ -125,6 +130,30 @@ class ResetWaiter final : private net::TransportHandler {
     transport_->send_message(peer, reply.SerializeAsString());
   }
 
+  // Only the saved record identifies the history of the log.
+  void send_log_tail(const std::string& peer, std::uint64_t start_lsn, const std::string& data) {
+    const consensus::ClusterRecord& record = state_.record();
+    if (record.epoch() == 0 || Epoch{record.epoch()} != data_end_.min_position.epoch) return;
+    consensus::PeerMessage message;
+    consensus::LogTail& tail = *message.mutable_log_tail();
+    tail.set_epoch(record.epoch());
+    tail.set_claim_id(record.history().rbegin()->claim_id());
+    tail.set_end_lsn(data_end_.min_position.lsn.get_offset());
+    tail.set_start_lsn(start_lsn);
+    tail.set_data(data);
+    transport_->send_message(peer, message.SerializeAsString());
+  }
+
+  void handle_log_tail_request(const std::string& peer, const consensus::LogTailRequest& request) {
+    const auto frames = log::read_unopened_frames(env::get_posix_file_system(), node_.data_directory / "log",
+                                                  Lsn{request.frame_lsn()}, kLogTailPartBytes);
+    if (!frames) return spdlog::warn("cannot send the log to {}: {}", peer, frames.error().message);
+    std::string data;
+    for (const log::Frame& frame : *frames) data += frame.get_bytes().get_view();
+    if (const std::uint64_t offset = request.start_lsn() - request.frame_lsn(); offset < data.size())
+      send_log_tail(peer, request.start_lsn(), data.substr(offset, kLogTailPartBytes));
+  }
+
   std::string describe_wait() const {
     return fmt::format("this node cannot open its data, and keeps it because {}: {}",
                        get_time() < first_query_time_ ? "the read error may end" : guard_.get_blocker(),
@@ -137,6 +166,7 @@ class ResetWaiter final : private net::TransportHandler {
     if (message.has_store_report()) guard_.handle_report(peer, message.store_report(), get_time());
     if (message.store_report().record().epoch() > record_.epoch())
       adopt_record(message.store_report().record());
+    if (message.has_log_tail_request()) handle_log_tail_request(peer, message.log_tail_request());
     if (message.has_store_query()) send_report(peer, message.store_query().query_id());
   }
   void on_bulk(const std::string& /*peer*/, std::size_t /*flow_index*/, SharedBytes /*bytes*/) override {}

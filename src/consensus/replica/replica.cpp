@@ -59,6 +59,7 @@ void Replica::handle_tick(TimePoint now) {
 
 void Replica::handle_message(TimePoint now, const std::string& peer, const PeerMessage& message) {
   advance_time(now);
+  if (message.has_log_tail()) return handle_log_tail(peer, message.log_tail());  // Its sender is no contact.
   contacts_.record_message(peer, message, now);
   const bool is_from_monitor = !message.has_ack() && !message.has_heartbeat() && config_.find_monitor(peer);
   if (message.has_registration() && is_from_monitor) handle_registration(message.registration());
@@ -228,6 +229,20 @@ void Replica::handle_fetch_order(const FetchOrder& order) {
   if (!local_state_.is_fenced() || order.fence_epoch() != get_record().fence_epoch()) return;
   fetch_order_ = order;
   update_fetch_goal();
+}
+
+void Replica::handle_log_tail(const std::string& peer, const LogTail& tail) {
+  const bool has_other_source =
+      primary_ || fetch_order_ || rebuild_status_ ||
+      (standby_ && standby_->get_primary_silence(now_) < config_.timeouts.failure_timeout);
+  if (!is_active() || has_other_source || is_log_paused_ ||
+      storage_.get_end_lsn() >= log_fetcher_.get_limit_lsn())
+    return;
+  const std::optional<Lsn> commit_lsn = log_tail_receiver_.handle_tail(peer, tail, now_);
+  if (!commit_lsn) return;
+  log_fetcher_.set_goal(std::nullopt, now_);  // It continues at the new end of the log.
+  update_fetch_goal();
+  handle_received_frames(*commit_lsn);
 }
 
 void Replica::handle_received_frames(Lsn commit_lsn) {

@@ -13,6 +13,7 @@
 #include "consensus/replica/local_state.h"
 #include "consensus/replica/log_fetcher.h"
 #include "consensus/replica/log_source.h"
+#include "consensus/replica/log_tail_receiver.h"
 #include "consensus/replica/member_contacts.h"
 #include "consensus/replica/node_freshness.h"
 #include "consensus/replica/primary.h"
@@ -89,6 +90,7 @@ class Replica {
   bool is_active() const { return local_state_.is_registered() && local_state_.is_durable(); }
   void advance_time(TimePoint now);
   void handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat);
+  void handle_log_tail(const std::string& peer, const LogTail& tail);
   void handle_registration(const Registration& registration);
   void handle_admission_request(const std::string& peer, const Admission& request);
   void handle_received_frames(Lsn commit_lsn);
@@ -131,6 +133,7 @@ class Replica {
   replication::Engine engine_;
   LogSource log_source_;
   LogFetcher log_fetcher_;
+  LogTailReceiver log_tail_receiver_{local_state_, storage_, host_};
   NodeFreshness freshness_{config_, now_};
   std::optional<Primary> primary_;
   std::optional<Standby> standby_;

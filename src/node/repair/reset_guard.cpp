@@ -130,6 +130,24 @@ bool ResetGuard::has_recovery_quorum(const ClusterRecord& record, const Membersh
                                                    *primary_index, membership.get_all_nodes(), intact_nodes));
 }
 
+// A disk that was rolled back looks intact. Returns the restarted members on which the quorum depends, unless
+// an intact log includes all the data of this node. A running node always requires such a log.
+NodeSet ResetGuard::find_unverified_members(const ClusterRecord& record, const Membership& membership,
+                                            NodeSet intact_nodes) const {
+  const NodeSet holders = membership.select_nodes([&](std::size_t index) {
+    return rule::contains(intact_nodes, index) &&
+           get_position(*find_report(membership[index].name)) >= options_.data_end_position;
+  });
+  // A missing log may be on a volume that is not mounted, and end anywhere.
+  if (holders != 0 && options_.log_loss != StoreReport::TOTAL_LOSS) return 0;
+  return membership.select_nodes([&](std::size_t index) {
+    const StoreReport* report = find_report(membership[index].name);
+    return rule::contains(intact_nodes, index) && report->is_log_unverified() &&
+           report->epoch() <= get_last_epoch(record) &&
+           !has_recovery_quorum(record, membership, intact_nodes & ~rule::make_node_set(index));
+  });
+}
+
 void ResetGuard::sample_required_position(const ClusterRecord& record, const Membership& membership,
                                           NodeSet intact_nodes, TimePoint now) {
   if (end_position_) {
@@ -139,7 +157,9 @@ void ResetGuard::sample_required_position(const ClusterRecord& record, const Mem
   }
   // Damage can hide the end of this node's log. But every report is newer than its last acknowledgement, so
   // each sample is a bound, and the lowest is kept.
-  if (!has_recovery_quorum(record, membership, intact_nodes)) return;
+  if (!has_recovery_quorum(record, membership, intact_nodes) ||
+      find_unverified_members(record, membership, intact_nodes) != 0)
+    return;
   Position position;
   for (const std::string& name : membership.get_names(intact_nodes)) {
     const StoreReport& report = *find_report(name);
@@ -166,6 +186,10 @@ std::string ResetGuard::find_blocker(const ClusterRecord& record, const Membersh
   if (!has_recovery_quorum(record, membership, intact_nodes)) {
     return fmt::format("a confirmed write may be missing on all the intact members ({})",
                        rule::format_node_set(intact_nodes, membership.get_rule().get_members()));
+  }
+  if (const NodeSet nodes = find_unverified_members(record, membership, intact_nodes); nodes != 0) {
+    return fmt::format("{} restarted, and may lack confirmed writes that only this node holds",
+                       rule::format_node_set(nodes, membership.get_rule().get_members()));
   }
   if (!is_verified_up_to(required_position)) return fmt::format("{} is verifying its store", verifier_name_);
   if (is_primary_ && !is_failover_available_)

@@ -79,6 +79,9 @@ class ResetGuard {
   bool is_verified_up_to(Position position) const;
   bool has_recovery_quorum(const consensus::ClusterRecord& record, const consensus::Membership& membership,
                            rule::NodeSet intact_nodes) const;
+  rule::NodeSet find_unverified_members(const consensus::ClusterRecord& record,
+                                        const consensus::Membership& membership,
+                                        rule::NodeSet intact_nodes) const;
   void sample_required_position(const consensus::ClusterRecord& record,
                                 const consensus::Membership& membership, rule::NodeSet intact_nodes,
                                 TimePoint now);

@@ -41,6 +41,7 @@ StoreReport StoreAttestor::make_report(const std::string& peer, const consensus:
   report.set_epoch(status.epoch());
   report.set_received_lsn(status.received_lsn());
   report.set_flushed_lsn(status.flushed_lsn());
+  report.set_is_log_unverified(status.is_log_unverified());
   report.set_condition(find_condition(status, epoch_start_lsn));
   if (report.condition() == StoreReport::INTACT && !can_verify) report.set_condition(StoreReport::UNKNOWN);
   if (report.condition() != StoreReport::INTACT) return report;

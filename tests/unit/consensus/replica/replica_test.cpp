@@ -286,12 +286,43 @@ class ReplicaFetchTest : public ReplicaTest {
                   frame.get_bytes().get_view());
   }
 
+  // Offers a log of one empty frame, which `frame_epoch` wrote, and sends that frame in two parts.
+  void send_log_tail(std::uint64_t frame_epoch, std::uint64_t claim_id) {
+    log::FrameBuilder builder;
+    builder.start_frame(Lsn{}, 0);
+    const std::string bytes(builder.seal({.epoch = Epoch{frame_epoch}}).get_bytes().get_view());
+    PeerMessage message;
+    LogTail& tail = *message.mutable_log_tail();
+    tail.set_epoch(1);
+    tail.set_claim_id(claim_id);
+    tail.set_end_lsn(bytes.size());
+    for (const std::string& part : {std::string(), bytes.substr(0, 5), bytes.substr(5)}) {
+      tail.set_data(part);
+      replica_->handle_message(now_, "main1", message);
+      tail.set_start_lsn(tail.start_lsn() + part.size());
+    }
+  }
+
   void send_record() {
     PeerMessage message;
     *message.mutable_record() = record_;
     replica_->handle_message(kNow, "monitor", message);
   }
 };
+
+TEST_F(ReplicaFetchTest, TakesTheLogOfAnUnopenedNodeOnlyFromItsOwnHistoryAndWithoutAPrimary) {
+  send_log_tail(/*frame_epoch=*/1, /*claim_id=*/0);
+  EXPECT_EQ(node_.end.lsn, Lsn{});
+  advance_time(3s, [] {});
+  send_log_tail(/*frame_epoch=*/1, /*claim_id=*/7);
+  send_log_tail(/*frame_epoch=*/2, /*claim_id=*/0);
+  EXPECT_EQ(node_.end.lsn, Lsn{});
+  advance_time(3s, [] {});
+  send_log_tail(/*frame_epoch=*/1, /*claim_id=*/0);
+  EXPECT_EQ(node_.end.lsn, Lsn{log::kFramePrefixBytes});
+  push_frame(1, 1, 1);  // Replication continues at the new end.
+  EXPECT_EQ(node_.end.lsn, Lsn{2 * log::kFramePrefixBytes});
+}
 
 TEST_F(ReplicaFetchTest, RequestToTheOnlyHolderIsRepeatedOnlyAfterTheLinkTimeout) {
   const std::uint64_t subscription_id = node_.subscription.subscription_id;

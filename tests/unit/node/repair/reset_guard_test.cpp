@@ -87,6 +87,14 @@ class DamagedNode {
   TimePoint now_;
 };
 
+TEST(ResetGuardTest, LongerLogIsKeptWhileTheQuorumDependsOnOneRestartedMember) {
+  DamagedNode node("main1", /*is_running=*/false, {Epoch{kEpoch}, Lsn{2 * kCommitLsn}});
+  StoreReport report = make_report();
+  report.set_is_log_unverified(true);
+  EXPECT_THAT(node.receive_reports({"main2", "main3", "main4", "dr1"}, report), HasSubstr("dr1 restarted"));
+  EXPECT_EQ(node.receive_reports({"dr2"}, report), "");
+}
+
 TEST(ResetGuardTest, WaitsUntilOneIntactStandbyHasVerifiedItsStore) {
   DamagedNode node("dr1");
   StoreReport report = make_report();

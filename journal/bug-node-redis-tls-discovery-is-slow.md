@@ -11,6 +11,7 @@ loop made the handshakes time out and repeat.
 connection still took 17 s. With both it took 0.8 to 1.0 s, on a loaded host. It has no cost.
 
 **Still open for ioredis.** 128 of its clients in one process took 4 s with the shared context; the tester measured 26 to 55 s without it, under
-more load. Each client reconnects with five handshakes, three of them for its own failover detector. No test shows this, because it is a time.
+more load. Each client reconnects with five handshakes, three of them for its own failover detector. Sharing those was not tried.
+`test_ioredis_clients_share_their_connections_to_monitors` is expected to fail.
 
 **Tests.** `test_javascript_clients_build_one_tls_context` and `test_node_redis_connections_share_a_discovery`.

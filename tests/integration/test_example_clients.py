@@ -6,6 +6,7 @@ import json
 import pytest
 
 from .stock_clients import failover_matrix
+from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
 from .support.programs import EXAMPLES, PYTHON
 from .support.resp import parse_address
@@ -369,19 +370,32 @@ def test_node_redis_builds_its_client_class_once(shared_cluster, start_javascrip
     """).finish() == ["1"]
 
 
-def test_node_redis_connections_share_a_discovery(shared_cluster, start_javascript):
-    _, port = parse_address(shared_cluster.get_address("monitor1"))
-    assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + f"""
+def count_monitor_connections(cluster, start_javascript, connect_expression):
+    """Returns how many connections to monitors 10 concurrent evaluations of `connect_expression` open."""
+    ports = [parse_address(cluster.get_address(name))[1] for name in cluster.list_running("monitor")]
+    [count] = start_javascript(cluster, NODE_REDIS_IMPORT + f"""
         const {{ Socket }} = await import("node:net");
         const {{ connect }} = Socket.prototype;
         let connectionCount = 0;
         Socket.prototype.connect = function (...parameters) {{
-          connectionCount += parameters.flat()[0].port === {port};
+          connectionCount += {ports}.includes(parameters.flat()[0].port);
           return connect.apply(this, parameters);
         }};
-        await Promise.allSettled(Array.from({{ length: 10 }}, () => new PrimaryConnection().getClient()));
+        await Promise.allSettled(Array.from({{ length: 10 }}, () => {connect_expression}));
         console.log(connectionCount);
-    """).finish() == ["1"]
+    """).finish()
+    return int(count)
+
+
+def test_node_redis_connections_share_a_discovery(shared_cluster, start_javascript):
+    count = count_monitor_connections(shared_cluster, start_javascript, "new PrimaryConnection().getClient()")
+    assert count == len(shared_cluster.list_running("monitor"))
+
+
+def test_ioredis_clients_share_their_connections_to_monitors(shared_cluster, start_javascript):
+    count = count_monitor_connections(shared_cluster, start_javascript, "connectPrimary().ping()")
+    with expect_known_bug("node-redis-tls-discovery-is-slow"):
+        assert count < 10, "each ioredis client has its own handshakes with the monitors"
 
 
 def test_redis_py_does_not_return_the_reply_of_an_interrupted_command(shared_cluster, start_program):

@@ -52,8 +52,10 @@ def test_remote_node_without_a_log_resets_before_one_with_the_whole_log(make_clu
     flip_bit(find_manifest(cluster, "dr1"), 20)
     launcher = start_program(cluster, BINARY, "cluster", "start", "--dir", cluster.directory, *DR_NODES)
     # This is the guard's last condition. The store of dr2 is ahead, so its volume may only be unmounted.
-    wait_until(lambda: list_reset_nodes(cluster) or all(
-        "no intact member outside site main" in cluster.read_log(name) for name in DR_NODES), "both nodes wait")
+    blocker = "no intact member outside site main"
+    wait_until(
+        lambda: list_reset_nodes(cluster) or all(blocker in cluster.read_log(name) for name in DR_NODES),
+        "both nodes wait")
     assert not list_reset_nodes(cluster)
     launcher.close()
     cluster.kill_processes("dr2")

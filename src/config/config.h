@@ -56,6 +56,9 @@ struct TimeoutConfig {
   Duration site_loss_timeout = 10s;
   Duration commit_timeout = 10s;
   Duration read_timeout = 1s;
+  // A write that has waited this long for its prefetch or for the executor gets BUSY. No key of the file sets
+  // it.
+  Duration max_queue_delay = 500ms;
 };
 
 struct ReplicationConfig {

@@ -89,7 +89,8 @@ void Executor::run(TimePoint now) {
   if (!state_->is_primary && !queue_.empty()) {
     refuse_queued_requests(TimePoint::max(), Outcome::kReadOnly, format_read_only_error(*state_));
   }
-  refuse_queued_requests(now_ - kMaxQueueDelay, Outcome::kBusy, kQueueDelayError);
+  refuse_queued_requests(now_ - dependencies_.config.timeouts.max_queue_delay, Outcome::kBusy,
+                         kQueueDelayError);
   if (can_run_slice()) sliced_write_.run_slice(queue_);
   if (!queue_.empty() || payload_expiry_) execute_batch();
   if (can_run_slice()) dependencies_.host.schedule_run();

@@ -10,8 +10,6 @@ namespace sitelog::execution {
 
 // Replies that wait for a commit. Beyond this, writes that may read large values get BUSY.
 inline constexpr std::size_t kMaxHeldReplyBytes = 128 * kMiB;
-// A write that has waited this long for its prefetch or for the executor gets BUSY.
-inline constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(500);
 inline constexpr std::size_t kMaxReplyBytes = 64 * kMiB;
 // The executor builds replies above kMaxUnpacedReplyBytes at this rate, after a burst of one second's worth.
 // Beyond that, a transaction with such a reply gets BUSY.

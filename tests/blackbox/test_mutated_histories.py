@@ -34,4 +34,6 @@ def test_checker_accepts_site_loss_rule_while_a_restarted_node_is_behind(history
     for operation in history.operations:
         if operation.node == "dr2" and operation.session_position is not None:
             operation.session_position = history.run.start_position
+    for sample in history.member_samples:
+        sample.joined_nodes = [node for node in sample.joined_nodes if node != "dr2"]
     assert not list(check_rule_changes(history))

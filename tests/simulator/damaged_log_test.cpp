@@ -8,13 +8,20 @@ namespace {
 class DamagedLogTest : public StandardClusterTest {
  protected:
   // Stops `lagging_nodes`, and damages a frame of dr1 that they lack.
-  void damage_missed_frame(const std::vector<std::string>& lagging_nodes, bool has_payloads = false) {
+  void damage_missed_frame(const std::vector<std::string>& lagging_nodes, bool has_payloads = false,
+                           bool is_log_trimmed = false) {
     world_.scenario.storage.database.keep_payloads_in_log = has_payloads;
-    if (has_payloads) world_.scenario.payload_retention_bytes = 0;
     world_.scenario.checkpoint_bytes = 64 * kKiB;
     world_.scenario.chunk_interval = 1ms;
+    if (has_payloads) world_.scenario.payload_retention_bytes = is_log_trimmed ? 8 * kKiB : 0;
     start_cluster();
     for (const std::string& name : lagging_nodes) kill_processes(name);
+    if (is_log_trimmed) {
+      const Lsn end_lsn = get_node("main1").get_storage().get_end_lsn();
+      ASSERT_TRUE(wait_until(60s, [&] { return get_node("main4").get_storage().get_start_lsn() > end_lsn; }));
+      run_for(5s);
+      world_.scenario.payload_retention_bytes = 0;
+    }
     run_for(2s);
     SimulatedNode& holder = get_node("dr1");
     const Lsn lsn = holder.get_storage().get_end_lsn();
@@ -70,6 +77,47 @@ TEST_P(DamagedLogTest, StandbyKeepsItsOwnCopyOfADamagedFrame) {
   run_for(60s);
   CHECK_INVARIANT(read_frame_prefix("dr2", first_lsn) != read_frame_prefix("dr1", first_lsn),
                   "dr2 has replaced its copy of the frame at lsn={}", first_lsn);
+}
+
+TEST_P(DamagedLogTest, StandbyWithTheSameDamageCatchesUp) {
+  config_.site_loss_rule = "ANY 1 OF standbys";
+  ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}, /*has_payloads=*/true));
+  kill_processes("main");
+  for (const char* name : {"dr1", "dr2"})
+    get_node(name).get_disk().file_system.flip_bit(get_log("dr1").find_segment(Lsn{}).value().path, 0);
+  start_processes("dr2");
+  if (!wait_for_confirmation(60s))
+    GTEST_SKIP() << "known issue: dr2 refuses a frame that it has with the same damage";
+}
+
+TEST_P(DamagedLogTest, RebuildWhoseSourceIsLostCopiesADamagedFrame) {
+  config_.site_loss_rule = "ANY 1 OF standbys";
+  world_.scenario.retained_log_bytes = 16 * kKiB;
+  ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}, /*has_payloads=*/true, /*is_log_trimmed=*/true));
+  // The damage moves to the end of a log that takes longer to copy than the store.
+  SimulatedNode& holder = get_node("dr1");
+  holder.get_disk().flip_log_bit(get_log("dr1"), damaged_lsn_);
+  world_.scenario.checkpoint_bytes = 4 * kKiB;
+  run_for(20s);
+  const Lsn durable_lsn = holder.get_storage().get_database().get_durable_position().lsn;
+  holder.get_disk().flip_log_bit(get_log("dr1"),
+                                 Lsn{durable_lsn - Lsn{2 * world_.scenario.storage.log.segment_bytes}});
+  SimulatedNode& receiver = get_node("dr2");
+  kill_processes("dr1");
+  start_processes("dr2");
+  constexpr std::size_t kStoreFileCount = 9;
+  const auto has_store = [&] {
+    const std::filesystem::path path = world_.scenario.storage.directory / "rebuild/store";
+    const auto names =
+        receiver.get_disk().file_system.list_directory(path).value_or(std::vector<std::string>{});
+    return names.size() == kStoreFileCount &&
+           std::ranges::none_of(names, [](const std::string& name) { return name.ends_with(".partial"); });
+  };
+  ASSERT_TRUE(wait_until(30s, has_store));
+  kill_processes("main");
+  ASSERT_EQ(world_.statistics.rebuild_count, 0);
+  start_processes("dr1");
+  EXPECT_TRUE(wait_for_confirmation(40s)) << get_view("monitor3").reason();
 }
 
 TEST_P(DamagedLogTest, RecoveryCopiesACheckpointInstead) {

@@ -10,7 +10,6 @@ namespace sitelog::node {
 
 using execution::format_load_error;
 using execution::format_read_only_error;
-using execution::kMaxQueueDelay;
 using execution::kMaxReplyBytes;
 using execution::kMaxSmallRequestBytes;
 using execution::kQueueDelayError;

@@ -99,7 +99,7 @@ void Prefetcher::refuse_waiting_requests(std::deque<Request*>& requests, TimePoi
     Request& request = *requests.front();
     if (is_over_memory_limit(request)) {
       refuse_for_memory(request);
-    } else if (now - request.queue_time > kMaxQueueDelay) {
+    } else if (now - request.queue_time > context_.config.timeouts.max_queue_delay) {
       refuse_request(request, Request::Outcome::kBusy, kQueueDelayError);
     } else {
       return;

@@ -189,9 +189,11 @@ void Copier::supervise_checkpoint() {
   }
   needs_new_checkpoint_ |= (lacks_files || options_.is_for_backup) && !holders_.has_peer(progress.source());
   const std::uint64_t remaining_bytes = missing_file_bytes_ - fetcher_.count_written_bytes(Lsn{});
-  new_source_ = holders_.choose_new_source({progress, total_file_bytes_ - remaining_bytes, remaining_bytes,
-                                            lacks_files || lacks_log, fetcher_.is_waiting_for_store(),
-                                            needs_new_checkpoint_});
+  // Only a source that answers can replace damaged log by a checkpoint.
+  const bool needs_source = lacks_files || lacks_log || failure_detector_.has_log_failure(get_time());
+  new_source_ =
+      holders_.choose_new_source({progress, total_file_bytes_ - remaining_bytes, remaining_bytes,
+                                  needs_source, fetcher_.is_waiting_for_store(), needs_new_checkpoint_});
   if (!progress.has_manifest() && !options_.is_for_backup && has_old_log()) new_source_ = nullptr;
   // The order of a backup's sources already considers which of them has the mirror's store files.
   if (options_.is_for_backup && !has_adopted_checkpoint_) new_source_ = &holders_.get_assigned();

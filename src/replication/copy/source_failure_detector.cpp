@@ -39,6 +39,12 @@ void SourceFailureDetector::record_log_failure(Lsn lsn, const Error& error, Time
   failure.reason = fmt::format("no member supplies its log at lsn={}: {}", lsn, error.message);
 }
 
+bool SourceFailureDetector::has_log_failure(TimePoint now) const {
+  return std::ranges::any_of(log_failures_, [&](const auto& entry) {
+    return entry.second.duration >= kErrorTimeout && now - entry.second.last_time < kErrorTimeout;
+  });
+}
+
 std::optional<CopyFailure> SourceFailureDetector::detect_failure(const CopyState& state, TimePoint now) {
   source_ = state.source;
   if (state.progress_bytes > max_progress_bytes_) {

@@ -33,6 +33,9 @@ class SourceFailureDetector {
   // No holder has supplied a valid frame at `lsn`.
   void record_log_failure(Lsn lsn, const Error& error, TimePoint now);
 
+  // Whether that has been true of one LSN for as long as a repair may take, and still is.
+  bool has_log_failure(TimePoint now) const;
+
   // Call it every kTickInterval. Starts anew after it has returned a failure.
   std::optional<CopyFailure> detect_failure(const CopyState& state, TimePoint now);
 

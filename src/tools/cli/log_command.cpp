@@ -148,7 +148,8 @@ void dump_log(DumpOptions options) {
   printer.finish_report();
   if (damaged_count > 0) throw std::runtime_error(fmt::format("damaged segments: {}", damaged_count));
   const std::filesystem::directory_entry parent(canonical(options.directory).parent_path());
-  if (!backup && (exists(parent.path() / "manifest") || admin::has_backup_name(parent))) {
+  const bool is_of_backup = admin::has_backup_name(parent) && !exists(options.directory / "owner");
+  if (!backup && (exists(parent.path() / "manifest") || is_of_backup)) {
     throw std::runtime_error(fmt::format("cannot check {} for missing segments: {}", parent.path().string(),
                                          backup.error().message));
   }

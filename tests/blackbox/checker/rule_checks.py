@@ -87,6 +87,11 @@ def convert_silences(history: History) -> list[Outage]:
                                 processes[silence.destination])]
 
 
+def list_rejoin_times(history: History, node: str, fault_time: float) -> list[float]:
+    return [sample.time for sample in history.member_samples
+            if node in sample.joined_nodes and sample.time > fault_time + STALE_STATUS_SECONDS]
+
+
 def find_empty_periods(history: History, deployment: Deployment) -> Iterator[EmptyPeriod]:
     """A wiped node has caught up once it answers a client or rejoins."""
     for wipe in (command for command in history.cluster_commands if command.arguments[0] == "wipe"):
@@ -94,14 +99,13 @@ def find_empty_periods(history: History, deployment: Deployment) -> Iterator[Emp
             answer_times = (operation.return_time for operation in history.operations
                             if operation.node == node and operation.invoke_time > wipe.end_time
                             and is_result(operation.reply))
-            rejoin_times = (sample.time for sample in history.member_samples if node in sample.joined_nodes
-                            and sample.time > wipe.end_time + STALE_STATUS_SECONDS)
-            end_time = min(chain(answer_times, rejoin_times), default=float("inf"))
+            end_time = min(chain(answer_times, list_rejoin_times(history, node, wipe.end_time)),
+                           default=float("inf"))
             yield EmptyPeriod(node, wipe.start_time, end_time)
 
 
 def find_restart_periods(history: History, deployment: Deployment) -> Iterator[EmptyPeriod]:
-    """A killed node has caught up once it reports the newest position that a client had seen at its start."""
+    """A killed node has caught up once it rejoins, or reports the newest position seen before its start."""
     positions = [(operation.return_time, operation.node, parse_position(operation.session_position))
                  for operation in history.operations if operation.session_position is not None]
     for node in deployment.node_sites:
@@ -115,9 +119,10 @@ def find_restart_periods(history: History, deployment: Deployment) -> Iterator[E
             elif verb == "start" and kill_time is not None:
                 newest_position = max((position for time, _, position in positions
                                        if time < command.start_time), default=(0, 0))
-                end_time = min((time for time, source, position in positions
-                                if source == node and time > command.start_time
-                                and position >= newest_position), default=float("inf"))
+                answer_times = (time for time, source, position in positions if source == node
+                                and time > command.start_time and position >= newest_position)
+                end_time = min(chain(answer_times, list_rejoin_times(history, node, command.end_time)),
+                               default=float("inf"))
                 yield EmptyPeriod(node, kill_time, end_time)
                 kill_time = None
 

@@ -191,7 +191,7 @@ TEST_F(SlicedWriteTest, RefusedWriteLeavesNoKey) {
   run_executor();
   write_budget_ = 0;
   run_until_idle();
-  now_ += kMaxQueueDelay;
+  now_ += config_.timeouts.max_queue_delay;
   run_executor();
   EXPECT_THAT(format_reply(large_write), StartsWith("-BUSY"));
 

@@ -19,7 +19,7 @@ void wait_until(const std::function<bool()>& condition) {
 }
 
 config::Config FakeNode::make_config() {
-  return {.timeouts = {.commit_timeout = 600s, .read_timeout = 600s}};
+  return {.timeouts = {.commit_timeout = 600s, .read_timeout = 600s, .max_queue_delay = 600s}};
 }
 
 FakeNode::FakeNode(config::Config config, store::DatabaseOptions options)

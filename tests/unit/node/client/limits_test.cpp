@@ -28,24 +28,14 @@ class LimitsTest : public testing::Test {
  protected:
   LimitsTest() { store_large_value(); }
 
-  // Returns the last reply. Repeats `lines` if a slow machine made their write exceed kMaxQueueDelay.
-  std::string call_with_retry(const std::vector<std::string>& lines) {
-    std::string reply;
-    wait_until([&] {
-      reply = client_.call_pipeline(lines).back();
-      return reply != fmt::format("-{}", execution::kQueueDelayError);
-    });
-    return reply;
-  }
-
-  void store_large_value() { EXPECT_EQ(call_with_retry({"SET large " + large_value_}), "OK"); }
+  void store_large_value() { EXPECT_EQ(client_.call("SET large " + large_value_), "OK"); }
 
   // Returns the start of EXEC's reply.
   std::string run_exec(std::vector<std::string> lines, const std::string& line, std::size_t count) {
     lines.insert(lines.begin(), "MULTI");
     lines.insert(lines.end(), count, line);
     lines.emplace_back("EXEC");
-    return call_with_retry(lines).substr(0, 200);
+    return client_.call_pipeline(lines).back().substr(0, 200);
   }
 
   std::string make_blocking_read() {
@@ -66,7 +56,7 @@ class LimitsTest : public testing::Test {
 
 TEST_F(LimitsTest, ReplyLimitCountsTheBytesThatAreSent) {
   const auto is_refused = StartsWith("-ERR the reply exceeds");
-  ASSERT_THAT(call_with_retry({make_batch("batch")}), StartsWith("-DECLINED"));  // Its legs are stored.
+  ASSERT_THAT(client_.call(make_batch("batch")), StartsWith("-DECLINED"));  // Its legs are stored.
   EXPECT_THAT(run_exec({"INCR counter"}, "TRANSFER.GET batch", 160), is_refused);
   EXPECT_THAT(run_exec({}, "TRANSFER.GET batch", 160), is_refused);
   const std::vector<std::string> echoes(20, "ECHO " + large_value_);
@@ -99,7 +89,7 @@ TEST_F(LimitsTest, CommandsThatIgnoreOldValuesHaveNoLimitOnThem) {
   for (const auto& [lines, expected_reply] : cases) {
     store_large_value();
     node_.apply_log();
-    EXPECT_EQ(call_with_retry(lines), expected_reply);
+    EXPECT_EQ(client_.call_pipeline(lines).back(), expected_reply);
   }
 }
 

@@ -177,11 +177,19 @@ TEST_F(WritePathTest, ReusedLsnOfNewEpochConfirmsNoVoidWrite) {
   EXPECT_THAT(client_.receive_reply(), StartsWith("-UNKNOWN"));
 }
 
-TEST_F(WritePathTest, WriteWithoutBudgetGetsBusyAndHasNoEffect) {
-  node_.set_write_budget(0);
-  EXPECT_THAT(client_.call("INCR counter"), StartsWith("-BUSY"));
-  node_.set_write_budget(1);
-  EXPECT_THAT(client_.call_pipeline({"INCR counter", "INCR counter"}), ElementsAre("1", "2"));
+config::Config make_config_with_default_queue_delay() {
+  config::Config config = FakeNode::make_config();
+  config.timeouts.max_queue_delay = config::TimeoutConfig().max_queue_delay;
+  return config;
+}
+
+TEST(WriteBudgetTest, WriteWithoutBudgetGetsBusyAndHasNoEffect) {
+  FakeNode node(make_config_with_default_queue_delay());
+  TestClient client = node.connect();
+  node.set_write_budget(0);
+  EXPECT_THAT(client.call("INCR counter"), StartsWith("-BUSY"));
+  node.set_write_budget(1);
+  EXPECT_THAT(client.call_pipeline({"INCR counter", "INCR counter"}), ElementsAre("1", "2"));
 }
 
 TEST_F(WritePathTest, RefusesRequestsBeyondTheTotalByteLimit) {
@@ -207,7 +215,7 @@ TEST_F(WritePathTest, TransactionsThatReadLargeValuesCauseNoBusyForTransfers) {
   std::vector<std::string> lines{"MULTI", "INCR counter"};
   lines.insert(lines.end(), 50, "GET large");
   lines.emplace_back("EXEC");
-  // One at a time, because a queued EXEC gets BUSY if those before it take longer than kMaxQueueDelay.
+  // One at a time, because a queued EXEC gets BUSY if those before it take longer than max_queue_delay.
   for (std::size_t count = 1; count <= 3; ++count) {
     other_client_.send_lines(lines);
     node_.wait_for_records(kAccountCount + 1 + count);
@@ -310,7 +318,7 @@ TEST(WriteFrameTest, FrameIntervalSeparatesFramesAndLosesNoWrite) {
 }
 
 TEST(WriteTailTest, FullTailStopsExecutionUntilItIsApplied) {
-  FakeNode node(FakeNode::make_config(), {.tail_bytes = 1 * kMiB});
+  FakeNode node(make_config_with_default_queue_delay(), {.tail_bytes = 1 * kMiB});
   TestClient client = node.connect();
   client.send_command({"SET", "large", std::string(kMiB, 'v')});
   ASSERT_EQ(client.receive_reply(), "OK");

@@ -18,3 +18,4 @@
 **Cost.** In the last case, a recovery that needs this node still waits. A log that was moved by hand from another member's directory, and whose owner file is damaged too, is caught only by the checks for a shortened log.
 
 **Tests.** `test_node_with_a_damaged_owner_file_is_not_suspect`, `NodeStorageTest.DamagedOwnerFileLeavesNoSuspicionUnlessTheLogMayBeAnotherNodes`.
+`test_recovery_counts_a_log_volume_whose_owner_file_is_destroyed` shows the last case, which stays open, and is expected to fail.

@@ -8,8 +8,12 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 |---|---|
 | After etcd is restored from a snapshot, a second epoch 2 has the same history id, which a node's partial rebuild and its log repair use | `make_history_id` |
 | A copy of a directory whose host resolves the recorded name to itself passes the handshake | `check_source_address` |
-| A write that timed out may still execute after its retry and a later write, if a proxy holds it, or if a stalled node has it and the client's reset is lost | Client path |
 | Two alerts need a job named `sitelog.*` | `alerts.yml` |
+| Damage that a node found in its log is forgotten at a restart, until a read or the scrubber finds it again | `LogRepairer` |
+| `promote` overlooks a node that cannot open its data if the command reaches it, but no monitor that the command reaches does | `promote` |
+| If every reachable copy has unrepairable damage, a silent member can be removed although its copy may be intact | `member remove` |
+| A rolled-back witness may revive an ended freeze. A monitor whose host was suspended may trust an old observation | `recovery_quorum.cpp` |
+| A timed-out write that a proxy holds may outlive its client's process | `examples/` |
 
 ## Hangs
 
@@ -22,6 +26,9 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | If every member has an unrepairable segment, a corrupt node waits for ever. A waiting node dials only its saved addresses | `ResetGuard`, `ResetWaiter` |
 | A request that starts just before a failover ends can wait its whole timeout of 2 s | `examples/` |
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
+| A node whose store is corrupt at its start, and that wins a failover, keeps the role although intact members return | `reset_service.cpp` |
+| `--update-addresses` does not check the moved member's disk. One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
+| While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |
 
 ## Not tried
 
@@ -47,4 +54,5 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 ## Tests that are narrower or stricter than the product
 
 - A [review of the changed tests](changed-tests.md) left four gaps. No test runs node-redis's `createSentinel`. ThreadSanitizer ignores races in callbacks from RocksDB. A node whose `/health` returns 200 may refuse `LOG.READ` for 30 s. The black box's background load pauses while its consumer lags.
+- No test checks that a repaired node removes its `store/*.damaged` files, or that a hung disk is noticed within the documented 3 s.
 - The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.

@@ -16,6 +16,6 @@ Elsewhere:
 
 **Rejected.** A delay alone only raises the length of the error that loses data.
 
-**Cost.** A bad sector in unapplied log delays the start by 10 s and one member's verification. If no member holds that log, the node waits for an operator.
+**Cost.** A bad sector in unapplied log delays the start by 10 s and one member's verification. If no member holds that log, or [none in a second site](bug-unreadable-spare-stops-writes.md), the node waits for an operator.
 
 **Tests.** `test_log_read_errors.py`, `DamageToleranceTest.OpenCutsNothingWithoutTheApprovalAndSkipsWithoutAsking`, `EndPositionTest.FailsAtAnUnreadableBlockInsteadOfReturningALowerEnd`.

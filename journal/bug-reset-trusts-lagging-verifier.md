@@ -8,7 +8,7 @@
 
 **Fix.** The condition is now explicit: one intact member has read, after the query, its store and its log up to the *required position*, which bounds every write that was or will be confirmed with this node's copy.
 - For a running node, that is the end of its log at the tick that approves the reset. See [the pause](bug-reset-ignores-lag-of-remote-copy.md).
-- Damage can hide the end of an unopened node's log. Its bound is the longest log of a recovery quorum, whose reports are newer than its last acknowledgement.
+- Damage can hide the end of an unopened node's log. Its bound is the longest log of a recovery quorum, whose reports are newer than its last acknowledgement, and [what the primary can still confirm](bug-reset-ignores-pending-write.md).
 
 `StoreReport.verified_lsn` states the coverage. After its first pass, the verifier keeps reading the log that it flushes. A new epoch can replace log, so the log is then read again.
 

@@ -24,7 +24,6 @@ constexpr Duration kFirstLogDelay = std::chrono::seconds(1);
 constexpr Duration kLogInterval = std::chrono::seconds(10);
 constexpr Duration kReadRetryInterval = std::chrono::milliseconds(500);
 constexpr std::size_t kLogTailPartBytes = kMiB;
-constexpr Position kMaxPosition{Epoch{UINT64_MAX}, Lsn::max()};
 
 // Without a saved record, the members are those of the configuration file, at epoch 0.
 consensus::DurableState load_state(const config::Config& config, const config::NodeConfig& node) {
@@ -69,9 +68,10 @@ class ResetWaiter final : private net::TransportHandler {
         guard_({.node_name = node.name,
                 .query_id = make_random_id(),
                 .commit_position = {Epoch{state_.commit_epoch()}, Lsn{state_.commit_lsn()}},
-                .data_end_position = data_end_.is_exact ? data_end_.min_position : kMaxPosition,
+                .data_end_position = data_end_.min_position,
                 .last_epoch = std::max(Epoch{state_.record().epoch()}, data_end_.min_position.epoch),
-                .log_loss = data_end_.log_loss},
+                .log_loss = data_end_.log_loss,
+                .is_data_end_exact = data_end_.is_exact},
                [this](const std::string& peer, const consensus::PeerMessage& message) {
                  transport_->send_message(peer, message.SerializeAsString());
                }) {

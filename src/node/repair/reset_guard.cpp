@@ -19,9 +19,14 @@ constexpr Duration kQueryInterval = std::chrono::milliseconds(100);
 constexpr Duration kReportLifetime = std::chrono::seconds(2);
 constexpr Duration kVerificationLifetime = std::chrono::seconds(2);
 constexpr Duration kMaxPauseDuration = std::chrono::seconds(1);
+constexpr Position kMaxPosition{Epoch{UINT64_MAX}, Lsn::max()};
 
 Position get_position(const StoreReport& report) {
   return {Epoch{report.epoch()}, Lsn{report.flushed_lsn()}};
+}
+
+Position get_end_position(const StoreReport& report) {
+  return std::max(get_position(report), {Epoch{report.epoch()}, Lsn{report.received_lsn()}});
 }
 
 bool can_meet_rule(const Membership& membership, NodeSet nodes) {
@@ -136,7 +141,7 @@ NodeSet ResetGuard::find_unverified_members(const ClusterRecord& record, const M
                                             NodeSet intact_nodes) const {
   const NodeSet holders = membership.select_nodes([&](std::size_t index) {
     return rule::contains(intact_nodes, index) &&
-           get_position(*find_report(membership[index].name)) >= options_.data_end_position;
+           get_position(*find_report(membership[index].name)) >= get_max_data_end_position();
   });
   // A missing log may be on a volume that is not mounted, and end anywhere.
   if (holders != 0 && options_.log_loss != StoreReport::TOTAL_LOSS) return 0;
@@ -161,13 +166,25 @@ void ResetGuard::sample_required_position(const ClusterRecord& record, const Mem
       find_unverified_members(record, membership, intact_nodes) != 0)
     return;
   Position position;
-  for (const std::string& name : membership.get_names(intact_nodes)) {
-    const StoreReport& report = *find_report(name);
-    position =
-        std::max({position, get_position(report), {Epoch{report.epoch()}, Lsn{report.received_lsn()}}});
-  }
+  for (const std::string& name : membership.get_names(intact_nodes))
+    position = std::max(position, get_end_position(*find_report(name)));
+  // A report does not fence its sender, so the quorum bounds only past commits until a later epoch exists.
+  if (get_number(position.epoch) <= get_last_epoch(record))
+    position = std::max(position, find_pending_position(record));
   if (required_positions_.empty() || position < get_recent_position())
     required_positions_ = {{now, position}};
+}
+
+Position ResetGuard::get_max_data_end_position() const {
+  return options_.is_data_end_exact ? options_.data_end_position : kMaxPosition;
+}
+
+// Bounds the writes that the primary of `record` can still confirm with an acknowledgement that this node
+// sent before it stopped. Both nodes hold such a write.
+Position ResetGuard::find_pending_position(const ClusterRecord& record) const {
+  if (record.primary() == options_.node_name) return {};
+  const StoreReport* report = find_report(record.primary());
+  return std::min(get_max_data_end_position(), report == nullptr ? kMaxPosition : get_end_position(*report));
 }
 
 Position ResetGuard::get_recent_position() const {
@@ -208,15 +225,17 @@ NodeSet ResetGuard::find_unopened_members(const Membership& membership) const {
 
 // Returns the unopened members whose data is kept rather than this node's. A higher position has all the
 // confirmed log of a lower one, unless it has lost more. Two nodes never prefer each other, and if each may
-// hold what the other lacks, both keep their data.
-NodeSet ResetGuard::find_preferred_unopened_members(const Membership& membership,
-                                                    std::size_t own_index) const {
+// hold what the other lacks, both keep their data. Log that a read error hides matters only up to
+// `required_position`.
+NodeSet ResetGuard::find_preferred_unopened_members(const Membership& membership, std::size_t own_index,
+                                                    Position required_position) const {
   const NodeSet unopened_nodes = find_unopened_members(membership);
   return membership.select_nodes([&](std::size_t index) {
     if (!rule::contains(unopened_nodes, index)) return false;
     const StoreReport& report = *find_report(membership[index].name);
     const Position end_position{Epoch{report.data_end_epoch()}, Lsn{report.data_end_lsn()}};
     return report.log_loss() <= options_.log_loss &&
+           (options_.is_data_end_exact || end_position >= required_position) &&
            std::tuple(end_position, options_.log_loss, index) >
                std::tuple(options_.data_end_position, report.log_loss(), own_index);
   });
@@ -245,8 +264,9 @@ std::string ResetGuard::find_missing_site_copy(const Membership& membership, Nod
   const NodeSet later_nodes = ~rule::make_full_node_set(*own_index + 1);
   const NodeSet running_nodes = find_members(membership, StoreReport::CORRUPT) & current_nodes;
   const NodeSet retaining_nodes =
-      options_.is_running ? running_nodes & later_nodes
-                          : running_nodes | find_preferred_unopened_members(membership, *own_index);
+      options_.is_running
+          ? running_nodes & later_nodes
+          : running_nodes | find_preferred_unopened_members(membership, *own_index, required_position);
   if ((retaining_nodes & remote_nodes) != 0) return "";
   // Only this node's reset can give the cluster a usable copy outside `site` again.
   if (!options_.is_running && remote_nodes == rule::make_node_set(*own_index)) return "";

@@ -17,8 +17,9 @@ namespace sitelog::node {
 //
 // The required position bounds every write that was or will be confirmed with this node's copy. For a running
 // node it is the end of its log at the approving tick. For any other it is the longest log of a recovery
-// quorum after the node has stopped. An approval needs one member that has read its store, and its log up to
-// that position, from the disk; and a second site that has flushed up to it, if the rule promises one.
+// quorum after the node has stopped, and includes the log that the primary can still confirm with the node's
+// earlier acknowledgements. An approval needs one member that has read its store, and its log up to that
+// position, from the disk; and a second site that has flushed up to it, if the rule promises one.
 //
 // From the guard's creation until it has caught up again, the node must not report itself as intact. Every
 // report answers a query that was sent in that time, so of two damaged nodes at least one knows of the other.
@@ -38,6 +39,7 @@ class ResetGuard {
     Position data_end_position{};
     std::optional<Epoch> last_epoch{};  // Defaults to that of the record.
     consensus::StoreReport::LogLoss log_loss = consensus::StoreReport::NO_KNOWN_LOSS;
+    bool is_data_end_exact = true;  // False after a read error: `data_end_position` is only a lower bound.
   };
 
   ResetGuard(Options options, Sender send_message)
@@ -85,10 +87,12 @@ class ResetGuard {
   void sample_required_position(const consensus::ClusterRecord& record,
                                 const consensus::Membership& membership, rule::NodeSet intact_nodes,
                                 TimePoint now);
+  Position get_max_data_end_position() const;
+  Position find_pending_position(const consensus::ClusterRecord& record) const;
   Position get_recent_position() const;
   rule::NodeSet find_unopened_members(const consensus::Membership& membership) const;
   rule::NodeSet find_preferred_unopened_members(const consensus::Membership& membership,
-                                                std::size_t own_index) const;
+                                                std::size_t own_index, Position required_position) const;
   std::string find_missing_site_copy(const consensus::Membership& membership, rule::NodeSet intact_nodes,
                                      Position required_position) const;
   std::string find_earlier_reset(const consensus::Membership& membership, rule::NodeSet intact_nodes) const;

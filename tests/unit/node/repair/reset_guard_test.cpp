@@ -50,14 +50,16 @@ StoreReport make_report(StoreReport::Condition condition = StoreReport::INTACT) 
 class DamagedNode {
  public:
   explicit DamagedNode(std::string name, bool is_running = true, Position data_end_position = {},
-                       std::optional<Epoch> last_epoch = {}, StoreReport::LogLoss log_loss = {})
+                       std::optional<Epoch> last_epoch = {}, StoreReport::LogLoss log_loss = {},
+                       bool is_data_end_exact = true)
       : guard_({std::move(name),
                 kQueryId,
                 {Epoch{kEpoch}, Lsn{kCommitLsn}},
                 is_running,
                 data_end_position,
                 last_epoch,
-                log_loss},
+                log_loss,
+                is_data_end_exact},
                [this](const std::string& peer, const consensus::PeerMessage& message) {
                  if (message.store_query().should_verify()) verifier_names_.insert(peer);
                  last_query_id_ = message.store_query().query_id();
@@ -211,6 +213,53 @@ TEST(ResetGuardTest, LaggingMemberIsNoVerifier) {
   EXPECT_EQ(node.receive_reports({"dr1"}, make_report_at(3 * kCommitLsn, 2 * kCommitLsn - 1)),
             "dr1 is verifying its store");
   EXPECT_EQ(node.receive_reports({"dr1"}, make_report_at(3 * kCommitLsn, 2 * kCommitLsn)), "");
+}
+
+TEST(ResetGuardTest, UnopenedNodeKeepsLogThatThePrimaryCanStillConfirm) {
+  const std::initializer_list<const char*> standbys{"main2", "main3", "main4", "dr2"};
+  const StoreReport complete_report = make_report_at(kCommitLsn + 1, kCommitLsn + 1);
+  StoreReport damaged_primary_report = complete_report;
+  damaged_primary_report.set_condition(StoreReport::UNKNOWN);
+  for (const bool is_primary_silent : {true, false}) {
+    DamagedNode node("dr1", /*is_running=*/false, {Epoch{kEpoch}, Lsn{kCommitLsn + 1}});
+    if (!is_primary_silent) node.receive_reports({"main1"}, damaged_primary_report);
+    EXPECT_NE(node.receive_reports(standbys), "");
+    EXPECT_EQ(node.receive_reports({"main2", "main3", "main4"}, complete_report), kMissingSiteCopy);
+    EXPECT_EQ(node.receive_reports({"dr2"}, complete_report), "");
+  }
+}
+
+TEST(ResetGuardTest, UnknownLogEndNeedsAReportOfThePrimaryOrALaterEpoch) {
+  const std::initializer_list<const char*> standbys{"main2", "main3", "main4", "dr2"};
+  for (const bool has_later_epoch : {true, false}) {
+    DamagedNode node("dr1", /*is_running=*/false, {}, {}, {}, /*is_data_end_exact=*/false);
+    EXPECT_NE(node.receive_reports(standbys), "");
+    StoreReport report = make_report(has_later_epoch ? StoreReport::INTACT : StoreReport::UNKNOWN);
+    if (has_later_epoch) report.set_epoch(kEpoch + 1);
+    EXPECT_EQ(
+        has_later_epoch ? node.receive_reports(standbys, report) : node.receive_reports({"main1"}, report),
+        "");
+  }
+}
+
+TEST(ResetGuardTest, NodeWithAReadErrorResetsOnlyForAnUnopenedNodeWithTheRequiredLog) {
+  const auto is_approved = [](const char* name, std::uint64_t lsn, bool is_exact, const char* peer,
+                              std::uint64_t peer_lsn) {
+    DamagedNode node(name, /*is_running=*/false, {Epoch{kEpoch}, Lsn{lsn}}, {}, {}, is_exact);
+    StoreReport report = make_report(StoreReport::CORRUPT);
+    report.clear_epoch();
+    report.set_data_end_epoch(kEpoch);
+    report.set_data_end_lsn(peer_lsn);
+    node.receive_reports({peer}, report);
+    return node.receive_reports({"main1", "main2", "main3", "main4"}).empty();
+  };
+  for (const auto& [name, peer] : {std::pair("dr1", "dr2"), std::pair("dr2", "dr1")}) {
+    EXPECT_FALSE(is_approved(name, 0, /*is_exact=*/false, peer, kCommitLsn - 1));
+    for (const std::uint64_t min_lsn : {std::uint64_t{0}, kCommitLsn}) {
+      EXPECT_NE(is_approved(name, min_lsn, /*is_exact=*/false, peer, kCommitLsn),
+                is_approved(peer, kCommitLsn, /*is_exact=*/true, name, min_lsn));
+    }
+  }
 }
 
 TEST(ResetGuardTest, RunningNodePausesUntilItsWholeLogIsVerifiedAndInTheOtherSite) {

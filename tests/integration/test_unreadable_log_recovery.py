@@ -1,0 +1,88 @@
+"""An unreadable block in the log of the only available remote node."""
+
+import re
+
+from .support.cluster import BINARY, DR_NODES
+from .support.known_bugs import expect_known_bug
+from .support.polling import wait_until
+from .support.storage import (assert_payloads, find_segment, flip_bit, get_lsn, wait_until_flushed,
+                              write_transfers)
+from .test_identity import TWO_NODES
+from .test_manifest_damage import find_manifest
+from .test_shared_damage import list_reset_nodes
+from .test_unopened_node import flush_store
+
+BLOCK_BYTES = 4096
+SITE_COPY_BLOCKER = "no intact member outside site main"
+# A node retries a failed read for 10 s, and logs its blocker only every 10 s.
+BLOCKER_TIMEOUT = 60
+
+
+def start_with_read_errors(cluster, start_program, path_prefix, *names):
+    """Reads of the files of dr1 that start with `path_prefix` fail."""
+    cluster.disks.set_fault("fail_read", "dr1", path_prefix=path_prefix)
+    variables = [f"{name}={value}" for name, value in cluster.disks.environment.items()]
+    start_program(cluster, "env", *variables, BINARY, "cluster", "start", "--dir", cluster.directory, *names)
+
+
+def test_shorter_unopened_log_resets_for_a_longer_unreadable_one(make_cluster, start_program):
+    cluster = make_cluster(has_disk_faults=True)
+    write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    cluster.kill_processes("dr2")
+    write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    cluster.kill_processes("dr1")
+    flip_bit(find_manifest(cluster, "dr2"), 20)
+    start_with_read_errors(cluster, start_program, "log/0", *DR_NODES)
+    wait_until(lambda: list_reset_nodes(cluster) or SITE_COPY_BLOCKER in cluster.read_log("dr1"),
+               "dr2 has reset, or dr1 waits for it", timeout=BLOCKER_TIMEOUT)
+    # Not strict, because dr2 resets if the store of dr1 happens to be flushed beyond the log of dr2.
+    with expect_known_bug("unreadable-sector-deadlocks-remote-resets", is_strict=False):
+        assert list_reset_nodes(cluster)
+
+
+def test_node_with_an_unreadable_spare_rejoins(make_cluster, start_program):
+    cluster = make_cluster(has_disk_faults=True)
+    write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    cluster.kill_processes(*DR_NODES)
+    spare_path = cluster.directory / "dr1/log/spare-999"
+    spare_path.write_bytes(bytes(BLOCK_BYTES))
+    start_with_read_errors(cluster, start_program, "log/spare-999", "dr1")
+    wait_until(lambda: SITE_COPY_BLOCKER in cluster.read_log("dr1") or not spare_path.exists(),
+               "dr1 has removed the spare, or waits for dr2", timeout=BLOCKER_TIMEOUT)
+    with expect_known_bug("unreadable-spare-stops-writes"):
+        assert SITE_COPY_BLOCKER not in cluster.read_log("dr1")
+
+
+def test_last_holder_opens_after_the_documented_step_for_an_unreadable_sector(make_cluster, start_program):
+    cluster = make_cluster(*TWO_NODES)
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    *_, last_position = write_transfers(cluster.connect_primary(), "new", mebibytes=1).values()
+    wait_until_flushed(cluster, last_position)
+    flush_store(cluster, "dr1")
+    cluster.kill_processes("main1", "dr1")
+    segment_path, offset = find_segment(cluster, "dr1", get_lsn(last_position) - 1)
+    # As `dd` leaves it, with zeros instead of the last frame's end and the write marker.
+    original_bytes = segment_path.read_bytes()
+    copy_bytes = original_bytes[:offset - offset % BLOCK_BYTES].ljust(len(original_bytes), b"\0")
+
+    def install_copy():
+        segment_path.write_bytes(copy_bytes)
+        segment_path.with_name("data-loss").write_bytes(b"")
+
+    install_copy()
+    launcher = start_program(cluster, BINARY, "cluster", "start", "--dir", cluster.directory, "dr1")
+    match = wait_until(lambda: re.search(r"its log did not cover LSN (\d+)", cluster.read_log("dr1")),
+                       "dr1 names the LSN that its store has applied")
+    launcher.close()
+    cluster.kill_processes("dr1")
+    install_copy()
+    segment_path.with_name(f"{int(match[1]):020}.log").touch()
+    cluster.start_processes("dr1")
+    cluster.wait_for_status(
+        lambda status: any(node["name"] == "dr1" and node["reachable"] and node["suspect"]
+                           for node in status["nodes"]), "dr1 is open and suspect")
+    promote_arguments = ("promote", "--to", "dr1", "--accept-data-loss")
+    # The command refuses until the active monitor reaches dr1, and main1 counts as failed.
+    wait_until(lambda: cluster.run_admin_command(*promote_arguments, check=False).returncode == 0,
+               "dr1 is promoted")
+    assert_payloads(cluster.open_connection("dr1"), positions)

@@ -27,6 +27,8 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | A request that starts just before a failover ends can wait its whole timeout of 2 s | `examples/` |
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
 | A node whose store is corrupt at its start, and that wins a failover, keeps the role although intact members return | `reset_service.cpp` |
+| A node whose log ends before the epoch of an unopened node takes no tail from it, so the recovery waits although that node has the whole log (one run) | `ResetWaiter` |
+| A slow primary may keep its role if the best candidate has a corrupt store: the next one is not tried. In the runs, that node never ranked first | `rank_candidate`, `slow_primary.cpp` |
 | `--update-addresses` does not check the moved member's disk. One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
 | While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |
 
@@ -36,6 +38,8 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - Kept freezes without a monitor, and the limit of 32 freezes.
 - A repeated prefetch of thousands of distinct large values: the executor's queue waits for that worker.
 - `promote` when a firewall resets the monitor's connections to a holder.
+- The transfer of an unopened node's log tail with a kill, a concurrent forced promotion or standbys at `received`. A forced promotion when damage hides the end of such a log. Owner files on real volumes.
+- `CLIENT KILL` between different users, and after a backward step of the clock. A connection with TLS that is half-closed for minutes.
 - Alerts over TLS, and 13 of the 18 alerts on a real Prometheus. The package's units under systemd.
 - go-redis 9, Jedis and Lettuce, which neither Debian 12 nor conda-forge has. `LOG.READ` consumers of the examples under random faults.
 
@@ -55,4 +59,5 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 - A [review of the changed tests](changed-tests.md) left four gaps. No test runs node-redis's `createSentinel`. ThreadSanitizer ignores races in callbacks from RocksDB. A node whose `/health` returns 200 may refuse `LOG.READ` for 30 s. The black box's background load pauses while its consumer lags.
 - No test checks that a repaired node removes its `store/*.damaged` files, or that a hung disk is noticed within the documented 3 s.
+- No client unit test covers the prefetcher's refusal for queue delay, and no mutation isolates the rejoin branch of `find_restart_periods`.
 - The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.

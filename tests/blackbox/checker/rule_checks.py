@@ -105,7 +105,10 @@ def find_empty_periods(history: History, deployment: Deployment) -> Iterator[Emp
 
 
 def find_restart_periods(history: History, deployment: Deployment) -> Iterator[EmptyPeriod]:
-    """A killed node has caught up once it rejoins, or reports the newest position seen before its start."""
+    """A killed node is behind unless it had reported the newest position seen before its start.
+
+    It has caught up once it rejoins, or reports that position.
+    """
     positions = [(operation.return_time, operation.node, parse_position(operation.session_position))
                  for operation in history.operations if operation.session_position is not None]
     for node in deployment.node_sites:
@@ -116,14 +119,19 @@ def find_restart_periods(history: History, deployment: Deployment) -> Iterator[E
                 continue
             if verb == "kill" and kill_time is None:
                 kill_time = command.start_time
+            elif verb == "wipe":
+                kill_time = None
             elif verb == "start" and kill_time is not None:
-                newest_position = max((position for time, _, position in positions
-                                       if time < command.start_time), default=(0, 0))
+                old_positions = [entry for entry in positions if entry[0] < command.start_time]
+                newest_position = max((position for _, _, position in old_positions), default=(0, 0))
+                own_position = max((position for _, source, position in old_positions if source == node),
+                                   default=(0, 0))
                 answer_times = (time for time, source, position in positions if source == node
                                 and time > command.start_time and position >= newest_position)
                 end_time = min(chain(answer_times, list_rejoin_times(history, node, command.end_time)),
                                default=float("inf"))
-                yield EmptyPeriod(node, kill_time, end_time)
+                if own_position < newest_position:
+                    yield EmptyPeriod(node, kill_time, end_time)
                 kill_time = None
 
 

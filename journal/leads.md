@@ -32,6 +32,17 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | `--update-addresses` does not check the moved member's disk. One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
 | While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |
 
+## Failed fault runs
+
+Both are from `tests.blackbox run --seed 20001 --seconds 150` with the groups `empty-site` and `partial-faults`, the scenarios `restart_old_standby_after_site_loss`,
+`return_site_with_one_intact_node` and `return_empty_site`, and `storage.memory_bytes = "128MiB"`. The checks are unchanged.
+
+- **`availability`, once on 98700f3, on a loaded host.** `dr` returned empty behind a link of 8 Mbit/s, which its rebuild saturated, and the active monitor was in `dr`. No write succeeded for 38 s, until the cap ended.
+  The primary adopted the fence at once, but 19 s later the monitor still had a status from before it. The likely cause is a backlog of the primary's statuses on that connection; it is not confirmed.
+  Four more runs of the seed, and twelve directed runs on three versions, did not show it.
+- **`rule_weakened`, once on c646628.** A restarted standby became a voter while it was still behind, and `site_loss_rule` began 5 s later, as documented. The check ends a node's loss when it becomes a voter,
+  so this looks like a fault of the check. It needs the node's LSN in `MemberSample`.
+
 ## Not tried
 
 - Payload expiry during the out-of-order copy of payloads.

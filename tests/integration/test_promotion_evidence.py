@@ -15,7 +15,7 @@ def write_last_position(cluster, prefix):
 
 
 def test_forced_promotion_keeps_the_log_of_a_node_whose_store_does_not_open(make_cluster, start_program):
-    cluster = make_cluster()
+    cluster = make_cluster("--intra-site-links")
     wait_until_flushed(cluster, write_last_position(cluster, "old"))
     flush_store(cluster, "dr2")
     cluster.kill_processes("dr1")
@@ -23,6 +23,8 @@ def test_forced_promotion_keeps_the_log_of_a_node_whose_store_does_not_open(make
     cluster.kill_processes(*MAIN_NODES, "dr2")
     launcher = start_with_damaged_manifests(cluster, start_program, "dr2")
     wait_until(lambda: "cannot open its data" in cluster.read_log("dr2"), "dr2 waits")
+    # Otherwise dr1 fetches the missing log from dr2, and the promotion has nothing to give up.
+    cluster.change_link("dr1", "dr2", "--cut")
     cluster.start_processes("dr1")
     promotion = ("promote", "--to", "dr1", "--accept-data-loss")
 

@@ -10,7 +10,7 @@ Each `bug-NAME.md` describes one bug: who found it, how it showed, its cause, th
 | Protocol | [Architecture](protocol.md), [rule evaluator](rule-evaluator.md), [recovery](recovery.md), [log streams](log-streams.md), [etcd and election](etcd-client.md), [site-loss evidence](site-loss-evidence.md), [amendments](amendments.md), [degraded etcd](degraded-etcd.md), [slow primary](slow-primary.md), [identity](cluster-identity.md) |
 | Commit path | [Latency](commit-latency.md), [core thread](executor-throughput.md), [tail](tail.md), [scheduling](thread-scheduling.md), [CPU](commit-path-cpu.md), [stalls](commit-stalls.md), [scheduling groups](scheduling-groups.md) |
 | Clients | [Client path](client-path.md), [reads](read-path.md), [ledger commands](ledger-commands.md), [discovery](sentinel-discovery.md), [stale views](stale-views.md), [replies](client-replies.md), [isolation](request-isolation.md), [admission](write-admission.md), [io_uring](client-io-uring.md), [sliced writes](sliced-writes.md), [TLS handshakes](tls-handshakes.md) |
-| Log | [Writes](log-write-path.md), [torn writes](log-recovery.md), [repair](log-repair.md) |
+| Log | [Writes](log-write-path.md), [torn writes](log-recovery.md), [repair](log-repair.md), [unopened nodes](unopened-nodes.md) |
 | Store | [Payloads](payload-storage.md), [RocksDB](rocksdb-tuning.md), [large values](large-values.md), [transfer ids](transfer-id-lookup.md), [cold accounts](cold-reads.md), [large databases](large-databases.md), [scrubbing](store-scrubbing.md), [account table](account-table.md), [merge pacing](merge-pacing.md), [write stops](merge-write-stop.md) |
 | Network | [Transport](peer-transport.md), [dial timeouts](dial-timeouts.md), [packet loss](link-packet-loss.md), [relay, compression and TLS](link-bandwidth.md), [replication engine](replication-engine.md) |
 | Catch-up | [Bandwidth](catch-up.md), [yielding](catch-up-yielding.md), [lag](standby-lag.md), [flow control](flow-control.md), [site relay](site-relay.md), [retention and rebuild](retention-and-rebuild.md), [complete copies](complete-copies.md), [copy engine](copy-engine.md), [discards](catch-up-discards.md) |

@@ -10,7 +10,7 @@
 After 10 s, the approval of `ResetGuard` permits the cut. A block below the applied LSN is still skipped at once, since that changes nothing.
 
 Elsewhere:
-- A waiting node understated the end of its log after a read error, so it could yield to a staler copy, or let a recovery proceed without it. Its end now counts as unknown.
+- A waiting node understated the end of its log after a read error, so it could yield to a staler copy, or let a recovery proceed without it. It now reports [two bounds](unopened-nodes.md).
 - An unreadable `owner` file made the node suspect at once. It is now retried for 10 s. A longer error still does that, but changes no log.
 - `ReadErrorTracker`, and so an unreadable `IDENTITY`, only marks the store as corrupt, and the reset needs the same approval.
 

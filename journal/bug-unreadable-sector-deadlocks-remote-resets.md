@@ -8,12 +8,17 @@
 
 **Fix.** Both rank by the reported position, so they agree. A node whose end is unknown gives up its log only for one that reaches the required position, since nothing beyond that can be confirmed with its copy.
 
-**Cost.** None in format or protocol. Writes resume after 11 s in the reported case.
+That left the usual state after a crash under load, in which `main` has log that neither has. The node now knows [both bounds of its end](unopened-nodes.md):
+the other one resets if its log ends before the unreadable sector, and this one if the other's log reaches its write marker.
+
+**Cost.** Writes resume after 11 s in the reported case.
+
+**Tests.** `test_unopened_log_resets_for_one_that_can_read_all_of_it`, `ResetGuardTest.NodeWithAReadErrorResetsOnlyForAnUnopenedNodeWithTheRequiredLog`, `ResetGuardTest.NodeWithAReadErrorResetsForAnUnopenedNodeThatReachesItsUpperBound`.
 
 ## What remains
 
-Both nodes still wait if the other one's log ends below the required position and beyond the position of the store next to the unreadable sector. That is the usual state after a crash under load, because `main` then has log that neither has.
-The same holds for an unreadable sector on each node. Either may hold confirmed log that the other lacks, so nothing is lost, but writes wait for [an operator](../docs/storage.md#an-unreadable-sector).
-A fix needs the true end of the log, from the write marker beyond the unreadable block. It was not tried.
+Both nodes still wait if the other one's log ends below the required position and between those bounds, and usually if each has an unreadable sector. One then has the only readable remote copy of the sector's frames,
+and the other may have the only remote copy of later ones, so either reset can leave confirmed log in `main` alone. Nothing is lost, but writes wait for [an operator](../docs/storage.md#an-unreadable-sector).
+Ending that wait needs a node that fetches log before it gives up its own, which was not tried.
 
-**Tests.** `ResetGuardTest.NodeWithAReadErrorResetsOnlyForAnUnopenedNodeWithTheRequiredLog`. `test_shorter_unopened_log_resets_for_a_longer_unreadable_one` is expected to fail.
+`test_shorter_unopened_log_resets_for_a_longer_unreadable_one`, in which the longer log is wholly unreadable, is expected to fail.

@@ -68,28 +68,35 @@ bool BadBlockReader::can_read_probe() const {
 // Block by block, because each failed read of a real disk can take seconds.
 Result<> BadBlockReader::append_range(env::File& file, std::uint64_t offset, std::size_t byte_count,
                                       std::string& output) const {
+  std::size_t bad_block_count = 0;
   for (const std::uint64_t end_offset = offset + byte_count; offset < end_offset;) {
     const std::uint64_t next_offset = std::min(end_offset, align_up(offset + 1, env::kBlockBytes));
-    SITELOG_RETURN_IF_ERROR(append_block(file, offset, next_offset - offset, output));
+    const Result<bool> is_readable = append_block(file, offset, next_offset - offset, output);
+    SITELOG_RETURN_IF_ERROR(is_readable);
+    if (!*is_readable && ++bad_block_count > max_bad_block_count_)
+      return make_error("more than max_bad_block_count={} blocks are unreadable", max_bad_block_count_);
     offset = next_offset;
   }
   return {};
 }
 
-Result<> BadBlockReader::append_block(env::File& file, std::uint64_t offset, std::size_t byte_count,
-                                      std::string& output) const {
+Result<bool> BadBlockReader::append_block(env::File& file, std::uint64_t offset, std::size_t byte_count,
+                                          std::string& output) const {
   const auto can_read = [&] { return file.read(offset, byte_count).has_value(); };
   for (int attempt_count = 1;; ++attempt_count) {
     const Result<SharedBytes> bytes = file.read(offset, byte_count);
-    if (bytes || !can_read_probe())
-      return bytes.map([&](const SharedBytes& block) { output += block.get_view(); });
+    if (bytes) {
+      output += bytes->get_view();
+      return true;
+    }
+    if (!can_read_probe()) return tl::unexpected(bytes.error());
     // The error can end just before the approval.
     if (attempt_count >= kAttemptCount &&
         (loss_approval_ == nullptr || ((*loss_approval_)(bytes.error().message, can_read) && !can_read())))
       break;
   }
   output.append(byte_count, '\xFF');
-  return {};
+  return false;
 }
 
 }  // namespace sitelog::log

@@ -1,15 +1,20 @@
 #include "log/end_position.h"
 
+#include <algorithm>
 #include <iterator>
 #include <map>
 
+#include "log/bad_block_reader.h"
 #include "log/segment_file.h"
 #include "log/spare_segments.h"
+#include "log/tail_diagnosis.h"
 
 namespace sitelog::log {
 namespace {
 
 constexpr std::size_t kScanBatchBytes = 4 * kMiB;
+// For one read. Each failed read of a real disk can take seconds.
+constexpr std::size_t kMaxBadBlockCount = 8;
 
 using SegmentPaths = std::map<Lsn, std::filesystem::path>;  // By start LSN.
 
@@ -31,6 +36,16 @@ Result<SegmentPaths> list_segment_paths(env::FileSystem& file_system,
   return paths;
 }
 
+// An unreadable block of the result reads as damaged data.
+Result<SegmentFile> open_damaged_segment(env::FileSystem& file_system, const std::filesystem::path& path,
+                                         Lsn start_lsn) {
+  const BadBlockReader reader(file_system, path.parent_path() / "owner", /*loss_approval=*/nullptr,
+                              kMaxBadBlockCount);
+  return file_system.open_file(path, env::OpenMode::kRead, env::Caching::kDirect).map([&](const auto& file) {
+    return SegmentFile{reader.wrap_file(file), start_lsn, Lsn::max()};
+  });
+}
+
 }  // namespace
 
 Result<Position> read_end_position(env::FileSystem& file_system, const std::filesystem::path& directory) {
@@ -50,6 +65,40 @@ Result<Position> read_end_position(env::FileSystem& file_system, const std::file
   return end_position;
 }
 
+// Each write overwrites the previous marker, so no write was flushed after one whose marker remains.
+std::optional<Lsn> read_max_end_lsn(env::FileSystem& file_system, const std::filesystem::path& directory) {
+  const auto paths = list_segment_paths(file_system, directory);
+  if (!paths || paths->empty()) return std::nullopt;
+  const auto& [start_lsn, path] = *paths->rbegin();
+  const Lsn end_lsn = open_damaged_segment(file_system, path, start_lsn)
+                          .and_then([](const SegmentFile& segment) {
+                            return find_marked_end_lsn(segment, segment.start_lsn);
+                          })
+                          .value_or(Lsn{});
+  return end_lsn == Lsn{} ? std::nullopt : std::optional(end_lsn);
+}
+
+Position read_intact_end_position(env::FileSystem& file_system, const std::filesystem::path& directory,
+                                  Lsn applied_lsn) {
+  const auto names = list_segment_names(file_system, directory).value_or(std::vector<SegmentName>{});
+  auto name = std::ranges::upper_bound(names, applied_lsn, {}, &SegmentName::start_lsn);
+  if (name == names.begin()) return {};
+  Position end_position;
+  const auto visit_frame = [&](const Frame& frame) {
+    end_position = {frame.get_epoch(), frame.get_end_lsn()};
+    return true;
+  };
+  for (Lsn lsn = (--name)->start_lsn; name != names.end() && name->start_lsn == lsn; ++name) {
+    const auto scan = open_damaged_segment(file_system, directory / format_segment_name(*name), lsn)
+                          .and_then([&](const SegmentFile& segment) {
+                            return scan_segment(segment, lsn, kScanBatchBytes, visit_frame);
+                          });
+    if (!scan) break;
+    lsn = scan->end_lsn;
+  }
+  return end_position;
+}
+
 Result<std::vector<Frame>> read_unopened_frames(env::FileSystem& file_system,
                                                 const std::filesystem::path& directory, Lsn lsn,
                                                 std::size_t max_bytes) {
@@ -58,9 +107,9 @@ Result<std::vector<Frame>> read_unopened_frames(env::FileSystem& file_system,
   const auto next_entry = paths->upper_bound(lsn);
   if (next_entry == paths->begin()) return make_error("no segment has lsn={}", lsn);
   const auto& [start_lsn, path] = *std::prev(next_entry);
-  const auto file = file_system.open_file(path, env::OpenMode::kRead, env::Caching::kDirect);
-  SITELOG_RETURN_IF_ERROR(file);
-  auto batch = read_segment_frames({*file, start_lsn, Lsn::max()}, lsn, max_bytes);
+  const auto segment = open_damaged_segment(file_system, path, start_lsn);
+  SITELOG_RETURN_IF_ERROR(segment);
+  auto batch = read_segment_frames(*segment, lsn, max_bytes);
   SITELOG_RETURN_IF_ERROR(batch);
   if (batch->frames.empty()) return make_error("no valid frame at lsn={}: {}", lsn, batch->failure);
   return std::move(batch->frames);

@@ -104,8 +104,12 @@ Result<bool> has_reached_lsn(const SegmentFile& segment, Lsn lsn) {
   const auto batch = read_segment_frames(segment, lsn, kFramePrefixBytes);
   SITELOG_RETURN_IF_ERROR(batch);
   if (!batch->frames.empty()) return true;
-  return collect_evidence(segment, lsn).map([&](const TailEvidence& evidence) {
-    return evidence.marked_end_lsn >= lsn;
+  return find_marked_end_lsn(segment, lsn).map([&](Lsn end_lsn) { return end_lsn >= lsn; });
+}
+
+Result<Lsn> find_marked_end_lsn(const SegmentFile& segment, Lsn from_lsn) {
+  return collect_evidence(segment, from_lsn).map([](const TailEvidence& evidence) {
+    return evidence.marked_end_lsn;
   });
 }
 

@@ -21,6 +21,9 @@ Result<Diagnosis> diagnose_segment_end(const SegmentFile& segment, const ScanRes
 // frames before it.
 Result<bool> has_reached_lsn(const SegmentFile& segment, Lsn lsn);
 
+// Returns the highest end LSN in a write marker after `from_lsn`, or 0 if there is none.
+Result<Lsn> find_marked_end_lsn(const SegmentFile& segment, Lsn from_lsn);
+
 std::string_view format_log_condition(LogCondition condition);
 
 }  // namespace sitelog::log

@@ -38,32 +38,45 @@ consensus::DurableState load_state(const config::Config& config, const config::N
   return state;
 }
 
-// The position at which a node's data ends.
+// Bounds of the position at which a node's data ends. Others may rely on that data only up to `min_position`,
+// and proceed without it only if they have the log up to `max_position`.
 struct DataEnd {
   Position min_position;
-  bool is_exact = false;  // False after a read error, which can hide any amount of log.
+  Position max_position;
+  std::optional<Position> retained_position;  // As in ResetGuard::Options.
   consensus::StoreReport::LogLoss log_loss = consensus::StoreReport::NO_KNOWN_LOSS;
 };
 
 // The store is ahead of the log if the log's volume is not mounted.
-DataEnd read_data_end(const std::filesystem::path& directory) {
+DataEnd read_data_end(const std::filesystem::path& directory, Epoch saved_epoch, bool is_cut) {
   env::FileSystem& file_system = env::get_posix_file_system();
   const Result<Position> log_position = log::read_end_position(file_system, directory / "log");
   const store::StorageState store_state =
       store::inspect_store(directory / "store").value_or(store::StorageState{});
   const auto log_end_lsn = log_position ? std::optional(log_position->lsn) : std::nullopt;
-  return {std::max(log_position.value_or(Position{}), store_state.position), log_position.has_value(),
+  const Position intact_position =
+      is_cut || !log_position
+          ? log::read_intact_end_position(file_system, directory / "log", store_state.position.lsn)
+          : Position{};
+  const Position min_position = std::max(log_position.value_or(intact_position), store_state.position);
+  Position max_position = log_position ? min_position : ResetGuard::kMaxPosition;
+  // A node saves the record of an epoch before it acknowledges a frame of that epoch.
+  if (!log_position && saved_epoch != Epoch{} && saved_epoch >= min_position.epoch) {
+    if (const auto lsn = log::read_max_end_lsn(file_system, directory / "log"))
+      max_position = *lsn > min_position.lsn ? Position{saved_epoch, *lsn} : min_position;
+  }
+  return {min_position, max_position, is_cut ? std::optional(intact_position) : std::nullopt,
           find_log_loss(file_system, directory / "log", log_end_lsn, store_state)};
 }
 
 class ResetWaiter final : private net::TransportHandler {
  public:
-  ResetWaiter(const config::Config& config, const config::NodeConfig& node, std::string reason)
+  ResetWaiter(const config::Config& config, const config::NodeConfig& node, std::string reason, bool is_cut)
       : config_(config),
         node_(node),
         reason_(std::move(reason)),
         state_(load_state(config, node)),
-        data_end_(read_data_end(node.data_directory)),
+        data_end_(read_data_end(node.data_directory, Epoch{state_.record().epoch()}, is_cut)),
         transport_(get_or_throw(net::Transport::create(io_context_, config, node, *this))),
         guard_({.node_name = node.name,
                 .query_id = make_random_id(),
@@ -71,7 +84,8 @@ class ResetWaiter final : private net::TransportHandler {
                 .data_end_position = data_end_.min_position,
                 .last_epoch = std::max(Epoch{state_.record().epoch()}, data_end_.min_position.epoch),
                 .log_loss = data_end_.log_loss,
-                .is_data_end_exact = data_end_.is_exact},
+                .max_data_end_position = data_end_.max_position,
+                .retained_position = data_end_.retained_position},
                [this](const std::string& peer, const consensus::PeerMessage& message) {
                  transport_->send_message(peer, message.SerializeAsString());
                }) {
@@ -106,8 +120,7 @@ class ResetWaiter final : private net::TransportHandler {
     const TimePoint now = get_time();
     if (now >= first_query_time_) guard_.handle_tick(record_, membership_.value(), now);
     if (guard_.is_reset_approved()) return io_context_.stop();
-    if (data_end_.is_exact && data_end_.log_loss != consensus::StoreReport::TOTAL_LOSS &&
-        now >= next_report_time_) {
+    if (now >= next_report_time_) {
       next_report_time_ = now + config_.timeouts.heartbeat_interval;
       for (const config::ProcessConfig& monitor : config_.monitors) send_report(monitor.name, /*query_id=*/0);
       for (const consensus::Member& member : record_.configuration().members()) {
@@ -119,6 +132,12 @@ class ResetWaiter final : private net::TransportHandler {
     spdlog::error("{}", describe_wait());
   }
 
+  // A log without frames may be on a volume that is not mounted, and end anywhere.
+  Position get_reported_max_position() const {
+    return data_end_.log_loss == consensus::StoreReport::TOTAL_LOSS ? ResetGuard::kMaxPosition
+                                                                    : data_end_.max_position;
+  }
+
   void send_report(const std::string& peer, std::uint64_t query_id) {
     consensus::PeerMessage reply;
     consensus::StoreReport& report = *reply.mutable_store_report();
@@ -126,6 +145,8 @@ class ResetWaiter final : private net::TransportHandler {
     report.set_condition(consensus::StoreReport::CORRUPT);
     report.set_data_end_epoch(get_number(data_end_.min_position.epoch));
     report.set_data_end_lsn(data_end_.min_position.lsn.get_offset());
+    report.set_max_data_end_epoch(get_number(get_reported_max_position().epoch));
+    report.set_max_data_end_lsn(get_reported_max_position().lsn.get_offset());
     report.set_log_loss(data_end_.log_loss);
     transport_->send_message(peer, reply.SerializeAsString());
   }
@@ -134,11 +155,12 @@ class ResetWaiter final : private net::TransportHandler {
   void send_log_tail(const std::string& peer, std::uint64_t start_lsn, const std::string& data) {
     const consensus::ClusterRecord& record = state_.record();
     if (record.epoch() == 0 || Epoch{record.epoch()} != data_end_.min_position.epoch) return;
+    if (get_reported_max_position() == ResetGuard::kMaxPosition) return;
     consensus::PeerMessage message;
     consensus::LogTail& tail = *message.mutable_log_tail();
     tail.set_epoch(record.epoch());
     tail.set_claim_id(record.history().rbegin()->claim_id());
-    tail.set_end_lsn(data_end_.min_position.lsn.get_offset());
+    tail.set_end_lsn(data_end_.max_position.lsn.get_offset());
     tail.set_start_lsn(start_lsn);
     tail.set_data(data);
     transport_->send_message(peer, message.SerializeAsString());
@@ -196,7 +218,7 @@ class ResetWaiter final : private net::TransportHandler {
 
 bool wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
                              const std::string& reason, const std::function<bool()>& can_read) {
-  return ResetWaiter(config, node, reason).wait_for_approval(can_read);
+  return ResetWaiter(config, node, reason, /*is_cut=*/can_read != nullptr).wait_for_approval(can_read);
 }
 
 }  // namespace sitelog::node

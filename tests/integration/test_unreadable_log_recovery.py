@@ -1,14 +1,19 @@
 """An unreadable block in the log of the only available remote node."""
 
+import contextlib
 import re
+
+import pytest
 
 from .support.cluster import BINARY, DR_NODES
 from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
-from .support.storage import (assert_payloads, find_segment, flip_bit, get_lsn, wait_until_flushed,
-                              write_transfers)
+from .support.storage import (assert_payloads, find_segment, flip_bit, get_lsn, list_segments,
+                              wait_until_flushed, write_transfers)
 from .test_identity import TWO_NODES
 from .test_manifest_damage import find_manifest
+from .test_open_unopened_bugs import (assert_node_payloads, confirm_write, make_sector_unreadable,
+                                      start_unopened_node, write_old_transfers)
 from .test_shared_damage import list_reset_nodes
 from .test_unopened_node import flush_store
 
@@ -23,6 +28,40 @@ def start_with_read_errors(cluster, start_program, path_prefix, *names):
     cluster.disks.set_fault("fail_read", "dr1", path_prefix=path_prefix)
     variables = [f"{name}={value}" for name, value in cluster.disks.environment.items()]
     start_program(cluster, "env", *variables, BINARY, "cluster", "start", "--dir", cluster.directory, *names)
+
+
+def stop_node_with_pending_write(cluster, name):
+    """Kills `name`, the last remote node that runs, once the primary has logged a write that it lacks."""
+    primary = cluster.wait_until_writable()["primary"]
+    cluster.disks.set_fault("stall", name, path_prefix="log/0")
+
+    def try_write():  # A stall of any process can make the primary refuse one attempt.
+        with contextlib.suppress(OSError):
+            cluster.open_connection(primary).send_command("SET", "key", "unconfirmed")
+        return any(b"unconfirmed" in path.read_bytes() for path in list_segments(cluster, primary))
+
+    wait_until(try_write, f"{primary} has logged the write", interval=0.2)
+    cluster.kill_processes(name)
+    cluster.disks.clear_fault(name)
+
+
+@pytest.mark.parametrize("shorter_name", DR_NODES)
+def test_unopened_log_resets_for_one_that_can_read_all_of_it(make_cluster, start_program, shorter_name):
+    """dr1 has a bad sector, and the primary has log that neither remote node has."""
+    [longer_name] = set(DR_NODES) - {shorter_name}
+    cluster = make_cluster(has_disk_faults=True)
+    positions, middle_lsn = write_old_transfers(cluster)
+    cluster.kill_processes(shorter_name)
+    new_positions = write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    stop_node_with_pending_write(cluster, longer_name)
+    end_lsn = max(map(get_lsn, new_positions.values()))
+    make_sector_unreadable(cluster, "dr1", middle_lsn if shorter_name == "dr1" else end_lsn - middle_lsn)
+    flip_bit(find_manifest(cluster, "dr2"), 20)
+    for name in DR_NODES:
+        start_unopened_node(cluster, start_program, name)
+    cluster.wait_for_status(lambda status: status["writable"], "writes resume", timeout=BLOCKER_TIMEOUT)
+    confirm_write(cluster, "later")
+    assert_node_payloads(cluster, "main2", positions | new_positions)
 
 
 def test_shorter_unopened_log_resets_for_a_longer_unreadable_one(make_cluster, start_program):
@@ -40,10 +79,32 @@ def test_shorter_unopened_log_resets_for_a_longer_unreadable_one(make_cluster, s
         assert list_reset_nodes(cluster)
 
 
-def test_node_with_an_unreadable_spare_rejoins(make_cluster, start_program):
+@pytest.mark.parametrize("block", ["spare", "unused"])
+def test_only_remote_node_rejoins_if_the_cut_keeps_its_confirmed_log(make_cluster, start_program, block):
+    cluster = make_cluster(has_disk_faults=True)
+    positions, _ = write_old_transfers(cluster)
+    cluster.kill_processes("dr2")
+    if block == "spare":
+        cluster.kill_processes("dr1")
+        (cluster.directory / "dr1/log/spare-999").write_bytes(bytes(BLOCK_BYTES))
+        cluster.disks.set_fault("fail_read", "dr1", path_prefix="log/spare-999")
+    else:
+        stop_node_with_pending_write(cluster, "dr1")
+        make_sector_unreadable(cluster, "dr1", max(map(get_lsn, positions.values())) + 100 * BLOCK_BYTES)
+    start_unopened_node(cluster, start_program, "dr1")
+    cluster.wait_for_status(
+        lambda status: any(node["name"] == "dr1" and node["reachable"] for node in status["nodes"])
+        and "cannot open its data" in cluster.read_log("dr1"), "dr1 has opened", timeout=BLOCKER_TIMEOUT)
+    confirm_write(cluster, "later")
+    assert list_reset_nodes(cluster) == []
+    assert_node_payloads(cluster, "dr1", positions)
+
+
+def test_node_with_an_unreadable_spare_rejoins_although_the_primary_has_more_log(make_cluster, start_program):
     cluster = make_cluster(has_disk_faults=True)
     write_transfers(cluster.connect_primary(), "old", mebibytes=1)
-    cluster.kill_processes(*DR_NODES)
+    cluster.kill_processes("dr2")
+    stop_node_with_pending_write(cluster, "dr1")
     spare_path = cluster.directory / "dr1/log/spare-999"
     spare_path.write_bytes(bytes(BLOCK_BYTES))
     start_with_read_errors(cluster, start_program, "log/spare-999", "dr1")

@@ -331,8 +331,15 @@ Result<> check_forced_promotion(const RecoveryContext& context, const NodeReport
           member.name(), held_lsn, reason, plan.end_lsn);
     };
     if (is_awaited && !is_partitioned_primary_site(context, approval.operation, member.site())) {
-      SITELOG_RETURN_IF_ERROR(check_held_log(find_unopened_end(context, approval.operation, member.name()),
-                                             "it cannot open its data"));
+      const Position unopened_end = find_unopened_end(context, approval.operation, member.name());
+      if (unopened_end.lsn == Lsn::max()) {
+        return make_error(
+            "node {0} is running and may hold more log, but its log directory is empty or unreadable; mount "
+            "or "
+            "repair it, or stop {0} to give up the log beyond LSN {1}",
+            member.name(), plan.end_lsn);
+      }
+      SITELOG_RETURN_IF_ERROR(check_held_log(unopened_end, "it cannot open its data"));
       status = find_observed_status(approval.operation, member.name());
     }
     if (status == nullptr || status->cluster_id() != context.record.cluster_id() ||

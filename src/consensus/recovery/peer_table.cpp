@@ -84,7 +84,7 @@ void PeerTable::update_monitor(const std::string& name, const MonitorStatus& sta
 
 void PeerTable::update_unopened_node(const std::string& name, const StoreReport& report) {
   Peer& peer = peers_[name];
-  peer.unopened_data_end = {Epoch{report.data_end_epoch()}, Lsn{report.data_end_lsn()}};
+  peer.unopened_data_end = {Epoch{report.max_data_end_epoch()}, Lsn{report.max_data_end_lsn()}};
   peer.unopened_expiry_time = now_ + get_reachability_timeout();
 }
 

@@ -48,7 +48,7 @@ class PeerTable {
   const NodeStatus* find_node(const std::string& name) const;
   const MonitorStatus* find_monitor(const std::string& name) const;
   const NodeStatus* find_last_status(const std::string& name) const;
-  // Returns the end of the data of `name`, while that node reports that it cannot open it.
+  // Returns an upper bound of the end of the data of `name`, while that node reports that it cannot open it.
   std::optional<Position> find_unopened_data_end(const std::string& name) const;
 
   Duration get_reachability_timeout() const { return timeouts_.heartbeat_interval * kMissedHeartbeatLimit; }

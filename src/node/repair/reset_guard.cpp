@@ -19,7 +19,6 @@ constexpr Duration kQueryInterval = std::chrono::milliseconds(100);
 constexpr Duration kReportLifetime = std::chrono::seconds(2);
 constexpr Duration kVerificationLifetime = std::chrono::seconds(2);
 constexpr Duration kMaxPauseDuration = std::chrono::seconds(1);
-constexpr Position kMaxPosition{Epoch{UINT64_MAX}, Lsn::max()};
 
 Position get_position(const StoreReport& report) {
   return {Epoch{report.epoch()}, Lsn{report.flushed_lsn()}};
@@ -176,7 +175,7 @@ void ResetGuard::sample_required_position(const ClusterRecord& record, const Mem
 }
 
 Position ResetGuard::get_max_data_end_position() const {
-  return options_.is_data_end_exact ? options_.data_end_position : kMaxPosition;
+  return options_.max_data_end_position.value_or(options_.data_end_position);
 }
 
 // Bounds the writes that the primary of `record` can still confirm with an acknowledgement that this node
@@ -235,7 +234,7 @@ NodeSet ResetGuard::find_preferred_unopened_members(const Membership& membership
     const StoreReport& report = *find_report(membership[index].name);
     const Position end_position{Epoch{report.data_end_epoch()}, Lsn{report.data_end_lsn()}};
     return report.log_loss() <= options_.log_loss &&
-           (options_.is_data_end_exact || end_position >= required_position) &&
+           end_position >= std::min(get_max_data_end_position(), required_position) &&
            std::tuple(end_position, options_.log_loss, index) >
                std::tuple(options_.data_end_position, report.log_loss(), own_index);
   });
@@ -260,6 +259,9 @@ std::string ResetGuard::find_missing_site_copy(const Membership& membership, Nod
   // A rule that can be met inside `site` promises no copy outside it.
   if (rule::find_writable_primaries(membership.get_normal_rule(), membership.get_site_nodes(site)) != 0)
     return "";
+
+  // After such a cut, this node still has all the confirmed log that it had.
+  if (options_.retained_position >= std::min(get_max_data_end_position(), required_position)) return "";
 
   const NodeSet later_nodes = ~rule::make_full_node_set(*own_index + 1);
   const NodeSet running_nodes = find_members(membership, StoreReport::CORRUPT) & current_nodes;

@@ -27,6 +27,8 @@ namespace sitelog::node {
 // Performs no I/O, and is not thread-safe.
 class ResetGuard {
  public:
+  static constexpr Position kMaxPosition{Epoch{UINT64_MAX}, Lsn::max()};
+
   using Sender = std::function<void(const std::string& peer, const consensus::PeerMessage& message)>;
 
   struct Options {
@@ -39,7 +41,10 @@ class ResetGuard {
     Position data_end_position{};
     std::optional<Epoch> last_epoch{};  // Defaults to that of the record.
     consensus::StoreReport::LogLoss log_loss = consensus::StoreReport::NO_KNOWN_LOSS;
-    bool is_data_end_exact = true;  // False after a read error: `data_end_position` is only a lower bound.
+    // After a read error, `data_end_position` is only a lower bound, and this is the upper one.
+    std::optional<Position> max_data_end_position{};
+    // Set if the node only cuts its log at an unreadable block: it keeps the log up to this position.
+    std::optional<Position> retained_position{};
   };
 
   ResetGuard(Options options, Sender send_message)

@@ -39,9 +39,11 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
       copy_disk_{volumes_, replication::get_posix_copy_disk().inspect_store,
                  replication::get_posix_copy_disk().verify_store_file},
       read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "owner"),
-      loss_approval_([approval = approval](const std::string& reason, const auto& can_read) mutable {
-        if (!approval.is_granted) approval.is_granted = approval.wait_for_grant(reason, can_read);
-        return approval.is_granted;
+      loss_approval_([approval = approval, is_cut_granted = false](const std::string& reason,
+                                                                   const auto& can_read) mutable {
+        bool& is_granted = can_read && !approval.is_granted ? is_cut_granted : approval.is_granted;
+        if (!is_granted) is_granted = approval.wait_for_grant(reason, can_read);
+        return is_granted;
       }) {
   wait_for_readable_owner_files(path_);
   get_or_throw(check_data_owner(env::get_posix_file_system(), path_, node_name_));

@@ -61,7 +61,9 @@ class DataDirectory {
   VolumeFileSystem volumes_;
   const replication::CopyDisk copy_disk_;
   ReadErrorTracker read_errors_;
-  log::LossApproval loss_approval_;  // One grant holds for all the data, until the constructor returns.
+  // Until the constructor returns, one grant holds for all cuts of the log. That of a reset holds for all
+  // data.
+  log::LossApproval loss_approval_;
   mutable std::mutex corruption_mutex_;
   std::string corruption_description_;
   std::atomic<bool> is_store_corrupt_ = false;

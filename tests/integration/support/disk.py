@@ -23,12 +23,15 @@ class Disks:
             "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
         }
 
-    def set_fault(self, fault, *names, path_prefix=""):
-        """Applies `fault` to the files of each node whose path in its directory has `path_prefix`."""
+    def set_fault(self, fault, *names, path_prefix="", offset=""):
+        """Applies `fault` to the files of each node whose path in its directory has `path_prefix`.
+
+        With `offset`, which needs a `path_prefix`, fail_read affects only the reads that include that byte.
+        """
         assert fault in FAULTS
         for name in names:
             temporary_path = self._control_directory / f"{name}.new"
-            temporary_path.write_text(f"{fault} {path_prefix}")
+            temporary_path.write_text(f"{fault} {path_prefix} {offset}")
             temporary_path.rename(self._control_directory / f"{name}.fault")
 
     def clear_fault(self, *names):

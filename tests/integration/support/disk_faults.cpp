@@ -1,7 +1,8 @@
 // An LD_PRELOAD library that injects disk faults into the nodes of the local cluster in $DISK_FAULT_ROOT.
 //
 // For a file <root>/<node>/<path>:
-//   <root>/faults/<node>.fault  holds "<fault> [<path prefix>]", and is read on every call.
+//   <root>/faults/<node>.fault  holds "<fault> [<path prefix> [<offset>]]", and is read on every call.
+//                               With an offset, fail_read affects only the reads that include that byte.
 //   <root>/faults/<node>.undo/  if it exists, gets one undo log per inode with unsynced writes, from which
 //                               disk.py simulates a power loss.
 #include <dlfcn.h>
@@ -48,10 +49,13 @@ class NodeFile {
   }
   explicit NodeFile(int descriptor) : NodeFile(read_descriptor_path(descriptor)) {}
 
-  bool has_fault(std::string_view expected_fault) const {
+  bool has_fault(std::string_view expected_fault, off_t offset = 0, std::size_t byte_count = SIZE_MAX) const {
     if (control_prefix_.empty()) return false;
     std::string fault, path_prefix;
-    std::ifstream(control_prefix_ + ".fault") >> fault >> path_prefix;
+    off_t fault_offset = 0;
+    if (std::ifstream(control_prefix_ + ".fault") >> fault >> path_prefix >> fault_offset &&
+        (fault_offset < offset || static_cast<std::size_t>(fault_offset - offset) >= byte_count))
+      return false;
     return fault == expected_fault && path_in_node_.starts_with(path_prefix);
   }
 
@@ -129,8 +133,9 @@ int fail_with(int error) {
 extern "C" {
 
 ssize_t pread(int descriptor, void* bytes, size_t byte_count, off_t offset) {
-  return NodeFile(descriptor).has_fault("fail_read") ? fail_with(EIO)
-                                                     : GET_REAL(pread)(descriptor, bytes, byte_count, offset);
+  return NodeFile(descriptor).has_fault("fail_read", offset, byte_count)
+             ? fail_with(EIO)
+             : GET_REAL(pread)(descriptor, bytes, byte_count, offset);
 }
 
 ssize_t pread64(int descriptor, void* bytes, size_t byte_count, off64_t offset) {

@@ -328,18 +328,26 @@ class ForcedPromotionTest : public RecoveryPlanTest {
 
 TEST_F(ForcedPromotionTest, KeepsTheLongerLogOfANodeThatCannotOpenItsData) {
   StoreReport report;
-  report.set_data_end_lsn(100);
+  report.set_max_data_end_lsn(100);
   peers_.update_unopened_node("dr2", report);
   EXPECT_EQ(check_promotion(), "accepted");
-  report.set_data_end_lsn(101);
+  report.set_max_data_end_lsn(101);
   peers_.update_unopened_node("dr2", report);
   EXPECT_THAT(check_promotion(), HasSubstr("node dr2 is running with the log up to LSN 101"));
+}
+
+TEST_F(ForcedPromotionTest, KeepsAnUnopenedLogWhoseEndIsUnknown) {
+  StoreReport report;
+  report.set_max_data_end_epoch(UINT64_MAX);
+  report.set_max_data_end_lsn(UINT64_MAX);
+  peers_.update_unopened_node("dr2", report);
+  EXPECT_THAT(check_promotion(), HasSubstr("node dr2 is running and may hold more log"));
 }
 
 TEST_F(ForcedPromotionTest, QuorumThatLacksCommittedLogDoesNotReplaceARunningHolder) {
   record_.clear_voters();  // The epoch can have confirmed nothing, so any report is a quorum.
   StoreReport report;
-  report.set_data_end_lsn(101);
+  report.set_max_data_end_lsn(101);
   peers_.update_unopened_node("dr2", report);
   EXPECT_EQ(check_promotion(), "accepted");
   EXPECT_THAT(check_promotion(Lsn{101}), HasSubstr("node dr2 is running"));

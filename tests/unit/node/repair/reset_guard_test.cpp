@@ -51,7 +51,8 @@ class DamagedNode {
  public:
   explicit DamagedNode(std::string name, bool is_running = true, Position data_end_position = {},
                        std::optional<Epoch> last_epoch = {}, StoreReport::LogLoss log_loss = {},
-                       bool is_data_end_exact = true)
+                       std::optional<Position> max_data_end_position = {},
+                       std::optional<Position> retained_position = {})
       : guard_({std::move(name),
                 kQueryId,
                 {Epoch{kEpoch}, Lsn{kCommitLsn}},
@@ -59,7 +60,8 @@ class DamagedNode {
                 data_end_position,
                 last_epoch,
                 log_loss,
-                is_data_end_exact},
+                max_data_end_position,
+                retained_position},
                [this](const std::string& peer, const consensus::PeerMessage& message) {
                  if (message.store_query().should_verify()) verifier_names_.insert(peer);
                  last_query_id_ = message.store_query().query_id();
@@ -232,7 +234,7 @@ TEST(ResetGuardTest, UnopenedNodeKeepsLogThatThePrimaryCanStillConfirm) {
 TEST(ResetGuardTest, UnknownLogEndNeedsAReportOfThePrimaryOrALaterEpoch) {
   const std::initializer_list<const char*> standbys{"main2", "main3", "main4", "dr2"};
   for (const bool has_later_epoch : {true, false}) {
-    DamagedNode node("dr1", /*is_running=*/false, {}, {}, {}, /*is_data_end_exact=*/false);
+    DamagedNode node("dr1", /*is_running=*/false, {}, {}, {}, ResetGuard::kMaxPosition);
     EXPECT_NE(node.receive_reports(standbys), "");
     StoreReport report = make_report(has_later_epoch ? StoreReport::INTACT : StoreReport::UNKNOWN);
     if (has_later_epoch) report.set_epoch(kEpoch + 1);
@@ -245,7 +247,8 @@ TEST(ResetGuardTest, UnknownLogEndNeedsAReportOfThePrimaryOrALaterEpoch) {
 TEST(ResetGuardTest, NodeWithAReadErrorResetsOnlyForAnUnopenedNodeWithTheRequiredLog) {
   const auto is_approved = [](const char* name, std::uint64_t lsn, bool is_exact, const char* peer,
                               std::uint64_t peer_lsn) {
-    DamagedNode node(name, /*is_running=*/false, {Epoch{kEpoch}, Lsn{lsn}}, {}, {}, is_exact);
+    DamagedNode node(name, /*is_running=*/false, {Epoch{kEpoch}, Lsn{lsn}}, {}, {},
+                     is_exact ? std::nullopt : std::optional(ResetGuard::kMaxPosition));
     StoreReport report = make_report(StoreReport::CORRUPT);
     report.clear_epoch();
     report.set_data_end_epoch(kEpoch);
@@ -260,6 +263,37 @@ TEST(ResetGuardTest, NodeWithAReadErrorResetsOnlyForAnUnopenedNodeWithTheRequire
                 is_approved(peer, kCommitLsn, /*is_exact=*/true, name, min_lsn));
     }
   }
+}
+
+TEST(ResetGuardTest, NodeWithAReadErrorResetsForAnUnopenedNodeThatReachesItsUpperBound) {
+  const auto get_blocker = [](std::uint64_t peer_lsn) {
+    DamagedNode node("dr1", /*is_running=*/false, {Epoch{kEpoch}, Lsn{100}}, {}, {},
+                     Position{Epoch{kEpoch}, Lsn{500}});
+    StoreReport report = make_report(StoreReport::CORRUPT);
+    report.clear_epoch();
+    report.clear_flushed_lsn();
+    report.set_data_end_epoch(kEpoch);
+    report.set_data_end_lsn(peer_lsn);
+    node.receive_reports({"dr2"}, report);
+    return node.receive_reports({"main1", "main2", "main3", "main4"});
+  };
+  EXPECT_EQ(get_blocker(499), kMissingSiteCopy);
+  EXPECT_EQ(get_blocker(500), "");
+}
+
+TEST(ResetGuardTest, CutNeedsNoOtherRemoteCopyOnlyIfItKeepsAllTheConfirmedLogOfTheNode) {
+  const auto get_blocker = [](std::uint64_t lsn, Position max_position, bool is_cut) {
+    const Position position{Epoch{kEpoch}, Lsn{lsn}};
+    DamagedNode node("dr1", /*is_running=*/false, position, {}, {}, max_position,
+                     is_cut ? std::optional(position) : std::nullopt);
+    return node.receive_reports({"main1", "main2", "main3", "main4"});
+  };
+  const Position max_position{Epoch{kEpoch}, Lsn{500}};
+  EXPECT_EQ(get_blocker(kCommitLsn, ResetGuard::kMaxPosition, /*is_cut=*/true), "");
+  EXPECT_EQ(get_blocker(kCommitLsn, ResetGuard::kMaxPosition, /*is_cut=*/false), kMissingSiteCopy);
+  EXPECT_EQ(get_blocker(kCommitLsn - 1, ResetGuard::kMaxPosition, /*is_cut=*/true), kMissingSiteCopy);
+  EXPECT_EQ(get_blocker(500, max_position, /*is_cut=*/true), "");
+  EXPECT_EQ(get_blocker(499, max_position, /*is_cut=*/true), kMissingSiteCopy);
 }
 
 TEST(ResetGuardTest, RunningNodePausesUntilItsWholeLogIsVerifiedAndInTheOtherSite) {

@@ -4,6 +4,7 @@ import fs from "node:fs";
 import { setTimeout } from "node:timers/promises";
 import { createSecureContext } from "node:tls";
 import Redis, { SentinelConnector } from "ioredis";
+import { acquireConnection } from "./shared_connection.js";
 
 export const SERVICE_NAME = "sitelog";
 export const NODE_TIMEOUT_MS = 2000;
@@ -30,7 +31,14 @@ async function requirePrimary(monitor) {
   if (!address) throw new Error(`the monitor ${monitor.host}:${monitor.port} names no primary`);
 }
 
-const canDiscoverPrimary = () => Promise.any(monitors.map(requirePrimary)).then(() => true, () => false);
+// All clients share a running check, because each one costs a handshake with every monitor.
+let discoveryCheck;
+function canDiscoverPrimary() {
+  discoveryCheck ??= Promise.any(monitors.map(requirePrimary))
+    .then(() => true, () => false)
+    .finally(() => (discoveryCheck = undefined));
+  return discoveryCheck;
+}
 
 // After a normal close, the kernel keeps sending a timed-out write, even when the program has ended. This makes
 // every close of the connected `socket` act as resetAndDestroy(), which itself refuses a TLS socket.
@@ -54,6 +62,13 @@ export async function killPreviousConnection(connectionIds, address, sendCommand
 class FallbackConnector extends SentinelConnector {
   #lastResult;
   #failureCount = 0;
+
+  // Only a subscription has `overrides`. It cannot share a connection with requests.
+  connectToSentinel(endpoint, overrides) {
+    const { sentinelUsername, sentinelPassword } = this.options;
+    const key = JSON.stringify([endpoint.host, endpoint.port, sentinelUsername, sentinelPassword, Boolean(overrides)]);
+    return acquireConnection(key, () => super.connectToSentinel(endpoint, overrides));
+  }
 
   async resolve(...parameters) {
     let result;

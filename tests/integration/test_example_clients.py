@@ -6,7 +6,6 @@ import json
 import pytest
 
 from .stock_clients import failover_matrix
-from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
 from .support.programs import EXAMPLES, PYTHON
 from .support.resp import parse_address
@@ -394,8 +393,35 @@ def test_node_redis_connections_share_a_discovery(shared_cluster, start_javascri
 
 def test_ioredis_clients_share_their_connections_to_monitors(shared_cluster, start_javascript):
     count = count_monitor_connections(shared_cluster, start_javascript, "connectPrimary().ping()")
-    with expect_known_bug("node-redis-tls-discovery-is-slow"):
-        assert count < 10, "each ioredis client has its own handshakes with the monitors"
+    assert count < 10, "each ioredis client has its own handshakes with the monitors"
+
+
+def test_shared_connection_is_closed_last_and_replaced_after_a_failure(shared_cluster, start_javascript):
+    assert start_javascript(shared_cluster, f"""
+        import {{ EventEmitter }} from "node:events";
+        import {{ acquireConnection }} from "{(EXAMPLES / "javascript/shared_connection.js").as_uri()}";
+        const clients = [];
+        function createClient() {{
+          const client = Object.assign(new EventEmitter(), {{
+            sentinel: () => Promise.reject(new Error("timeout")), disconnect: () => (client.status = "end"),
+          }});
+          clients.push(client);
+          return client;
+        }}
+        const handles = ["first", "second"].map((name) => {{
+          const handle = acquireConnection("key", createClient);
+          handle.on("message", () => console.log(name));
+          return handle;
+        }});
+        handles[0].disconnect();
+        clients[0].emit("message");
+        await printOutcome(handles[1].sentinel("PING"));
+        console.log(clients.length, clients[0].status);
+        acquireConnection("key", createClient);
+        handles[1].disconnect();
+        acquireConnection("key", createClient);
+        console.log(clients.map((client) => client.status ?? "open").join());
+    """).finish() == ["second", "timeout", "1 undefined", "end,open"]
 
 
 def test_redis_py_does_not_return_the_reply_of_an_interrupted_command(shared_cluster, start_program):

@@ -131,7 +131,7 @@ class StatusSample:
 class MemberSample:
     """One `sitelog status` under load. `joined_nodes` are the primary and the voters, unless suspect.
 
-    `retained_log_bytes` is the least log that one of them retains.
+    `retained_log_bytes` is the least log that one of them retains. `time` is when the command returned.
     """
 
     time: float
@@ -139,6 +139,13 @@ class MemberSample:
     is_undisturbed: bool
     rebuild_count: int
     retained_log_bytes: int
+    start_time: float = 0.0
+    # The end of each reachable node's log; 0 during a rebuild.
+    received_lsns: dict[str, int] = field(default_factory=dict)
+    # The epoch and the commit LSN in the last status of each node, reachable or not.
+    commit_positions: list[str] = field(default_factory=list)
+    # The primary, and the voters that it hears.
+    acknowledging_nodes: list[str] = field(default_factory=list)
 
 
 @dataclass

@@ -75,18 +75,3 @@ def test_wiped_site_that_has_rejoined_is_not_lost_even_if_it_never_answers(histo
     assert not list(check_rule_changes(history))
     history.epochs[-1].time = 80.0
     assert [violation.check for violation in check_rule_changes(history)] == ["rule_weakened"]
-
-
-@pytest.mark.parametrize("old_position, catch_up_time, epoch_time, is_justified", [
-    ("1-5", 95, 68, True), ("1-9", 95, 68, False), ("1-5", 58, 68, False), ("1-5", 95, 80, False)])
-def test_restarted_site_is_lost_only_while_it_is_behind(history, old_position, catch_up_time, epoch_time,
-                                                        is_justified):
-    """b1 rejoins at time 70."""
-    history.cluster_commands += [ClusterCommand(55, 55, ["kill", "b1"]),
-                                 ClusterCommand(57, 57, ["start", "b1"])]
-    history.operations += [
-        Operation([["GET", "key"]], node=node, return_time=time, session_position=position)
-        for node, time, position in (("b1", 50, old_position), ("a1", 51, "1-9"),
-                                     ("b1", catch_up_time, "1-9"))]
-    history.epochs.append(Epoch(2, "a1", 9, epoch_time, "", "ANY 1 OF standbys", True))
-    assert (not list(check_rule_changes(history))) == is_justified

@@ -31,9 +31,6 @@ def test_checker_accepts_site_loss_rule_after_site_loss(history_directory, comma
 def test_checker_accepts_site_loss_rule_while_a_restarted_node_is_behind(history_directory):
     history = load_history(history_directory)
     weaken_last_epoch(history, (11, "kill dr"), (8, "start dr2"))
-    for operation in history.operations:
-        if operation.node == "dr2" and operation.session_position is not None:
-            operation.session_position = history.run.start_position
     for sample in history.member_samples:
-        sample.joined_nodes = [node for node in sample.joined_nodes if node != "dr2"]
+        sample.received_lsns["dr2"] = 0
     assert not list(check_rule_changes(history))

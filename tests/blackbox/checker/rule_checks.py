@@ -1,7 +1,7 @@
 """Checks that the rule is weakened only by an operator, or after the real loss of a site.
 
 The injector's own commands, the hosts' heartbeats and the clients' replies decide whether a site was lost.
-A report of the cluster can only end a loss.
+A report of the cluster can end a loss. Only the LSNs of a restarted node that is behind can prolong one.
 """
 
 from collections.abc import Iterator
@@ -9,7 +9,8 @@ from dataclasses import dataclass
 from itertools import chain, pairwise, product
 
 from ..history import ClusterCommand, Deployment, History
-from ..replies import is_result, parse_position
+from ..replies import is_result
+from .behind_periods import find_behind_periods
 from .violation import Violation
 
 # After a fault ends, its processes may take this long to connect and be heard.
@@ -34,7 +35,7 @@ class Outage:
 
 @dataclass(frozen=True)
 class EmptyPeriod:
-    """From the wipe or the kill of `node` until it has caught up."""
+    """From the wipe of `node`, or its start with old data, until it has caught up."""
 
     node: str
     start_time: float
@@ -104,35 +105,17 @@ def find_empty_periods(history: History, deployment: Deployment) -> Iterator[Emp
             yield EmptyPeriod(node, wipe.start_time, end_time)
 
 
-def find_restart_periods(history: History, deployment: Deployment) -> Iterator[EmptyPeriod]:
-    """A killed node is behind unless it had reported the newest position seen before its start.
-
-    It has caught up once it rejoins, or reports that position.
-    """
-    positions = [(operation.return_time, operation.node, parse_position(operation.session_position))
-                 for operation in history.operations if operation.session_position is not None]
+def find_restart_periods(history: History, deployment: Deployment,
+                         outages: list[Outage]) -> Iterator[EmptyPeriod]:
+    """A `start` creates a process only for a node that is down."""
+    commands = sorted(history.cluster_commands, key=lambda command: command.start_time)
     for node in deployment.node_sites:
-        kill_time = None
-        for command in sorted(history.cluster_commands, key=lambda command: command.start_time):
-            verb, target, *_ = command.arguments
-            if node not in select_processes(deployment, target):
-                continue
-            if verb == "kill" and kill_time is None:
-                kill_time = command.start_time
-            elif verb == "wipe":
-                kill_time = None
-            elif verb == "start" and kill_time is not None:
-                old_positions = [entry for entry in positions if entry[0] < command.start_time]
-                newest_position = max((position for _, _, position in old_positions), default=(0, 0))
-                own_position = max((position for _, source, position in old_positions if source == node),
-                                   default=(0, 0))
-                answer_times = (time for time, source, position in positions if source == node
-                                and time > command.start_time and position >= newest_position)
-                end_time = min(chain(answer_times, list_rejoin_times(history, node, command.end_time)),
-                               default=float("inf"))
-                if own_position < newest_position:
-                    yield EmptyPeriod(node, kill_time, end_time)
-                kill_time = None
+        starts = [command for command in commands if command.arguments[0] == "start"
+                  and node in select_processes(deployment, command.arguments[1])
+                  and any(outage.processes == {node}
+                          and outage.start_time <= command.start_time <= outage.end_time
+                          for outage in outages)]
+        yield from (EmptyPeriod(node, *period) for period in find_behind_periods(history, node, starts))
 
 
 def is_any_site_lost(deployment: Deployment, outages: list[Outage], empty_periods: list[EmptyPeriod],
@@ -145,7 +128,7 @@ def is_any_site_lost(deployment: Deployment, outages: list[Outage], empty_period
                    and outage.processes in ({node}, {observer, node}) for outage in outages)
 
     def has_lost_node(observer: str, node: str) -> bool:
-        """A node that has not caught up at `time` must have been separated only until its wipe or kill."""
+        """A node that has not caught up at `time` must have been separated only until its wipe or start."""
         last_time = min((period.start_time for period in empty_periods
                          if period.node == node and period.start_time <= time <= period.end_time),
                         default=time)
@@ -162,7 +145,8 @@ def is_any_site_lost(deployment: Deployment, outages: list[Outage], empty_period
 def check_rule_changes(history: History) -> Iterator[Violation]:
     for deployment in history.deployments:
         outages = find_outages(deployment, history.cluster_commands) + convert_silences(history)
-        empty_periods = [*find_empty_periods(history, deployment), *find_restart_periods(history, deployment)]
+        empty_periods = [*find_empty_periods(history, deployment),
+                         *find_restart_periods(history, deployment, outages)]
         for earlier, later in pairwise(history.epochs):
             decision_times = (later.time - step * DECISION_STEP_SECONDS
                               for step in range(int(RECOVERY_SECONDS / DECISION_STEP_SECONDS)))

@@ -282,9 +282,10 @@ def test_addresses_are_updated_only_to_those_of_the_node(cluster, tmp_path):
 
     cluster.pause_processes("dr2")
     wait_until(lambda: not cluster.get_node_status("dr2")["reachable"], "dr2 is unreachable")
+    assert "writes could depend on dr2" in get_refusal(update_address("dr2", "peer"))
     cluster.wait_for_status(lambda status: not status["writable"], "writes stop")
     assert "in its own file" in get_refusal(update_address("dr2", "client"))
-    wait_for_refusal(lambda: update_address("dr2", "peer"), "writes could depend on dr2")
+    assert "writes could depend on dr2" in get_refusal(update_address("dr2", "peer"))
     cluster.resume_processes("dr2")
     cluster.wait_for_status(lambda status: status["writable"], "writes resume")
 

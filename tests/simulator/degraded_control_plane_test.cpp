@@ -319,6 +319,53 @@ TEST_P(DegradedControlPlaneTest, StandbyBecomesAVoterWithoutMonitorsAndRecoveryA
   kill_processes("monitors");
   resume_processes("dr2");
   run_for(2s);
+  kill_processes("dr1");
+  run_for(1s);
+  EXPECT_TRUE(wait_for_confirmation(1s));
+
+  kill_processes("all");
+  for (const char* name : {"dr1", "monitor3"}) start_processes(name);
+  EXPECT_FALSE(wait_for_new_epoch(8s));
+  // Only the amendment on the disk of dr1 names dr2 as a voter. Without it, dr1 would be a quorum.
+  ASSERT_FALSE(consensus::contains_name(get_record().voters(), "dr2"));
+  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("or suspect: main1, main2, main3, main4, dr2"));
+  // dr2 completes the quorum. No monitor observed the restarts, so the recovery also needs a node of main.
+  start_processes("dr2");
+  EXPECT_FALSE(wait_for_new_epoch(5s));
+  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("cannot rule out a rollback"));
+  start_processes("main1");
+  EXPECT_TRUE(wait_for_new_epoch(5s));
+}
+
+// The monitors observe the commits, so the restarted dr1 and dr2 are a quorum without main.
+TEST_P(DegradedControlPlaneTest, VoterAddedWithoutEtcdIsAwaitedAfterEveryNodeRestarts) {
+  start_cluster();
+  remove_voter("dr2");
+  ++world_.etcd.outage_count;
+  run_for(10s);
+  resume_processes("dr2");
+  run_for(2s);
+  kill_processes("dr1");
+  run_for(1s);
+  EXPECT_TRUE(wait_for_confirmation(1s));
+
+  for (const auto& node : get_cluster().get_nodes()) node->kill();
+  run_for(2s);
+  --world_.etcd.outage_count;
+  start_processes("dr1");
+  EXPECT_FALSE(wait_for_new_epoch(8s));
+  ASSERT_FALSE(consensus::contains_name(get_record().voters(), "dr2"));
+  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("or suspect: main1, main2, main3, main4, dr2"));
+  start_processes("dr2");
+  EXPECT_TRUE(wait_for_new_epoch(5s));
+}
+
+TEST_P(DegradedControlPlaneTest, VoterAddedWithoutMonitorsIsAwaitedWhileItIsPaused) {
+  start_cluster();
+  remove_voter("dr2");
+  kill_processes("monitors");
+  resume_processes("dr2");
+  run_for(2s);
   // Pauses, because a recovery would not rely on either node alone after a restart that no monitor observed.
   pause_processes("dr1");
   run_for(1s);

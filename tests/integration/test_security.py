@@ -150,7 +150,9 @@ def test_node_cannot_acknowledge_under_another_name(cluster):
     cluster.start_processes("dr1")
     wait_until(lambda: r'the certificate is for \"main4\", not \"dr1\"' in cluster.read_log("main1"),
                "main1 rejects dr1's certificate")
-    writer = connect_client(cluster, "main1", "writer")
+    # The first primary is main1 only if every session opens within failure_timeout.
+    primary = cluster.wait_for_status(lambda status: status["primary"], "a primary serves")["primary"]
+    writer = connect_client(cluster, primary, "writer")
     with pytest.raises(redis.ResponseError, match="NOQUORUM|UNKNOWN"):
         writer.set("key", "value")
 

@@ -192,6 +192,24 @@ TEST(WriteBudgetTest, WriteWithoutBudgetGetsBusyAndHasNoEffect) {
   EXPECT_THAT(client.call_pipeline({"INCR counter", "INCR counter"}), ElementsAre("1", "2"));
 }
 
+TEST(PrefetchDelayTest, WriteThatNoWorkerLoadsWithinTheQueueDelayGetsBusyAndHasNoEffect) {
+  config::Config config = make_config_with_default_queue_delay();
+  config.clients.prefetch_thread_count = 0;  // As if every worker waited for the disk.
+  FakeNode node(config);
+  node.get_storage().set_cache_cold(true);
+  TestClient client = node.connect();
+  // The prefetcher checks its queue when another request arrives.
+  std::size_t request_count = 0;
+  wait_until([&] {
+    client.send_lines({"INCR counter"});
+    ++request_count;
+    return client.has_reply();
+  });
+  EXPECT_GT(request_count, 1U);
+  EXPECT_EQ(client.receive_reply(), "-BUSY the write waited too long to be executed");
+  EXPECT_EQ(node.get_record_count(), 0U);
+}
+
 TEST_F(WritePathTest, RefusesRequestsBeyondTheTotalByteLimit) {
   node_.hold_commits();
   const std::string value(kMiB, 'v');

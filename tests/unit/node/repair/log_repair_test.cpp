@@ -2,6 +2,7 @@
 
 #include "base/encoding.h"
 #include "node/repair/log_scrubber.h"
+#include "replication/copy/damaged_frames.h"
 #include "replication/copy/log_repairer.h"
 #include "unit/log/log_fixture.h"
 #include "unit/replication/fake_copy_host.h"
@@ -97,6 +98,24 @@ TEST_F(LogRepairTest, RepairsAnyByteAndKeepsAppending) {
   write_frames(2, kFrameBytes);
   EXPECT_EQ(reopen_log().condition, log::LogCondition::kClean);
   expect_log_range(0, kLogBytes + 2 * kFrameBytes);
+}
+
+TEST_F(LogRepairTest, FileOfCopiedDamageIsReportedAtEachStartAndRemovedAfterTheRepair) {
+  flip_bit(40'500);
+  get_or_throw(file_system_.create_directory("store"));
+  get_or_throw(replication::export_damaged_frames(file_system_, *log_, Lsn{40'000}, Lsn{kLogBytes}, "store"));
+  const auto restart_and_list_files = [&] {
+    reopen_log(Lsn{kLogBytes});
+    get_or_throw(replication::report_damaged_frames(file_system_, *log_, "store"));
+    return get_or_throw(file_system_.list_directory("store"));
+  };
+  for (int count = 0; count < 2; ++count)
+    EXPECT_THAT(restart_and_list_files(), ElementsAre(::testing::EndsWith(".log.damaged")));
+  ASSERT_EQ(repair_log(), 1U);
+  repairer_.reset();
+  EXPECT_THAT(restart_and_list_files(), IsEmpty());
+  EXPECT_THAT(log_->take_damage_reports(), IsEmpty());
+  expect_log_range(0, kLogBytes);
 }
 
 TEST_F(LogRepairTest, RepairsAnyUnreadableBlock) {

@@ -21,9 +21,10 @@ constexpr Duration kWatchdogTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
+// A suspension of the host must count as a pause, because commits can continue during it.
 template <class Handler, class... Arguments>
 void MonitorProcess::dispatch_event(Handler handler, Arguments&&... arguments) {
-  (monitor_.*handler)(Clock::now(), std::forward<Arguments>(arguments)...);
+  (monitor_.*handler)(get_time_since_boot(), std::forward<Arguments>(arguments)...);
   update_discovery();
 }
 
@@ -39,7 +40,7 @@ MonitorProcess::MonitorProcess(config::Config config, const std::string& name)
       self_(*get_or_throw(config_.find_monitor(name))),
       transport_(get_or_throw(net::Transport::create(io_context_, config_, self_, *this))),
       sentinel_server_(get_or_throw(SentinelServer::create(config_, self_))),
-      monitor_(config_, name, *this, Clock::now()),
+      monitor_(config_, name, *this, get_time_since_boot()),
       tick_timer_(io_context_, kTickInterval, [this] { handle_tick(); }),
       etcd_(config_, self_),
       election_(

@@ -49,6 +49,28 @@ std::vector<ObservedNode> observe_nodes(const ClusterClient& client, consensus::
   return nodes;
 }
 
+// Returns an entry for each member that answers this host, but cannot open its data.
+std::vector<consensus::NodeView> fetch_unopened_nodes(const ClusterClient& client,
+                                                      const ClusterState& state) {
+  auto nodes = map_in_parallel(state.view.record().configuration().members(), [&](const Member& member) {
+    node::NodeRequest request;
+    request.mutable_get_state();
+    const node::NodeResponse response =
+        client.connect(member.name(), member.peer_address())
+            .and_then([&](const std::unique_ptr<net::RpcClient>& connection) {
+              return connection->call_message<node::NodeResponse>(request, kProbeTimeout);
+            })
+            .value_or(node::NodeResponse{});
+    consensus::NodeView node;
+    node.set_name(member.name());
+    node.set_unopened_end_epoch(response.unopened_store().max_data_end_epoch());
+    node.set_unopened_end_lsn(response.unopened_store().max_data_end_lsn());
+    return node;
+  });
+  std::erase_if(nodes, [](const consensus::NodeView& node) { return node.unopened_end_lsn() == 0; });
+  return nodes;
+}
+
 // A primary that has answered nobody may only be paused. A refused connection is no evidence against
 // that, because it can come from a firewall.
 Result<> check_silent_primary(const ClusterState& state, const std::vector<ObservedNode>& nodes,
@@ -132,7 +154,9 @@ Result<> check_connections(const ClusterClient& client, const ClusterState& stat
 
 Result<> depose_old_primary(const ClusterClient& client, const ClusterState& state,
                             consensus::Operation& operation) {
+  auto unopened_nodes = std::async(std::launch::async, [&] { return fetch_unopened_nodes(client, state); });
   const std::vector<ObservedNode> nodes = observe_nodes(client, operation);
+  for (const consensus::NodeView& node : unopened_nodes.get()) *operation.add_unreachable_nodes() = node;
   for (const ObservedNode& node : nodes) {
     if (std::ranges::count(operation.observed_nodes(), node.name, &consensus::NodeView::name) != 0) continue;
     consensus::NodeView& entry = *operation.add_observed_nodes();

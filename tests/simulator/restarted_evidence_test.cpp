@@ -145,7 +145,17 @@ TEST_P(RestartedEvidenceTest, ForcedPromotionEndsTheWaitAfterAnUnobservedPowerLo
   EXPECT_TRUE(wait_for_new_epoch(8s));
 }
 
-TEST_P(RestartedEvidenceTest, RunningMonitorsFailOverAfterEveryNodeLosesPowerSilently) {
+TEST_P(RestartedEvidenceTest, RollbackWhileTheMonitorsAreCutOffLosesNoWrite) {
+  start_cluster_without_dr2();
+  add_monitor_cut(1);
+  kill_nodes_and_roll_back("dr1");
+  add_monitor_cut(-1);
+  start_processes("dr1");
+  expect_wait_for_main();
+}
+
+// The monitors and dr1 see the same as in the previous test.
+TEST_P(RestartedEvidenceTest, RecoveryWaitsAfterEveryNodeLosesPowerSilently) {
   start_cluster_without_dr2();
   add_monitor_cut(1);
   run_for(200ms);
@@ -153,20 +163,89 @@ TEST_P(RestartedEvidenceTest, RunningMonitorsFailOverAfterEveryNodeLosesPowerSil
   run_for(3s);
   add_monitor_cut(-1);
   start_processes("dr1");
+  expect_wait_for_main();
+}
+
+TEST_P(RestartedEvidenceTest, RollbackOfANodeThatIsCutOffWithThePrimaryLosesNoWrite) {
+  start_cluster();
+  for (const char* target : {"main", "dr1"}) {
+    for (const char* peer : {"dr2", "monitor2", "monitor3"}) add_cut(target, peer);
+  }
+  kill_processes("monitor1");
+  run_for(200ms);
+  auto old_disk = get_node("dr1").get_disk().make_copy(world_.random);
+  run_for(3s);
+  ASSERT_TRUE(wait_for_confirmation(1s));
+  for (const char* target : {"main", "dr1"}) kill_processes(target);
+  world_.log_oracle.observe_undetectable_rollback("dr1");
+  get_node("dr1").replace_disk(std::move(old_disk));
+  for (const char* target : {"main", "dr1"}) {
+    for (const char* peer : {"dr2", "monitor2", "monitor3"}) add_cut(target, peer, -1);
+  }
+  start_processes("dr1");
+  EXPECT_FALSE(wait_for_new_epoch(10s));
+  start_processes("main");
+  EXPECT_TRUE(wait_for_confirmation(5s));
+}
+
+TEST_P(RestartedEvidenceTest, RolledBackWitnessDoesNotReviveAnEndedFreeze) {
+  start_cluster();
+  for (const char* name : {"dr1", "dr2", "main3", "main4"}) pause_processes(name);
+  run_for(4s);
+  ASSERT_THAT(get_node("main2").get_replica().make_status().amendment().freezes(), testing::SizeIs(1));
+  auto old_disk = get_node("main2").get_disk().make_copy(world_.random);
+  add_monitor_cut(1);
+  resume_processes("dr");
+  ASSERT_TRUE(wait_for_confirmation(5s));
+  run_for(2s);
+  kill_nodes();
+  world_.log_oracle.observe_undetectable_rollback("main2");
+  get_node("main2").replace_disk(std::move(old_disk));
+  add_monitor_cut(-1);
+  start_processes("main2");
+  EXPECT_FALSE(wait_for_new_epoch(10s));
+  start_processes("dr");
+  EXPECT_TRUE(wait_for_confirmation(8s)) << get_view("monitor3").reason();
+}
+
+TEST_P(RestartedEvidenceTest, RestartDuringTheSilentLossOfASiteDoesNotBlockAFailover) {
+  start_cluster();
+  add_cut("main", "all");
+  kill_processes("main");
+  for (const char* name : {"dr1", "dr2"}) kill_processes(name);
+  run_for(8s);
+  start_processes("dr");
   EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor3").reason();
 }
 
-// The monitors and dr1 see the same as in the previous test.
-TEST_P(RestartedEvidenceTest, RollbackWhileTheMonitorsAreCutOffLosesNoWrite) {
-  start_cluster_without_dr2();
-  add_monitor_cut(1);
-  kill_nodes_and_roll_back("dr1");
-  add_monitor_cut(-1);
+TEST_P(RestartedEvidenceTest, SilentRebootBeforeTheLossOfASiteDoesNotBlockAFailover) {
+  start_cluster();
+  add_cut("dr1", "all");
+  kill_processes("dr1");
+  run_for(3s);
+  add_cut("main", "all");
+  kill_processes("main");
+  add_cut("dr1", "all", -1);
   start_processes("dr1");
+  EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor3").reason();
+}
+
+// Both disks are from one commit set, whose third node does not return.
+TEST_P(RestartedEvidenceTest, RollbackOfTwoDisksLosesNoWrite) {
+  start_cluster_without_dr2();
+  for (const char* name : {"main3", "main4"}) kill_processes(name);
+  run_for(3s);
+  kill_processes("monitors");
+  auto old_disk = get_node("main2").get_disk().make_copy(world_.random);
+  kill_nodes_and_roll_back("dr1");
+  world_.log_oracle.observe_undetectable_rollback("main2");
+  get_node("main2").replace_disk(std::move(old_disk));
+  for (const char* name : {"main2", "dr1", "monitors"}) start_processes(name);
   // The activation that follows the claim would end the process with a violation.
   if (wait_until(10s, [&] { return get_record().fence_epoch() > get_record().epoch(); }))
-    GTEST_SKIP() << "known issue: a recovery rests on dr1, which lacks confirmed writes";
-  expect_wait_for_main();
+    GTEST_SKIP() << "known issue: a recovery rests on main2 and dr1, which lack confirmed writes";
+  start_processes("main1");
+  EXPECT_TRUE(wait_for_confirmation(8s));
 }
 
 TEST_P(RestartedEvidenceTest, SurvivingMonitorTakesTheLeaseAndFailsOverToRestartedNodes) {

@@ -394,6 +394,7 @@ ClusterView Monitor::get_view() const {
     NodeView& node = *view.add_nodes();
     node.set_name(name);
     node.set_is_reachable(peers_.find_node(name) != nullptr);
+    node.set_is_refusing(peers_.is_refusing(name));
     node.set_silence_ms(to_milliseconds(peers_.get_silence(name)));
     if (const NodeStatus* status = peers_.find_last_status(name)) *node.mutable_status() = *status;
     const Position unopened_end = peers_.find_unopened_data_end(name).value_or(Position{});

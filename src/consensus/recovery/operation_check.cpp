@@ -131,7 +131,7 @@ rule::Rule get_rule_after_site_loss(const Membership& membership) {
 
 // Whether node `name` is down, and not merely paused or briefly unreachable.
 bool has_node_failed(const RecoveryContext& context, const std::string& name) {
-  return context.peers.is_refusing(name) ||
+  return context.peers.is_stopped(name) ||
          context.peers.get_common_silence(name) >= context.config.timeouts.failure_timeout;
 }
 
@@ -262,26 +262,34 @@ const NodeStatus* find_observed_status(const Operation& operation, const std::st
 }
 
 // Whether node `name` answers neither this monitor nor the operator's host, but a node or a monitor beyond a
-// partition has heard it within `failure_timeout`.
+// partition has heard it within `failure_timeout`. This monitor's refused connection outweighs that only if
+// the observer has lost its connection too.
 bool is_heard_by_observed_node(const RecoveryContext& context, const Operation& operation,
                                const std::string& name) {
-  if (context.peers.is_refusing(name) || find_observed_status(operation, name) != nullptr) return false;
+  if (find_observed_status(operation, name) != nullptr) return false;
+  const bool is_stopped = context.peers.is_stopped(name);
   const auto timeout_ms = to_milliseconds(context.config.timeouts.failure_timeout);
   const bool is_heard_by_monitor =
       std::ranges::any_of(operation.unreachable_nodes(), [&](const NodeView& node) {
-        return node.name() == name && node.has_status() && node.silence_ms() < timeout_ms;
+        return node.name() == name && node.has_status() && node.silence_ms() < timeout_ms &&
+               !(is_stopped && node.is_refusing());
       });
   return is_heard_by_monitor || std::ranges::any_of(operation.observed_nodes(), [&](const NodeView& node) {
            const auto& silences = node.status().member_silences();
            const auto silence = std::ranges::find(silences, name, &Silence::node);
-           return silence != silences.end() && silence->duration_ms() < timeout_ms;
+           return silence != silences.end() && silence->duration_ms() < timeout_ms &&
+                  (!is_stopped || contains_name(node.status().connected_peers(), name));
          });
 }
 
-// Returns the end of the data that the running node `name` cannot open, as this or another monitor knows it.
+// Returns the end of the data that the running node `name` cannot open, as any monitor or the command knows
+// it.
 Position find_unopened_end(const RecoveryContext& context, const Operation& operation,
                            const std::string& name) {
-  Position end_position = context.peers.find_unopened_data_end(name).value_or(Position{});
+  // A node that has stopped reporting may only be paused.
+  const Duration grace_period =
+      context.peers.is_stopped(name) ? Duration{} : context.config.timeouts.failure_timeout;
+  Position end_position = context.peers.find_unopened_data_end(name, grace_period).value_or(Position{});
   for (const NodeView& node : operation.unreachable_nodes()) {
     if (node.name() != name) continue;
     end_position =
@@ -290,8 +298,9 @@ Position find_unopened_end(const RecoveryContext& context, const Operation& oper
   return end_position;
 }
 
-// Whether the old primary runs in `site`, of which this monitor reaches no node. A forced promotion then
-// abandons that side of the partition as a whole.
+// Whether the old primary runs in `site`, of which no node has been heard for `site_loss_timeout`. A forced
+// promotion then abandons that side of the partition as a whole, unless the rule in force lets that site
+// confirm writes alone: the cut would then lose them although no node has failed.
 bool is_partitioned_primary_site(const RecoveryContext& context, const Operation& operation,
                                  const std::string& site) {
   const Membership& membership = context.membership;
@@ -299,7 +308,11 @@ bool is_partitioned_primary_site(const RecoveryContext& context, const Operation
   const auto primary_index = membership.find_index(context.record.primary());
   return primary_index && rule::contains(site_nodes, *primary_index) &&
          find_observed_status(operation, context.record.primary()) != nullptr &&
-         (site_nodes & membership.find_nodes(context.peers.get_reachable_nodes())) == 0;
+         !membership.get_rule().is_satisfied(*primary_index, site_nodes) &&
+         std::ranges::all_of(membership.get_names(site_nodes), [&](const std::string& name) {
+           return context.peers.find_node(name) == nullptr &&
+                  context.peers.get_common_silence(name) >= context.config.timeouts.site_loss_timeout;
+         });
 }
 
 // A forced promotion may give up only the log of nodes that are not running, or of the primary's partitioned

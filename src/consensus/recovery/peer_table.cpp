@@ -19,9 +19,27 @@ PeerTable::PeerTable(const config::TimeoutConfig& timeouts, TimePoint now)
 // Whether the epoch of `record` can commit no more. Silence does not show that: the primary may be paused.
 bool PeerTable::has_primary_stopped(const ClusterRecord& record) const {
   const NodeStatus* status = find_last_status(record.primary());
-  return is_refusing(record.primary()) ||
+  return is_stopped(record.primary()) ||
          (status != nullptr && status->epoch() == record.epoch() &&
           (status->incarnation() != record.primary_incarnation() || status->fence_epoch() > record.epoch()));
+}
+
+// Whether `name` may be taking part in commits that it does not report: a cut is as silent as a power loss.
+bool PeerTable::can_commit_unobserved(const ClusterRecord& record, const std::string& name) const {
+  const Duration max_silence = std::max(kMaxObservationGap, get_reachability_timeout());
+  if (get_silence(name) <= max_silence) return false;
+  const Peer* peer = find_peer(name);
+  if (peer == nullptr) return true;
+  const bool is_fenced = peer->node_status && peer->node_status->fence_epoch() > record.epoch();
+  return !is_fenced && !peer->is_stopped && now_ - peer->stop_time > max_silence;
+}
+
+void PeerTable::record_observation_gaps(const ClusterRecord& record) {
+  if (!can_commit_unobserved(record, record.primary()) || has_primary_stopped(record)) return;
+  for (const Member& member : record.configuration().members()) {
+    if (can_commit_unobserved(record, member.name()))
+      peers_[member.name()].min_observation_time = now_ + kMaxObservationGap;
+  }
 }
 
 Duration PeerTable::advance_time(TimePoint now, const ClusterRecord* record) {
@@ -32,7 +50,10 @@ Duration PeerTable::advance_time(TimePoint now, const ClusterRecord* record) {
       peer.commit_observation.is_interrupted |= peer.commit_observation.epoch != ended_epoch;
   }
   const Duration interval = now - std::exchange(now_, now);
-  if (interval <= get_pause_threshold(timeouts_)) return {};
+  if (interval <= get_pause_threshold(timeouts_)) {
+    if (record != nullptr && record->epoch() != 0) record_observation_gaps(*record);
+    return {};
+  }
   timer_start_time_ += interval;
   for (auto& [name, peer] : peers_) {
     peer.silence_start_time += interval;
@@ -43,8 +64,11 @@ Duration PeerTable::advance_time(TimePoint now, const ClusterRecord* record) {
 }
 
 void PeerTable::record_contact(const std::string& name, TimePoint time) {
-  TimePoint& contact_time = peers_[name].contact_time;
-  contact_time = std::max(contact_time, time);
+  Peer& peer = peers_[name];
+  peer.contact_time = std::max(peer.contact_time, time);
+  // The margin is for the messages that were in transit when the process ended.
+  if (time - peer.refusal_start_time > kMaxObservationGap && std::exchange(peer.is_stopped, false))
+    peer.stop_time = now_;
 }
 
 void PeerTable::record_data_contact(const std::string& name, TimePoint time) {
@@ -86,16 +110,22 @@ void PeerTable::update_unopened_node(const std::string& name, const StoreReport&
   Peer& peer = peers_[name];
   peer.unopened_data_end = {Epoch{report.max_data_end_epoch()}, Lsn{report.max_data_end_lsn()}};
   peer.unopened_expiry_time = now_ + get_reachability_timeout();
+  peer.stop_time = now_;
 }
 
-std::optional<Position> PeerTable::find_unopened_data_end(const std::string& name) const {
+std::optional<Position> PeerTable::find_unopened_data_end(const std::string& name,
+                                                          Duration grace_period) const {
   const Peer* peer = find_peer(name);
-  if (peer == nullptr || now_ >= peer->unopened_expiry_time) return std::nullopt;
+  if (peer == nullptr || now_ >= peer->unopened_expiry_time + grace_period) return std::nullopt;
   return peer->unopened_data_end;
 }
 
 void PeerTable::update_connection(const std::string& name, PeerState state) {
-  peers_[name].is_refusing = state == PeerState::kRefused;
+  Peer& peer = peers_[name];
+  const bool is_refusing = state == PeerState::kRefused;
+  if (std::exchange(peer.is_refusing, is_refusing) == is_refusing) return;
+  if (is_refusing) peer.refusal_start_time = now_;
+  if (std::exchange(peer.is_stopped, is_refusing)) peer.stop_time = now_;
 }
 
 bool PeerTable::is_reachable(const Peer& peer) const {
@@ -135,6 +165,11 @@ bool PeerTable::is_refusing(const std::string& name) const {
   return peer != nullptr && peer->is_refusing;
 }
 
+bool PeerTable::is_stopped(const std::string& name) const {
+  const Peer* peer = find_peer(name);
+  return peer != nullptr && peer->is_stopped;
+}
+
 Duration PeerTable::get_silence(const std::string& name) const {
   const Peer* peer = find_peer(name);
   return now_ - (peer == nullptr ? timer_start_time_ : std::max(peer->silence_start_time, timer_start_time_));
@@ -168,7 +203,9 @@ bool PeerTable::has_observed_commits(const ClusterRecord& record, const std::str
     if (last_observation == nullptr || peer->commit_observation.time > last_observation->time)
       last_observation = &peer->commit_observation;
   }
-  return last_observation != nullptr && !last_observation->is_interrupted;
+  const Peer* node = find_peer(name);
+  return last_observation != nullptr && !last_observation->is_interrupted &&
+         (node == nullptr || last_observation->time >= node->min_observation_time);
 }
 
 // A copy can take hours, so a node that returns empty or with old data is no better than one that stays away.

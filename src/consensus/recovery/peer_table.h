@@ -48,12 +48,15 @@ class PeerTable {
   const NodeStatus* find_node(const std::string& name) const;
   const MonitorStatus* find_monitor(const std::string& name) const;
   const NodeStatus* find_last_status(const std::string& name) const;
-  // Returns an upper bound of the end of the data of `name`, while that node reports that it cannot open it.
-  std::optional<Position> find_unopened_data_end(const std::string& name) const;
+  // Returns an upper bound of the end of the data of `name`, while that node reports that it cannot open it,
+  // and for `grace_period` afterwards.
+  std::optional<Position> find_unopened_data_end(const std::string& name, Duration grace_period = {}) const;
 
   Duration get_reachability_timeout() const { return timeouts_.heartbeat_interval * kMissedHeartbeatLimit; }
   NameList get_reachable_nodes() const;
   bool is_refusing(const std::string& name) const;
+  // Whether `name` refuses connections, and no process has heard it since: a firewall refuses them too.
+  bool is_stopped(const std::string& name) const;
   Duration get_silence(const std::string& name) const;
   // Returns for how long neither this monitor nor any process that it hears has had a message from `name`.
   Duration get_common_silence(const std::string& name) const;
@@ -62,7 +65,8 @@ class PeerTable {
   // The monitor has taken the commit LSN from the last status of `name`.
   void record_commit_observation(const std::string& name);
   // Whether this monitor saw how far `name` could acknowledge in the epoch of `record`: it heard the epoch's
-  // primary, or a process of `name` with a verified log, and no pause has interrupted that since.
+  // primary, or a process of `name` with a verified log, and neither a pause nor an observation gap has
+  // followed. In such a gap, both nodes are silent, and neither is known to be stopped or fenced.
   bool has_observed_commits(const ClusterRecord& record, const std::string& name) const;
 
   // Whether the normal rule cannot be met without the lost sites, whichever member is the primary. A site is
@@ -87,7 +91,12 @@ class PeerTable {
     TimePoint contact_time;
     TimePoint data_time;  // As `contact_time`, for data contacts.
     bool is_refusing = false;
+    bool is_stopped = false;
+    TimePoint refusal_start_time;
+    TimePoint stop_time;  // When `is_stopped` last ended, or it last reported that it cannot open its data.
     CommitObservation commit_observation;
+    TimePoint
+        min_observation_time;  // Earlier statuses preceded an observation gap, or may have waited in it.
     Position unopened_data_end;
     TimePoint unopened_expiry_time;
   };
@@ -95,6 +104,8 @@ class PeerTable {
   void record_silence(const Silence& silence);
   bool is_reachable(const Peer& peer) const;
   bool has_primary_stopped(const ClusterRecord& record) const;
+  bool can_commit_unobserved(const ClusterRecord& record, const std::string& name) const;
+  void record_observation_gaps(const ClusterRecord& record);
   bool is_node_lost(const std::string& name) const;
   const Peer* find_peer(const std::string& name) const;
 

@@ -323,6 +323,15 @@ class ForcedPromotionTest : public RecoveryPlanTest {
     return result ? "accepted" : result.error().message;
   }
 
+  // dr1 stays reachable.
+  void run_for(Duration duration) {
+    NodeStatus status = *peers_.find_node("dr1");
+    for (const TimePoint end_time = peers_.get_time() + duration; peers_.get_time() < end_time;)
+      peers_.advance_time(peers_.get_time() + 10ms);
+    status.set_sequence(status.sequence() + 1);
+    peers_.update_node("dr1", status);
+  }
+
   Operation operation_;
 };
 
@@ -369,6 +378,81 @@ TEST_F(ForcedPromotionTest, WaitsUntilNoMonitorHasHeardThePrimaryWithinFailureTi
   EXPECT_THAT(check_promotion(), HasSubstr("node main1 may hold more log"));
   node.set_silence_ms(node.silence_ms() + 1);
   EXPECT_EQ(check_promotion(), "accepted");
+}
+
+TEST_F(ForcedPromotionTest, RefusedConnectionDoesNotOutweighAMonitorThatIsNotRefused) {
+  peers_.update_connection("main1", PeerState::kRefused);
+  NodeView& node = *operation_.add_unreachable_nodes();
+  node.set_name("main1");
+  node.mutable_status()->set_is_registered(true);
+  EXPECT_THAT(check_promotion(), HasSubstr("node main1 may hold more log"));
+  node.set_is_refusing(true);
+  EXPECT_EQ(check_promotion(), "accepted");
+}
+
+TEST_F(ForcedPromotionTest, RefusedConnectionDoesNotOutweighANodeThatIsStillConnected) {
+  peers_.update_connection("main1", PeerState::kRefused);
+  NodeView& node = *operation_.add_observed_nodes();
+  node.set_name("dr2");
+  node.mutable_status()->add_member_silences()->set_node("main1");
+  EXPECT_EQ(check_promotion(), "accepted");
+  node.mutable_status()->add_connected_peers("main1");
+  EXPECT_THAT(check_promotion(), HasSubstr("node main1 may hold more log"));
+}
+
+TEST_F(ForcedPromotionTest, KeepsTheUnopenedLogOfANodeThatIsSilentForLessThanFailureTimeout) {
+  StoreReport report;
+  report.set_max_data_end_lsn(101);
+  peers_.update_unopened_node("dr2", report);
+  run_for(3s);
+  EXPECT_THAT(check_promotion(), HasSubstr("it cannot open its data"));
+  peers_.update_connection("dr2", PeerState::kRefused);
+  EXPECT_EQ(check_promotion(), "accepted");
+  peers_.update_connection("dr2", PeerState::kDisconnected);
+  run_for(config_.timeouts.failure_timeout);
+  EXPECT_EQ(check_promotion(), "accepted");
+}
+
+TEST_F(ForcedPromotionTest, RefusalOfAPrimaryThatOthersHearDoesNotKeepAnObservationAcrossAPause) {
+  record_.set_epoch(1);
+  NodeStatus status = *peers_.find_node("dr1");
+  status.set_epoch(1);
+  status.set_sequence(1);
+  peers_.update_node("dr1", status);
+  peers_.record_commit_observation("dr1");
+  peers_.update_connection("main1", PeerState::kRefused);
+  peers_.advance_time(peers_.get_time() + 2s, &record_);
+  EXPECT_TRUE(peers_.has_observed_commits(record_, "dr1"));
+
+  status.set_sequence(2);
+  status.add_member_silences()->set_node("main1");
+  peers_.update_node("dr1", status);
+  peers_.advance_time(peers_.get_time() + 2s, &record_);
+  EXPECT_FALSE(peers_.has_observed_commits(record_, "dr1"));
+}
+
+// The command reaches main1, which holds more log than dr1.
+class PartitionedSiteTest : public ForcedPromotionTest {
+ protected:
+  PartitionedSiteTest() {
+    NodeView& node = *operation_.add_observed_nodes();
+    node.set_name("main1");
+    node.mutable_status()->set_cluster_id(record_.cluster_id());
+    node.mutable_status()->set_flushed_lsn(101);
+  }
+};
+
+TEST_F(PartitionedSiteTest, IsNotGivenUpBeforeSiteLossTimeout) {
+  EXPECT_THAT(check_promotion(), HasSubstr("node main1 is running with the log up to LSN 101"));
+  run_for(config_.timeouts.site_loss_timeout);
+  EXPECT_EQ(check_promotion(), "accepted");
+}
+
+TEST_F(PartitionedSiteTest, IsNotGivenUpIfItCanConfirmWritesAlone) {
+  record_.mutable_configuration()->set_site_loss_rule("ANY 1 OF standbys");
+  record_.mutable_configuration()->set_is_site_loss_rule_active(true);
+  run_for(config_.timeouts.site_loss_timeout);
+  EXPECT_THAT(check_promotion(), HasSubstr("node main1 is running with the log up to LSN 101"));
 }
 
 class DamagedLogRemovalTest : public RecoveryPlanTest {

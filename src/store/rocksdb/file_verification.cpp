@@ -2,6 +2,7 @@
 
 #include <rocksdb/file_system.h>
 #include <rocksdb/sst_file_reader.h>
+#include <rocksdb/table.h>
 
 #include <array>
 
@@ -139,6 +140,10 @@ rocksdb::Status verify_table_file(const std::shared_ptr<rocksdb::FileSystem>& fi
   const std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(file_system);
   rocksdb::Options options;
   options.env = environment.get();
+  // VerifyChecksum skips the partitions of a filter. Open reads them, but only if it has the filter's policy.
+  rocksdb::BlockBasedTableOptions table;
+  table.filter_policy = make_filter_policy();
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   rocksdb::ReadOptions read_options;
   read_options.readahead_size = kReadBytes;
   rocksdb::SstFileReader reader(options);

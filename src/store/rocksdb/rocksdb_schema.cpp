@@ -1,7 +1,6 @@
 #include "store/rocksdb/rocksdb_schema.h"
 
 #include <rocksdb/cache.h>
-#include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 #include <rocksdb/write_buffer_manager.h>
 #include <spdlog/spdlog.h>
@@ -40,7 +39,7 @@ rocksdb::BlockBasedTableOptions make_table_options(std::shared_ptr<rocksdb::Cach
   table.block_cache = std::move(block_cache);
   table.checksum = rocksdb::kXXH3;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/14));
+  table.filter_policy = make_filter_policy();
   table.partition_filters = true;
   table.optimize_filters_for_memory = true;
   table.cache_index_and_filter_blocks = true;
@@ -162,6 +161,10 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& options,
 }
 
 }  // namespace
+
+std::shared_ptr<const rocksdb::FilterPolicy> make_filter_policy() {
+  return std::shared_ptr<const rocksdb::FilterPolicy>(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/14));
+}
 
 Schema make_schema(const RocksDbOptions& options) {
   const std::shared_ptr<rocksdb::Cache> block_cache =

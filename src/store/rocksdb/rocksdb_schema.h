@@ -2,6 +2,7 @@
 #pragma once
 
 #include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
 
 #include <string_view>
 #include <vector>
@@ -47,6 +48,7 @@ struct Schema {
 };
 
 Schema make_schema(const RocksDbOptions& options);
+std::shared_ptr<const rocksdb::FilterPolicy> make_filter_policy();
 
 // Every iterator must use these. The store has no range deletions, and unless it ignores them, RocksDB before
 // 8.7 silently skips the rest of a level after a file whose first block it cannot read.

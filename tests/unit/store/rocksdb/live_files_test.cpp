@@ -120,6 +120,31 @@ TEST_F(LiveFilesTest, TableFileThatShrinksDuringItsVerificationFailsIt) {
   }
 }
 
+TEST_F(LiveFilesTest, VerificationFindsAFlippedBitInEveryBlockOfATableFile) {
+  // Single rows are not ingested, so the file's filter is partitioned.
+  for (int index = 0; index < 8000; ++index) {
+    const std::string id = fmt::format("{:08}", index);
+    const Row row{{KeySpace::kTransfer, id}, {"value"}};
+    state_.position = {Epoch{1}, state_.position.lsn + 10};
+    get_or_throw(storage_->write({{&row, 1}, {}, state_}));
+  }
+  get_or_throw(storage_->flush());
+  const path table_path = find_live_file(".sst");
+  const std::uint64_t file_bytes = std::filesystem::file_size(table_path);
+  ASSERT_GT(file_bytes, 100 * kKiB);
+  std::fstream file(table_path, std::ios::in | std::ios::out | std::ios::binary);
+  const auto flip_bit = [&](std::uint64_t offset) {
+    const int byte = file.seekg(static_cast<std::streamoff>(offset)).get();
+    file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(byte ^ 1)).flush();
+  };
+  for (std::uint64_t offset = 0; offset + kKiB < file_bytes; offset += kKiB) {
+    flip_bit(offset);
+    EXPECT_FALSE(verify_store_file(table_path, ".sst")) << "offset " << offset;
+    flip_bit(offset);
+  }
+  EXPECT_TRUE(verify_store_file(table_path, ".sst"));
+}
+
 TEST_F(LiveFilesTest, ShortenedFileIsCorruptionOnlyWhileItIsLive) {
   const path table_path = write_large_table();
   const ScrubHooks hooks{.before_read = [](std::uint64_t) { return true; }};

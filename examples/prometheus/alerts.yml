@@ -111,7 +111,7 @@ groups:
           or predict_linear(sitelog_node_disk_usable_bytes[30m], 2 * 3600) < 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "The data disk has under 10% left, or will be full within 2 hours."}
+        annotations: {summary: "The disk of log/ or store/ has under 10% left, or will be full within 2 hours."}
 
       - alert: SitelogCertificateExpiring
         expr: sitelog_certificate_expiry_timestamp_seconds - time() < 30 * 86400

@@ -123,19 +123,18 @@ void add_path_metrics(const replication::ReplicationStatus& replication, MetricS
 
 void add_disk_metrics(const std::filesystem::path& directory, const config::StorageConfig& storage,
                       MetricSet& metrics) {
-  std::error_code error;
   // Each of the two directories can be a volume.
-  const std::filesystem::space_info log_space = std::filesystem::space(directory / "log", error);
-  if (error) return;
-  const std::filesystem::space_info store_space = std::filesystem::space(directory / "store", error);
-  if (error) return;
-  const std::filesystem::space_info space =
-      store_space.available < log_space.available ? store_space : log_space;
-  metrics.add_gauge("node_disk_size_bytes", "Size of the fuller file system of log/ and store/.",
-                    space.capacity);
-  metrics.add_gauge("node_disk_usable_bytes",
-                    "Free space above min_free_bytes; at 0 the node accepts no more log.",
-                    space.available - std::min(space.available, storage.min_free_bytes));
+  for (const char* name : {"log", "store"}) {
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(directory / name, error);
+    if (error) continue;
+    metrics.add_gauge("node_disk_size_bytes", "Size of the directory's file system.", space.capacity,
+                      {{"directory", name}});
+    metrics.add_gauge("node_disk_usable_bytes",
+                      "Free space above min_free_bytes; at 0 the node accepts no more log.",
+                      space.available - std::min(space.available, storage.min_free_bytes),
+                      {{"directory", name}});
+  }
 }
 
 }  // namespace

@@ -62,6 +62,13 @@ def test_node_metrics_count_writes_and_their_latency(shared_cluster):
     assert metrics["commit_latency_seconds_sum"] >= 100 * 0.004, "each commit crosses the 4 ms link"
 
 
+def test_disk_metrics_cover_both_directories(shared_cluster):
+    metrics = fetch_metrics(shared_cluster, "dr1")
+    for directory in ("log", "store"):
+        labels = f'{{directory="{directory}"}}'
+        assert 0 < metrics[f"node_disk_usable_bytes{labels}"] < metrics[f"node_disk_size_bytes{labels}"]
+
+
 def test_metrics_follow_the_loss_of_a_site(make_cluster):
     cluster = make_cluster("--site-loss-rule", "ANY 1 OF standbys")
     wait_for_metrics(cluster, cluster_healthy_remote_standbys=2, cluster_failover_available=1,

@@ -215,6 +215,24 @@ Result<> check_unverified_nodes(const RecoveryContext& context, const Operation&
   return {};
 }
 
+// The plan disregards damage that every report has, but a silent member may have the only intact copy.
+Result<> check_silent_removals(const RecoveryContext& context, const NodeReports& reports,
+                               const RecoveryPlan& plan) {
+  const auto is_intact = [](const auto& entry) {
+    return entry.second.status->log_health().damaged_segment_count() == 0;
+  };
+  if (std::ranges::any_of(reports, is_intact)) return {};
+  for (const Member& member : context.record.configuration().members()) {
+    if (plan.membership.find_index(member.name()) || reports.contains(member.name())) continue;
+    return make_error(
+        "the log of every reachable member is damaged, and node {0} may have the only intact copy; first "
+        "start "
+        "{0}, with an empty data directory if its disk is lost",
+        member.name());
+  }
+  return {};
+}
+
 Result<> check_availability(const RecoveryContext& context, const RecoveryPlan& plan,
                             ApprovedOperation& approval) {
   Operation& operation = approval.operation;
@@ -380,6 +398,7 @@ Result<ApprovedOperation> check_operation(const RecoveryContext& context, const 
           })
           .and_then([&] { return probe_recovery(context, operation); });
   SITELOG_RETURN_IF_ERROR(plan);
+  SITELOG_RETURN_IF_ERROR(check_silent_removals(context, reports, *plan));
   ApprovedOperation approval{operation, make_operation_result(context, reports, *plan)};
   approval.expected_result.set_epoch(context.record.fence_epoch() + 1);
   SITELOG_RETURN_IF_ERROR(operation.accept_data_loss()

@@ -497,6 +497,34 @@ TEST_F(DamagedLogRemovalTest, DamageThatNoMemberCanRepairPreventsNoRemoval) {
   EXPECT_THAT(check_removal("dr1"), HasSubstr("the log of dr2 is damaged"));
 }
 
+TEST_F(DamagedLogRemovalTest, SilentMemberStaysWhileEveryReachableLogIsDamaged) {
+  const auto report_status = [&](const std::string& name) {
+    NodeStatus& status = statuses_.at(name);
+    status.set_is_registered(true);
+    status.set_cluster_id(record_.cluster_id());
+    status.set_received_lsn(name == "dr1" ? 0 : 100);
+    status.set_sequence(1);
+    peers_.update_node(name, status);
+  };
+  for (const char* name : {"main1", "main2", "main3", "main4", "dr2"}) {
+    set_damage(name, 1, "no reachable member has an intact copy of it");
+    report_status(name);
+  }
+  Operation operation;
+  *operation.mutable_configuration() = record_.configuration();
+  auto& members = *operation.mutable_configuration()->mutable_members();
+  members.erase(std::ranges::find(members, "dr1", &Member::name));
+  const auto check_request = [&] {
+    const auto result =
+        check_operation({config_, record_, Membership::load(record_), peers_, kKnownCommitLsn}, operation);
+    return result ? "accepted" : result.error().message;
+  };
+  EXPECT_THAT(check_request(), HasSubstr("node dr1 may have the only intact copy"));
+  set_damage("dr1", 1, "no reachable member has an intact copy of it");
+  report_status("dr1");
+  EXPECT_EQ(check_request(), "accepted");
+}
+
 TEST_F(RecoveryPlanTest, LogCrossesTheLinkOnceUnlessTheRelayFails) {
   add_report("main2", 900);
   NodeStatus& relay = add_report("dr1", 200);

@@ -13,6 +13,4 @@ dr2 had been the primary of an epoch without voters, for which any report is a q
 
 **Cost.** The operator must stop such a node to give up its log. `NodeView` has two more fields.
 
-**Not covered.** Such a node that the command reaches, but no monitor that the command reaches: its RPC error carries no LSN.
-
 **Test.** `ForcedPromotionTest`; `test_forced_promotion_keeps_the_log_of_a_node_whose_store_does_not_open`.

@@ -1,6 +1,6 @@
 # A disk rollback during a monitor outage loses confirmed writes
 
-**Fixed for monitors that are stopped or paused. It remains for a monitor that runs, but is cut off from the nodes.**
+**Fixed for one disk, and monitors that are stopped, paused or cut off. It remains for two disks, and behind a firewall that resets connections.**
 
 **Found by** a model-labelled tester of the fixes to voters. 0.2.0 has it too.
 
@@ -21,6 +21,8 @@ would fail in the same way when etcd stops with the monitors, and commits must c
   complete log. The flag is in memory, so no disk can clear it.
 - A monitor has *observed* a node's commits if it has heard the epoch's primary, or a verified process of that node. A pause of over 1 s cancels that,
   [unless the primary had stopped](bug-rollback-during-monitor-pause-loses-writes.md). Statuses that arrive within 1 s of such a pause do not count, because they may have been queued.
+- A silence of both the primary and that node for over 1 s cancels it too, unless one of them was known to be stopped or fenced. With every link between monitors and nodes cut, `dr1` was promoted
+  without 100 of 100 transfers on real processes; now the recovery waits.
 - `check_recovery_quorum` requires that the quorum also holds without any one node that is unverified and not observed. So does the use of a freeze to void log.
 - The quorum's condition is waived if the primary and every [possible voter](bug-rollback-forgets-added-voter.md) have reported, or `store rebuild` has given up the others. No holder is left to wait for.
 - A voter whose data does not open tells the monitors where that data ends, and is not awaited if a reported log is as long. The first version lacked this, and `test_nodes_keep_their_logs_if_no_store_opens`
@@ -37,7 +39,9 @@ A recovery newly waits, for a silent voter or a forced promotion, only if no mon
 
 | Run, under the default rule | Before | Now |
 |---|---|---|
-| Any fault that one monitor survives, including a power loss in both data sites | No wait | No wait |
+| `main` is lost, and `dr` keeps running, restarts its processes, or had rebooted earlier | No wait | No wait |
+| `main` is lost, and a `dr` voter's host loses power from about 1.5 s before that until the fence, 5 s after | Promoted when it returns | Waits for `main` or a forced promotion |
+| Both data sites lose power, a monitor survives, and only `dr` returns | Promoted | Waits for `main` or a forced promotion |
 | The monitors restart and `main` is lost; `dr` keeps running | No wait | No wait |
 | Every machine loses power, and all nodes return | No wait | No wait |
 | The same, and any five return; all acknowledge at `flushed` | No wait | No wait |
@@ -49,11 +53,16 @@ Under other rules, [one missing node](bug-power-loss-with-one-lost-node-stops-wr
 
 There is one more field in `NodeStatus`, and no stored one. `StandbyBecomesAVoterWithoutMonitorsAndRecoveryAwaitsIt` ended with the fifth run. It now pauses the `dr` nodes instead of restarting them.
 
+No evidence separates a silent power loss from a cut whose start is the time of the snapshot: the monitors and the disk are the same in both. A marker on the node's disk (considered, not built) would cover only
+later snapshots. So both runs wait. `RunningMonitorsFailOverAfterEveryNodeLosesPowerSilently` required a failover in the first, and is now `RecoveryWaitsAfterEveryNodeLosesPowerSilently`.
+
 ## What remains
 
-- **A cut.** If a monitor runs but hears no node of the commit set, it takes their silence for their end. It sees exactly the same when both data sites lose power, after which promise 5
-  requires a failover to a `dr` node that returns. `RunningMonitorsFailOverAfterEveryNodeLosesPowerSilently` and `RollbackWhileTheMonitorsAreCutOffLosesNoWrite` are those two runs. A wait in both would
-  end the automatic failover whenever `main` is lost while the needed `dr` node reboots, because a host without power refuses no connection. The second test is skipped while it shows the loss.
-- **Two rolled-back disks** of one commit set vouch for each other. To exclude that, every voter would have to return after a power loss on every machine.
+- **Two rolled-back disks** of one commit set vouch for each other: with `main2` and `dr1` rolled back and `main1` lost, 100 of 100 transfers were absent on real processes.
+  A prototype required the quorum without any *two* unobserved nodes. It ended that loss. But after a power loss on every machine with only the primary's host missing, it confirmed no write in 45 s instead of after 0.2 s,
+  and three simulator tests failed. The two runs differ in nothing that a survivor holds, and promise 5 requires the second to proceed, so it was not kept.
+- **A firewall that resets** a monitor's connections to the primary and to every node that hears it looks like the end of those processes. So does one that starts under 1 s before the monitor's pause.
+  To distrust every refusal would end the failover after a crash of all nodes that a monitor has seen.
 
-**Tests.** `test_rollback_during_a_monitor_outage_loses_no_write`; `restarted_evidence_test`; the mutations `trust_unobserved_restart` and `observe_while_paused`.
+**Tests.** `test_rollback_during_a_monitor_outage_loses_no_write`; `restarted_evidence_test`; the mutations `trust_unobserved_restart`, `observe_while_paused` and `observe_while_cut_off`.
+`RollbackOfTwoDisksLosesNoWrite` is skipped while it shows the loss.

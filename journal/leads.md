@@ -10,9 +10,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | A copy of a directory whose host resolves the recorded name to itself passes the handshake | `check_source_address` |
 | Two alerts need a job named `sitelog.*` | `alerts.yml` |
 | Damage that a node found in its log is forgotten at a restart, until a read or the scrubber finds it again | `LogRepairer` |
-| `promote` overlooks a node that cannot open its data if the command reaches it, but no monitor that the command reaches does | `promote` |
-| If every reachable copy has unrepairable damage, a silent member can be removed although its copy may be intact | `member remove` |
-| A rolled-back witness may revive an ended freeze. A monitor whose host was suspended may trust an old observation | `recovery_quorum.cpp` |
 | A timed-out write that a proxy holds may outlive its client's process | `examples/` |
 
 ## Hangs
@@ -48,7 +45,6 @@ Both are from `tests.blackbox run --seed 20001 --seconds 150` with the groups `e
 - Payload expiry during the out-of-order copy of payloads.
 - Kept freezes without a monitor, and the limit of 32 freezes.
 - A repeated prefetch of thousands of distinct large values: the executor's queue waits for that worker.
-- `promote` when a firewall resets the monitor's connections to a holder.
 - The transfer of an unopened node's log tail with a kill, a concurrent forced promotion or standbys at `received`. A forced promotion when damage hides the end of such a log. Owner files on real volumes.
 - `CLIENT KILL` between different users, and after a backward step of the clock. A connection with TLS that is half-closed for minutes.
 - Alerts over TLS, and 13 of the 18 alerts on a real Prometheus. The package's units under systemd.

@@ -1,8 +1,10 @@
-# Open: a node that has a damaged frame cannot rebuild from a source with the same damage
+# A node that had a damaged frame could not rebuild from a source with the same damage
 
 - **Found by** a model-labelled tester of the fixes to rebuilds.
-- **Shows** after a site loss has left every node with [a copy of one damaged frame](bug-damaged-payload-blocks-writes.md). A node that later falls behind by more than `max_log_bytes` refuses each checkpoint,
-  and logs only "it has sent no checkpoint that includes LSN". Writes that need it stay stopped. Emptying its data directory ends the wait.
-- **Cause.** `is_valid_manifest` refuses any damaged frame below the end of the receiver's log, because the receiver's copy could have an intact payload that the source's lacks. It does not compare the two.
-- **Why it is open.** No fix was tried. The manifest could carry a checksum of each damaged range, and the receiver accept a range whose bytes equal its own. That read must not run on the core thread.
-- **Test.** `StandbyWithTheSameDamageCatchesUp` in the simulator is skipped while it shows the wait.
+- **Showed** after a site loss had left every node with [a copy of one damaged frame](bug-damaged-payload-blocks-writes.md). A node that later fell behind by more than `max_log_bytes` refused each checkpoint,
+  and logged only "it has sent no checkpoint that includes LSN". Writes that needed it stayed stopped.
+- **Cause.** The receiver refused any damaged frame below the end of its log, because its own copy could have an intact payload that the source's lacks. It did not compare the two.
+- **Fix.** The manifest has a checksum of each damaged range. The receiver accepts a range for which it reads the same bytes from its own log, and so gives up nothing. It compares again at the end of the copy, in case it has repaired the frame.
+  A refusal names the range, and a new checkpoint is requested after 5 s.
+- **Cost.** One field in `CheckpointFile`. A receiver whose own bytes differ, are unreadable or are trimmed still refuses, because it may hold the last copy of a payload.
+- **Tests.** `StandbyWithTheSameDamageCatchesUp` in the simulator. `StandbyKeepsItsOwnCopyOfADamagedFrame` catches the mutation `replace_own_damaged_frame`.

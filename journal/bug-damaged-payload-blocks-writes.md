@@ -18,7 +18,7 @@ below the end of its own log, because its old data may have the last intact copy
 payloads although nobody has the frame.
 
 **Cost.** One field in `OpenCheckpoint`. The first version [forgot the damage](bug-copied-damage-is-never-repaired.md). Each further damaged segment that the source has not found yet adds 10 s.
-A receiver that holds a damaged copy of the same frame [still waits](bug-copied-damage-blocks-next-rebuild.md).
+A receiver that holds a damaged copy of the same frame [waited too](bug-copied-damage-blocks-next-rebuild.md), at first.
 
 **Tests.** `test_standby_catches_up_across_a_damaged_payload`; `StandbyCopiesADamagedFrameBetweenPayloads` and `StandbyKeepsItsOwnCopyOfADamagedFrame` in the simulator, which catch
 the mutations `copy_zeros_for_damage` and `replace_own_damaged_frame`.

@@ -109,7 +109,8 @@ void CopyService::request_rebuild(const std::string& source, std::uint64_t rate_
           .directory = origin_.directory / replication::kRebuildName,
           .history_id = state_.history_id,
           .min_lsn = storage_.get_end_lsn() + 1,
-          .final_log_bytes = 2 * config_.storage.segment_bytes + config_.replication.window_bytes},
+          .final_log_bytes = 2 * config_.storage.segment_bytes + config_.replication.window_bytes,
+          .old_log = &storage_.get_log()},
       std::move(sources));
 }
 

@@ -86,8 +86,7 @@ TEST_P(DamagedLogTest, StandbyWithTheSameDamageCatchesUp) {
   for (const char* name : {"dr1", "dr2"})
     get_node(name).get_disk().file_system.flip_bit(get_log("dr1").find_segment(Lsn{}).value().path, 0);
   start_processes("dr2");
-  if (!wait_for_confirmation(60s))
-    GTEST_SKIP() << "known issue: dr2 refuses a frame that it has with the same damage";
+  EXPECT_TRUE(wait_for_confirmation(60s)) << get_view("monitor3").reason();
 }
 
 TEST_P(DamagedLogTest, RebuildWhoseSourceIsLostCopiesADamagedFrame) {

@@ -147,7 +147,7 @@ add_progress_mutation(ignore_relayed_refusal hidden_primary_test src/consensus/r
   "status.has_primary_write_refusal()" "false")
 add_directed_mutation(copy_zeros_for_damage damaged_log_test src/replication/copy/damaged_frames.cpp
   "return std::string(bytes.get_view())" "return std::string(bytes.size(), char{})")
-add_directed_mutation(replace_own_damaged_frame damaged_log_test src/replication/copy/copier.cpp
-  "range.begin + 1 >= options.min_lsn" "true")
+add_directed_mutation(replace_own_damaged_frame damaged_log_test src/replication/copy/damaged_frames.cpp
+  "if (!is_same_damage)" "if (false && !is_same_damage)")
 add_progress_mutation(keep_lost_source damaged_log_test src/replication/copy/copier.cpp
   " || failure_detector_.has_log_failure(get_time())" " ")

@@ -18,6 +18,7 @@ constexpr Duration kPollTimeout = 3s;
 constexpr Duration kRetryDelay = 250ms;
 // A new checkpoint makes its source flush the store.
 constexpr Duration kOpenRetryDelay = 1s;
+constexpr Duration kRefusalRetryDelay = 5s;
 constexpr Duration kRestartDuration = 5s;
 
 bool is_valid_manifest(const CheckpointManifest& manifest, const Copier::Options& options) {
@@ -25,10 +26,7 @@ bool is_valid_manifest(const CheckpointManifest& manifest, const Copier::Options
     return path.parent_path() == "store" && path.has_filename() && !path.filename().native().starts_with('.');
   };
   const Result<LsnRanges> ranges = parse_ranges(manifest.log_ranges());
-  // The old data may have the last intact copy of a frame below `min_lsn`, or of its payloads.
-  const auto is_new_log = [&](store::LsnRange range) { return range.begin + 1 >= options.min_lsn; };
-  return std::ranges::all_of(list_damaged_frames(manifest), is_new_log) && manifest.checkpoint_id() != 0 &&
-         Lsn{manifest.lsn()} >= options.min_lsn && ranges &&
+  return manifest.checkpoint_id() != 0 && Lsn{manifest.lsn()} >= options.min_lsn && ranges &&
          contains_range(*ranges, {Lsn{manifest.lsn()}, Lsn::max()}) != options.is_for_backup &&
          std::ranges::all_of(manifest.files(), is_valid_path, &CheckpointFile::path);
 }
@@ -52,7 +50,7 @@ void Copier::request_stop() {
 }
 
 bool Copier::is_stopped() {
-  return is_stopping_ && job_count_ == 0 && fetcher_.is_idle() &&
+  return is_stopping_ && job_count_ == 0 && !is_checking_checkpoint_ && fetcher_.is_idle() &&
          std::ranges::none_of(holders_.get_map(), [](const auto& entry) { return entry.second.is_polling; });
 }
 
@@ -242,7 +240,7 @@ void Copier::handle_offer(Holder& holder) {
   holder.log_ranges = parse_ranges(offer.log_ranges()).value_or(LsnRanges{});
   if (is_finishing_) return;
   if (&holder == new_source_ && offer.has_manifest() && is_valid_manifest(offer.manifest(), options_))
-    return adopt_checkpoint(holder, offer.manifest());
+    return check_checkpoint(holder, offer.manifest());
   if (!offer.open_error().empty() && get_time() >= open_retry_time_) {
     record_error(fmt::format("the checkpoint of {}", holder.peer.name()), {offer.open_error()},
                  /*is_local=*/false);
@@ -252,6 +250,23 @@ void Copier::handle_offer(Holder& holder) {
   if (!copy_.value().progress.has_manifest() && &holder == &holders_.get_assigned())
     remove_expired_log(Lsn{offer.oldest_lsn()});
   start_downloads();
+}
+
+void Copier::check_checkpoint(const Holder& holder, const CheckpointManifest& manifest) {
+  if (list_damaged_frames(manifest).empty()) return adopt_checkpoint(holder, manifest);
+  if (is_checking_checkpoint_ || get_time() < open_retry_time_) return;
+  is_checking_checkpoint_ = true;
+  client_.get_host().run_job(
+      [this, manifest] { return check_damaged_frames(manifest, options_.old_log, options_.min_lsn); },
+      [this, &holder, manifest, generation = generation_](const Result<>& checked) {
+        is_checking_checkpoint_ = false;
+        if (generation != generation_ || &holder != new_source_ || is_finishing_) return;
+        if (checked) return adopt_checkpoint(holder, manifest);
+        record_error(fmt::format("the checkpoint of {}", holder.peer.name()), checked.error(),
+                     /*is_local=*/false);
+        open_id_ = client_.make_id();  // The holder may repair its log.
+        open_retry_time_ = get_time() + kRefusalRetryDelay;
+      });
 }
 
 void Copier::adopt_checkpoint(const Holder& holder, const CheckpointManifest& manifest) {
@@ -401,7 +416,12 @@ void Copier::finish_if_complete() {
   is_finishing_ = true;
   ++job_count_;
   client_.get_host().run_job(
-      [this, copy = *copy_, end_lsn = *end_lsn_] { return finish_copy(disk_, copy, end_lsn); },
+      [this, copy = *copy_, end_lsn = *end_lsn_] {
+        // The old log may have been repaired during the copy.
+        return check_damaged_frames(copy.get_manifest(), options_.old_log, options_.min_lsn).and_then([&] {
+          return finish_copy(disk_, copy, end_lsn);
+        });
+      },
       [this, end_lsn = *end_lsn_](const Result<>& finished) {
         --job_count_;
         is_finishing_ = is_complete_ = finished && copy_;
@@ -409,6 +429,7 @@ void Copier::finish_if_complete() {
           const bool is_damaged = finished.error().code == ErrorCode::kCorruption;
           record_error("the copy", finished.error(), /*is_local=*/!is_damaged);
           if (is_damaged) failure_detector_.record_lost_checkpoint(source_.name(), get_time());
+          needs_new_checkpoint_ |= is_damaged;
           directory_retry_time_ = get_time() + kOpenRetryDelay;
           replace_directory(nullptr);
         } else if (copy_ && !options_.is_for_backup) {

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "base/rate_meter.h"
+#include "log/log.h"
 #include "replication/copy/copy_client.h"
 #include "replication/copy/copy_directory.h"
 #include "replication/copy/file_fetcher.h"
@@ -26,6 +27,7 @@ class Copier {
     bool is_for_backup = false;  // Takes a new checkpoint, with all the log before it and none after.
     // Once the store is complete and at most this much log is missing, the copy stops following new log.
     std::uint64_t final_log_bytes = 0;
+    const log::Log* old_log = nullptr;  // The one that a rebuild replaces. It must outlive the copier.
   };
 
   // The references must outlive the copier. It may be destroyed only when is_stopped(), or with its host.
@@ -68,6 +70,7 @@ class Copier {
   void supervise_checkpoint();
   void poll_holder(Holder& holder);
   void handle_offer(Holder& holder);
+  void check_checkpoint(const Holder& holder, const CheckpointManifest& manifest);
   void adopt_checkpoint(const Holder& holder, const CheckpointManifest& manifest);
   void remove_expired_log(Lsn oldest_lsn);
   void start_downloads();
@@ -118,6 +121,7 @@ class Copier {
   std::uint64_t remaining_bytes_ = 0;
   std::uint64_t copied_bytes_ = 0;
   DrainRateMeter drain_rate_;
+  bool is_checking_checkpoint_ = false;  // Not in `job_count_`, so that its time counts against the source.
   bool is_finishing_ = false;
   bool is_complete_ = false;
   bool is_stopping_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/encoding.h"
 #include "log/segment_file.h"
 #include "replication/copy/file_writer.h"
 
@@ -80,6 +81,24 @@ Result<> write_range(env::FileSystem& file_system, const path& file_path, store:
   return {};
 }
 
+// `read_prefix` takes an LSN and a byte count, and may return fewer bytes.
+Result<std::uint64_t> compute_range_checksum(
+    store::LsnRange range, const std::function<Result<SharedBytes>(Lsn, std::size_t)>& read_prefix) {
+  std::uint64_t checksum = 0;
+  for (Lsn lsn = range.begin; lsn < range.end; lsn = lsn + kBatchBytes) {
+    const std::size_t byte_count = std::min<std::size_t>(kBatchBytes, range.end - lsn);
+    std::string batch;
+    while (batch.size() < byte_count) {
+      const Result<SharedBytes> bytes = read_prefix(lsn + batch.size(), byte_count - batch.size());
+      SITELOG_RETURN_IF_ERROR(bytes);
+      if (bytes->empty()) return make_error("the data ends at lsn={}", lsn + batch.size());
+      batch += bytes->get_view();
+    }
+    checksum = compute_checksum(batch, checksum);
+  }
+  return checksum;
+}
+
 }  // namespace
 
 Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log::Log& log, Lsn first_lsn,
@@ -97,6 +116,35 @@ Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log:
                                         }));
   }
   return ranges;
+}
+
+Result<std::uint64_t> compute_damaged_file_checksum(env::FileSystem& file_system, const path& file_path) {
+  const std::optional<store::LsnRange> range = parse_file_name(file_path);
+  if (!range) return 0;
+  const auto file = file_system.open_file(file_path, env::OpenMode::kRead, env::Caching::kBuffered);
+  SITELOG_RETURN_IF_ERROR(file);
+  return compute_range_checksum(*range, [&, start_lsn = range->begin](Lsn lsn, std::size_t byte_count) {
+    return (*file)->read(lsn - start_lsn, byte_count);
+  });
+}
+
+// An unreadable block equals nothing, because the error may end.
+Result<> check_damaged_frames(const CheckpointManifest& manifest, const log::Log* old_log, Lsn min_lsn) {
+  for (const CheckpointFile& file : manifest.files()) {
+    const std::optional<store::LsnRange> range = parse_file_name(file.path());
+    if (!range || range->begin + 1 >= min_lsn) continue;
+    const bool is_same_damage =
+        old_log != nullptr && compute_range_checksum(*range, std::bind_front(&log::Log::read_stored_range,
+                                                                             old_log)) == file.checksum();
+    if (!is_same_damage) {
+      return make_error(
+          ErrorCode::kCorruption,
+          "its log is damaged from lsn={} to lsn={}, where this node's data differs and may have the "
+          "last intact copy of a payload",
+          range->begin, range->end);
+    }
+  }
+  return {};
 }
 
 LsnRanges list_damaged_frames(const CheckpointManifest& manifest) {

@@ -13,6 +13,15 @@ namespace sitelog::replication {
 Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log::Log& log, Lsn first_lsn,
                                         Lsn end_lsn, const std::filesystem::path& output_directory);
 
+// Returns the checksum of such a file for its manifest, or 0 for a file of another kind.
+Result<std::uint64_t> compute_damaged_file_checksum(env::FileSystem& file_system,
+                                                    const std::filesystem::path& file_path);
+
+// The receiver's `old_log`, which ends below `min_lsn`, may have the last intact copy of a frame or of a
+// payload. Fails with ErrorCode::kCorruption unless it has the same bytes as each damaged range of `manifest`
+// that starts below its end. `old_log` can be null.
+Result<> check_damaged_frames(const CheckpointManifest& manifest, const log::Log* old_log, Lsn min_lsn);
+
 // Returns the ranges of the files of that kind in `manifest`.
 LsnRanges list_damaged_frames(const CheckpointManifest& manifest);
 

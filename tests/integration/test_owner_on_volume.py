@@ -1,6 +1,5 @@
 """The owner file of a log that is a volume of its own is destroyed, although the log is intact."""
 
-from .support.known_bugs import expect_known_bug
 from .support.storage import write_transfers
 from .test_unopened_node import TWO_NODE_NAMES, TWO_NODES
 
@@ -22,5 +21,4 @@ def test_recovery_counts_a_log_volume_whose_owner_file_is_destroyed(make_cluster
         return status["epoch"] > epoch or is_waiting
 
     status = cluster.wait_for_status(is_decided, "the recovery has ended or waits for both nodes")
-    with expect_known_bug("damaged-owner-file-blocks-failover"):
-        assert status["epoch"] > epoch
+    assert status["epoch"] > epoch

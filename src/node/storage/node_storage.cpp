@@ -93,7 +93,7 @@ Result<> NodeStorage::repair_owner_files(env::FileSystem& file_system, const std
   const std::optional<std::string> damage = find_owner_file_damage(file_system, directory);
   if (!damage) return {};
   spdlog::warn("rewriting an owner file: {}", *damage);
-  if (is_log_a_volume && is_log_owner_unknown(file_system, directory))
+  if (is_log_a_volume && is_log_owner_unknown(file_system, directory, *owner))
     SITELOG_RETURN_IF_ERROR(save_suspect_reason(file_system, directory, *damage));
   return NodeStorage(file_system, directory).write_missing_owner_files(*owner);
 }

@@ -18,6 +18,7 @@ using std::filesystem::path;
 
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::array kOwnedDirectoryNames{"log", "store"};
+constexpr const char* kSecondLogOwnerPath = "log/second-owner";
 
 template <class Message>
 Result<std::optional<Message>> read_message_file(env::FileSystem& file_system, const path& file_path) {
@@ -61,6 +62,13 @@ Result<std::optional<DataOwner>> read_owner_file(env::FileSystem& file_system, c
   return owner;
 }
 
+bool has_second_log_owner(env::FileSystem& file_system, const path& directory, const DataOwner& owner) {
+  const auto stored_owner =
+      read_message_file<DataOwner>(file_system, directory / kSecondLogOwnerPath).value_or(std::nullopt);
+  return stored_owner && stored_owner->cluster_id() == owner.cluster_id() &&
+         stored_owner->node_name() == owner.node_name();
+}
+
 }  // namespace
 
 Result<std::optional<DurableState>> read_state_file(env::FileSystem& file_system, const path& directory) {
@@ -91,8 +99,9 @@ std::optional<std::string> find_owner_file_damage(env::FileSystem& file_system, 
   return std::nullopt;
 }
 
-bool is_log_owner_unknown(env::FileSystem& file_system, const path& directory) {
-  if (read_owner_file(file_system, directory / "log")) return false;
+bool is_log_owner_unknown(env::FileSystem& file_system, const path& directory, const DataOwner& owner) {
+  if (read_owner_file(file_system, directory / "log") || has_second_log_owner(file_system, directory, owner))
+    return false;
   if (!read_owner_file(file_system, directory / "store")) return true;
   const auto log_file = env::read_whole_file(file_system, directory / "log/owner", env::Caching::kBuffered);
   const auto store_file =
@@ -113,7 +122,9 @@ Result<> write_owner_files(env::FileSystem& file_system, const path& directory, 
     SITELOG_RETURN_IF_ERROR(
         env::write_checksummed_file(file_system, owner_path, kFormatVersion, owner.SerializeAsString()));
   }
-  return {};
+  if (has_second_log_owner(file_system, directory, owner)) return {};
+  return env::write_checksummed_file(file_system, directory / kSecondLogOwnerPath, kFormatVersion,
+                                     owner.SerializeAsString());
 }
 
 Result<DataOwner> check_data_owner(env::FileSystem& file_system, const path& directory,

@@ -22,11 +22,13 @@ Result<> write_state_file(env::FileSystem& file_system, const std::filesystem::p
 std::optional<std::string> find_owner_file_damage(env::FileSystem& file_system,
                                                   const std::filesystem::path& directory);
 
-// Whether `log/owner` is damaged so much that it may have named another node. A file that differs from an
-// intact `store/owner` in one byte did not, since another name also has another checksum.
-bool is_log_owner_unknown(env::FileSystem& file_system, const std::filesystem::path& directory);
+// Whether `log/owner` is damaged so much that it may have named another node than `owner`. It did not if
+// `log/second-owner` names `owner`, or if it differs from an intact `store/owner` in one byte, since another
+// name also has another checksum.
+bool is_log_owner_unknown(env::FileSystem& file_system, const std::filesystem::path& directory,
+                          const consensus::DataOwner& owner);
 
-// Writes those that are missing or damaged.
+// Writes those that are missing or damaged, and `log/second-owner` unless it names `owner`.
 Result<> write_owner_files(env::FileSystem& file_system, const std::filesystem::path& directory,
                            const consensus::DataOwner& owner);
 

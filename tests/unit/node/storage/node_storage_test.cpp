@@ -122,6 +122,7 @@ TEST_F(NodeStorageTest, DamagedLogIsNotCutWhileTheStoreVolumeIsUnmounted) {
 
 TEST_F(NodeStorageTest, UnreadableOwnerFileIsRewrittenAndMakesTheNodeSuspect) {
   file_system_.make_block_unreadable("/data/log/owner", 0);
+  file_system_.make_block_unreadable("/data/log/second-owner", 0);
   EXPECT_FALSE(NodeStorage::repair_owner_files(file_system_, "/data", "dr1", /*is_log_a_volume=*/true));
   get_or_throw(NodeStorage::repair_owner_files(file_system_, "/data", "main1", /*is_log_a_volume=*/true));
   EXPECT_EQ(find_owner_file_damage(file_system_, "/data"), std::nullopt);
@@ -142,12 +143,20 @@ TEST_F(NodeStorageTest, DamagedOwnerFileLeavesNoSuspicionUnlessTheLogMayBeAnothe
   for (const std::uint64_t offset : {20U, 21U}) file_system_.flip_bit("/data/store/owner", offset);
   EXPECT_EQ(repair_and_get_suspicion(true), "");
   for (const std::uint64_t offset : {20U, 21U}) file_system_.flip_bit("/data/log/owner", offset);
+  EXPECT_EQ(repair_and_get_suspicion(true), "");
+
+  // Each repair restores `second-owner`, which earlier releases did not write.
+  get_or_throw(file_system_.remove_file("/data/log/second-owner"));
+  file_system_.flip_bit("/data/log/owner", 20);
+  EXPECT_EQ(repair_and_get_suspicion(true), "");
+  get_or_throw(file_system_.remove_file("/data/log/second-owner"));
+  for (const std::uint64_t offset : {20U, 21U}) file_system_.flip_bit("/data/log/owner", offset);
   EXPECT_EQ(repair_and_get_suspicion(false), "");
 
   consensus::DataOwner other_owner = state_.owner();
   other_owner.set_node_name("main3");
-  get_or_throw(
-      env::write_checksummed_file(file_system_, "/data/log/owner", 1, other_owner.SerializeAsString()));
+  for (const char* path : {"/data/log/owner", "/data/log/second-owner"})
+    get_or_throw(env::write_checksummed_file(file_system_, path, 1, other_owner.SerializeAsString()));
   file_system_.flip_bit("/data/log/owner", 20);
   EXPECT_THAT(repair_and_get_suspicion(true), HasSubstr("damaged"));
 }
@@ -155,6 +164,7 @@ TEST_F(NodeStorageTest, DamagedOwnerFileLeavesNoSuspicionUnlessTheLogMayBeAnothe
 TEST_F(NodeStorageTest, OutageOfTheLogVolumeChangesNothing) {
   get_or_throw(open_storage()->get_log().prepare_segment(1));  // Its zeros stay readable.
   file_system_.make_block_unreadable("/data/log/owner", 0);
+  file_system_.make_block_unreadable("/data/log/second-owner", 0);
   file_system_.make_block_unreadable("/data/log/" + log::format_segment_name({}), 0);
   const std::uint64_t written_byte_count = file_system_.get_written_byte_count();
   EXPECT_FALSE(NodeStorage::repair_owner_files(file_system_, "/data", "main1", /*is_log_a_volume=*/true));

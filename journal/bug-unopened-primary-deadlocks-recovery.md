@@ -7,7 +7,8 @@
 **Cause.** The recovery awaited `a1`, whose log was the longest, and `a1` kept its data until a new epoch had copied the log. Neither wait can be dropped:
 the same disks result if [the write was confirmed and `b1` rolled back](bug-reset-trusts-rolled-back-node.md).
 
-**Fix.** A node whose data does not open offers its log to the members. One that is not suspect, has no other source and ends within the same epoch fetches the missing frames.
+**Fix.** A node whose data does not open offers its log to the members. One that is not suspect, has no other source and knows the same epoch fetches the missing frames.
+At first its log also had to reach the start of that epoch, which left a longer wait. It now checks each frame against the history (`TakesTheLogBeforeTheEpochFromAnUnopenedNode`).
 A reported log is then as long, which ends both waits.
 
 **Cost.** Two more peer messages. An unconfirmed tail on such a node can now become part of the next epoch, like that of any other node.

@@ -1,4 +1,4 @@
-# Partly open: two unopened remote nodes wait for each other if one has an unreadable sector
+# Two unopened remote nodes waited for each other if one had an unreadable sector
 
 **Found by** a model-labelled tester of the fixes to resets. It was a regression of [the handling of read errors at a start](bug-brief-read-error-at-start-cuts-log.md).
 
@@ -9,16 +9,13 @@
 **Fix.** Both rank by the reported position, so they agree. A node whose end is unknown gives up its log only for one that reaches the required position, since nothing beyond that can be confirmed with its copy.
 
 That left the usual state after a crash under load, in which `main` has log that neither has. The node now knows [both bounds of its end](unopened-nodes.md):
-the other one resets if its log ends before the unreadable sector, and this one if the other's log reaches its write marker.
+the other one resets if its log ends before the unreadable sector, and this one if the other's log reaches its write marker. In any other case the node with the sector
+[fetches that log before it cuts](unopened-nodes.md#why-fetching-first-is-safe), and needs nothing of the other.
 
 **Cost.** Writes resume after 11 s in the reported case.
 
-**Tests.** `test_unopened_log_resets_for_one_that_can_read_all_of_it`, `ResetGuardTest.NodeWithAReadErrorResetsOnlyForAnUnopenedNodeWithTheRequiredLog`, `ResetGuardTest.NodeWithAReadErrorResetsForAnUnopenedNodeThatReachesItsUpperBound`.
+**Tests.** `test_writes_resume_although_each_unopened_remote_node_has_log_that_the_other_lacks`, `test_unopened_log_resets_for_one_that_can_read_all_of_it`, `ResetGuardTest.NodeWithAReadErrorResetsOnlyForAnUnopenedNodeWithTheRequiredLog`, `ResetGuardTest.NodeWithAReadErrorResetsForAnUnopenedNodeThatReachesItsUpperBound`.
 
 ## What remains
 
-Both nodes still wait if the other one's log ends below the required position and between those bounds, and usually if each has an unreadable sector. One then has the only readable remote copy of the sector's frames,
-and the other may have the only remote copy of later ones, so either reset can leave confirmed log in `main` alone. Nothing is lost, but writes wait for [an operator](../docs/storage.md#an-unreadable-sector).
-Ending that wait needs a node that fetches log before it gives up its own, which was not tried.
-
-`test_shorter_unopened_log_resets_for_a_longer_unreadable_one`, in which the longer log is wholly unreadable, is expected to fail.
+Two nodes that each need a whole reset, and that each have damage in their recent log, can both keep their data, since each may hold what the other lacks. That takes four faults, and was not run.

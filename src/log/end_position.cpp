@@ -18,22 +18,39 @@ constexpr std::size_t kMaxBadBlockCount = 8;
 
 using SegmentPaths = std::map<Lsn, std::filesystem::path>;  // By start LSN.
 
-// Includes the spares that hold frames, because a power loss can undo their renames.
-Result<SegmentPaths> list_segment_paths(env::FileSystem& file_system,
-                                        const std::filesystem::path& directory) {
-  const auto names = file_system.list_directory(directory);
-  if (!names && names.error().code == ErrorCode::kNotFound) return SegmentPaths{};
-  SITELOG_RETURN_IF_ERROR(names);
+struct SegmentListing {
   SegmentPaths paths;
+  std::optional<Error> spare_error;  // A spare that is unreadable or damaged may hold later frames.
+};
+
+// Includes the spares that hold frames, because a power loss can undo their renames.
+Result<SegmentListing> list_segments(env::FileSystem& file_system, const std::filesystem::path& directory) {
+  const auto names = file_system.list_directory(directory);
+  if (!names && names.error().code == ErrorCode::kNotFound) return SegmentListing{};
+  SITELOG_RETURN_IF_ERROR(names);
+  SegmentListing listing;
   for (const std::string& name : *names) {
-    if (const auto segment = parse_segment_name(name)) paths.emplace(segment->start_lsn, directory / name);
+    if (const auto segment = parse_segment_name(name))
+      listing.paths.emplace(segment->start_lsn, directory / name);
     if (!name.starts_with(SpareSegments::kNamePrefix)) continue;
     const auto header = file_system.open_file(directory / name, env::OpenMode::kRead, env::Caching::kDirect)
                             .and_then([](const auto& file) { return file->read(0, kFramePrefixBytes); });
-    SITELOG_RETURN_IF_ERROR(header);
-    if (const auto extent = parse_frame_extent(header->get_view())) paths[extent->lsn] = directory / name;
+    if (header && header->get_view().find_first_not_of('\0') == std::string_view::npos) continue;
+    const auto extent =
+        header.and_then([](const SharedBytes& bytes) { return parse_frame_extent(bytes.get_view()); });
+    if (extent) listing.paths[extent->lsn] = directory / name;
+    if (!extent) listing.spare_error = extent.error();
   }
-  return paths;
+  return listing;
+}
+
+// Fails unless the result includes every file with frames.
+Result<SegmentPaths> list_segment_paths(env::FileSystem& file_system,
+                                        const std::filesystem::path& directory) {
+  auto listing = list_segments(file_system, directory);
+  SITELOG_RETURN_IF_ERROR(listing);
+  if (listing->spare_error) return tl::unexpected(*listing->spare_error);
+  return std::move(listing->paths);
 }
 
 // An unreadable block of the result reads as damaged data.
@@ -78,25 +95,50 @@ std::optional<Lsn> read_max_end_lsn(env::FileSystem& file_system, const std::fil
   return end_lsn == Lsn{} ? std::nullopt : std::optional(end_lsn);
 }
 
+std::optional<Lsn> read_max_end_lsn(env::FileSystem& file_system, const std::filesystem::path& directory,
+                                    Lsn valid_end_lsn) {
+  const auto paths = list_segment_paths(file_system, directory);
+  if (!paths) return std::nullopt;
+  if (paths->empty()) return valid_end_lsn;
+  const auto& [start_lsn, path] = *paths->rbegin();
+  const Lsn end_lsn = std::max(valid_end_lsn, start_lsn);
+  const auto diagnosis =
+      open_damaged_segment(file_system, path, start_lsn).and_then([&](const SegmentFile& segment) {
+        return diagnose_segment_end(segment, ScanResult{end_lsn}, LogOptions{}.max_write_bytes);
+      });
+  if (diagnosis && diagnosis->condition <= LogCondition::kTornTail) return end_lsn;
+  return read_max_end_lsn(file_system, directory);
+}
+
 Position read_intact_end_position(env::FileSystem& file_system, const std::filesystem::path& directory,
                                   Lsn applied_lsn) {
-  const auto names = list_segment_names(file_system, directory).value_or(std::vector<SegmentName>{});
-  auto name = std::ranges::upper_bound(names, applied_lsn, {}, &SegmentName::start_lsn);
-  if (name == names.begin()) return {};
-  Position end_position;
+  const SegmentPaths paths = list_segments(file_system, directory).value_or(SegmentListing{}).paths;
+  auto entry = paths.upper_bound(applied_lsn);
+  if (entry == paths.begin()) return {};
+  Position end_position{Epoch{}, (--entry)->first};
   const auto visit_frame = [&](const Frame& frame) {
     end_position = {frame.get_epoch(), frame.get_end_lsn()};
     return true;
   };
-  for (Lsn lsn = (--name)->start_lsn; name != names.end() && name->start_lsn == lsn; ++name) {
-    const auto scan = open_damaged_segment(file_system, directory / format_segment_name(*name), lsn)
-                          .and_then([&](const SegmentFile& segment) {
-                            return scan_segment(segment, lsn, kScanBatchBytes, visit_frame);
-                          });
-    if (!scan) break;
-    lsn = scan->end_lsn;
+  for (; entry != paths.end() && entry->first == end_position.lsn; ++entry) {
+    auto segment = open_damaged_segment(file_system, entry->second, entry->first);
+    if (segment && std::next(entry) != paths.end()) segment->end_lsn = std::next(entry)->first;
+    if (!segment || !scan_segment(*segment, entry->first, kScanBatchBytes, visit_frame)) break;
   }
   return end_position;
+}
+
+Lsn find_recent_start_lsn(env::FileSystem& file_system, const std::filesystem::path& directory,
+                          std::uint64_t min_bytes) {
+  const auto names = list_segment_names(file_system, directory).value_or(std::vector<SegmentName>{});
+  Lsn start_lsn = names.empty() ? Lsn{} : names.back().start_lsn;
+  for (std::size_t index = names.size(); index > 1; --index) {
+    const SegmentName& name = names[index - 2];
+    if (name.end_lsn.value_or(start_lsn) != start_lsn || names.back().start_lsn - start_lsn >= min_bytes)
+      break;
+    start_lsn = name.start_lsn;
+  }
+  return start_lsn;
 }
 
 Result<std::vector<Frame>> read_unopened_frames(env::FileSystem& file_system,

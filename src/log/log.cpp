@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/encoding.h"
 #include "log/boundary_index.h"
+#include "log/fetched_tail.h"
 #include "log/frame_cache.h"
 #include "log/recovery.h"
 #include "log/segment_repair.h"
@@ -93,6 +94,7 @@ Result<> Log::State::recover(bool has_segments, Lsn scan_from_lsn) {
     SITELOG_RETURN_IF_ERROR(report);
     if (report->has_lost_data() && !options.can_cut_at_damage)
       return make_error(ErrorCode::kCorruption, "{}", report->detail);
+    if (options.check_cut != nullptr) SITELOG_RETURN_IF_ERROR((*options.check_cut)(report->end_position.lsn));
     open_report = std::move(*report);
     if (open_report.skipped_segment_lsn) damage_reports.insert(*open_report.skipped_segment_lsn);
   }
@@ -186,7 +188,19 @@ Result<std::unique_ptr<Log>> Log::open(env::FileSystem& file_system, const std::
   SITELOG_RETURN_IF_ERROR(names);
   auto state = std::make_unique<State>(file_system, directory, options, *names);
   SITELOG_RETURN_IF_ERROR(state->recover(!names->empty(), scan_from_lsn));
-  return std::unique_ptr<Log>(new Log(std::move(state)));
+  OpenReport& report = state->open_report;
+  std::unique_ptr<Log> log(new Log(std::move(state)));
+  const Result<bool> has_tail = append_fetched_tail(
+      file_system, directory, BadBlockReader(file_system, get_probe_path(directory, options)), scan_from_lsn,
+      *log, report.end_position);
+  SITELOG_RETURN_IF_ERROR(has_tail);
+  if (!*has_tail) return log;
+  if (report.condition == LogCondition::kEndsBelowScanStart && log->get_end_lsn() >= scan_from_lsn) {
+    report.condition = LogCondition::kDamaged;
+    SITELOG_RETURN_IF_ERROR(loss_record.save({report.condition, report.detail}));
+  }
+  SITELOG_RETURN_IF_ERROR(remove_fetched_tail(file_system, directory));
+  return log;
 }
 
 Log::Log(std::unique_ptr<State> state) : state_(std::move(state)) {}

@@ -28,7 +28,8 @@ class Log {
   using KeepPredicate = std::function<bool(Lsn start_lsn, Lsn end_lsn)>;
 
   // Creates or recovers the log in `directory`. Verifies it from the segment that holds the byte before
-  // `scan_from_lsn`, drops everything after the first invalid frame, and makes the rest durable.
+  // `scan_from_lsn`, drops everything after the first invalid frame, and makes the rest durable. It then
+  // appends the frames of fetched_tail.h.
   //
   // `directory` may hold synced copies of a peer's segments under their original names, the last one cut
   // at any frame boundary. `file_system` must outlive the log. A log that was trimmed beyond

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/result.h"
 #include "base/types.h"
 
 namespace sitelog::log {
@@ -37,6 +38,8 @@ struct LogOptions {
   const char* probe_name = nullptr;
   // If set, recovery asks it first, except for a block that it skips without a change.
   const LossApproval* loss_approval = nullptr;
+  // If set, recovery passes it the LSN at which it will cut the log. Its error is returned without a cut.
+  const std::function<Result<>(Lsn cut_lsn)>* check_cut = nullptr;
   // If false, Log::open fails with ErrorCode::kCorruption instead of cutting the log at damage.
   bool can_cut_at_damage = true;
 };

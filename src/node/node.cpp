@@ -191,7 +191,8 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
         std::bind_front(&PeerNetwork::send_copy_reply, &network_, peer, message.copy_request().request_id()));
   }
   if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
-  if (message.has_store_query() || message.has_store_report()) return resets_.handle_message(peer, message);
+  if (message.has_store_query() || message.has_store_report() || message.has_log_fetch_request())
+    return resets_.handle_message(peer, message);
   if (message.has_monitor_status()) resets_.handle_message(peer, message);
   replica_.handle_message(get_time(), peer, message);
   if (message.has_registration() && replica_.get_record().version() != 0)

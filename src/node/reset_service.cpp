@@ -30,6 +30,11 @@ void ResetService::handle_message(const std::string& peer, const consensus::Peer
     return;
   }
   const consensus::LocalState& state = replica_.get_local_state();
+  if (message.has_log_fetch_request()) {
+    if (state.is_registered() && state.is_log_conforming())
+      log_tail_server_.handle_request(peer, message.log_fetch_request(), state.get_record());
+    return;
+  }
   consensus::NodeStatus status = replica_.make_status();
   describe_store(*status.mutable_log_health());
   // A void tail must not pass for the log before the epoch.
@@ -48,6 +53,7 @@ void ResetService::handle_message(const std::string& peer, const consensus::Peer
 }
 
 ResetService::Action ResetService::handle_tick(bool is_primary) {
+  log_tail_server_.send_responses();
   const consensus::LocalState& state = replica_.get_local_state();
   if (!directory_.is_store_corrupt() || !state.is_registered()) return Action::kNone;
   const TimePoint now = get_time();

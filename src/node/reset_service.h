@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "consensus/replica/replica.h"
+#include "node/repair/log_tail_server.h"
 #include "node/repair/reset_guard.h"
 #include "node/repair/store_attestor.h"
 #include "node/storage/data_directory.h"
@@ -18,7 +19,7 @@ class ResetService {
   ResetService(std::string node_name, DataDirectory& directory, consensus::Replica& replica,
                ResetGuard::Sender send_message);
 
-  // Takes a StoreQuery, a StoreReport or a MonitorStatus.
+  // Takes a StoreQuery, a StoreReport, a LogFetchRequest or a MonitorStatus.
   void handle_message(const std::string& peer, const consensus::PeerMessage& message);
   // Call it every kTickInterval. After kReset, the node must append nothing to its log.
   [[nodiscard]] Action handle_tick(bool is_primary);
@@ -36,6 +37,7 @@ class ResetService {
   std::optional<ResetGuard> guard_;  // Once the store is corrupt.
   TimePoint corruption_time_;
   StoreAttestor attestor_{std::bind_front(&ResetService::verify_files, this)};
+  LogTailServer log_tail_server_{directory_.get_storage().get_log(), send_message_};
 };
 
 }  // namespace sitelog::node

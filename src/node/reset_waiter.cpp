@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+#include <set>
 #include <thread>
 
 #include "base/system.h"
@@ -11,8 +14,9 @@
 #include "net/periodic_timer.h"
 #include "node/admin/node_rpc.pb.h"
 #include "node/peer_network.h"
+#include "node/repair/data_end.h"
+#include "node/repair/log_tail_fetcher.h"
 #include "node/repair/reset_guard.h"
-#include "node/storage/log_loss.h"
 #include "node/storage/read_error_tracker.h"
 #include "node/storage/state_file.h"
 #include "store/rocksdb/store_inspection.h"
@@ -38,35 +42,14 @@ consensus::DurableState load_state(const config::Config& config, const config::N
   return state;
 }
 
-// Bounds of the position at which a node's data ends. Others may rely on that data only up to `min_position`,
-// and proceed without it only if they have the log up to `max_position`.
-struct DataEnd {
-  Position min_position;
-  Position max_position;
-  std::optional<Position> retained_position;  // As in ResetGuard::Options.
-  consensus::StoreReport::LogLoss log_loss = consensus::StoreReport::NO_KNOWN_LOSS;
-};
-
-// The store is ahead of the log if the log's volume is not mounted.
-DataEnd read_data_end(const std::filesystem::path& directory, Epoch saved_epoch, bool is_cut) {
-  env::FileSystem& file_system = env::get_posix_file_system();
-  const Result<Position> log_position = log::read_end_position(file_system, directory / "log");
-  const store::StorageState store_state =
-      store::inspect_store(directory / "store").value_or(store::StorageState{});
-  const auto log_end_lsn = log_position ? std::optional(log_position->lsn) : std::nullopt;
-  const Position intact_position =
-      is_cut || !log_position
-          ? log::read_intact_end_position(file_system, directory / "log", store_state.position.lsn)
-          : Position{};
-  const Position min_position = std::max(log_position.value_or(intact_position), store_state.position);
-  Position max_position = log_position ? min_position : ResetGuard::kMaxPosition;
-  // A node saves the record of an epoch before it acknowledges a frame of that epoch.
-  if (!log_position && saved_epoch != Epoch{} && saved_epoch >= min_position.epoch) {
-    if (const auto lsn = log::read_max_end_lsn(file_system, directory / "log"))
-      max_position = *lsn > min_position.lsn ? Position{saved_epoch, *lsn} : min_position;
-  }
-  return {min_position, max_position, is_cut ? std::optional(intact_position) : std::nullopt,
-          find_log_loss(file_system, directory / "log", log_end_lsn, store_state)};
+Result<std::string> read_log_tail(const std::filesystem::path& log_directory,
+                                  const consensus::LogTailRequest& request) {
+  const auto frames = log::read_unopened_frames(env::get_posix_file_system(), log_directory,
+                                                Lsn{request.frame_lsn()}, kLogTailPartBytes);
+  SITELOG_RETURN_IF_ERROR(frames);
+  std::string data;
+  for (const log::Frame& frame : *frames) data += frame.get_bytes().get_view();
+  return data.substr(std::min(data.size(), request.start_lsn() - request.frame_lsn()), kLogTailPartBytes);
 }
 
 class ResetWaiter final : private net::TransportHandler {
@@ -76,7 +59,10 @@ class ResetWaiter final : private net::TransportHandler {
         node_(node),
         reason_(std::move(reason)),
         state_(load_state(config, node)),
-        data_end_(read_data_end(node.data_directory, Epoch{state_.record().epoch()}, is_cut)),
+        data_end_(
+            read_data_end(env::get_posix_file_system(), node.data_directory / "log",
+                          store::inspect_store(node.data_directory / "store").value_or(store::StorageState{}),
+                          Epoch{state_.record().epoch()}, is_cut)),
         transport_(get_or_throw(net::Transport::create(io_context_, config, node, *this))),
         guard_({.node_name = node.name,
                 .query_id = make_random_id(),
@@ -86,14 +72,16 @@ class ResetWaiter final : private net::TransportHandler {
                 .log_loss = data_end_.log_loss,
                 .max_data_end_position = data_end_.max_position,
                 .retained_position = data_end_.retained_position},
-               [this](const std::string& peer, const consensus::PeerMessage& message) {
-                 transport_->send_message(peer, message.SerializeAsString());
-               }) {
+               std::bind_front(&ResetWaiter::send_message, this)) {
+    if (data_end_.retained_position && data_end_.min_position.epoch <= Epoch{state_.record().epoch()}) {
+      fetcher_.emplace(state_.record(), *data_end_.retained_position, tail_writer_,
+                       std::bind_front(&ResetWaiter::send_message, this));
+    }
     transport_->set_cluster_id(state_.owner().cluster_id());
     adopt_record(state_.record());
   }
 
-  bool wait_for_approval(const std::function<bool()>& can_read) {
+  std::optional<Lsn> wait_for_approval(const std::function<bool()>& can_read) {
     std::jthread retry_thread;  // A failed read of a real disk can take seconds.
     if (can_read) {
       first_query_time_ = get_time() + std::chrono::milliseconds(ReadErrorTracker::kConfirmationDelayMs);
@@ -105,10 +93,16 @@ class ResetWaiter final : private net::TransportHandler {
     }
     const net::PeriodicTimer timer(io_context_, kTickInterval, [this] { handle_tick(); });
     io_context_.run();
-    return guard_.is_reset_approved();
+    if (!guard_.is_reset_approved()) return std::nullopt;
+    get_or_throw(tail_writer_.commit_file());
+    return data_end_.retained_position.value_or(Position{}).lsn;
   }
 
  private:
+  void send_message(const std::string& peer, const consensus::PeerMessage& message) {
+    transport_->send_message(peer, message.SerializeAsString());
+  }
+
   // In memory only.
   void adopt_record(const consensus::ClusterRecord& record) {
     record_ = record;
@@ -120,6 +114,7 @@ class ResetWaiter final : private net::TransportHandler {
     const TimePoint now = get_time();
     if (now >= first_query_time_) guard_.handle_tick(record_, membership_.value(), now);
     if (guard_.is_reset_approved()) return io_context_.stop();
+    if (fetcher_) fetcher_->request_log(guard_.get_log_sources(), now);
     if (now >= next_report_time_) {
       next_report_time_ = now + config_.timeouts.heartbeat_interval;
       for (const config::ProcessConfig& monitor : config_.monitors) send_report(monitor.name, /*query_id=*/0);
@@ -138,9 +133,8 @@ class ResetWaiter final : private net::TransportHandler {
                                                                     : data_end_.max_position;
   }
 
-  void send_report(const std::string& peer, std::uint64_t query_id) {
-    consensus::PeerMessage reply;
-    consensus::StoreReport& report = *reply.mutable_store_report();
+  consensus::StoreReport make_report(std::uint64_t query_id) const {
+    consensus::StoreReport report;
     report.set_query_id(query_id);
     report.set_condition(consensus::StoreReport::CORRUPT);
     report.set_data_end_epoch(get_number(data_end_.min_position.epoch));
@@ -148,13 +142,19 @@ class ResetWaiter final : private net::TransportHandler {
     report.set_max_data_end_epoch(get_number(get_reported_max_position().epoch));
     report.set_max_data_end_lsn(get_reported_max_position().lsn.get_offset());
     report.set_log_loss(data_end_.log_loss);
-    transport_->send_message(peer, reply.SerializeAsString());
+    return report;
+  }
+
+  void send_report(const std::string& peer, std::uint64_t query_id) {
+    consensus::PeerMessage message;
+    *message.mutable_store_report() = make_report(query_id);
+    send_message(peer, message);
   }
 
   // Only the saved record identifies the history of the log.
   void send_log_tail(const std::string& peer, std::uint64_t start_lsn, const std::string& data) {
     const consensus::ClusterRecord& record = state_.record();
-    if (record.epoch() == 0 || Epoch{record.epoch()} != data_end_.min_position.epoch) return;
+    if (record.epoch() == 0 || Epoch{record.epoch()} != data_end_.max_position.epoch) return;
     if (get_reported_max_position() == ResetGuard::kMaxPosition) return;
     consensus::PeerMessage message;
     consensus::LogTail& tail = *message.mutable_log_tail();
@@ -163,17 +163,21 @@ class ResetWaiter final : private net::TransportHandler {
     tail.set_end_lsn(data_end_.max_position.lsn.get_offset());
     tail.set_start_lsn(start_lsn);
     tail.set_data(data);
-    transport_->send_message(peer, message.SerializeAsString());
+    send_message(peer, message);
   }
 
+  // A failed read can take seconds, and the monitors would take a silent node for a stopped one.
   void handle_log_tail_request(const std::string& peer, const consensus::LogTailRequest& request) {
-    const auto frames = log::read_unopened_frames(env::get_posix_file_system(), node_.data_directory / "log",
-                                                  Lsn{request.frame_lsn()}, kLogTailPartBytes);
-    if (!frames) return spdlog::warn("cannot send the log to {}: {}", peer, frames.error().message);
-    std::string data;
-    for (const log::Frame& frame : *frames) data += frame.get_bytes().get_view();
-    if (const std::uint64_t offset = request.start_lsn() - request.frame_lsn(); offset < data.size())
-      send_log_tail(peer, request.start_lsn(), data.substr(offset, kLogTailPartBytes));
+    if (!reading_peers_.insert(peer).second) return;
+    asio::post(read_pool_, [this, peer, request] {
+      asio::post(io_context_,
+                 [this, peer, request, data = read_log_tail(node_.data_directory / "log", request)] {
+                   reading_peers_.erase(peer);
+                   if (!data)
+                     return spdlog::warn("cannot send the log to {}: {}", peer, data.error().message);
+                   if (!data->empty()) send_log_tail(peer, request.start_lsn(), *data);
+                 });
+    });
   }
 
   std::string describe_wait() const {
@@ -189,6 +193,11 @@ class ResetWaiter final : private net::TransportHandler {
     if (message.store_report().record().epoch() > record_.epoch())
       adopt_record(message.store_report().record());
     if (message.has_log_tail_request()) handle_log_tail_request(peer, message.log_tail_request());
+    if (message.has_log_fetch_response() && fetcher_) {
+      fetcher_->handle_response(message.log_fetch_response());
+      guard_.set_retained_position(fetcher_->get_retained_position());
+      fetcher_->request_log(guard_.get_log_sources(), get_time());
+    }
     if (message.has_store_query()) send_report(peer, message.store_query().query_id());
   }
   void on_bulk(const std::string& /*peer*/, std::size_t /*flow_index*/, SharedBytes /*bytes*/) override {}
@@ -196,6 +205,7 @@ class ResetWaiter final : private net::TransportHandler {
   void on_rpc(const std::string& /*caller*/, SharedBytes /*request*/, net::RpcResponder respond) override {
     NodeResponse response;
     response.set_error(make_printable(describe_wait()));
+    *response.mutable_unopened_store() = make_report(/*query_id=*/0);
     respond(SharedBytes(response.SerializeAsString()));
   }
 
@@ -209,15 +219,19 @@ class ResetWaiter final : private net::TransportHandler {
   asio::io_context io_context_{1};
   const std::unique_ptr<net::Transport> transport_;
   ResetGuard guard_;
+  log::FetchedTailWriter tail_writer_{env::get_posix_file_system(), node_.data_directory / "log"};
+  std::optional<LogTailFetcher> fetcher_;  // Only for a cut.
   TimePoint first_query_time_;
   TimePoint next_report_time_;
   TimePoint next_log_time_ = get_time() + kFirstLogDelay;
+  std::set<std::string> reading_peers_;  // Those whose LogTailRequest is in `read_pool_`.
+  asio::thread_pool read_pool_{1};
 };
 
 }  // namespace
 
-bool wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
-                             const std::string& reason, const std::function<bool()>& can_read) {
+std::optional<Lsn> wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
+                                           const std::string& reason, const std::function<bool()>& can_read) {
   return ResetWaiter(config, node, reason, /*is_cut=*/can_read != nullptr).wait_for_approval(can_read);
 }
 

@@ -1,17 +1,22 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
+#include "base/types.h"
 #include "config/config.h"
 
 namespace sitelog::node {
 
-// For a node whose data cannot be opened, because of `reason`. Blocks until a ResetGuard approves its reset.
-// Meanwhile the node takes no part in the protocol, and changes no file. Throws on failure.
-// If `reason` is a read error, `can_read` repeats the read, and its success ends the wait with false.
-// The approval then covers only a cut of the log.
-bool wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
-                             const std::string& reason, const std::function<bool()>& can_read);
+// For a node whose data cannot be opened, because of `reason`. Blocks until a ResetGuard approves its reset,
+// and returns the LSN from which the node may give up its log. Meanwhile the node takes no part in the
+// protocol, and changes no existing file. Throws on failure.
+//
+// If `reason` is a read error, `can_read` repeats the read, and its success ends the wait with nullopt. The
+// approval then covers only a cut of the log. If that may remove the only copy in this site, the node first
+// stores the rest of the log in `log/fetched-tail`.
+std::optional<Lsn> wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
+                                           const std::string& reason, const std::function<bool()>& can_read);
 
 }  // namespace sitelog::node

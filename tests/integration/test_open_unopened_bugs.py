@@ -110,11 +110,13 @@ def test_writes_resume_after_a_power_loss_although_a_standby_has_a_bad_sector(ma
     assert_node_payloads(cluster, "b1", positions)
 
 
-def test_primary_with_a_bad_sector_supplies_the_log_beyond_it(make_cluster, start_program):
+@pytest.mark.parametrize("sector", ["middle", "first"])
+def test_primary_with_a_bad_sector_supplies_the_log_beyond_it(make_cluster, start_program, sector):
+    """No frame of the current epoch precedes the first sector."""
     cluster = make_cluster(*THREE_SITES, has_disk_faults=True)
     _, middle_lsn = write_old_transfers(cluster)
     lose_log_tail_on_standbys(cluster)
-    make_sector_unreadable(cluster, "a1", middle_lsn)
+    make_sector_unreadable(cluster, "a1", middle_lsn if sector == "middle" else 0)
     start_unopened_node(cluster, start_program, "a1")
     cluster.start_processes("monitors", "b1", "c1")
     assert_confirmed_values(cluster)

@@ -6,9 +6,8 @@ import re
 import pytest
 
 from .support.cluster import BINARY, DR_NODES
-from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
-from .support.storage import (assert_payloads, find_segment, flip_bit, get_lsn, list_segments,
+from .support.storage import (MIB, assert_payloads, find_segment, flip_bit, get_lsn, list_segments,
                               wait_until_flushed, write_transfers)
 from .test_identity import TWO_NODES
 from .test_manifest_damage import find_manifest
@@ -18,16 +17,21 @@ from .test_shared_damage import list_reset_nodes
 from .test_unopened_node import flush_store
 
 BLOCK_BYTES = 4096
-SITE_COPY_BLOCKER = "no intact member outside site main"
 # A node retries a failed read for 10 s, and logs its blocker only every 10 s.
 BLOCKER_TIMEOUT = 60
 
 
-def start_with_read_errors(cluster, start_program, path_prefix, *names):
-    """Reads of the files of dr1 that start with `path_prefix` fail."""
-    cluster.disks.set_fault("fail_read", "dr1", path_prefix=path_prefix)
-    variables = [f"{name}={value}" for name, value in cluster.disks.environment.items()]
-    start_program(cluster, "env", *variables, BINARY, "cluster", "start", "--dir", cluster.directory, *names)
+def wait_until_reopened(cluster, name):
+    cluster.wait_for_status(
+        lambda status: any(node["name"] == name and node["reachable"] for node in status["nodes"])
+        and "cannot open its data" in cluster.read_log(name), f"{name} has opened", timeout=BLOCKER_TIMEOUT)
+
+
+def remove_store_files(cluster, name):
+    """Afterwards all the log of the stopped node `name` is unapplied."""
+    for path in (cluster.directory / name / "store").iterdir():
+        if path.is_file() and path.name != "owner":
+            path.unlink()
 
 
 def stop_node_with_pending_write(cluster, name):
@@ -64,19 +68,24 @@ def test_unopened_log_resets_for_one_that_can_read_all_of_it(make_cluster, start
     assert_node_payloads(cluster, "main2", positions | new_positions)
 
 
-def test_shorter_unopened_log_resets_for_a_longer_unreadable_one(make_cluster, start_program):
+@pytest.mark.parametrize("dr2_fault", ["manifest", "sector"])
+def test_writes_resume_although_each_unopened_remote_node_has_log_that_the_other_lacks(
+        make_cluster, start_program, dr2_fault):
     cluster = make_cluster(has_disk_faults=True)
-    write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    positions, middle_lsn = write_old_transfers(cluster)
     cluster.kill_processes("dr2")
-    write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=1)
     cluster.kill_processes("dr1")
-    flip_bit(find_manifest(cluster, "dr2"), 20)
-    start_with_read_errors(cluster, start_program, "log/0", *DR_NODES)
-    wait_until(lambda: list_reset_nodes(cluster) or SITE_COPY_BLOCKER in cluster.read_log("dr1"),
-               "dr2 has reset, or dr1 waits for it", timeout=BLOCKER_TIMEOUT)
-    # Not strict, because dr2 resets if the store of dr1 happens to be flushed beyond the log of dr2.
-    with expect_known_bug("unreadable-sector-deadlocks-remote-resets", is_strict=False):
-        assert list_reset_nodes(cluster)
+    make_sector_unreadable(cluster, "dr1", middle_lsn)
+    if dr2_fault == "manifest":
+        flip_bit(find_manifest(cluster, "dr2"), 20)
+    else:
+        make_sector_unreadable(cluster, "dr2", middle_lsn + middle_lsn // 2)
+    for name in DR_NODES:
+        start_unopened_node(cluster, start_program, name)
+    wait_until_reopened(cluster, "dr1")
+    confirm_write(cluster, "later")
+    assert_node_payloads(cluster, "main2", positions)
 
 
 @pytest.mark.parametrize("block", ["spare", "unused"])
@@ -92,26 +101,48 @@ def test_only_remote_node_rejoins_if_the_cut_keeps_its_confirmed_log(make_cluste
         stop_node_with_pending_write(cluster, "dr1")
         make_sector_unreadable(cluster, "dr1", max(map(get_lsn, positions.values())) + 100 * BLOCK_BYTES)
     start_unopened_node(cluster, start_program, "dr1")
-    cluster.wait_for_status(
-        lambda status: any(node["name"] == "dr1" and node["reachable"] for node in status["nodes"])
-        and "cannot open its data" in cluster.read_log("dr1"), "dr1 has opened", timeout=BLOCKER_TIMEOUT)
+    wait_until_reopened(cluster, "dr1")
     confirm_write(cluster, "later")
     assert list_reset_nodes(cluster) == []
     assert_node_payloads(cluster, "dr1", positions)
 
 
-def test_node_with_an_unreadable_spare_rejoins_although_the_primary_has_more_log(make_cluster, start_program):
+@pytest.mark.parametrize("block", ["spare", "unapplied"])
+def test_only_remote_node_fetches_the_log_that_its_cut_may_remove(make_cluster, start_program, block):
     cluster = make_cluster(has_disk_faults=True)
-    write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    positions, middle_lsn = write_old_transfers(cluster)
     cluster.kill_processes("dr2")
     stop_node_with_pending_write(cluster, "dr1")
-    spare_path = cluster.directory / "dr1/log/spare-999"
-    spare_path.write_bytes(bytes(BLOCK_BYTES))
-    start_with_read_errors(cluster, start_program, "log/spare-999", "dr1")
-    wait_until(lambda: SITE_COPY_BLOCKER in cluster.read_log("dr1") or not spare_path.exists(),
-               "dr1 has removed the spare, or waits for dr2", timeout=BLOCKER_TIMEOUT)
-    with expect_known_bug("unreadable-spare-stops-writes"):
-        assert SITE_COPY_BLOCKER not in cluster.read_log("dr1")
+    if block == "spare":
+        (cluster.directory / "dr1/log/spare-999").write_bytes(bytes(BLOCK_BYTES))
+        cluster.disks.set_fault("fail_read", "dr1", path_prefix="log/spare-999")
+    else:
+        make_sector_unreadable(cluster, "dr1", middle_lsn)
+    start_unopened_node(cluster, start_program, "dr1")
+    wait_until_reopened(cluster, "dr1")
+    cluster.disks.clear_fault("dr1")
+    confirm_write(cluster, "later")
+    assert list_reset_nodes(cluster) == []
+    assert_node_payloads(cluster, "dr1", positions)
+
+
+def test_approval_of_a_cut_does_not_cover_a_sector_that_fails_during_the_wait(make_cluster, start_program):
+    cluster = make_cluster(has_disk_faults=True)
+    write_old_transfers(cluster)
+    cluster.kill_processes("dr2")
+    cluster.kill_processes("dr1")
+    remove_store_files(cluster, "dr1")
+    # A fault has one path prefix, which the link lets the spare share with the segments.
+    (cluster.directory / "dr1/log/0-spare").write_bytes(bytes(BLOCK_BYTES))
+    (cluster.directory / "dr1/log/spare-999").symlink_to("0-spare")
+    cluster.disks.set_fault("fail_read", "dr1", path_prefix="log/0-spare")
+    start_unopened_node(cluster, start_program, "dr1")
+    wait_until(lambda: "cannot open its data" in cluster.read_log("dr1"), "dr1 has met the spare")
+    cluster.disks.set_fault("fail_read", "dr1", path_prefix="log/0", offset=0)
+    wait_until(lambda: list(cluster.directory.glob("dr1/log/0*.damaged-at-0")), "dr1 has cut its log",
+               timeout=BLOCKER_TIMEOUT)
+    byte_counts = re.findall(r"keeping (\d+) bytes of fetched log", cluster.read_log("dr1"))
+    assert max(map(int, byte_counts), default=0) > MIB
 
 
 def test_last_holder_opens_after_the_documented_step_for_an_unreadable_sector(make_cluster, start_program):

@@ -12,10 +12,9 @@ constexpr Duration kRequestTimeout = std::chrono::seconds(2);
 // A discarded history can have used the epoch's number, but not its claim id.
 bool LogTailReceiver::can_extend_log(const LogTail& tail) const {
   const ClusterRecord& record = state_.get_record();
-  const Lsn end_lsn = storage_.get_end_lsn();
   return record.epoch() != 0 && tail.epoch() == record.epoch() &&
          tail.claim_id() == record.history().rbegin()->claim_id() && !state_.is_suspect_in_epoch() &&
-         end_lsn >= state_.get_history().get_last_start_lsn() && end_lsn < Lsn{tail.end_lsn()};
+         storage_.get_end_lsn() < Lsn{tail.end_lsn()};
 }
 
 std::optional<Lsn> LogTailReceiver::handle_tail(const std::string& peer, const LogTail& tail, TimePoint now) {
@@ -33,7 +32,7 @@ std::optional<Lsn> LogTailReceiver::handle_tail(const std::string& peer, const L
     transfer.next_lsn = transfer.next_lsn + tail.data().size();
     for (auto frame = transfer.assembler.take_frame(); !frame || *frame;
          frame = transfer.assembler.take_frame()) {
-      if (!frame || (*frame)->get_epoch() != Epoch{tail.epoch()}) {
+      if (!frame || (*frame)->get_epoch() != state_.get_history().get_epoch_at((*frame)->get_lsn())) {
         transfer.assembler = replication::FrameAssembler(Lsn::max());
         return commit_lsn;
       }

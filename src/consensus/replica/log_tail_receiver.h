@@ -13,7 +13,7 @@ namespace sitelog::consensus {
 // Extends this node's log with that of a member whose store does not open. Such a member takes no part in
 // replication or in a recovery, but may be the only one with the end of the epoch's log.
 //
-// As in LogFetcher, a frame of the current epoch that starts at the end of the log is the right frame.
+// As in LogFetcher, a frame that starts at the end of the log, in the history's epoch, is the right frame.
 class LogTailReceiver {
  public:
   LogTailReceiver(const LocalState& state, ReplicaStorage& storage, ReplicaHost& host)

@@ -69,6 +69,10 @@ void ResetGuard::handle_tick(const ClusterRecord& record, const Membership& memb
   should_pause_log_ = blocker_.empty();
   if (blocker_.empty())
     blocker_ = find_blocker(record, membership, intact_nodes, required_positions_.back().second);
+  const bool needs_log = options_.retained_position && !required_positions_.empty() &&
+                         is_verified_up_to(get_recent_position()) &&
+                         !find_missing_site_copy(membership, intact_nodes, get_recent_position()).empty();
+  log_sources_ = rule::get_node_names(needs_log ? intact_nodes : 0, membership.get_rule().get_members());
 
   if (now < next_query_time_) return;
   next_query_time_ = now + kQueryInterval;
@@ -183,7 +187,10 @@ Position ResetGuard::get_max_data_end_position() const {
 Position ResetGuard::find_pending_position(const ClusterRecord& record) const {
   if (record.primary() == options_.node_name) return {};
   const StoreReport* report = find_report(record.primary());
-  return std::min(get_max_data_end_position(), report == nullptr ? kMaxPosition : get_end_position(*report));
+  // A missing log may be on a volume that is not mounted, and end anywhere.
+  const Position max_position =
+      options_.log_loss == StoreReport::TOTAL_LOSS ? kMaxPosition : get_max_data_end_position();
+  return std::min(max_position, report == nullptr ? kMaxPosition : get_end_position(*report));
 }
 
 Position ResetGuard::get_recent_position() const {

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/types.h"
 #include "consensus/messages.pb.h"
@@ -57,6 +58,8 @@ class ResetGuard {
     end_position_ = end_position;
     is_primary_ = is_primary;
   }
+  // For a node that only cuts its log, once it has stored more of the log than the cut keeps.
+  void set_retained_position(Position position) { options_.retained_position = position; }
 
   // Queries the members of `record` if that is due. Call it every kTickInterval.
   void handle_tick(const consensus::ClusterRecord& record, const consensus::Membership& membership,
@@ -69,6 +72,8 @@ class ResetGuard {
   bool should_pause_log() const { return should_pause_log_; }
   // Whether a monitor could make an intact member the primary, and writes would continue without this node.
   bool can_fail_over() const { return can_fail_over_; }
+  // Returns the intact members if only a higher retained position can approve the cut, and otherwise none.
+  const std::vector<std::string>& get_log_sources() const { return log_sources_; }
 
  private:
   struct ReceivedReport {
@@ -104,7 +109,7 @@ class ResetGuard {
   std::uint64_t get_last_epoch(const consensus::ClusterRecord& record) const;
   void restart_verification();
 
-  const Options options_;
+  Options options_;
   const Sender send_message_;
   std::uint64_t query_id_ = options_.query_id;  // A member verifies its files once for each value.
   std::map<std::string, TimePoint>
@@ -112,6 +117,7 @@ class ResetGuard {
   std::map<std::string, ReceivedReport> reports_;
   std::string verifier_name_;  // The intact member that is asked to verify its files.
   std::string blocker_ = "no member has answered yet";
+  std::vector<std::string> log_sources_;
   TimePoint next_query_time_;
   std::optional<Position> end_position_;
   bool should_pause_log_ = false;

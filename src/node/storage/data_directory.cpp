@@ -39,11 +39,11 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
       copy_disk_{volumes_, replication::get_posix_copy_disk().inspect_store,
                  replication::get_posix_copy_disk().verify_store_file},
       read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "owner"),
-      loss_approval_([approval = approval, is_cut_granted = false](const std::string& reason,
-                                                                   const auto& can_read) mutable {
-        bool& is_granted = can_read && !approval.is_granted ? is_cut_granted : approval.is_granted;
-        if (!is_granted) is_granted = approval.wait_for_grant(reason, can_read);
-        return is_granted;
+      loss_approval_([this, approval = approval](const std::string& reason, const auto& can_read) mutable {
+        if (approval.is_granted || (can_read && min_cut_lsn_)) return true;
+        min_cut_lsn_ = approval.wait_for_grant(reason, can_read);
+        approval.is_granted = !can_read && min_cut_lsn_;
+        return min_cut_lsn_.has_value();
       }) {
   wait_for_readable_owner_files(path_);
   get_or_throw(check_data_owner(env::get_posix_file_system(), path_, node_name_));
@@ -81,6 +81,15 @@ void DataDirectory::load_corruption() {
   spdlog::error("{} marks the store as corrupt: {}", corruption_path.native(), get_corruption_description());
 }
 
+// Another block can have become unreadable during the wait for the grant.
+Result<> DataDirectory::check_cut(Lsn cut_lsn) {
+  const Lsn min_cut_lsn = min_cut_lsn_.value_or(Lsn{});
+  if (cut_lsn >= min_cut_lsn) return {};
+  min_cut_lsn_.reset();
+  is_grant_revoked_ = true;
+  return make_error("a cut of the log at lsn={} is below the approved lsn={}", cut_lsn, min_cut_lsn);
+}
+
 NodeStorage::NeedsReset DataDirectory::make_corruption_reset() const {
   return {"its store was corrupt: " + get_corruption_description()};
 }
@@ -116,9 +125,15 @@ std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::Sto
   options.log.can_repair = true;
   options.log.probe_name = "owner";
   options.log.loss_approval = &loss_approval_;
+  options.log.check_cut = &check_cut_;
   options.suspect_reason = suspect_reason;
   options.verified_lsn = verified_lsn;
-  auto result = get_or_throw(NodeStorage::open(env::get_posix_file_system(), *store_, options));
+  auto opened = NodeStorage::open(env::get_posix_file_system(), *store_, options);
+  while (std::exchange(is_grant_revoked_, false)) {
+    spdlog::warn("reading the log again: {}", opened.error().message);
+    opened = NodeStorage::open(env::get_posix_file_system(), *store_, options);
+  }
+  auto result = get_or_throw(std::move(opened));
   if (const auto* reset = std::get_if<NodeStorage::NeedsReset>(&result)) {
     store_.reset();
     return *reset;

@@ -25,7 +25,9 @@ class DataDirectory {
   struct ResetApproval {
     bool is_granted = false;  // To the incarnation that has just ended.
     // Called if the data cannot be opened. `can_read` is empty unless the cause is a read error.
-    log::LossApproval wait_for_grant;
+    // Returns the LSN from which the log may be given up, or nullopt once `can_read` has returned true.
+    std::function<std::optional<Lsn>(const std::string& reason, const std::function<bool()>& can_read)>
+        wait_for_grant;
   };
 
   DataDirectory(const config::StorageConfig& config, std::filesystem::path path, std::string node_name,
@@ -50,6 +52,7 @@ class DataDirectory {
 
  private:
   void load_corruption();
+  Result<> check_cut(Lsn cut_lsn);
   std::optional<NodeStorage::NeedsReset> try_open(const config::StorageConfig& config,
                                                   const std::string& suspect_reason, Lsn verified_lsn);
   NodeStorage::NeedsReset make_corruption_reset() const;
@@ -61,9 +64,12 @@ class DataDirectory {
   VolumeFileSystem volumes_;
   const replication::CopyDisk copy_disk_;
   ReadErrorTracker read_errors_;
-  // Until the constructor returns, one grant holds for all cuts of the log. That of a reset holds for all
-  // data.
+  // Until the constructor returns, a grant holds for all cuts of the log from `min_cut_lsn_` on. That of a
+  // reset holds for all data.
+  std::optional<Lsn> min_cut_lsn_;
   log::LossApproval loss_approval_;
+  bool is_grant_revoked_ = false;
+  const std::function<Result<>(Lsn)> check_cut_ = std::bind_front(&DataDirectory::check_cut, this);
   mutable std::mutex corruption_mutex_;
   std::string corruption_description_;
   std::atomic<bool> is_store_corrupt_ = false;

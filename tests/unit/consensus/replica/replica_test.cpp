@@ -293,7 +293,7 @@ class ReplicaFetchTest : public ReplicaTest {
     const std::string bytes(builder.seal({.epoch = Epoch{frame_epoch}}).get_bytes().get_view());
     PeerMessage message;
     LogTail& tail = *message.mutable_log_tail();
-    tail.set_epoch(1);
+    tail.set_epoch(record_.epoch());
     tail.set_claim_id(claim_id);
     tail.set_end_lsn(bytes.size());
     for (const std::string& part : {std::string(), bytes.substr(0, 5), bytes.substr(5)}) {
@@ -322,6 +322,18 @@ TEST_F(ReplicaFetchTest, TakesTheLogOfAnUnopenedNodeOnlyFromItsOwnHistoryAndWith
   EXPECT_EQ(node_.end.lsn, Lsn{log::kFramePrefixBytes});
   push_frame(1, 1, 1);  // Replication continues at the new end.
   EXPECT_EQ(node_.end.lsn, Lsn{2 * log::kFramePrefixBytes});
+}
+
+TEST_F(ReplicaFetchTest, TakesTheLogBeforeTheEpochFromAnUnopenedNode) {
+  activate_epoch(log::kFramePrefixBytes);
+  send_record();
+  const std::uint64_t claim_id = record_.history().rbegin()->claim_id();
+  advance_time(3s, [] {});
+  send_log_tail(/*frame_epoch=*/2, claim_id);
+  EXPECT_EQ(node_.end.lsn, Lsn{});
+  advance_time(3s, [] {});
+  send_log_tail(/*frame_epoch=*/1, claim_id);
+  EXPECT_EQ(node_.end.lsn, Lsn{log::kFramePrefixBytes});
 }
 
 TEST_F(ReplicaFetchTest, RequestToTheOnlyHolderIsRepeatedOnlyAfterTheLinkTimeout) {

@@ -296,6 +296,26 @@ TEST(ResetGuardTest, CutNeedsNoOtherRemoteCopyOnlyIfItKeepsAllTheConfirmedLogOfT
   EXPECT_EQ(get_blocker(499, max_position, /*is_cut=*/true), kMissingSiteCopy);
 }
 
+TEST(ResetGuardTest, NodeWithoutFramesMayHaveAcknowledgedAllTheLogOfThePrimary) {
+  DamagedNode node("dr1", /*is_running=*/false, {Epoch{kEpoch}, Lsn{500}}, {}, StoreReport::TOTAL_LOSS);
+  EXPECT_NE(node.receive_reports({"main2", "main3", "main4", "dr2"}), "");
+  const StoreReport report = make_report_at(kCommitLsn + 1, kCommitLsn + 1);
+  EXPECT_EQ(node.receive_reports({"main1"}, report), kMissingSiteCopy);
+  EXPECT_EQ(node.receive_reports({"dr2"}, report), "");
+}
+
+TEST(ResetGuardTest, CutOfTheOnlyRemoteCopyIsApprovedOnceTheNodeHasFetchedTheRequiredLog) {
+  const Position position{Epoch{kEpoch}, Lsn{500}};
+  DamagedNode node("dr1", /*is_running=*/false, position, {}, {}, ResetGuard::kMaxPosition, position);
+  ResetGuard& guard = node.get_guard();
+  guard.set_retained_position({Epoch{kEpoch}, Lsn{kCommitLsn - 1}});
+  EXPECT_EQ(node.receive_reports({"main1", "main2"}), kMissingSiteCopy);
+  EXPECT_THAT(guard.get_log_sources(), ElementsAre("main1", "main2"));
+  guard.set_retained_position({Epoch{kEpoch}, Lsn{kCommitLsn}});
+  EXPECT_EQ(node.receive_reports({}), "");
+  EXPECT_THAT(guard.get_log_sources(), ElementsAre());
+}
+
 TEST(ResetGuardTest, RunningNodePausesUntilItsWholeLogIsVerifiedAndInTheOtherSite) {
   DamagedNode node("dr1");
   ResetGuard& guard = node.get_guard();

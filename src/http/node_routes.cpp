@@ -130,10 +130,9 @@ void add_disk_metrics(const std::filesystem::path& directory, const config::Stor
     if (error) continue;
     metrics.add_gauge("node_disk_size_bytes", "Size of the directory's file system.", space.capacity,
                       {{"directory", name}});
-    metrics.add_gauge("node_disk_usable_bytes",
-                      "Free space above min_free_bytes; at 0 the node accepts no more log.",
-                      space.available - std::min(space.available, storage.min_free_bytes),
-                      {{"directory", name}});
+    metrics.add_gauge(
+        "node_disk_usable_bytes", "Free space above min_free_bytes; at 0 the node accepts no more log.",
+        space.available - std::min(space.available, storage.min_free_bytes), {{"directory", name}});
   }
 }
 

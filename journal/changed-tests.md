@@ -66,11 +66,22 @@ Model-labelled testers who wrote none of these changes read them.
 | `test_store_resumes_after_a_failed_flush` reconnects once if its node was deposed | As strict. It raced with the failover, which closes connections |
 | `FakeNode` raises the queue delay, except in the two tests of that delay | As strict. Writes got `BUSY` under a sanitizer on a loaded host |
 | `test_close_timeout_applies_only_without_progress` | The old test required the loss of replies. An assertion that its replacement dropped is back |
-| `rule_weakened` excuses a restarted node that is behind | Necessary. The first version was weaker; the period now ends at a rejoin too. **Still looser than before:** a current node that no client has read recently counts as behind |
-| `StandbyBecomesAVoterWithoutMonitorsAndRecoveryAwaitsIt` pauses `dr` instead of restarting it | As strict for the added voter. **Narrower:** it no longer checks that the amendment survives a restart |
-| `test_addresses_are_updated_only_to_those_of_the_node` | One more assertion. **Slightly narrower:** it waits for writes to stop, and tolerates other refusals until then |
+| `rule_weakened` excuses a restarted node that is behind | Necessary. Its first two versions were looser than before, and were **replaced** (below) |
+| `StandbyBecomesAVoterWithoutMonitorsAndRecoveryAwaitsIt` pauses `dr` instead of restarting it | As strict for the added voter. It no longer checked that the amendment survives a restart; **restored** (below) |
+| `test_addresses_are_updated_only_to_those_of_the_node` | One more assertion. It waited for writes to stop, and tolerated other refusals until then; **restored** (below) |
 | `test_committed_log_outlives_a_history_that_voids_it`, `test_primary_that_nothing_reaches…`, `StuckRelayIsReplaced`, `EndPositionTest`, the test of a truncation at an unreadable block | As strict, or stricter |
 | Expected failures that became ordinary tests | The same assertions or more, with the default timeout of 30 s, or 60 s for the damaged payload, in place of 4 to 15 s |
 | `test_forced_promotion_keeps_the_log_of_a_node_whose_store_does_not_open` cuts `dr1` from `dr2` | As strict. It failed once, when `dr1` had fetched the missing log from `dr2`, so that nothing was left to refuse. A delay of 4 s did not repeat that |
 | `LogOracle`, the mutation `trust_suspect`, and the simulated copy host, node and file system | As strict, or stricter |
 | `expect_wait_for_main` also expects `dr2`; the helper of `test_cluster_recovers_after_a_start_without_its_volumes` | Not reviewed; each adds an expectation |
+
+## After `dcc257d`
+
+These rows are by the author of the changes.
+
+| Change | Why it is as strict |
+|---|---|
+| `rule_weakened` [uses the nodes' LSNs](bug-rule-weakened-takes-voter-for-current.md). `test_behind_periods.py` replaces `test_restarted_site_is_lost_only_while_it_is_behind`, and a mutated history sets LSNs instead of positions | It excuses more than 0.2.0 only where a sample shows a restarted node without confirmed log |
+| `StandbyBecomesAVoterWithoutMonitorsAndRecoveryAwaitsIt` restarts every process again | It fails if a start forgets the amendment. The recovery now also needs a node of `main`, so a new test without etcd shows that `dr2` alone ends the wait. The version with pauses stays as a third test |
+| `test_addresses_are_updated_only_to_those_of_the_node` | It requires the expected refusal at the first attempt, both before and after it waits for writes to stop |
+| `test_node_cannot_acknowledge_under_another_name` writes to the actual primary | The same assertions; see the [failed runs](failed-fault-runs.md#two-tls-tests-on-two-cores) |

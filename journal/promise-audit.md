@@ -137,7 +137,7 @@ One change to `src/` followed, and no long run covers it: 51a0729, a leak at shu
 Seeds 9550 and 9800, which had failed, had the machine to themselves, except that the history of 9550 was checked during 9800. That one now had 719 large writes.
 Seeds 9801 and 9802 **overlapped for seven minutes**, for lack of time. The images were in memory as in the sixth pass.
 
-**Seed 9820 is open, and was not repeated.** After a power loss of every node, `dr1` took 177 s to become a voter again, 127 s of them undisturbed. It had its data and needed no rebuild, and writes continued through `dr2`.
+**Seed 9820 is open.** It and seeds 311 and 9415 were [later run on one machine](failed-fault-runs.md). After a power loss of every node, `dr1` took 177 s to become a voter again, 127 s of them undisturbed. It had its data and needed no rebuild, and writes continued through `dr2`.
 For the first 84 s it fetched about 70 MB/s while the log grew by about 82, and then another fault restarted it. Its machine was probably slow: at those two starts the store took 1.4 s to open,
 against 0.2 to 0.4 s just before and on its peers. Over the first two runs the hypervisor withheld 11% of that machine's CPU time, and 3 to 12% of the others'. That does not prove it, because nothing recorded the machines' speed by the minute.
 

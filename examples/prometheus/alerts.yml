@@ -3,6 +3,10 @@
 groups:
   - name: sitelog
     rules:
+      # The targets of every job that has scraped a sitelog process. The name covers one that never has.
+      - record: sitelog:up
+        expr: up{job=~"sitelog.*"} or (up and on (job) (sitelog_build_info or sitelog:up))
+
       - record: sitelog:selected_monitor
         expr: >
           sitelog_monitor_active == 1
@@ -24,7 +28,7 @@ groups:
           or (sitelog:record_fill_ratio and on (job) up)
 
       - alert: SitelogWritesStopped
-        expr: count by (job) (up{job=~"sitelog.*"}) unless count by (job) (sitelog_node_writable == 1)
+        expr: count by (job) (sitelog:up) unless count by (job) (sitelog_node_writable == 1)
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "No node accepts writes. sitelog status says why."}
@@ -56,7 +60,7 @@ groups:
 
       - alert: SitelogFailoverUnavailable
         expr: >
-          count by (job) (up{job=~"sitelog.*"})
+          count by (job) (sitelog:up)
           unless count by (job) (sitelog_cluster_failover_available == 1 and sitelog_monitor_active == 1)
         for: 30s
         labels: {severity: critical}
@@ -64,7 +68,7 @@ groups:
 
       - alert: SitelogNoActiveMonitor
         expr: >
-          count by (job) (up{job=~"sitelog.*"})
+          count by (job) (sitelog:up)
           unless count by (job) (sitelog_monitor_active == 1 and sitelog_monitor_etcd_reachable == 1)
         for: 30s
         labels: {severity: critical}
@@ -124,7 +128,7 @@ groups:
         annotations: {summary: "The process's standard error is blocked or failing."}
 
       - alert: SitelogProcessUnhealthy
-        expr: up{job=~"sitelog.*"} == 0 or sitelog_node_healthy == 0 or sitelog_monitor_healthy == 0
+        expr: sitelog:up == 0 or sitelog_node_healthy == 0 or sitelog_monitor_healthy == 0
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The process is down or fails its /health check."}

@@ -116,14 +116,19 @@ MetricSet make_cluster_metrics(const Json& status) {
   MetricSet metrics;
   add_monitor_metrics(status, metrics);
   metrics.add_gauge("cluster_epoch", "The newest activated epoch.", status.at("epoch"));
-  metrics.add_gauge("cluster_record_fill_ratio",
-                    "The cluster record's size over its limit; recoveries fail beyond 1.",
-                    status.at("record_bytes").get<double>() / status.at("max_record_bytes").get<double>());
+  // A monitor that has not read the record omits these, because a 0 would resolve their alerts.
+  if (const double record_bytes = status.at("record_bytes"); record_bytes > 0) {
+    metrics.add_gauge("cluster_record_fill_ratio",
+                      "The cluster record's size over its limit; recoveries fail beyond 1.",
+                      record_bytes / status.at("max_record_bytes").get<double>());
+  }
+  if (status.contains("site_loss_rule_active")) {
+    metrics.add_gauge("cluster_rule_weakened", "1 while site_loss_rule is in force.",
+                      status.at("site_loss_rule_active").get<bool>());
+  }
   metrics.add_gauge("cluster_writable", "1 if a primary accepts writes.", status.at("writable").get<bool>());
   metrics.add_gauge("cluster_failover_available", "1 if the loss of the primary could be recovered from.",
                     status.at("failover_blocker").get<std::string>().empty());
-  metrics.add_gauge("cluster_rule_weakened", "1 while site_loss_rule is in force.",
-                    status.value("site_loss_rule_active", false));
   if (status.contains("survives_site_loss")) {
     metrics.add_gauge("cluster_survives_site_loss",
                       "1 if two sites hold each confirmed write, and the rule in force keeps it so.",

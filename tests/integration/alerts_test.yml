@@ -141,3 +141,21 @@ tests:
           - {labels: '{alertname="SitelogDiskNearlyFull"}', value: 2}
           - {labels: '{alertname="SitelogCertificateExpiring"}', value: 1}
           - {labels: '{alertname="SitelogLogLinesDropped"}', value: 1}
+
+  # The job has another name, and its only process stops after 5 minutes. The job of another program is down throughout.
+  - interval: 1m
+    input_series:
+      - series: 'up{job="ledger", instance="n1"}'
+        values: 1x4 0x20
+      - series: 'sitelog_build_info{job="ledger", instance="n1"}'
+        values: 1x4 stale
+      - series: 'up{job="other", instance="x1"}'
+        values: 0x25
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SitelogWritesStopped", job="ledger"}', value: 1}
+          - {labels: '{alertname="SitelogFailoverUnavailable", job="ledger"}', value: 1}
+          - {labels: '{alertname="SitelogNoActiveMonitor", job="ledger"}', value: 1}
+          - {labels: '{alertname="SitelogProcessUnhealthy", job="ledger"}', value: 1}

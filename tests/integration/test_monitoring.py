@@ -85,6 +85,15 @@ def test_metrics_follow_the_loss_of_a_site(make_cluster):
     wait_for_metrics(cluster, cluster_writable=0, cluster_failover_available=0)
 
 
+def test_monitor_without_the_record_omits_the_metrics_that_need_it(cluster):
+    record_metrics = {"cluster_rule_weakened", "cluster_record_fill_ratio"}
+    wait_until(lambda: record_metrics <= fetch_metrics(cluster, "monitor1").keys(), "monitor1 has the record")
+    cluster.kill_processes("etcd", "monitor1")
+    cluster.start_processes("monitor1")
+    wait_until(lambda: fetch_path(cluster, "monitor1", "/metrics")[0] == 200, "monitor1 serves its metrics")
+    assert not record_metrics & fetch_metrics(cluster, "monitor1").keys()
+
+
 def test_primary_endpoint_follows_a_primary_that_is_cut_off(cluster):
     wait_until(lambda: list_writable_nodes(cluster) == ["main1"], "only main1 is writable")
     assert [fetch_path(cluster, name, "/health")[0] for name in (*NODES, "monitor1")] == [200] * 7

@@ -46,10 +46,15 @@ void Network::send_message(const Process& sender, const std::string& peer,
     link->receiver->run_step(
         [link, message] { link->receiver->handle_message(link->sender->get_name(), *message); });
   };
+  TimePoint& departure_time = link->message_departure_time;
+  departure_time = std::max(departure_time, scheduler_.get_time());
+  if (link->message_bytes_per_second != 0)
+    departure_time +=
+        from_seconds(static_cast<double>(message.ByteSizeLong()) / link->message_bytes_per_second);
   if (random_.draw_percent(message_fault_percent_))
     scheduler_.schedule(random_.draw_skewed_duration(kMaxLateness), deliver);
   if (!random_.draw_percent(message_fault_percent_))
-    scheduler_.schedule(draw_delay(*link, link->last_arrival_time, scheduler_.get_time()), deliver);
+    scheduler_.schedule(draw_delay(*link, link->last_arrival_time, departure_time), deliver);
 }
 
 void Network::send_chunk(const Process& sender, const std::string& peer, std::size_t flow_index,
@@ -113,10 +118,11 @@ test_support::BandwidthModel::Handle Network::add_random_bottleneck(const Proces
       {static_cast<double>(2 * kKiB << random_.draw_index(7)), is_selected, random_.draw_percent(40)});
 }
 
-void Network::add_ingress_bottleneck(const Process& receiver, double bytes_per_second) {
-  bandwidth_.add_bottleneck({bytes_per_second, [index = indexes_.at(receiver.get_name())](const auto& flow) {
-                               return flow.receiver == index;
-                             }});
+test_support::BandwidthModel::Handle Network::add_ingress_bottleneck(const Process& receiver,
+                                                                     double bytes_per_second) {
+  return bandwidth_.add_bottleneck(
+      {bytes_per_second,
+       [index = indexes_.at(receiver.get_name())](const auto& flow) { return flow.receiver == index; }});
 }
 
 void Network::update_sessions() {

@@ -30,9 +30,14 @@ class Network {
   void set_extra_delay(const Process& sender, const Process& receiver, Duration delay) {
     get_link(sender, receiver).extra_delay = delay;
   }
+  // Messages wait in an unbounded queue for their turn, as in a TCP connection.
+  void set_message_rate(const Process& sender, const Process& receiver, double bytes_per_second) {
+    get_link(sender, receiver).message_bytes_per_second = bytes_per_second;
+  }
   // Limits the chunks that `process` sends, or those that it receives, together or for each flow.
   test_support::BandwidthModel::Handle add_random_bottleneck(const Process& process);
-  void add_ingress_bottleneck(const Process& receiver, double bytes_per_second);
+  test_support::BandwidthModel::Handle add_ingress_bottleneck(const Process& receiver,
+                                                              double bytes_per_second);
   void remove_bottleneck(test_support::BandwidthModel::Handle handle);
   void set_message_fault_percent(unsigned percent) { message_fault_percent_ = percent; }
 
@@ -47,6 +52,8 @@ class Network {
     Process* receiver = nullptr;
     int cut_count = 0;
     Duration extra_delay{};
+    double message_bytes_per_second = 0;  // 0 is unlimited.
+    TimePoint message_departure_time;
     TimePoint last_arrival_time;
     std::array<TimePoint, kFlowCount> last_chunk_arrival_times;
     std::map<std::uint64_t, Chunk> chunks_in_flight;  // In the order of sending.

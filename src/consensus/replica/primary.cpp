@@ -131,8 +131,7 @@ void Primary::supervise_epoch(const ClusterRecord& record, const std::string& di
     write_refusal += fmt::format("; no monitor is active to register {}",
                                  fmt::join(membership_.get_names(unjoined_nodes_), ", "));
   }
-  needs_status_ |= write_refusal.empty() != write_refusal_.empty() ||
-                   barrier_stall_detector_.is_stalled(kBarrierFallbackDelay);
+  needs_status_ |= write_refusal.empty() != write_refusal_.empty();
   write_refusal_ = std::move(write_refusal);
   write_refusal_timer_.update(!write_refusal_.empty(), now);
   has_disk_fault_ = !disk_fault.empty();
@@ -269,9 +268,7 @@ PrimaryStatus Primary::make_status() const {
   *status.mutable_healthy_voters() =
       membership_.get_names(voters_.get_counted() & standbys_.get_healthy() & standbys_.get_acknowledging());
   if (const auto& request = voters_.get_request()) *status.mutable_voter_request() = *request;
-  const bool needs_monitor =
-      !write_refusal_.empty() || barrier_stall_detector_.is_stalled(kBarrierFallbackDelay);
-  if (needs_monitor && confirmed_barrier_ < sent_barrier_) status.set_barrier_sequence(sent_barrier_);
+  status.set_barrier_sequence(get_monitor_barrier());
   status.set_is_awaiting_catch_up(is_awaiting_catch_up_);
   status.set_is_flow_controlled(flow_control_.is_limiting());
   if (throttle_.has_demand()) status.set_catch_up_rate(throttle_.get_rate());
@@ -335,12 +332,20 @@ void Primary::send_pending_barrier(TimePoint now) {
   if (confirmed_barrier_ < sent_barrier_ && now - barrier_send_time_ < kBarrierInterval) return;
   sent_barrier_ = requested_barrier_;
   barrier_send_time_ = now;
-  send_heartbeats(voters_.get_counted());
-  needs_status_ |= !write_refusal_.empty();
+  // During a freeze no acknowledgement confirms a barrier, and a copy may saturate the link to a voter.
+  if (amendments_.get_amendment().freezes().empty()) send_heartbeats(voters_.get_counted());
 }
 
-void Primary::handle_barrier_grant(const BarrierGrant& grant) {
-  if (Epoch{grant.epoch()} == epoch_) confirm_barrier(grant.barrier_sequence());
+std::uint64_t Primary::get_monitor_barrier() const {
+  const bool needs_monitor = !write_refusal_.empty() || amendments_.is_frozen() ||
+                             barrier_stall_detector_.is_stalled(kBarrierFallbackDelay);
+  return needs_monitor && confirmed_barrier_ < sent_barrier_ ? sent_barrier_ : 0;
+}
+
+void Primary::handle_barrier_grant(const std::string& monitor, const BarrierGrant& grant) {
+  if (Epoch{grant.epoch()} != epoch_) return;
+  barrier_requests_.record_grant(monitor, grant.barrier_sequence());
+  confirm_barrier(grant.barrier_sequence());
 }
 
 void Primary::confirm_barrier(std::uint64_t sequence) {

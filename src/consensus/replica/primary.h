@@ -9,6 +9,7 @@
 #include "consensus/health/ack_delay_meter.h"
 #include "consensus/record/membership.h"
 #include "consensus/replica/amendment_author.h"
+#include "consensus/replica/barrier_requests.h"
 #include "consensus/replica/flow_control.h"
 #include "consensus/replica/flush_pacer.h"
 #include "consensus/replica/replica_host.h"
@@ -47,7 +48,10 @@ class Primary {
   bool update_commit(TimePoint now);
 
   AmendmentAuthor& get_amendments() { return amendments_; }
-  void handle_barrier_grant(const BarrierGrant& grant);
+  // Returns the read barrier that a monitor should confirm, or 0.
+  std::uint64_t get_monitor_barrier() const;
+  BarrierRequests& get_barrier_requests() { return barrier_requests_; }
+  void handle_barrier_grant(const std::string& monitor, const BarrierGrant& grant);
   void handle_peer_state(const std::string& peer, PeerState state);
   void adopt_record(const ClusterRecord& record) { voters_.adopt_record(record); }
   void restart_timers(TimePoint now);
@@ -119,6 +123,7 @@ class Primary {
   std::uint64_t requested_barrier_;
   TimePoint barrier_send_time_;
   StallDetector barrier_stall_detector_;
+  BarrierRequests barrier_requests_;
 };
 
 }  // namespace sitelog::consensus

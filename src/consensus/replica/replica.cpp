@@ -103,7 +103,8 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
       if (is_from_monitor) handle_fetch_order(message.fetch_order());
       break;
     case PeerMessage::kBarrierGrant:
-      if (primary_ && is_from_monitor) primary_->handle_barrier_grant(message.barrier_grant());
+      if (primary_ && is_from_monitor) primary_->handle_barrier_grant(peer, message.barrier_grant());
+      send_status_if_due();
       break;
     case PeerMessage::kMonitorStatus:
       if (message.monitor_status().is_active() && message.monitor_status().is_etcd_reachable())

@@ -76,12 +76,20 @@ void Replica::publish_serving_state() {
 
 void Replica::send_status_if_due() {
   const bool is_requested = primary_ && primary_->take_status_request();
-  if (!is_requested && now_ < next_status_time_) return;
-  next_status_time_ = now_ + config_.timeouts.heartbeat_interval;
-  ++status_sequence_;
+  const bool is_broadcast_due = is_requested || now_ >= next_status_time_;
+  if (is_broadcast_due) next_status_time_ = now_ + config_.timeouts.heartbeat_interval;
+  const std::uint64_t barrier = primary_ ? primary_->get_monitor_barrier() : 0;
+  if (!is_broadcast_due && barrier == 0) return;
   PeerMessage message;
-  *message.mutable_node_status() = make_status();
-  for (const config::ProcessConfig& monitor : config_.monitors) host_.send_message(monitor.name, message);
+  for (const config::ProcessConfig& monitor : config_.monitors) {
+    if (!is_broadcast_due && !primary_.value().get_barrier_requests().is_due(monitor.name, barrier)) continue;
+    if (!message.has_node_status()) {
+      ++status_sequence_;
+      *message.mutable_node_status() = make_status();
+    }
+    if (primary_) primary_->get_barrier_requests().record_request(monitor.name, barrier);
+    host_.send_message(monitor.name, message);
+  }
 }
 
 NodeStatus Replica::make_status() const {

@@ -92,6 +92,8 @@ void ProgressTable::update_health(Lsn end_lsn, Lsn commit_lsn, TimePoint now) {
     if (index == primary_index_) continue;
     Progress& standby = rows_[index];
     const Lsn lsn = std::max(get_lsn_at_own_level(index), standby.assumed_lsn);
+    if (std::max(lsn, acked_lsns_[index].received_lsn) >= commits_.get_commit_lsn(kMaxCurrentDelay))
+      standby.is_behind_since_start = false;
     standby.backlog_bytes = end_lsn - lsn;
     standby.stall_detector.update(lsn, end_lsn, now);
     standby.drain_rate.update(standby.backlog_bytes, now);
@@ -131,6 +133,10 @@ NodeSet ProgressTable::select_by_state(Progress::State min_state) const {
 
 NodeSet ProgressTable::get_usable() const {
   return filter_nodes(get_reachable(), [&](std::size_t index) { return !rows_[index].has_disk_fault; });
+}
+
+NodeSet ProgressTable::get_behind_since_start() const {
+  return filter_nodes(get_reachable(), [&](std::size_t index) { return rows_[index].is_behind_since_start; });
 }
 
 NodeSet ProgressTable::get_receiving(TimePoint now) const {

@@ -43,6 +43,8 @@ struct Progress {
   // From the last update_health.
   State state = State::kUnreachable;
   Lsn assumed_lsn;  // Stands in for the acknowledged LSN until the first Ack.
+  // This process has never had the log that was committed kMaxCurrentDelay earlier.
+  bool is_behind_since_start = true;
   std::uint64_t backlog_bytes = 0;
   StallDetector stall_detector;
   ConditionTimer unhealthy_timer;
@@ -85,6 +87,7 @@ class ProgressTable {
   NodeSet get_reachable() const { return select_by_state(Progress::State::kStalled); }
   // Are reachable and have no disk fault, so they could answer a fence.
   NodeSet get_usable() const;
+  NodeSet get_behind_since_start() const;
   NodeSet get_alive() const { return select_by_state(Progress::State::kLagging); }
   NodeSet get_healthy() const { return select_by_state(Progress::State::kWithinLagLimit); }
   NodeSet get_caught_up() const { return select_by_state(Progress::State::kCaughtUp); }

@@ -77,9 +77,13 @@ bool AmendmentAuthor::should_freeze_with(rule::NodeSet witnesses, bool has_activ
 }
 
 void AmendmentAuthor::update_freezes(Lsn commit_lsn, bool has_active_monitor, TimePoint now) {
-  const bool can_meet_rule = membership_.get_rule().is_satisfied(primary_index_, standbys_.get_usable());
+  // Until a restarted standby has the committed log, no commit can count on it, and it may be no evidence for
+  // a failover. Without a monitor there is no failover, and a freeze would stop reads and admissions.
+  const rule::NodeSet current_nodes = ~(has_active_monitor ? standbys_.get_behind_since_start() : 0);
+  const bool can_meet_rule =
+      membership_.get_rule().is_satisfied(primary_index_, standbys_.get_usable() & current_nodes);
   unfreeze_timer_.update(is_frozen() && can_meet_rule, now);
-  const rule::NodeSet witnesses = standbys_.get_healthy() & standbys_.get_acknowledging();
+  const rule::NodeSet witnesses = standbys_.get_healthy() & standbys_.get_acknowledging() & current_nodes;
   freeze_timer_.update(!can_meet_rule && should_freeze_with(witnesses, has_active_monitor), now);
   const auto& freezes = amendment_.freezes();
   if (can_meet_rule) {

@@ -38,6 +38,10 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
     schedule_step(0ms, [this, health] { replica_.value().set_log_health(health); });
   }
 
+  void set_store_loading(bool is_loading) {
+    schedule_step(0ms, [this, is_loading] { replica_.value().set_store_loading(is_loading); });
+  }
+
   SimulatedCopyHost& get_copies() { return copies_; }
   SimulatedDisk& get_disk() { return *disk_; }
   void replace_disk(std::unique_ptr<SimulatedDisk> disk);  // Kills the process.

@@ -11,7 +11,9 @@ namespace sitelog::consensus {
 Membership::Membership(Configuration configuration, rule::Rule normal_rule, rule::Rule effective_rule)
     : configuration_(std::move(configuration)),
       normal_rule_(std::move(normal_rule)),
-      effective_rule_(std::move(effective_rule)) {}
+      effective_rule_(std::move(effective_rule)) {
+  for (std::size_t index = 0; index < size(); ++index) indexes_.emplace((*this)[index].name, index);
+}
 
 Result<Membership> Membership::parse(const Configuration& configuration) {
   std::vector<rule::Member> members;
@@ -41,10 +43,8 @@ Membership Membership::load(const ClusterRecord& record) {
 }
 
 std::optional<std::size_t> Membership::find_index(std::string_view name) const {
-  for (std::size_t index = 0; index < size(); ++index) {
-    if ((*this)[index].name == name) return index;
-  }
-  return std::nullopt;
+  const auto entry = indexes_.find(name);
+  return entry == indexes_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 rule::NodeSet Membership::get_site_nodes(std::string_view site) const {
@@ -52,7 +52,11 @@ rule::NodeSet Membership::get_site_nodes(std::string_view site) const {
 }
 
 rule::NodeSet Membership::find_nodes(const NameList& names) const {
-  return select_nodes([&](std::size_t index) { return contains_name(names, (*this)[index].name); });
+  rule::NodeSet nodes = 0;
+  for (const std::string& name : names) {
+    if (const auto index = find_index(name)) nodes |= rule::make_node_set(*index);
+  }
+  return nodes;
 }
 
 NameList Membership::get_names(rule::NodeSet nodes) const {

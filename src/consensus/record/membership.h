@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 
 #include "base/result.h"
 #include "consensus/record.pb.h"
@@ -51,6 +52,8 @@ class Membership {
   Configuration configuration_;
   rule::Rule normal_rule_;
   rule::Rule effective_rule_;
+  // The keys point into the members of `normal_rule_`, which its copies share.
+  std::unordered_map<std::string_view, std::size_t> indexes_;
 };
 
 bool contains_name(const NameList& names, std::string_view name);

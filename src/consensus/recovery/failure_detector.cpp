@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "consensus/recovery/operation_check.h"
 #include "consensus/recovery/recovery_quorum.h"
 
 namespace sitelog::consensus {
@@ -12,6 +13,8 @@ namespace {
 constexpr int kCrashConfirmationHeartbeatCount = 3;
 // When a cut heals, the nodes reconnect one by one, and another node briefly looks better than the primary.
 constexpr Duration kImprovementDelay = 1500ms;
+// Lets the other members find the same damage, and a primary that found it while running restart by itself.
+constexpr Duration kCorruptPrimaryDelay = 10s;
 
 Operation make_operation(std::string cause) {
   Operation operation;
@@ -186,6 +189,24 @@ std::optional<Operation> find_improvement(const RecoveryContext& context) {
   return operation;
 }
 
+// Returns a switchover from a primary with a corrupt store, if the intact members can meet the rule.
+std::optional<Operation> find_intact_replacement(const RecoveryContext& context) {
+  const std::string& primary = context.record.primary();
+  Operation operation = make_operation(fmt::format("primary {} had a corrupt store", primary));
+  operation.set_replaced_primary(primary);
+  const auto plan = probe_recovery(context, operation);
+  if (!plan) return std::nullopt;
+  const rule::NodeSet intact_nodes = plan->membership.select_nodes([&](std::size_t index) {
+    return rule::contains(plan->ready_nodes, index) &&
+           !has_corrupt_store(*context.peers.find_node(plan->membership[index].name));
+  });
+  Operation switchover = operation;
+  switchover.set_primary(plan->get_primary());
+  const bool can_switch = plan->membership.get_rule().is_satisfied(plan->primary_index, intact_nodes) &&
+                          check_operation(context, switchover);
+  return can_switch ? std::optional(operation) : std::nullopt;
+}
+
 }  // namespace
 
 void FailureDetector::update_timers(const RecoveryContext& context) {
@@ -194,6 +215,8 @@ void FailureDetector::update_timers(const RecoveryContext& context) {
   slow_primary_.update_timers(context);
   if (record.fence_epoch() != timers_.fence_epoch) timers_ = {.fence_epoch = record.fence_epoch()};
   timers_.claim.update(record.fence_epoch() > record.epoch(), now);
+  const NodeStatus* primary_status = context.find_last_primary_status();
+  timers_.corruption.update(primary_status != nullptr && has_corrupt_store(*primary_status), now);
   if (is_committing(context)) {
     timers_.unwritable_time.reset();
   } else if (!timers_.unwritable_time) {
@@ -250,6 +273,9 @@ std::optional<Operation> FailureDetector::find_needed_recovery(const RecoveryCon
   }
   if (auto operation = is_committing(context) ? find_rule_restoration(context) : find_failover(context))
     return operation;
+  if (is_committing(context) && timers_.corruption.has_held_for(kCorruptPrimaryDelay)) {
+    if (auto operation = find_intact_replacement(context)) return operation;
+  }
   return slow_primary_.find_replacement(context);
 }
 

@@ -29,6 +29,7 @@ class FailureDetector {
   struct Timers {
     std::uint64_t fence_epoch = 0;
     ConditionTimer claim;
+    ConditionTimer corruption;  // Of the primary's store.
     std::optional<TimePoint>
         unwritable_time;         // Since when writes are refused, or the primary is unreachable.
     TimePoint last_commit_time;  // With `unwritable_time`; the primary needs time to notice.

@@ -48,7 +48,10 @@ class Planner {
         reports_(reports),
         membership_(membership),
         end_lsn_(end_lsn),
-        operation_(operation) {}
+        operation_(operation),
+        rows_(make_rows()),
+        current_nodes_(select_current_nodes()),
+        fast_nodes_(find_fast_nodes()) {}
 
   Result<RecoveryPlan> make_plan(const std::string& requested_primary) const {
     std::optional<std::size_t> best_index;
@@ -127,8 +130,7 @@ class Planner {
   }
 
   NodeSet find_corrupt_nodes() const {
-    return select_reporters(
-        [](const NodeReport& report) { return !report.status->log_health().store_corruption().empty(); });
+    return select_reporters([](const NodeReport& report) { return has_corrupt_store(*report.status); });
   }
 
   NodeSet find_damaged_nodes() const {
@@ -139,7 +141,32 @@ class Planner {
   }
 
   // Returns the reporters that do not lag. Uncommitted log is no lag.
-  NodeSet find_current_nodes() const {
+  NodeSet get_current_nodes() const { return current_nodes_; }
+
+ private:
+  using Rank = std::tuple<bool, bool, bool, bool, bool, bool, bool, bool, bool, bool, bool, bool, int, Lsn>;
+
+  // What the ranks of all candidates need from one member. It is computed once, because a plan is made for
+  // each status.
+  struct Row {
+    const NodeReport* report = nullptr;
+    NodeSet silent_nodes = 0;
+    NodeSet connected_nodes = 0;  // Without `silent_nodes`.
+  };
+
+  std::vector<Row> make_rows() const {
+    std::vector<Row> rows(membership_.size());
+    for (const auto& [name, report] : reports_) {
+      const auto index = membership_.find_index(name);
+      if (!index) continue;
+      const Duration timeout = context_.max_connection_silence;
+      rows[*index] = {&report, find_silent_nodes(membership_, *report.status, timeout),
+                      find_connected_nodes(membership_, *report.status, timeout)};
+    }
+    return rows;
+  }
+
+  NodeSet select_current_nodes() const {
     const Lsn commit_lsn = std::min(end_lsn_, context_.known_commit_lsn);
     return membership_.select_nodes([&](std::size_t index) {
       const NodeReport* report = find_report(index);
@@ -149,13 +176,7 @@ class Planner {
     });
   }
 
- private:
-  using Rank = std::tuple<bool, bool, bool, bool, bool, bool, bool, bool, bool, bool, bool, int, Lsn>;
-
-  const NodeReport* find_report(std::size_t index) const {
-    const auto report = reports_.find(membership_[index].name);
-    return report == reports_.end() ? nullptr : &report->second;
-  }
+  const NodeReport* find_report(std::size_t index) const { return rows_[index].report; }
 
   template <class Predicate>
   NodeSet select_reporters(Predicate predicate) const {
@@ -177,10 +198,12 @@ class Planner {
     }
     NodeSet holders = membership_.find_nodes(sources);
     for (int index = 0; index < sources.size(); ++index) {
-      const NodeSet receivers = fetching_nodes & ~holders & select_reporters([&](const NodeReport& report) {
-                                  return report.status->disk_fault().empty() &&
-                                         contains_name(report.status->connected_peers(), sources[index]);
-                                });
+      const NodeSet receivers = membership_.select_nodes([&](std::size_t receiver_index) {
+        const NodeReport* report = find_report(receiver_index);
+        return contains(fetching_nodes & ~holders, receiver_index) && report != nullptr &&
+               report->status->disk_fault().empty() &&
+               contains_name(report->status->connected_peers(), sources[index]);
+      });
       sources.MergeFrom(membership_.get_names(receivers));
       holders |= receivers;
     }
@@ -198,14 +221,12 @@ class Planner {
   }
 
   NodeSet get_ready_nodes(std::size_t primary_index) const {
-    const Duration timeout = context_.max_connection_silence;
-    const NodeSet connected_nodes =
-        find_connected_nodes(membership_, *find_report(primary_index)->status, timeout) |
-        rule::make_node_set(primary_index);
-    return connected_nodes & find_current_nodes() & select_reporters([&](const NodeReport& report) {
-             return report.status->disk_fault().empty() &&
-                    !contains(find_silent_nodes(membership_, *report.status, timeout), primary_index);
-           });
+    const NodeSet connected_nodes = rows_[primary_index].connected_nodes | rule::make_node_set(primary_index);
+    return connected_nodes & current_nodes_ & membership_.select_nodes([&](std::size_t index) {
+      const Row& row = rows_[index];
+      return row.report != nullptr && row.report->status->disk_fault().empty() &&
+             !contains(row.silent_nodes, primary_index);
+    });
   }
 
   bool can_commit(std::size_t primary_index, NodeSet nodes) const {
@@ -219,9 +240,7 @@ class Planner {
     const std::string& name = context_.record.primary();
     const auto old_index = membership_.find_index(name);
     return old_index && context_.peers.find_node(name) == nullptr &&
-           contains(find_connected_nodes(membership_, *find_report(index)->status,
-                                         context_.max_connection_silence),
-                    *old_index) &&
+           contains(rows_[index].connected_nodes, *old_index) &&
            can_commit(index, ready_nodes | rule::make_node_set(*old_index));
   }
 
@@ -253,14 +272,15 @@ class Planner {
             ? contains(ready_nodes, index) && membership_.get_rule().is_satisfied(index, ready_nodes)
             : can_serve && can_commit(index, ready_nodes);
     // The pauses of a first start say nothing about a host.
-    const NodeSet fast_nodes = (context_.record.epoch() == 0 ? 0 : find_fast_nodes()) & ready_nodes;
+    const NodeSet fast_nodes = (context_.record.epoch() == 0 ? 0 : fast_nodes_) & ready_nodes;
+    const bool is_primary_process = report.status->incarnation() == context_.record.primary_incarnation();
     return {report.status->suspect_reason().empty(),
             has_commit_set,
             has_commit_set || (is_ready && can_commit_with_old_primary(index, ready_nodes)),
             is_ready,
             context_.prefers_holders && can_commit(index, ready_nodes & get_holders()),
-            !report.status->is_store_loading() ||
-                report.status->incarnation() == context_.record.primary_incarnation(),
+            is_primary_process || !has_corrupt_store(*report.status),
+            is_primary_process || !report.status->is_store_loading(),
             membership_[index].name == context_.record.primary(),
             contains(fast_nodes, index) && membership_.get_rule().is_satisfied(index, fast_nodes),
             membership_[index].site == membership_.get_configuration().preferred_site(),
@@ -275,6 +295,9 @@ class Planner {
   const Membership& membership_;
   Lsn end_lsn_;
   const Operation& operation_;
+  std::vector<Row> rows_;  // By member index.
+  NodeSet current_nodes_;
+  NodeSet fast_nodes_;
 };
 
 // Returns the commit LSN of the epoch's primary if that very process reported, or if it is frozen. Nothing
@@ -329,7 +352,7 @@ Result<RecoveryPlan> plan_for_membership(const RecoveryContext& context, const N
         "meet",
         name, membership.get_normal_rule().describe_unmet_clauses(plan->primary_index, reporters));
   }
-  if (planner.can_activate(*plan, planner.find_current_nodes())) return plan;
+  if (planner.can_activate(*plan, planner.get_current_nodes())) return plan;
   if (const auto commit_lsn = find_exact_commit_lsn(context, reports)) {
     return Planner(context, reports, membership, *commit_lsn, operation).make_plan(operation.primary());
   }
@@ -459,6 +482,8 @@ bool RecoveryContext::is_within_lag_limit(const std::string& name, Lsn lsn) cons
 bool is_replay_blocked(const NodeStatus& status) {
   return status.is_replay_paused() || status.is_replay_stalled();
 }
+
+bool has_corrupt_store(const NodeStatus& status) { return !status.log_health().store_corruption().empty(); }
 
 bool can_acknowledge(const rule::Rule& rule, std::size_t primary_index, NodeSet standbys,
                      const NodeReports& reports) {

@@ -47,6 +47,7 @@ struct RecoveryContext {
 };
 
 bool is_replay_blocked(const NodeStatus& status);
+bool has_corrupt_store(const NodeStatus& status);
 // Whether `standbys` meet `rule`, if those that report a blocked replay acknowledge nothing at `replayed`.
 bool can_acknowledge(const rule::Rule& rule, std::size_t primary_index, rule::NodeSet standbys,
                      const NodeReports& reports);

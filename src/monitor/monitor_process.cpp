@@ -156,7 +156,13 @@ void MonitorProcess::on_message(const std::string& peer, std::string_view bytes)
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return spdlog::warn("ignoring a malformed message from {}", peer);
   }
-  dispatch_event(&Monitor::handle_message, peer, message);
+  if (!monitor_.record_message(Clock::now(), peer, message) || std::exchange(has_recorded_messages_, true))
+    return;
+  // This runs after the other sockets that are ready have been read, so slow planning causes no backlog.
+  asio::post(io_context_, [this] {
+    has_recorded_messages_ = false;
+    dispatch_event(&Monitor::handle_recorded_messages);
+  });
 }
 
 void MonitorProcess::on_peer_state(const std::string& peer, PeerState state) {

@@ -76,6 +76,7 @@ class MonitorProcess final : private consensus::MonitorHost, private net::Transp
   std::set<std::string> lost_monitors_;       // See Monitor::is_lost_with_primary.
   std::set<std::string> member_names_;
   bool has_reached_member_ = false;
+  bool has_recorded_messages_ = false;
   bool is_campaigning_ = true;  // As the state machine asks.
   Discovery discovery_;
   std::string serving_primary_;  // When `discovery_` was made.

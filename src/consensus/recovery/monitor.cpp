@@ -66,8 +66,20 @@ void Monitor::handle_tick(TimePoint now) {
 }
 
 void Monitor::handle_message(TimePoint now, const std::string& peer, const PeerMessage& message) {
+  if (record_message(now, peer, message)) handle_recorded_messages(now);
+}
+
+void Monitor::handle_recorded_messages(TimePoint now) {
   advance_time(now);
-  if (message.has_store_report()) return peers_.update_unopened_node(peer, message.store_report());
+  start_due_work();
+}
+
+bool Monitor::record_message(TimePoint now, const std::string& peer, const PeerMessage& message) {
+  advance_time(now);
+  if (message.has_store_report()) {
+    peers_.update_unopened_node(peer, message.store_report());
+    return false;
+  }
   peers_.record_message(peer);
   if (message.has_monitor_status()) {
     if (config_.find_monitor(peer)) peers_.update_monitor(peer, message.monitor_status());
@@ -75,8 +87,9 @@ void Monitor::handle_message(TimePoint now, const std::string& peer, const PeerM
              !registrar_.reject_superseded_process(peer, message.node_status()) &&
              peers_.update_node(peer, message.node_status())) {
     handle_node_status(peer, message.node_status());
-    start_due_work();
+    return true;
   }
+  return false;
 }
 
 void Monitor::handle_node_status(const std::string& name, const NodeStatus& status) {

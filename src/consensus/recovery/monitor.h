@@ -31,6 +31,10 @@ class Monitor {
 
   void handle_tick(TimePoint now);  // Every kTickInterval.
   void handle_message(TimePoint now, const std::string& peer, const PeerMessage& message);
+  // The two steps of handle_message, so that one plan can serve all the statuses that have arrived. If
+  // record_message returns true, handle_recorded_messages must follow soon.
+  bool record_message(TimePoint now, const std::string& peer, const PeerMessage& message);
+  void handle_recorded_messages(TimePoint now);
   void handle_peer_state(TimePoint now, const std::string& peer, PeerState state);
   void handle_lease(TimePoint now, bool is_holder);
   // `snapshot` is empty if the read failed.

@@ -68,7 +68,9 @@ add_directed_mutation(trust_unobserved_restart restarted_evidence_test src/conse
 add_directed_mutation(observe_while_paused restarted_evidence_test src/consensus/recovery/peer_table.cpp
   "now - now_ > kMaxObservationGap" "false")
 add_directed_mutation(trust_silent_primary restarted_evidence_test src/consensus/recovery/peer_table.cpp
-  "is_refusing(record.primary())" "find_node(record.primary()) == nullptr")
+  "is_stopped(record.primary())" "find_node(record.primary()) == nullptr")
+add_directed_mutation(observe_while_cut_off restarted_evidence_test src/consensus/recovery/peer_table.cpp
+  "record->epoch() != 0" "false")
 add_directed_mutation(trust_rolled_back_voters restarted_evidence_test src/consensus/recovery/recovery_quorum.cpp
   "voters & ~amendment_holders" "0")
 add_mutation(ignore_added_voters src/consensus/recovery/recovery_quorum.cpp

@@ -64,11 +64,8 @@ Duration PeerTable::advance_time(TimePoint now, const ClusterRecord* record) {
 }
 
 void PeerTable::record_contact(const std::string& name, TimePoint time) {
-  Peer& peer = peers_[name];
-  peer.contact_time = std::max(peer.contact_time, time);
-  // The margin is for the messages that were in transit when the process ended.
-  if (time - peer.refusal_start_time > kMaxObservationGap && std::exchange(peer.is_stopped, false))
-    peer.stop_time = now_;
+  TimePoint& contact_time = peers_[name].contact_time;
+  contact_time = std::max(contact_time, time);
 }
 
 void PeerTable::record_data_contact(const std::string& name, TimePoint time) {
@@ -76,8 +73,17 @@ void PeerTable::record_data_contact(const std::string& name, TimePoint time) {
   data_time = std::max(data_time, time);
 }
 
-void PeerTable::record_silence(const Silence& silence) {
-  record_contact(silence.node(), now_ - std::chrono::milliseconds(silence.duration_ms()));
+// A silence of a node outside `connected_nodes` may be counted from its observer's start.
+void PeerTable::record_silence(const Silence& silence, const NameList& connected_nodes) {
+  const TimePoint time = now_ - std::chrono::milliseconds(silence.duration_ms());
+  record_contact(silence.node(), time);
+  // The margin is for the messages that were in transit when the process ended.
+  if (Peer& peer = peers_[silence.node()]; peer.is_stopped &&
+                                           time - peer.refusal_start_time > kMaxObservationGap &&
+                                           contains_name(connected_nodes, silence.node())) {
+    peer.is_stopped = false;
+    peer.stop_time = now_;
+  }
   if (silence.has_data_duration_ms())
     record_data_contact(silence.node(), now_ - std::chrono::milliseconds(silence.data_duration_ms()));
 }
@@ -95,7 +101,7 @@ bool PeerTable::update_node(const std::string& name, const NodeStatus& status) {
   }
   peer.node_status = status;
   peer.status_time = peer.silence_start_time = now_;
-  for (const Silence& silence : status.member_silences()) record_silence(silence);
+  for (const Silence& silence : status.member_silences()) record_silence(silence, status.connected_peers());
   return true;
 }
 
@@ -103,7 +109,7 @@ void PeerTable::update_monitor(const std::string& name, const MonitorStatus& sta
   Peer& peer = peers_[name];
   peer.monitor_status = status;
   peer.status_time = peer.silence_start_time = now_;
-  for (const Silence& silence : status.node_silences()) record_silence(silence);
+  for (const Silence& silence : status.node_silences()) record_silence(silence, status.reachable_nodes());
 }
 
 void PeerTable::update_unopened_node(const std::string& name, const StoreReport& report) {

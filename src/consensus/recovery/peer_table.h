@@ -101,7 +101,7 @@ class PeerTable {
     TimePoint unopened_expiry_time;
   };
 
-  void record_silence(const Silence& silence);
+  void record_silence(const Silence& silence, const NameList& connected_nodes);
   bool is_reachable(const Peer& peer) const;
   bool has_primary_stopped(const ClusterRecord& record) const;
   bool can_commit_unobserved(const ClusterRecord& record, const std::string& name) const;

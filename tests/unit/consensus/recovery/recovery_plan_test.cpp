@@ -427,6 +427,11 @@ TEST_F(ForcedPromotionTest, RefusalOfAPrimaryThatOthersHearDoesNotKeepAnObservat
   status.set_sequence(2);
   status.add_member_silences()->set_node("main1");
   peers_.update_node("dr1", status);
+  EXPECT_TRUE(peers_.is_stopped("main1"));  // dr1 may have just started.
+
+  status.set_sequence(3);
+  status.add_connected_peers("main1");
+  peers_.update_node("dr1", status);
   peers_.advance_time(peers_.get_time() + 2s, &record_);
   EXPECT_FALSE(peers_.has_observed_commits(record_, "dr1"));
 }

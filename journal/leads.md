@@ -20,11 +20,10 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | `site_loss_rule` does not apply to a site whose disks hang (documented, and required by `SiteWithOneIntactNodeIsNotLost`), nor while a standby that returned from a pause or a cut catches up | `PeerTable::is_node_lost` |
 | A freeze ends once a `dr` node is reachable, even an empty one, so a crash of the primary during its catch-up may block the failover | `AmendmentAuthor` |
 | Only the volume of the log is probed. If a separate volume for `state` hangs, a node acknowledges but cannot save a fence | `DiskProbe` |
-| If every member has an unrepairable segment, a corrupt node waits for ever. A waiting node dials only its saved addresses | `ResetGuard`, `ResetWaiter` |
+| If every member has an unrepairable segment, a corrupt node waits for ever. | `ResetGuard` |
 | A request that starts just before a failover ends can wait its whole timeout of 2 s | `examples/` |
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
 | A node whose store is corrupt at its start, and that wins a failover, keeps the role although intact members return | `reset_service.cpp` |
-| A node whose log ends before the epoch of an unopened node takes no tail from it, so the recovery waits although that node has the whole log (one run) | `ResetWaiter` |
 | A slow primary may keep its role if the best candidate has a corrupt store: the next one is not tried. In the runs, that node never ranked first | `rank_candidate`, `slow_primary.cpp` |
 | `--update-addresses` does not check the moved member's disk. One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
 | While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |

@@ -30,14 +30,12 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 ## Failed fault runs
 
-Both are from `tests.blackbox run --seed 20001 --seconds 150` with the groups `empty-site` and `partial-faults`, the scenarios `restart_old_standby_after_site_loss`,
-`return_site_with_one_intact_node` and `return_empty_site`, and `storage.memory_bytes = "128MiB"`. The checks are unchanged.
+[Earlier failures](failed-fault-runs.md) have their own entry. This one is from `tests.blackbox run --seed 20001 --seconds 150` with the groups `empty-site` and `partial-faults`, the scenarios `restart_old_standby_after_site_loss`,
+`return_site_with_one_intact_node` and `return_empty_site`, and `storage.memory_bytes = "128MiB"`. The check is unchanged.
 
 - **`availability`, once on 98700f3, on a loaded host.** `dr` returned empty behind a link of 8 Mbit/s, which its rebuild saturated, and the active monitor was in `dr`. No write succeeded for 38 s, until the cap ended.
   The primary adopted the fence at once, but 19 s later the monitor still had a status from before it. The likely cause is a backlog of the primary's statuses on that connection; it is not confirmed.
   Four more runs of the seed, and twelve directed runs on three versions, did not show it.
-- **`rule_weakened`, once on c646628.** A restarted standby became a voter while it was still behind, and `site_loss_rule` began 5 s later, as documented. The check ends a node's loss when it becomes a voter,
-  so this looks like a fault of the check. It needs the node's LSN in `MemberSample`.
 
 ## Not tried
 
@@ -64,6 +62,5 @@ Both are from `tests.blackbox run --seed 20001 --seconds 150` with the groups `e
 ## Tests that are narrower or stricter than the product
 
 - A [review of the changed tests](changed-tests.md) left four gaps. No test runs node-redis's `createSentinel`. ThreadSanitizer ignores races in callbacks from RocksDB. A node whose `/health` returns 200 may refuse `LOG.READ` for 30 s. The black box's background load pauses while its consumer lags.
-- No test checks that a repaired node removes its `store/*.damaged` files, or that a hung disk is noticed within the documented 3 s.
-- No client unit test covers the prefetcher's refusal for queue delay, and no mutation isolates the rejoin branch of `find_restart_periods`.
+- Only the simulator, with its own model of `DiskProbe`, checks that a hung disk is noticed within the documented 3 s.
 - The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.

@@ -1,4 +1,4 @@
-# Two unopened remote nodes waited for each other if one had an unreadable sector
+# Partly open: two unopened remote nodes wait for each other if one has a damaged log
 
 **Found by** a model-labelled tester of the fixes to resets. It was a regression of [the handling of read errors at a start](bug-brief-read-error-at-start-cuts-log.md).
 
@@ -18,4 +18,7 @@ the other one resets if its log ends before the unreadable sector, and this one 
 
 ## What remains
 
-Two nodes that each need a whole reset, and that each have damage in their recent log, can both keep their data, since each may hold what the other lacks. That takes four faults, and was not run.
+Two nodes that each need a whole reset both keep their data if the longer log is damaged within the range of the shorter one, since each holds what the other lacks. Before [the bounds were corrected](bug-damaged-frame-lowers-upper-bound.md), one reset and could lose writes.
+Nothing is lost, but writes wait until an operator empties one data directory. A node that fetched log before a reset too would end that wait; it was not tried, because the missing log has no size limit.
+
+`test_one_of_two_corrupt_remote_nodes_resets_although_the_longer_log_is_damaged` is expected to fail.

@@ -27,6 +27,7 @@ namespace {
 constexpr Duration kFirstLogDelay = std::chrono::seconds(1);
 constexpr Duration kLogInterval = std::chrono::seconds(10);
 constexpr Duration kReadRetryInterval = std::chrono::milliseconds(500);
+constexpr Duration kRecordQueryDelay = std::chrono::seconds(2);  // After the last report of an open member.
 constexpr std::size_t kLogTailPartBytes = kMiB;
 
 // Without a saved record, the members are those of the configuration file, at epoch 0.
@@ -98,6 +99,14 @@ class ResetWaiter final : private net::TransportHandler {
     return data_end_.retained_position.value_or(Position{}).lsn;
   }
 
+  // Reports like wait_for_approval, but asks for no approval, until `stop_token` is triggered.
+  void send_reports(const std::stop_token& stop_token) {
+    first_query_time_ = TimePoint::max();
+    const std::stop_callback stop_callback(stop_token, [this] { io_context_.stop(); });
+    const net::PeriodicTimer timer(io_context_, kTickInterval, [this] { handle_tick(); });
+    io_context_.run();
+  }
+
  private:
   void send_message(const std::string& peer, const consensus::PeerMessage& message) {
     transport_->send_message(peer, message.SerializeAsString());
@@ -118,6 +127,7 @@ class ResetWaiter final : private net::TransportHandler {
     if (now >= next_report_time_) {
       next_report_time_ = now + config_.timeouts.heartbeat_interval;
       for (const config::ProcessConfig& monitor : config_.monitors) send_report(monitor.name, /*query_id=*/0);
+      if (now >= record_query_time_) send_record_queries();
       for (const consensus::Member& member : record_.configuration().members()) {
         if (member.name() != node_.name) send_log_tail(member.name(), /*start_lsn=*/0, /*data=*/"");
       }
@@ -125,6 +135,13 @@ class ResetWaiter final : private net::TransportHandler {
     if (now < next_log_time_) return;
     next_log_time_ = now + kLogInterval;
     spdlog::error("{}", describe_wait());
+  }
+
+  // Every saved member may have moved, or have been replaced.
+  void send_record_queries() {
+    consensus::PeerMessage message;
+    message.mutable_record_query()->set_epoch(record_.epoch());
+    for (const config::ProcessConfig& monitor : config_.monitors) send_message(monitor.name, message);
   }
 
   // A log without frames may be on a volume that is not mounted, and end anywhere.
@@ -182,14 +199,17 @@ class ResetWaiter final : private net::TransportHandler {
 
   std::string describe_wait() const {
     return fmt::format("this node cannot open its data, and keeps it because {}: {}",
-                       get_time() < first_query_time_ ? "the read error may end" : guard_.get_blocker(),
-                       reason_);
+                       get_time() < first_query_time_ ? "the error may end" : guard_.get_blocker(), reason_);
   }
 
   void on_message(const std::string& peer, std::string_view bytes) override {
     consensus::PeerMessage message;
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
     if (message.has_store_report()) guard_.handle_report(peer, message.store_report(), get_time());
+    if (message.store_report().epoch() != 0) record_query_time_ = get_time() + kRecordQueryDelay;
+    if (config_.find_monitor(peer) && message.record().epoch() > record_.epoch() &&
+        message.record().cluster_id() == state_.owner().cluster_id())
+      adopt_record(message.record());
     if (message.store_report().record().epoch() > record_.epoch())
       adopt_record(message.store_report().record());
     if (message.has_log_tail_request()) handle_log_tail_request(peer, message.log_tail_request());
@@ -223,6 +243,7 @@ class ResetWaiter final : private net::TransportHandler {
   std::optional<LogTailFetcher> fetcher_;  // Only for a cut.
   TimePoint first_query_time_;
   TimePoint next_report_time_;
+  TimePoint record_query_time_ = get_time() + kRecordQueryDelay;
   TimePoint next_log_time_ = get_time() + kFirstLogDelay;
   std::set<std::string> reading_peers_;  // Those whose LogTailRequest is in `read_pool_`.
   asio::thread_pool read_pool_{1};
@@ -233,6 +254,14 @@ class ResetWaiter final : private net::TransportHandler {
 std::optional<Lsn> wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
                                            const std::string& reason, const std::function<bool()>& can_read) {
   return ResetWaiter(config, node, reason, /*is_cut=*/can_read != nullptr).wait_for_approval(can_read);
+}
+
+std::jthread start_unopened_reporter(const config::Config& config, const config::NodeConfig& node,
+                                     const std::string& reason) {
+  auto waiter = std::make_unique<ResetWaiter>(config, node, reason, /*is_cut=*/false);
+  return std::jthread([waiter = std::move(waiter)](const std::stop_token& stop_token) mutable {
+    std::exchange(waiter, nullptr)->send_reports(stop_token);
+  });
 }
 
 }  // namespace sitelog::node

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <thread>
 
 #include "base/types.h"
 #include "config/config.h"
@@ -18,5 +19,10 @@ namespace sitelog::node {
 // stores the rest of the log in `log/fetched-tail`.
 std::optional<Lsn> wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
                                            const std::string& reason, const std::function<bool()>& can_read);
+
+// For a node that repeats its attempts to open its data, because of `reason`. Until the thread is joined, it
+// holds the peer port and tells the monitors where that data ends. Throws on failure.
+std::jthread start_unopened_reporter(const config::Config& config, const config::NodeConfig& node,
+                                     const std::string& reason);
 
 }  // namespace sitelog::node

@@ -5,7 +5,10 @@ import shutil
 from .support.cluster import BINARY
 from .support.polling import wait_until
 from .support.resp import Connection, get_error_code
+from .support.storage import flip_bit
 from .test_identity import TWO_NODES, write_changed_config
+from .test_manifest_damage import find_manifest
+from .test_shared_damage import list_reset_nodes
 
 FIRST_UNUSED_PORT_OFFSET = 390
 
@@ -65,6 +68,20 @@ def test_moved_node_that_a_recovery_needs_can_have_its_address_updated(make_clus
     cluster.verify_replicas()
     with Connection(f"127.0.0.1:{cluster.base_port + FIRST_UNUSED_PORT_OFFSET}") as connection:
         assert connection.run_command("GET", "x") == b"confirmed"
+
+
+def test_unopened_node_reaches_the_only_member_although_it_has_moved(make_cluster, start_program):
+    cluster = make_cluster(*TWO_NODES)
+    assert cluster.connect_primary().run_command("SET", "x", "confirmed") == b"OK"
+    cluster.kill_processes("dr1")
+    cluster.kill_processes("main1")
+    _, cluster.config_path = start_moved_node(cluster, start_program, "main1", {})
+    wait_until(lambda: cluster.run_admin_command("member", "set", "main1", "--update-addresses",
+                                                 check=False).returncode == 0, "the address is updated")
+    flip_bit(find_manifest(cluster, "dr1"), 20)
+    start_program(cluster, BINARY, "node", "--config", cluster.config_path, "--name", "dr1")
+    wait_until(lambda: list_reset_nodes(cluster), "dr1 has reset")
+    cluster.wait_until_writable()
 
 
 def test_peers_accept_an_address_that_was_updated_without_a_recovery(make_cluster, start_program):

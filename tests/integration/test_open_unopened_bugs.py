@@ -8,8 +8,8 @@ import pytest
 from .support.cluster import BINARY, MAIN_NODES
 from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
-from .support.storage import (assert_payloads, find_segment, get_lsn, list_segments, wait_until_flushed,
-                              write_transfers)
+from .support.storage import (assert_payloads, find_segment, flip_bit, get_lsn, list_segments,
+                              wait_until_flushed, write_transfers)
 from .test_necessary_waits import kill_together
 from .test_operation_checks import wait_for_success
 from .test_unopened_log_tail import THREE_SITES, VALUES, assert_confirmed_values, lose_log_tail_on_standbys
@@ -71,7 +71,7 @@ def simulate_power_loss(cluster):
     kill_together(cluster, "a1", "b1", "c1")
 
 
-@pytest.mark.parametrize("fault", ["volume", "segment", "sector"])
+@pytest.mark.parametrize("fault", ["volume", "segment", "sector", "full"])
 def test_forced_promotion_is_refused_while_a_node_runs_without_its_log(make_cluster, start_program, fault):
     cluster = make_cluster(has_disk_faults=True)
     cluster.kill_processes("dr1")
@@ -84,6 +84,10 @@ def test_forced_promotion_is_refused_while_a_node_runs_without_its_log(make_clus
         clear_log_directory(cluster, "dr2")
     elif fault == "segment":
         cluster.disks.set_fault("fail_read", "dr2", path_prefix="log/0")
+    elif fault == "full":
+        # With a damaged log, dr2 cannot supply dr1, which would make the promotion harmless.
+        flip_bit(*find_segment(cluster, "dr2", max(map(get_lsn, positions.values())) // 2))
+        cluster.disks.set_fault("full", "dr2")
     else:
         make_sector_unreadable(cluster, "dr2", max(map(get_lsn, positions.values())) // 2)
     start_unopened_node(cluster, start_program, "dr2")

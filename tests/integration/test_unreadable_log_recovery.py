@@ -6,6 +6,7 @@ import re
 import pytest
 
 from .support.cluster import BINARY, DR_NODES
+from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
 from .support.storage import (MIB, assert_payloads, find_segment, flip_bit, get_lsn, list_segments,
                               wait_until_flushed, write_transfers)
@@ -14,7 +15,8 @@ from .test_manifest_damage import find_manifest
 from .test_open_unopened_bugs import (assert_node_payloads, confirm_write, make_sector_unreadable,
                                       start_unopened_node, write_old_transfers)
 from .test_shared_damage import list_reset_nodes
-from .test_unopened_node import flush_store
+from .test_unopened_log_tail import THREE_SITES, assert_confirmed_values, lose_log_tail_on_standbys
+from .test_unopened_node import flush_store, start_with_damaged_manifests
 
 BLOCK_BYTES = 4096
 # A node retries a failed read for 10 s, and logs its blocker only every 10 s.
@@ -143,6 +145,41 @@ def test_approval_of_a_cut_does_not_cover_a_sector_that_fails_during_the_wait(ma
                timeout=BLOCKER_TIMEOUT)
     byte_counts = re.findall(r"keeping (\d+) bytes of fetched log", cluster.read_log("dr1"))
     assert max(map(int, byte_counts), default=0) > MIB
+
+
+def test_unopened_node_keeps_running_while_a_read_of_its_log_tail_blocks(make_cluster, start_program):
+    cluster = make_cluster(*THREE_SITES, has_disk_faults=True)
+    lose_log_tail_on_standbys(cluster)
+    flip_bit(find_manifest(cluster, "a1"), 20)
+    start_unopened_node(cluster, start_program, "a1")
+
+    def count_messages():  # The thread that logs them also sends the reports.
+        return cluster.read_log("a1").count("cannot open its data")
+
+    wait_until(count_messages, "a1 waits")
+    cluster.disks.set_fault("stall_read", "a1", path_prefix="log/0")
+    cluster.start_processes("monitors", "b1", "c1")
+    wait_until(lambda: cluster.disks.has_stalled_read("a1"), "a1 reads its log for a member")
+    message_count = count_messages()
+    wait_until(lambda: count_messages() > message_count, "a1 logs again", timeout=BLOCKER_TIMEOUT)
+    cluster.disks.clear_fault("a1")
+    assert_confirmed_values(cluster)
+
+
+def test_one_of_two_corrupt_remote_nodes_resets_although_the_longer_log_is_damaged(
+        make_cluster, start_program):
+    cluster = make_cluster()
+    _, middle_lsn = write_old_transfers(cluster)
+    cluster.kill_processes("dr1")
+    write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    cluster.kill_processes("dr2")
+    flip_bit(*find_segment(cluster, "dr2", middle_lsn))
+    start_with_damaged_manifests(cluster, start_program, *DR_NODES)
+    wait_until(lambda: list_reset_nodes(cluster)
+               or all("no intact member outside site main" in cluster.read_log(name) for name in DR_NODES),
+               "one node has reset, or both wait", timeout=BLOCKER_TIMEOUT)
+    with expect_known_bug("unreadable-sector-deadlocks-remote-resets"):
+        assert list_reset_nodes(cluster)
 
 
 def test_last_holder_opens_after_the_documented_step_for_an_unreadable_sector(make_cluster, start_program):

@@ -80,6 +80,14 @@ bool Monitor::record_message(TimePoint now, const std::string& peer, const PeerM
     peers_.update_unopened_node(peer, message.store_report());
     return false;
   }
+  if (message.has_record_query()) {  // From a node that cannot open its data, and reaches no member.
+    const ClusterRecord* record = etcd_.get_record();
+    if (record == nullptr || record->epoch() <= message.record_query().epoch()) return false;
+    PeerMessage reply;
+    *reply.mutable_record() = *record;
+    host_.send_message(peer, reply);
+    return false;
+  }
   peers_.record_message(peer);
   if (message.has_monitor_status()) {
     if (config_.find_monitor(peer)) peers_.update_monitor(peer, message.monitor_status());

@@ -66,6 +66,7 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
           fmt::format("cannot start with an empty log and store: {}", second_reset->reason));
   }
   if (!is_original) write_identity(identity_path);
+  approval.on_open();
 }
 
 void DataDirectory::load_corruption() {

@@ -37,7 +37,11 @@ struct ProcessOptions {
 // Opening the store and the log writes to the disk, so this waits while the disk is full.
 std::unique_ptr<node::Node> open_node(const config::Config& config, const config::NodeConfig& node_config,
                                       bool should_reset) {
+  // It also runs during the attempts, because a forced promotion takes a closed port for a stopped node.
+  std::jthread reporter;
+  const auto stop_reporter = [&] { reporter = {}; };
   const auto wait_for_grant = [&](const std::string& reason, const std::function<bool()>& can_read) {
+    stop_reporter();
     const http::Server http_server(config, node_config,
                                    http::make_unopened_node_routes(config, node_config, reason));
     return node::wait_for_reset_approval(config, node_config, reason, can_read);
@@ -47,10 +51,13 @@ std::unique_ptr<node::Node> open_node(const config::Config& config, const config
       // The approval of a reset does not outlast the wait.
       return std::make_unique<node::Node>(
           config, node_config,
-          node::DataDirectory::ResetApproval{std::exchange(should_reset, false), wait_for_grant});
+          node::DataDirectory::ResetApproval{std::exchange(should_reset, false), wait_for_grant,
+                                             stop_reporter});
     } catch (const std::runtime_error& exception) {
       if (convert_exception(exception).code != ErrorCode::kNoSpace) throw;
       spdlog::error("waiting for disk space to start: {}", exception.what());
+      if (!reporter.joinable())
+        reporter = node::start_unopened_reporter(config, node_config, exception.what());
     }
     std::this_thread::sleep_for(kOpenRetryDelay);
   }

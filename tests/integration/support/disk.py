@@ -4,10 +4,11 @@ import os
 import shutil
 import struct
 
-# stall: writes and syncs block. stall_sync: only syncs block. fail_*: that call returns EIO.
+# stall: writes and syncs block. stall_sync: only syncs block. stall_read: reads block.
+# fail_*: that call returns EIO.
 # full: no free space, and a file cannot grow. crash_after_rename: SIGKILL once a file has its new name.
 FAULTS = {"stall", "stall_sync", "fail_read", "fail_statvfs", "fail_write", "fail_sync", "full",
-          "crash_after_rename"}
+          "crash_after_rename", "stall_read"}
 UNDO_HEADER = struct.Struct("3q")
 
 
@@ -22,6 +23,9 @@ class Disks:
             "DISK_FAULT_ROOT": str(root),
             "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
         }
+
+    def has_stalled_read(self, name):
+        return (self._control_directory / f"{name}.stalled").exists()
 
     def set_fault(self, fault, *names, path_prefix="", offset=""):
         """Applies `fault` to the files of each node whose path in its directory has `path_prefix`.

@@ -63,6 +63,12 @@ class NodeFile {
     while (has_fault("stall") || (is_sync && has_fault("stall_sync"))) usleep(kStallPollMicroseconds);
   }
 
+  // Creates <node>.stalled once a read blocks.
+  void wait_while_read_stalled() const {
+    if (has_fault("stall_read")) std::ofstream(control_prefix_ + ".stalled").close();
+    while (has_fault("stall_read")) usleep(kStallPollMicroseconds);
+  }
+
   // Returns an empty string unless unsynced writes are tracked.
   std::string get_undo_path(const struct stat& status) const {
     if (control_prefix_.empty() || access((control_prefix_ + ".undo").c_str(), F_OK) != 0) return "";
@@ -133,7 +139,9 @@ int fail_with(int error) {
 extern "C" {
 
 ssize_t pread(int descriptor, void* bytes, size_t byte_count, off_t offset) {
-  return NodeFile(descriptor).has_fault("fail_read", offset, byte_count)
+  const NodeFile file(descriptor);
+  file.wait_while_read_stalled();
+  return file.has_fault("fail_read", offset, byte_count)
              ? fail_with(EIO)
              : GET_REAL(pread)(descriptor, bytes, byte_count, offset);
 }

@@ -130,6 +130,16 @@ def test_full_disks_refuse_writes_until_space_returns(make_cluster, start_load, 
     assert not list(cluster.directory.glob("*/aside-*"))
 
 
+def test_node_is_full_if_only_the_file_system_of_its_state_is(make_cluster):
+    cluster = make_cluster(has_disk_faults=True)
+    cluster.disks.set_fault("full", "dr2", path_prefix="./")
+    wait_until(lambda: "full" in (cluster.get_node_status("dr2")["disk_fault"] or ""), "dr2 is full")
+    wait_until(lambda: cluster.run_admin_command("member", "can-stop", "dr1", check=False).returncode == 1,
+               "dr1 cannot stop")
+    cluster.disks.clear_all_faults()
+    cluster.wait_until_healthy()
+
+
 @pytest.mark.parametrize("name", ["main1", "dr1"])
 @pytest.mark.parametrize("fault", ["full", "fail_write", "fail_sync"])
 def test_store_resumes_after_a_failed_flush(make_cluster, start_load, fault, name):

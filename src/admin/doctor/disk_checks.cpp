@@ -11,6 +11,7 @@
 
 #include "admin/doctor/doctor.h"
 #include "base/text.h"
+#include "config/free_space.h"
 
 namespace sitelog::admin {
 namespace {
@@ -49,12 +50,12 @@ fs::path find_existing_directory(fs::path directory) {
 bool is_same_file_system(const fs::path& left, const fs::path& right) {
   struct stat left_status {};
   struct stat right_status {};
-  return stat(left.c_str(), &left_status) == 0 && stat(right.c_str(), &right_status) == 0 &&
-         left_status.st_dev == right_status.st_dev;
+  return left == right || (stat(left.c_str(), &left_status) == 0 && stat(right.c_str(), &right_status) == 0 &&
+                           left_status.st_dev == right_status.st_dev);
 }
 
 Finding check_disk(const config::NodeConfig& node, const config::StorageConfig& storage,
-                   const fs::path& directory, bool holds_log) {
+                   const fs::path& directory, std::uint64_t min_free_bytes, bool holds_log) {
   struct statfs file_system {};
   if (statfs(directory.c_str(), &file_system) != 0) {
     return {Severity::kFailure, node.name,
@@ -71,7 +72,7 @@ Finding check_disk(const config::NodeConfig& node, const config::StorageConfig& 
                     format_rounded_byte_count(free_bytes), to_fractional_milliseconds(*flush_duration),
                     problem.empty() ? "" : "; ", problem)};
   };
-  if (free_bytes < storage.min_free_bytes) return make_finding(Severity::kFailure, "below min_free_bytes");
+  if (free_bytes < min_free_bytes) return make_finding(Severity::kFailure, "below min_free_bytes");
   if (file_system.f_type == TMPFS_MAGIC)
     return make_finding(Severity::kWarning, "tmpfs loses its data at a reboot");
   if (holds_log && *flush_duration > kSlowFlushDuration)
@@ -90,9 +91,16 @@ Findings check_disks(const config::Config& config) {
     // Each of the two directories can be a volume.
     const fs::path log_directory = find_existing_directory(node.data_directory / "log");
     const fs::path store_directory = find_existing_directory(node.data_directory / "store");
-    findings.push_back(check_disk(node, config.storage, log_directory, /*holds_log=*/true));
-    if (store_directory != log_directory && !is_same_file_system(log_directory, store_directory))
-      findings.push_back(check_disk(node, config.storage, store_directory, /*holds_log=*/false));
+    const fs::path state_directory = find_existing_directory(node.data_directory);
+    const auto add_finding = [&](const fs::path& directory, std::uint64_t min_free_bytes, bool holds_log) {
+      findings.push_back(check_disk(node, config.storage, directory, min_free_bytes, holds_log));
+    };
+    add_finding(log_directory, config.storage.min_free_bytes, /*holds_log=*/true);
+    if (!is_same_file_system(log_directory, store_directory))
+      add_finding(store_directory, config.storage.min_free_bytes, /*holds_log=*/false);
+    if (!is_same_file_system(state_directory, log_directory) &&
+        !is_same_file_system(state_directory, store_directory))
+      add_finding(state_directory, config::get_min_state_free_bytes(config.storage), /*holds_log=*/false);
   }
   return findings;
 }

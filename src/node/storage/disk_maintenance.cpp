@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/system.h"
+#include "config/free_space.h"
 #include "node/storage/log_retention.h"
 #include "replication/copy/rebuild_directory.h"
 #include "store/rocksdb/memory_plan.h"
@@ -61,11 +62,15 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     const auto log_bytes = measure_free_bytes(directory_.get_path() / "log", /*should_log=*/is_new_second);
     const std::optional<std::uint64_t> measured_bytes = std::min(store_bytes, log_bytes);
     const std::uint64_t free_bytes = measured_bytes.value_or(0);
+    // A node that cannot save a fence must not count for commits.
+    const auto state_bytes = measure_free_bytes(directory_.get_path() / ".", /*should_log=*/is_new_second);
+    const bool is_state_full = state_bytes.value_or(0) < config::get_min_state_free_bytes(config_);
     // A truncation can void the frames whose flush failed, and no flush follows while the disk counts as
     // full.
     const log::Log& log = directory_.get_storage().get_log();
     if (log.get_flushed_lsn() == log.get_end_lsn()) is_flush_failing_ = false;
-    directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_flush_failing_);
+    directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_state_full ||
+                                           is_flush_failing_);
     is_space_low_for_copies_ = measured_bytes && free_bytes < 2 * config_.min_free_bytes;
     const bool is_space_low = measured_bytes && free_bytes < kLowSpaceFactor * config_.min_free_bytes;
     if (is_new_second && directory_.has_store_failed() && can_write_store(store_bytes.value_or(0))) {

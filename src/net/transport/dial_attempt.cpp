@@ -100,7 +100,9 @@ void DialAttempt::on_ready(Connection& connection) {
 }
 
 void DialAttempt::on_frame(Connection& connection, FrameKind kind, SharedBytes body) {
-  if (const auto result = decode_hello_reply(kind, body.get_view()); !result) {
+  const Result<HelloReply> reply = parse_hello_reply(kind, body.get_view());
+  if (reply) responder_id_ = reply->transport_id();
+  if (const auto result = reply.and_then(check_hello_reply); !result) {
     return finish(tl::unexpected(
         DialFailure{.reason = result.error().message,
                     .is_identity_mismatch = result.error().code == ErrorCode::kIdentityMismatch}));

@@ -4,6 +4,7 @@
 #include <asio/ip/tcp.hpp>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,8 @@ class DialAttempt final : public ConnectionListener, public std::enable_shared_f
   void start(const std::string& address);
   void handle_tick();
   void cancel();
+  // Returns the transport_id of the process that answered, even with a rejection.
+  std::optional<std::uint64_t> get_responder_id() const { return responder_id_; }
 
  private:
   void connect_socket(std::size_t index);
@@ -54,6 +57,7 @@ class DialAttempt final : public ConnectionListener, public std::enable_shared_f
   std::vector<std::shared_ptr<Stream::Socket>> sockets_;  // Set while the TCP connect is pending.
   ConnectionList connections_;
   std::vector<bool> is_accepted_;
+  std::optional<std::uint64_t> responder_id_;
   unsigned idle_ticks_ = 0;          // Since the last completed step.
   unsigned flow_connect_ticks_ = 0;  // Since the pending connects of the flows started.
 };

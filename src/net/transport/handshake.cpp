@@ -66,6 +66,7 @@ Hello make_hello(Hello::Purpose purpose, const PeerIdentity& source, const std::
   hello.set_source_name(source.name);
   hello.set_source_address(source.peer_address);
   hello.set_cluster_id(source.cluster_id);
+  hello.set_transport_id(source.transport_id);
   hello.set_target_name(target_name);
   for (std::size_t index = 0; index < std::min(source.passwords.size(), kMaxPasswordCount); ++index)
     hello.add_password_proofs(compute_password_proof(source.passwords[index], hello));
@@ -99,8 +100,9 @@ Result<> check_source_address(const Hello& hello, const PeerIdentity& self,
                     self.peer_address, hello.source_name(), expected_address, hello.source_address());
 }
 
-std::string encode_hello_reply(const Result<>& outcome) {
+std::string encode_hello_reply(const Result<>& outcome, std::uint64_t transport_id) {
   HelloReply reply;
+  reply.set_transport_id(transport_id);
   if (!outcome) {
     reply.set_error(outcome.error().message);
     reply.set_is_identity_mismatch(outcome.error().code == ErrorCode::kIdentityMismatch);
@@ -108,11 +110,15 @@ std::string encode_hello_reply(const Result<>& outcome) {
   return reply.SerializeAsString();
 }
 
-Result<> decode_hello_reply(FrameKind kind, std::string_view body) {
+Result<HelloReply> parse_hello_reply(FrameKind kind, std::string_view body) {
   HelloReply reply;
   if (kind != FrameKind::kHelloReply || !reply.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
     return make_error("malformed handshake reply");
   }
+  return reply;
+}
+
+Result<> check_hello_reply(const HelloReply& reply) {
   if (reply.error().empty()) return {};
   return make_error(reply.is_identity_mismatch() ? ErrorCode::kIdentityMismatch : ErrorCode::kOther,
                     "rejected: {}", make_printable(reply.error()));

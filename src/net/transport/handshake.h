@@ -24,6 +24,7 @@ struct PeerIdentity {
   std::string peer_address;            // As advertised. Empty for a caller of RPCs.
   std::uint64_t cluster_id = 0;        // 0 until it is known.
   std::vector<std::string> passwords;  // From load_peer_passwords.
+  std::uint64_t transport_id = 0;      // Random. Distinguishes processes that have the same name and address.
 };
 
 // Returns the passwords of the users with the role admin, which authenticate connections to a peer address if
@@ -36,13 +37,15 @@ Hello make_hello(Hello::Purpose purpose, const PeerIdentity& source, const std::
 Result<> check_hello(const Hello& hello, const Stream& stream, const PeerIdentity& self);
 // Fails if both sides know their cluster, and those differ.
 Result<> check_cluster_id(const Hello& hello, const PeerIdentity& self);
-// The source must be the process that listens on `expected_address`. A cluster id is no substitute: a copy of
-// a data directory has it too, and may run in another site.
+// The source must advertise `expected_address`. A cluster id is no substitute: a copy of a data directory has
+// it too, and may run in another site.
 Result<> check_source_address(const Hello& hello, const PeerIdentity& self,
                               const std::string& expected_address);
 
-std::string encode_hello_reply(const Result<>& outcome);
-Result<> decode_hello_reply(FrameKind kind, std::string_view body);
+std::string encode_hello_reply(const Result<>& outcome, std::uint64_t transport_id = 0);
+Result<HelloReply> parse_hello_reply(FrameKind kind, std::string_view body);
+// Fails if `reply` is a rejection.
+Result<> check_hello_reply(const HelloReply& reply);
 
 // Fails if `stream` uses TLS and the other side's certificate has another name than `expected_name`.
 Result<> verify_certificate_name(const Stream& stream, std::string_view expected_name);

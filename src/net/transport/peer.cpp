@@ -10,7 +10,15 @@
 namespace sitelog::net {
 
 void Peer::start_dial() {
-  if (is_closed_ || session_ || attempt_ || config_.is_guest()) return;
+  if (!session_) start_attempt();
+}
+
+void Peer::start_probe() {
+  if (!is_dialer()) start_attempt();
+}
+
+void Peer::start_attempt() {
+  if (is_closed_ || attempt_ || config_.is_guest()) return;
   Hello hello =
       make_hello(is_dialer() ? Hello::PURPOSE_SESSION : Hello::PURPOSE_PROBE, local_.identity, config_.name);
   hello.set_connection_count(is_dialer() ? config_.count_connections() : 1);
@@ -22,11 +30,17 @@ void Peer::start_dial() {
 }
 
 void Peer::handle_dial_outcome(DialAttempt::Outcome outcome) {
-  attempt_.reset();
+  if (const auto responder_id = std::exchange(attempt_, nullptr)->get_responder_id())
+    responder_id_ = responder_id;
   // Each attempt repeats every TLS handshake, so with a fixed timeout a host without free CPU never connects.
   step_timeout_ticks_ = !outcome && outcome.error().is_step_timeout
                             ? std::min(2 * step_timeout_ticks_, kMaxStepTimeoutTicks)
                             : kMinStepTimeoutTicks;
+  if (!is_dialer()) {
+    if (outcome) outcome->front()->close();
+    local_.on_probe_finished(config_.name);
+    if (session_) return;
+  }
   if (!outcome) {
     const DialFailure& failure = outcome.error();
     const std::string reason = failure.is_refused ? "connection refused" : failure.reason;
@@ -39,7 +53,6 @@ void Peer::handle_dial_outcome(DialAttempt::Outcome outcome) {
   }
   identity_mismatch_.clear();
   if (is_dialer()) return open_session(std::move(*outcome));
-  outcome->front()->close();
   set_state(PeerState::kDisconnected);
 }
 
@@ -69,6 +82,7 @@ void Peer::open_session(ConnectionList connections) {
 
 void Peer::handle_tick() {
   has_redialed_this_tick_ = false;
+  if (session_ && attempt_) attempt_->handle_tick();
   if (session_ && local_.tls && local_.tls->is_revoked(*session_->get_certificate())) {
     session_->close();
     return on_session_failed("its certificate is revoked");

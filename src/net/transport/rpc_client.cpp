@@ -57,7 +57,8 @@ Result<> RpcClient::exchange_hello(const RpcTarget& target) {
                  {.name = target.caller_name, .cluster_id = target.cluster_id, .passwords = target.passwords},
                  target.name);
   return exchange_frames(FrameKind::kHello, hello.SerializeAsString(), FrameKind::kHelloReply)
-      .and_then([](const std::string& reply) { return decode_hello_reply(FrameKind::kHelloReply, reply); });
+      .and_then([](const std::string& reply) { return parse_hello_reply(FrameKind::kHelloReply, reply); })
+      .and_then(check_hello_reply);
 }
 
 Result<std::string> RpcClient::call(std::string_view request, Duration timeout) {

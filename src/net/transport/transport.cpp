@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/descriptor_budget.h"
+#include "base/system.h"
 #include "net/accept_loop.h"
 #include "net/address.h"
 #include "net/periodic_timer.h"
@@ -19,6 +20,8 @@ namespace {
 
 // A new revocation list must close open connections even if no new connection loads it.
 constexpr unsigned kCertificateRefreshTicks = 10;
+// The first probe that ends after a hello may have started before its source did.
+constexpr unsigned kMaxProbesPerHello = 2;
 
 // Owns the peers, and accepted connections until their handshakes have finished.
 class TcpTransport final : public Transport, public ConnectionListener {
@@ -34,7 +37,9 @@ class TcpTransport final : public Transport, public ConnectionListener {
                           handler.on_rpc(hello.source_name(), bytes, responder);
                       });
                     }),
-        timer_(local_.io_context, kTickInterval, [this] { handle_tick(); }) {}
+        timer_(local_.io_context, kTickInterval, [this] { handle_tick(); }) {
+    local_.on_probe_finished = std::bind_front(&TcpTransport::handle_probe_result, this);
+  }
 
   ~TcpTransport() override {
     for (const Inbound& inbound : inbounds_) inbound.connection->close();
@@ -91,7 +96,9 @@ class TcpTransport final : public Transport, public ConnectionListener {
  private:
   struct Inbound {
     std::shared_ptr<Connection> connection;
-    Hello hello;  // Set once it has been accepted as part of a session.
+    Hello hello;                          // Set once it has been accepted as part of a session.
+    std::optional<Hello> deferred_hello;  // Its reply waits for a probe of the source's address.
+    unsigned probe_count = 0;
     bool has_replied = false;
     unsigned age_ticks = 0;
   };
@@ -164,11 +171,43 @@ class TcpTransport final : public Transport, public ConnectionListener {
       inbounds_.erase(inbound);
       return;
     }
+    answer_hello(*inbound, std::move(hello), outcome);
+  }
+
+  // `outcome` is that of check_inbound.
+  void answer_hello(Inbound& inbound, Hello hello, Result<> outcome) {
+    if (outcome && hello.purpose() == Hello::PURPOSE_SESSION) {
+      Peer& peer = *find_source(hello);
+      outcome = check_source_process(hello, peer);
+      if (!outcome && inbound.probe_count++ < kMaxProbesPerHello) {
+        inbound.deferred_hello = std::move(hello);
+        return peer.start_probe();
+      }
+    }
     // After a rejection or a probe the dialer closes first, so it never mistakes the close for a crash.
-    connection.send_frame(FrameKind::kHelloReply, encode_hello_reply(outcome));
+    inbound.connection->send_frame(FrameKind::kHelloReply,
+                                   encode_hello_reply(outcome, local_.identity.transport_id));
     if (!outcome) return log_rejection(outcome.error().message);
     if (hello.purpose() == Hello::PURPOSE_PROBE) return find_source(hello)->start_dial();
-    inbound->hello = std::move(hello);
+    inbound.hello = std::move(hello);
+  }
+
+  void handle_probe_result(const std::string& peer) {
+    for (Inbound& inbound : inbounds_) {
+      if (!inbound.deferred_hello || inbound.deferred_hello->source_name() != peer) continue;
+      const Hello hello = *inbound.deferred_hello;
+      inbound.deferred_hello.reset();
+      answer_hello(inbound, hello, check_inbound(hello, inbound.connection->get_stream()));
+    }
+  }
+
+  // A clone of a host advertises the same peer_address, and may run in another site.
+  Result<> check_source_process(const Hello& hello, const Peer& peer) const {
+    const PeerConfig& config = peer.get_config();
+    if (config.is_guest() || peer.get_responder_id() == hello.transport_id()) return {};
+    return make_error(
+        "{} dials {} at {}, and does not reach the process that requests a session under that name",
+        local_.process.name, config.name, local_.process.resolve_route(config.peer_address));
   }
 
   Result<> check_inbound(const Hello& hello, const Stream& stream) const {
@@ -242,14 +281,16 @@ Result<std::unique_ptr<Transport>> Transport::create(asio::io_context& io_contex
   if (!tls) return tl::unexpected(tls.error());
   auto passwords = load_peer_passwords(config);
   SITELOG_RETURN_IF_ERROR(passwords);
-  auto transport = std::make_unique<TcpTransport>(LocalEndpoint{
-      io_context,
-      self,
-      replication,
-      std::move(*tls),
-      handler,
-      std::make_unique<FlowResources>(),
-      {.name = self.name, .peer_address = self.peer_address, .passwords = std::move(*passwords)}});
+  auto transport = std::make_unique<TcpTransport>(LocalEndpoint{io_context,
+                                                                self,
+                                                                replication,
+                                                                std::move(*tls),
+                                                                handler,
+                                                                std::make_unique<FlowResources>(),
+                                                                {.name = self.name,
+                                                                 .peer_address = self.peer_address,
+                                                                 .passwords = std::move(*passwords),
+                                                                 .transport_id = make_random_id()}});
   if (!self.peer_address.empty()) SITELOG_RETURN_IF_ERROR(transport->start_listening());
   return transport;
 }

@@ -41,10 +41,39 @@ class WireTest : public TransportFixture {
     });
   }
 
+  HelloReply read_hello_reply(Socket& socket) {
+    EXPECT_TRUE(run_until([&] { return socket.available() != 0; }));
+    std::string frame(socket.available(), '\0');
+    socket.read_some(asio::buffer(frame));
+    return get_or_throw(parse_hello_reply(FrameKind::kHelloReply, frame.substr(sizeof(FrameHeader))));
+  }
+
+  // The acceptor probes the address of a session's source, so a transport without peers listens there.
+  std::uint64_t fetch_dialer_transport_id() {
+    if (!dialer_.transport)
+      dialer_.transport =
+          get_or_throw(Transport::create(dialer_.io_context, config_, dialer_.process, dialer_));
+    Socket socket(dialer_.io_context);
+    asio::connect(socket, get_or_throw(resolve_address(dialer_.process.peer_address)));
+    asio::write(socket, asio::buffer(make_frame(FrameKind::kHello)));
+    return read_hello_reply(socket).transport_id();
+  }
+
+  // Requests a session under the dialer's name and address, as a clone of its host does.
+  HelloReply request_session_as_clone() {
+    Hello hello =
+        make_hello(Hello::PURPOSE_SESSION,
+                   {.name = "a", .peer_address = dialer_.process.peer_address, .transport_id = 1}, "b");
+    hello.set_connection_count(1 + kFlowCount);
+    Socket socket = connect_socket(make_frame(FrameKind::kHello, hello.SerializeAsString()));
+    return read_hello_reply(socket);
+  }
+
   // Returns one message connection and the flows.
   std::vector<Socket> open_session() {
     std::vector<Socket> sockets;
     Hello hello = make_hello(Hello::PURPOSE_SESSION, {"a", dialer_.process.peer_address}, "b");
+    hello.set_transport_id(fetch_dialer_transport_id());
     hello.set_session_id(++session_count_);
     hello.set_connection_count(1 + kFlowCount);
     for (unsigned index = 0; index < hello.connection_count(); ++index) {
@@ -81,6 +110,26 @@ TEST_F(WireTest, MalformedFrameEndsWholeSessionBeforeNextFrame) {
     EXPECT_NE(acceptor_.get_state(), PeerState::kConnected);
     EXPECT_TRUE(acceptor_.bulks.empty());
   }
+}
+
+TEST_F(WireTest, RefusesCloneWhileTheOriginalIsDown) {
+  EXPECT_THAT(request_session_as_clone().error(), testing::HasSubstr("does not reach the process"));
+}
+
+TEST_F(WireTest, RefusesCloneWhileTheOriginalIsSilent) {
+  dialer_.start(config_, acceptor_);
+  dialer_.is_paused = true;
+  EXPECT_THAT(request_session_as_clone().error(), testing::HasSubstr("does not reach the process"));
+  dialer_.is_paused = false;
+  EXPECT_TRUE(run_until_connected());
+}
+
+TEST_F(WireTest, RefusesCloneWithoutEndingTheSessionOfTheOriginal) {
+  dialer_.start(config_, acceptor_);
+  ASSERT_TRUE(run_until_connected());
+  acceptor_.states = {PeerState::kConnected};
+  EXPECT_THAT(request_session_as_clone().error(), testing::HasSubstr("does not reach the process"));
+  EXPECT_THAT(acceptor_.states, testing::ElementsAre(PeerState::kConnected));
 }
 
 TEST_F(WireTest, NamesBothVersionsInRejection) {

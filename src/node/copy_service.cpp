@@ -29,7 +29,8 @@ CopyService::CopyService(const config::Config& config, const config::ProcessConf
       replica_(replica),
       client_(host, seed),
       server_(host, disk, origin_, state_),
-      repairer_(host, replica.get_engine(), storage.get_log(), repair_context_) {
+      repairer_(host, replica.get_engine(), storage.get_log(), repair_context_, disk.file_system,
+                origin_.directory) {
   for (const auto kind : {replication::ObjectKind::kCommittedLog, replication::ObjectKind::kCheckpoint})
     replica.get_engine().get_sender().set_source(kind, &server_);
   report_copied_damage();

@@ -107,6 +107,7 @@ Node::Exit Node::run() {
     exit_ = Exit::kStop;
     io_context_.stop();
   });
+  publish_log_health();  // The first status can precede the first tick.
   io_context_.run();
 
   const auto shutdown =
@@ -140,13 +141,17 @@ void Node::supervise_store() {
   const bool is_corrupt = directory_.is_store_corrupt();
   // A recovery prefers another primary in either case.
   replica_.set_store_loading(directory_.get_store().is_loading() || is_corrupt);
-  consensus::LogHealth health = copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms());
-  resets_.describe_store(health);
-  replica_.set_log_health(std::move(health));
+  publish_log_health();
   // A compaction that met the corruption would fail again after every restart.
   if (action != ResetService::Action::kNone || (maintenance_.should_reopen_store() && !is_corrupt))
     request_restart();
   if (action == ResetService::Action::kReset) exit_ = Exit::kReset;
+}
+
+void Node::publish_log_health() {
+  consensus::LogHealth health = copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms());
+  resets_.describe_store(health);
+  replica_.set_log_health(std::move(health));
 }
 
 // A frame's header is the evidence for the commits before it, so the last writes before a pause get an

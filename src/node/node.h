@@ -85,6 +85,7 @@ class Node final : private consensus::ReplicaHost,
 
   void handle_tick();
   void supervise_store();
+  void publish_log_health();
   void append_evidence_frame();
   replication::CopyOrigin make_copy_origin();
   void handle_flush(const Result<log::FlushCompletion>& completion);  // On the flush thread.

@@ -136,6 +136,20 @@ TEST_P(DamagedLogTest, FrameThatAPeerHoldsCausesNoRebuild) {
   EXPECT_EQ(world_.statistics.rebuild_count, 0);
 }
 
+// Nothing reads the frame after the restart.
+TEST_P(DamagedLogTest, DamageThatWasFoundBeforeARestartIsRepaired) {
+  ASSERT_NO_FATAL_FAILURE(damage_missed_frame({}, /*has_payloads=*/true));
+  for (const char* name : {"main", "dr2"}) kill_processes(name);
+  get_log("dr1").report_damage(damaged_lsn_);
+  run_for(2s);
+  kill_processes("dr1");
+  start_processes("all");
+  ASSERT_TRUE(wait_for_confirmation(30s)) << get_view("monitor3").reason();
+  run_for(10s);
+  CHECK_INVARIANT(get_log("dr1").verify_frames(damaged_lsn_, 1).has_value(),
+                  "dr1 has forgotten its damage at lsn={}", damaged_lsn_);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DamagedLogTest, testing::Range<std::uint64_t>(0, 4));
 
 }  // namespace

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/timing.h"
+#include "replication/copy/damage_markers.h"
 
 namespace sitelog::replication {
 namespace {
@@ -16,6 +18,24 @@ constexpr Duration kFetchTimeout = 60s;
 constexpr Duration kRetryDelay = 1s;
 
 }  // namespace
+
+LogRepairer::LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const Context& context,
+                         env::FileSystem& file_system, std::filesystem::path marker_directory)
+    : host_(host),
+      engine_(engine),
+      log_(log),
+      context_(context),
+      file_system_(file_system),
+      marker_directory_(std::move(marker_directory)),
+      saved_lsns_(get_or_throw(list_damage_markers(file_system, marker_directory_))) {
+  // A rebuild or a reset may have replaced the log, and so its segment boundaries.
+  for (const Lsn lsn : saved_lsns_) {
+    const std::optional<log::SegmentInfo> segment = log_.find_segment(lsn);
+    if (!segment) continue;
+    damages_[segment->start_lsn] = {segment->start_lsn, "it was reported before the restart"};
+    reported_lsns_.insert(segment->start_lsn);
+  }
+}
 
 std::optional<LogRepairer::Damage> LogRepairer::find_damage(Lsn from_lsn) const {
   const Lsn end_lsn = log_.find_segment(from_lsn).value_or(log::SegmentInfo{}).end_lsn;
@@ -39,11 +59,39 @@ std::vector<Lsn> LogRepairer::list_unrepairable_lsns(Lsn end_lsn) const {
 }
 
 void LogRepairer::handle_tick() {
+  if (!is_saving_) {
+    for (const Lsn start_lsn : log_.take_damage_reports()) {
+      if (!damages_.contains(start_lsn)) reported_lsns_.insert(start_lsn);
+    }
+    save_markers();
+  }
   if (fetch_) return receive_frames();
-  if (is_busy_) return;
-  std::vector<Lsn> reports = log_.take_damage_reports();
-  std::erase_if(reports, [&](Lsn start_lsn) { return damages_.contains(start_lsn); });
-  if (!reports.empty()) return confirm_reports(std::move(reports));
+  start_next_step();
+}
+
+// Reports are saved too, because a fetch can delay their verification until the scrubber has moved on.
+void LogRepairer::save_markers() {
+  std::set<Lsn> start_lsns = reported_lsns_;
+  start_lsns.insert(verifying_lsns_.begin(), verifying_lsns_.end());
+  for (const auto& [start_lsn, damage] : damages_) start_lsns.insert(start_lsn);
+  is_saving_ = start_lsns != saved_lsns_ || (save_retry_time_ && *save_retry_time_ <= host_.get_time());
+  if (!is_saving_) return;
+  saved_lsns_ = start_lsns;
+  host_.run_job(
+      [this, start_lsns] { return save_damage_markers(file_system_, marker_directory_, start_lsns); },
+      [this](const Result<>& result) {
+        if (!result && !save_retry_time_)
+          spdlog::error("cannot record the damage of the log yet: {}", result.error().message);
+        save_retry_time_ = result ? std::nullopt : std::optional(host_.get_time() + kRetryDelay);
+        is_saving_ = false;
+        start_next_step();
+      });
+}
+
+// A verification waits for the save, so that the node never shows damage that a crash would make it forget.
+void LogRepairer::start_next_step() {
+  if (is_busy_ || is_saving_) return;
+  if (!reported_lsns_.empty()) return confirm_reports();
   start_repair();
 }
 
@@ -67,9 +115,10 @@ void LogRepairer::start_repair() {
   receive_frames();
 }
 
-void LogRepairer::confirm_reports(std::vector<Lsn> start_lsns) {
+void LogRepairer::confirm_reports() {
   is_busy_ = true;
-  const auto find_damages = [this, lsns = std::move(start_lsns)] {
+  verifying_lsns_ = std::exchange(reported_lsns_, {});
+  const auto find_damages = [this, lsns = verifying_lsns_] {
     DamageMap damages;
     for (const Lsn start_lsn : lsns) {
       if (std::optional<Damage> damage = find_damage(start_lsn))
@@ -80,6 +129,7 @@ void LogRepairer::confirm_reports(std::vector<Lsn> start_lsns) {
   host_.run_job(find_damages, [this](DamageMap damages) {
     for (const auto& [start_lsn, damage] : damages)
       spdlog::error("the log is damaged at lsn={}: {}", damage.lsn, damage.description);
+    for (const Lsn start_lsn : std::exchange(verifying_lsns_, {})) damages_.erase(start_lsn);
     damages_.merge(damages);
     start_repair();
   });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,9 +32,10 @@ class LogRepairer {
   };
   using DamageMap = std::map<Lsn, Damage>;  // By the start LSN of the segment.
 
-  // The references must outlive the repairer. The owner keeps `context` current.
-  LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const Context& context)
-      : host_(host), engine_(engine), log_(log), context_(context) {}
+  // The references must outlive the repairer. The owner keeps `context` current. Blocks to list the damage
+  // markers in `marker_directory`, and throws if that fails. Their segments count as damaged until verified.
+  LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const Context& context,
+              env::FileSystem& file_system, std::filesystem::path marker_directory);
 
   // Verifies each newly reported segment, and repairs as much of the known damage as the peers allow.
   void handle_tick();
@@ -47,7 +49,9 @@ class LogRepairer {
  private:
   // Blocks. Returns nullopt if the segment that holds `from_lsn` is intact from there, or has been trimmed.
   std::optional<Damage> find_damage(Lsn from_lsn) const;
-  void confirm_reports(std::vector<Lsn> start_lsns);
+  void save_markers();
+  void start_next_step();
+  void confirm_reports();
   void start_repair();
   void receive_frames();
   void write_frames(Lsn start_lsn, const std::vector<log::Frame>& frames);
@@ -68,7 +72,15 @@ class LogRepairer {
   Engine& engine_;
   log::Log& log_;
   const Context& context_;
+  env::FileSystem& file_system_;
+  const std::filesystem::path marker_directory_;
   DamageMap damages_;
+  // These hold start LSNs of segments.
+  std::set<Lsn> reported_lsns_;   // Their verification is due.
+  std::set<Lsn> verifying_lsns_;  // Their verification is running.
+  std::set<Lsn> saved_lsns_;      // Of the last save of the markers, which may have failed.
+  bool is_saving_ = false;
+  std::optional<TimePoint> save_retry_time_;  // Set while the last save has failed.
   bool is_busy_ = false;
   std::optional<Fetch> fetch_;
   std::uint64_t repaired_segment_count_ = 0;

@@ -61,7 +61,7 @@ TEST_F(SlowSourceTest, RepairReplacesIt) {
                                      [](Lsn) { return Epoch{1}; },
                                      Lsn{kLogBytes},
                                      {{"node1"}, {"node2"}, kExpectedRate / kSlowRateDivisor}};
-  LogRepairer repairer(host, nodes_[0].engine, *host.log, context);
+  LogRepairer repairer(host, nodes_[0].engine, *host.log, context, host.file_system, "log");
   repeat_action(kTickInterval, [&] { repairer.handle_tick(); });
   scheduler_.run_for(5s);
   ASSERT_EQ(repairer.get_damages().size(), 0);

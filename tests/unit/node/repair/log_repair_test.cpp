@@ -2,6 +2,7 @@
 
 #include "base/encoding.h"
 #include "node/repair/log_scrubber.h"
+#include "replication/copy/damage_markers.h"
 #include "replication/copy/damaged_frames.h"
 #include "replication/copy/log_repairer.h"
 #include "unit/log/log_fixture.h"
@@ -19,11 +20,13 @@ constexpr std::uint64_t kFrameBytes = 1000;
 constexpr std::uint64_t kLogBytes = 100 * kFrameBytes;
 constexpr std::int64_t kTimeMs = 1'000'000;
 
-// The peer "intact" has the same log, "void" has that of another epoch, and any other is unreachable.
+// The peer "intact" has the same log, "void" has that of another epoch, "down" has none, and "silent" never
+// answers.
 class LogRepairTest : public log::LogFixture, public replication::EngineHost {
  protected:
   LogRepairTest() {
     write_frames(kLogBytes / kFrameBytes, kFrameBytes);
+    get_or_throw(file_system_.create_directory("data"));
     for (const char* peer : {"intact", "void", "down"})
       engine_.handle_peer_state(peer, PeerState::kConnected);
   }
@@ -38,7 +41,7 @@ class LogRepairTest : public log::LogFixture, public replication::EngineHost {
   void send_chunk(const std::string& peer, std::size_t flow_index, const replication::ChunkHeader& header,
                   std::span<const SharedBytes> /*parts*/) override {
     using enum replication::ChunkKind;
-    if (header.kind != kSubscribe) return;
+    if (header.kind != kSubscribe || peer == "silent") return;
     std::string bytes;
     for (Lsn lsn; lsn < Lsn{kLogBytes}; lsn = lsn + kFrameBytes)
       bytes += log::make_frame(lsn, kFrameBytes, Epoch{peer == "void" ? 2U : 1U}).get_bytes().get_view();
@@ -57,9 +60,24 @@ class LogRepairTest : public log::LogFixture, public replication::EngineHost {
     return repairer_->get_damages();
   }
 
+  void create_repairer() { repairer_.emplace(host_, engine_, *log_, context_, file_system_, "data"); }
+
+  void restart_after_power_loss() {
+    repairer_.reset();
+    host_.steps.clear();
+    log_.reset();
+    file_system_.lose_power();
+    options_.can_repair = true;
+    reopen_log(Lsn{kLogBytes});
+    ASSERT_THAT(log_->take_damage_reports(), IsEmpty());
+    create_repairer();
+  }
+
+  std::vector<std::string> list_markers() { return get_or_throw(file_system_.list_directory("data")); }
+
   // Returns the number of repaired segments.
   std::uint64_t repair_log() {
-    repairer_.emplace(host_, engine_, *log_, context_);
+    create_repairer();
     continue_repair();
     return repairer_->get_repaired_segment_count();
   }
@@ -116,6 +134,57 @@ TEST_F(LogRepairTest, FileOfCopiedDamageIsReportedAtEachStartAndRemovedAfterTheR
   EXPECT_THAT(restart_and_list_files(), IsEmpty());
   EXPECT_THAT(log_->take_damage_reports(), IsEmpty());
   expect_log_range(0, kLogBytes);
+}
+
+TEST_F(LogRepairTest, DamageIsKnownAfterEachRestartUntilItIsRepaired) {
+  flip_bit(40'500);
+  log_->report_damage(Lsn{40'500});
+  context_.sources.holders = {"down"};
+  ASSERT_EQ(repair_log(), 0U);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart_after_power_loss();
+    ASSERT_EQ(repairer_->get_damages().size(), 1U) << "before the first tick";
+    ASSERT_EQ(continue_repair().size(), 1U);
+    EXPECT_EQ(continue_repair().begin()->second.lsn, Lsn{40'000});
+  }
+  context_.sources.holders = {"intact"};
+  EXPECT_THAT(continue_repair(), IsEmpty());
+  for (int tick_count = 0; tick_count < 2; ++tick_count) continue_repair();
+  EXPECT_THAT(list_markers(), IsEmpty());
+  expect_log_range(0, kLogBytes);
+}
+
+TEST_F(LogRepairTest, ReportDuringAFetchSurvivesARestart) {
+  engine_.handle_peer_state("silent", PeerState::kConnected);
+  context_.sources.holders = {"silent"};
+  for (const std::uint64_t lsn : {500, 40'500}) flip_bit(lsn);
+  log_->report_damage(Lsn{500});
+  repair_log();
+  log_->report_damage(Lsn{40'500});
+  ASSERT_EQ(continue_repair().size(), 1U) << "the fetch delays the second verification";
+  restart_after_power_loss();
+  EXPECT_EQ(continue_repair().size(), 2U);
+}
+
+TEST_F(LogRepairTest, MarkersOfAReplacedLogAreRemoved) {
+  get_or_throw(replication::save_damage_markers(file_system_, "data", {Lsn{40'001}, Lsn{2 * kLogBytes}}));
+  context_.sources.holders = {"down"};
+  restart_after_power_loss();
+  EXPECT_THAT(continue_repair(), IsEmpty());
+  continue_repair();
+  EXPECT_THAT(list_markers(), IsEmpty());
+}
+
+TEST_F(LogRepairTest, FailedSaveOfAMarkerHidesNoDamageAndIsRepeated) {
+  flip_bit(40'500);
+  log_->report_damage(Lsn{40'500});
+  context_.sources.holders = {"down"};
+  create_repairer();
+  get_or_throw(file_system_.remove_directory("data"));
+  ASSERT_EQ(continue_repair().size(), 1U);
+  get_or_throw(file_system_.create_directory("data"));
+  continue_repair();
+  EXPECT_EQ(list_markers().size(), 1U);
 }
 
 TEST_F(LogRepairTest, RepairsAnyUnreadableBlock) {

@@ -1,0 +1,20 @@
+// One empty file for each log segment that may be damaged, so that a restart does not forget it. An empty
+// file needs no free block and has no content that could be damaged too. The functions block.
+#pragma once
+
+#include <set>
+
+#include "base/types.h"
+#include "env/file_system.h"
+
+namespace sitelog::replication {
+
+// Returns the start LSNs of the segments that have a marker in `directory`.
+Result<std::set<Lsn>> list_damage_markers(env::FileSystem& file_system,
+                                          const std::filesystem::path& directory);
+
+// Durably creates the markers of `start_lsns`, and then removes all others.
+Result<> save_damage_markers(env::FileSystem& file_system, const std::filesystem::path& directory,
+                             const std::set<Lsn>& start_lsns);
+
+}  // namespace sitelog::replication

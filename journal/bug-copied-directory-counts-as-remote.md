@@ -14,7 +14,7 @@ A node that has moved is like one that is down, until `member set --update-addre
 answers fails during a cut, which is when a local copy would be the only "remote" voter.
 
 **Cost.** A moved node no longer reports to a recovery before its address is updated, which [needed a further fix](bug-moved-holder-blocks-failover.md).
-A copy whose host resolves the recorded name to itself still cannot be told from the original by its hello.
+A copy whose host resolves the recorded name to itself needed [another fix](bug-copy-with-same-host-name-counts-as-remote.md).
 
 **Tests.** `test_node_address.py`. `HandshakeTest.AcceptsNodeThatMovedWithItsData` asserted the bug, and is replaced by
 `RefusesProcessOfSameClusterAtAnotherAddress` and `AcceptsMovedNodeOnceItsAddressIsUpdated`.

@@ -7,9 +7,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | Lead | Where |
 |---|---|
 | After etcd is restored from a snapshot, a second epoch 2 has the same history id, which a node's partial rebuild and its log repair use | `make_history_id` |
-| A copy of a directory whose host resolves the recorded name to itself passes the handshake | `check_source_address` |
 | Two alerts need a job named `sitelog.*` | `alerts.yml` |
-| Damage that a node found in its log is forgotten at a restart, until a read or the scrubber finds it again | `LogRepairer` |
 | A timed-out write that a proxy holds may outlive its client's process | `examples/` |
 
 ## Hangs

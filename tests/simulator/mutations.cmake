@@ -151,5 +151,7 @@ add_directed_mutation(copy_zeros_for_damage damaged_log_test src/replication/cop
   "return std::string(bytes.get_view())" "return std::string(bytes.size(), char{})")
 add_directed_mutation(replace_own_damaged_frame damaged_log_test src/replication/copy/damaged_frames.cpp
   "if (!is_same_damage)" "if (false && !is_same_damage)")
+add_directed_mutation(forget_log_damage damaged_log_test src/replication/copy/log_repairer.cpp
+  "if (!segment) continue" "if (true || !segment) continue")
 add_progress_mutation(keep_lost_source damaged_log_test src/replication/copy/copier.cpp
   " || failure_detector_.has_log_failure(get_time())" " ")

@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from .support.cluster import MAIN_NODES
 from .support.http import fetch_path
 from .support.polling import wait_until
@@ -14,13 +16,17 @@ def write_last_position(cluster, prefix):
     return list(write_transfers(cluster.connect_primary(), prefix, mebibytes=1).values())[-1]
 
 
-def test_forced_promotion_keeps_the_log_of_a_node_whose_store_does_not_open(make_cluster, start_program):
+@pytest.mark.parametrize("is_cut_from_monitors", [False, True])
+def test_forced_promotion_keeps_the_log_of_a_node_whose_store_does_not_open(
+        make_cluster, start_program, is_cut_from_monitors):
     cluster = make_cluster("--intra-site-links")
     wait_until_flushed(cluster, write_last_position(cluster, "old"))
     flush_store(cluster, "dr2")
     cluster.kill_processes("dr1")
     write_last_position(cluster, "new")
     cluster.kill_processes(*MAIN_NODES, "dr2")
+    if is_cut_from_monitors:
+        cluster.change_link("dr2", "monitors", "--cut")
     launcher = start_with_damaged_manifests(cluster, start_program, "dr2")
     wait_until(lambda: "cannot open its data" in cluster.read_log("dr2"), "dr2 waits")
     # Otherwise dr1 fetches the missing log from dr2, and the promotion has nothing to give up.

@@ -6,7 +6,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 | Lead | Where |
 |---|---|
-| After etcd is restored from a snapshot, a second epoch 2 has the same history id, which a node's partial rebuild and its log repair use | `make_history_id` |
 | Two alerts need a job named `sitelog.*` | `alerts.yml` |
 | A timed-out write that a proxy holds may outlive its client's process | `examples/` |
 

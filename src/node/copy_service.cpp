@@ -51,6 +51,11 @@ void CopyService::update_state() {
     if (consensus::is_cut_by_force(record, storage_.get_end_position())) return;
     record_version_ = record.version();
     state_.history_id = make_history_id(record);
+    state_.claim_tags.clear();
+    for (const consensus::EpochEntry& entry : record.history()) {
+      state_.history_id.set_claim_tag(static_cast<std::uint32_t>(entry.claim_id()));
+      state_.claim_tags.insert(state_.history_id.claim_tag());
+    }
     repair_context_ = {state_.history_id,
                        std::bind_front(&consensus::History::get_epoch_at, consensus::History(record))};
     replication::Sources& sources = repair_context_.sources;

@@ -29,7 +29,7 @@ constexpr TimePoint compute_deadline(Priority priority, TimePoint now) {
 
 enum class ObjectKind : std::uint32_t {
   kLog,           // `id` is the epoch whose history the log conforms to. An offset is an LSN.
-  kCommittedLog,  // `id` identifies the history of forced promotions. An offset is an LSN.
+  kCommittedLog,  // `id` and `index` identify the history, as in HistoryId. An offset is an LSN.
   kCheckpoint,    // `id` is the checkpoint's, and `index` the file's.
 };
 inline constexpr std::size_t kObjectKindCount = 3;

@@ -63,7 +63,8 @@ inline bool operator==(const HistoryId& left, const HistoryId& right) {
 // Without a `range`, returns the committed log.
 inline Object make_object(const HistoryId& history_id, const ByteRange& range = {}) {
   if (range.checkpoint_id() == 0)
-    return {ObjectKind::kCommittedLog, 0, history_id.cluster_id() + history_id.forced_epoch()};
+    return {ObjectKind::kCommittedLog, history_id.claim_tag(),
+            history_id.cluster_id() + history_id.forced_epoch()};
   return {ObjectKind::kCheckpoint, static_cast<std::uint32_t>(range.file_index()), range.checkpoint_id()};
 }
 

@@ -28,6 +28,8 @@ void CopyServer::handle_request(const std::string& caller, const CopyRequest& re
     return respond(make_error("it is unregistered, or its log conflicts with the cluster record"));
   if (request.history_id() != state_.history_id)
     return respond(make_error("it is empty, or has another cluster id or another last forced promotion"));
+  if (!state_.has_claim(request.history_id().claim_tag()))
+    return respond(make_error("the caller's epoch is not in its history"));
   if (pending_request_count_ >= kMaxPendingRequestCount)
     return respond(make_error("{} requests are waiting for its disk", kMaxPendingRequestCount));
   ++pending_request_count_;
@@ -112,7 +114,7 @@ std::optional<CopyServer::Extent> CopyServer::find_extent(const Object& object, 
     }
     return path ? std::optional(Extent{*path, offset, UINT64_MAX - offset}) : std::nullopt;
   }
-  if (object != make_object(state_.history_id)) return std::nullopt;
+  if (object.id != make_object(state_.history_id).id || !state_.has_claim(object.index)) return std::nullopt;
   const Lsn lsn{offset};
   std::optional<log::SegmentInfo> segment = origin_.log.find_segment(lsn);
   if (segment) segment->end_lsn = std::min(segment->end_lsn, state_.committed_lsn);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "replication/copy/checkpoint_set.h"
 #include "replication/copy/copier.h"
 
@@ -11,13 +13,16 @@ class CopyServer final : public ByteSource {
  public:
   struct NodeState {
     HistoryId history_id;
-    Lsn committed_lsn;  // The log below it is flushed, and committed in `history_id`.
+    std::set<std::uint32_t> claim_tags;  // Of the epochs in its history. See HistoryId.
+    Lsn committed_lsn;                   // The log below it is flushed, and committed in `history_id`.
     // It has compared its log with the current record, and found no conflict. Otherwise it serves nothing.
     bool is_on_history = false;
     bool is_trusted = false;  // Not suspect.
     bool is_lagging = false;
     bool is_space_low = false;
     const Copier* rebuild = nullptr;
+
+    bool has_claim(std::uint32_t claim_tag) const { return claim_tag == 0 || claim_tags.contains(claim_tag); }
   };
 
   // The references must outlive the server. The owner keeps `state` current.

@@ -95,6 +95,19 @@ TEST_F(CopyServerTest, RefusesAnotherHistory) {
   EXPECT_FALSE(call_server({}));
 }
 
+TEST_F(CopyServerTest, RefusesACallerWhoseEpochIsFromAnotherClaim) {
+  state_.claim_tags = {7, 8};
+  for (const std::uint32_t claim_tag : {7, 9}) {
+    CopyRequest request;
+    request.mutable_poll();
+    *request.mutable_history_id() = state_.history_id;
+    request.mutable_history_id()->set_claim_tag(claim_tag);
+    const auto availability = server_.get_availability("caller", make_object(request.history_id()), 0);
+    EXPECT_EQ(availability.state == ByteSource::Availability::State::kServed, claim_tag == 7);
+    EXPECT_EQ(call_server(request).has_value(), claim_tag == 7);
+  }
+}
+
 TEST_F(CopyServerTest, NodeWithAConflictingLogServesNothing) {
   const Object log = make_object(state_.history_id);
   ASSERT_EQ(server_.get_availability("caller", log, 0).state, ByteSource::Availability::State::kServed);

@@ -117,7 +117,8 @@ Result<consensus::NodeStatus> fetch_own_status(const ClusterClient& client, cons
       [](const node::GetStateResponse& response) { return response.status(); });
 }
 
-// No monitor hears a node before it is a member, so only this host can see that it would not acknowledge.
+// No monitor hears a node before it is a member at its address, so only this host can see that it would not
+// acknowledge.
 Result<> check_new_member(const Member& member, const consensus::NodeStatus& status) {
   if (const std::string& site = status.file_settings().member().site(); site != member.site())
     return make_error(R"({} runs with site = "{}" instead of "{}")", member.name(), site, member.site());
@@ -213,7 +214,8 @@ Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client
       // A direct change stops no write, because there is no primary.
       if (!has_new_peer_address || needs_direct_address_change(state, operation)) continue;
       Result<> result = check_connections(client, state, member);
-      if (result && old_member == nullptr) result = check_new_member(member, *own_status);
+      if (result && (old_member == nullptr || !state.get_node(member.name()).is_reachable()))
+        result = check_new_member(member, *own_status);
       if (result) continue;
       operation.add_unverified_nodes(member.name());
       warnings.push_back(result.error().message);

@@ -66,12 +66,11 @@ bool ProgressTable::record_ack(std::size_t index, const Ack& ack, TimePoint now)
   return true;
 }
 
-void ProgressTable::restart_timers(TimePoint now) {
+void ProgressTable::skip_pause(Duration duration) {
+  paused_duration_ += duration;
   for (Progress& standby : rows_) {
-    if (standby.state != kUnreachable) standby.ack_time = now;
-    standby.rebuild_stall_detector.reset();
-    standby.stall_detector.reset();
-    standby.unhealthy_timer.reset();
+    if (standby.ack_time) *standby.ack_time += duration;
+    standby.unhealthy_timer.skip_pause(duration);
   }
 }
 
@@ -95,9 +94,9 @@ void ProgressTable::update_health(Lsn end_lsn, Lsn commit_lsn, TimePoint now) {
     if (std::max(lsn, acked_lsns_[index].received_lsn) >= commits_.get_commit_lsn(kMaxCurrentDelay))
       standby.is_behind_since_start = false;
     standby.backlog_bytes = end_lsn - lsn;
-    standby.stall_detector.update(lsn, end_lsn, now);
+    standby.stall_detector.update(lsn, end_lsn, now - paused_duration_);
     standby.drain_rate.update(standby.backlog_bytes, now);
-    standby.rebuild_stall_detector.update(standby.checkpoint_bytes, now);
+    standby.rebuild_stall_detector.update(standby.checkpoint_bytes, now - paused_duration_);
     standby.rebuild_rate.update(standby.checkpoint_bytes.value_or(0), now);
     if (!standby.ack_time || now - *standby.ack_time >= silence_limit || standby.is_refusing) {
       standby.state = kUnreachable;

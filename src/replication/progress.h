@@ -65,7 +65,8 @@ class ProgressTable {
   bool record_ack(std::size_t index, const Ack& ack, TimePoint now);
   void set_min_start_count(std::size_t index, std::uint64_t count) { rows_.at(index).start_count = count; }
   void set_refusing(std::size_t index, bool is_refusing) { rows_[index].is_refusing = is_refusing; }
-  void restart_timers(TimePoint now);
+  // The last `duration` counts towards no timeout, because this process was paused.
+  void skip_pause(Duration duration);
   void update_health(Lsn end_lsn, Lsn commit_lsn, TimePoint now);
 
   const Progress& operator[](std::size_t index) const { return rows_[index]; }
@@ -112,6 +113,7 @@ class ProgressTable {
   std::vector<rule::AckedLsns> acked_lsns_;
   std::vector<rule::AckedLsns> acked_barriers_;
   NodeSet acknowledging_ = 0;
+  Duration paused_duration_{};  // The times of the stall detectors exclude it.
   CommitTimeline commits_;
 };
 

@@ -39,6 +39,11 @@ void HealthMeter::record_activity(TimePoint now) {
   stalls_.add_stall(previous_time, now);
   pauses_.add_stall(previous_time, now);
   resume_time_ = now;
+  if (!samples_.empty()) shifted_stall_time_ = std::min(now, get_stall_start_time() + (now - previous_time));
+}
+
+TimePoint HealthMeter::get_stall_start_time() const {
+  return std::max({samples_.front().append_time, completion_time_, shifted_stall_time_});
 }
 
 void HealthMeter::restart_timing(bool is_primary) {
@@ -159,10 +164,7 @@ Duration HealthMeter::estimate_standby_flush(const Membership& membership, std::
 
 void HealthMeter::add_commit_timing(const Membership& membership, std::size_t primary_index, TimePoint now,
                                     PrimaryStatus& status) const {
-  if (!samples_.empty()) {
-    status.set_commit_stall_ms(
-        to_milliseconds(now - std::max({samples_.front().append_time, completion_time_, resume_time_})));
-  }
+  if (!samples_.empty()) status.set_commit_stall_ms(to_milliseconds(now - get_stall_start_time()));
   const Slot total = sum_recent_samples(now);
   if (total.sample_count == 0) return;
   const Duration quorum = total.quorum_delay / total.sample_count;

@@ -62,6 +62,7 @@ class HealthMeter {
   };
 
   void record_flush_wait(Lsn flushed_lsn, TimePoint now);
+  TimePoint get_stall_start_time() const;  // Requires a sample.
   void complete_sample(const Sample& sample, TimePoint now);
   Slot sum_recent_samples(TimePoint now) const;
   Duration compute_median(Duration Slot::*sum) const;
@@ -74,7 +75,8 @@ class HealthMeter {
   std::size_t acknowledged_count_ = 0;
   std::deque<Slot> slots_;
   std::optional<TimePoint> activity_time_;
-  TimePoint resume_time_;  // Of the last pause.
+  TimePoint resume_time_;         // Of the last pause.
+  TimePoint shifted_stall_time_;  // The start of the last commit stall, plus the pauses in it.
   TimePoint completion_time_;
   TimePoint backpressure_time_;
   Lsn flushed_lsn_;

@@ -93,10 +93,10 @@ void Primary::handle_peer_state(const std::string& peer, PeerState state) {
   if (state == PeerState::kConnected) unjoined_nodes_ |= rule::make_node_set(*index);
 }
 
-void Primary::restart_timers(TimePoint now) {
-  standbys_.restart_timers(now);
-  commit_stall_detector_.reset();
-  write_refusal_timer_.reset();
+void Primary::skip_pause(Duration duration) {
+  standbys_.skip_pause(duration);
+  paused_duration_ += duration;
+  write_refusal_timer_.skip_pause(duration);
 }
 
 void Primary::supervise_epoch(const ClusterRecord& record, const std::string& disk_fault,
@@ -107,7 +107,8 @@ void Primary::supervise_epoch(const ClusterRecord& record, const std::string& di
   const AckForecast forecast(get_rule(), index_, ack_delays_.get_delays());
   const bool can_commit = forecast.can_commit(voters_.get_counted());
   // An idle primary has no commit that could stall, so the next write stands in for one.
-  commit_stall_detector_.update(progress_.commit_lsn, can_commit ? storage_.get_end_lsn() : Lsn::max(), now);
+  commit_stall_detector_.update(progress_.commit_lsn, can_commit ? storage_.get_end_lsn() : Lsn::max(),
+                                now - paused_duration_);
   barrier_stall_detector_.update(Lsn{confirmed_barrier_}, Lsn{sent_barrier_}, now);
   flow_control_.update(standbys_, progress_.commit_lsn, now);
   if (can_change_voters) needs_status_ |= voters_.follow_standbys(standbys_, progress_.commit_lsn);

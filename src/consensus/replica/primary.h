@@ -54,7 +54,8 @@ class Primary {
   void handle_barrier_grant(const std::string& monitor, const BarrierGrant& grant);
   void handle_peer_state(const std::string& peer, PeerState state);
   void adopt_record(const ClusterRecord& record) { voters_.adopt_record(record); }
-  void restart_timers(TimePoint now);
+  // The last `duration` counts towards no timeout, because this process was paused.
+  void skip_pause(Duration duration);
   // Reassesses the standbys and sends what is due. A voter change starts only if `can_change_voters`.
   void supervise_epoch(const ClusterRecord& record, const std::string& disk_fault, bool can_change_voters,
                        TimePoint now);
@@ -106,8 +107,9 @@ class Primary {
   CommitProgress progress_;
   Lsn quorum_lsn_;
   log::AckedLsns commit_evidence_;  // What the counted voters held when the commit LSN last advanced.
-  StallDetector commit_stall_detector_;
-  rule::NodeSet unjoined_nodes_ = 0;  // Connected, with no acknowledgement in that session.
+  Duration paused_duration_{};
+  StallDetector commit_stall_detector_;  // Its times exclude `paused_duration_`.
+  rule::NodeSet unjoined_nodes_ = 0;     // Connected, with no acknowledgement in that session.
   bool has_active_monitor_ = false;
   std::string write_refusal_;
   ConditionTimer write_refusal_timer_;

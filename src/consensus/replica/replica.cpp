@@ -35,10 +35,10 @@ void Replica::advance_time(TimePoint now) {
   health_.record_activity(now);
   if (interval <= get_pause_threshold(config_.timeouts)) return;
   contacts_.skip_pause(interval);
-  storage_stalls_.reset();
+  storage_stalls_.skip_pause(interval);
   rebuild_stall_detector_.reset();
   freshness_.handle_pause(now);
-  if (primary_) primary_->restart_timers(now);
+  if (primary_) primary_->skip_pause(interval);
   if (standby_) standby_->skip_pause(interval);
 }
 

@@ -18,6 +18,7 @@ class StorageStallDetector {
   explicit StorageStallDetector(const config::Config& config) : config_(config) {}
 
   void update(const ReplicaStorage& storage, TimePoint now) {
+    now -= paused_duration_;
     flush_.update(storage.get_flushed_lsn(), storage.get_end_lsn(), now);
     replay_.update(storage.get_replayed_lsn(), storage.get_end_lsn(), now);
     const Lsn final_lsn = std::min(storage.get_commit_lsn(), storage.get_flushed_lsn());
@@ -26,14 +27,11 @@ class StorageStallDetector {
   // `pending_call` identifies the unfinished call of the disk probe. A flush of the log overrides the probe.
   void update_probe(std::optional<std::uint64_t> pending_call, Lsn flushed_lsn, TimePoint now) {
     const std::pair progress{pending_call, flushed_lsn};
-    probe_.update(std::exchange(probe_progress_, progress) == progress && pending_call.has_value(), now);
+    probe_.update(std::exchange(probe_progress_, progress) == progress && pending_call.has_value(),
+                  now - paused_duration_);
   }
-  void reset() {
-    probe_.reset();
-    flush_.reset();
-    replay_.reset();
-    apply_.reset();
-  }
+  // The last `duration` does not count, because this process was paused.
+  void skip_pause(Duration duration) { paused_duration_ += duration; }
 
   bool is_flush_stalled() const {
     const Duration timeout = get_disk_stall_timeout(config_.timeouts);
@@ -45,6 +43,7 @@ class StorageStallDetector {
 
  private:
   const config::Config& config_;
+  Duration paused_duration_{};
   StallDetector flush_;
   ConditionTimer probe_;
   std::pair<std::optional<std::uint64_t>, Lsn> probe_progress_;

@@ -30,8 +30,7 @@ TEST_P(RecurringPauseTest, HungDiskIsNoticed) {
 TEST_P(RecurringPauseTest, SiteLossIsNoticed) {
   config_.site_loss_rule = "ANY 1 OF standbys";
   start_cluster();
-  add_cut("dr", "main");
-  add_cut("dr", "witness");
+  pause_processes("dr");
   // main1 runs for site_loss_timeout within 13 periods.
   ASSERT_TRUE(pause_until_new_epoch("main1", 15));
   EXPECT_TRUE(is_rule_weakened());

@@ -137,8 +137,9 @@ class ResetWaiter final : private net::TransportHandler {
     spdlog::error("{}", describe_wait());
   }
 
-  // Every saved member may have moved, or have been replaced.
+  // Every saved member may have moved, or have been replaced. An address can change within an epoch.
   void send_record_queries() {
+    record_query_time_ = get_time() + kRecordQueryDelay;
     consensus::PeerMessage message;
     message.mutable_record_query()->set_epoch(record_.epoch());
     for (const config::ProcessConfig& monitor : config_.monitors) send_message(monitor.name, message);
@@ -207,7 +208,8 @@ class ResetWaiter final : private net::TransportHandler {
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
     if (message.has_store_report()) guard_.handle_report(peer, message.store_report(), get_time());
     if (message.store_report().epoch() != 0) record_query_time_ = get_time() + kRecordQueryDelay;
-    if (config_.find_monitor(peer) && message.record().epoch() > record_.epoch() &&
+    if (config_.find_monitor(peer) && message.record().epoch() >= record_.epoch() &&
+        message.record().version() > record_.version() &&
         message.record().cluster_id() == state_.owner().cluster_id())
       adopt_record(message.record());
     if (message.store_report().record().epoch() > record_.epoch())

@@ -82,7 +82,7 @@ bool Monitor::record_message(TimePoint now, const std::string& peer, const PeerM
   }
   if (message.has_record_query()) {  // From a node that cannot open its data, and reaches no member.
     const ClusterRecord* record = etcd_.get_record();
-    if (record == nullptr || record->epoch() <= message.record_query().epoch()) return false;
+    if (record == nullptr || record->epoch() < message.record_query().epoch()) return false;
     PeerMessage reply;
     *reply.mutable_record() = *record;
     host_.send_message(peer, reply);

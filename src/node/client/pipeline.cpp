@@ -38,6 +38,12 @@ bool needs_another_node(const Request& request) {
   return request.outcome == kNoQuorum || request.outcome == kUnknown || request.outcome == kRedirected;
 }
 
+// A node whose core thread is blocked learns of no failover, so it cannot replace TRYAGAIN with REDIRECT.
+bool should_close_connection(const Request& request, const StateSnapshot& state) {
+  return needs_another_node(request) &&
+         (state.serving->is_isolated || (state.is_core_blocked && request.reply.starts_with("-TRYAGAIN")));
+}
+
 // True for a read that a standby refuses however fresh it is.
 bool needs_primary(const ReadState& read) {
   return !read.allows_standby && !read.after_position && !read.log_read;
@@ -140,7 +146,7 @@ void Pipeline::finish_request(Request& request, std::string& output) {
     const TimePoint now = thread_->get_time();
     window_.record_write(request.byte_count, now - request.arrival_time, now, thread_->get_write_sample());
   }
-  if (track_redirects(request) || (thread_->get_state().serving->is_isolated && needs_another_node(request)))
+  if (track_redirects(request) || should_close_connection(request, thread_->get_state()))
     request.session->start_closing();
   pop_request();
 }

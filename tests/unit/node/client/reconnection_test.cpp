@@ -82,5 +82,20 @@ TEST_F(ReconnectionTest, StandbyClosesAConnectionThatGetsOnlyRedirects) {
   read_on_standby();
 }
 
+TEST_F(ReconnectionTest, NodeWithABlockedCoreThreadClosesAConnectionAfterTryAgain) {
+  const std::string log_read = "LOG.READ " + write_key() + " BLOCK 0";
+  node_.become_standby();
+  node_.update_state([](auto& state) { state.primary_client_address.clear(); });
+  TestClient reader = node_.connect();
+  TestClient consumer = node_.connect();
+  EXPECT_THAT(reader.call("GET key"), testing::StartsWith("-TRYAGAIN"));
+  node_.run_on_core([&] {
+    EXPECT_THAT(consumer.call(log_read), testing::HasSubstr("its core thread is blocked"));
+    EXPECT_EQ(consumer.call("PING"), TestClient::kClosed);
+    EXPECT_EQ(reader.call("AFTER 0-0 GET key"), "1");
+    wait_until([&] { return reader.call("GET key") == TestClient::kClosed; });
+  });
+}
+
 }  // namespace
 }  // namespace sitelog::node

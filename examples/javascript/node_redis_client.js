@@ -7,6 +7,9 @@ import {
   MONITOR_TIMEOUT_MS, NODE_TIMEOUT_MS, RETRY_INTERVAL_MS, SERVICE_NAME, credentials, enableResetOnClose,
   killPreviousConnection, monitors, tls,
 } from "./client.js";
+import { WatchGuard } from "./watch_guard.js";
+
+const FAILOVER_CHECK_INTERVAL_MS = 500; // While a request has no reply.
 
 // Amounts have 64 bits, so convert them with BigInt. Ids, values and payloads are arbitrary bytes.
 const typeMapping = { [RESP_TYPES.NUMBER]: String, [RESP_TYPES.BLOB_STRING]: Buffer, [RESP_TYPES.MAP]: Array };
@@ -62,31 +65,45 @@ function isNodeFailure(error) {
   return error instanceof TimeoutError || error instanceof TimeoutReadError;
 }
 
-// node-redis has no event for a failed request. Every command, transaction and pipeline of `client` passes
-// through one of these methods of `_self`, the object that `client` inherits from.
-function observeRequestErrors(client, onError) {
-  for (const methodName of ["sendCommand", "_executeMulti", "_executePipeline"]) {
+// Every command, transaction and pipeline passes through one of these methods. Each value lists a call's commands.
+const COMMAND_GETTERS = {
+  sendCommand: (command) => [command],
+  _executeMulti: (commands) => [["MULTI"], ...commands.map(({ args }) => args), ["EXEC"]],
+  _executePipeline: (commands) => commands.map(({ args }) => args),
+};
+
+// Replaces each request of `client`, which inherits from `_self`, with intercept(commands, sendRequest).
+function interceptRequests(client, intercept) {
+  for (const [methodName, getCommands] of Object.entries(COMMAND_GETTERS)) {
     const method = client._self[methodName];
-    client._self[methodName] = function (...parameters) {
-      return method.apply(this, parameters).catch((error) => {
-        onError(error);
-        throw error;
-      });
+    client._self[methodName] = async function (...parameters) {
+      return intercept(getCommands(parameters[0]), () => method.apply(this, parameters));
     };
   }
 }
 
-// node-redis skips a command that it cannot encode, and commits the rest of its transaction.
-function validateTransactions(client) {
-  const { _executeMulti: executeMulti } = client._self;
-  client._self._executeMulti = async function (commands, ...parameters) {
-    for (const argument of commands.flatMap(({ args }) => args)) {
-      if (typeof argument === "string" || Buffer.isBuffer(argument)) continue;
-      throw new TypeError(`an argument in a transaction must be a string or a Buffer, got ${typeof argument}`);
-    }
-    return executeMulti.call(this, commands, ...parameters);
+function guardWatches(client) {
+  const watchGuard = new WatchGuard();
+  interceptRequests(client, (commands, sendRequest) => {
+    watchGuard.trackCommands(commands);
+    return sendRequest();
+  });
+  client._self.duplicate = function (overrides) {
+    return guardWatches(RedisClient.prototype.duplicate.call(this, overrides));
   };
+  return client;
 }
+
+// node-redis skips a command that it cannot encode, and commits the rest of its transaction. The prototype also
+// serves the clients of duplicate() and createPool().
+const { _executeMulti: executeMulti } = RedisClient.prototype;
+RedisClient.prototype._executeMulti = async function (commands, ...parameters) {
+  for (const argument of commands.flatMap(({ args }) => [...args])) { // flatMap alone skips a sparse array's holes.
+    if (typeof argument === "string" || Buffer.isBuffer(argument)) continue;
+    throw new TypeError(`an argument in a transaction must be a string or a Buffer, got ${typeof argument}`);
+  }
+  return executeMulti.call(this, commands, ...parameters);
+};
 
 export class PrimaryConnection {
   #client;
@@ -95,8 +112,8 @@ export class PrimaryConnection {
   #failedClient;
   #connectionIds = new Map();
 
-  // Returns a node-redis client. Run a WATCH and its EXEC on one result of this. For a second connection, create
-  // another PrimaryConnection: the client's duplicate() stays with one node.
+  // Returns a node-redis client. Run a WATCH and its EXEC on one result of this, which no other task uses. For a
+  // second connection, create another PrimaryConnection: the client's duplicate() stays with one node.
   async getClient() {
     if (!this.#client?.isReady) await this.#replaceClient();
     return this.#client;
@@ -104,12 +121,7 @@ export class PrimaryConnection {
 
   async callBuffer(...command) {
     const client = await this.getClient();
-    try {
-      return await client.sendCommand(command.map((argument) => (Buffer.isBuffer(argument) ? argument : String(argument))));
-    } catch (error) {
-      if (error instanceof ErrorReply) error.name = "ReplyError"; // For isRetryable.
-      throw error;
-    }
+    return client.sendCommand(command.map((argument) => (Buffer.isBuffer(argument) ? argument : String(argument))));
   }
 
   async disconnect() {
@@ -139,7 +151,8 @@ export class PrimaryConnection {
       client.destroy();
       throw error;
     }
-    return client;
+    interceptRequests(client, (_, sendRequest) => this.#runRequest(client, address, sendRequest));
+    return guardWatches(client);
   }
 
   #replaceClient() {
@@ -148,17 +161,33 @@ export class PrimaryConnection {
       .then((client) => {
         this.#client?.destroy();
         this.#client = client;
-        validateTransactions(client);
-        observeRequestErrors(client, (error) => this.#handleRequestError(client, error));
+      })
+      .catch((error) => {
+        // A refused handshake, as at the limit on connections, is not the final reply to a request.
+        throw error instanceof ErrorReply ? new Error(error.message, { cause: error }) : error;
       })
       .finally(() => (this.#replacement = undefined));
     return this.#replacement;
   }
 
-  #handleRequestError(client, error) {
-    if (isNodeFailure(error)) this.#leaveNode(client);
-    // An abort can precede the timeout, so a PING without a signal tests the node.
-    if (error instanceof AbortReadError) client.ping().catch(() => {});
+  async #runRequest(client, address, sendRequest) {
+    const timer = setInterval(() => this.#leaveDeposedNode(client, address), FAILOVER_CHECK_INTERVAL_MS);
+    try {
+      return await sendRequest();
+    } catch (error) {
+      if (isNodeFailure(error)) this.#leaveNode(client);
+      // An abort can precede the timeout, so a PING without a signal tests the node.
+      if (error instanceof AbortReadError) client.ping().catch(() => {});
+      throw error;
+    } finally {
+      clearInterval(timer);
+    }
+  }
+
+  // Otherwise a request that starts at the end of a failover waits for its whole timeout.
+  async #leaveDeposedNode(client, address) {
+    const { host, port } = await discoverPrimaryAddress().catch(() => address);
+    if (host !== address.host || port !== address.port) await this.#leaveNode(client);
   }
 
   // Keeps `client` in use until another connection is open, because the monitors may be down.

@@ -10,9 +10,9 @@ import redis.asyncio.client
 import redis.asyncio.retry
 import redis.asyncio.sentinel
 
-from client import (LOST_WATCH_MESSAGE, RETRY_INTERVAL, SERVICE_NAME, connect_monitors, copy_sentinel,
-                    enable_reset_on_close, expose_connection_error, get_closed_ids, is_redirect, is_retryable,
-                    record_closed_id)
+from client import (FAILOVER_CHECK_INTERVAL, LOST_WATCH_MESSAGE, RETRY_INTERVAL, SERVICE_NAME,
+                    connect_monitors, copy_sentinel, enable_reset_on_close, expose_connection_error,
+                    get_closed_ids, is_redirect, is_retryable, record_closed_id)
 from client import Pipeline as BlockingPipeline
 
 
@@ -48,6 +48,25 @@ class Connection(redis.asyncio.sentinel.SentinelManagedConnection):  # type: ign
             await self.read_response()
             get_closed_ids(self).difference_update(ids)
         await super().send_packed_command(*arguments, **options)
+
+    async def read_response(self, *arguments: Any, **options: Any) -> Any:
+        failover_check = asyncio.create_task(self._abort_after_failover())
+        try:
+            return await super().read_response(*arguments, **options)
+        finally:
+            failover_check.cancel()
+
+    async def _abort_after_failover(self) -> None:
+        """Makes the pending read raise ConnectionError as soon as a monitor names another primary."""
+        pool = self.connection_pool
+        while pool.is_master:
+            await asyncio.sleep(FAILOVER_CHECK_INTERVAL)
+            with contextlib.suppress(redis.RedisError):
+                # A cancelled discovery could leave its reply on the monitor's connection.
+                address = await asyncio.shield(pool.sentinel_manager.discover_master(pool.service_name))
+                if address != (self.host, self.port) and self.is_connected:
+                    self._writer.transport.abort()
+                    return
 
 
 class TlsConnection(Connection, redis.asyncio.SSLConnection):  # type: ignore[misc]

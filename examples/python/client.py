@@ -2,11 +2,13 @@
 
 import contextlib
 import copy
+import math
 import os
 import pathlib
 import socket
 import struct
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from typing import Any
@@ -23,6 +25,7 @@ SERVICE_NAME = "sitelog"
 NODE_TIMEOUT = 2
 MONITOR_TIMEOUT = 0.4
 RETRY_INTERVAL = 0.1
+FAILOVER_CHECK_INTERVAL = 0.25  # Between discoveries while a request to the primary has no reply.
 RETRYABLE_CODES = ("NOQUORUM", "BUSY", "UNKNOWN", "REDIRECT", "TRYAGAIN")
 # redis-py turns READONLY and TRYAGAIN into classes of their own.
 RETRYABLE_TYPES = (redis.ConnectionError, redis.TimeoutError, redis.ReadOnlyError,
@@ -101,7 +104,32 @@ class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc
 
     def read_response(self, *arguments: Any, **options: Any) -> Any:
         with disconnect_on_failure(self):
+            is_primary_connection = self.is_connected and self.connection_pool.is_master
+            if is_primary_connection and not self.can_read(FAILOVER_CHECK_INTERVAL):
+                self._wait_for_late_reply()
             return super().read_response(*arguments, **options)
+
+    def _wait_for_late_reply(self) -> None:
+        """Raises TimeoutError after socket_timeout, or as soon as a monitor names another primary."""
+        deadline = time.monotonic() + (self.socket_timeout or math.inf) - FAILOVER_CHECK_INTERVAL
+        has_failed_over, is_wait_over = threading.Event(), threading.Event()
+
+        def poll_monitors() -> None:
+            pool, address = self.connection_pool, (self.host, self.port)
+            while True:
+                with contextlib.suppress(redis.RedisError, ReferenceError):  # `pool` is a weak reference.
+                    if pool.sentinel_manager.discover_master(pool.service_name) != address:
+                        has_failed_over.set()
+                if is_wait_over.wait(FAILOVER_CHECK_INTERVAL):
+                    return
+
+        try:
+            threading.Thread(target=poll_monitors, daemon=True).start()  # A monitor must not delay the reply.
+            while not self.can_read(RETRY_INTERVAL):
+                if has_failed_over.is_set() or time.monotonic() > deadline:
+                    raise redis.TimeoutError(f"no reply from {self.host}:{self.port}")
+        finally:
+            is_wait_over.set()
 
 
 class TlsConnection(Connection, redis.SSLConnection):  # type: ignore[misc]

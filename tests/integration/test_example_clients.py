@@ -348,6 +348,130 @@ def test_node_redis_leaves_a_silent_primary_after_any_kind_of_request(cluster, s
     assert program.finish() == ["connected", "OK,OK,OK,OK,OK"]
 
 
+def test_clients_leave_a_silent_primary_before_their_timeout(cluster, start_program, start_javascript):
+    """With a timeout of an hour, only a monitor's answer can end the request to the paused primary."""
+    programs = [start_program(cluster, PYTHON, "-c", PYTHON_PROLOGUE + """
+async def main():
+    primary.connection_pool.connection_kwargs["socket_timeout"] = 3600
+    print(await complete(module.run_with_retry(primary, "PING")), flush=True)
+    sys.stdin.read()
+    print(await complete(module.run_with_retry(primary, "SET", "key", 1)) and "OK")
+
+asyncio.run(main())""", name) for name in ("client", "asyncio_client")]
+    programs.append(start_javascript(cluster, NODE_REDIS_IMPORT + """
+        const primary = new PrimaryConnection();
+        console.log(await runWithRetry(primary, ["PING"]));
+        await waitForTest();
+        const setKey = (client) => client.withCommandOptions({ timeout: 3_600_000 }).set("key", "1");
+        console.log(await runWithRetry({ callBuffer: () => primary.getClient().then(setKey) }, []));
+    """))
+    for program in programs:
+        program.wait_for_lines(1)
+    cluster.pause_processes("main1")
+    for program in programs:
+        assert program.finish()[1:] == ["OK"]
+
+
+# `increment` returns "OK", or "aborted" if its transaction had no effect.
+SHARED_CLIENT_PROLOGUE = NODE_REDIS_IMPORT + """
+const openNodeRedis = () => new PrimaryConnection().getClient();
+const client = await CLIENT_EXPRESSION;
+const other = connectPrimary();
+const key = `shared-${process.pid}`;
+const setKey = (name, value) => client.multi().set(name, String(value)).exec().then(
+  (reply) => (reply ? "OK" : "aborted"),
+  (error) => (error.constructor.name === "WatchError" ? "aborted" : error.message));
+async function increment(afterRead, watchKey = () => client.watch(key)) {
+  await watchKey();
+  const value = Number(await client.get(key));
+  await afterRead?.();
+  return setKey(key, value + 1);
+}
+"""
+
+
+@pytest.fixture(params=["connectPrimary()", "connectPrimary().duplicate({ enableAutoPipelining: true })",
+                        "openNodeRedis()", "(await openNodeRedis()).duplicate().connect()"],
+                ids=["ioredis", "auto-pipelining", "node-redis", "node-redis-duplicate"])
+def run_with_shared_client(request, shared_cluster, start_javascript):
+    prologue = SHARED_CLIENT_PROLOGUE.replace("CLIENT_EXPRESSION", request.param)
+    return lambda text: start_javascript(shared_cluster, prologue + text).finish()
+
+
+def test_transaction_is_refused_if_another_task_ended_its_watch(run_with_shared_client):
+    assert run_with_shared_client("""
+        const { AsyncResource } = await import("node:async_hooks");
+        const runInOtherTask = AsyncResource.bind((action) => action());
+        const watchAfterAwait = async () => (await client.ping(), client.watch(key));
+        const cases = [
+          [() => setKey("unrelated", 1)],
+          [() => runInOtherTask(() => setKey("unrelated", 1))],
+          [() => runInOtherTask(() => setKey(key, 0))],
+          [() => runInOtherTask(() => client.unwatch())],
+          [() => runInOtherTask(increment)],
+          [() => runInOtherTask(() => setKey("unrelated", 1)), watchAfterAwait],
+        ];
+        for (const [endWatch, watchKey] of cases) {
+          const outcome = await increment(() => endWatch().then(() => other.set(key, 100)), watchKey);
+          console.log(outcome, await other.get(key), await increment());
+        }
+    """) == ["aborted 100 OK"] * 6
+
+
+def test_concurrent_tasks_on_one_client_lose_no_increment(run_with_shared_client):
+    assert run_with_shared_client("""
+        await Promise.all(Array.from({ length: 4 }, async (_, index) => {
+          for (let count = 0; count < 10;) {
+            if (index === 3) await setKey("unrelated", count++);
+            else if (await increment() === "OK") count++;
+          }
+        }));
+        console.log(await other.get(key));
+    """) == ["30"]
+
+
+def test_consecutive_transactions_of_one_task_are_not_refused(run_with_shared_client):
+    assert run_with_shared_client("""
+        console.log(await increment(), await setKey(key, 5), await increment());
+        console.log(await increment(() => client.watch(`${key}-second`)), await setKey(key, 5));
+        await client.watch(key);
+        console.log(await setKey("dependent", 1), await setKey("unrelated", 1), await increment());
+        await client.watch(key);
+        await client.unwatch();
+        console.log(await setKey(key, 5));
+    """) == ["OK OK OK", "OK OK", "OK OK OK", "OK"]
+
+
+def test_final_errors_of_node_redis_are_not_retryable(shared_cluster, start_javascript):
+    assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + f"""
+        import {{ isRetryable }} from "{(EXAMPLES / "javascript/client.js").as_uri()}";
+        const client = await new PrimaryConnection().getClient();
+        const transfer = ["TRANSFER", "final", "nobody", "nobody", "1"];
+        const errors = await Promise.all([
+          client.sendCommand(transfer), client.multi().addCommand(transfer).execAsPipeline(),
+          client.multi().addCommand(transfer).exec(), client.multi().addCommand(["GET", 1n]).exec(),
+        ].map((reply) => reply.catch((error) => error)));
+        client.destroy();
+        errors.push(new errors[0].constructor("BUSY overloaded"));
+        errors.push(await client.ping().catch((error) => error));
+        console.log(errors.map(isRetryable).join());
+    """).finish() == ["false,false,false,false,true,true"]
+
+
+def test_node_redis_validates_the_transactions_of_derived_clients(shared_cluster, start_javascript):
+    assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + """
+        const primary = new PrimaryConnection();
+        const [client, pool] = [await primary.getClient(), (await primary.getClient()).createPool()];
+        await pool.connect();
+        for (const [target, command] of [[await client.duplicate().connect(), ["SET", "other", 1n]],
+                                         [pool, ["SET", "other", 1n]], [client, ["MGET", "a", , "b"]]]) {
+          const transaction = target.multi().set("derived", "1").addCommand(command);
+          await transaction.exec().catch((error) => console.log(error.name));
+        }
+        await printOutcome(runWithRetry(primary, ["GET", "derived"]));
+    """).finish() == ["TypeError"] * 3 + ["null"]
+
+
 def test_node_redis_sends_no_part_of_a_transaction_that_it_cannot_encode(shared_cluster, start_javascript):
     assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + """
         const primary = new PrimaryConnection();

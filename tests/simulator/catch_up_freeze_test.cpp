@@ -22,8 +22,11 @@ class CatchUpFreezeTest : public StandardClusterTest {
 
   void expect_failover() {
     kill_processes("main1");
+    // Removing the bottleneck first would deliver the primary's last chunks, which can end the catch-up.
+    EXPECT_TRUE(wait_until(2s, [&] { return get_record().fence_epoch() > 1; }))
+        << get_view("monitor3").reason();
     world_.network.remove_bottleneck(bottleneck_);
-    EXPECT_TRUE(wait_for_confirmation(10s)) << get_view("monitor3").reason();
+    EXPECT_TRUE(wait_for_confirmation(10s));
   }
 
   test_support::BandwidthModel::Handle bottleneck_;

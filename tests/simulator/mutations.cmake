@@ -155,3 +155,5 @@ add_directed_mutation(forget_log_damage damaged_log_test src/replication/copy/lo
   "if (!segment) continue" "if (true || !segment) continue")
 add_progress_mutation(keep_lost_source damaged_log_test src/replication/copy/copier.cpp
   " || failure_detector_.has_log_failure(get_time())" " ")
+add_progress_mutation(unfreeze_for_empty_standby catch_up_freeze_test src/consensus/replica/amendment_author.cpp
+  "standbys_.get_behind_since_start()" "0UL")

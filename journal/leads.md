@@ -13,16 +13,12 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 | Lead | Where |
 |---|---|
-| With 64 members, planning after a site loss seemed to saturate the monitor, and a healthy primary was deposed in 2 of 3 runs on a loaded host | `rank_candidate` |
 | `site_loss_rule` does not apply to a site whose disks hang (documented, and required by `SiteWithOneIntactNodeIsNotLost`), nor while a standby that returned from a pause or a cut catches up | `PeerTable::is_node_lost` |
-| A freeze ends once a `dr` node is reachable, even an empty one, so a crash of the primary during its catch-up may block the failover | `AmendmentAuthor` |
 | Only the volume of the log is probed. If a separate volume for `state` hangs, a node acknowledges but cannot save a fence | `DiskProbe` |
 | If every member has an unrepairable segment, a corrupt node waits for ever. | `ResetGuard` |
 | A request that starts just before a failover ends can wait its whole timeout of 2 s | `examples/` |
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
-| A node whose store is corrupt at its start, and that wins a failover, keeps the role although intact members return | `reset_service.cpp` |
-| A slow primary may keep its role if the best candidate has a corrupt store: the next one is not tried. In the runs, that node never ranked first | `rank_candidate`, `slow_primary.cpp` |
-| `--update-addresses` does not check the moved member's disk. One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
+| One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
 | While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |
 
 ## Failed fault runs
@@ -30,9 +26,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 [Earlier failures](failed-fault-runs.md) have their own entry. This one is from `tests.blackbox run --seed 20001 --seconds 150` with the groups `empty-site` and `partial-faults`, the scenarios `restart_old_standby_after_site_loss`,
 `return_site_with_one_intact_node` and `return_empty_site`, and `storage.memory_bytes = "128MiB"`. The check is unchanged.
 
-- **`availability`, once on 98700f3, on a loaded host.** `dr` returned empty behind a link of 8 Mbit/s, which its rebuild saturated, and the active monitor was in `dr`. No write succeeded for 38 s, until the cap ended.
-  The primary adopted the fence at once, but 19 s later the monitor still had a status from before it. The likely cause is a backlog of the primary's statuses on that connection; it is not confirmed.
-  Four more runs of the seed, and twelve directed runs on three versions, did not show it.
 
 ## Not tried
 
@@ -46,6 +39,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 ## Tried, and held
 
+- A corrupt standby keeps no slow primary in its role, because it [ranks below](bug-corrupt-primary-keeps-role.md) the intact ones.
 - A direct change of address to a file-level copy, while the old primary or standby was only paused, lost nothing (one run each): the copy is suspect. One during another operator's recovery was not tried.
 - `member add` under `ALL OF remote` moves the primary to `dr`, because only a primary there can commit before the new node has its copy. The dry run says so, and `switchover` returns it.
 - An old value after `DEL` and a restart did not show in two runs against an exact model, without the scrubber.

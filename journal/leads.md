@@ -23,9 +23,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 ## Failed fault runs
 
-[Earlier failures](failed-fault-runs.md) have their own entry. This one is from `tests.blackbox run --seed 20001 --seconds 150` with the groups `empty-site` and `partial-faults`, the scenarios `restart_old_standby_after_site_loss`,
-`return_site_with_one_intact_node` and `return_empty_site`, and `storage.memory_bytes = "128MiB"`. The check is unchanged.
-
+[Each](failed-fault-runs.md) has been examined. The one of `availability` was [a bug](bug-saturated-link-delays-recovery.md).
 
 ## Not tried
 

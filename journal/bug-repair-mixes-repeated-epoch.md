@@ -3,7 +3,7 @@
 **Found by** a fixer as a lead.
 
 **Symptom.** etcd was restored from a snapshot, and `dr` started epoch 3 again while `main` was cut off in its own epoch 3. The monitors and both primaries stopped, and the link returned. `dr2` found a damaged frame
-at an LSN where a frame of `main` also began, and replaced 290 KiB of its confirmed log with that of `main`. This showed in one of three runs with aligned frames.
+at an LSN where a frame of `main` also began, and replaced 290 KiB of its confirmed log with that of `main`. This showed in four of six runs with aligned frames, and in none of five after the fix.
 
 **Cause.** The history id has no claim, and the repair checks only a frame's epoch number. A primary reveals the conflict by sending its record to every standby, but standbys send none to each other.
 

@@ -15,7 +15,7 @@ A user can kill only its own connections. Ids start at the time in microseconds,
 **Rejected.** Removing the reset: it is all that stops a retransmission after the program has ended. A token that the client chooses
 saves no round trip, because its registration can arrive after the kill.
 
-**Not covered.** A program that ends forgets its ids, so only the reset protects its successor. The kill reaches only the node that the
+**Not covered.** A program that ends forgets its ids: see [proxy-runs-write-of-ended-program](bug-proxy-runs-write-of-ended-program.md). The kill reaches only the node that the
 client uses next; a deposed primary closes its connections itself.
 
 **Cost.** A new subcommand. One more round trip for each new connection of redis-py and node-redis, and in redis-py another after a close.

@@ -7,7 +7,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | Lead | Where |
 |---|---|
 | Two alerts need a job named `sitelog.*` | `alerts.yml` |
-| A timed-out write that a proxy holds may outlive its client's process | `examples/` |
 
 ## Hangs
 

@@ -1,5 +1,6 @@
 """Discovery and retries for the examples. docs/clients.md lists the $SITELOG_ variables."""
 
+import atexit
 import contextlib
 import copy
 import math
@@ -256,6 +257,16 @@ def make_connection_options(timeout_seconds: float, retry_class: Any) -> dict[st
         password = pathlib.Path(os.environ["SITELOG_PASSWORD_FILE"]).read_text().rstrip("\r\n")
         options.update(username=user, password=password)
     return options
+
+
+@atexit.register
+def kill_closed_connections() -> None:
+    """A proxy may still hold their writes, and the program's successor does not know their ids."""
+    for (host, port, _), ids in list(closed_connection_ids.items()):
+        if ids:
+            options = make_connection_options(NODE_TIMEOUT, redis.retry.Retry)
+            with contextlib.suppress(redis.RedisError), redis.Redis(host, port, **options) as node:
+                node.execute_command("CLIENT", "KILL", "ID", *ids)
 
 
 def connect_monitors(sentinel_class: Any = Sentinel, retry_class: Any = redis.retry.Retry) -> Any:

@@ -6,6 +6,7 @@ import json
 import pytest
 
 from .stock_clients import failover_matrix
+from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
 from .support.programs import EXAMPLES, PYTHON
 from .support.resp import parse_address
@@ -137,6 +138,42 @@ def test_write_of_a_closed_connection_does_not_follow_a_later_write(make_cluster
     """)
     outputs = {name: program.finish()[1:] for name, program in programs.items()}
     assert outputs == dict.fromkeys(programs, ["0 new"])
+
+
+def read_value_after_late_write(cluster, start_program, exit_statement):
+    """A child ends with `exit_statement`. Its parent holds its socket, as a proxy does, and writes late."""
+    [value] = start_program(cluster, PYTHON, "-c", PYTHON_PROLOGUE + f"""
+import contextlib, os, signal, socket
+key = f"successor-{{os.getpid()}}"
+parent_end, child_end = socket.socketpair()
+if os.fork() == 0:
+    socket.socket.shutdown = lambda *_: None
+    module.run_with_retry(primary, "PING")
+    [connection] = primary.connection_pool._available_connections
+    socket.send_fds(child_end, [b"1"], [connection._sock.fileno()])
+    connection.disconnect()  # As a timeout does.
+    module.NODE_TIMEOUT = 60
+    {exit_statement}
+held_socket = socket.socket(fileno=socket.recv_fds(parent_end, 1, 1)[1][0])
+held_socket.settimeout(60)
+os.wait()
+module.run_with_retry(primary, "SET", key, "new")
+with contextlib.suppress(ConnectionError):
+    held_socket.sendall(f"SET {{key}} late\\r\\n".encode())
+    held_socket.recv(100)
+print(module.run_with_retry(primary, "GET", key).decode())
+""", "client").finish()
+    return value
+
+
+def test_write_of_an_exited_program_does_not_follow_its_successor(shared_cluster, start_program):
+    assert read_value_after_late_write(shared_cluster, start_program, "sys.exit()") == "new"
+
+
+def test_write_of_a_killed_program_does_not_follow_its_successor(shared_cluster, start_program):
+    value = read_value_after_late_write(shared_cluster, start_program, "os.kill(os.getpid(), signal.SIGKILL)")
+    with expect_known_bug("proxy-runs-write-of-ended-program", is_strict=False):  # It may get BUSY.
+        assert value == "new"
 
 
 def test_forked_child_does_not_kill_the_connection_of_its_parent(shared_cluster, start_program):

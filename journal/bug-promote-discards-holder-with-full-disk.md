@@ -5,5 +5,5 @@
 - **Cause.** dr2 opened no port while it repeated its start, so it counted as stopped.
 - **Fix.** From the first such failure until its data is open, the node reports [its bounds](unopened-nodes.md) and supplies its log tail like any unopened node. It asks for no reset.
 - **Cost.** None.
-- **Not covered.** A node has no port during its first attempt to open, which includes a wait of up to 10 s for an unreadable owner file, and which a hung disk prolongs.
+- **Elsewhere.** [A slow first attempt](bug-promote-discards-holder-with-closed-port.md) had no port either.
 - **Test.** `test_forced_promotion_is_refused_while_a_node_runs_without_its_log[full]`.

@@ -43,6 +43,12 @@ consensus::DurableState load_state(const config::Config& config, const config::N
   return state;
 }
 
+DataEnd read_node_data_end(const config::Config& config, const config::NodeConfig& node, bool is_cut) {
+  return read_data_end(env::get_posix_file_system(), node.data_directory / "log",
+                       store::inspect_store(node.data_directory / "store").value_or(store::StorageState{}),
+                       Epoch{load_state(config, node).record().epoch()}, is_cut);
+}
+
 Result<std::string> read_log_tail(const std::filesystem::path& log_directory,
                                   const consensus::LogTailRequest& request) {
   const auto frames = log::read_unopened_frames(env::get_posix_file_system(), log_directory,
@@ -55,15 +61,13 @@ Result<std::string> read_log_tail(const std::filesystem::path& log_directory,
 
 class ResetWaiter final : private net::TransportHandler {
  public:
-  ResetWaiter(const config::Config& config, const config::NodeConfig& node, std::string reason, bool is_cut)
+  ResetWaiter(const config::Config& config, const config::NodeConfig& node, std::string reason,
+              const DataEnd& data_end)
       : config_(config),
         node_(node),
         reason_(std::move(reason)),
         state_(load_state(config, node)),
-        data_end_(
-            read_data_end(env::get_posix_file_system(), node.data_directory / "log",
-                          store::inspect_store(node.data_directory / "store").value_or(store::StorageState{}),
-                          Epoch{state_.record().epoch()}, is_cut)),
+        data_end_(data_end),
         transport_(get_or_throw(net::Transport::create(io_context_, config, node, *this))),
         guard_({.node_name = node.name,
                 .query_id = make_random_id(),
@@ -101,7 +105,7 @@ class ResetWaiter final : private net::TransportHandler {
 
   // Reports like wait_for_approval, but asks for no approval, until `stop_token` is triggered.
   void send_reports(const std::stop_token& stop_token) {
-    first_query_time_ = TimePoint::max();
+    first_query_time_ = next_log_time_ = TimePoint::max();
     const std::stop_callback stop_callback(stop_token, [this] { io_context_.stop(); });
     const net::PeriodicTimer timer(io_context_, kTickInterval, [this] { handle_tick(); });
     io_context_.run();
@@ -254,15 +258,32 @@ class ResetWaiter final : private net::TransportHandler {
 }  // namespace
 
 std::optional<Lsn> wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
-                                           const std::string& reason, const std::function<bool()>& can_read) {
-  return ResetWaiter(config, node, reason, /*is_cut=*/can_read != nullptr).wait_for_approval(can_read);
+                                           const std::string& reason, const std::function<bool()>& can_read,
+                                           std::jthread& reporter) {
+  const DataEnd data_end = read_node_data_end(config, node, /*is_cut=*/can_read != nullptr);
+  reporter = {};
+  return ResetWaiter(config, node, reason, data_end).wait_for_approval(can_read);
 }
 
 std::jthread start_unopened_reporter(const config::Config& config, const config::NodeConfig& node,
                                      const std::string& reason) {
-  auto waiter = std::make_unique<ResetWaiter>(config, node, reason, /*is_cut=*/false);
+  auto waiter =
+      std::make_unique<ResetWaiter>(config, node, reason, read_node_data_end(config, node, /*is_cut=*/false));
   return std::jthread([waiter = std::move(waiter)](const std::stop_token& stop_token) mutable {
     std::exchange(waiter, nullptr)->send_reports(stop_token);
+  });
+}
+
+std::jthread start_opening_reporter(const config::Config& config, const config::NodeConfig& node,
+                                    Duration delay) {
+  return std::jthread([&config, &node, delay](const std::stop_token& stop_token) {
+    if (!sleep_unless_stopped(delay, stop_token)) return;
+    const DataEnd unknown_end{{}, ResetGuard::kMaxPosition, std::nullopt, consensus::StoreReport::TOTAL_LOSS};
+    try {
+      ResetWaiter(config, node, "it is still reading its files", unknown_end).send_reports(stop_token);
+    } catch (const std::runtime_error& exception) {
+      spdlog::warn("cannot report that this node is starting: {}", exception.what());
+    }
   });
 }
 

@@ -16,13 +16,20 @@ namespace sitelog::node {
 //
 // If `reason` is a read error, `can_read` repeats the read, and its success ends the wait with nullopt. The
 // approval then covers only a cut of the log. If that may remove the only copy in this site, the node first
-// stores the rest of the log in `log/fetched-tail`.
+// stores the rest of the log in `log/fetched-tail`. `reporter` is stopped just before the wait takes the peer
+// port.
 std::optional<Lsn> wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
-                                           const std::string& reason, const std::function<bool()>& can_read);
+                                           const std::string& reason, const std::function<bool()>& can_read,
+                                           std::jthread& reporter);
 
 // For a node that repeats its attempts to open its data, because of `reason`. Until the thread is joined, it
 // holds the peer port and tells the monitors where that data ends. Throws on failure.
 std::jthread start_unopened_reporter(const config::Config& config, const config::NodeConfig& node,
                                      const std::string& reason);
+
+// The same from `delay` on, for a node whose attempt has not ended. It reads no log, and so reports no bound.
+// The references must outlive the thread.
+std::jthread start_opening_reporter(const config::Config& config, const config::NodeConfig& node,
+                                    Duration delay);
 
 }  // namespace sitelog::node

@@ -71,7 +71,7 @@ def simulate_power_loss(cluster):
     kill_together(cluster, "a1", "b1", "c1")
 
 
-@pytest.mark.parametrize("fault", ["volume", "segment", "sector", "full"])
+@pytest.mark.parametrize("fault", ["volume", "segment", "sector", "full", "stall"])
 def test_forced_promotion_is_refused_while_a_node_runs_without_its_log(make_cluster, start_program, fault):
     cluster = make_cluster(has_disk_faults=True)
     cluster.kill_processes("dr1")
@@ -84,6 +84,8 @@ def test_forced_promotion_is_refused_while_a_node_runs_without_its_log(make_clus
         clear_log_directory(cluster, "dr2")
     elif fault == "segment":
         cluster.disks.set_fault("fail_read", "dr2", path_prefix="log/0")
+    elif fault == "stall":
+        cluster.disks.set_fault("stall_read", "dr2", path_prefix="log/0")
     elif fault == "full":
         # With a damaged log, dr2 cannot supply dr1, which would make the promotion harmless.
         flip_bit(*find_segment(cluster, "dr2", max(map(get_lsn, positions.values())) // 2))

@@ -26,6 +26,7 @@ namespace sitelog::cli {
 namespace {
 
 constexpr Duration kOpenRetryDelay = std::chrono::seconds(1);
+constexpr Duration kOpeningReportDelay = std::chrono::seconds(5);  // An ordinary start is shorter.
 
 constexpr unsigned kErrorOutputTimeoutSeconds = 5;
 
@@ -38,13 +39,20 @@ struct ProcessOptions {
 std::unique_ptr<node::Node> open_node(const config::Config& config, const config::NodeConfig& node_config,
                                       bool should_reset) {
   // It also runs during the attempts, because a forced promotion takes a closed port for a stopped node.
-  std::jthread reporter;
-  const auto stop_reporter = [&] { reporter = {}; };
+  std::jthread reporter = node::start_opening_reporter(config, node_config, kOpeningReportDelay);
+  bool is_reporting_full_disk = false;
+  const auto stop_reporter = [&] {
+    reporter = {};
+    is_reporting_full_disk = false;
+  };
   const auto wait_for_grant = [&](const std::string& reason, const std::function<bool()>& can_read) {
-    stop_reporter();
     const http::Server http_server(config, node_config,
                                    http::make_unopened_node_routes(config, node_config, reason));
-    return node::wait_for_reset_approval(config, node_config, reason, can_read);
+    const auto grant = node::wait_for_reset_approval(config, node_config, reason, can_read, reporter);
+    is_reporting_full_disk = false;
+    // A read error that has ended can return.
+    reporter = node::start_opening_reporter(config, node_config, grant ? kOpeningReportDelay : Duration{});
+    return grant;
   };
   while (true) {
     try {
@@ -56,8 +64,11 @@ std::unique_ptr<node::Node> open_node(const config::Config& config, const config
     } catch (const std::runtime_error& exception) {
       if (convert_exception(exception).code != ErrorCode::kNoSpace) throw;
       spdlog::error("waiting for disk space to start: {}", exception.what());
-      if (!reporter.joinable())
+      if (!is_reporting_full_disk) {
+        stop_reporter();
         reporter = node::start_unopened_reporter(config, node_config, exception.what());
+        is_reporting_full_disk = true;
+      }
     }
     std::this_thread::sleep_for(kOpenRetryDelay);
   }

@@ -16,5 +16,5 @@ Each `bug-NAME.md` describes one bug: who found it, how it showed, its cause, th
 | Catch-up | [Bandwidth](catch-up.md), [yielding](catch-up-yielding.md), [lag](standby-lag.md), [flow control](flow-control.md), [site relay](site-relay.md), [retention and rebuild](retention-and-rebuild.md), [complete copies](complete-copies.md), [copy engine](copy-engine.md), [discards](catch-up-discards.md) |
 | Operation | [Backup](backup-and-restore.md), [verification](online-verification.md), [metrics and status](visibility.md), [settings](cluster-settings.md), [reports](operator-reports.md) |
 | Test tools | [Simulator](simulator.md), [black-box check](black-box-check.md), [local cluster](local-cluster.md), [link emulator](link-emulator.md), [load generator](load-generator.md), [simulated executor](simulated-executor.md) |
-| Audits | [Promises](promise-audit.md), [assumptions](assumption-audit.md), [design](design-review.md), [separate machines](faults-on-separate-machines.md) |
+| Audits | [Promises](promise-audit.md), [assumptions](assumption-audit.md), [design](design-review.md), [separate machines](faults-on-separate-machines.md), [failed fault runs](failed-fault-runs.md), [changed tests](changed-tests.md) |
 | Measurements | [Baseline](baseline.md), [PostgreSQL and Valkey](comparisons.md), [a shared disk](shared-disk-measurements.md), [the request path](request-measurements.md) |

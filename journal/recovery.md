@@ -120,4 +120,4 @@ deferred to the others and none was active; and a standby's timer had the same d
 stopped for 700 ms of each 4 s: no failover in 46 s.
 
 Now a pause is left out of the timers, which move forward by its length. The same audit run fails over in 6.6 s. Five simulator cases failed on all four seeds before. The lease still moves
-to a monitor without pauses, because one that runs a tenth of the time would need ten timeouts. The 1.5 s for which another node must look better than a live primary still restart.
+to a monitor without pauses, because one that runs a tenth of the time would need ten timeouts. The 1.5 s for which another node must look better than a live primary [add up across pauses](bug-monitor-pauses-prevent-replacement-of-live-primary.md).

@@ -13,6 +13,8 @@ namespace {
 constexpr int kCrashConfirmationHeartbeatCount = 3;
 // When a cut heals, the nodes reconnect one by one, and another node briefly looks better than the primary.
 constexpr Duration kImprovementDelay = 1500ms;
+// After a pause of this process, the statuses that waited during it arrive within this time.
+constexpr Duration kMinImprovementDelay = 2 * kTickInterval;
 // Lets the other members find the same damage, and a primary that found it while running restart by itself.
 constexpr Duration kCorruptPrimaryDelay = 10s;
 
@@ -159,6 +161,19 @@ const WriteRefusal* find_relayed_refusal(const RecoveryContext& context) {
   return nullptr;
 }
 
+// The heartbeats differ in age. With half the timeout, all of them show a cut by the time that it counts,
+// whether it affects the primary alone or the other candidates too.
+RecoveryContext make_probe_context(RecoveryContext context) {
+  context.max_connection_silence /= 2;
+  return context;
+}
+
+// Whether the primary has a commit set, and a recovery would choose it again.
+bool is_primary_best_candidate(const RecoveryContext& context) {
+  const auto plan = probe_recovery(make_probe_context(context), {});
+  return plan && plan->can_meet_rule && plan->get_primary() == context.record.primary();
+}
+
 // A live primary that cannot commit is replaced only if writes would resume. If this monitor does not reach
 // it, its freeze or its refusal of writes, as the standbys report them, shows that it cannot commit.
 std::optional<Operation> find_improvement(const RecoveryContext& context) {
@@ -168,10 +183,7 @@ std::optional<Operation> find_improvement(const RecoveryContext& context) {
   const bool is_frozen = is_hidden && find_frozen_commit_lsn(predict_fence_reports(context));
   if (is_hidden && refusal == nullptr && !is_frozen) return std::nullopt;
   const bool is_hidden_and_intact = refusal != nullptr && !refusal->has_disk_fault();
-  // The heartbeats differ in age. With half the timeout, all of them show a cut by the time that it counts,
-  // whether it affects the primary alone or the other candidates too.
-  RecoveryContext probe_context = context;
-  probe_context.max_connection_silence /= 2;
+  const RecoveryContext probe_context = make_probe_context(context);
   const auto plan = probe_recovery(probe_context, {});
   if (!plan || !(plan->can_meet_rule || (is_hidden_and_intact && plan->can_meet_rule_with_old_primary)))
     return std::nullopt;
@@ -227,16 +239,27 @@ void FailureDetector::update_timers(const RecoveryContext& context) {
                                                                                primary->commit_stall_ms());
   }
   const bool is_due = is_blocked_for(context, get_failure_timeout(context) - kImprovementDelay);
-  timers_.improvement_time = is_due && find_improvement(context)
-                                 ? std::optional(timers_.improvement_time.value_or(now))
-                                 : std::nullopt;
+  if (is_due && find_improvement(context)) {
+    timers_.improvement.update(true, now);
+    return;
+  }
+  suspend_improvement_timer();
+  // A stall that hides every candidate does not refute the improvement, and may recur.
+  if (timers_.earlier_improvement_duration != Duration{} && (!is_due || is_primary_best_candidate(context)))
+    timers_.earlier_improvement_duration = {};
+}
+
+void FailureDetector::suspend_improvement_timer() {
+  timers_.earlier_improvement_duration += timers_.improvement.get_duration();
+  timers_.improvement.reset();
 }
 
 void FailureDetector::skip_pause(Duration duration) {
   timers_.claim.skip_pause(duration);
+  timers_.corruption.skip_pause(duration);
   if (timers_.unwritable_time) *timers_.unwritable_time += duration;
   timers_.last_commit_time += duration;
-  timers_.improvement_time.reset();  // The statuses that showed the improvement are outdated.
+  suspend_improvement_timer();
 }
 
 bool FailureDetector::is_blocked_for(const RecoveryContext& context, Duration duration) const {
@@ -285,13 +308,13 @@ std::optional<Operation> FailureDetector::find_failover(const RecoveryContext& c
     return probe_recovery(context, operation) ? std::optional(operation) : std::nullopt;
   }
   if (auto operation = find_site_loss(context)) return operation;
-  if (!timers_.improvement_time || !is_blocked_for(context, get_failure_timeout(context)))
-    return std::nullopt;
+  if (!is_blocked_for(context, get_failure_timeout(context))) return std::nullopt;
+  const TimePoint improvement_time = context.peers.get_time() - timers_.improvement.get_duration();
+  const Duration remaining_delay =
+      std::max(kImprovementDelay - timers_.earlier_improvement_duration, kMinImprovementDelay);
   // An improvement that appeared together with the refusal is not the effect of a healing cut.
-  const Duration delay =
-      std::min(kImprovementDelay, *timers_.improvement_time - timers_.unwritable_time.value());
-  return context.peers.get_time() - *timers_.improvement_time >= delay ? find_improvement(context)
-                                                                       : std::nullopt;
+  const Duration delay = std::min(remaining_delay, improvement_time - timers_.unwritable_time.value());
+  return timers_.improvement.has_held_for(delay) ? find_improvement(context) : std::nullopt;
 }
 
 std::optional<Operation> FailureDetector::find_bootstrap(const RecoveryContext& context) const {

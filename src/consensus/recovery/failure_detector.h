@@ -33,9 +33,12 @@ class FailureDetector {
     std::optional<TimePoint>
         unwritable_time;         // Since when writes are refused, or the primary is unreachable.
     TimePoint last_commit_time;  // With `unwritable_time`; the primary needs time to notice.
-    std::optional<TimePoint> improvement_time;
+    // Another node could commit instead of the primary.
+    ConditionTimer improvement;
+    Duration earlier_improvement_duration{};  // The sum of its earlier periods that nothing has refuted.
   };
 
+  void suspend_improvement_timer();
   bool is_blocked_for(const RecoveryContext& context, Duration duration) const;
   Duration get_silence_timeout(const RecoveryContext& context) const;
   std::optional<Operation> find_failover(const RecoveryContext& context) const;

@@ -28,7 +28,7 @@ class DataDirectory {
     // Returns the LSN from which the log may be given up, or nullopt once `can_read` has returned true.
     std::function<std::optional<Lsn>(const std::string& reason, const std::function<bool()>& can_read)>
         wait_for_grant;
-    std::function<void()> on_open;  // Called once the data is open.
+    std::function<void()> on_open = [] {};  // Called once the data is open.
   };
 
   DataDirectory(const config::StorageConfig& config, std::filesystem::path path, std::string node_name,

@@ -8,6 +8,6 @@
 
 **Fix.** The monitor's state machine runs on `CLOCK_BOOTTIME`. The same run now waits for `main`. A hypervisor that stops that clock too is not detected.
 
-**Cost.** None.
+**Cost.** None. The first version [mixed two clocks](bug-monitor-mixes-clocks-after-suspension.md).
 
-**Test.** None in the project: a test cannot suspend its host. `RollbackWhileTheMonitorsArePausedLosesNoWrite` covers the pause that the monitor now sees.
+**Test.** `test_suspension_cancels_the_observation_of_commits`, in which a preloaded library advances `CLOCK_BOOTTIME` alone.

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <chrono>
 #include <condition_variable>
-#include <ctime>
 #include <mutex>
 #include <random>
 
@@ -18,12 +17,6 @@ namespace sitelog {
 std::uint64_t make_random_id() {
   std::random_device random;
   return std::uniform_int_distribution<std::uint64_t>(1)(random);
-}
-
-TimePoint get_time_since_boot() {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return TimePoint(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
 }
 
 std::int64_t get_unix_time_ms() {

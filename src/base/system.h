@@ -13,9 +13,6 @@ std::uint64_t make_random_id();
 
 inline TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
-// Unlike get_time, it includes the time for which the host was suspended. The two are not comparable.
-TimePoint get_time_since_boot();
-
 std::int64_t get_unix_time_ms();
 
 // Returns false, as early as possible, if `stop_token` is triggered.

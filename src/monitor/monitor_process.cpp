@@ -12,7 +12,6 @@ namespace sitelog::monitor {
 namespace {
 
 using consensus::Monitor;
-using Clock = std::chrono::steady_clock;
 
 // A change of primary is published at once; this bounds the delay for the other changes.
 constexpr Duration kDiscoveryInterval = std::chrono::milliseconds(200);
@@ -21,10 +20,9 @@ constexpr Duration kWatchdogTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
-// A suspension of the host must count as a pause, because commits can continue during it.
 template <class Handler, class... Arguments>
 void MonitorProcess::dispatch_event(Handler handler, Arguments&&... arguments) {
-  (monitor_.*handler)(get_time_since_boot(), std::forward<Arguments>(arguments)...);
+  monitor_.call_handler(handler, std::forward<Arguments>(arguments)...);
   update_discovery();
 }
 
@@ -40,7 +38,7 @@ MonitorProcess::MonitorProcess(config::Config config, const std::string& name)
       self_(*get_or_throw(config_.find_monitor(name))),
       transport_(get_or_throw(net::Transport::create(io_context_, config_, self_, *this))),
       sentinel_server_(get_or_throw(SentinelServer::create(config_, self_))),
-      monitor_(config_, name, *this, get_time_since_boot()),
+      monitor_(config_, name, *this),
       tick_timer_(io_context_, kTickInterval, [this] { handle_tick(); }),
       etcd_(config_, self_),
       election_(
@@ -66,7 +64,7 @@ void MonitorProcess::handle_tick() {
   dispatch_event(&Monitor::handle_tick);
   election_.set_watchdog_deadline(get_time() + kWatchdogTimeout);
   for (const config::ProcessConfig& other : config_.monitors) {
-    const bool is_lost = other.name != self_.name && monitor_.is_lost_with_primary(other.name);
+    const bool is_lost = other.name != self_.name && monitor_->is_lost_with_primary(other.name);
     const bool has_changed =
         is_lost ? lost_monitors_.insert(other.name).second : lost_monitors_.erase(other.name) != 0;
     if (has_changed) election_.set_takeover_permit(other.name, is_lost);
@@ -116,7 +114,7 @@ void MonitorProcess::update_campaigning() {
 }
 
 consensus::ClusterView MonitorProcess::get_view() const {
-  consensus::ClusterView view = monitor_.get_view();
+  consensus::ClusterView view = monitor_->get_view();
   for (consensus::NodeView& node : *view.mutable_nodes())
     node.set_identity_mismatch(transport_->get_identity_mismatch(node.name()));
   return view;
@@ -156,7 +154,8 @@ void MonitorProcess::on_message(const std::string& peer, std::string_view bytes)
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return spdlog::warn("ignoring a malformed message from {}", peer);
   }
-  if (!monitor_.record_message(Clock::now(), peer, message) || std::exchange(has_recorded_messages_, true))
+  if (!monitor_.call_handler(&Monitor::record_message, peer, message) ||
+      std::exchange(has_recorded_messages_, true))
     return;
   // This runs after the other sockets that are ready have been read, so slow planning causes no backlog.
   asio::post(io_context_, [this] {
@@ -198,12 +197,12 @@ void MonitorProcess::on_rpc(const std::string& caller, SharedBytes request_bytes
 }
 
 void MonitorProcess::update_discovery() {
-  std::string serving_primary = monitor_.get_serving_primary();
-  const TimePoint now = Clock::now();
+  std::string serving_primary = monitor_->get_serving_primary();
+  const TimePoint now = get_time();
   if (serving_primary == serving_primary_ && now < next_discovery_time_) return;
   serving_primary_ = std::move(serving_primary);
   next_discovery_time_ = now + kDiscoveryInterval;
-  Discovery discovery = make_discovery(config_, self_.name, monitor_.get_view(), discovery_);
+  Discovery discovery = make_discovery(config_, self_.name, monitor_->get_view(), discovery_);
   if (discovery == discovery_) return;
   discovery_ = discovery;
   sentinel_server_->publish_discovery(std::move(discovery));

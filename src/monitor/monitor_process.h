@@ -8,7 +8,7 @@
 #include <string>
 
 #include "config/config.h"
-#include "consensus/recovery/monitor.h"
+#include "monitor/clocked_monitor.h"
 #include "monitor/discovery.h"
 #include "monitor/etcd_records.h"
 #include "monitor/lease_election.h"
@@ -67,7 +67,7 @@ class MonitorProcess final : private consensus::MonitorHost, private net::Transp
   asio::io_context io_context_{1};
   std::unique_ptr<net::Transport> transport_;
   std::unique_ptr<SentinelServer> sentinel_server_;
-  consensus::Monitor monitor_;
+  ClockedMonitor monitor_;
   net::PeriodicTimer tick_timer_;
 
   std::map<std::uint64_t, net::RpcResponder> pending_operations_;

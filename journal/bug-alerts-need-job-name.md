@@ -10,4 +10,4 @@
 
 **Limit.** Under another name, Prometheus must have scraped a process since its own start. Nothing else identifies the job.
 
-**Test.** The last case of `alerts_test.yml`.
+**Test.** The case of `alerts_test.yml` with the job `ledger`.

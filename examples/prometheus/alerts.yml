@@ -16,7 +16,8 @@ groups:
       # These keep their last values while no monitor reports them, so that their alerts do not resolve.
       - record: sitelog:rule_weakened
         expr: >
-          max by (job) (sitelog_cluster_rule_weakened and sitelog:selected_monitor)
+          max by (job) (sitelog_cluster_rule_weakened and sitelog:selected_monitor
+                        unless sitelog_cluster_epoch < on (job) group_left max by (job) (sitelog_node_epoch))
           or (sitelog:rule_weakened and on (job) up)
       - record: sitelog:survives_site_loss
         expr: >

@@ -159,3 +159,27 @@ tests:
           - {labels: '{alertname="SitelogFailoverUnavailable", job="ledger"}', value: 1}
           - {labels: '{alertname="SitelogNoActiveMonitor", job="ledger"}', value: 1}
           - {labels: '{alertname="SitelogProcessUnhealthy", job="ledger"}', value: 1}
+
+  # After 5 minutes, the only monitor left has the record of an older epoch than the nodes.
+  - interval: 1m
+    input_series:
+      - series: 'up{job="sitelog", instance="m2"}'
+        values: 1x15
+      - series: 'sitelog_node_epoch{job="sitelog", instance="n1"}'
+        values: 2x15
+      - series: 'sitelog_monitor_active{job="sitelog", instance="m1"}'
+        values: 1x4 stale
+      - series: 'sitelog_cluster_epoch{job="sitelog", instance="m1"}'
+        values: 2x4 stale
+      - series: 'sitelog_cluster_rule_weakened{job="sitelog", instance="m1"}'
+        values: 1x4 stale
+      - series: 'sitelog_cluster_epoch{job="sitelog", instance="m2"}'
+        values: 1x15
+      - series: 'sitelog_member_reachable{job="sitelog", instance="m2", node="n1", site="main"}'
+        values: 0x15
+      - series: 'sitelog_cluster_rule_weakened{job="sitelog", instance="m2"}'
+        values: 0x15
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SitelogRuleWeakened", alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{labels: '{}', value: 1}]

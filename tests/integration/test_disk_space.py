@@ -132,12 +132,19 @@ def test_full_disks_refuse_writes_until_space_returns(make_cluster, start_load, 
 
 def test_node_is_full_if_only_the_file_system_of_its_state_is(make_cluster):
     cluster = make_cluster(has_disk_faults=True)
-    cluster.disks.set_fault("full", "dr2", path_prefix="./")
-    wait_until(lambda: "full" in (cluster.get_node_status("dr2")["disk_fault"] or ""), "dr2 is full")
-    wait_until(lambda: cluster.run_admin_command("member", "can-stop", "dr1", check=False).returncode == 1,
-               "dr1 cannot stop")
-    cluster.disks.clear_all_faults()
-    cluster.wait_until_healthy()
+
+    def is_full():
+        return "full" in (cluster.get_node_status("dr2")["disk_fault"] or "")
+
+    def run_can_stop():
+        return cluster.run_admin_command("member", "can-stop", "dr1", check=False).returncode
+
+    for fault in ("full", "report_no_inodes", "report_read_only"):
+        cluster.disks.set_fault(fault, "dr2", path_prefix="./")
+        wait_until(is_full, f"dr2 is full after {fault}")
+        wait_until(lambda: run_can_stop() == 1, "dr1 cannot stop")
+        cluster.disks.clear_all_faults()
+        wait_until(lambda: not is_full() and run_can_stop() == 0, "dr1 can stop")
 
 
 @pytest.mark.parametrize("name", ["main1", "dr1"])

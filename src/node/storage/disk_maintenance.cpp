@@ -1,6 +1,7 @@
 #include "node/storage/disk_maintenance.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
 
 #include "base/system.h"
 #include "config/free_space.h"
@@ -27,6 +28,13 @@ std::optional<std::uint64_t> measure_free_bytes(const std::filesystem::path& dir
   if (error && should_log)
     spdlog::error("cannot measure the free space of {}: {}", directory.native(), error.message());
   return error ? std::nullopt : std::optional(space.available);
+}
+
+// A file system without a limit on inodes reports a total of 0.
+bool can_create_file(const std::filesystem::path& directory, std::uint64_t file_bytes) {
+  struct statvfs status {};
+  return statvfs(directory.c_str(), &status) == 0 && (status.f_flag & ST_RDONLY) == 0 &&
+         (status.f_files == 0 || status.f_favail > 0) && status.f_bavail * status.f_frsize >= file_bytes;
 }
 
 }  // namespace
@@ -63,8 +71,7 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     const std::optional<std::uint64_t> measured_bytes = std::min(store_bytes, log_bytes);
     const std::uint64_t free_bytes = measured_bytes.value_or(0);
     // A node that cannot save a fence must not count for commits.
-    const auto state_bytes = measure_free_bytes(directory_.get_path() / ".", /*should_log=*/is_new_second);
-    const bool is_state_full = state_bytes.value_or(0) < config::get_min_state_free_bytes(config_);
+    const bool is_state_full = !can_create_file(directory_.get_path() / ".", config::get_min_state_free_bytes(config_));
     // A truncation can void the frames whose flush failed, and no flush follows while the disk counts as
     // full.
     const log::Log& log = directory_.get_storage().get_log();

@@ -5,10 +5,10 @@ import shutil
 import struct
 
 # stall: writes and syncs block. stall_sync: only syncs block. stall_read: reads block.
-# fail_*: that call returns EIO.
+# fail_*: that call returns EIO. report_*: statvfs reports that state.
 # full: no free space, and a file cannot grow. crash_after_rename: SIGKILL once a file has its new name.
 FAULTS = {"stall", "stall_sync", "fail_read", "fail_statvfs", "fail_write", "fail_sync", "full",
-          "crash_after_rename", "stall_read"}
+          "crash_after_rename", "stall_read", "report_no_inodes", "report_read_only"}
 UNDO_HEADER = struct.Struct("3q")
 
 

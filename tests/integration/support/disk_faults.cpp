@@ -193,6 +193,11 @@ int statvfs(const char* path, struct statvfs* result) noexcept {
   if (NodeFile(path).has_fault("fail_statvfs")) return fail_with(EIO);
   const int status = GET_REAL(statvfs)(path, result);
   if (status == 0 && NodeFile(path).has_fault("full")) result->f_bavail = result->f_bfree = 0;
+  if (status == 0 && NodeFile(path).has_fault("report_no_inodes")) {
+    result->f_files = 1;
+    result->f_favail = result->f_ffree = 0;
+  }
+  if (status == 0 && NodeFile(path).has_fault("report_read_only")) result->f_flag |= ST_RDONLY;
   return status;
 }
 

@@ -71,7 +71,8 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     const std::optional<std::uint64_t> measured_bytes = std::min(store_bytes, log_bytes);
     const std::uint64_t free_bytes = measured_bytes.value_or(0);
     // A node that cannot save a fence must not count for commits.
-    const bool is_state_full = !can_create_file(directory_.get_path() / ".", config::get_min_state_free_bytes(config_));
+    const bool is_state_full =
+        !can_create_file(directory_.get_path() / ".", config::get_min_state_free_bytes(config_));
     // A truncation can void the frames whose flush failed, and no flush follows while the disk counts as
     // full.
     const log::Log& log = directory_.get_storage().get_log();

@@ -94,7 +94,7 @@ Result<> Log::State::recover(bool has_segments, Lsn scan_from_lsn) {
     SITELOG_RETURN_IF_ERROR(report);
     if (report->has_lost_data() && !options.can_cut_at_damage)
       return make_error(ErrorCode::kCorruption, "{}", report->detail);
-    if (options.check_cut != nullptr) SITELOG_RETURN_IF_ERROR((*options.check_cut)(report->end_position.lsn));
+    if (options.check_cut != nullptr) SITELOG_RETURN_IF_ERROR((*options.check_cut)(*report));
     open_report = std::move(*report);
     if (open_report.skipped_segment_lsn) damage_reports.insert(*open_report.skipped_segment_lsn);
   }

@@ -16,6 +16,8 @@ namespace sitelog::log {
 // block may be given up, and then returns true. `can_read` is thread-safe.
 using LossApproval = std::function<bool(const std::string& error, const std::function<bool()>& can_read)>;
 
+struct OpenReport;
+
 struct LogOptions {
   // The preallocated size of a segment. Frames never span segments, so a large frame extends its file.
   std::uint64_t segment_bytes = 64 * kMiB;
@@ -38,8 +40,8 @@ struct LogOptions {
   const char* probe_name = nullptr;
   // If set, recovery asks it first, except for a block that it skips without a change.
   const LossApproval* loss_approval = nullptr;
-  // If set, recovery passes it the LSN at which it will cut the log. Its error is returned without a cut.
-  const std::function<Result<>(Lsn cut_lsn)>* check_cut = nullptr;
+  // If set, recovery passes it its findings before it cuts the log. Its error is returned without a cut.
+  const std::function<Result<>(const OpenReport&)>* check_cut = nullptr;
   // If false, Log::open fails with ErrorCode::kCorruption instead of cutting the log at damage.
   bool can_cut_at_damage = true;
 };

@@ -4,6 +4,7 @@
 
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -28,7 +29,11 @@ constexpr Duration kFirstLogDelay = std::chrono::seconds(1);
 constexpr Duration kLogInterval = std::chrono::seconds(10);
 constexpr Duration kReadRetryInterval = std::chrono::milliseconds(500);
 constexpr Duration kRecordQueryDelay = std::chrono::seconds(2);  // After the last report of an open member.
+// Without progress, a damaged log is cut after these times: if no member has more log, and otherwise.
+constexpr Duration kSourceTimeout = std::chrono::seconds(2);
+constexpr Duration kFetchTimeout = std::chrono::seconds(15);
 constexpr std::size_t kLogTailPartBytes = kMiB;
+constexpr std::size_t kLocalPartBytes = 8 * kMiB;
 
 // Without a saved record, the members are those of the configuration file, at epoch 0.
 consensus::DurableState load_state(const config::Config& config, const config::NodeConfig& node) {
@@ -49,14 +54,22 @@ DataEnd read_node_data_end(const config::Config& config, const config::NodeConfi
                        Epoch{load_state(config, node).record().epoch()}, is_cut);
 }
 
-Result<std::string> read_log_tail(const std::filesystem::path& log_directory,
-                                  const consensus::LogTailRequest& request) {
-  const auto frames = log::read_unopened_frames(env::get_posix_file_system(), log_directory,
-                                                Lsn{request.frame_lsn()}, kLogTailPartBytes);
+Result<std::string> read_frame_bytes(const std::filesystem::path& log_directory, Lsn lsn,
+                                     std::size_t max_bytes) {
+  const auto frames = log::read_unopened_frames(env::get_posix_file_system(), log_directory, lsn, max_bytes);
   SITELOG_RETURN_IF_ERROR(frames);
   std::string data;
   for (const log::Frame& frame : *frames) data += frame.get_bytes().get_view();
-  return data.substr(std::min(data.size(), request.start_lsn() - request.frame_lsn()), kLogTailPartBytes);
+  return data;
+}
+
+Result<std::string> read_log_tail(const std::filesystem::path& log_directory,
+                                  const consensus::LogTailRequest& request) {
+  return read_frame_bytes(log_directory, Lsn{request.frame_lsn()}, kLogTailPartBytes)
+      .map([&](const std::string& data) {
+        return data.substr(std::min(data.size(), request.start_lsn() - request.frame_lsn()),
+                           kLogTailPartBytes);
+      });
 }
 
 class ResetWaiter final : private net::TransportHandler {
@@ -111,7 +124,49 @@ class ResetWaiter final : private net::TransportHandler {
     io_context_.run();
   }
 
+  // Stores the log up to its upper bound: the damaged frames from the members, and the others from the disk.
+  void fetch_damaged_frames() {
+    if (!fetcher_) return;
+    first_query_time_ = next_log_time_ = TimePoint::max();
+    TimePoint progress_time = get_time();
+    Position position = fetcher_->get_retained_position();
+    const net::PeriodicTimer timer(io_context_, kTickInterval, [&] {
+      handle_tick();
+      if (position != fetcher_->get_retained_position()) {
+        position = fetcher_->get_retained_position();
+        progress_time = get_time();
+        if (position >= data_end_.max_position) return io_context_.stop();
+        if (add_local_frames(position.lsn)) return;
+      }
+      const std::vector<std::string> sources = query_sources(position);
+      fetcher_->request_log(sources, get_time());
+      if (get_time() - progress_time > (sources.empty() ? kSourceTimeout : kFetchTimeout)) io_context_.stop();
+    });
+    io_context_.run();
+    get_or_throw(tail_writer_.commit_file());
+  }
+
  private:
+  bool add_local_frames(Lsn lsn) {
+    return read_frame_bytes(node_.data_directory / "log", lsn, kLocalPartBytes)
+        .and_then([this](const std::string& data) { return fetcher_.value().add_local_frames(data); })
+        .has_value();
+  }
+
+  // Returns the members that have reported log beyond `position`, and asks the silent ones.
+  std::vector<std::string> query_sources(Position position) {
+    consensus::PeerMessage message;
+    message.mutable_store_query()->set_epoch(record_.epoch());
+    std::vector<std::string> sources;
+    for (const consensus::Member& member : record_.configuration().members()) {
+      const auto entry = member_positions_.find(member.name());
+      if (entry == member_positions_.end() && member.name() != node_.name)
+        send_message(member.name(), message);
+      if (entry != member_positions_.end() && entry->second > position) sources.push_back(member.name());
+    }
+    return sources;
+  }
+
   void send_message(const std::string& peer, const consensus::PeerMessage& message) {
     transport_->send_message(peer, message.SerializeAsString());
   }
@@ -211,7 +266,10 @@ class ResetWaiter final : private net::TransportHandler {
     consensus::PeerMessage message;
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
     if (message.has_store_report()) guard_.handle_report(peer, message.store_report(), get_time());
-    if (message.store_report().epoch() != 0) record_query_time_ = get_time() + kRecordQueryDelay;
+    if (const consensus::StoreReport& report = message.store_report(); report.epoch() != 0) {
+      record_query_time_ = get_time() + kRecordQueryDelay;
+      member_positions_[peer] = {Epoch{report.epoch()}, Lsn{report.flushed_lsn()}};
+    }
     if (config_.find_monitor(peer) && message.record().epoch() >= record_.epoch() &&
         message.record().version() > record_.version() &&
         message.record().cluster_id() == state_.owner().cluster_id())
@@ -246,7 +304,8 @@ class ResetWaiter final : private net::TransportHandler {
   const std::unique_ptr<net::Transport> transport_;
   ResetGuard guard_;
   log::FetchedTailWriter tail_writer_{env::get_posix_file_system(), node_.data_directory / "log"};
-  std::optional<LogTailFetcher> fetcher_;  // Only for a cut.
+  std::optional<LogTailFetcher> fetcher_;             // Only for a cut.
+  std::map<std::string, Position> member_positions_;  // Of the open members.
   TimePoint first_query_time_;
   TimePoint next_report_time_;
   TimePoint record_query_time_ = get_time() + kRecordQueryDelay;
@@ -263,6 +322,14 @@ std::optional<Lsn> wait_for_reset_approval(const config::Config& config, const c
   const DataEnd data_end = read_node_data_end(config, node, /*is_cut=*/can_read != nullptr);
   reporter = {};
   return ResetWaiter(config, node, reason, data_end).wait_for_approval(can_read);
+}
+
+void fetch_damaged_frames(const config::Config& config, const config::NodeConfig& node,
+                          std::jthread& reporter) {
+  const DataEnd data_end = read_node_data_end(config, node, /*is_cut=*/true);
+  if (data_end.max_position == ResetGuard::kMaxPosition) return;
+  reporter = {};
+  ResetWaiter(config, node, "it is fetching damaged frames", data_end).fetch_damaged_frames();
 }
 
 std::jthread start_unopened_reporter(const config::Config& config, const config::NodeConfig& node,

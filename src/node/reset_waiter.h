@@ -22,6 +22,11 @@ std::optional<Lsn> wait_for_reset_approval(const config::Config& config, const c
                                            const std::string& reason, const std::function<bool()>& can_read,
                                            std::jthread& reporter);
 
+// For a node that will cut its log at damage. Stores the log from there on in `log/fetched-tail`, as far as
+// the members promptly supply the damaged frames. May stop `reporter`. Throws on failure.
+void fetch_damaged_frames(const config::Config& config, const config::NodeConfig& node,
+                          std::jthread& reporter);
+
 // For a node that repeats its attempts to open its data, because of `reason`. Until the thread is joined, it
 // holds the peer port and tells the monitors where that data ends. Throws on failure.
 std::jthread start_unopened_reporter(const config::Config& config, const config::NodeConfig& node,

@@ -128,6 +128,26 @@ def test_only_remote_node_fetches_the_log_that_its_cut_may_remove(make_cluster, 
     assert_node_payloads(cluster, "dr1", positions)
 
 
+@pytest.mark.parametrize("fault", ["sector", "bit"])
+def test_sole_remote_member_keeps_its_log_beyond_the_damage(make_cluster, start_program, fault):
+    cluster = make_cluster(*TWO_NODES, has_disk_faults=True)
+    positions, middle_lsn = write_old_transfers(cluster)
+    cluster.kill_processes("dr1")
+    remove_store_files(cluster, "dr1")
+    if fault == "sector":
+        make_sector_unreadable(cluster, "dr1", middle_lsn)
+    else:
+        flip_bit(*find_segment(cluster, "dr1", middle_lsn))
+    start_unopened_node(cluster, start_program, "dr1")
+
+    def find_later_start():
+        end_lsns = re.findall(r"started with the log from lsn=\d+ to lsn=(\d+)", cluster.read_log("dr1"))
+        return end_lsns[-1] if len(end_lsns) > 1 else None
+
+    end_lsn = int(wait_until(find_later_start, "dr1 has opened", timeout=BLOCKER_TIMEOUT))
+    assert end_lsn >= max(map(get_lsn, positions.values()))
+
+
 def test_approval_of_a_cut_does_not_cover_a_sector_that_fails_during_the_wait(make_cluster, start_program):
     cluster = make_cluster(has_disk_faults=True)
     write_old_transfers(cluster)

@@ -8,6 +8,7 @@ namespace sitelog::node {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
+constexpr std::size_t kMaxTimeoutFactor = 8;
 
 }  // namespace
 
@@ -32,7 +33,8 @@ LogTailFetcher::LogTailFetcher(const consensus::ClusterRecord& saved_record, Pos
 void LogTailFetcher::request_log(const std::vector<std::string>& sources, TimePoint now) {
   if (!request_ || sources.empty() || (deadline_ && now < *deadline_)) return;
   if (deadline_) ++timeout_count_;
-  deadline_ = now + kRequestTimeout;
+  // On a slow link, each repetition delays the response further.
+  deadline_ = now + kRequestTimeout * std::min(timeout_count_ + 1, kMaxTimeoutFactor);
   consensus::PeerMessage message;
   *message.mutable_log_fetch_request() = *request_;
   send_message_(sources[timeout_count_ % sources.size()], message);
@@ -42,9 +44,7 @@ void LogTailFetcher::handle_response(const consensus::LogFetchResponse& response
   if (!request_ || response.request().SerializeAsString() != request_->SerializeAsString()) return;
   if (const Result<> stored = store_frames(response.data()); !stored) {
     spdlog::warn("cannot fetch the log at lsn={}: {}", stored_lsn_, stored.error().message);
-    assembler_ = replication::FrameAssembler(stored_lsn_);
-    request_->set_start_lsn(stored_lsn_.get_offset());
-    return;
+    return restart_at_stored_lsn();
   }
   request_->set_start_lsn(request_->start_lsn() + response.data().size());
   if (!response.data().empty()) deadline_.reset();
@@ -52,6 +52,21 @@ void LogTailFetcher::handle_response(const consensus::LogFetchResponse& response
   retained_position_ = stored_lsn_ >= Lsn{response.cut_lsn()}
                            ? ResetGuard::kMaxPosition
                            : Position{history_.get_epoch_at(stored_lsn_), stored_lsn_};
+}
+
+Result<> LogTailFetcher::add_local_frames(const std::string& data) {
+  if (!request_) return make_error("the log at lsn={} is not on the saved history", stored_lsn_);
+  restart_at_stored_lsn();
+  Result<> stored = store_frames(data);
+  restart_at_stored_lsn();
+  deadline_.reset();
+  retained_position_ = {history_.get_epoch_at(stored_lsn_), stored_lsn_};
+  return stored;
+}
+
+void LogTailFetcher::restart_at_stored_lsn() {
+  assembler_ = replication::FrameAssembler(stored_lsn_);
+  request_.value().set_start_lsn(stored_lsn_.get_offset());
 }
 
 Result<> LogTailFetcher::store_frames(const std::string& data) {

@@ -28,6 +28,8 @@ class LogTailFetcher {
   // Requests more log from one of `sources`, if there is one and no request is pending.
   void request_log(const std::vector<std::string>& sources, TimePoint now);
   void handle_response(const consensus::LogFetchResponse& response);
+  // Takes the node's own intact frames that start at the retained position, instead of fetching them.
+  Result<> add_local_frames(const std::string& data);
 
   // Returns the end of the retained and the fetched log; ResetGuard::kMaxPosition once those include all of
   // the saved history that a later epoch has kept.
@@ -35,6 +37,7 @@ class LogTailFetcher {
 
  private:
   Result<> store_frames(const std::string& data);
+  void restart_at_stored_lsn();
 
   const consensus::History history_;
   log::FetchedTailWriter& writer_;

@@ -44,7 +44,8 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
         min_cut_lsn_ = approval.wait_for_grant(reason, can_read);
         approval.is_granted = !can_read && min_cut_lsn_;
         return min_cut_lsn_.has_value();
-      }) {
+      }),
+      on_damaged_log_(approval.on_damaged_log) {
   wait_for_readable_owner_files(path_);
   get_or_throw(check_data_owner(env::get_posix_file_system(), path_, node_name_));
   volumes_.prepare_volumes();
@@ -83,7 +84,9 @@ void DataDirectory::load_corruption() {
 }
 
 // Another block can have become unreadable during the wait for the grant.
-Result<> DataDirectory::check_cut(Lsn cut_lsn) {
+Result<> DataDirectory::check_cut(const log::OpenReport& report) {
+  if (report.has_lost_data() && !min_cut_lsn_) on_damaged_log_();
+  const Lsn cut_lsn = report.end_position.lsn;
   const Lsn min_cut_lsn = min_cut_lsn_.value_or(Lsn{});
   if (cut_lsn >= min_cut_lsn) return {};
   min_cut_lsn_.reset();

@@ -28,7 +28,8 @@ class DataDirectory {
     // Returns the LSN from which the log may be given up, or nullopt once `can_read` has returned true.
     std::function<std::optional<Lsn>(const std::string& reason, const std::function<bool()>& can_read)>
         wait_for_grant;
-    std::function<void()> on_open = [] {};  // Called once the data is open.
+    std::function<void()> on_open = [] {};         // Called once the data is open.
+    std::function<void()> on_damaged_log = [] {};  // Called before a cut at damage, which needs no grant.
   };
 
   DataDirectory(const config::StorageConfig& config, std::filesystem::path path, std::string node_name,
@@ -53,7 +54,7 @@ class DataDirectory {
 
  private:
   void load_corruption();
-  Result<> check_cut(Lsn cut_lsn);
+  Result<> check_cut(const log::OpenReport& report);
   std::optional<NodeStorage::NeedsReset> try_open(const config::StorageConfig& config,
                                                   const std::string& suspect_reason, Lsn verified_lsn);
   NodeStorage::NeedsReset make_corruption_reset() const;
@@ -70,7 +71,9 @@ class DataDirectory {
   std::optional<Lsn> min_cut_lsn_;
   log::LossApproval loss_approval_;
   bool is_grant_revoked_ = false;
-  const std::function<Result<>(Lsn)> check_cut_ = std::bind_front(&DataDirectory::check_cut, this);
+  const std::function<void()> on_damaged_log_;
+  const std::function<Result<>(const log::OpenReport&)> check_cut_ =
+      std::bind_front(&DataDirectory::check_cut, this);
   mutable std::mutex corruption_mutex_;
   std::string corruption_description_;
   std::atomic<bool> is_store_corrupt_ = false;

@@ -54,13 +54,18 @@ std::unique_ptr<node::Node> open_node(const config::Config& config, const config
     reporter = node::start_opening_reporter(config, node_config, grant ? kOpeningReportDelay : Duration{});
     return grant;
   };
+  const auto fetch_damaged_frames = [&] {
+    node::fetch_damaged_frames(config, node_config, reporter);
+    stop_reporter();
+    reporter = node::start_opening_reporter(config, node_config, kOpeningReportDelay);
+  };
   while (true) {
     try {
       // The approval of a reset does not outlast the wait.
       return std::make_unique<node::Node>(
           config, node_config,
           node::DataDirectory::ResetApproval{std::exchange(should_reset, false), wait_for_grant,
-                                             stop_reporter});
+                                             stop_reporter, fetch_damaged_frames});
     } catch (const std::runtime_error& exception) {
       if (convert_exception(exception).code != ErrorCode::kNoSpace) throw;
       spdlog::error("waiting for disk space to start: {}", exception.what());

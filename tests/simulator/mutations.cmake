@@ -71,6 +71,12 @@ add_directed_mutation(trust_silent_primary restarted_evidence_test src/consensus
   "is_stopped(record.primary())" "find_node(record.primary()) == nullptr")
 add_directed_mutation(observe_while_cut_off restarted_evidence_test src/consensus/recovery/peer_table.cpp
   "record->epoch() != 0" "false")
+add_progress_mutation(forget_observed_stop restarted_evidence_test src/consensus/recovery/peer_table.cpp
+  "peer.process_state = ProcessState::kEnded" " ")
+add_directed_mutation(keep_refuted_stop restarted_evidence_test src/consensus/recovery/peer_table.cpp
+  "is_heard_after(peer.process_end_time)" "false")
+add_progress_mutation(forget_checked_process restarted_evidence_test src/consensus/recovery/peer_table.cpp
+  "received_lsn >= observation->received_lsn" "false")
 add_directed_mutation(trust_rolled_back_voters restarted_evidence_test src/consensus/recovery/recovery_quorum.cpp
   "voters & ~amendment_holders" "0")
 add_mutation(ignore_added_voters src/consensus/recovery/recovery_quorum.cpp

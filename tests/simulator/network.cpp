@@ -145,6 +145,7 @@ void Network::update_session(Link& link, const Link& reverse_link) {
     link.state = PeerState::kDisconnected;
   }
   const TimePoint now = scheduler_.get_time();
+  if (link.rejection_count != 0) return report_state(link, PeerState::kRefused);
   if (link.cut_count != 0 || reverse_link.cut_count != 0 || link.receiver->is_paused()) {
     const bool has_timed_out =
         link.state == PeerState::kRefused || now - link.last_working_time > kSessionTimeout;

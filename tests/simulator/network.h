@@ -27,6 +27,11 @@ class Network {
   void add_cut(const Process& sender, const Process& receiver, int count) {
     get_link(sender, receiver).cut_count += count;
   }
+  // A cut by a firewall that resets connections.
+  void add_rejection(const Process& sender, const Process& receiver, int count) {
+    add_cut(sender, receiver, count);
+    get_link(sender, receiver).rejection_count += count;
+  }
   void set_extra_delay(const Process& sender, const Process& receiver, Duration delay) {
     get_link(sender, receiver).extra_delay = delay;
   }
@@ -51,6 +56,7 @@ class Network {
     Process* sender = nullptr;
     Process* receiver = nullptr;
     int cut_count = 0;
+    int rejection_count = 0;
     Duration extra_delay{};
     double message_bytes_per_second = 0;  // 0 is unlimited.
     TimePoint message_departure_time;

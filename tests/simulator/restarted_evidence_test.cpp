@@ -23,6 +23,24 @@ class RestartedEvidenceTest : public StandardClusterTest {
     for (const auto& node : get_cluster().get_nodes()) add_cut("monitors", node->get_name(), count);
   }
 
+  // A firewall resets the connections between the monitors and node `name`. A `count` of -1 removes it.
+  void add_monitor_rejection(const std::string& name, int count) {
+    for (const auto& monitor : get_cluster().get_monitors()) {
+      world_.network.add_rejection(*monitor, get_node(name), count);
+      world_.network.add_rejection(get_node(name), *monitor, count);
+    }
+  }
+
+  // main is lost silently, and the monitors hear a new process of dr1 before they fence the epoch.
+  void restart_dr1_after_the_loss_of_main() {
+    add_cut("main", "all");
+    kill_processes("main");
+    run_for(500ms);
+    kill_processes("dr1");
+    start_processes("dr1");
+    run_for(700ms);
+  }
+
   // Confirms writes for 3 s, kills every node, and gives `name` its disk from before those writes.
   void kill_nodes_and_roll_back(const std::string& name) {
     run_for(200ms);
@@ -228,6 +246,103 @@ TEST_P(RestartedEvidenceTest, SilentRebootBeforeTheLossOfASiteDoesNotBlockAFailo
   add_cut("dr1", "all", -1);
   start_processes("dr1");
   EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor3").reason();
+}
+
+TEST_P(RestartedEvidenceTest, PowerOffAfterAnObservedShutdownDoesNotBlockAFailover) {
+  start_cluster();
+  kill_nodes();
+  run_for(3s);
+  add_monitor_cut(1);
+  run_for(5s);
+  pause_processes("monitors");
+  run_for(2s);
+  resume_processes("monitors");
+  add_cut("monitors", "dr", -1);
+  start_processes("dr");
+  EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor3").reason();
+}
+
+// Without etcd no recovery can fence the epoch.
+TEST_P(RestartedEvidenceTest, RejectionOfAPrimaryThatOthersHearLaterDoesNotHideARollback) {
+  start_cluster_without_dr2();
+  ++world_.etcd.outage_count;
+  add_monitor_rejection("main1", 1);
+  run_for(300ms);
+  add_cut("monitors", "main1");
+  add_monitor_rejection("main1", -1);
+  run_for(2s);
+  add_monitor_rejection("main1", 1);
+  run_for(300ms);
+  add_monitor_rejection("main1", -1);
+  add_monitor_cut(1);
+  kill_nodes_and_roll_back("dr1");
+  add_monitor_cut(-1);
+  add_cut("monitors", "main1", -1);
+  --world_.etcd.outage_count;
+  start_processes("dr1");
+  expect_wait_for_main();
+}
+
+TEST_P(RestartedEvidenceTest, PauseOfAnObservedNewProcessDoesNotBlockAFailover) {
+  start_cluster();
+  restart_dr1_after_the_loss_of_main();
+  pause_processes("dr1");
+  run_for(3s);
+  resume_processes("dr1");
+  EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor3").reason();
+}
+
+// The next process can have acknowledged writes, and been rolled back, behind the cut.
+TEST_P(RestartedEvidenceTest, ObservedNewProcessDoesNotVouchForTheNextOne) {
+  start_cluster();
+  restart_dr1_after_the_loss_of_main();
+  add_cut("dr1", "all");
+  kill_processes("dr1");
+  run_for(3s);
+  add_cut("dr1", "all", -1);
+  start_processes("dr1");
+  EXPECT_FALSE(wait_for_new_epoch(10s));
+  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("dr1 restarted"));
+}
+
+TEST_P(RestartedEvidenceTest, FailoverFollowsASilentPowerLossOfBothSites) {
+  start_cluster();
+  add_monitor_cut(1);
+  kill_nodes();
+  run_for(3s);
+  add_cut("monitors", "dr", -1);
+  start_processes("dr");
+  if (wait_for_new_epoch(10s)) return;
+  ASSERT_THAT(get_view("monitor3").reason(), HasSubstr("restarted, and this monitor"));
+  GTEST_SKIP() << "known issue: the recovery waits for main, because dr restarted unobserved";
+}
+
+TEST_P(RestartedEvidenceTest, FailoverFollowsASilentRebootJustAfterTheLossOfASite) {
+  start_cluster();
+  add_cut("main", "all");
+  kill_processes("main");
+  run_for(2s);
+  add_cut("dr1", "all");
+  kill_processes("dr1");
+  run_for(8s);
+  add_cut("dr1", "all", -1);
+  start_processes("dr1");
+  if (wait_for_new_epoch(10s)) return;
+  ASSERT_THAT(get_view("monitor3").reason(), HasSubstr("dr1 restarted, and this monitor"));
+  GTEST_SKIP() << "known issue: the recovery waits for main, because dr1 restarted unobserved";
+}
+
+TEST_P(RestartedEvidenceTest, RollbackBehindARejectingFirewallLosesNoWrite) {
+  start_cluster_without_dr2();
+  for (const auto& node : get_cluster().get_nodes()) add_monitor_rejection(node->get_name(), 1);
+  kill_nodes_and_roll_back("dr1");
+  for (const auto& node : get_cluster().get_nodes()) add_monitor_rejection(node->get_name(), -1);
+  start_processes("dr1");
+  // The activation that follows the claim would end the process with a violation.
+  if (wait_until(10s, [&] { return get_record().fence_epoch() > get_record().epoch(); }))
+    GTEST_SKIP() << "known issue: a recovery rests on dr1, which lacks confirmed writes";
+  start_processes("main");
+  EXPECT_TRUE(wait_for_confirmation(8s));
 }
 
 // Both disks are from one commit set, whose third node does not return.

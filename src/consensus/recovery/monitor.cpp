@@ -104,8 +104,8 @@ void Monitor::handle_node_status(const std::string& name, const NodeStatus& stat
   etcd_.observe_node(name, status);
   registrar_.observe_node(name, status);
   if (etcd_.get_record() == nullptr) return;
-  if (status.is_registered() && status.cluster_id() == etcd_.get_record()->cluster_id())
-    peers_.record_commit_observation(name);
+  if (status.cluster_id() == etcd_.get_record()->cluster_id())
+    peers_.record_commit_observation(*etcd_.get_record(), name);
   // A restarted node that holds every confirmed write keeps its site, even while it copies the adopted log.
   if (status.is_registered() &&
       !is_awaiting_data(status, Lsn{status.received_lsn()}, registrar_.get_confirmed_lsn()))

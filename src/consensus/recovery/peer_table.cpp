@@ -18,10 +18,11 @@ PeerTable::PeerTable(const config::TimeoutConfig& timeouts, TimePoint now)
 
 // Whether the epoch of `record` can commit no more. Silence does not show that: the primary may be paused.
 bool PeerTable::has_primary_stopped(const ClusterRecord& record) const {
+  if (is_stopped(record.primary())) return true;
   const NodeStatus* status = find_last_status(record.primary());
-  return is_stopped(record.primary()) ||
-         (status != nullptr && status->epoch() == record.epoch() &&
-          (status->incarnation() != record.primary_incarnation() || status->fence_epoch() > record.epoch()));
+  return status != nullptr && status->epoch() == record.epoch() &&
+         (status->incarnation() != record.primary_incarnation() || status->fence_epoch() > record.epoch() ||
+          find_peer(record.primary())->process_state == ProcessState::kEnded);
 }
 
 // Whether `name` may be taking part in commits that it does not report: a cut is as silent as a power loss.
@@ -78,12 +79,16 @@ void PeerTable::record_silence(const Silence& silence, const NameList& connected
   const TimePoint time = now_ - std::chrono::milliseconds(silence.duration_ms());
   record_contact(silence.node(), time);
   // The margin is for the messages that were in transit when the process ended.
-  if (Peer& peer = peers_[silence.node()]; peer.is_stopped &&
-                                           time - peer.refusal_start_time > kMaxObservationGap &&
-                                           contains_name(connected_nodes, silence.node())) {
+  const auto is_heard_after = [&](TimePoint refusal_time) {
+    return time - refusal_time > kMaxObservationGap && contains_name(connected_nodes, silence.node());
+  };
+  Peer& peer = peers_[silence.node()];
+  if (peer.is_stopped && is_heard_after(peer.refusal_start_time)) {
     peer.is_stopped = false;
     peer.stop_time = now_;
   }
+  if (peer.process_state == ProcessState::kEnded && is_heard_after(peer.process_end_time))
+    peer.process_state = ProcessState::kUnknown;
   if (silence.has_data_duration_ms())
     record_data_contact(silence.node(), now_ - std::chrono::milliseconds(silence.data_duration_ms()));
 }
@@ -100,6 +105,7 @@ bool PeerTable::update_node(const std::string& name, const NodeStatus& status) {
     if (is_outdated) return false;
   }
   peer.node_status = status;
+  peer.process_state = ProcessState::kRunning;
   peer.status_time = peer.silence_start_time = now_;
   for (const Silence& silence : status.member_silences()) record_silence(silence, status.connected_peers());
   return true;
@@ -131,6 +137,10 @@ void PeerTable::update_connection(const std::string& name, PeerState state) {
   const bool is_refusing = state == PeerState::kRefused;
   if (std::exchange(peer.is_refusing, is_refusing) == is_refusing) return;
   if (is_refusing) peer.refusal_start_time = now_;
+  if (is_refusing && peer.process_state == ProcessState::kRunning) {
+    peer.process_state = ProcessState::kEnded;
+    peer.process_end_time = now_;
+  }
   if (std::exchange(peer.is_stopped, is_refusing)) peer.stop_time = now_;
 }
 
@@ -195,14 +205,27 @@ void PeerTable::add_silences(MonitorStatus& status) const {
   }
 }
 
-void PeerTable::record_commit_observation(const std::string& name) {
+void PeerTable::record_commit_observation(const ClusterRecord& record, const std::string& name) {
   Peer& peer = peers_.at(name);
   const NodeStatus& status = peer.node_status.value();
-  if (!status.is_log_unverified() && now_ >= next_observation_time_)
-    peer.commit_observation = {status.epoch(), now_};
+  const Lsn received_lsn{status.received_lsn()};
+  if (status.is_registered() && !status.is_log_unverified()) {
+    if (now_ >= next_observation_time_) peer.commit_observation = {status.epoch(), now_, received_lsn};
+  } else if (const CommitObservation* observation = find_valid_observation(record, name);
+             observation != nullptr && received_lsn >= observation->received_lsn) {
+    peer.checked_process = {record.epoch(), status.incarnation()};
+  }
 }
 
 bool PeerTable::has_observed_commits(const ClusterRecord& record, const std::string& name) const {
+  const NodeStatus* status = find_last_status(name);
+  return find_valid_observation(record, name) != nullptr ||
+         (status != nullptr &&
+          find_peer(name)->checked_process == std::pair(record.epoch(), status->incarnation()));
+}
+
+const PeerTable::CommitObservation* PeerTable::find_valid_observation(const ClusterRecord& record,
+                                                                      const std::string& name) const {
   const CommitObservation* last_observation = nullptr;
   for (const Peer* peer : {find_peer(record.primary()), find_peer(name)}) {
     if (peer == nullptr || peer->commit_observation.epoch != record.epoch()) continue;
@@ -210,8 +233,9 @@ bool PeerTable::has_observed_commits(const ClusterRecord& record, const std::str
       last_observation = &peer->commit_observation;
   }
   const Peer* node = find_peer(name);
-  return last_observation != nullptr && !last_observation->is_interrupted &&
-         (node == nullptr || last_observation->time >= node->min_observation_time);
+  const bool is_valid = last_observation != nullptr && !last_observation->is_interrupted &&
+                        (node == nullptr || last_observation->time >= node->min_observation_time);
+  return is_valid ? last_observation : nullptr;
 }
 
 // A copy can take hours, so a node that returns empty or with old data is no better than one that stays away.

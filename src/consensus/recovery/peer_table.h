@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <utility>
 
 #include "base/timing.h"
 #include "base/types.h"
@@ -62,11 +63,12 @@ class PeerTable {
   Duration get_common_silence(const std::string& name) const;
   void add_silences(MonitorStatus& status) const;
 
-  // The monitor has taken the commit LSN from the last status of `name`.
-  void record_commit_observation(const std::string& name);
+  // The monitor has taken the commit LSN from the last status of `name`, if that process is registered.
+  void record_commit_observation(const ClusterRecord& record, const std::string& name);
   // Whether this monitor saw how far `name` could acknowledge in the epoch of `record`: it heard the epoch's
   // primary, or a process of `name` with a verified log, and neither a pause nor an observation gap has
   // followed. In such a gap, both nodes are silent, and neither is known to be stopped or fenced.
+  // Neither matters to a process that had the observed log before it, because a rollback needs a restart.
   bool has_observed_commits(const ClusterRecord& record, const std::string& name) const;
 
   // Whether the normal rule cannot be met without the lost sites, whichever member is the primary. A site is
@@ -80,8 +82,11 @@ class PeerTable {
   struct CommitObservation {
     std::uint64_t epoch = 0;
     TimePoint time;
+    Lsn received_lsn;
     bool is_interrupted = false;  // A long pause of this monitor followed, in which `epoch` could commit.
   };
+  // What is known of the process that sent a node's last status.
+  enum class ProcessState : std::uint8_t { kUnknown, kRunning, kEnded };
   struct Peer {
     std::optional<NodeStatus> node_status;
     std::optional<MonitorStatus> monitor_status;
@@ -92,11 +97,15 @@ class PeerTable {
     TimePoint data_time;  // As `contact_time`, for data contacts.
     bool is_refusing = false;
     bool is_stopped = false;
+    ProcessState process_state = ProcessState::kUnknown;  // Unlike `is_stopped`, it outlasts the refusal.
     TimePoint refusal_start_time;
+    TimePoint process_end_time;
     TimePoint stop_time;  // When `is_stopped` last ended, or it last reported that it cannot open its data.
     CommitObservation commit_observation;
     TimePoint
         min_observation_time;  // Earlier statuses preceded an observation gap, or may have waited in it.
+    // The epoch and the incarnation of an unverified process that had the whole log of a valid observation.
+    std::pair<std::uint64_t, std::uint64_t> checked_process;
     Position unopened_data_end;
     TimePoint unopened_expiry_time;
   };
@@ -106,6 +115,7 @@ class PeerTable {
   bool has_primary_stopped(const ClusterRecord& record) const;
   bool can_commit_unobserved(const ClusterRecord& record, const std::string& name) const;
   void record_observation_gaps(const ClusterRecord& record);
+  const CommitObservation* find_valid_observation(const ClusterRecord& record, const std::string& name) const;
   bool is_node_lost(const std::string& name) const;
   const Peer* find_peer(const std::string& name) const;
 

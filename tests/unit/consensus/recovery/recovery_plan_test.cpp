@@ -417,9 +417,10 @@ TEST_F(ForcedPromotionTest, RefusalOfAPrimaryThatOthersHearDoesNotKeepAnObservat
   record_.set_epoch(1);
   NodeStatus status = *peers_.find_node("dr1");
   status.set_epoch(1);
+  status.set_is_registered(true);
   status.set_sequence(1);
   peers_.update_node("dr1", status);
-  peers_.record_commit_observation("dr1");
+  peers_.record_commit_observation(record_, "dr1");
   peers_.update_connection("main1", PeerState::kRefused);
   peers_.advance_time(peers_.get_time() + 2s, &record_);
   EXPECT_TRUE(peers_.has_observed_commits(record_, "dr1"));

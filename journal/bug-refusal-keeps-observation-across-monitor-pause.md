@@ -6,7 +6,7 @@
 
 **Cause.** `has_primary_stopped` took the refusal for the end of the epoch, although the standbys reported that they heard the primary.
 
-**Fix.** A node is stopped only while it refuses connections, and no process has heard it over 1 s after the first refusal. The other uses of a refusal only start a recovery or remove a voter, which fences and the voter protocol make safe.
+**Fix.** A refusal counts as a stop only until a process has heard that node over 1 s after it. The other uses of a refusal only start a recovery or remove a voter, which fences and the voter protocol make safe.
 
 **Cost.** A delayed status can refute a true refusal. A later pause of the monitors then makes a recovery wait as after an [unobserved restart](bug-rollback-during-monitor-outage-loses-writes.md), which also lists what remains.
 

@@ -41,7 +41,7 @@ A recovery newly waits, for a silent voter or a forced promotion, only if no mon
 |---|---|---|
 | `main` is lost, and `dr` keeps running, restarts its processes, or had rebooted earlier | No wait | No wait |
 | `main` is lost, and a `dr` voter's host loses power from about 1.5 s before that until the fence, 5 s after | Promoted when it returns | Waits for `main` or a forced promotion |
-| Both data sites lose power, a monitor survives, and only `dr` returns | Promoted | Waits for `main` or a forced promotion |
+| Both data sites lose power without a shutdown, a monitor survives, and only `dr` returns | Promoted | Waits for `main` or a forced promotion |
 | The monitors restart and `main` is lost; `dr` keeps running | No wait | No wait |
 | Every machine loses power, and all nodes return | No wait | No wait |
 | The same, and any five return; all acknowledge at `flushed` | No wait | No wait |
@@ -58,11 +58,8 @@ later snapshots. So both runs wait. `RunningMonitorsFailOverAfterEveryNodeLosesP
 
 ## What remains
 
-- **Two rolled-back disks** of one commit set vouch for each other: with `main2` and `dr1` rolled back and `main1` lost, 100 of 100 transfers were absent on real processes.
-  A prototype required the quorum without any *two* unobserved nodes. It ended that loss. But after a power loss on every machine with only the primary's host missing, it confirmed no write in 45 s instead of after 0.2 s,
-  and three simulator tests failed. The two runs differ in nothing that a survivor holds, and promise 5 requires the second to proceed, so it was not kept.
-- **A firewall that resets** a monitor's connections to the primary and to every node that hears it looks like the end of those processes. So does one that starts under 1 s before the monitor's pause.
-  To distrust every refusal would end the failover after a crash of all nodes that a monitor has seen.
+- [Two rolled-back disks](bug-rollback-of-two-disks-loses-writes.md).
+- [A firewall that resets connections](bug-rollback-behind-rejecting-firewall-loses-writes.md).
+- [The wait after a silent power loss](bug-no-failover-after-silent-power-loss.md).
 
 **Tests.** `test_rollback_during_a_monitor_outage_loses_no_write`; `restarted_evidence_test`; the mutations `trust_unobserved_restart`, `observe_while_paused` and `observe_while_cut_off`.
-`RollbackOfTwoDisksLosesNoWrite` is skipped while it shows the loss.

@@ -14,6 +14,9 @@ using node::GetDigestResponse;
 
 // A hold waits for the batch that the node is applying.
 constexpr Duration kHoldTimeout = 10s;
+// A node ends its hold after 2 s, so all holds must start within a shorter interval.
+constexpr Duration kMaxHoldSkew = 1s;
+constexpr Duration kHoldExpiryDelay = 3s;
 
 constexpr Duration kCatchUpTimeout = 30s;
 constexpr Duration kCatchUpPollInterval = 50ms;
@@ -49,6 +52,26 @@ void wait_for_catch_up(const std::vector<Connection>& connections) {
     if (epochs.size() <= 1 && highest_lsn - lowest_lsn <= kMaxReplayLagBytes && is_recent) return;
     std::this_thread::sleep_for(kCatchUpPollInterval);
   }
+}
+
+// Holds the nodes, and returns the request for their digests. Replaces the connection of each node that does
+// not hold within `timeout` with its error.
+node::GetDigestRequest hold_nodes(std::vector<Connection>& connections, Duration timeout) {
+  node::GetDigestRequest range;
+  range.set_hold_id(make_random_id());
+  node::NodeRequest request;
+  request.mutable_hold_state()->set_hold_id(range.hold_id());
+  const auto holds = map_in_parallel(
+      connections, [&](const Connection& connection) { return call_node(connection, request, timeout); });
+  for (std::size_t index = 0; index < holds.size(); ++index) {
+    if (!holds[index]) {
+      connections[index] = tl::unexpected(holds[index].error());
+      continue;
+    }
+    range.set_lsn(std::max(range.lsn(), holds[index]->hold_state().commit_lsn()));
+    range.set_log_start_lsn(std::max(range.log_start_lsn(), holds[index]->hold_state().log_start_lsn()));
+  }
+  return range;
 }
 
 bool are_equal(const GetDigestResponse& left, const GetDigestResponse& right) {
@@ -90,21 +113,12 @@ std::vector<ReplicaDigest> fetch_digests(const ClusterClient& client,
   wait_for_catch_up(connections);
 
   node::NodeRequest request;
-  const std::uint64_t hold_id = make_random_id();
-  request.mutable_hold_state()->set_hold_id(hold_id);
-  const auto holds = map_in_parallel(connections, [&](const Connection& connection) {
-    return call_node(connection, request, kHoldTimeout);
-  });
-
-  node::GetDigestRequest& range = *request.mutable_get_digest();
-  range.set_hold_id(hold_id);
-  for (std::size_t index = 0; index < holds.size(); ++index) {
-    if (!holds[index]) {
-      connections[index] = tl::unexpected(holds[index].error());
-      continue;
-    }
-    range.set_lsn(std::max(range.lsn(), holds[index]->hold_state().commit_lsn()));
-    range.set_log_start_lsn(std::max(range.log_start_lsn(), holds[index]->hold_state().log_start_lsn()));
+  const TimePoint start_time = get_time();
+  *request.mutable_get_digest() = hold_nodes(connections, kHoldTimeout);
+  if (get_time() - start_time > kMaxHoldSkew) {
+    // A slow node has used up the others' holds. The second attempt does not wait for such a node.
+    std::this_thread::sleep_for(kHoldExpiryDelay);
+    *request.mutable_get_digest() = hold_nodes(connections, kMaxHoldSkew);
   }
   const auto responses = map_in_parallel(
       connections, [&](const Connection& connection) { return call_node(connection, request, timeout); });

@@ -57,3 +57,12 @@ def test_verify_waits_for_a_standby_that_lags_by_one_write(cluster, start_progra
     time.sleep(4)  # Longer than a node's hold.
     cluster.run_admin_command("replay", "resume", "--node", "dr2")
     assert "replicas are equal" in verification.finish()[-1]
+
+
+def test_verify_compares_the_other_nodes_while_one_disk_hangs(make_cluster):
+    cluster = make_cluster(has_disk_faults=True, settings={"storage.payload_storage": "blob"})
+    cluster.disks.set_fault("stall", "main4", path_prefix="store")
+    write_transfers(cluster.connect_primary(), "transfer", mebibytes=24)  # The applier blocks in the store.
+    report = cluster.run_json_command("verify", "--timeout", "20s", check=False)
+    assert set(report["unverified_nodes"]) <= {"main4"}
+    assert not report["different_nodes"]

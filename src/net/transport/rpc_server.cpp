@@ -77,13 +77,13 @@ void RpcServer::on_frame(Connection& connection, FrameKind kind, SharedBytes bod
     return on_closed(connection, {});
   }
   if (is_revoked(connection)) return on_closed(connection, {});
-  on_request_(client.caller, std::move(body),
-              [this, io_context = io_context_, weak = connection.weak_from_this()](SharedBytes response) {
-                SITELOG_CHECK(response.size() <= kMaxRpcBytes, "response size={}", response.size());
-                asio::post(*io_context, [this, weak, bytes = std::move(response)] {
-                  send_response(weak.lock().get(), bytes);
-                });
-              });
+  const auto respond = [this, io_context = io_context_,
+                        weak = connection.weak_from_this()](SharedBytes response) {
+    SITELOG_CHECK(response.size() <= kMaxRpcBytes, "response size={}", response.size());
+    asio::post(*io_context,
+               [this, weak, bytes = std::move(response)] { send_response(weak.lock().get(), bytes); });
+  };
+  on_request_(client.caller, std::move(body), {{respond}, client.disconnection_source.get_token()});
 }
 
 void RpcServer::send_response(Connection* connection, const SharedBytes& response) {
@@ -107,7 +107,7 @@ void RpcServer::close_revoked_clients() {
 
 void RpcServer::on_closed(Connection& connection, const asio::error_code& /*error*/) {
   connection.close();
-  clients_.erase(&connection);
+  if (const auto client = clients_.extract(&connection)) client.mapped().disconnection_source.request_stop();
 }
 
 }  // namespace sitelog::net

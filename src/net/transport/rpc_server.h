@@ -31,6 +31,7 @@ class RpcServer final : private ConnectionListener {
     std::shared_ptr<Connection> connection;
     Hello caller;
     bool has_pending_call = false;
+    std::stop_source disconnection_source;
   };
 
   void on_ready(Connection& connection) override;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,7 +35,9 @@ struct PeerConfig {
 };
 
 // Sends the response to one call. Call it at most once, from any thread, even after the transport is gone.
-using RpcResponder = std::function<void(SharedBytes response)>;
+struct RpcResponder : std::function<void(SharedBytes response)> {
+  std::stop_token disconnection_token;  // Stopped when the caller's connection has closed.
+};
 
 // Called on the io_context's thread, never from within a call to the Transport. A callback may call any
 // method of the Transport, but must not destroy it.

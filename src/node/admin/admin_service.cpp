@@ -33,6 +33,7 @@ AdminService::AdminService(store::Database& database, log::Log& log, Callbacks c
 
 void AdminService::handle_rpc(const std::string& caller, std::string_view request_bytes,
                               net::RpcResponder respond) {
+  const std::stop_token disconnection_token = respond.disconnection_token;
   const Responder send_result = make_responder(std::move(respond));
   NodeRequest request;
   if (!request.ParseFromArray(request_bytes.data(), static_cast<int>(request_bytes.size()))) {
@@ -58,7 +59,7 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
     case NodeRequest::kHoldState:
       return digest_worker_.hold_state(request.hold_state(), send_result);
     case NodeRequest::kGetDigest:
-      return digest_worker_.request_digest(request.get_digest(), send_result);
+      return digest_worker_.request_digest(request.get_digest(), disconnection_token, send_result);
     case NodeRequest::kAudit:
       return start_audit(request.audit().transfer_id(), send_result);
     case NodeRequest::kConfirmEpoch:

@@ -18,14 +18,14 @@ using namespace std::chrono_literals;
 constexpr Duration kHoldTimeout = 2s;
 constexpr Duration kVisibilityPollInterval = 2ms;
 // Cancellation is checked between chunks.
-constexpr std::uint64_t kLogChunkBytes = 64 * kMiB;
+constexpr std::uint64_t kLogChunkBytes = 8 * kMiB;
 constexpr std::uint64_t kSegmentReadBytes = 4 * kMiB;
 
 Result<std::uint64_t> compute_log_digest(const log::Log& log, Lsn from_lsn, Lsn to_lsn,
                                          const std::stop_token& stop_token) {
   std::uint64_t digest = 0;
   for (Lsn lsn = from_lsn; lsn < to_lsn; lsn = lsn + kLogChunkBytes) {
-    if (stop_token.stop_requested()) return make_error("the node is closing its storage");
+    if (stop_token.stop_requested()) return make_error("the verification was cancelled");
     const Result<std::uint64_t> chunk_digest =
         log.compute_digest(lsn, std::min(lsn + kLogChunkBytes, to_lsn));
     SITELOG_RETURN_IF_ERROR(chunk_digest);
@@ -47,7 +47,8 @@ void DigestWorker::hold_state(const HoldStateRequest& request, const Responder& 
       [this, respond](const std::stop_token& stop_token) { run_verification(stop_token, respond); });
 }
 
-void DigestWorker::request_digest(const GetDigestRequest& request, const Responder& respond) {
+void DigestWorker::request_digest(const GetDigestRequest& request, const std::stop_token& cancellation_token,
+                                  const Responder& respond) {
   const std::lock_guard lock(mutex_);
   if (phase_ != Phase::kAwaitingRequest || request.hold_id() != hold_id_) {
     return respond(make_error("the hold expired before the digest was requested"));
@@ -55,6 +56,8 @@ void DigestWorker::request_digest(const GetDigestRequest& request, const Respond
   phase_ = Phase::kComputing;
   request_ = request;
   respond_to_request_ = respond;
+  cancellation_callback_.emplace(cancellation_token,
+                                 [source = thread_.get_stop_source()] { source.request_stop(); });
   phase_changed_.notify_one();
 }
 
@@ -108,7 +111,7 @@ Result<> DigestWorker::verify_segments(const std::stop_token& stop_token) const 
     const bool is_cached = log_.read_cached_bytes(Lsn{end_lsn - Lsn{1}}, 1).has_value();
     if (segment.start_lsn >= Lsn{request_.log_start_lsn()} && !is_cached) continue;
     for (Lsn lsn = segment.start_lsn; lsn < end_lsn;) {
-      if (stop_token.stop_requested()) return make_error("the node is closing its storage");
+      if (stop_token.stop_requested()) return make_error("the verification was cancelled");
       const Result<Lsn> verified_lsn = log_.verify_frames(lsn, kSegmentReadBytes);
       if (!verified_lsn) log_.report_damage(lsn);
       SITELOG_RETURN_IF_ERROR(verified_lsn);

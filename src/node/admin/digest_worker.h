@@ -27,7 +27,9 @@ class DigestWorker {
 
   // Suspends applying until the digest has its snapshot, or until a timeout.
   void hold_state(const HoldStateRequest& request, const Responder& respond);
-  void request_digest(const GetDigestRequest& request, const Responder& respond);
+  // `cancellation_token` ends the verification early, so that an abandoned one does not block the next.
+  void request_digest(const GetDigestRequest& request, const std::stop_token& cancellation_token,
+                      const Responder& respond);
 
  private:
   enum class Phase : std::uint8_t { kIdle, kAwaitingRequest, kComputing };
@@ -43,6 +45,7 @@ class DigestWorker {
   env::FileSystem& file_system_;
   const StoreCheck verify_store_;
   std::uint64_t hold_id_ = 0;
+  std::optional<std::stop_callback<std::function<void()>>> cancellation_callback_;  // Stops `thread_`.
 
   std::mutex
       mutex_;  // Guards the next three members. In kComputing, only the worker thread uses the last two.

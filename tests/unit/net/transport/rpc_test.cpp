@@ -46,6 +46,21 @@ TEST_P(RpcTest, LateResponseIsNeverTakenForTheNextCall) {
   EXPECT_FALSE(client->call("second", kTestTimeout));
 }
 
+TEST_P(RpcTest, ResponderReportsTheDisconnectionOfTheCaller) {
+  RpcResponder responder;
+  acceptor_.rpc_hook = [&](const std::string&, const SharedBytes&, RpcResponder respond) {
+    responder = std::move(respond);
+  };
+  auto client = connect_client();
+  auto response = std::async(std::launch::async, [&] { return client->call("request", kTestTimeout); });
+  ASSERT_TRUE(run_until([&] { return responder != nullptr; }));
+  EXPECT_FALSE(responder.disconnection_token.stop_requested());
+  client->cancel();
+  EXPECT_FALSE(response.get());
+  client.reset();
+  EXPECT_TRUE(run_until([&] { return responder.disconnection_token.stop_requested(); }));
+}
+
 TEST_P(RpcTest, ResponderMayOutliveTransport) {
   RpcResponder responder;
   acceptor_.rpc_hook = [&](const std::string&, const SharedBytes&, RpcResponder respond) {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <utility>
 
 #include "support/in_memory_ledger.h"
 
@@ -14,6 +15,9 @@ using testing::HasSubstr;
 
 class Replica {
  public:
+  std::stop_source cancellation_source;
+  StoreCheck verify_store = [](const std::stop_token&) { return Result<>{}; };
+
   Lsn create_account(const std::string& id, const std::string& balance) {
     ledger_.run_request({"ACCOUNT.CREATE", id, "BALANCE", balance});
     return ledger_.get_last_position().lsn;
@@ -29,7 +33,9 @@ class Replica {
     GetDigestRequest request;
     request.set_lsn(lsn.get_offset());
     request.set_hold_id(hold_id);
-    return wait_for_response([&](const Responder& respond) { worker_.request_digest(request, respond); })
+    return wait_for_response([&](const Responder& respond) {
+             worker_.request_digest(request, cancellation_source.get_token(), respond);
+           })
         .map([](const NodeResponse& response) { return response.digest(); });
   }
 
@@ -51,7 +57,9 @@ class Replica {
     request.set_hold_id(1);
     request.set_lsn(get_or_throw(hold_state()).hold_state().commit_lsn());
     request.set_log_start_lsn(request.lsn());
-    return wait_for_response([&](const Responder& respond) { worker_.request_digest(request, respond); });
+    return wait_for_response([&](const Responder& respond) {
+      worker_.request_digest(request, cancellation_source.get_token(), respond);
+    });
   }
 
   env::FileSystem& get_file_system() { return ledger_.get_file_system(); }
@@ -72,7 +80,8 @@ class Replica {
 
   test_support::InMemoryLedger ledger_;
   DigestWorker worker_{ledger_.get_database(), const_cast<log::Log&>(ledger_.get_log()),
-                       ledger_.get_file_system(), [](const std::stop_token&) { return Result<>{}; }};
+                       ledger_.get_file_system(),
+                       [this](const std::stop_token& stop_token) { return verify_store(stop_token); }};
 };
 
 TEST(DigestWorkerTest, ReplicasAtDifferentPositionsAgreeAtTheRequestedOne) {
@@ -122,6 +131,26 @@ TEST(DigestWorkerTest, FailsForADamagedOrRemovedSegmentOutsideTheComparedLog) {
   response = replica.verify_without_log_digest();
   ASSERT_FALSE(response);
   EXPECT_THAT(response.error().message, HasSubstr("is missing"));
+}
+
+TEST(DigestWorkerTest, CancellationStopsOnlyTheRunningVerification) {
+  Replica replica;
+  const Lsn lsn = replica.create_account("a", "5");
+  replica.verify_store = [&](const std::stop_token& stop_token) -> Result<> {
+    replica.cancellation_source.request_stop();
+    if (stop_token.stop_requested()) return make_error("cancelled");
+    return {};
+  };
+  ASSERT_TRUE(replica.hold_state());
+  EXPECT_FALSE(replica.fetch_digest(lsn));
+
+  // The caller of a finished verification disconnects during the next one.
+  replica.cancellation_source = {};
+  replica.verify_store = [](const std::stop_token&) { return Result<>{}; };
+  EXPECT_EQ(replica.verify_state().balance_sum(), "5");
+  ASSERT_TRUE(replica.hold_state());
+  std::exchange(replica.cancellation_source, {}).request_stop();
+  EXPECT_TRUE(replica.fetch_digest(lsn));
 }
 
 TEST(DigestWorkerTest, RefusesASecondCallerAndEndsTheHoldOfANodeThatIsBehind) {

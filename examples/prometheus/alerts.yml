@@ -28,8 +28,12 @@ groups:
           max by (job) (sitelog_cluster_record_fill_ratio and sitelog:selected_monitor)
           or (sitelog:record_fill_ratio and on (job) up)
 
-      - alert: SitelogWritesStopped
+      - record: sitelog:writes_stopped
         expr: count by (job) (sitelog:up) unless count by (job) (sitelog_node_writable == 1)
+
+      # Behind a saturated link, the primary is writable for about 2 s after each acknowledgement.
+      - alert: SitelogWritesStopped
+        expr: sitelog:writes_stopped or count_over_time(sitelog:writes_stopped[1m:5s]) > 4
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "No node accepts writes. sitelog status says why."}

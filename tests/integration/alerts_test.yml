@@ -183,3 +183,26 @@ tests:
       - expr: count(ALERTS{alertname="SitelogRuleWeakened", alertstate="firing"})
         eval_time: 14m
         exp_samples: [{labels: '{}', value: 1}]
+
+  # Job sitelog-a is writable at every second evaluation for 4 minutes, and then recovers. Job sitelog-b has one failover.
+  - interval: 15s
+    input_series:
+      - series: 'up{job="sitelog-a", instance="n1"}'
+        values: 1x24
+      - series: 'sitelog_node_writable{job="sitelog-a", instance="n1"}'
+        values: 0 1 0 1 0 1 0 1 0 1 0 1 0 1 0 1x9
+      - series: 'up{job="sitelog-b", instance="n1"}'
+        values: 1x24
+      - series: 'sitelog_node_writable{job="sitelog-b", instance="n1"}'
+        values: 1x7 0 1x15
+    promql_expr_test:
+      - expr: count by (job) (count_over_time(ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}[119s]) == 8)
+        eval_time: 3m30s
+        exp_samples:
+          - {labels: '{job="sitelog-a"}', value: 1}
+      - expr: count_over_time(ALERTS{alertname="SitelogWritesStopped", alertstate="firing", job="sitelog-b"}[6m])
+        eval_time: 6m
+        exp_samples: []
+      - expr: ALERTS{alertname="SitelogWritesStopped"}
+        eval_time: 4m30s
+        exp_samples: []

@@ -19,6 +19,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
 | One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
 | While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |
+| Two parallel backups during a rebuild waited about 60 s for their sources' checkpoints (one run) | `backup` |
 
 ## Failed fault runs
 
@@ -33,6 +34,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - `CLIENT KILL` between different users, and after a backward step of the clock. A connection with TLS that is half-closed for minutes.
 - Alerts over TLS, and 13 of the 18 alerts on a real Prometheus. The package's units under systemd.
 - go-redis 9, Jedis and Lettuce, which neither Debian 12 nor conda-forge has. `LOG.READ` consumers of the examples under random faults.
+- The etcd runbooks with `etcdctl` after the latest fixes, and the manual repairs of `docs/storage.md`.
 
 ## Tried, and held
 

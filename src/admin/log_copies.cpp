@@ -49,6 +49,12 @@ std::vector<const NodeStatus*> list_reachable_statuses(const ClusterState& state
   return statuses;
 }
 
+bool has_unreachable_member(const ClusterState& state) {
+  return std::ranges::any_of(state.membership->get_rule().get_members(), [&](const rule::Member& member) {
+    return !state.get_node(member.name).is_reachable();
+  });
+}
+
 // Returns 0 for a node that nobody hears: it may have been destroyed. Likewise for a corrupt store or a
 // damaged log.
 Lsn find_held_lsn(const ClusterState& state, const NodeStatus* primary, const rule::Member& member) {
@@ -56,6 +62,8 @@ Lsn find_held_lsn(const ClusterState& state, const NodeStatus* primary, const ru
   const NodeStatus& status = node.status();
   if (!status.log_health().store_corruption().empty()) return {};
   if (consensus::has_repairable_log_damage(status, list_reachable_statuses(state))) return {};
+  // An unreachable member may have the only intact copy.
+  if (status.log_health().damaged_segment_count() != 0 && has_unreachable_member(state)) return {};
   const auto select_lsn = [&](const auto& log) {
     return member.ack_level == AckLevel::kReceived ? log.received_lsn() : log.flushed_lsn();
   };

@@ -39,6 +39,38 @@ std::string choose_record_command(const ClusterRecord& node_record,
   return is_lost ? "sitelog store rebuild" : kDiagnosticCommand;
 }
 
+// `store rebuild` refuses nodes of different histories. If `nodes` has such, marks those outside the history
+// of etcd's record, or of the newest record if etcd's does not decide, and advises the runbook.
+void advise_history_choice(const std::vector<consensus::NodeState>& nodes,
+                           const std::optional<ClusterRecord>& etcd_record, ClusterView& view) {
+  const auto list_conflicting_nodes = [&](const ClusterRecord& record, bool allows_successors) {
+    std::vector<std::string> names;
+    for (const consensus::NodeState& node : nodes) {
+      if (node.record.cluster_id() == record.cluster_id() && !consensus::is_successor(node.record, record) &&
+          !(allows_successors && consensus::is_successor(record, node.record))) {
+        names.push_back(node.name);
+      }
+    }
+    return names;
+  };
+  ClusterRecord record = make_view_from_nodes(nodes).record();
+  std::vector<std::string> names = list_conflicting_nodes(record, false);
+  if (names.empty()) return;
+  if (etcd_record && !list_conflicting_nodes(*etcd_record, true).empty()) {
+    record = *etcd_record;
+    names = list_conflicting_nodes(record, true);
+  }
+  for (NodeView& node : *view.mutable_nodes()) {
+    if (std::ranges::count(names, node.name()) == 0 || !node.status().log_conflict().empty()) continue;
+    node.mutable_status()->set_log_conflict(
+        fmt::format("this node's record is from another history than that of epoch {} with primary {}",
+                    record.epoch(), record.primary()));
+  }
+  *view.mutable_record() = record;
+  view.set_next_command(fmt::format(
+      R"(follow the runbook "Log conflict"; these nodes hold another history: {})", fmt::join(names, ", ")));
+}
+
 // For an etcd without a record, if no node in `nodes` has data. A node that has not answered may have some.
 void advise_initialization(const std::vector<consensus::NodeState>& nodes, ClusterView& view) {
   const std::vector<std::string> silent_names =
@@ -88,6 +120,7 @@ void check_view(const std::vector<consensus::NodeState>& nodes,
         view.record().version() != 0 || std::ranges::any_of(nodes, &consensus::NodeState::has_data);
     if (snapshot && !snapshot->record && !has_data) return advise_initialization(nodes, view);
     view.set_next_command(choose_record_command(view.record(), snapshot));
+    if (snapshot) advise_history_choice(nodes, snapshot->record, view);
   } else if (!hidden_names.empty() || nodes.empty()) {
     view.set_next_command(kDiagnosticCommand);
   } else if (view.last_resort() == consensus::LAST_RESORT_FORCE_PROMOTION) {

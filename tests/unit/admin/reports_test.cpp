@@ -114,6 +114,18 @@ TEST_F(ReportTest, DamagedLogIsNoCopyForASiteLoss) {
   EXPECT_EQ(survives_site_loss(), false);
 }
 
+TEST_F(ReportTest, UnreachableMemberMayHaveTheOnlyIntactLog) {
+  record.set_primary("main1");
+  nodes.front().status.set_commit_lsn(kEndLsn);
+  for (consensus::NodeState& node : nodes) {
+    node.status.mutable_log_health()->set_damaged_segment_count(1);
+    node.status.mutable_log_health()->set_repair_error("no peer has a copy");
+  }
+  EXPECT_EQ(report_status(make_state(), config, "f").json["survives_site_loss"], true);
+  nodes.erase(nodes.begin() + 4);
+  EXPECT_EQ(report_status(make_state(), config, "f").json["survives_site_loss"], false);
+}
+
 TEST_F(ReportTest, StatusDoesNotShowAnOlderHeartbeatAsLag) {
   nodes.front().status.set_received_lsn(kEndLsn + 8 * kMiB);
   set_acked_lsns({0, 0, 0, 0, 0, kEndLsn + 8 * kMiB - 100});
@@ -302,6 +314,37 @@ TEST_F(ReportTest, LastResortNeedsAViewThatThisHostConfirms) {
   EXPECT_EQ(get_record_advice(consensus::EtcdSnapshot{old_record}), "sitelog store rebuild");
   EXPECT_EQ(get_record_advice(consensus::EtcdSnapshot{record}), "sitelog doctor");
   EXPECT_EQ(get_record_advice(make_error("timeout")), "sitelog doctor");
+}
+
+TEST_F(ReportTest, NodesOfTwoHistoriesGetALogConflictInsteadOfARebuild) {
+  const consensus::ClusterRecord common_record = record;
+  add_epoch();
+  record.set_version(record.version() + 1);
+  consensus::ClusterRecord other_record = record;
+  other_record.set_version(record.version() + 1);
+  other_record.set_claim_id(record.claim_id() + 1);
+  other_record.mutable_history()->rbegin()->set_primary("main2");
+  nodes[0].record = record;
+  nodes[1].record = other_record;
+  nodes[2].record = common_record;
+  const auto check_conflicts = [&](const consensus::EtcdSnapshot& snapshot,
+                                   const std::vector<std::string>& expected_names,
+                                   std::uint64_t expected_version) {
+    consensus::ClusterView view = make_state().view;
+    view.set_last_resort(consensus::LAST_RESORT_CREATE_RECORD);
+    check_view(
+        nodes, [&] { return snapshot; }, view);
+    std::vector<std::string> names;
+    for (const consensus::NodeView& node : view.nodes()) {
+      if (!node.status().log_conflict().empty()) names.push_back(node.name());
+    }
+    EXPECT_EQ(names, expected_names);
+    EXPECT_EQ(view.record().version(), expected_version);
+    EXPECT_THAT(view.next_command(), HasSubstr("Log conflict"));
+  };
+  check_conflicts({record}, {"main2"}, record.version());
+  check_conflicts({common_record}, {"main1", "dr2"}, other_record.version());
+  check_conflicts({}, {"main1", "dr2"}, other_record.version());
 }
 
 TEST_F(ReportTest, RefusesInvalidMemberChanges) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <asio/connect.hpp>
 
-#include "config/address.h"
+#include "net/resolver_service.h"
 
 namespace sitelog::net {
 namespace {
@@ -25,29 +25,23 @@ DialAttempt::DialAttempt(asio::io_context& io_context, asio::thread_pool& handsh
       step_timeout_ticks_(step_timeout_ticks),
       hello_(std::move(hello)),
       on_outcome_(std::move(on_outcome)),
-      resolver_(io_context),
+      io_context_(io_context),
       sockets_(hello_.connection_count()),
       connections_(hello_.connection_count()),
       is_accepted_(hello_.connection_count()) {}
 
 void DialAttempt::start(const std::string& address) {
-  const auto parsed = config::parse_address(address);
-  if (!parsed) {
-    return asio::post(resolver_.get_executor(), [self = shared_from_this(), reason = parsed.error().message] {
-      self->finish(tl::unexpected(DialFailure{.reason = reason}));
-    });
-  }
-  resolver_.async_resolve(
-      parsed->host, std::to_string(parsed->port), asio::ip::tcp::resolver::numeric_service,
-      [this, self = shared_from_this()](const asio::error_code& error, const auto& endpoints) {
-        if (error || !on_outcome_) return finish(tl::unexpected(DialFailure{.reason = error.message()}));
-        endpoints_ = endpoints;
+  asio::use_service<ResolverService>(io_context_)
+      .start_lookup(address, weak_from_this(), [this](const ResolverService::Endpoints& endpoints) {
+        if (!on_outcome_) return;
+        if (!endpoints) return finish(tl::unexpected(DialFailure{.reason = endpoints.error().message}));
+        endpoints_ = *endpoints;
         connect_socket(0);
       });
 }
 
 void DialAttempt::connect_socket(std::size_t index) {
-  const auto socket = sockets_[index] = std::make_shared<Stream::Socket>(resolver_.get_executor());
+  const auto socket = sockets_[index] = std::make_shared<Stream::Socket>(io_context_);
   asio::async_connect(
       *socket, endpoints_,
       [this, self = shared_from_this(), index, socket](const asio::error_code& error, const auto&) {
@@ -132,7 +126,6 @@ void DialAttempt::finish(Outcome outcome) {
 
 void DialAttempt::cancel() {
   on_outcome_ = nullptr;
-  resolver_.cancel();
   asio::error_code ignored;
   for (const auto& socket : sockets_) {
     if (socket) socket->close(ignored);

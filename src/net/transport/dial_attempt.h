@@ -20,7 +20,7 @@ struct DialFailure {
 };
 
 // Opens `hello.connection_count()` connections to one address and completes their handshakes.
-// Not thread-safe. Pending operations keep it alive.
+// Not thread-safe. Pending socket operations keep it alive.
 class DialAttempt final : public ConnectionListener, public std::enable_shared_from_this<DialAttempt> {
  public:
   // The receiver must give each connection a new listener, or close it.
@@ -52,7 +52,7 @@ class DialAttempt final : public ConnectionListener, public std::enable_shared_f
   const unsigned step_timeout_ticks_;
   Hello hello_;
   std::function<void(Outcome)> on_outcome_;  // Empty once finished or cancelled.
-  asio::ip::tcp::resolver resolver_;
+  asio::io_context& io_context_;
   asio::ip::tcp::resolver::results_type endpoints_;       // Empty until the address is resolved.
   std::vector<std::shared_ptr<Stream::Socket>> sockets_;  // Set while the TCP connect is pending.
   ConnectionList connections_;

@@ -77,6 +77,10 @@ add_directed_mutation(keep_refuted_stop restarted_evidence_test src/consensus/re
   "is_heard_after(peer.process_end_time)" "false")
 add_progress_mutation(forget_checked_process restarted_evidence_test src/consensus/recovery/peer_table.cpp
   "received_lsn >= observation->received_lsn" "false")
+add_directed_mutation(ignore_flushed_log restarted_evidence_test src/consensus/recovery/peer_table.cpp
+  "< observation.flushed_lsn" "< Lsn{}")
+add_directed_mutation(ignore_acknowledged_log restarted_evidence_test src/consensus/recovery/peer_table.cpp
+  "< acked_log.flushed_lsn()" "< 0")
 add_directed_mutation(trust_rolled_back_voters restarted_evidence_test src/consensus/recovery/recovery_quorum.cpp
   "voters & ~amendment_holders" "0")
 add_mutation(ignore_added_voters src/consensus/recovery/recovery_quorum.cpp

@@ -52,6 +52,30 @@ class RestartedEvidenceTest : public StandardClusterTest {
     get_node(name).replace_disk(std::move(old_disk));
   }
 
+  // dr1 acknowledges log that the local standbys lack, and loses it. main then commits it behind a cut, and
+  // crashes. `is_dr1_heard` selects whether the monitors hear dr1 or only main1 report that log.
+  void roll_back_dr1_before_the_commit_of_its_log(bool is_dr1_heard) {
+    start_cluster_without_dr2();
+    run_for(200ms);
+    for (const char* name : {"main2", "main3", "main4", "dr1"}) add_cut("main1", name);
+    run_for(300ms);
+    auto old_disk = get_node("dr1").get_disk().make_copy(world_.random);
+    const char* silent_name = is_dr1_heard ? "main1" : "dr1";
+    add_cut(silent_name, "monitors");
+    add_cut("main1", "dr1", -1);
+    run_for(400ms);
+    for (const char* peer : {"dr1", "monitors"}) add_cut("main", peer);
+    add_cut(silent_name, "monitors", -1);
+    kill_processes("dr1");
+    world_.log_oracle.observe_undetectable_rollback("dr1");
+    get_node("dr1").replace_disk(std::move(old_disk));
+    start_processes("dr1");
+    for (const char* name : {"main2", "main3", "main4"}) add_cut("main1", name, -1);
+    run_for(1500ms);
+    kill_processes("main");
+    for (const char* peer : {"dr1", "monitors"}) add_cut("main", peer, -1);
+  }
+
   // The oracles check that the new epoch has every confirmed write.
   void expect_wait_for_main() {
     EXPECT_FALSE(wait_for_new_epoch(10s));
@@ -303,6 +327,16 @@ TEST_P(RestartedEvidenceTest, ObservedNewProcessDoesNotVouchForTheNextOne) {
   start_processes("dr1");
   EXPECT_FALSE(wait_for_new_epoch(10s));
   EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("dr1 restarted"));
+}
+
+TEST_P(RestartedEvidenceTest, CommitOnTheAcknowledgementOfARolledBackProcessLosesNoWrite) {
+  roll_back_dr1_before_the_commit_of_its_log(/*is_dr1_heard=*/true);
+  expect_wait_for_main();
+}
+
+TEST_P(RestartedEvidenceTest, CommitOnAnAcknowledgementThatOnlyThePrimaryReportedLosesNoWrite) {
+  roll_back_dr1_before_the_commit_of_its_log(/*is_dr1_heard=*/false);
+  expect_wait_for_main();
 }
 
 TEST_P(RestartedEvidenceTest, FailoverFollowsASilentPowerLossOfBothSites) {

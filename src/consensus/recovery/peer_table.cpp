@@ -210,7 +210,8 @@ void PeerTable::record_commit_observation(const ClusterRecord& record, const std
   const NodeStatus& status = peer.node_status.value();
   const Lsn received_lsn{status.received_lsn()};
   if (status.is_registered() && !status.is_log_unverified()) {
-    if (now_ >= next_observation_time_) peer.commit_observation = {status.epoch(), now_, received_lsn};
+    if (now_ >= next_observation_time_)
+      peer.commit_observation = {status.epoch(), now_, received_lsn, Lsn{status.flushed_lsn()}};
   } else if (const CommitObservation* observation = find_valid_observation(record, name);
              observation != nullptr && received_lsn >= observation->received_lsn) {
     peer.checked_process = {record.epoch(), status.incarnation()};
@@ -235,7 +236,22 @@ const PeerTable::CommitObservation* PeerTable::find_valid_observation(const Clus
   const Peer* node = find_peer(name);
   const bool is_valid = last_observation != nullptr && !last_observation->is_interrupted &&
                         (node == nullptr || last_observation->time >= node->min_observation_time);
-  return is_valid ? last_observation : nullptr;
+  return is_valid && !has_lost_flushed_log(record, name) ? last_observation : nullptr;
+}
+
+// Whether `name` has less log than it had flushed in the epoch of `record`. The primary keeps the
+// acknowledgements of an earlier process, so it can commit that log after the last observation.
+bool PeerTable::has_lost_flushed_log(const ClusterRecord& record, const std::string& name) const {
+  const NodeStatus* status = find_last_status(name);
+  if (status == nullptr) return false;
+  const CommitObservation& observation = find_peer(name)->commit_observation;
+  if (observation.epoch == record.epoch() && Lsn{status->received_lsn()} < observation.flushed_lsn)
+    return true;
+  const NodeStatus* primary = find_last_status(record.primary());
+  return primary != nullptr && primary->epoch() == record.epoch() &&
+         std::ranges::any_of(primary->primary().acked_logs(), [&](const AckedLog& acked_log) {
+           return acked_log.node() == name && status->received_lsn() < acked_log.flushed_lsn();
+         });
 }
 
 // A copy can take hours, so a node that returns empty or with old data is no better than one that stays away.

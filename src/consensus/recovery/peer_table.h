@@ -83,6 +83,7 @@ class PeerTable {
     std::uint64_t epoch = 0;
     TimePoint time;
     Lsn received_lsn;
+    Lsn flushed_lsn;
     bool is_interrupted = false;  // A long pause of this monitor followed, in which `epoch` could commit.
   };
   // What is known of the process that sent a node's last status.
@@ -116,6 +117,7 @@ class PeerTable {
   bool can_commit_unobserved(const ClusterRecord& record, const std::string& name) const;
   void record_observation_gaps(const ClusterRecord& record);
   const CommitObservation* find_valid_observation(const ClusterRecord& record, const std::string& name) const;
+  bool has_lost_flushed_log(const ClusterRecord& record, const std::string& name) const;
   bool is_node_lost(const std::string& name) const;
   const Peer* find_peer(const std::string& name) const;
 

@@ -2,6 +2,7 @@
 # use the active monitor, or else the one with the newest epoch that hears the most members.
 groups:
   - name: sitelog
+    interval: 5s  # SitelogWritesStopped counts evaluations.
     rules:
       # The targets of every job that has scraped a sitelog process. The name covers one that never has.
       - record: sitelog:up

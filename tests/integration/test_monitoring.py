@@ -39,6 +39,11 @@ def test_example_alerts_pass_their_unit_tests():
     run_promtool("test", "rules", REPOSITORY_ROOT / "tests/integration/alerts_test.yml")
 
 
+def test_example_alerts_are_evaluated_at_the_step_of_their_subqueries():
+    text = ALERTS_PATH.read_text()
+    assert re.findall(r"^    interval: (\w+)", text, re.MULTILINE) == re.findall(r"\[\w+:(\w+)\]", text) != []
+
+
 def test_metrics_are_valid_documented_and_cover_the_alerts(shared_cluster):
     wait_for_metrics(shared_cluster, cluster_failures_until_writes_stop=2)
     names = {"certificate_expiry_timestamp_seconds"}  # Only with TLS.

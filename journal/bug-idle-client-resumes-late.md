@@ -1,4 +1,4 @@
-# A request that started at the end of a failover resumed 1.85 s after the cluster
+# A request that started at the end of a failover resumed 1.85 s after the cluster (partly open)
 
 **Who found it.** A model-labelled tester of the clients.
 
@@ -12,9 +12,11 @@ redis-py client asks from a thread, so that a silent monitor does not delay a re
 
 **Rejected.** A timeout below 1 s fails `LOG.READ` with `BLOCK 1000`, and slow commits.
 
-**What remains.** Jedis and Lettuce have no example client, and still wait for their timeout. The manual says so.
+**What remains.** A stock client without the examples' code still waits for its timeout. That includes Jedis and Lettuce, which have no example client.
+A paused node can close no connection, so only the client can end the wait.
 
 **Cost.** A consumer that waits in `LOG.READ BLOCK` on the primary also asks the monitors at those intervals. Each redis-py reply costs one more poll of the
 socket, or one asyncio task, and each node-redis request one timer.
 
-**Test.** `test_clients_leave_a_silent_primary_before_their_timeout`.
+**Tests.** `test_clients_leave_a_silent_primary_before_their_timeout`, and `test_stock_client_leaves_a_silent_primary_before_its_timeout`,
+which is expected to fail. It uses redis-py's own `Sentinel`, because CI installs no Java client.

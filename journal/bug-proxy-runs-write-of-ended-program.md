@@ -9,12 +9,12 @@ and the held write then restored 1000. The first write's outcome was unknown, so
 
 **Fix, in part.** The redis-py examples kill their closed connections at a normal exit.
 
-**What remains.** A program that is killed, or cannot reach the node at its exit, and the JavaScript examples if they end before they reconnect:
-`process.exit()` runs no asynchronous hook.
+**What remains.** A program that is killed, or cannot reach the node at its exit, and the JavaScript examples if they end before they reconnect.
+`process.exit()` runs no asynchronous hook. A kill in `beforeExit` or `disconnect()` could cover their other exits, and was not tried.
 
 **Why the node cannot fix it.** Take two executions. In one, program A sends its write and is killed, B writes, and the proxy delivers A's
 write. In the other, A is alive and sends its write after B's. The node receives the same bytes at the same times, and must run A's write in the
-second. B sees no difference either. So a fix needs more input: a deadline in each write, with synchronised clocks, or an identity that A and B share.
+second. B sees no difference either. So a fix needs more input: a deadline in each write, in the node's time, or an identity that A and B share.
 The first is a new command. The second is the application's to supply, as stored connection ids, which the manual describes.
 
 **Rejected.** Killing all of the user's connections at start: it closes those of other running programs.

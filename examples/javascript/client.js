@@ -88,7 +88,7 @@ class FallbackConnector extends SentinelConnector {
 // ioredis replaces a lost connection without telling the program, and keeps a silent one.
 class FailoverClient extends Redis {
   #watchSocket; // The socket of the WATCH that guards the next EXEC.
-  #watchGuard = new WatchGuard();
+  #watchGuard = new WatchGuard(this);
   #trackedCommands = new WeakSet();
   #isLeavingNode = false;
   #connectionIds = new Map();
@@ -105,7 +105,7 @@ class FailoverClient extends Redis {
     }
     if (!pipeline && !this.#trackedCommands.has(command)) {
       this.#trackedCommands.add(command);
-      this.#watchGuard.trackCommands([[name, ...command.args]]);
+      this.#watchGuard.trackCommands([name]);
     }
     // Otherwise ioredis queues the command, and calls this again on the next connection.
     if (this.status === "ready" && this.stream.writable) {
@@ -116,7 +116,7 @@ class FailoverClient extends Redis {
   }
 
   multi(...parameters) {
-    return this.#guardBatch(super.multi(...parameters), [["exec"]]);
+    return this.#guardBatch(super.multi(...parameters), ["exec"]);
   }
 
   pipeline(...parameters) {
@@ -129,7 +129,7 @@ class FailoverClient extends Redis {
     batch.exec = (callback) => {
       if (batch._transactions > finalCommands.length) return exec.call(batch, callback);
       try {
-        this.#watchGuard.trackCommands([...batch._queue.map(({ name, args }) => [name, ...args]), ...finalCommands]);
+        this.#watchGuard.trackCommands([...batch._queue.map(({ name }) => name), ...finalCommands]);
       } catch (error) {
         return callback ? process.nextTick(callback, error) : Promise.reject(error);
       }

@@ -83,9 +83,9 @@ function interceptRequests(client, intercept) {
 }
 
 function guardWatches(client) {
-  const watchGuard = new WatchGuard();
+  const watchGuard = new WatchGuard(client);
   interceptRequests(client, (commands, sendRequest) => {
-    watchGuard.trackCommands(commands);
+    watchGuard.trackCommands(commands.map(([name]) => name));
     return sendRequest();
   });
   client._self.duplicate = function (overrides) {

@@ -12,7 +12,8 @@ import redis.asyncio.sentinel
 
 from client import (FAILOVER_CHECK_INTERVAL, LOST_WATCH_MESSAGE, RETRY_INTERVAL, SERVICE_NAME,
                     connect_monitors, copy_sentinel, enable_reset_on_close, expose_connection_error,
-                    get_closed_ids, is_redirect, is_retryable, record_closed_id)
+                    get_closed_ids, is_redirect, is_retryable, record_closed_id, register_exit_hook,
+                    reserve_failover_check, track_daemon_read)
 from client import Pipeline as BlockingPipeline
 
 
@@ -26,6 +27,7 @@ class Connection(redis.asyncio.sentinel.SentinelManagedConnection):  # type: ign
             await super().connect()
             await self.send_command("CLIENT", "ID")
             self.owner_pid = os.getpid()
+            register_exit_hook(self.owner_pid)
             self.client_id = await self.read_response()
         except BaseException:
             await self.disconnect()
@@ -52,21 +54,26 @@ class Connection(redis.asyncio.sentinel.SentinelManagedConnection):  # type: ign
     async def read_response(self, *arguments: Any, **options: Any) -> Any:
         failover_check = asyncio.create_task(self._abort_after_failover())
         try:
-            return await super().read_response(*arguments, **options)
+            with track_daemon_read(self):
+                return await super().read_response(*arguments, **options)
         finally:
             failover_check.cancel()
 
     async def _abort_after_failover(self) -> None:
         """Makes the pending read raise ConnectionError as soon as a monitor names another primary."""
-        pool = self.connection_pool
-        while pool.is_master:
-            await asyncio.sleep(FAILOVER_CHECK_INTERVAL)
-            with contextlib.suppress(redis.RedisError):
+        if not self.connection_pool.is_master:
+            return
+        sentinel = self.connection_pool.sentinel_manager
+        await asyncio.sleep(FAILOVER_CHECK_INTERVAL)
+        while True:
+            if reserve_failover_check(sentinel):
                 # A cancelled discovery could leave its reply on the monitor's connection.
-                address = await asyncio.shield(pool.sentinel_manager.discover_master(pool.service_name))
-                if address != (self.host, self.port) and self.is_connected:
-                    self._writer.transport.abort()
-                    return
+                await asyncio.shield(sentinel.refresh_primary_address())
+            else:
+                await asyncio.sleep(RETRY_INTERVAL)
+            if sentinel._primary_address != (self.host, self.port) and self.is_connected:
+                self._writer.transport.abort()
+                return
 
 
 class TlsConnection(Connection, redis.asyncio.SSLConnection):  # type: ignore[misc]
@@ -108,6 +115,7 @@ class Client(redis.asyncio.Redis):  # type: ignore[misc]
 
 class Sentinel(redis.asyncio.sentinel.Sentinel):  # type: ignore[misc]
     sentinels: list[Any]
+    next_check_time = 0.0
     _primary_address: Any = None
     _has_answer = False
 
@@ -128,6 +136,10 @@ class Sentinel(redis.asyncio.sentinel.Sentinel):  # type: ignore[misc]
             if attempt._has_answer or not self._primary_address:
                 raise
         return self._primary_address
+
+    async def refresh_primary_address(self) -> None:
+        with contextlib.suppress(redis.RedisError):
+            await self.discover_master(SERVICE_NAME)
 
 
 def connect_primary() -> Any:

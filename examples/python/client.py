@@ -1,9 +1,10 @@
 """Discovery and retries for the examples. docs/clients.md lists the $SITELOG_ variables."""
 
-import atexit
 import contextlib
 import copy
+import functools
 import math
+import multiprocessing.util
 import os
 import pathlib
 import socket
@@ -26,7 +27,7 @@ SERVICE_NAME = "sitelog"
 NODE_TIMEOUT = 2
 MONITOR_TIMEOUT = 0.4
 RETRY_INTERVAL = 0.1
-FAILOVER_CHECK_INTERVAL = 0.25  # Between discoveries while a request to the primary has no reply.
+FAILOVER_CHECK_INTERVAL = 0.25  # Between a Sentinel's discoveries while its primary's reply is late.
 RETRYABLE_CODES = ("NOQUORUM", "BUSY", "UNKNOWN", "REDIRECT", "TRYAGAIN")
 # redis-py turns READONLY and TRYAGAIN into classes of their own.
 RETRYABLE_TYPES = (redis.ConnectionError, redis.TimeoutError, redis.ReadOnlyError,
@@ -34,6 +35,8 @@ RETRYABLE_TYPES = (redis.ConnectionError, redis.TimeoutError, redis.ReadOnlyErro
 LOST_WATCH_MESSAGE = "the connection that sent WATCH is closed"
 # The ids of this process's closed connections, by host, port and user. A node may still hold their writes.
 closed_connection_ids: dict[tuple[str, int, str | None], set[int]] = {}
+# The connections on which a daemon thread awaits a reply. An exit does not wait for them.
+daemon_connections: set[Any] = set()
 
 
 def enable_reset_on_close(tcp_socket: Any) -> None:
@@ -64,6 +67,25 @@ def record_closed_id(connection: Any) -> None:
     connection.client_id = None
 
 
+@contextlib.contextmanager
+def track_daemon_read(connection: Any) -> Iterator[None]:
+    if threading.current_thread().daemon:
+        daemon_connections.add(connection)
+    try:
+        yield
+    finally:
+        daemon_connections.discard(connection)
+
+
+def reserve_failover_check(sentinel: Any) -> bool:
+    """Is true once per FAILOVER_CHECK_INTERVAL. Concurrent discoveries would each connect to a monitor."""
+    now = time.monotonic()
+    if now < sentinel.next_check_time:
+        return False
+    sentinel.next_check_time = now + FAILOVER_CHECK_INTERVAL
+    return True
+
+
 class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc]
     """Kills the closed connections on the node before a command, so that none of their writes follows it."""
 
@@ -80,6 +102,7 @@ class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc
             super().connect()
             self.send_command("CLIENT", "ID")
             self.owner_pid = os.getpid()
+            register_exit_hook(self.owner_pid)
             self.client_id = self.read_response()
         except BaseException:  # redis-py keeps a connection whose handshake was interrupted.
             self.disconnect()
@@ -104,7 +127,7 @@ class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc
         super().send_packed_command(*arguments, **options)
 
     def read_response(self, *arguments: Any, **options: Any) -> Any:
-        with disconnect_on_failure(self):
+        with disconnect_on_failure(self), track_daemon_read(self):
             is_primary_connection = self.is_connected and self.connection_pool.is_master
             if is_primary_connection and not self.can_read(FAILOVER_CHECK_INTERVAL):
                 self._wait_for_late_reply()
@@ -113,24 +136,14 @@ class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc
     def _wait_for_late_reply(self) -> None:
         """Raises TimeoutError after socket_timeout, or as soon as a monitor names another primary."""
         deadline = time.monotonic() + (self.socket_timeout or math.inf) - FAILOVER_CHECK_INTERVAL
-        has_failed_over, is_wait_over = threading.Event(), threading.Event()
-
-        def poll_monitors() -> None:
-            pool, address = self.connection_pool, (self.host, self.port)
-            while True:
-                with contextlib.suppress(redis.RedisError, ReferenceError):  # `pool` is a weak reference.
-                    if pool.sentinel_manager.discover_master(pool.service_name) != address:
-                        has_failed_over.set()
-                if is_wait_over.wait(FAILOVER_CHECK_INTERVAL):
-                    return
-
-        try:
-            threading.Thread(target=poll_monitors, daemon=True).start()  # A monitor must not delay the reply.
-            while not self.can_read(RETRY_INTERVAL):
-                if has_failed_over.is_set() or time.monotonic() > deadline:
-                    raise redis.TimeoutError(f"no reply from {self.host}:{self.port}")
-        finally:
-            is_wait_over.set()
+        sentinel = self.connection_pool.sentinel_manager
+        while True:
+            if reserve_failover_check(sentinel):  # A thread, because a monitor must not delay the reply.
+                threading.Thread(target=sentinel.refresh_primary_address, daemon=True).start()
+            if self.can_read(RETRY_INTERVAL):
+                return
+            if sentinel._primary_address != (self.host, self.port) or time.monotonic() > deadline:
+                raise redis.TimeoutError(f"no reply from {self.host}:{self.port}")
 
 
 class TlsConnection(Connection, redis.SSLConnection):  # type: ignore[misc]
@@ -213,6 +226,7 @@ class Sentinel(redis.sentinel.Sentinel):  # type: ignore[misc]
     """Names the last known nodes while the monitors are down. A deposed primary refuses commands."""
 
     sentinels: list[Any]
+    next_check_time = 0.0
     _primary_address: Any = None
     _standby_addresses: Any = ()
     _has_answer = False  # Set only on a result of copy_sentinel.
@@ -239,6 +253,10 @@ class Sentinel(redis.sentinel.Sentinel):  # type: ignore[misc]
                 raise
         return self._primary_address
 
+    def refresh_primary_address(self) -> None:
+        with contextlib.suppress(redis.RedisError):
+            self.discover_master(SERVICE_NAME)
+
     def discover_slaves(self, service_name: str) -> Any:
         attempt = copy_sentinel(self)
         addresses = super(Sentinel, attempt).discover_slaves(service_name)
@@ -259,14 +277,21 @@ def make_connection_options(timeout_seconds: float, retry_class: Any) -> dict[st
     return options
 
 
-@atexit.register
 def kill_closed_connections() -> None:
     """A proxy may still hold their writes, and the program's successor does not know their ids."""
+    for connection in daemon_connections.copy():
+        record_closed_id(connection)
     for (host, port, _), ids in list(closed_connection_ids.items()):
         if ids:
             options = make_connection_options(NODE_TIMEOUT, redis.retry.Retry)
             with contextlib.suppress(redis.RedisError), redis.Redis(host, port, **options) as node:
                 node.execute_command("CLIENT", "KILL", "ID", *ids)
+
+
+@functools.cache
+def register_exit_hook(pid: int) -> None:
+    """Acts once for each `pid`. Unlike an atexit hook, a finalizer also runs in a multiprocessing worker."""
+    multiprocessing.util.Finalize(None, kill_closed_connections, exitpriority=-1)
 
 
 def connect_monitors(sentinel_class: Any = Sentinel, retry_class: Any = redis.retry.Retry) -> Any:

@@ -141,19 +141,37 @@ def test_write_of_a_closed_connection_does_not_follow_a_later_write(make_cluster
 
 
 def read_value_after_late_write(cluster, start_program, exit_statement):
-    """A child ends with `exit_statement`. Its parent holds its socket, as a proxy does, and writes late."""
+    """A child runs `exit_statement`. Its parent holds its socket, as a proxy does, and writes late."""
     [value] = start_program(cluster, PYTHON, "-c", PYTHON_PROLOGUE + f"""
-import contextlib, os, signal, socket
+import contextlib, multiprocessing, os, signal, socket, threading, time
 key = f"successor-{{os.getpid()}}"
 parent_end, child_end = socket.socketpair()
-if os.fork() == 0:
+
+def open_connection():
     socket.socket.shutdown = lambda *_: None
     module.run_with_retry(primary, "PING")
     [connection] = primary.connection_pool._available_connections
     socket.send_fds(child_end, [b"1"], [connection._sock.fileno()])
-    connection.disconnect()  # As a timeout does.
     module.NODE_TIMEOUT = 60
+    return connection
+
+def close_connection():  # As a timeout does.
+    open_connection().disconnect()
+
+def run_worker():
+    worker = multiprocessing.get_context("fork").Process(target=close_connection)
+    worker.start()
+    worker.join()
+
+def start_daemon_read():
+    connection, is_reading = open_connection(), threading.Event()
+    connection.can_read = lambda *_: (is_reading.set(), time.sleep(3600))
+    threading.Thread(target=connection.read_response, daemon=True).start()
+    is_reading.wait()
+
+if os.fork() == 0:
     {exit_statement}
+    sys.exit()
 held_socket = socket.socket(fileno=socket.recv_fds(parent_end, 1, 1)[1][0])
 held_socket.settimeout(60)
 os.wait()
@@ -166,12 +184,14 @@ print(module.run_with_retry(primary, "GET", key).decode())
     return value
 
 
-def test_write_of_an_exited_program_does_not_follow_its_successor(shared_cluster, start_program):
-    assert read_value_after_late_write(shared_cluster, start_program, "sys.exit()") == "new"
+@pytest.mark.parametrize("statement", ["close_connection()", "run_worker()", "start_daemon_read()"])
+def test_write_of_an_exited_program_does_not_follow_its_successor(shared_cluster, start_program, statement):
+    assert read_value_after_late_write(shared_cluster, start_program, statement) == "new"
 
 
 def test_write_of_a_killed_program_does_not_follow_its_successor(shared_cluster, start_program):
-    value = read_value_after_late_write(shared_cluster, start_program, "os.kill(os.getpid(), signal.SIGKILL)")
+    value = read_value_after_late_write(shared_cluster, start_program,
+                                        "close_connection(), os.kill(os.getpid(), signal.SIGKILL)")
     with expect_known_bug("proxy-runs-write-of-ended-program", is_strict=False):  # It may get BUSY.
         assert value == "new"
 
@@ -409,11 +429,59 @@ asyncio.run(main())""", name) for name in ("client", "asyncio_client")]
         assert program.finish()[1:] == ["OK"]
 
 
+def test_stock_client_leaves_a_silent_primary_before_its_timeout(cluster, start_program):
+    """redis-py's own Sentinel, with the manual's settings, waits for its timeout as Jedis and Lettuce do."""
+    program = start_program(cluster, PYTHON, "-c", PYTHON_PROLOGUE + """
+monitors = module.connect_monitors(redis.sentinel.Sentinel)
+primary = monitors.master_for(module.SERVICE_NAME)
+print(module.run_with_retry(primary, "PING"), flush=True)
+sys.stdin.read()
+try:
+    print(primary.set("key", 1))
+except redis.RedisError as error:
+    print(type(error).__name__)
+""", "client")
+    program.wait_for_lines(1)
+    old_status = cluster.wait_until_writable()
+    cluster.pause_processes(old_status["primary"])
+    cluster.wait_for_new_epoch(old_status["epoch"])
+    [_, outcome] = program.finish()
+    with expect_known_bug("idle-client-resumes-late", is_strict=False):  # Another failover may close it.
+        assert outcome != "TimeoutError"
+
+
+def test_late_replies_share_their_discoveries(run_python):
+    """With TLS, a discovery for each late reply opens so many connections that requests time out."""
+    assert run_python("""
+import concurrent.futures, time
+REQUEST_COUNT = 20
+
+async def main():
+    pool, discovery_times = primary.connection_pool, []
+    pool.connection_kwargs["socket_timeout"] = 3600
+    command = ("LOG.READ", await complete(module.run_with_retry(primary, "POSITION")), "BLOCK", 1500)
+
+    def discover_primary(_):
+        discovery_times.append(time.monotonic())
+        address = pool.sentinel_manager._primary_address
+        return address if sys.argv[1] == "client" else complete(address)
+
+    pool.sentinel_manager.discover_master = discover_primary
+    with concurrent.futures.ThreadPoolExecutor(REQUEST_COUNT) as executor:
+        results = executor.map(lambda _: module.run_with_retry(primary, *command), range(REQUEST_COUNT))
+        await asyncio.gather(*map(complete, results))
+    check_count = (time.monotonic() - discovery_times[0]) / module.FAILOVER_CHECK_INTERVAL
+    print(len(discovery_times) <= 2 * REQUEST_COUNT + check_count)  # Each new connection needs one too.
+""") == ["True"]
+
+
 # `increment` returns "OK", or "aborted" if its transaction had no effect.
 SHARED_CLIENT_PROLOGUE = NODE_REDIS_IMPORT + """
 const openNodeRedis = () => new PrimaryConnection().getClient();
 const client = await CLIENT_EXPRESSION;
 const other = connectPrimary();
+const runInOtherTask = (await import("node:async_hooks")).AsyncResource.bind((action) => action());
+const watchAfterAwait = async () => (await client.ping(), client.watch(key));
 const key = `shared-${process.pid}`;
 const setKey = (name, value) => client.multi().set(name, String(value)).exec().then(
   (reply) => (reply ? "OK" : "aborted"),
@@ -437,22 +505,39 @@ def run_with_shared_client(request, shared_cluster, start_javascript):
 
 def test_transaction_is_refused_if_another_task_ended_its_watch(run_with_shared_client):
     assert run_with_shared_client("""
-        const { AsyncResource } = await import("node:async_hooks");
-        const runInOtherTask = AsyncResource.bind((action) => action());
-        const watchAfterAwait = async () => (await client.ping(), client.watch(key));
-        const cases = [
-          [() => setKey("unrelated", 1)],
-          [() => runInOtherTask(() => setKey("unrelated", 1))],
-          [() => runInOtherTask(() => setKey(key, 0))],
-          [() => runInOtherTask(() => client.unwatch())],
-          [() => runInOtherTask(increment)],
-          [() => runInOtherTask(() => setKey("unrelated", 1)), watchAfterAwait],
-        ];
-        for (const [endWatch, watchKey] of cases) {
-          const outcome = await increment(() => endWatch().then(() => other.set(key, 100)), watchKey);
+        const actions = [increment, () => setKey("unrelated", 1), () => setKey(key, 0),
+                         () => client.unwatch()];
+        for (const action of actions) {
+          const outcome = await increment(() => runInOtherTask(action).then(() => other.set(key, 100)));
           console.log(outcome, await other.get(key), await increment());
         }
-    """) == ["aborted 100 OK"] * 6
+    """) == ["aborted 100 OK"] * 4
+
+
+def test_transaction_is_refused_if_a_sibling_task_ended_its_watch(run_with_shared_client):
+    assert run_with_shared_client("""
+        const cancelWatch = () => client.watch("unrelated").then(() => client.unwatch());
+        for (const action of [cancelWatch, () => setKey("unrelated", 1)]) {
+          const outcome = increment(() => sibling.then(() => other.set(key, 100)));
+          const sibling = action();
+          console.log(await outcome, await other.get(key));
+        }
+    """) == ["aborted 100"] * 2
+
+
+@pytest.mark.parametrize("arguments", ['() => setKey("unrelated", 1).then(overwriteKey)',
+                                       "() => runInOtherTask(increment).then(overwriteKey), watchAfterAwait"],
+                         ids=["inherited-watch", "nested-watch"])
+def test_transaction_is_refused_if_its_context_does_not_show_the_ended_watch(
+        shared_cluster, start_javascript, arguments):
+    prologue = SHARED_CLIENT_PROLOGUE.replace("CLIENT_EXPRESSION", "connectPrimary()")
+    [outcome] = start_javascript(shared_cluster, prologue + f"""
+        const overwriteKey = () => other.set(key, 100);
+        await increment();
+        console.log(await increment({arguments}));
+    """).finish()
+    with expect_known_bug("shared-client-loses-watch"):
+        assert outcome == "aborted"
 
 
 def test_concurrent_tasks_on_one_client_lose_no_increment(run_with_shared_client):
@@ -476,7 +561,58 @@ def test_consecutive_transactions_of_one_task_are_not_refused(run_with_shared_cl
         await client.watch(key);
         await client.unwatch();
         console.log(await setKey(key, 5));
-    """) == ["OK OK OK", "OK OK", "OK OK OK", "OK"]
+        await client.watch([key, "limit"]);
+        console.log(await setKey(key, 5), await setKey("limit", 1));
+        await watchAfterAwait();
+        console.log(await setKey("dependent", 1), await setKey(key, 5));
+    """) == ["OK OK OK", "OK OK", "OK OK OK", "OK", "OK OK", "OK OK"]
+
+
+@pytest.fixture
+def run_with_watch_guard(shared_cluster, start_program):
+    prologue = f"""
+        import {{ setImmediate }} from "node:timers/promises";
+        import {{ WatchGuard }} from "{(EXAMPLES / "javascript/watch_guard.js").as_uri()}";"""
+    return lambda text: start_program(shared_cluster, "node", "--expose-gc", "--input-type=module", "--eval",
+                                      prologue + text).finish()
+
+
+def test_one_task_is_not_refused_whichever_function_sends_its_commands(run_with_watch_guard):
+    """Runs seeded trees of awaited function calls that use two clients. A WatchError fails the program."""
+    assert run_with_watch_guard("""
+        let seed = 1;
+        const chooseItem = (items) => items[(seed = (seed * 48271) % 2147483647) % items.length];
+        const clients = [{ isOpen: true }, { status: "ready" }];
+        const guards = clients.map((client) => new WatchGuard(client));
+        const batches = [["WATCH"], ["UNWATCH"], ["MULTI", "EXEC"], ["WATCH", "MULTI", "EXEC"]];
+        async function runFunction(depth) {
+          for (let count = chooseItem([1, 2, 3, 6]); count > 0; count--) {
+            const step = chooseItem(["send", "send", "microtask", "immediate", "call", "call"]);
+            if (step === "send") chooseItem(guards).trackCommands(chooseItem(batches));
+            if (step === "microtask") await null;
+            if (step === "immediate") await setImmediate();
+            if (step === "call" && depth > 0) await runFunction(depth - 1);
+          }
+        }
+        for (let count = 0; count < 3000; count++) await runFunction(4);
+        console.log(clients.length);
+    """) == ["2"]
+
+
+def test_watch_guard_retains_no_closed_client(run_with_watch_guard):
+    assert run_with_watch_guard("""
+        function abandonWatch() {
+          const client = { isOpen: true };
+          const guard = new WatchGuard(client);
+          guard.trackCommands(["WATCH"]);
+          client.isOpen = false;
+          return new WeakRef(guard);
+        }
+        const references = Array.from({ length: 100 }, abandonWatch);
+        await setImmediate();
+        gc();
+        console.log(references.filter((reference) => reference.deref()).length < 10);
+    """) == ["true"]
 
 
 def test_final_errors_of_node_redis_are_not_retryable(shared_cluster, start_javascript):

@@ -12,8 +12,8 @@ import redis.asyncio.sentinel
 
 from client import (FAILOVER_CHECK_INTERVAL, LOST_WATCH_MESSAGE, RETRY_INTERVAL, SERVICE_NAME,
                     connect_monitors, copy_sentinel, enable_reset_on_close, expose_connection_error,
-                    get_closed_ids, is_redirect, is_retryable, record_closed_id, register_exit_hook,
-                    reserve_failover_check, track_daemon_read)
+                    get_closed_ids, has_other_primary, is_redirect, is_retryable, record_closed_id,
+                    register_exit_hook, reserve_failover_check, track_daemon_read)
 from client import Pipeline as BlockingPipeline
 
 
@@ -71,7 +71,7 @@ class Connection(redis.asyncio.sentinel.SentinelManagedConnection):  # type: ign
                 await asyncio.shield(sentinel.refresh_primary_address())
             else:
                 await asyncio.sleep(RETRY_INTERVAL)
-            if sentinel._primary_address != (self.host, self.port) and self.is_connected:
+            if has_other_primary(sentinel, self) and self.is_connected:
                 self._writer.transport.abort()
                 return
 
@@ -139,7 +139,7 @@ class Sentinel(redis.asyncio.sentinel.Sentinel):  # type: ignore[misc]
 
     async def refresh_primary_address(self) -> None:
         with contextlib.suppress(redis.RedisError):
-            await self.discover_master(SERVICE_NAME)
+            self._primary_address = await self.discover_master(SERVICE_NAME)
 
 
 def connect_primary() -> Any:

@@ -86,6 +86,10 @@ def reserve_failover_check(sentinel: Any) -> bool:
     return True
 
 
+def has_other_primary(sentinel: Any, connection: Any) -> bool:
+    return sentinel._primary_address not in (None, (connection.host, connection.port))
+
+
 class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc]
     """Kills the closed connections on the node before a command, so that none of their writes follows it."""
 
@@ -142,7 +146,7 @@ class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc
                 threading.Thread(target=sentinel.refresh_primary_address, daemon=True).start()
             if self.can_read(RETRY_INTERVAL):
                 return
-            if sentinel._primary_address != (self.host, self.port) or time.monotonic() > deadline:
+            if has_other_primary(sentinel, self) or time.monotonic() > deadline:
                 raise redis.TimeoutError(f"no reply from {self.host}:{self.port}")
 
 
@@ -255,7 +259,7 @@ class Sentinel(redis.sentinel.Sentinel):  # type: ignore[misc]
 
     def refresh_primary_address(self) -> None:
         with contextlib.suppress(redis.RedisError):
-            self.discover_master(SERVICE_NAME)
+            self._primary_address = self.discover_master(SERVICE_NAME)
 
     def discover_slaves(self, service_name: str) -> Any:
         attempt = copy_sentinel(self)

@@ -20,6 +20,18 @@ class CorruptCandidateTest : public StandardClusterTest {
     }
     run_for(500ms);
   }
+
+  // The corrupt main1 reports at once to the switchover that replaces it, and the standbys after `delay`.
+  void delay_standby_reports(Duration delay) {
+    start_cluster();
+    set_stores_corrupt({"main1"});
+    ASSERT_TRUE(wait_until(12s, [&] { return get_record().fence_epoch() == 2; }));
+    const auto standbys = {"main2", "main3", "main4", "dr1", "dr2"};
+    for (const char* name : standbys) pause_processes(name);
+    run_for(delay);
+    for (const char* name : standbys) resume_processes(name);
+    ASSERT_TRUE(wait_until(3s, [&] { return get_record().epoch() == 2; }));
+  }
 };
 
 TEST_P(CorruptCandidateTest, SlowPrimaryIsReplacedByAnIntactStandby) {
@@ -53,6 +65,21 @@ TEST_P(CorruptCandidateTest, CorruptPrimaryIsReplacedOnceIntactMembersCanMeetThe
   EXPECT_THAT(get_record().primary(), AnyOf("main3", "main4"));
   EXPECT_EQ(get_last_cause(), "primary main2 had a corrupt store");
   EXPECT_TRUE(wait_for_confirmation(2s));
+}
+
+TEST_P(CorruptCandidateTest, SwitchoverWaitsForSlowReports) {
+  delay_standby_reports(800ms);
+  EXPECT_NE(get_record().primary(), "main1");
+  EXPECT_TRUE(wait_for_confirmation(2s));
+}
+
+TEST_P(CorruptCandidateTest, FailedSwitchoverIsRepeatedAfterABackoff) {
+  delay_standby_reports(3s);
+  ASSERT_EQ(get_record().primary(), "main1");
+  EXPECT_TRUE(wait_for_confirmation(2s));
+  EXPECT_FALSE(wait_for_new_epoch(30s));
+  ASSERT_TRUE(wait_for_new_epoch(35s));
+  EXPECT_NE(get_record().primary(), "main1");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CorruptCandidateTest, testing::Range<std::uint64_t>(1, 3));

@@ -89,6 +89,15 @@ TEST_P(RecurringStallTest, CutPrimaryWithPausingStandby) {
   expect_replacement(10s);
 }
 
+// The primary is unreachable at the end of each pause.
+TEST_P(RecurringStallTest, HungDiskWithPrimaryThatMostlyPauses) {
+  start_cluster();
+  hang_primary_disk();
+  run_for(300ms);  // The primary reports a pending commit before its first pause.
+  repeat_fault(make_pause("main1"), 1200ms, 1500ms);
+  expect_replacement(25s);
+}
+
 TEST_P(RecurringStallTest, FullDiskWithStallingLink) {
   start_cluster();
   repeat_fault(make_site_cut(), 700ms, 1400ms);

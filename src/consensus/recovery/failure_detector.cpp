@@ -17,6 +17,8 @@ constexpr Duration kImprovementDelay = 1500ms;
 constexpr Duration kMinImprovementDelay = 2 * kTickInterval;
 // Lets the other members find the same damage, and a primary that found it while running restart by itself.
 constexpr Duration kCorruptPrimaryDelay = 10s;
+// Replaces that delay after a switchover that chose the same primary again, because each one stops writes.
+constexpr Duration kCorruptPrimaryBackoff = 60s;
 
 Operation make_operation(std::string cause) {
   Operation operation;
@@ -202,9 +204,13 @@ std::optional<Operation> find_improvement(const RecoveryContext& context) {
 }
 
 // Returns a switchover from a primary with a corrupt store, if the intact members can meet the rule.
-std::optional<Operation> find_intact_replacement(const RecoveryContext& context) {
+std::optional<Operation> find_intact_replacement(const RecoveryContext& context,
+                                                 Duration corruption_duration) {
   const std::string& primary = context.record.primary();
   Operation operation = make_operation(fmt::format("primary {} had a corrupt store", primary));
+  const auto& history = context.record.history();
+  const bool is_retry = !history.empty() && history.rbegin()->cause() == operation.cause();
+  if (corruption_duration < (is_retry ? kCorruptPrimaryBackoff : kCorruptPrimaryDelay)) return std::nullopt;
   operation.set_replaced_primary(primary);
   const auto plan = probe_recovery(context, operation);
   if (!plan) return std::nullopt;
@@ -296,8 +302,9 @@ std::optional<Operation> FailureDetector::find_needed_recovery(const RecoveryCon
   }
   if (auto operation = is_committing(context) ? find_rule_restoration(context) : find_failover(context))
     return operation;
-  if (is_committing(context) && timers_.corruption.has_held_for(kCorruptPrimaryDelay)) {
-    if (auto operation = find_intact_replacement(context)) return operation;
+  if (is_committing(context) && timers_.corruption.has_held_for({})) {
+    if (auto operation = find_intact_replacement(context, timers_.corruption.get_duration()))
+      return operation;
   }
   return slow_primary_.find_replacement(context);
 }

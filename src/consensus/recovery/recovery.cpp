@@ -200,8 +200,9 @@ void Recovery::send_fetch_orders(const RecoveryContext& context, const RecoveryP
 bool Recovery::is_awaiting_reports(const RecoveryContext& context, const RecoveryPlan& plan,
                                    const NodeReports& reports) const {
   // Once the expected primary can meet the rule, a missing report costs only a voter, which is added later.
-  const Duration wait =
-      plan.can_meet_rule && plan.get_primary() == expected_primary_ ? kVoterWait : kReportWait;
+  Duration wait = plan.can_meet_rule && plan.get_primary() == expected_primary_ ? kVoterWait : kReportWait;
+  // The primary that is to be replaced may report long before its standbys have saved the fence.
+  if (plan.get_primary() == operation_.replaced_primary()) wait = kStallTimeout;
   // What a forced promotion leaves out is lost, so it waits longer.
   if (plan_timer_.has_held_for(operation_.accept_data_loss() ? kCommitSetWait : wait)) return false;
   return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {

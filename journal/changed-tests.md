@@ -73,15 +73,23 @@ Model-labelled testers who wrote none of these changes read them.
 | Expected failures that became ordinary tests | The same assertions or more, with the default timeout of 30 s, or 60 s for the damaged payload, in place of 4 to 15 s |
 | `test_forced_promotion_keeps_the_log_of_a_node_whose_store_does_not_open` cuts `dr1` from `dr2` | As strict. It failed once, when `dr1` had fetched the missing log from `dr2`, so that nothing was left to refuse. A delay of 4 s did not repeat that |
 | `LogOracle`, the mutation `trust_suspect`, and the simulated copy host, node and file system | As strict, or stricter |
-| `expect_wait_for_main` also expects `dr2`; the helper of `test_cluster_recovers_after_a_start_without_its_volumes` | Not reviewed; each adds an expectation |
+| `expect_wait_for_main` also expects `dr2`; the helper of `test_cluster_recovers_after_a_start_without_its_volumes` | Stricter: each adds an expectation and removes none |
+| The restorations above (`6a92850`, `8eaeb00`) | Stricter: they add faults and cases, and narrow two excuses and a skip |
 
 ## After `dcc257d`
 
-These rows are by the author of the changes.
+A model-labelled review, by a reviewer who wrote none of these changes, of every line that `tests/` lost between `08477e1` and `7f12b02`. The black box's `availability` did not change. The reviewer read the simulator's tests, the unit tests and the mutations, but did not run them.
 
-| Change | Why it is as strict |
+| Change | Verdict |
 |---|---|
-| `rule_weakened` [uses the nodes' LSNs](bug-rule-weakened-takes-voter-for-current.md). `test_behind_periods.py` replaces `test_restarted_site_is_lost_only_while_it_is_behind`, and a mutated history sets LSNs instead of positions | It excuses more than 0.2.0 only where a sample shows a restarted node without confirmed log |
-| `StandbyBecomesAVoterWithoutMonitorsAndRecoveryAwaitsIt` restarts every process again | It fails if a start forgets the amendment. The recovery now also needs a node of `main`, so a new test without etcd shows that `dr2` alone ends the wait. The version with pauses stays as a third test |
-| `test_addresses_are_updated_only_to_those_of_the_node` | It requires the expected refusal at the first attempt, both before and after it waits for writes to stop |
-| `test_node_cannot_acknowledge_under_another_name` writes to the actual primary | The same assertions; see the [failed runs](failed-fault-runs.md#two-tls-tests-on-two-cores) |
+| `rule_weakened` [uses the nodes' LSNs](bug-rule-weakened-takes-voter-for-current.md). `test_behind_periods.py` replaces `test_restarted_site_is_lost_only_while_it_is_behind`, and a mutated history sets LSNs | Necessary: the old check rejected a documented start of the rule, and excused a current node that no client had read. The timeout is the same. **Still narrower than 0.2.0:** it trusts the reported LSNs, and a node that was last seen behind stays excused while no sample shows it |
+| `StandbyBecomesAVoterWithoutMonitorsAndRecoveryAwaitsIt` restarts every process again | **Restored.** The recovery now also needs a node of `main`, so a second test without etcd shows that `dr2` alone ends the wait. The version with pauses stays as a third |
+| `test_addresses_are_updated_only_to_those_of_the_node` | **Restored.** It requires the expected refusal at the first attempt, both before and after writes stop |
+| `RunningMonitorsFailOverAfterEveryNodeLosesPowerSilently` became `RecoveryWaitsAfterEveryNodeLosesPowerSilently` | Necessary: the monitors and the disk are the same as in a rollback behind a cut, where that failover loses writes. That test no longer skips. **Availability is narrower:** the failover remains as [an expected failure](bug-no-failover-after-silent-power-loss.md) |
+| `test_shorter_unopened_log_resets_for_a_longer_unreadable_one` was removed | No other test had a wholly unreadable longer log. **Restored** as an ordinary test, which also requires a write and every payload. It waits only for the reset, because a node can log its blocker before it proceeds |
+| `test_node_with_an_unreadable_spare_rejoins` became a case of `test_only_remote_node_rejoins_if_the_cut_keeps_its_confirmed_log` | Stricter: it requires a write, the payloads and no reset |
+| Two of the six cases of `test_transaction_is_refused_if_another_task_ended_its_watch` became expected failures | **Narrower, and the old cases were right.** The guard that passed them refused correct programs, and was withdrawn. [The bug is open](bug-shared-client-loses-watch.md); the two cases now run only on ioredis |
+| `test_node_cannot_acknowledge_under_another_name` writes to the actual primary | As strict; see the [failed runs](failed-fault-runs.md#two-tls-tests-on-two-cores) |
+| Expected failures that became ordinary tests: the promotion without a log volume, the destroyed owner file, the shared monitor connections, `StandbyWithTheSameDamageCatchesUp` | The same assertions. The first has four more faults, and the default timeout of 30 s in place of 6 s |
+| `node_storage_test` also damages or removes `second-owner` | Necessary: one intact owner file now suffices. Each old expectation remains |
+| `recovery_plan_test`, `reset_guard_test`, `replica_test`, `digest_worker_test`, `log_repair_test`, `slow_source_test`, `read_value_after_late_write`, the disk faults, the simulated network, the mutations `trust_silent_primary` and `replace_own_damaged_frame` | As strict: new signatures or fields, moved code, or options that are off by default |

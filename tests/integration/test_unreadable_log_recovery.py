@@ -70,6 +70,22 @@ def test_unopened_log_resets_for_one_that_can_read_all_of_it(make_cluster, start
     assert_node_payloads(cluster, "main2", positions | new_positions)
 
 
+def test_shorter_unopened_log_resets_for_a_longer_unreadable_one(make_cluster, start_program):
+    """Every read of the segments of dr1 fails."""
+    cluster = make_cluster(has_disk_faults=True)
+    positions, _ = write_old_transfers(cluster)
+    cluster.kill_processes("dr2")
+    positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    cluster.kill_processes("dr1")
+    flip_bit(find_manifest(cluster, "dr2"), 20)
+    cluster.disks.set_fault("fail_read", "dr1", path_prefix="log/0")
+    for name in DR_NODES:
+        start_unopened_node(cluster, start_program, name)
+    wait_until(lambda: list_reset_nodes(cluster), "a remote node has reset", timeout=BLOCKER_TIMEOUT)
+    confirm_write(cluster, "later")
+    assert_node_payloads(cluster, "main2", positions)
+
+
 @pytest.mark.parametrize("dr2_fault", ["manifest", "sector"])
 def test_writes_resume_although_each_unopened_remote_node_has_log_that_the_other_lacks(
         make_cluster, start_program, dr2_fault):

@@ -12,6 +12,24 @@ target_compile_definitions(test_support INTERFACE SITELOG_SOURCE_DIRECTORY="${PR
 add_library(unit_main STATIC unit_main.cpp)
 target_link_libraries(unit_main PUBLIC GTest::gmock)
 
+# Adds the GoogleTest executable `target` as the test `name`, or as `name`_0, `name`_1 and so on if the
+# variable `target`_shard_count is set. The remaining arguments are environment variables.
+function(add_sharded_test name target)
+  if(NOT DEFINED ${target}_shard_count)
+    add_test(NAME ${name} COMMAND ${target})
+    set_tests_properties(${name} PROPERTIES ENVIRONMENT "${ARGN}")
+    return()
+  endif()
+  math(EXPR last_shard "${${target}_shard_count} - 1")
+  foreach(shard RANGE ${last_shard})
+    add_test(NAME ${name}_${shard} COMMAND ${target})
+    set(environment GTEST_TOTAL_SHARDS=${${target}_shard_count} GTEST_SHARD_INDEX=${shard} ${ARGN})
+    set_tests_properties(${name}_${shard} PROPERTIES ENVIRONMENT "${environment}")
+  endforeach()
+endfunction()
+
+set(store_test_shard_count 4)  # It takes over 10 minutes with ThreadSanitizer.
+
 # The files under unit/<module>/ become the executable <module>_test.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
 foreach(directory ${unit_directories})
@@ -19,8 +37,7 @@ foreach(directory ${unit_directories})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
   add_executable(${module}_test ${sources})
   target_link_libraries(${module}_test PRIVATE sitelog_${module} test_support unit_main rapidcheck)
-  add_test(NAME ${module}_test COMMAND ${module}_test)
-  set_tests_properties(${module}_test PROPERTIES ENVIRONMENT RC_PARAMS=seed=1)
+  add_sharded_test(${module}_test ${module}_test RC_PARAMS=seed=1)
 endforeach()
 
 file(GLOB subdirectory_lists CONFIGURE_DEPENDS */CMakeLists.txt)

@@ -18,24 +18,15 @@ add_test(NAME simulator_seed_803317 COMMAND simulator --first-seed 803317 --seed
 add_test(NAME simulator_seed_804956 COMMAND simulator --first-seed 804956 --seeds 1)
 
 # These take minutes, so each of their seeds is a test of its own.
-set(site_return_shard_count 10)
-set(site_loss_rule_shard_count 4)
+set(site_return_test_shard_count 10)
+set(site_loss_rule_test_shard_count 4)
 
 file(GLOB names CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.cpp)
 list(TRANSFORM names REPLACE "_test\\.cpp$" "")
 foreach(name ${names})
   add_executable(${name}_test ${name}_test.cpp)
   target_link_libraries(${name}_test PRIVATE simulator_library GTest::gmock_main)
-  if(NOT DEFINED ${name}_shard_count)
-    add_test(NAME simulator_${name} COMMAND ${name}_test)
-    continue()
-  endif()
-  math(EXPR last_shard "${${name}_shard_count} - 1")
-  foreach(shard RANGE ${last_shard})
-    add_test(NAME simulator_${name}_${shard} COMMAND ${name}_test)
-    set_tests_properties(simulator_${name}_${shard} PROPERTIES ENVIRONMENT
-                         "GTEST_TOTAL_SHARDS=${${name}_shard_count};GTEST_SHARD_INDEX=${shard}")
-  endforeach()
+  add_sharded_test(simulator_${name} ${name}_test)
 endforeach()
 target_link_libraries(prediction_test PRIVATE sitelog_admin)
 

@@ -16,7 +16,8 @@ namespace sitelog {
 namespace {
 
 constexpr std::size_t kMaxQueuedLineCount = 4096;
-constexpr std::chrono::seconds kFlushTimeout{1};
+constexpr std::chrono::seconds kFlushTimeout{1};  // Without a written line.
+constexpr int kMaxFlushWaitCount = 10;
 
 std::string format_time(std::chrono::system_clock::time_point time) {
   const auto whole_seconds = std::chrono::floor<std::chrono::seconds>(time);
@@ -53,7 +54,11 @@ class StandardErrorSink final : public spdlog::sinks::base_sink<spdlog::details:
     std::unique_lock lock(flush_mutex_);
     is_flushed_ = false;
     spdlog::default_logger_raw()->flush();
-    flush_completion_.wait_for(lock, kFlushTimeout, [this] { return is_flushed_; });
+    for (int wait_count = 0; wait_count < kMaxFlushWaitCount; ++wait_count) {
+      const std::uint64_t old_count = written_count_;
+      if (flush_completion_.wait_for(lock, kFlushTimeout, [this] { return is_flushed_; })) return;
+      if (written_count_ == old_count) return;
+    }
   }
 
  private:
@@ -63,7 +68,7 @@ class StandardErrorSink final : public spdlog::sinks::base_sink<spdlog::details:
                                               dropped_count - reported_count_);
       if (write_line({"", spdlog::level::warn, message})) reported_count_ = dropped_count;
     }
-    if (!write_line(event)) ++failed_count_;
+    ++(write_line(event) ? written_count_ : failed_count_);
   }
 
   void flush_() override {
@@ -84,6 +89,7 @@ class StandardErrorSink final : public spdlog::sinks::base_sink<spdlog::details:
     return true;
   }
 
+  std::atomic<std::uint64_t> written_count_ = 0;
   std::atomic<std::uint64_t> failed_count_ = 0;
   std::uint64_t reported_count_ = 0;
   std::mutex flush_mutex_;

@@ -18,7 +18,8 @@ std::unique_ptr<spdlog::formatter> make_json_formatter(std::string process_name)
 // threads start.
 void start_json_logging(std::string process_name);
 
-// Waits until the queued lines are written, but for at most one second. Call it before the process ends.
+// Waits until the queued lines are written, for at most 10 s, or 1 s without progress. Call it before the
+// process ends.
 void flush_logging();
 
 std::uint64_t get_dropped_log_line_count();

@@ -35,12 +35,13 @@ int log_into_full_pipe() {
   return descriptors[0];
 }
 
-void fail_check_after_the_reader_resumes() {
+void fail_check_after_the_reader_resumes(useconds_t read_delay_us = 0) {
   const int output_descriptor = dup(STDERR_FILENO);
   const int input_descriptor = log_into_full_pipe();
   if (fork() == 0) {
     close(STDERR_FILENO);
     while (splice(input_descriptor, nullptr, output_descriptor, nullptr, 1 << 16, 0) > 0) {
+      usleep(read_delay_us);
     }
     _exit(0);
   }
@@ -57,6 +58,11 @@ TEST(JsonLogDeathTest, FatalMessageFollowsTheCountOfDroppedLines) {
   EXPECT_DEATH(fail_check_after_the_reader_resumes(),
                testing::AllOf(testing::HasSubstr("log lines that standard error did not accept"),
                               testing::HasSubstr("the last message")));
+}
+
+// The queue holds six times as much as the pipe, so the reader needs over a second.
+TEST(JsonLogDeathTest, FatalMessageReachesASlowReader) {
+  EXPECT_DEATH(fail_check_after_the_reader_resumes(/*read_delay_us=*/250'000), "the last message");
 }
 
 }  // namespace

@@ -39,6 +39,12 @@ std::string choose_record_command(const ClusterRecord& node_record,
   return is_lost ? "sitelog store rebuild" : kDiagnosticCommand;
 }
 
+void copy_primary(const ClusterView& source, ClusterView& view) {
+  view.set_serving_primary(source.serving_primary());
+  view.set_is_writable(source.is_writable());
+  view.set_reason(source.reason());
+}
+
 // `store rebuild` refuses nodes of different histories. If `nodes` has such, marks those outside the history
 // of etcd's record, or of the newest record if etcd's does not decide, and advises the runbook.
 void advise_history_choice(const std::vector<consensus::NodeState>& nodes,
@@ -67,6 +73,12 @@ void advise_history_choice(const std::vector<consensus::NodeState>& nodes,
                     record.epoch(), record.primary()));
   }
   *view.mutable_record() = record;
+  std::vector<consensus::NodeState> history_nodes = nodes;
+  std::erase_if(history_nodes,
+                [&](const consensus::NodeState& node) { return std::ranges::count(names, node.name) > 0; });
+  if (const ClusterView history_view = make_view_from_nodes(history_nodes);
+      !history_view.serving_primary().empty())
+    copy_primary(history_view, view);
   view.set_next_command(fmt::format(
       R"(follow the runbook "Log conflict"; these nodes hold another history: {})", fmt::join(names, ", ")));
 }
@@ -106,9 +118,7 @@ void check_view(const std::vector<consensus::NodeState>& nodes,
                                             fmt::join(hidden_names, ", "));
     if (view.serving_primary().empty() && !direct_view.serving_primary().empty() &&
         direct_view.record().fence_epoch() == view.record().fence_epoch()) {
-      view.set_serving_primary(direct_view.serving_primary());
-      view.set_is_writable(direct_view.is_writable());
-      view.set_reason(direct_view.reason());
+      copy_primary(direct_view, view);
       if (view.discovery_refusal().empty()) view.set_discovery_refusal(problem);
     }
     if (!view.is_writable()) view.mutable_reason()->append("; " + problem);

@@ -345,6 +345,16 @@ TEST_F(ReportTest, NodesOfTwoHistoriesGetALogConflictInsteadOfARebuild) {
   check_conflicts({record}, {"main2"}, record.version());
   check_conflicts({common_record}, {"main1", "dr2"}, other_record.version());
   check_conflicts({}, {"main1", "dr2"}, other_record.version());
+
+  // The other history has the highest fence, but the primary of etcd's history is in service.
+  nodes[0].status.set_epoch(record.epoch());
+  nodes[1].record.set_fence_epoch(record.epoch() + 1);
+  consensus::ClusterView view = make_state().view;
+  ASSERT_EQ(view.serving_primary(), "");
+  view.set_last_resort(consensus::LAST_RESORT_CREATE_RECORD);
+  check_view(
+      nodes, [&] { return consensus::EtcdSnapshot{record}; }, view);
+  EXPECT_EQ(view.serving_primary(), "main1");
 }
 
 TEST_F(ReportTest, RefusesInvalidMemberChanges) {

@@ -28,7 +28,9 @@ function(add_sharded_test name target)
   endforeach()
 endfunction()
 
-set(store_test_shard_count 4)  # It takes over 10 minutes with ThreadSanitizer.
+# These take minutes with ThreadSanitizer.
+set(node_test_shard_count 2)
+set(store_test_shard_count 4)
 
 # The files under unit/<module>/ become the executable <module>_test.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)

@@ -424,7 +424,7 @@ asyncio.run(main())""", name) for name in ("client", "asyncio_client")]
     """))
     for program in programs:
         program.wait_for_lines(1)
-    cluster.pause_processes("main1")
+    cluster.pause_processes(cluster.get_status()["primary"])
     for program in programs:
         assert program.finish()[1:] == ["OK"]
 

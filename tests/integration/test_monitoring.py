@@ -1,5 +1,6 @@
 """Metrics, health checks, logs and the example alerts."""
 
+import contextlib
 import datetime
 import json
 import math
@@ -95,7 +96,12 @@ def test_monitor_without_the_record_omits_the_metrics_that_need_it(cluster):
     wait_until(lambda: record_metrics <= fetch_metrics(cluster, "monitor1").keys(), "monitor1 has the record")
     cluster.kill_processes("etcd", "monitor1")
     cluster.start_processes("monitor1")
-    wait_until(lambda: fetch_path(cluster, "monitor1", "/metrics")[0] == 200, "monitor1 serves its metrics")
+
+    def is_serving():
+        with contextlib.suppress(ConnectionRefusedError):  # The HTTP port opens last.
+            return fetch_path(cluster, "monitor1", "/metrics")[0] == 200
+
+    wait_until(is_serving, "monitor1 serves its metrics")
     assert not record_metrics & fetch_metrics(cluster, "monitor1").keys()
 
 

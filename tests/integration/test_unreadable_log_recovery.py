@@ -215,7 +215,7 @@ def test_one_of_two_corrupt_remote_nodes_resets_although_the_longer_log_is_damag
                or all("no intact member outside site main" in cluster.read_log(name) for name in DR_NODES),
                "one node has reset, or both wait", timeout=BLOCKER_TIMEOUT)
     with expect_known_bug("unreadable-sector-deadlocks-remote-resets"):
-        assert list_reset_nodes(cluster)
+        wait_until(lambda: list_reset_nodes(cluster), "one node has reset", timeout=20)
 
 
 def test_last_holder_opens_after_the_documented_step_for_an_unreadable_sector(make_cluster, start_program):

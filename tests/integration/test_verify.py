@@ -63,6 +63,11 @@ def test_verify_compares_the_other_nodes_while_one_disk_hangs(make_cluster):
     cluster = make_cluster(has_disk_faults=True, settings={"storage.payload_storage": "blob"})
     cluster.disks.set_fault("stall", "main4", path_prefix="store")
     write_transfers(cluster.connect_primary(), "transfer", mebibytes=24)  # The applier blocks in the store.
-    report = cluster.run_json_command("verify", "--timeout", "20s", check=False)
-    assert set(report["unverified_nodes"]) <= {"main4"}
-    assert not report["different_nodes"]
+
+    def is_only_main4_unverified():
+        """A healthy node that stalls for 1 s during a hold is rightly unverified too."""
+        report = cluster.run_json_command("verify", "--timeout", "20s", check=False)
+        assert not report["different_nodes"]
+        return set(report["unverified_nodes"]) == {"main4"}
+
+    wait_until(is_only_main4_unverified, "verify compares the other nodes", timeout=60)

@@ -6,6 +6,8 @@
 
 **Cause.** The fix for a saturated link counts samples at a step of 5 s, so one sample of a slower evaluation counted several times.
 
-**Fix.** The rule group sets its own interval of 5 s. It has no cost.
+**Fix.** The count applies only if writes stopped repeatedly, or the alert already fires. It has no cost.
 
-**Test.** `test_example_alerts_are_evaluated_at_the_step_of_their_subqueries` checks the file; the reproduction needs a running Prometheus.
+**Failed attempt.** An interval of 5 s for the rule group [left the same fault for slow scrapes](bug-slow-scrape-fires-writes-stopped-alert.md).
+
+**Test.** `slow_alerts_test.yml`.

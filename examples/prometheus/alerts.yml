@@ -2,7 +2,6 @@
 # use the active monitor, or else the one with the newest epoch that hears the most members.
 groups:
   - name: sitelog
-    interval: 5s  # SitelogWritesStopped counts evaluations.
     rules:
       # The targets of every job that has scraped a sitelog process. The name covers one that never has.
       - record: sitelog:up
@@ -32,9 +31,13 @@ groups:
       - record: sitelog:writes_stopped
         expr: count by (job) (sitelog:up) unless count by (job) (sitelog_node_writable == 1)
 
-      # Behind a saturated link, the primary is writable for about 2 s after each acknowledgement.
+      # Behind a saturated link, the primary is writable for about 2 s after each acknowledgement. A slow scrape
+      # repeats one sample, so the count applies only to recurring outages, and to one that has fired the alert.
       - alert: SitelogWritesStopped
-        expr: sitelog:writes_stopped or count_over_time(sitelog:writes_stopped[1m:5s]) > 4
+        expr: >
+          sitelog:writes_stopped
+          or (count_over_time(sitelog:writes_stopped[1m:5s]) > 4 and on (job)
+              (changes(sitelog_node_writable[1m]) > 2 or ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}))
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "No node accepts writes. sitelog status says why."}

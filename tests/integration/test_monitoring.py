@@ -38,11 +38,7 @@ def list_writable_nodes(cluster):
 def test_example_alerts_pass_their_unit_tests():
     run_promtool("check", "config", "--syntax-only", ALERTS_PATH.with_name("prometheus.yml"))
     run_promtool("test", "rules", REPOSITORY_ROOT / "tests/integration/alerts_test.yml")
-
-
-def test_example_alerts_are_evaluated_at_the_step_of_their_subqueries():
-    text = ALERTS_PATH.read_text()
-    assert re.findall(r"^    interval: (\w+)", text, re.MULTILINE) == re.findall(r"\[\w+:(\w+)\]", text) != []
+    run_promtool("test", "rules", REPOSITORY_ROOT / "tests/integration/slow_alerts_test.yml")
 
 
 def test_metrics_are_valid_documented_and_cover_the_alerts(shared_cluster):

@@ -1,10 +1,13 @@
 #include "admin/operation_preconditions.h"
 
 #include <algorithm>
+#include <functional>
+#include <map>
 #include <thread>
 
 #include "admin/address_change.h"
 #include "base/system.h"
+#include "node/opening_report_delay.h"
 
 namespace sitelog::admin {
 namespace {
@@ -14,6 +17,9 @@ using consensus::Member;
 constexpr Duration kRestartTimeout = 10s;
 constexpr Duration kRestartPollInterval = 50ms;
 constexpr Duration kConnectionProbeTimeout = 5s;  // Exceeds the node's own timeout for the attempt.
+// The margin is for a monitor to connect and to receive a report.
+constexpr Duration kObservationDuration = node::kOpeningReportDelay + 500ms;
+constexpr Duration kObservationInterval = 100ms;
 
 struct ObservedNode {
   std::string observer;
@@ -49,25 +55,59 @@ std::vector<ObservedNode> observe_nodes(const ClusterClient& client, consensus::
   return nodes;
 }
 
-// Returns an entry for each member that answers this host, but cannot open its data.
-std::vector<consensus::NodeView> fetch_unopened_nodes(const ClusterClient& client,
-                                                      const ClusterState& state) {
-  auto nodes = map_in_parallel(state.view.record().configuration().members(), [&](const Member& member) {
-    node::NodeRequest request;
-    request.mutable_get_state();
-    const node::NodeResponse response =
-        client.connect(member.name(), member.peer_address())
-            .and_then([&](const std::unique_ptr<net::RpcClient>& connection) {
-              return connection->call_message<node::NodeResponse>(request, kProbeTimeout);
-            })
-            .value_or(node::NodeResponse{});
-    consensus::NodeView node;
-    node.set_name(member.name());
-    node.set_unopened_end_epoch(response.unopened_store().max_data_end_epoch());
-    node.set_unopened_end_lsn(response.unopened_store().max_data_end_lsn());
-    return node;
+// Returns an entry with the end of the data that `member` cannot open, if it answers this host in that way.
+consensus::NodeView probe_unopened_node(const ClusterClient& client, const Member& member) {
+  node::NodeRequest request;
+  request.mutable_get_state();
+  const node::NodeResponse response =
+      client.connect(member.name(), member.peer_address())
+          .and_then([&](const std::unique_ptr<net::RpcClient>& connection) {
+            return connection->call_message<node::NodeResponse>(request, kProbeTimeout);
+          })
+          .value_or(node::NodeResponse{});
+  consensus::NodeView node;
+  node.set_name(member.name());
+  node.set_unopened_end_epoch(response.unopened_store().max_data_end_epoch());
+  node.set_unopened_end_lsn(response.unopened_store().max_data_end_lsn());
+  return node;
+}
+
+// Returns the entries that show a running process, from repeated queries of each member and each monitor. One
+// query could fall into the time in which a node that starts or restarts has a closed port.
+std::vector<consensus::NodeView> poll_running_nodes(const ClusterClient& client, const ClusterState& state) {
+  using NodeViews = std::vector<consensus::NodeView>;
+  std::vector<std::function<NodeViews()>> queries;
+  for (const Member& member : state.view.record().configuration().members())
+    queries.emplace_back([&] { return NodeViews{probe_unopened_node(client, member)}; });
+  queries.emplace_back([&] {
+    NodeViews nodes;
+    for (const consensus::NodeState& node_state : fetch_node_states(client)) {
+      consensus::NodeView& node = nodes.emplace_back();
+      node.set_name(node_state.name);
+      node.set_is_reachable(true);
+      *node.mutable_status() = node_state.status;
+    }
+    return nodes;
   });
-  std::erase_if(nodes, [](const consensus::NodeView& node) { return node.unopened_end_lsn() == 0; });
+  for (const config::ProcessConfig& monitor : client.get_config().monitors) {
+    queries.emplace_back([&] {
+      const consensus::ClusterView view = client.fetch_view(monitor).value_or(consensus::ClusterView{});
+      return NodeViews(view.nodes().begin(), view.nodes().end());
+    });
+  }
+  const TimePoint deadline = get_time() + kObservationDuration;
+  const auto results = map_in_parallel(queries, [&](const std::function<NodeViews()>& query) {
+    std::map<std::string, consensus::NodeView> last_nodes;
+    do {
+      std::this_thread::sleep_for(kObservationInterval);
+      for (const consensus::NodeView& node : query())
+        if (node.is_reachable() || node.unopened_end_lsn() != 0) last_nodes[node.name()] = node;
+    } while (get_time() < deadline);
+    return last_nodes;
+  });
+  NodeViews nodes;
+  for (const auto& last_nodes : results)
+    for (const auto& [name, node] : last_nodes) nodes.push_back(node);
   return nodes;
 }
 
@@ -155,9 +195,15 @@ Result<> check_connections(const ClusterClient& client, const ClusterState& stat
 
 Result<> depose_old_primary(const ClusterClient& client, const ClusterState& state,
                             consensus::Operation& operation) {
-  auto unopened_nodes = std::async(std::launch::async, [&] { return fetch_unopened_nodes(client, state); });
-  const std::vector<ObservedNode> nodes = observe_nodes(client, operation);
-  for (const consensus::NodeView& node : unopened_nodes.get()) *operation.add_unreachable_nodes() = node;
+  auto running_nodes = std::async(std::launch::async, [&] { return poll_running_nodes(client, state); });
+  std::vector<ObservedNode> nodes = observe_nodes(client, operation);
+  for (const consensus::NodeView& node : running_nodes.get()) {
+    if (!node.is_reachable()) {
+      *operation.add_unreachable_nodes() = node;
+    } else if (std::ranges::count(nodes, node.name(), &ObservedNode::name) == 0) {
+      nodes.push_back({"this host or a monitor", node.name(), node.status()});
+    }
+  }
   for (const ObservedNode& node : nodes) {
     if (std::ranges::count(operation.observed_nodes(), node.name, &consensus::NodeView::name) != 0) continue;
     consensus::NodeView& entry = *operation.add_observed_nodes();

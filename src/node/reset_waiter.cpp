@@ -9,12 +9,10 @@
 #include <thread>
 
 #include "base/system.h"
-#include "base/text.h"
+#include "base/timing.h"
 #include "consensus/record/record.h"
 #include "log/end_position.h"
 #include "net/periodic_timer.h"
-#include "node/admin/node_rpc.pb.h"
-#include "node/peer_network.h"
 #include "node/repair/data_end.h"
 #include "node/repair/log_tail_fetcher.h"
 #include "node/repair/reset_guard.h"
@@ -72,16 +70,16 @@ Result<std::string> read_log_tail(const std::filesystem::path& log_directory,
       });
 }
 
-class ResetWaiter final : private net::TransportHandler {
+class ResetWaiter final {
  public:
-  ResetWaiter(const config::Config& config, const config::NodeConfig& node, std::string reason,
-              const DataEnd& data_end)
+  ResetWaiter(const config::Config& config, const config::NodeConfig& node, UnopenedEndpoint& endpoint,
+              std::string reason, const DataEnd& data_end)
       : config_(config),
         node_(node),
+        endpoint_(endpoint),
         reason_(std::move(reason)),
         state_(load_state(config, node)),
         data_end_(data_end),
-        transport_(get_or_throw(net::Transport::create(io_context_, config, node, *this))),
         guard_({.node_name = node.name,
                 .query_id = make_random_id(),
                 .commit_position = {Epoch{state_.commit_epoch()}, Lsn{state_.commit_lsn()}},
@@ -90,14 +88,19 @@ class ResetWaiter final : private net::TransportHandler {
                 .log_loss = data_end_.log_loss,
                 .max_data_end_position = data_end_.max_position,
                 .retained_position = data_end_.retained_position},
-               std::bind_front(&ResetWaiter::send_message, this)) {
+               std::bind_front(&UnopenedEndpoint::send_message, &endpoint)) {
     if (data_end_.retained_position && data_end_.min_position.epoch <= Epoch{state_.record().epoch()}) {
       fetcher_.emplace(state_.record(), *data_end_.retained_position, tail_writer_,
-                       std::bind_front(&ResetWaiter::send_message, this));
+                       std::bind_front(&UnopenedEndpoint::send_message, &endpoint));
     }
-    transport_->set_cluster_id(state_.owner().cluster_id());
     adopt_record(state_.record());
+    endpoint_.attach_handler(state_.owner().cluster_id(), [this](const auto& peer, const auto& message) {
+      asio::post(io_context_, [this, peer, message] { handle_message(peer, message); });
+    });
   }
+  ResetWaiter(const ResetWaiter&) = delete;
+  ResetWaiter& operator=(const ResetWaiter&) = delete;
+  ~ResetWaiter() { endpoint_.detach_handler(); }
 
   std::optional<Lsn> wait_for_approval(const std::function<bool()>& can_read) {
     std::jthread retry_thread;  // A failed read of a real disk can take seconds.
@@ -124,8 +127,9 @@ class ResetWaiter final : private net::TransportHandler {
     io_context_.run();
   }
 
-  // Stores the log up to its upper bound: the damaged frames from the members, and the others from the disk.
-  void fetch_damaged_frames() {
+  // Stores the log up to its upper bound or `max_lsn`: the damaged frames from the members, and the others
+  // from the disk.
+  void fetch_damaged_frames(Lsn max_lsn) {
     if (!fetcher_) return;
     first_query_time_ = next_log_time_ = TimePoint::max();
     TimePoint progress_time = get_time();
@@ -135,7 +139,7 @@ class ResetWaiter final : private net::TransportHandler {
       if (position != fetcher_->get_retained_position()) {
         position = fetcher_->get_retained_position();
         progress_time = get_time();
-        if (position >= data_end_.max_position) return io_context_.stop();
+        if (position >= data_end_.max_position || position.lsn >= max_lsn) return io_context_.stop();
         if (add_local_frames(position.lsn)) return;
       }
       const std::vector<std::string> sources = query_sources(position);
@@ -161,31 +165,28 @@ class ResetWaiter final : private net::TransportHandler {
     for (const consensus::Member& member : record_.configuration().members()) {
       const auto entry = member_positions_.find(member.name());
       if (entry == member_positions_.end() && member.name() != node_.name)
-        send_message(member.name(), message);
+        endpoint_.send_message(member.name(), message);
       if (entry != member_positions_.end() && entry->second > position) sources.push_back(member.name());
     }
     return sources;
-  }
-
-  void send_message(const std::string& peer, const consensus::PeerMessage& message) {
-    transport_->send_message(peer, message.SerializeAsString());
   }
 
   // In memory only.
   void adopt_record(const consensus::ClusterRecord& record) {
     record_ = record;
     membership_ = consensus::Membership::load(record_);
-    transport_->set_peers(list_peers(config_, node_, record_.configuration()));
+    endpoint_.set_members(record_.configuration());
   }
 
   void handle_tick() {
     const TimePoint now = get_time();
+    guard_.set_can_fetch(fetcher_ && fetcher_->can_fetch(guard_.get_log_sources()));
     if (now >= first_query_time_) guard_.handle_tick(record_, membership_.value(), now);
     if (guard_.is_reset_approved()) return io_context_.stop();
     if (fetcher_) fetcher_->request_log(guard_.get_log_sources(), now);
     if (now >= next_report_time_) {
       next_report_time_ = now + config_.timeouts.heartbeat_interval;
-      for (const config::ProcessConfig& monitor : config_.monitors) send_report(monitor.name, /*query_id=*/0);
+      endpoint_.set_report(make_report(/*query_id=*/0), describe_wait());
       if (now >= record_query_time_) send_record_queries();
       for (const consensus::Member& member : record_.configuration().members()) {
         if (member.name() != node_.name) send_log_tail(member.name(), /*start_lsn=*/0, /*data=*/"");
@@ -201,7 +202,8 @@ class ResetWaiter final : private net::TransportHandler {
     record_query_time_ = get_time() + kRecordQueryDelay;
     consensus::PeerMessage message;
     message.mutable_record_query()->set_epoch(record_.epoch());
-    for (const config::ProcessConfig& monitor : config_.monitors) send_message(monitor.name, message);
+    for (const config::ProcessConfig& monitor : config_.monitors)
+      endpoint_.send_message(monitor.name, message);
   }
 
   // A log without frames may be on a volume that is not mounted, and end anywhere.
@@ -225,7 +227,7 @@ class ResetWaiter final : private net::TransportHandler {
   void send_report(const std::string& peer, std::uint64_t query_id) {
     consensus::PeerMessage message;
     *message.mutable_store_report() = make_report(query_id);
-    send_message(peer, message);
+    endpoint_.send_message(peer, message);
   }
 
   // Only the saved record identifies the history of the log.
@@ -240,10 +242,10 @@ class ResetWaiter final : private net::TransportHandler {
     tail.set_end_lsn(data_end_.max_position.lsn.get_offset());
     tail.set_start_lsn(start_lsn);
     tail.set_data(data);
-    send_message(peer, message);
+    endpoint_.send_message(peer, message);
   }
 
-  // A failed read can take seconds, and the monitors would take a silent node for a stopped one.
+  // A failed read can take seconds, and the members need answers to their queries meanwhile.
   void handle_log_tail_request(const std::string& peer, const consensus::LogTailRequest& request) {
     if (!reading_peers_.insert(peer).second) return;
     asio::post(read_pool_, [this, peer, request] {
@@ -262,9 +264,7 @@ class ResetWaiter final : private net::TransportHandler {
                        get_time() < first_query_time_ ? "the error may end" : guard_.get_blocker(), reason_);
   }
 
-  void on_message(const std::string& peer, std::string_view bytes) override {
-    consensus::PeerMessage message;
-    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
+  void handle_message(const std::string& peer, const consensus::PeerMessage& message) {
     if (message.has_store_report()) guard_.handle_report(peer, message.store_report(), get_time());
     if (const consensus::StoreReport& report = message.store_report(); report.epoch() != 0) {
       record_query_time_ = get_time() + kRecordQueryDelay;
@@ -278,30 +278,22 @@ class ResetWaiter final : private net::TransportHandler {
       adopt_record(message.store_report().record());
     if (message.has_log_tail_request()) handle_log_tail_request(peer, message.log_tail_request());
     if (message.has_log_fetch_response() && fetcher_) {
-      fetcher_->handle_response(message.log_fetch_response());
+      fetcher_->handle_response(peer, message.log_fetch_response());
       guard_.set_retained_position(fetcher_->get_retained_position());
       fetcher_->request_log(guard_.get_log_sources(), get_time());
     }
     if (message.has_store_query()) send_report(peer, message.store_query().query_id());
   }
-  void on_bulk(const std::string& /*peer*/, std::size_t /*flow_index*/, SharedBytes /*bytes*/) override {}
-  void on_peer_state(const std::string& /*peer*/, PeerState /*state*/) override {}
-  void on_rpc(const std::string& /*caller*/, SharedBytes /*request*/, net::RpcResponder respond) override {
-    NodeResponse response;
-    response.set_error(make_printable(describe_wait()));
-    *response.mutable_unopened_store() = make_report(/*query_id=*/0);
-    respond(SharedBytes(response.SerializeAsString()));
-  }
 
   const config::Config& config_;
   const config::NodeConfig& node_;
+  UnopenedEndpoint& endpoint_;
   const std::string reason_;
   const consensus::DurableState state_;
   const DataEnd data_end_;
   consensus::ClusterRecord record_;
   std::optional<consensus::Membership> membership_;
   asio::io_context io_context_{1};
-  const std::unique_ptr<net::Transport> transport_;
   ResetGuard guard_;
   log::FetchedTailWriter tail_writer_{env::get_posix_file_system(), node_.data_directory / "log"};
   std::optional<LogTailFetcher> fetcher_;             // Only for a cut.
@@ -317,40 +309,33 @@ class ResetWaiter final : private net::TransportHandler {
 }  // namespace
 
 std::optional<Lsn> wait_for_reset_approval(const config::Config& config, const config::NodeConfig& node,
-                                           const std::string& reason, const std::function<bool()>& can_read,
-                                           std::jthread& reporter) {
+                                           UnopenedEndpoint& endpoint, const std::string& reason,
+                                           const std::function<bool()>& can_read) {
   const DataEnd data_end = read_node_data_end(config, node, /*is_cut=*/can_read != nullptr);
-  reporter = {};
-  return ResetWaiter(config, node, reason, data_end).wait_for_approval(can_read);
+  return ResetWaiter(config, node, endpoint, reason, data_end).wait_for_approval(can_read);
 }
 
 void fetch_damaged_frames(const config::Config& config, const config::NodeConfig& node,
-                          std::jthread& reporter) {
+                          UnopenedEndpoint& endpoint) {
+  env::FileSystem& file_system = env::get_posix_file_system();
+  const std::filesystem::path log_directory = node.data_directory / "log";
+  if (log::may_have_fetched_tail(file_system, log_directory)) return;  // A new one could be shorter.
   const DataEnd data_end = read_node_data_end(config, node, /*is_cut=*/true);
-  if (data_end.max_position == ResetGuard::kMaxPosition) return;
-  reporter = {};
-  ResetWaiter(config, node, "it is fetching damaged frames", data_end).fetch_damaged_frames();
+  // Without an upper bound, the log can fill its last segment and a spare.
+  const Lsn max_lsn = data_end.max_position == ResetGuard::kMaxPosition
+                          ? log::find_recent_start_lsn(file_system, log_directory, /*min_bytes=*/0) +
+                                2 * config.storage.segment_bytes
+                          : Lsn::max();
+  ResetWaiter(config, node, endpoint, "it is fetching damaged frames", data_end)
+      .fetch_damaged_frames(max_lsn);
 }
 
 std::jthread start_unopened_reporter(const config::Config& config, const config::NodeConfig& node,
-                                     const std::string& reason) {
-  auto waiter =
-      std::make_unique<ResetWaiter>(config, node, reason, read_node_data_end(config, node, /*is_cut=*/false));
+                                     UnopenedEndpoint& endpoint, const std::string& reason) {
+  auto waiter = std::make_unique<ResetWaiter>(config, node, endpoint, reason,
+                                              read_node_data_end(config, node, /*is_cut=*/false));
   return std::jthread([waiter = std::move(waiter)](const std::stop_token& stop_token) mutable {
     std::exchange(waiter, nullptr)->send_reports(stop_token);
-  });
-}
-
-std::jthread start_opening_reporter(const config::Config& config, const config::NodeConfig& node,
-                                    Duration delay) {
-  return std::jthread([&config, &node, delay](const std::stop_token& stop_token) {
-    if (!sleep_unless_stopped(delay, stop_token)) return;
-    const DataEnd unknown_end{{}, ResetGuard::kMaxPosition, std::nullopt, consensus::StoreReport::TOTAL_LOSS};
-    try {
-      ResetWaiter(config, node, "it is still reading its files", unknown_end).send_reports(stop_token);
-    } catch (const std::runtime_error& exception) {
-      spdlog::warn("cannot report that this node is starting: {}", exception.what());
-    }
   });
 }
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
 constexpr std::size_t kMaxTimeoutFactor = 8;
+constexpr std::size_t kMinEmptyResponseCount = 3;  // Of all sources. A read error there can end.
 
 }  // namespace
 
@@ -40,18 +41,34 @@ void LogTailFetcher::request_log(const std::vector<std::string>& sources, TimePo
   send_message_(sources[timeout_count_ % sources.size()], message);
 }
 
-void LogTailFetcher::handle_response(const consensus::LogFetchResponse& response) {
+void LogTailFetcher::handle_response(const std::string& peer, const consensus::LogFetchResponse& response) {
   if (!request_ || response.request().SerializeAsString() != request_->SerializeAsString()) return;
   if (const Result<> stored = store_frames(response.data()); !stored) {
     spdlog::warn("cannot fetch the log at lsn={}: {}", stored_lsn_, stored.error().message);
     return restart_at_stored_lsn();
   }
   request_->set_start_lsn(request_->start_lsn() + response.data().size());
-  if (!response.data().empty()) deadline_.reset();
+  if (response.data().empty()) {
+    ++empty_response_counts_[peer];
+  } else {
+    empty_response_counts_.clear();
+    deadline_.reset();
+  }
   // The epoch of the next frame, since a member reports the start of an epoch without frames in that epoch.
   retained_position_ = stored_lsn_ >= Lsn{response.cut_lsn()}
                            ? ResetGuard::kMaxPosition
                            : Position{history_.get_epoch_at(stored_lsn_), stored_lsn_};
+}
+
+bool LogTailFetcher::can_fetch(const std::vector<std::string>& sources) const {
+  if (!request_) return false;
+  std::size_t response_count = 0;
+  for (const std::string& source : sources) {
+    const auto entry = empty_response_counts_.find(source);
+    if (entry == empty_response_counts_.end()) return true;
+    response_count += entry->second;
+  }
+  return response_count < kMinEmptyResponseCount;
 }
 
 Result<> LogTailFetcher::add_local_frames(const std::string& data) {

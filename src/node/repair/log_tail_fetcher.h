@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,10 +28,13 @@ class LogTailFetcher {
 
   // Requests more log from one of `sources`, if there is one and no request is pending.
   void request_log(const std::vector<std::string>& sources, TimePoint now);
-  void handle_response(const consensus::LogFetchResponse& response);
+  void handle_response(const std::string& peer, const consensus::LogFetchResponse& response);
   // Takes the node's own intact frames that start at the retained position, instead of fetching them.
   Result<> add_local_frames(const std::string& data);
 
+  // Returns false if no request can succeed, or if each of `sources` has repeatedly answered without data, as
+  // after it has trimmed that log. A source that does not answer may have the log.
+  bool can_fetch(const std::vector<std::string>& sources) const;
   // Returns the end of the retained and the fetched log; ResetGuard::kMaxPosition once those include all of
   // the saved history that a later epoch has kept.
   Position get_retained_position() const { return retained_position_; }
@@ -48,6 +52,7 @@ class LogTailFetcher {
   std::optional<consensus::LogFetchRequest> request_;  // The next or pending one. Unset if none can succeed.
   std::optional<TimePoint> deadline_;                  // Of the pending request.
   std::size_t timeout_count_ = 0;
+  std::map<std::string, std::size_t> empty_response_counts_;  // By source, since the last data.
 };
 
 }  // namespace sitelog::node

@@ -277,9 +277,8 @@ std::string ResetGuard::find_missing_site_copy(const Membership& membership, Nod
           ? running_nodes & later_nodes
           : running_nodes | find_preferred_unopened_members(membership, *own_index, required_position);
   if ((retaining_nodes & remote_nodes) != 0) return "";
-  // Only this node's reset can give the cluster a usable copy outside `site` again. A cut can fetch first.
-  if (!options_.is_running && !options_.retained_position && remote_nodes == rule::make_node_set(*own_index))
-    return "";
+  // Only this node's reset can give the cluster a usable copy outside `site` again. A cut fetches first.
+  if (!options_.is_running && !can_fetch_ && remote_nodes == rule::make_node_set(*own_index)) return "";
   return fmt::format("no intact member outside site {} holds the confirmed log", site);
 }
 

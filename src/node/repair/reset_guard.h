@@ -60,6 +60,8 @@ class ResetGuard {
   }
   // For a node that only cuts its log, once it has stored more of the log than the cut keeps.
   void set_retained_position(Position position) { options_.retained_position = position; }
+  // For such a node: whether a member may still supply more of the log.
+  void set_can_fetch(bool can_fetch) { can_fetch_ = can_fetch; }
 
   // Queries the members of `record` if that is due. Call it every kTickInterval.
   void handle_tick(const consensus::ClusterRecord& record, const consensus::Membership& membership,
@@ -120,6 +122,7 @@ class ResetGuard {
   std::vector<std::string> log_sources_;
   TimePoint next_query_time_;
   std::optional<Position> end_position_;
+  bool can_fetch_ = options_.retained_position.has_value();
   bool should_pause_log_ = false;
   bool is_primary_ = false;
   // Recent samples of the required position. Reports lag, so the oldest chooses the verifier and starts the

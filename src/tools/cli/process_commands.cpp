@@ -20,13 +20,13 @@
 #include "node/node.h"
 #include "node/reset_waiter.h"
 #include "node/storage/storage_options.h"
+#include "node/unopened_endpoint.h"
 #include "tools/cli/commands.h"
 
 namespace sitelog::cli {
 namespace {
 
 constexpr Duration kOpenRetryDelay = std::chrono::seconds(1);
-constexpr Duration kOpeningReportDelay = std::chrono::seconds(5);  // An ordinary start is shorter.
 
 constexpr unsigned kErrorOutputTimeoutSeconds = 5;
 
@@ -35,45 +35,38 @@ struct ProcessOptions {
   std::string name;
 };
 
-// Opening the store and the log writes to the disk, so this waits while the disk is full.
+// Opening the store and the log writes to the disk, so this waits while the disk is full. Destroys `endpoint`
+// once the data is open.
 std::unique_ptr<node::Node> open_node(const config::Config& config, const config::NodeConfig& node_config,
-                                      bool should_reset) {
-  // It also runs during the attempts, because a forced promotion takes a closed port for a stopped node.
-  std::jthread reporter = node::start_opening_reporter(config, node_config, kOpeningReportDelay);
-  bool is_reporting_full_disk = false;
-  const auto stop_reporter = [&] {
-    reporter = {};
-    is_reporting_full_disk = false;
-  };
+                                      std::unique_ptr<node::UnopenedEndpoint>& endpoint, bool should_reset) {
+  std::jthread full_disk_reporter;  // It also runs during the attempts.
   const auto wait_for_grant = [&](const std::string& reason, const std::function<bool()>& can_read) {
+    full_disk_reporter = {};
     const http::Server http_server(config, node_config,
                                    http::make_unopened_node_routes(config, node_config, reason));
-    const auto grant = node::wait_for_reset_approval(config, node_config, reason, can_read, reporter);
-    is_reporting_full_disk = false;
-    // A read error that has ended can return.
-    reporter = node::start_opening_reporter(config, node_config, grant ? kOpeningReportDelay : Duration{});
-    return grant;
+    return node::wait_for_reset_approval(config, node_config, *endpoint, reason, can_read);
+  };
+  const auto release_port = [&] {
+    full_disk_reporter = {};
+    endpoint.reset();
   };
   const auto fetch_damaged_frames = [&] {
-    node::fetch_damaged_frames(config, node_config, reporter);
-    stop_reporter();
-    reporter = node::start_opening_reporter(config, node_config, kOpeningReportDelay);
+    full_disk_reporter = {};
+    node::fetch_damaged_frames(config, node_config, *endpoint);
   };
   while (true) {
     try {
       // The approval of a reset does not outlast the wait.
       return std::make_unique<node::Node>(
           config, node_config,
-          node::DataDirectory::ResetApproval{std::exchange(should_reset, false), wait_for_grant,
-                                             stop_reporter, fetch_damaged_frames});
+          node::DataDirectory::ResetApproval{std::exchange(should_reset, false), wait_for_grant, release_port,
+                                             fetch_damaged_frames});
     } catch (const std::runtime_error& exception) {
       if (convert_exception(exception).code != ErrorCode::kNoSpace) throw;
       spdlog::error("waiting for disk space to start: {}", exception.what());
-      if (!is_reporting_full_disk) {
-        stop_reporter();
-        reporter = node::start_unopened_reporter(config, node_config, exception.what());
-        is_reporting_full_disk = true;
-      }
+      if (!endpoint) endpoint = std::make_unique<node::UnopenedEndpoint>(config, node_config);
+      if (!full_disk_reporter.joinable())
+        full_disk_reporter = node::start_unopened_reporter(config, node_config, *endpoint, exception.what());
     }
     std::this_thread::sleep_for(kOpenRetryDelay);
   }
@@ -81,10 +74,15 @@ std::unique_ptr<node::Node> open_node(const config::Config& config, const config
 
 void run_until_stopped(const config::Config& config, const config::NodeConfig& node_config) try {
   request_short_time_slice();
+  auto endpoint = std::make_unique<node::UnopenedEndpoint>(config, node_config);
   for (auto exit = node::Node::Exit::kRestart; exit != node::Node::Exit::kStop;) {
-    const std::unique_ptr<node::Node> node = open_node(config, node_config, exit == node::Node::Exit::kReset);
+    const std::unique_ptr<node::Node> node =
+        open_node(config, node_config, endpoint, exit == node::Node::Exit::kReset);
     const http::Server http_server(config, node_config, http::make_node_routes(*node, config, node_config));
     exit = node->run();
+    // The destructor of `node` closes the port first, and then the store, which can take long.
+    if (exit != node::Node::Exit::kStop)
+      endpoint = std::make_unique<node::UnopenedEndpoint>(config, node_config);
   }
 } catch (const std::bad_alloc&) {
   throw std::runtime_error(

@@ -55,7 +55,7 @@ class LogTailFetcherTest : public testing::Test {
                            });
     for (TimePoint now; now < TimePoint{} + 60s; now += 3s) {
       fetcher.request_log({"silent", "main1"}, now);
-      if (response) fetcher.handle_response(*response);  // Some are duplicates.
+      if (response) fetcher.handle_response("main1", *response);  // Some are duplicates.
     }
     return fetcher.get_retained_position();
   }
@@ -98,6 +98,26 @@ TEST_F(LogTailFetcherTest, VoidFramesAreNeitherFetchedNorContinued) {
   source_record_ = saved_record_;
   EXPECT_EQ(fetch_log(void_position), void_position);
   EXPECT_EQ(fetch_log({Epoch{1}, cut_lsn}).lsn, cut_lsn);
+}
+
+TEST_F(LogTailFetcherTest, FetchIsImpossibleOnceEachSourceHasAnsweredWithoutData) {
+  consensus::LogFetchResponse response;
+  response.set_cut_lsn(Lsn::max().get_offset());
+  LogTailFetcher fetcher(saved_record_, {}, writer_,
+                         [&](const std::string&, const consensus::PeerMessage& message) {
+                           *response.mutable_request() = message.log_fetch_request();
+                         });
+  fetcher.request_log({"main1"}, TimePoint{});
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_TRUE(fetcher.can_fetch({"main1"}));
+    fetcher.handle_response("main1", response);
+  }
+  EXPECT_FALSE(fetcher.can_fetch({"main1"}));
+  EXPECT_TRUE(fetcher.can_fetch({"main1", "silent"}));
+  EXPECT_TRUE(fetcher.can_fetch({}));
+  response.set_data("x");
+  fetcher.handle_response("main2", response);
+  EXPECT_TRUE(fetcher.can_fetch({"main1"}));
 }
 
 TEST_F(LogTailFetcherTest, ServerIgnoresAnotherHistoryWithTheSameEpoch) {

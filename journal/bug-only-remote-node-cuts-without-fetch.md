@@ -12,7 +12,7 @@
 
 ## What remains
 
-The node cuts as before if no member supplies the damaged frame in time, as during a link outage, or if its `state` file is damaged too. It may do so after the operator's `dd` step. If the other site is then destroyed before the catch-up ends,
+The node cuts as before if no member supplies the damaged frame in time, as during a link outage or after every member has trimmed it, or if its `state` file is damaged too. It may do so after the operator's `dd` step. If the other site is then destroyed before the catch-up ends,
 a forced promotion loses the confirmed log beyond the damage. Its intact frames remain in `*.damaged-at-*`.
 
 Waiting without a timeout would cover the outage, but a node cannot tell an outage from a destroyed site, and a last holder must open. `test_node_that_starts_during_a_link_outage_keeps_its_log_beyond_the_damage` is expected to fail.

@@ -47,4 +47,4 @@ Without an upper bound, the others cannot tell a harmless fault from one that hi
 [an empty `log/`](bug-standby-without-log-blocks-power-loss-recovery.md) and [an unreadable marker](bug-bad-sector-on-standby-blocks-power-loss-recovery.md#what-remains).
 A node that needs a whole reset fetches nothing, so [two such nodes](bug-unreadable-sector-deadlocks-remote-resets.md#what-remains) can still wait for each other.
 
-Not covered: damage before the verified range does not lower the lower bound, and a last write with a zeroed sector passes for a torn one.
+Not covered: damage before the verified range does not lower the lower bound, and a last write with a zeroed sector passes for a torn one. So can earlier writes near the end, if the marker is zeroed too.

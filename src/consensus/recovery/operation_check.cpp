@@ -365,9 +365,8 @@ Result<> check_forced_promotion(const RecoveryContext& context, const NodeReport
       const Position unopened_end = find_unopened_end(context, approval.operation, member.name());
       if (unopened_end.lsn == Lsn::max()) {
         return make_error(
-            "node {0} is running and may hold more log, but its log directory is empty or unreadable; mount "
-            "or "
-            "repair it, or stop {0} to give up the log beyond LSN {1}",
+            "node {0} is running and may hold more log, but it is still starting, or its log directory is "
+            "empty or unreadable; wait, mount or repair it, or stop {0} to give up the log beyond LSN {1}",
             member.name(), plan.end_lsn);
       }
       SITELOG_RETURN_IF_ERROR(check_held_log(unopened_end, "it cannot open its data"));

@@ -7,10 +7,12 @@ and the held write then restored 1000. The first write's outcome was unknown, so
 
 **Cause.** The ids for `CLIENT KILL` end with the process, and its reset ends at the proxy.
 
-**Fix, in part.** The redis-py examples kill their closed connections at a normal exit.
+**Fix, in part.** The redis-py examples kill their closed connections in an `atexit` hook.
 
 **What remains.** A program that is killed, or cannot reach the node at its exit, and the JavaScript examples if they end before they reconnect.
 `process.exit()` runs no asynchronous hook. A kill in `beforeExit` or `disconnect()` could cover their other exits, and was not tried.
+In Python, also [a forked worker and a daemon thread's unanswered write](bug-exit-does-not-kill-held-write.md), and [a forkserver worker](bug-exit-hook-lost-in-forkserver-worker.md).
+A hook that covered the first two broke correct programs, and was removed.
 
 **Why the node cannot fix it.** Take two executions. In one, program A sends its write and is killed, B writes, and the proxy delivers A's
 write. In the other, A is alive and sends its write after B's. The node receives the same bytes at the same times, and must run A's write in the
@@ -21,5 +23,5 @@ The first is a new command. The second is the application's to supply, as stored
 
 **Cost.** An exit after a closed connection opens one more connection to that node, and waits 2 s if the node is silent.
 
-**Tests.** `test_write_of_an_exited_program_does_not_follow_its_successor`, and `test_write_of_a_killed_program_does_not_follow_its_successor`,
+**Tests.** `test_write_of_an_exited_program_does_not_follow_its_successor`, and `test_write_missed_by_the_exit_hook_does_not_follow_a_successor`,
 which is expected to fail.

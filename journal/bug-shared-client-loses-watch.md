@@ -1,42 +1,27 @@
-# On a shared JavaScript client, another task's EXEC ends the WATCH (partly open)
+# On a shared JavaScript client, another task's EXEC ends the WATCH (open)
 
 **Who found it.** A model-labelled tester of the clients.
 
 **How it showed.** One task watched a counter, a second ran an unrelated `MULTI` on the same ioredis or node-redis client, and
 the first task's `EXEC` then overwrote a confirmed `INCRBY`. The manual advised both uses.
 
-**Cause.** As in Redis, any `EXEC` ends every watch of its connection. The examples did not notice.
+**Cause.** As in Redis, any `EXEC` ends every watch of its connection. The examples do not notice.
 
-**Fix, in part.** `watch_guard.js` records each `WATCH` in the sender's `AsyncLocalStorage` context, and counts the commands that end the
-connection's watches. If a context without the record ended the watch, the next transaction of a context with it gets `WatchError`.
-That transaction is not sent, because its `EXEC` would end the other tasks' watches, and two tasks could abort each other without end.
-The manual now asks for a client of its own.
+**No fix.** The manual asks for a client of its own for each task with a `WATCH`. Two guards were tried. Each refused correct programs, so both were removed.
 
-One task, meaning one chain of awaited calls, is never refused. Every function that runs between a `WATCH` and a transaction
-with its record has that record too, so whichever of them ends the watch also clears the record.
+**First failed attempt.** A guard recorded each `WATCH` in the sender's `AsyncLocalStorage` context, compared the keys that a transaction names, and rejected
+a transaction whose watch had ended. It passed the tester's script, but [refused a task on its own client](bug-watch-guard-refuses-exclusive-client.md),
+[missed sibling tasks](bug-watch-guard-misses-sibling-task.md) and [leaked](bug-watch-guard-leaks-closed-clients.md).
 
-## What remains
+**Second failed attempt.** The guard used only command names and contexts. It failed that script, and refused [a task that uses callbacks](bug-watch-guard-refuses-callback-task.md)
+and [tasks that use a pooled client in turn](bug-watch-guard-refuses-pooled-client.md).
 
-The libraries give a command no owner. The guard misses:
-
-- A watch that is ended by a context that inherited it: the same function, its callers, or a task that they start after the `WATCH`.
-  A task that starts before the sender yields is caught if it sends its own `WATCH`, `UNWATCH` or transaction before its first `await`.
-- A `WATCH` in a nested function after an `await`. Its record does not reach the caller.
-- On Node.js 18 and 20, possibly the process's first `WATCH`: tasks that were already waiting can inherit it.
-
-**Why no guard can catch them all.** The tester's script plays both tasks in one function: `WATCH counter`, a transaction on another key,
-and a transaction on `counter`. One correct task sends the same commands from the same context when it writes a key that depends on
-`counter`, and later sets `counter` unconditionally. A guard that refuses the first refuses the second, so that script still fails.
-
-**Failed attempt.** The first guard also compared the keys that a transaction names, and passed the script. It
-[refused correct programs](bug-watch-guard-refuses-exclusive-client.md), [missed sibling tasks](bug-watch-guard-misses-sibling-task.md)
-and [leaked](bug-watch-guard-leaks-closed-clients.md).
+**Why no exact guard is possible.** The libraries give a command no owner, and an async context is not a task: tasks inherit one context, and one task can span several.
+The tester's script plays both tasks in one function: `WATCH counter`, a transaction on another key, and a transaction on `counter`. One correct task sends the same
+commands from the same context when it writes a key that depends on `counter`, and later sets `counter` unconditionally. A guard that refuses the first refuses the second.
+The node receives the same bytes in both cases too.
 
 **Rejected.** Counting `WATCH` and `EXEC` without a task's identity: the commands of three tasks can equal those of one correct task.
 Refusing `WATCH` on every client that is not declared exclusive: it breaks each program that follows the manual.
 
-**Cost.** The first `WATCH` enables Node.js's async hooks. A task that hands its `EXEC` to an older context, such as a queue's worker,
-counts as two tasks, and its next transaction gets one `WatchError`.
-
-**Tests.** `test_transaction_is_refused_if_another_task_ended_its_watch` and `test_concurrent_tasks_on_one_client_lose_no_increment`.
-`test_transaction_is_refused_if_its_context_does_not_show_the_ended_watch` is expected to fail.
+**Test.** `test_transaction_is_refused_if_another_task_ended_its_watch` is expected to fail.

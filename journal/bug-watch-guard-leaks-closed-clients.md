@@ -6,11 +6,9 @@
 
 **Cause.** Each `WATCH` copied the context's records, and a close ended none.
 
-**Fix.** The copy omits closed clients.
+**Fix.** The guard was removed, so [shared-client-loses-watch](bug-shared-client-loses-watch.md) is open.
 
-**Failed attempt.** A callback that read the client's state leaked 16 kB a job: each client's socket retained a context, and through it the previous client.
-The guard now holds a `WeakRef`.
+**Earlier attempts.** A callback that read the client's state leaked 16 kB a job: each client's socket retained a context, and through it the previous client.
+A `WeakRef` ended the leak in the second guard.
 
-**Cost.** None.
-
-**Test.** `test_watch_guard_retains_no_closed_client`.
+**Test.** None: the code that kept the records is gone.

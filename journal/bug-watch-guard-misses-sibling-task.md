@@ -1,4 +1,4 @@
-# Tasks of one Promise.all lost their WATCH despite the guard
+# Tasks of one Promise.all lost their WATCH despite the guard (open)
 
 **Who found it.** A model-labelled tester of the client fixes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `enterWith` also changes the caller's context, so the siblings shared one record, and either cleared it for both.
 
-**Fix.** A command that is sent before the watch's sender yields removes the record from its own context, and leaves it pending in the sender's.
+**Failed attempt.** The second guard left a record pending if a command was sent before the watch's sender yielded. It caught these tasks, but refused correct programs.
 
-**Cost.** One microtask for each watch. [Other shared use](bug-shared-client-loses-watch.md#what-remains) remains open.
+**No fix.** The guard was removed, and this is a case of [shared-client-loses-watch](bug-shared-client-loses-watch.md).
 
-**Test.** `test_transaction_is_refused_if_a_sibling_task_ended_its_watch`.
+**Test.** That bug's expected failure.

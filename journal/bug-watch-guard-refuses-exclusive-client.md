@@ -6,8 +6,8 @@
 
 **Cause.** The first fix of [shared-client-loses-watch](bug-shared-client-loses-watch.md) guessed a transaction's owner from its arguments.
 
-**Fix.** The guard looks only at command names and async contexts.
+**Failed attempt.** A guard that ignored the arguments refused [other](bug-watch-guard-refuses-callback-task.md) correct [programs](bug-watch-guard-refuses-pooled-client.md).
 
-**Cost.** It no longer catches shared use whose commands and contexts equal those of one correct task.
+**Fix and cost.** The guard was removed, so [shared-client-loses-watch](bug-shared-client-loses-watch.md) is open.
 
-**Tests.** `test_consecutive_transactions_of_one_task_are_not_refused` and `test_one_task_is_not_refused_whichever_function_sends_its_commands`.
+**Test.** `test_consecutive_transactions_of_one_task_are_not_refused`.

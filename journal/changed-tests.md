@@ -88,7 +88,7 @@ A model-labelled review, by a reviewer who wrote none of these changes, of every
 | `RunningMonitorsFailOverAfterEveryNodeLosesPowerSilently` became `RecoveryWaitsAfterEveryNodeLosesPowerSilently` | Necessary: the monitors and the disk are the same as in a rollback behind a cut, where that failover loses writes. That test no longer skips. **Availability is narrower:** the failover remains as [an expected failure](bug-no-failover-after-silent-power-loss.md) |
 | `test_shorter_unopened_log_resets_for_a_longer_unreadable_one` was removed | No other test had a wholly unreadable longer log. **Restored** as an ordinary test, which also requires a write and every payload. It waits only for the reset, because a node can log its blocker before it proceeds |
 | `test_node_with_an_unreadable_spare_rejoins` became a case of `test_only_remote_node_rejoins_if_the_cut_keeps_its_confirmed_log` | Stricter: it requires a write, the payloads and no reset |
-| Two of the six cases of `test_transaction_is_refused_if_another_task_ended_its_watch` became expected failures | **Narrower, and the old cases were right.** The guard that passed them refused correct programs, and was withdrawn. [The bug is open](bug-shared-client-loses-watch.md); the two cases now run only on ioredis |
+| The tests of the `WATCH` guard became one expected failure, and two cases of `test_write_of_an_exited_program_does_not_follow_its_successor` became expected failures | **Narrower, and the old cases were right.** The [guard](bug-shared-client-loses-watch.md) and the [wider exit hook](bug-exit-does-not-kill-held-write.md) that passed them broke correct programs, and were removed, with the guard's unit tests. Both bugs are open. This row is by the change's author |
 | `test_node_cannot_acknowledge_under_another_name` writes to the actual primary | As strict; see the [failed runs](failed-fault-runs.md#two-tls-tests-on-two-cores) |
 | Expected failures that became ordinary tests: the promotion without a log volume, the destroyed owner file, the shared monitor connections, `StandbyWithTheSameDamageCatchesUp` | The same assertions. The first has four more faults, and the default timeout of 30 s in place of 6 s |
 | `node_storage_test` also damages or removes `second-owner` | Necessary: one intact owner file now suffices. Each old expectation remains |

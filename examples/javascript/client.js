@@ -5,7 +5,6 @@ import { setTimeout } from "node:timers/promises";
 import { createSecureContext } from "node:tls";
 import Redis, { SentinelConnector } from "ioredis";
 import { acquireConnection } from "./shared_connection.js";
-import { WatchGuard } from "./watch_guard.js";
 
 export const SERVICE_NAME = "sitelog";
 export const NODE_TIMEOUT_MS = 2000;
@@ -88,8 +87,6 @@ class FallbackConnector extends SentinelConnector {
 // ioredis replaces a lost connection without telling the program, and keeps a silent one.
 class FailoverClient extends Redis {
   #watchSocket; // The socket of the WATCH that guards the next EXEC.
-  #watchGuard = new WatchGuard(this);
-  #trackedCommands = new WeakSet();
   #isLeavingNode = false;
   #connectionIds = new Map();
 
@@ -103,40 +100,12 @@ class FailoverClient extends Redis {
     if (name === "multi" && !pipeline) {
       throw new Error("use multi()...exec(): after a reconnection, separate commands would run outside MULTI");
     }
-    if (!pipeline && !this.#trackedCommands.has(command)) {
-      this.#trackedCommands.add(command);
-      this.#watchGuard.trackCommands([name]);
-    }
     // Otherwise ioredis queues the command, and calls this again on the next connection.
     if (this.status === "ready" && this.stream.writable) {
       this.#guardWatch(name);
       this.#leaveNodeOnFailure(command);
     }
     return super.sendCommand(command, pipeline);
-  }
-
-  multi(...parameters) {
-    return this.#guardBatch(super.multi(...parameters), ["exec"]);
-  }
-
-  pipeline(...parameters) {
-    return this.#guardBatch(super.pipeline(...parameters), []);
-  }
-
-  // `finalCommands` are those that batch.exec() appends. Inside a nested multi(), exec() sends nothing.
-  #guardBatch(batch, finalCommands) {
-    const { exec } = batch;
-    batch.exec = (callback) => {
-      if (batch._transactions > finalCommands.length) return exec.call(batch, callback);
-      try {
-        this.#watchGuard.trackCommands([...batch._queue.map(({ name }) => name), ...finalCommands]);
-      } catch (error) {
-        return callback ? process.nextTick(callback, error) : Promise.reject(error);
-      }
-      batch.exec = exec;
-      return batch.exec(callback);
-    };
-    return batch;
   }
 
   // ioredis's own method returns a plain Redis.
@@ -191,7 +160,7 @@ function connectNode(role) {
     failoverDetector: true, // Leaves a silent primary as soon as a monitor announces its successor.
     disconnectTimeout: 0, // A silent primary never answers the close.
     autoResendUnfulfilledCommands: false, // A resent SET NX, DEL or INCRBY would meet its own effect.
-    autoPipeliningIgnoredCommands: ["MULTI", "watch", "WATCH", "unwatch", "UNWATCH"], // The guards must see the caller.
+    autoPipeliningIgnoredCommands: ["MULTI"], // ioredis excludes only "multi" by itself.
     commandTimeout: NODE_TIMEOUT_MS,
     connectTimeout: MONITOR_TIMEOUT_MS,
     sentinelCommandTimeout: MONITOR_TIMEOUT_MS,
@@ -220,7 +189,7 @@ function isErrorReply(error) {
   return false;
 }
 
-// Any other error is a timeout, a lost connection or an ended WATCH, unless an argument is invalid.
+// Any other error is a timeout or a lost connection, unless an argument is invalid.
 export function isRetryable(error) {
   return isErrorReply(error) ? RETRYABLE_ERROR.test(error.message) : !(error instanceof TypeError);
 }

@@ -7,7 +7,6 @@ import {
   MONITOR_TIMEOUT_MS, NODE_TIMEOUT_MS, RETRY_INTERVAL_MS, SERVICE_NAME, credentials, enableResetOnClose,
   killPreviousConnection, monitors, tls,
 } from "./client.js";
-import { WatchGuard } from "./watch_guard.js";
 
 const FAILOVER_CHECK_INTERVAL_MS = 500; // While a request has no reply.
 
@@ -65,33 +64,15 @@ function isNodeFailure(error) {
   return error instanceof TimeoutError || error instanceof TimeoutReadError;
 }
 
-// Every command, transaction and pipeline passes through one of these methods. Each value lists a call's commands.
-const COMMAND_GETTERS = {
-  sendCommand: (command) => [command],
-  _executeMulti: (commands) => [["MULTI"], ...commands.map(({ args }) => args), ["EXEC"]],
-  _executePipeline: (commands) => commands.map(({ args }) => args),
-};
-
-// Replaces each request of `client`, which inherits from `_self`, with intercept(commands, sendRequest).
+// Replaces each request of `client` with intercept(sendRequest). Every command, transaction and pipeline passes
+// through one of these methods of `_self`, the object that `client` inherits from.
 function interceptRequests(client, intercept) {
-  for (const [methodName, getCommands] of Object.entries(COMMAND_GETTERS)) {
+  for (const methodName of ["sendCommand", "_executeMulti", "_executePipeline"]) {
     const method = client._self[methodName];
-    client._self[methodName] = async function (...parameters) {
-      return intercept(getCommands(parameters[0]), () => method.apply(this, parameters));
+    client._self[methodName] = function (...parameters) {
+      return intercept(() => method.apply(this, parameters));
     };
   }
-}
-
-function guardWatches(client) {
-  const watchGuard = new WatchGuard(client);
-  interceptRequests(client, (commands, sendRequest) => {
-    watchGuard.trackCommands(commands.map(([name]) => name));
-    return sendRequest();
-  });
-  client._self.duplicate = function (overrides) {
-    return guardWatches(RedisClient.prototype.duplicate.call(this, overrides));
-  };
-  return client;
 }
 
 // node-redis skips a command that it cannot encode, and commits the rest of its transaction. The prototype also
@@ -151,8 +132,8 @@ export class PrimaryConnection {
       client.destroy();
       throw error;
     }
-    interceptRequests(client, (_, sendRequest) => this.#runRequest(client, address, sendRequest));
-    return guardWatches(client);
+    interceptRequests(client, (sendRequest) => this.#runRequest(client, address, sendRequest));
+    return client;
   }
 
   #replaceClient() {

@@ -13,7 +13,7 @@ import redis.asyncio.sentinel
 from client import (FAILOVER_CHECK_INTERVAL, LOST_WATCH_MESSAGE, RETRY_INTERVAL, SERVICE_NAME,
                     connect_monitors, copy_sentinel, enable_reset_on_close, expose_connection_error,
                     get_closed_ids, has_other_primary, is_redirect, is_retryable, record_closed_id,
-                    register_exit_hook, reserve_failover_check, track_daemon_read)
+                    reserve_failover_check)
 from client import Pipeline as BlockingPipeline
 
 
@@ -27,7 +27,6 @@ class Connection(redis.asyncio.sentinel.SentinelManagedConnection):  # type: ign
             await super().connect()
             await self.send_command("CLIENT", "ID")
             self.owner_pid = os.getpid()
-            register_exit_hook(self.owner_pid)
             self.client_id = await self.read_response()
         except BaseException:
             await self.disconnect()
@@ -54,8 +53,7 @@ class Connection(redis.asyncio.sentinel.SentinelManagedConnection):  # type: ign
     async def read_response(self, *arguments: Any, **options: Any) -> Any:
         failover_check = asyncio.create_task(self._abort_after_failover())
         try:
-            with track_daemon_read(self):
-                return await super().read_response(*arguments, **options)
+            return await super().read_response(*arguments, **options)
         finally:
             failover_check.cancel()
 

@@ -1,10 +1,9 @@
 """Discovery and retries for the examples. docs/clients.md lists the $SITELOG_ variables."""
 
+import atexit
 import contextlib
 import copy
-import functools
 import math
-import multiprocessing.util
 import os
 import pathlib
 import socket
@@ -35,8 +34,6 @@ RETRYABLE_TYPES = (redis.ConnectionError, redis.TimeoutError, redis.ReadOnlyErro
 LOST_WATCH_MESSAGE = "the connection that sent WATCH is closed"
 # The ids of this process's closed connections, by host, port and user. A node may still hold their writes.
 closed_connection_ids: dict[tuple[str, int, str | None], set[int]] = {}
-# The connections on which a daemon thread awaits a reply. An exit does not wait for them.
-daemon_connections: set[Any] = set()
 
 
 def enable_reset_on_close(tcp_socket: Any) -> None:
@@ -65,16 +62,6 @@ def record_closed_id(connection: Any) -> None:
     if connection.client_id is not None and connection.owner_pid == os.getpid():
         get_closed_ids(connection).add(connection.client_id)
     connection.client_id = None
-
-
-@contextlib.contextmanager
-def track_daemon_read(connection: Any) -> Iterator[None]:
-    if threading.current_thread().daemon:
-        daemon_connections.add(connection)
-    try:
-        yield
-    finally:
-        daemon_connections.discard(connection)
 
 
 def reserve_failover_check(sentinel: Any) -> bool:
@@ -106,7 +93,6 @@ class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc
             super().connect()
             self.send_command("CLIENT", "ID")
             self.owner_pid = os.getpid()
-            register_exit_hook(self.owner_pid)
             self.client_id = self.read_response()
         except BaseException:  # redis-py keeps a connection whose handshake was interrupted.
             self.disconnect()
@@ -131,7 +117,7 @@ class Connection(redis.sentinel.SentinelManagedConnection):  # type: ignore[misc
         super().send_packed_command(*arguments, **options)
 
     def read_response(self, *arguments: Any, **options: Any) -> Any:
-        with disconnect_on_failure(self), track_daemon_read(self):
+        with disconnect_on_failure(self):
             is_primary_connection = self.is_connected and self.connection_pool.is_master
             if is_primary_connection and not self.can_read(FAILOVER_CHECK_INTERVAL):
                 self._wait_for_late_reply()
@@ -281,21 +267,14 @@ def make_connection_options(timeout_seconds: float, retry_class: Any) -> dict[st
     return options
 
 
+@atexit.register
 def kill_closed_connections() -> None:
     """A proxy may still hold their writes, and the program's successor does not know their ids."""
-    for connection in daemon_connections.copy():
-        record_closed_id(connection)
     for (host, port, _), ids in list(closed_connection_ids.items()):
         if ids:
             options = make_connection_options(NODE_TIMEOUT, redis.retry.Retry)
             with contextlib.suppress(redis.RedisError), redis.Redis(host, port, **options) as node:
                 node.execute_command("CLIENT", "KILL", "ID", *ids)
-
-
-@functools.cache
-def register_exit_hook(pid: int) -> None:
-    """Acts once for each `pid`. Unlike an atexit hook, a finalizer also runs in a multiprocessing worker."""
-    multiprocessing.util.Finalize(None, kill_closed_connections, exitpriority=-1)
 
 
 def connect_monitors(sentinel_class: Any = Sentinel, retry_class: Any = redis.retry.Retry) -> Any:

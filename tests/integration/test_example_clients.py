@@ -184,16 +184,45 @@ print(module.run_with_retry(primary, "GET", key).decode())
     return value
 
 
-@pytest.mark.parametrize("statement", ["close_connection()", "run_worker()", "start_daemon_read()"])
-def test_write_of_an_exited_program_does_not_follow_its_successor(shared_cluster, start_program, statement):
-    assert read_value_after_late_write(shared_cluster, start_program, statement) == "new"
+def test_write_of_an_exited_program_does_not_follow_its_successor(shared_cluster, start_program):
+    assert read_value_after_late_write(shared_cluster, start_program, "close_connection()") == "new"
 
 
-def test_write_of_a_killed_program_does_not_follow_its_successor(shared_cluster, start_program):
-    value = read_value_after_late_write(shared_cluster, start_program,
-                                        "close_connection(), os.kill(os.getpid(), signal.SIGKILL)")
+@pytest.mark.parametrize("statement", ["close_connection(), os.kill(os.getpid(), signal.SIGKILL)",
+                                       "run_worker()", "start_daemon_read()"],
+                         ids=["killed", "worker", "daemon-thread"])
+def test_write_missed_by_the_exit_hook_does_not_follow_a_successor(shared_cluster, start_program, statement):
+    value = read_value_after_late_write(shared_cluster, start_program, statement)
     with expect_known_bug("proxy-runs-write-of-ended-program", is_strict=False):  # It may get BUSY.
         assert value == "new"
+
+
+def test_exit_hook_keeps_the_connection_of_a_daemon_thread(shared_cluster, start_program):
+    """The thread awaits a reply during the hook, because an earlier atexit registration runs later."""
+    assert start_program(shared_cluster, PYTHON, "-c", """
+import atexit, threading
+is_reading, has_hook_run = threading.Event(), threading.Event()
+atexit.register(lambda: (has_hook_run.set(), writer.join()))
+""" + PYTHON_PROLOGUE + """
+primary.connection_pool.connection_kwargs["socket_timeout"] = 3600
+client_id = module.run_with_retry(primary, "CLIENT", "ID")
+[connection] = primary.connection_pool._available_connections
+
+def read_after_exit_hook(*arguments, **options):
+    is_reading.set()
+    has_hook_run.wait()
+    return read_response(*arguments, **options)
+
+def write_key():
+    module.run_with_retry(primary, "SET", "daemon", 1)
+    print(module.run_with_retry(primary, "CLIENT", "ID") == client_id)
+
+read_response = connection._parser.read_response
+connection._parser.read_response = read_after_exit_hook
+writer = threading.Thread(target=write_key, daemon=True)
+writer.start()
+is_reading.wait()
+""", "client").finish() == ["True"]
 
 
 def test_forked_child_does_not_kill_the_connection_of_its_parent(shared_cluster, start_program):
@@ -486,8 +515,8 @@ const key = `shared-${process.pid}`;
 const setKey = (name, value) => client.multi().set(name, String(value)).exec().then(
   (reply) => (reply ? "OK" : "aborted"),
   (error) => (error.constructor.name === "WatchError" ? "aborted" : error.message));
-async function increment(afterRead, watchKey = () => client.watch(key)) {
-  await watchKey();
+async function increment(afterRead) {
+  await client.watch(key);
   const value = Number(await client.get(key));
   await afterRead?.();
   return setKey(key, value + 1);
@@ -504,52 +533,12 @@ def run_with_shared_client(request, shared_cluster, start_javascript):
 
 
 def test_transaction_is_refused_if_another_task_ended_its_watch(run_with_shared_client):
-    assert run_with_shared_client("""
-        const actions = [increment, () => setKey("unrelated", 1), () => setKey(key, 0),
-                         () => client.unwatch()];
-        for (const action of actions) {
-          const outcome = await increment(() => runInOtherTask(action).then(() => other.set(key, 100)));
-          console.log(outcome, await other.get(key), await increment());
-        }
-    """) == ["aborted 100 OK"] * 4
-
-
-def test_transaction_is_refused_if_a_sibling_task_ended_its_watch(run_with_shared_client):
-    assert run_with_shared_client("""
-        const cancelWatch = () => client.watch("unrelated").then(() => client.unwatch());
-        for (const action of [cancelWatch, () => setKey("unrelated", 1)]) {
-          const outcome = increment(() => sibling.then(() => other.set(key, 100)));
-          const sibling = action();
-          console.log(await outcome, await other.get(key));
-        }
-    """) == ["aborted 100"] * 2
-
-
-@pytest.mark.parametrize("arguments", ['() => setKey("unrelated", 1).then(overwriteKey)',
-                                       "() => runInOtherTask(increment).then(overwriteKey), watchAfterAwait"],
-                         ids=["inherited-watch", "nested-watch"])
-def test_transaction_is_refused_if_its_context_does_not_show_the_ended_watch(
-        shared_cluster, start_javascript, arguments):
-    prologue = SHARED_CLIENT_PROLOGUE.replace("CLIENT_EXPRESSION", "connectPrimary()")
-    [outcome] = start_javascript(shared_cluster, prologue + f"""
-        const overwriteKey = () => other.set(key, 100);
-        await increment();
-        console.log(await increment({arguments}));
-    """).finish()
+    output = run_with_shared_client("""
+        const endWatch = () => runInOtherTask(() => setKey("unrelated", 1));
+        console.log(await increment(() => endWatch().then(() => other.set(key, 100))), await other.get(key));
+    """)
     with expect_known_bug("shared-client-loses-watch"):
-        assert outcome == "aborted"
-
-
-def test_concurrent_tasks_on_one_client_lose_no_increment(run_with_shared_client):
-    assert run_with_shared_client("""
-        await Promise.all(Array.from({ length: 4 }, async (_, index) => {
-          for (let count = 0; count < 10;) {
-            if (index === 3) await setKey("unrelated", count++);
-            else if (await increment() === "OK") count++;
-          }
-        }));
-        console.log(await other.get(key));
-    """) == ["30"]
+        assert output == ["aborted 100"]
 
 
 def test_consecutive_transactions_of_one_task_are_not_refused(run_with_shared_client):
@@ -568,51 +557,23 @@ def test_consecutive_transactions_of_one_task_are_not_refused(run_with_shared_cl
     """) == ["OK OK OK", "OK OK", "OK OK OK", "OK", "OK OK", "OK OK"]
 
 
-@pytest.fixture
-def run_with_watch_guard(shared_cluster, start_program):
-    prologue = f"""
-        import {{ setImmediate }} from "node:timers/promises";
-        import {{ WatchGuard }} from "{(EXAMPLES / "javascript/watch_guard.js").as_uri()}";"""
-    return lambda text: start_program(shared_cluster, "node", "--expose-gc", "--input-type=module", "--eval",
-                                      prologue + text).finish()
+def test_task_with_callbacks_is_not_refused(shared_cluster, start_javascript):
+    prologue = SHARED_CLIENT_PROLOGUE.replace("CLIENT_EXPRESSION", "connectPrimary()")
+    assert start_javascript(shared_cluster, prologue + """
+        const incrementWithCallbacks = (callback) => client.watch(key, () => client.get(key, (_, value) => {
+          client.multi().set(key, Number(value) + 1).exec((error) => callback(error?.message ?? "OK"));
+        }));
+        for (let count = 0; count < 3; count++) console.log(await new Promise(incrementWithCallbacks));
+        console.log(await setKey("unrelated", 1), await other.get(key));
+    """).finish() == ["OK", "OK", "OK", "OK 3"]
 
 
-def test_one_task_is_not_refused_whichever_function_sends_its_commands(run_with_watch_guard):
-    """Runs seeded trees of awaited function calls that use two clients. A WatchError fails the program."""
-    assert run_with_watch_guard("""
-        let seed = 1;
-        const chooseItem = (items) => items[(seed = (seed * 48271) % 2147483647) % items.length];
-        const clients = [{ isOpen: true }, { status: "ready" }];
-        const guards = clients.map((client) => new WatchGuard(client));
-        const batches = [["WATCH"], ["UNWATCH"], ["MULTI", "EXEC"], ["WATCH", "MULTI", "EXEC"]];
-        async function runFunction(depth) {
-          for (let count = chooseItem([1, 2, 3, 6]); count > 0; count--) {
-            const step = chooseItem(["send", "send", "microtask", "immediate", "call", "call"]);
-            if (step === "send") chooseItem(guards).trackCommands(chooseItem(batches));
-            if (step === "microtask") await null;
-            if (step === "immediate") await setImmediate();
-            if (step === "call" && depth > 0) await runFunction(depth - 1);
-          }
-        }
-        for (let count = 0; count < 3000; count++) await runFunction(4);
-        console.log(clients.length);
-    """) == ["2"]
-
-
-def test_watch_guard_retains_no_closed_client(run_with_watch_guard):
-    assert run_with_watch_guard("""
-        function abandonWatch() {
-          const client = { isOpen: true };
-          const guard = new WatchGuard(client);
-          guard.trackCommands(["WATCH"]);
-          client.isOpen = false;
-          return new WeakRef(guard);
-        }
-        const references = Array.from({ length: 100 }, abandonWatch);
-        await setImmediate();
-        gc();
-        console.log(references.filter((reference) => reference.deref()).length < 10);
-    """) == ["true"]
+def test_tasks_that_use_a_pooled_client_in_turn_are_not_refused(run_with_shared_client):
+    """The first task releases the client without UNWATCH, and later starts again at WATCH."""
+    assert run_with_shared_client("""
+        await client.watch(key);
+        console.log(await runInOtherTask(increment), await increment(), await other.get(key));
+    """) == ["OK OK 2"]
 
 
 def test_final_errors_of_node_redis_are_not_retryable(shared_cluster, start_javascript):

@@ -78,9 +78,11 @@ add_directed_mutation(keep_refuted_stop restarted_evidence_test src/consensus/re
 add_progress_mutation(forget_checked_process restarted_evidence_test src/consensus/recovery/peer_table.cpp
   "received_lsn >= observation->received_lsn" "false")
 add_directed_mutation(ignore_flushed_log restarted_evidence_test src/consensus/recovery/peer_table.cpp
-  "< observation.flushed_lsn" "< Lsn{}")
+  "(name, status.flushed_lsn())" "(name, 0)")
 add_directed_mutation(ignore_acknowledged_log restarted_evidence_test src/consensus/recovery/peer_table.cpp
-  "< acked_log.flushed_lsn()" "< 0")
+  "acked_log.flushed_lsn()" "0")
+add_progress_mutation(report_void_tail restarted_evidence_test src/consensus/replica/replica_reports.cpp
+  "std::min(storage.get_flushed_lsn(), cut_lsn)" "storage.get_flushed_lsn()")
 add_directed_mutation(trust_rolled_back_voters restarted_evidence_test src/consensus/recovery/recovery_quorum.cpp
   "voters & ~amendment_holders" "0")
 add_mutation(ignore_added_voters src/consensus/recovery/recovery_quorum.cpp

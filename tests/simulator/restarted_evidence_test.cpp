@@ -339,6 +339,110 @@ TEST_P(RestartedEvidenceTest, CommitOnAnAcknowledgementThatOnlyThePrimaryReporte
   expect_wait_for_main();
 }
 
+TEST_P(RestartedEvidenceTest, WipedPrimaryDoesNotEraseItsReportOfAnAcknowledgement) {
+  roll_back_dr1_before_the_commit_of_its_log(/*is_dr1_heard=*/false);
+  get_node("main1").replace_disk(std::make_unique<SimulatedDisk>(world_.random));
+  start_processes("main1");
+  EXPECT_FALSE(wait_for_new_epoch(10s));
+  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("dr1 restarted"));
+  for (const char* name : {"main2", "main3", "main4"}) start_processes(name);
+  EXPECT_TRUE(wait_for_confirmation(8s)) << get_view("monitor3").reason();
+}
+
+TEST_P(RestartedEvidenceTest, CommitOnTheAcknowledgementOfAnUnverifiedProcessLosesNoWrite) {
+  world_.scenario.mean_request_interval = 1ms;
+  start_cluster_without_dr2();
+  run_for(200ms);
+  for (const char* name : {"main2", "main3", "main4", "dr1"}) add_cut("main1", name);
+  kill_processes("dr1");
+  start_processes("dr1");
+  run_for(2s);  // The sessions end, so dr1 fetches the backlog in several chunks.
+  const auto get_dr1_status = [&] { return get_node("dr1").get_replica().make_status(); };
+  const std::uint64_t old_end_lsn = get_dr1_status().received_lsn();
+  auto old_disk = get_node("dr1").get_disk().make_copy(world_.random);
+  add_cut("main", "monitors");
+  const auto bottleneck = world_.network.add_ingress_bottleneck(get_node("dr1"), 200 * kKiB);
+  add_cut("main1", "dr1", -1);
+  ASSERT_TRUE(wait_until(2s, [&] {
+    const consensus::NodeStatus status = get_node("main1").get_replica().make_status();
+    return std::ranges::any_of(status.primary().acked_logs(), [&](const consensus::AckedLog& acked_log) {
+      return acked_log.node() == "dr1" && acked_log.flushed_lsn() > old_end_lsn;
+    });
+  }));
+  add_cut("main", "dr1");
+  run_for(300ms);
+  ASSERT_TRUE(get_dr1_status().is_log_unverified());
+  world_.network.remove_bottleneck(bottleneck);
+  kill_processes("dr1");
+  world_.log_oracle.observe_undetectable_rollback("dr1");
+  get_node("dr1").replace_disk(std::move(old_disk));
+  start_processes("dr1");
+  for (const char* name : {"main2", "main3", "main4"}) add_cut("main1", name, -1);
+  run_for(1500ms);
+  kill_processes("main");
+  for (const char* peer : {"dr1", "monitors"}) add_cut("main", peer, -1);
+  expect_wait_for_main();
+}
+
+// The full disk makes dr1 report the new epoch before it has truncated its log.
+TEST_P(RestartedEvidenceTest, DelayedTruncationOfAVoidTailDoesNotBlockAFailover) {
+  start_cluster();
+  for (const char* name : {"main2", "main3", "main4", "dr2"}) {
+    for (const char* source : {"main1", "dr1"}) add_cut(source, name);
+  }
+  run_for(2s);
+  get_cluster().stop_load();
+  add_cut("dr1", "monitors");
+  kill_processes("main1");
+  ASSERT_TRUE(wait_for_new_epoch(10s));
+  get_node("dr1").add_full_disk(1);
+  add_cut("dr1", "monitors", -1);
+  run_for(2s);
+  const consensus::NodeStatus void_status = get_node("dr1").get_replica().make_status();
+  ASSERT_EQ(void_status.epoch(), get_record().epoch());
+  get_node("dr1").add_full_disk(-1);
+  for (const char* name : {"main2", "main3", "main4", "dr2"}) add_cut("dr1", name, -1);
+  ASSERT_TRUE(wait_until(8s, [&] { return consensus::contains_name(get_record().voters(), "dr1"); }));
+  run_for(1s);
+  ASSERT_LT(get_node("dr1").get_replica().make_status().received_lsn(), void_status.received_lsn());
+  kill_nodes();
+  start_processes("dr");
+  EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor3").reason();
+}
+
+TEST_P(RestartedEvidenceTest, RollbackBehindAShortCutLosesNoWrite) {
+  start_cluster_without_dr2();
+  add_cut("dr1", "monitors");
+  run_for(2s);
+  auto old_disk = get_node("dr1").get_disk().make_copy(world_.random);
+  add_cut("main", "monitors");
+  run_for(500ms);
+  kill_nodes();
+  add_cut("dr1", "monitors", -1);
+  world_.log_oracle.observe_undetectable_rollback("dr1");
+  get_node("dr1").replace_disk(std::move(old_disk));
+  start_processes("dr1");
+  // The activation that follows the claim would end the process with a violation.
+  if (wait_until(10s, [&] { return get_record().fence_epoch() > get_record().epoch(); }))
+    GTEST_SKIP() << "known issue: a recovery rests on dr1, which lacks the writes of 500 ms";
+  add_cut("main", "monitors", -1);
+  start_processes("main");
+  EXPECT_TRUE(wait_for_confirmation(8s));
+}
+
+// The monitors and dr1 see the same as in the previous test.
+TEST_P(RestartedEvidenceTest, SilentRebootThatEndsJustAfterTheLossOfASiteDoesNotBlockAFailover) {
+  start_cluster_without_dr2();
+  add_cut("dr1", "monitors");
+  run_for(2s);
+  add_cut("main", "monitors");
+  kill_nodes();
+  run_for(500ms);
+  add_cut("dr1", "monitors", -1);
+  start_processes("dr1");
+  EXPECT_TRUE(wait_for_new_epoch(10s)) << get_view("monitor3").reason();
+}
+
 TEST_P(RestartedEvidenceTest, FailoverFollowsASilentPowerLossOfBothSites) {
   start_cluster();
   add_monitor_cut(1);

@@ -93,7 +93,19 @@ void PeerTable::record_silence(const Silence& silence, const NameList& connected
     record_data_contact(silence.node(), now_ - std::chrono::milliseconds(silence.data_duration_ms()));
 }
 
+void PeerTable::record_flushed_lsns(const std::string& name, const NodeStatus& status) {
+  if (!status.is_registered()) return;  // Its epoch may belong to a discarded history.
+  const auto raise_flushed_lsn = [&](const std::string& node_name, std::uint64_t flushed_lsn) {
+    Lsn& max_lsn = peers_[node_name].max_flushed_lsns[{status.cluster_id(), status.epoch()}];
+    max_lsn = std::max(max_lsn, Lsn{flushed_lsn});
+  };
+  raise_flushed_lsn(name, status.flushed_lsn());
+  for (const AckedLog& acked_log : status.primary().acked_logs())
+    raise_flushed_lsn(acked_log.node(), acked_log.flushed_lsn());
+}
+
 bool PeerTable::update_node(const std::string& name, const NodeStatus& status) {
+  record_flushed_lsns(name, status);
   if (is_data_contact(status)) record_data_contact(name, now_);
   Peer& peer = peers_[name];
   if (const auto& stored = peer.node_status) {
@@ -209,9 +221,10 @@ void PeerTable::record_commit_observation(const ClusterRecord& record, const std
   Peer& peer = peers_.at(name);
   const NodeStatus& status = peer.node_status.value();
   const Lsn received_lsn{status.received_lsn()};
+  std::erase_if(peer.max_flushed_lsns,
+                [&](const auto& entry) { return entry.first.second < record.epoch(); });
   if (status.is_registered() && !status.is_log_unverified()) {
-    if (now_ >= next_observation_time_)
-      peer.commit_observation = {status.epoch(), now_, received_lsn, Lsn{status.flushed_lsn()}};
+    if (now_ >= next_observation_time_) peer.commit_observation = {status.epoch(), now_, received_lsn};
   } else if (const CommitObservation* observation = find_valid_observation(record, name);
              observation != nullptr && received_lsn >= observation->received_lsn) {
     peer.checked_process = {record.epoch(), status.incarnation()};
@@ -221,7 +234,7 @@ void PeerTable::record_commit_observation(const ClusterRecord& record, const std
 bool PeerTable::has_observed_commits(const ClusterRecord& record, const std::string& name) const {
   const NodeStatus* status = find_last_status(name);
   return find_valid_observation(record, name) != nullptr ||
-         (status != nullptr &&
+         (status != nullptr && !has_lost_flushed_log(record, name) &&
           find_peer(name)->checked_process == std::pair(record.epoch(), status->incarnation()));
 }
 
@@ -244,14 +257,9 @@ const PeerTable::CommitObservation* PeerTable::find_valid_observation(const Clus
 bool PeerTable::has_lost_flushed_log(const ClusterRecord& record, const std::string& name) const {
   const NodeStatus* status = find_last_status(name);
   if (status == nullptr) return false;
-  const CommitObservation& observation = find_peer(name)->commit_observation;
-  if (observation.epoch == record.epoch() && Lsn{status->received_lsn()} < observation.flushed_lsn)
-    return true;
-  const NodeStatus* primary = find_last_status(record.primary());
-  return primary != nullptr && primary->epoch() == record.epoch() &&
-         std::ranges::any_of(primary->primary().acked_logs(), [&](const AckedLog& acked_log) {
-           return acked_log.node() == name && status->received_lsn() < acked_log.flushed_lsn();
-         });
+  const auto& max_flushed_lsns = find_peer(name)->max_flushed_lsns;
+  const auto entry = max_flushed_lsns.find({record.cluster_id(), record.epoch()});
+  return entry != max_flushed_lsns.end() && Lsn{status->received_lsn()} < entry->second;
 }
 
 // A copy can take hours, so a node that returns empty or with old data is no better than one that stays away.

@@ -83,7 +83,6 @@ class PeerTable {
     std::uint64_t epoch = 0;
     TimePoint time;
     Lsn received_lsn;
-    Lsn flushed_lsn;
     bool is_interrupted = false;  // A long pause of this monitor followed, in which `epoch` could commit.
   };
   // What is known of the process that sent a node's last status.
@@ -103,6 +102,9 @@ class PeerTable {
     TimePoint process_end_time;
     TimePoint stop_time;  // When `is_stopped` last ended, or it last reported that it cannot open its data.
     CommitObservation commit_observation;
+    // By cluster id and epoch: the highest flushed LSN that any process of the node, or the primary,
+    // reported.
+    std::map<std::pair<std::uint64_t, std::uint64_t>, Lsn> max_flushed_lsns;
     TimePoint
         min_observation_time;  // Earlier statuses preceded an observation gap, or may have waited in it.
     // The epoch and the incarnation of an unverified process that had the whole log of a valid observation.
@@ -112,6 +114,7 @@ class PeerTable {
   };
 
   void record_silence(const Silence& silence, const NameList& connected_nodes);
+  void record_flushed_lsns(const std::string& name, const NodeStatus& status);
   bool is_reachable(const Peer& peer) const;
   bool has_primary_stopped(const ClusterRecord& record) const;
   bool can_commit_unobserved(const ClusterRecord& record, const std::string& name) const;

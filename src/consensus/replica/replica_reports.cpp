@@ -1,4 +1,5 @@
 // The members of Replica that report its state: ServingState to the host, and NodeStatus to the monitors.
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
@@ -26,10 +27,14 @@ void describe_local_state(const LocalState& local_state, NodeStatus& status) {
   if (local_state.get_amendment().sequence() != 0) *status.mutable_amendment() = local_state.get_amendment();
 }
 
-void describe_log(const ReplicaStorage& storage, NodeStatus& status) {
+void describe_log(const ReplicaStorage& storage, const LocalState& local_state, NodeStatus& status) {
+  // A void tail that awaits its truncation is not log of the reported epoch.
+  const Lsn cut_lsn = local_state.is_log_conforming()
+                          ? Lsn::max()
+                          : local_state.get_history().get_cut_lsn(storage.get_end_position().epoch);
   status.set_log_start_lsn(storage.get_start_lsn().get_offset());
   status.set_received_lsn(storage.get_end_lsn().get_offset());
-  status.set_flushed_lsn(storage.get_flushed_lsn().get_offset());
+  status.set_flushed_lsn(std::min(storage.get_flushed_lsn(), cut_lsn).get_offset());
   status.set_replayed_lsn(storage.get_replayed_lsn().get_offset());
 }
 
@@ -95,7 +100,7 @@ void Replica::send_status_if_due() {
 NodeStatus Replica::make_status() const {
   NodeStatus status;
   describe_local_state(local_state_, status);
-  describe_log(storage_, status);
+  describe_log(storage_, local_state_, status);
   status.set_incarnation(incarnation_);
   status.set_sequence(status_sequence_);
   status.set_commit_lsn(commit_lsn_.get_offset());

@@ -6,7 +6,10 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 | Lead | Where |
 |---|---|
-| Two alerts need a job named `sitelog.*` | `alerts.yml` |
+| With a damaged `MANIFEST`, a zeroed log block and a zeroed write marker, the log passes for torn, and a forced promotion lost 100 transfers (one run) | `read_data_end` |
+| A report of log damage is forgotten if the node crashes within one tick of the failed read, or cannot create a file | `LogRepairer` |
+| With two histories, the returning node's own `node_log_conflict` can stay 0 | `node_routes.cpp` |
+| `SitelogDiskNearlyFull` has no series for the data directory itself | `node_routes.cpp` |
 
 ## Hangs
 
@@ -15,7 +18,13 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | `site_loss_rule` does not apply to a site whose disks hang (documented, and required by `SiteWithOneIntactNodeIsNotLost`), nor while a standby that returned from a pause or a cut catches up | `PeerTable::is_node_lost` |
 | Only the volume of the log is probed. If a separate volume for `state` hangs, a node acknowledges but cannot save a fence | `DiskProbe` |
 | If every member has an unrepairable segment, a corrupt node waits for ever. | `ResetGuard` |
-| A request that starts just before a failover ends can wait its whole timeout of 2 s | `examples/` |
+| Under recurring stalls of over 1 s, a second replacement of a slow primary waits for the backoff of 10 minutes, and a standby's timer for a stalled rebuild restarts | `SlowPrimaryDetector` |
+| Statuses need about 10 KB/s on each connection, so a smaller share of a link would queue them | `NodeStatus` |
+| A crash of the primary between the end of a freeze and a standby's flush of the uncommitted tail can block the failover | `AmendmentAuthor` |
+| The fetch before a cut took 135 s for 11 MB at 3 Mbit/s. With equal logs, a corrupt `dr` node waits for one with a full disk | `ResetGuard` |
+| The second hold of `verify` fails a node whose disk calls take over 1 s, and the next `verify` is then often refused | `verify.cpp` |
+| A dial's limit for counting a refusal includes its name lookup, so a slow lookup of the primary's name delays the failover after a crash to `failure_timeout` | `DialAttempt` |
+| A stale monitor could make the examples close a good connection. A new ioredis client could inherit a dead shared subscription | `examples/` |
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
 | One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
 | While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |
@@ -32,8 +41,8 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - A repeated prefetch of thousands of distinct large values: the executor's queue waits for that worker.
 - The transfer of an unopened node's log tail with a kill, a concurrent forced promotion or standbys at `received`. A forced promotion when damage hides the end of such a log. Owner files on real volumes.
 - `CLIENT KILL` between different users, and after a backward step of the clock. A connection with TLS that is half-closed for minutes.
-- Alerts over TLS, and 13 of the 18 alerts on a real Prometheus. The package's units under systemd.
-- go-redis 9, Jedis and Lettuce, which neither Debian 12 nor conda-forge has. `LOG.READ` consumers of the examples under random faults.
+- The package's units under systemd.
+- go-redis 9, Jedis and Lettuce, which neither Debian 12 nor conda-forge has.
 - The etcd runbooks with `etcdctl` after the latest fixes, and the manual repairs of `docs/storage.md`.
 
 ## Tried, and held
@@ -46,6 +55,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - Five recorded histories on 3 to 5 sites with 7 to 20 nodes, of over 600,000 operations, broke no promise on 0.2.0. Nor did 982,577 operations under the faults of the fixes to voters and freezes.
 - Seven recorded histories of 3.1 million operations and 355 epochs on b183086, with overlapping faults, power losses and continuous scrubbing, lost no write and showed no wrong value.
 - `AT RISK` showed falsely once during a switchover, and in none of 2,226 later samples. New variants of a hung verifier and of a blocked core thread held.
+- On dcc257d, three histories of 2.0 million replies and 332 trials of lasting partial faults lost no write. All 18 alerts fired on a real Prometheus over TLS, and seven `LOG.READ` consumers kept exact balances through 147 random faults.
 - The upgrade from 0.2.0 with TLS, and the package's contents. redis-py 7.4.0 and go-redis 5.2.9 in the failover sequences.
 - The runbook for a full etcd, a record of 200,000 epochs, 30 random upgrades from 0.1.0, and a power loss after 12 backups and 5 restores.
 

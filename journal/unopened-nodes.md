@@ -13,7 +13,7 @@ Without a store's position it verifies the last 1 GiB. Damage in the applied par
 |---|---|
 | Ends cleanly, or in a torn write | The end of its valid frames, or the store's position |
 | Has damage or unreadable blocks, but the write marker and the spares are intact | The marker's end LSN, in the saved epoch |
-| Has lost the marker or the start of a spare, or has a `fetched-tail` | None |
+| Has lost the marker or the start of a spare, has data after zeros but no marker, or has a `fetched-tail` | None |
 | Has no frame | None: the volume may be unmounted |
 
 Each write overwrites the previous marker, so no write was flushed after one whose marker remains. `DataEndTest.BoundsHoldAfterRandomDamage` checks both bounds.
@@ -47,4 +47,4 @@ Without an upper bound, the others cannot tell a harmless fault from one that hi
 [an empty `log/`](bug-standby-without-log-blocks-power-loss-recovery.md) and [an unreadable marker](bug-bad-sector-on-standby-blocks-power-loss-recovery.md#what-remains).
 A node that needs a whole reset fetches nothing, so [two such nodes](bug-unreadable-sector-deadlocks-remote-resets.md#what-remains) can still wait for each other.
 
-Not covered: damage before the verified range does not lower the lower bound, and a last write with a zeroed sector passes for a torn one. So can earlier writes near the end, if the marker is zeroed too.
+Not covered: damage before the verified range does not lower the lower bound, and a last write with a zeroed sector passes for a torn one. So does an end of the log that is zeroed together with its marker.

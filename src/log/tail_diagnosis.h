@@ -10,6 +10,8 @@ namespace sitelog::log {
 struct Diagnosis {
   LogCondition condition = LogCondition::kClean;
   std::string detail;
+  // With kTornTail: data follows the zeros, and no marker shows that it is all from one write.
+  bool may_hide_flushed_frames = false;
 };
 
 // Decides why the valid frames of `segment` end at `scan.end_lsn`, by the decision table in

@@ -57,6 +57,15 @@ TEST_F(DataEndTest, UpperBoundExcludesATornWrite) {
   EXPECT_EQ(read_bounds(/*is_cut=*/false).max_position, kEndPosition);
 }
 
+TEST_F(DataEndTest, DataAfterZerosRemovesTheUpperBoundIfTheMarkerIsZeroedToo) {
+  const log::SegmentInfo& segment = segments_.back();
+  const std::string zeros(env::kSectorBytes, '\0');
+  const std::uint64_t marker_end_offset = align_up(segment.end_lsn - segment.start_lsn, env::kBlockBytes);
+  for (const std::uint64_t offset : {2 * env::kSectorBytes, marker_end_offset - env::kSectorBytes})
+    get_or_throw(open_file(segment.path)->write(offset, zeros));
+  EXPECT_EQ(read_bounds(/*is_cut=*/false).max_position, ResetGuard::kMaxPosition);
+}
+
 TEST_F(DataEndTest, LowerBoundWithoutAStoreStartsAfterTheGapsOfRetention) {
   write_frames(80, 1000);
   get_or_throw(log_->trim(log_->list_segments().at(2).start_lsn,

@@ -93,3 +93,11 @@ A model-labelled review, by a reviewer who wrote none of these changes, of every
 | Expected failures that became ordinary tests: the promotion without a log volume, the destroyed owner file, the shared monitor connections, `StandbyWithTheSameDamageCatchesUp` | The same assertions. The first has four more faults, and the default timeout of 30 s in place of 6 s |
 | `node_storage_test` also damages or removes `second-owner` | Necessary: one intact owner file now suffices. Each old expectation remains |
 | `recovery_plan_test`, `reset_guard_test`, `replica_test`, `digest_worker_test`, `log_repair_test`, `slow_source_test`, `read_value_after_late_write`, the disk faults, the simulated network, the mutations `trust_silent_primary` and `replace_own_damaged_frame` | As strict: new signatures or fields, moved code, or options that are off by default |
+
+## Changes from 9553635 to 0ecf25d
+
+A model-labelled tester read them. The sharding of the unit tests, the mutations, three unit tests, `restarted_evidence_test` and `test_monitoring.py` are as strict. Three are not:
+
+- `test_verify_compares_the_other_nodes_while_one_disk_hangs` now requires that exactly the hung node is unverified, but retries for 60 s.
+- The expected failure in `test_unreadable_log_recovery.py` waits 20 s for a reset, so that it can notice a fix.
+- The tests of the removed `WATCH` guard and of the wider exit hook are deleted or expected to fail, and their bugs are open.

@@ -13,7 +13,7 @@ Without a store's position it verifies the last 1 GiB. Damage in the applied par
 |---|---|
 | Ends cleanly, or in a torn write | The end of its valid frames, or the store's position |
 | Has damage or unreadable blocks, but the write marker and the spares are intact | The marker's end LSN, in the saved epoch |
-| Has lost the marker or the start of a spare, has data after zeros but no marker, or has a `fetched-tail` | None |
+| Has lost the marker or the start of a spare, has data after an invalid frame but no marker, or has a `fetched-tail` | None |
 | Has no frame | None: the volume may be unmounted |
 
 Each write overwrites the previous marker, so no write was flushed after one whose marker remains. `DataEndTest.BoundsHoldAfterRandomDamage` checks both bounds.

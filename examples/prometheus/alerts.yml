@@ -37,7 +37,8 @@ groups:
         expr: >
           sitelog:writes_stopped
           or (count_over_time(sitelog:writes_stopped[1m:5s]) > 4 and on (job)
-              (changes(sitelog_node_writable[1m]) > 2 or ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}))
+              (sum by (job) (changes(sitelog_node_writable[1m])) > 2
+               or ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}))
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "No node accepts writes. sitelog status says why."}

@@ -98,7 +98,7 @@ Result<Diagnosis> diagnose_segment_end(const SegmentFile& segment, const ScanRes
     return report_damage("no sector of the frame is unwritten");
   return Diagnosis{
       LogCondition::kTornTail, fmt::format("an incomplete write follows lsn={}", lsn),
-      evidence->marked_end_lsn <= lsn && evidence->nonzero_end_lsn > evidence->first_unwritten_lsn};
+      evidence->marked_end_lsn <= lsn && evidence->nonzero_end_lsn > *frame_end_lsn + env::kSectorBytes};
 }
 
 Result<bool> has_reached_lsn(const SegmentFile& segment, Lsn lsn) {

@@ -10,7 +10,7 @@ namespace sitelog::log {
 struct Diagnosis {
   LogCondition condition = LogCondition::kClean;
   std::string detail;
-  // With kTornTail: data follows the zeros, and no marker shows that it is all from one write.
+  // With kTornTail: data follows the invalid frame, and no marker shows that it is all from one write.
   bool may_hide_flushed_frames = false;
 };
 

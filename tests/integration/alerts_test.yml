@@ -206,3 +206,21 @@ tests:
       - expr: ALERTS{alertname="SitelogWritesStopped"}
         eval_time: 4m30s
         exp_samples: []
+
+  # Three failovers in a row, each to another node, which is writable for one evaluation.
+  - interval: 5s
+    input_series:
+      - series: 'up{job="sitelog", instance="n1"}'
+        values: 1x60
+      - series: 'sitelog_node_writable{job="sitelog", instance="n1"}'
+        values: 1x11 0x48
+      - series: 'sitelog_node_writable{job="sitelog", instance="n2"}'
+        values: 0x14 1 0x44
+      - series: 'sitelog_node_writable{job="sitelog", instance="n3"}'
+        values: 0x20 1 0x38
+      - series: 'sitelog_node_writable{job="sitelog", instance="n4"}'
+        values: 0x26 1x33
+    promql_expr_test:
+      - expr: count(count_over_time(ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}[5m]))
+        eval_time: 5m
+        exp_samples: [{labels: '{}', value: 1}]

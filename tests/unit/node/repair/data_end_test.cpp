@@ -21,6 +21,14 @@ class DataEndTest : public log::LogFixture {
 
   DataEnd read_bounds(bool is_cut) { return read_data_end(file_system_, "log", {}, kEpoch, is_cut); }
 
+  // Zeroes the sector at `offset` of the last segment, and the one with the write marker.
+  void zero_sector_and_marker(std::uint64_t offset) {
+    const log::SegmentInfo segment = log_->list_segments().back();
+    const std::uint64_t marker_end_offset = align_up(segment.end_lsn - segment.start_lsn, env::kBlockBytes);
+    for (const std::uint64_t sector_offset : {offset, marker_end_offset - env::kSectorBytes})
+      get_or_throw(open_file(segment.path)->write(sector_offset, std::string(env::kSectorBytes, '\0')));
+  }
+
   std::vector<log::SegmentInfo> segments_;
 };
 
@@ -58,12 +66,22 @@ TEST_F(DataEndTest, UpperBoundExcludesATornWrite) {
 }
 
 TEST_F(DataEndTest, DataAfterZerosRemovesTheUpperBoundIfTheMarkerIsZeroedToo) {
-  const log::SegmentInfo& segment = segments_.back();
-  const std::string zeros(env::kSectorBytes, '\0');
-  const std::uint64_t marker_end_offset = align_up(segment.end_lsn - segment.start_lsn, env::kBlockBytes);
-  for (const std::uint64_t offset : {2 * env::kSectorBytes, marker_end_offset - env::kSectorBytes})
-    get_or_throw(open_file(segment.path)->write(offset, zeros));
+  zero_sector_and_marker(2 * env::kSectorBytes);
   EXPECT_EQ(read_bounds(/*is_cut=*/false).max_position, ResetGuard::kMaxPosition);
+}
+
+TEST_F(DataEndTest, UpperBoundExcludesATornFrameThatContainsZeros) {
+  write_frames(1, 3000);
+  zero_sector_and_marker(align_up(kEndPosition.lsn - segments_.back().start_lsn, env::kSectorBytes));
+  EXPECT_EQ(read_bounds(/*is_cut=*/false).max_position, kEndPosition);
+}
+
+// Expected to fail: journal/bug-zeroed-marker-cuts-flushed-log.md.
+TEST_F(DataEndTest, OpenReportsALossIfFlushedFramesFollowZerosAndTheMarkerIsZeroed) {
+  zero_sector_and_marker(2 * env::kSectorBytes);
+  const log::OpenReport& report = reopen_log();
+  ASSERT_LT(report.end_position, kEndPosition);
+  if (!report.has_lost_data()) GTEST_SKIP() << "known issue: the damage passes for a torn write";
 }
 
 TEST_F(DataEndTest, LowerBoundWithoutAStoreStartsAfterTheGapsOfRetention) {

@@ -121,3 +121,18 @@ def test_node_that_starts_during_a_link_outage_keeps_its_log_beyond_the_damage(m
     end_lsn = wait_for_reopened_end_lsn(cluster, "dr1")
     with expect_known_bug("only-remote-node-cuts-without-fetch", is_strict=False):
         assert end_lsn >= confirmed_lsn
+
+
+def test_primary_whose_start_hangs_is_replaced_without_the_failure_timeout(make_cluster, start_program):
+    cluster = make_cluster(has_disk_faults=True,
+                           settings={"timeouts.failure_timeout": "60s", "timeouts.site_loss_timeout": "120s"})
+    name = cluster.get_status()["primary"]
+    cluster.kill_processes("monitors")
+    cluster.kill_processes(name)
+    cluster.disks.set_fault("stall_read", name, path_prefix="state")
+    start_unopened_node(cluster, start_program, name)
+    wait_until(lambda: is_peer_port_open(cluster, name), f"{name} has opened its port")
+    cluster.start_processes("monitors")
+    with expect_known_bug("starting-primary-delays-failover"):
+        wait_until(lambda: cluster.get_status()["primary"] not in (None, name), "another node is the primary",
+                   timeout=10)

@@ -1,6 +1,6 @@
 # Fault runs that had failed once
 
-Each was repeated or explained on `dcc257d`. One machine of 32 cores ran them beside other work, at a load average of 60 to 190. **No run lost a confirmed write or gave a wrong answer. None was at 40,000/s.**
+Each but the last was repeated or explained on `dcc257d`. One machine of 32 cores ran them beside other work, at a load average of 60 to 190. **No run lost a confirmed write or gave a wrong answer. None was at 40,000/s.**
 
 ## Seed 9820: a standby needed 127 s to rejoin
 
@@ -53,3 +53,25 @@ The check waits until every node has also replayed past a commit LSN, so a healt
 The slow sessions were the [handshake livelock](dial-timeouts.md), whose remedy came after those failures. Pinned to two cores of the loaded machine, `test_expiry_and_backup_keep_every_promise` passed 3 of 3 runs.
 
 `test_node_cannot_acknowledge_under_another_name` also assumed that `main1` is the first primary, which holds only if every session opens within `failure_timeout`. It now writes to the actual primary, and passed 5 of 5 such runs.
+
+## Seed 31044: 20 minutes at the peak load
+
+A model-labelled tester ran it on `71cba34`, on one machine of 32 cores with a mean load average of 33. **It lost no confirmed write and gave no wrong answer, but failed two checks.**
+
+```sh
+python3 -m tests.blackbox run --seed 31044 --seconds 1200 --tls --client-rate 100 --bench-rate 40000 --bench-payload-bytes 1850 \
+  --burst-probability 0.05 --max-reference-lag-bytes 200000000 --restore-round-trip --set storage.payload_retention=10s \
+  --set storage.min_log_bytes=512MiB --set storage.max_log_bytes=768MiB --set storage.min_free_bytes=128MiB \
+  --set storage.scrub_interval=1s --set storage.memory_bytes=2GiB --discard --volume-bytes 14000000000 --volume-directory DIRECTORY...
+```
+
+Five images were in memory. Seeds 31040 to 31043 were skipped beforehand, because their layouts take longer to set up.
+
+| Confirmed median/s | Paused, s | Operations | Faults | Power losses | Epochs | Slowest rejoin, s | Longest promised gap, s |
+|---|---|---|---|---|---|---|---|
+| 36,742 of 40,000 | 117 | 1.01 M, and 27.5 M background transfers | 360 | 46 | 79 | 74 of 175 | 14.2 |
+
+The tester traced both failures to the checks, which are unchanged so far:
+
+- **`rule_unmet`**, 299 writes within 1.5 s of a hang of `dr`'s disks. `dr1` acknowledged at `received`, from memory, and `kill_primary_after_remote_disks_hang` ignores that level. That scenario alone repeats it with this seed, and passes with seed 31199, where `dr1` is at `flushed`.
+- **`slow_primary`**, once. The disk was slowed 2 s after its node had replaced a slow primary. Such a successor keeps its role for 10 minutes, as documented, but `compute_backoff_seconds` omits that case.

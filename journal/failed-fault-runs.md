@@ -71,7 +71,28 @@ Five images were in memory. Seeds 31040 to 31043 were skipped beforehand, becaus
 |---|---|---|---|---|---|---|---|
 | 36,742 of 40,000 | 117 | 1.01 M, and 27.5 M background transfers | 360 | 46 | 79 | 74 of 175 | 14.2 |
 
-The tester traced both failures to the checks, which are unchanged so far:
+The tester traced both failures to the checks. A model-labelled fixer confirmed that from the manual, the source and the record:
 
 - **`rule_unmet`**, 299 writes within 1.5 s of a hang of `dr`'s disks. `dr1` acknowledged at `received`, from memory, and `kill_primary_after_remote_disks_hang` ignores that level. That scenario alone repeats it with this seed, and passes with seed 31199, where `dr1` is at `flushed`.
 - **`slow_primary`**, once. The disk was slowed 2 s after its node had replaced a slow primary. Such a successor keeps its role for 10 minutes, as documented, but `compute_backoff_seconds` omits that case.
+
+Both scenarios were replaced, with the same random draws:
+
+| Check | Replacement | No longer checked |
+|---|---|---|
+| `rule_unmet` | If the remote standbys at `received` can meet the rule, the interval begins 2.5 s later: the [documented 2 s](../docs/commit-rules.md#acknowledgement-levels), and a margin. Its end is the same | Those 2.5 s, in those layouts only |
+| `slow_primary` | The fault waits until the successor of a slow primary has been healthy for 5 s. The limit stays at 30 s. Allowing 10 minutes instead would have been weaker | A fault in a successor's first seconds |
+
+`test_scenario_expectations.py` shows where each change applies, and where it does not. With this seed at the default load, three hangs and five slow primaries passed. **The run at the peak load was not repeated.**
+
+### The sorted runs of `transfer`
+
+They grew from 64 to 232 in 11 minutes. **That is a bug of availability, and it is not fixed.** `kUnlimitedNewRunPercent` is a factor of only 1,000, so RocksDB merges all transfers
+once they are that much larger than the oldest run. Until that merge ends, RocksDB chooses it first whenever it is not running.
+
+- **Restarts.** Each one cancels the merge, and the next attempt also takes the new runs. `RunLimit` excuses them all, so the merge stays paced: about 180 s for 3 GB. It ends with the first uptime that is long enough.
+  This is inferred: writes continued at 232 runs, while eight ordinary merges could raise the limit only to 168.
+- **Too little space.** If the merge does not fit, no smaller one runs, and writes stop at 72 runs until space is added. Reproduced once on two nodes at 15,000/s, with a first run of 800 transfers and 60 MiB of spare space:
+  both nodes stopped, at about 155 MiB of rows. Without the small first run, writes continued to the end, at 275 MiB. A disk with the documented room for merges avoids it.
+
+An untried fix is to raise the percentage to its maximum once the oldest run has about 1 MB. The constant alone would still merge everything at about 50 GB after a first run of 1 KB.

@@ -3,6 +3,7 @@
 import time
 from itertools import takewhile
 
+from ..command_line import Status
 from .failure_scenarios import CUT_OPTIONS, choose_node, get_other_site, wipe_site
 from .injector import Injector
 from .rules import NODE_SITES, NODES, get_site_nodes
@@ -13,12 +14,35 @@ SLOW_DISK_OPTIONS = [["--delay-ms", "20"], ["--delay-ms", "200"],
 # Each is the duration and the period, in milliseconds.
 PAUSE_SCHEDULES = [(300, 1000), (4000, 5000)]
 MINIMUM_STREAM_MBIT = 20
+# docs/slow-primary.md: a successor that is slow within its first 4 s stays for 10 minutes. The other second
+# covers the age of a status.
+SUCCESSOR_HEALTHY_SECONDS = 5
+
+
+def count_slow_replacements(injector: Injector) -> int:
+    """Returns how many of the last epochs in a row replaced a slow primary."""
+    epochs = reversed(injector.cluster.command_line.get_epochs())
+    return len(list(takewhile(lambda epoch: " was slow: " in epoch["cause"], epochs)))
+
+
+def wait_for_healthy_successor(injector: Injector) -> None:
+    """If the primary replaced a slow one, waits until the backoff of 10 minutes no longer applies to it."""
+    healthy_start_times: dict[int, float] = {}
+
+    def has_been_healthy(status: Status) -> bool:
+        if not status["writable"] or status["slow_primary"]:
+            healthy_start_times.clear()
+            return False
+        now = time.monotonic()
+        return now - healthy_start_times.setdefault(status["epoch"], now) >= SUCCESSOR_HEALTHY_SECONDS
+
+    if count_slow_replacements(injector) > 0:
+        injector.wait_for_status(has_been_healthy)
 
 
 def compute_backoff_seconds(injector: Injector) -> float:
     """docs/slow-primary.md: after four replacements in a row, the next waits 30 s, and then fourfold."""
-    epochs = reversed(injector.cluster.command_line.get_epochs())
-    replacement_count = len(list(takewhile(lambda epoch: " was slow: " in epoch["cause"], epochs)))
+    replacement_count = count_slow_replacements(injector)
     return 0 if replacement_count < 4 else 30 * 4.0 ** (replacement_count - 4)
 
 
@@ -31,12 +55,14 @@ def expect_handover(injector: Injector, start_time: float) -> None:
 
 
 def slow_primary_disk(injector: Injector) -> None:
+    wait_for_healthy_successor(injector)
     start_time = time.monotonic()
     injector.slow_disks(injector.primary, *injector.generator.choice(SLOW_DISK_OPTIONS))
     expect_handover(injector, start_time)
 
 
 def pause_primary_repeatedly(injector: Injector) -> None:
+    wait_for_healthy_successor(injector)
     start_time = time.monotonic()
     injector.repeat_pauses(injector.primary, *injector.generator.choice(PAUSE_SCHEDULES))
     expect_handover(injector, start_time)

@@ -42,6 +42,8 @@ class Injector:
         self.scenario = "start"
         self.primary = ""
         self.epoch = 0
+        # As of the last `restore_health`, because `member set` changes the levels of the layout.
+        self.ack_levels: dict[str, str] = {}
         self.load = recorder.load
         self.writer = recorder.writer
         self.get_confirmed_position = recorder.get_confirmed_position
@@ -207,6 +209,7 @@ class Injector:
                 self._healthy_time = time.monotonic()
                 # An interrupted `rule set` may or may not have taken effect.
                 self.layout.rule = RULES_BY_TEXT[status["rule"]]
+                self.ack_levels = {node["name"]: node["ack"] for node in status["nodes"]}
                 self.cluster.delete_discarded_data()
                 return True, status
             time.sleep(0.2)

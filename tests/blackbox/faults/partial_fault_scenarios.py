@@ -7,7 +7,12 @@ from .failure_scenarios import get_other_site, wipe_site
 from .injector import Injector
 from .operator_scenarios import run_required_command
 from .procedure_scenarios import choose_remote_holder, run_refused_command
-from .rules import NODE_SITES, NODES, get_site_nodes
+from .rules import NODE_SITES, NODES, Rule, get_site_nodes
+
+# docs/commit-rules.md: a standby at `received` counts until a flush has been pending for this long.
+FLUSH_STALL_TIMEOUT_SECONDS = 2
+# Covers the first append after the hang, the standby's timer tick, and its report to the primary.
+FLUSH_STALL_MARGIN_SECONDS = 0.5
 
 
 def get_remote_nodes(injector: Injector) -> list[str]:
@@ -25,11 +30,23 @@ def move_primary_to_main(injector: Injector) -> None:
         injector.restore_health()
 
 
+def compute_hung_disk_grace_seconds(rule: Rule, primary: str, ack_levels: dict[str, str]) -> float:
+    """Returns how long `rule` may still be met from memory after the other site's disks hang."""
+    nodes = frozenset(node for node in NODES if NODE_SITES[node] == NODE_SITES[primary]
+                      or (ack_levels[node] == "received" and not rule.raises_remote_level))
+    if not rule.is_satisfied(primary, nodes):
+        return 0
+    return FLUSH_STALL_TIMEOUT_SECONDS + FLUSH_STALL_MARGIN_SECONDS
+
+
 def kill_primary_after_remote_disks_hang(injector: Injector) -> None:
     """The remote nodes cannot report to the recovery, and must not block it."""
     move_primary_to_main(injector)
+    grace_seconds = compute_hung_disk_grace_seconds(injector.layout.rule, injector.primary,
+                                                    injector.ack_levels)
     injector.slow_disks("dr", "--hang")
-    injector.expect_rule_unmet(injector.generator.uniform(12, 15))
+    time.sleep(grace_seconds)
+    injector.expect_rule_unmet(injector.generator.uniform(12, 15) - grace_seconds)
     start_time = time.monotonic()
     injector.kill_targets(injector.primary)
     injector.expect_new_primary(start_time, backoff_seconds=0)

@@ -20,6 +20,8 @@ class Rule:
     text: str
     # Takes the number of local standbys and the number of remote standbys.
     predicate: Callable[[int, int], bool]
+    # `AT level` raises every remote standby above `received`.
+    raises_remote_level: bool = False
 
     def is_satisfied(self, primary: str, nodes: frozenset[str]) -> bool:
         standbys = nodes - {primary}
@@ -37,7 +39,8 @@ class Rule:
 RULES = [
     Rule("ANY 2 OF standbys AND ANY 1 OF remote", lambda local, remote: local + remote >= 2 and remote >= 1),
     Rule("ANY 3 OF standbys AND ANY 1 OF remote", lambda local, remote: local + remote >= 3 and remote >= 1),
-    Rule("ANY 1 OF local AND ANY 1 OF remote AT replayed", lambda local, remote: local >= 1 and remote >= 1),
+    Rule("ANY 1 OF local AND ANY 1 OF remote AT replayed", lambda local, remote: local >= 1 and remote >= 1,
+         raises_remote_level=True),
     Rule("ANY 1 OF remote", lambda local, remote: remote >= 1),
     Rule("ANY 2 OF remote", lambda local, remote: remote >= 2),
 ]

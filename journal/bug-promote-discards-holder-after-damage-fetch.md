@@ -9,6 +9,6 @@
   2. `promote` queries each member and monitor repeatedly for 1.5 s, which is longer than a running process has a closed port.
 - **Rejected.** A port that never closes: a primary's restart would no longer start the failover at once.
 - **Cost.** A forced promotion takes 1.5 to 2.5 s. `status` says `cannot open its data` during a start that takes longer than 1 s.
-  It also [delays one kind of failover](bug-starting-primary-delays-failover.md).
+  It also [delayed one kind of failover](bug-starting-primary-delays-failover.md).
 - **Not covered.** A process that answers nothing for `failure_timeout` counts as failed, as the runbook says. That includes one that is paused, or whose last flush before a restart hangs.
 - **Tests.** `test_peer_port_stays_open_from_the_fetch_of_damaged_frames_to_the_cut` and `test_forced_promotion_waits_for_the_first_report_of_a_node_whose_state_file_hangs`.

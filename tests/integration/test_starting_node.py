@@ -133,6 +133,5 @@ def test_primary_whose_start_hangs_is_replaced_without_the_failure_timeout(make_
     start_unopened_node(cluster, start_program, name)
     wait_until(lambda: is_peer_port_open(cluster, name), f"{name} has opened its port")
     cluster.start_processes("monitors")
-    with expect_known_bug("starting-primary-delays-failover"):
-        wait_until(lambda: cluster.get_status()["primary"] not in (None, name), "another node is the primary",
-                   timeout=10)
+    wait_until(lambda: cluster.get_status()["primary"] not in (None, name), "another node is the primary",
+               timeout=10)

@@ -68,9 +68,12 @@ std::string find_primary_failure(const RecoveryContext& context, Duration silenc
     const PrimaryStatus* primary = context.find_primary_status();
     return primary != nullptr && primary->needs_new_epoch() ? "the rule can be met again" : "";
   }
-  if (context.peers.is_refusing(record.primary()) &&
+  // A process that is still opening its data accepts connections. Its report may have been delayed, so the
+  // standbys must confirm it like a refusal.
+  const bool is_refusing = context.peers.is_refusing(record.primary());
+  if ((is_refusing || context.peers.find_unopened_data_end(record.primary())) &&
       get_hearing_standbys(context, timeouts.heartbeat_interval * kCrashConfirmationHeartbeatCount) == 0) {
-    return fmt::format("primary {} crashed", record.primary());
+    return fmt::format("primary {} {}", record.primary(), is_refusing ? "crashed" : "restarted");
   }
   if (context.peers.get_silence(record.primary()) < silence_timeout ||
       (context.has_better_monitor &&

@@ -6,7 +6,7 @@
 
 **Cause.** That pattern also fits one write whose sectors reached the disk out of order, so the node reported the zeros as [the upper bound](unopened-nodes.md) of its log.
 
-**Fix.** A node whose data does not open reports no upper bound if data follows the invalid frame and no marker does. The first version was [too wide](bug-torn-write-removes-upper-bound.md). A node whose store opens [still cuts its log](bug-zeroed-marker-cuts-flushed-log.md).
+**Fix.** A node whose data does not open reports no upper bound if data follows the invalid frame and no marker does. The first version was [too wide](bug-torn-write-removes-upper-bound.md). A node whose store opens [had the same bug](bug-zeroed-marker-cuts-flushed-log.md).
 
 **Cost.** After a real torn write whose sectors reached the disk out of order, a node that also has a corrupt store or a bad sector can make a recovery wait.
 

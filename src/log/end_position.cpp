@@ -106,7 +106,7 @@ std::optional<Lsn> read_max_end_lsn(env::FileSystem& file_system, const std::fil
       open_damaged_segment(file_system, path, start_lsn).and_then([&](const SegmentFile& segment) {
         return diagnose_segment_end(segment, ScanResult{end_lsn}, LogOptions{}.max_write_bytes);
       });
-  if (diagnosis && diagnosis->may_hide_flushed_frames) return std::nullopt;
+  if (diagnosis && diagnosis->ambiguous_end_lsn) return std::nullopt;
   if (diagnosis && diagnosis->condition <= LogCondition::kTornTail) return end_lsn;
   return read_max_end_lsn(file_system, directory);
 }

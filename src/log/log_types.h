@@ -18,6 +18,12 @@ using LossApproval = std::function<bool(const std::string& error, const std::fun
 
 struct OpenReport;
 
+// The entry of FrameHeader::acked_lsns that holds this log's flushed LSN, in the frames of `epoch`.
+struct AckEntry {
+  Epoch epoch{};
+  std::size_t member_index = 0;
+};
+
 struct LogOptions {
   // The preallocated size of a segment. Frames never span segments, so a large frame extends its file.
   std::uint64_t segment_bytes = 64 * kMiB;
@@ -44,6 +50,8 @@ struct LogOptions {
   const std::function<Result<>(const OpenReport&)>* check_cut = nullptr;
   // If false, Log::open fails with ErrorCode::kCorruption instead of cutting the log at damage.
   bool can_cut_at_damage = true;
+  // If set, recovery uses it to tell damage from a torn write when no write marker remains.
+  std::optional<AckEntry> own_ack_entry = std::nullopt;
 };
 
 enum class LogCondition : std::uint8_t {
@@ -59,6 +67,8 @@ struct OpenReport {
   Position end_position;  // The epoch is that of the last frame, or 0 if the scan saw no frame.
   Lsn max_commit_lsn;     // The highest in the scanned frames. It may exceed the end after damage.
   std::optional<Lsn> skipped_segment_lsn;  // The start of a segment with damage that can_repair skipped.
+  // With kTornTail: the end of the data after the cut, if nothing shows that it is all from one write.
+  std::optional<Lsn> ambiguous_end_lsn;
 
   bool has_lost_data() const { return condition > LogCondition::kTornTail; }
 };

@@ -96,10 +96,12 @@ Result<OpenReport> scan_log(SegmentSet& segments, BoundaryIndex& boundaries, con
     lsn = scan->end_lsn;
     if (lsn == segment->end_lsn) continue;
 
-    const auto diagnosis = diagnose_segment_end(*segment, *scan, options.max_write_bytes);
+    const auto diagnosis =
+        diagnose_segment_end(*segment, *scan, options.max_write_bytes, options.own_ack_entry);
     SITELOG_RETURN_IF_ERROR(diagnosis);
     report.condition = diagnosis->condition;
     report.detail = diagnosis->detail;
+    report.ambiguous_end_lsn = diagnosis->ambiguous_end_lsn;
     report.end_position.lsn = lsn;
     return report;
   }

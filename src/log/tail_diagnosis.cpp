@@ -9,6 +9,7 @@ namespace sitelog::log {
 namespace {
 
 constexpr std::size_t kReadBytes = 1 * kMiB;
+constexpr std::string_view kFrameMagicBytes = "SF";
 
 // What the last segment holds after its valid frames.
 struct TailEvidence {
@@ -68,10 +69,25 @@ Result<Lsn> find_invalid_frame_end(const SegmentFile& segment, Lsn lsn) {
   });
 }
 
+// Returns the highest LSN in `entry` of the valid frames in `bytes`, which start at `start_lsn`, or 0.
+Lsn find_max_acked_lsn(const SharedBytes& bytes, Lsn start_lsn, AckEntry entry) {
+  Lsn max_acked_lsn;
+  for (std::size_t offset = 0; (offset = bytes.get_view().find(kFrameMagicBytes, offset)) < bytes.size();
+       ++offset) {
+    const auto frame = parse_first_frame(bytes.make_slice(offset));
+    if (!frame || frame->get_lsn() != start_lsn + offset) continue;
+    const FrameHeader header = frame->get_header();
+    if (header.epoch == entry.epoch && entry.member_index < header.acked_lsns.size())
+      max_acked_lsn = std::max(max_acked_lsn, header.acked_lsns[entry.member_index]);
+    offset += frame->get_bytes().size() - 1;
+  }
+  return max_acked_lsn;
+}
+
 }  // namespace
 
 Result<Diagnosis> diagnose_segment_end(const SegmentFile& segment, const ScanResult& scan,
-                                       std::uint64_t max_write_bytes) {
+                                       std::uint64_t max_write_bytes, std::optional<AckEntry> own_ack_entry) {
   const Lsn lsn = scan.end_lsn;
   const auto report_damage = [&](std::string_view proof) {
     return Diagnosis{LogCondition::kDamaged,
@@ -96,9 +112,18 @@ Result<Diagnosis> diagnose_segment_end(const SegmentFile& segment, const ScanRes
   }
   if (evidence->first_unwritten_lsn >= *frame_end_lsn)
     return report_damage("no sector of the frame is unwritten");
-  return Diagnosis{
-      LogCondition::kTornTail, fmt::format("an incomplete write follows lsn={}", lsn),
-      evidence->marked_end_lsn <= lsn && evidence->nonzero_end_lsn > *frame_end_lsn + env::kSectorBytes};
+  Diagnosis diagnosis{LogCondition::kTornTail, fmt::format("an incomplete write follows lsn={}", lsn)};
+  if (evidence->marked_end_lsn > lsn || evidence->nonzero_end_lsn <= *frame_end_lsn + env::kSectorBytes)
+    return diagnosis;
+
+  if (own_ack_entry) {
+    const auto bytes = segment.file->read(lsn - segment.start_lsn, evidence->nonzero_end_lsn - lsn);
+    SITELOG_RETURN_IF_ERROR(bytes);
+    if (const Lsn acked_lsn = find_max_acked_lsn(*bytes, lsn, *own_ack_entry); acked_lsn > lsn)
+      return report_damage(fmt::format("this node acknowledged it up to lsn={}", acked_lsn));
+  }
+  diagnosis.ambiguous_end_lsn = evidence->nonzero_end_lsn;
+  return diagnosis;
 }
 
 Result<bool> has_reached_lsn(const SegmentFile& segment, Lsn lsn) {

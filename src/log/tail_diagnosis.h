@@ -10,14 +10,16 @@ namespace sitelog::log {
 struct Diagnosis {
   LogCondition condition = LogCondition::kClean;
   std::string detail;
-  // With kTornTail: data follows the invalid frame, and no marker shows that it is all from one write.
-  bool may_hide_flushed_frames = false;
+  // With kTornTail: the end of the data after the invalid frame, if no marker shows that it is all from one
+  // write. It may then hold flushed frames.
+  std::optional<Lsn> ambiguous_end_lsn = std::nullopt;
 };
 
 // Decides why the valid frames of `segment` end at `scan.end_lsn`, by the decision table in
 // docs/log-format.md. Modifies nothing.
 Result<Diagnosis> diagnose_segment_end(const SegmentFile& segment, const ScanResult& scan,
-                                       std::uint64_t max_write_bytes);
+                                       std::uint64_t max_write_bytes,
+                                       std::optional<AckEntry> own_ack_entry = std::nullopt);
 
 // Returns whether the files prove that the log once reached the frame boundary `lsn`, without reading the
 // frames before it.

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "consensus/record/history.h"
+#include "consensus/record/membership.h"
 #include "consensus/record/record.h"
 #include "consensus/replica/local_state.h"
 #include "node/storage/payload_coverage.h"
@@ -14,6 +15,18 @@
 #include "node/storage/void_log.h"
 
 namespace sitelog::node {
+namespace {
+
+// Only an acknowledgement at the level `received` can exceed the flushed LSN.
+std::optional<log::AckEntry> find_own_ack_entry(const consensus::ClusterRecord& record,
+                                                const std::string& node_name) {
+  const auto membership = consensus::Membership::parse(record.configuration());
+  const auto index = membership ? membership->find_index(node_name) : std::nullopt;
+  if (!index || (*membership)[*index].ack_level == AckLevel::kReceived) return std::nullopt;
+  return log::AckEntry{Epoch{record.epoch()}, *index};
+}
+
+}  // namespace
 
 NodeStorage::NodeStorage(env::FileSystem& file_system, std::filesystem::path directory)
     : file_system_(file_system), directory_(std::move(directory)) {}
@@ -35,6 +48,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
                                 file_system.has_file(options.directory / "store" / "owner") == false;
   log::LogOptions log_options = options.log;
   log_options.can_cut_at_damage = !is_store_missing;
+  log_options.own_ack_entry = find_own_ack_entry(node->initial_state_.record(), options.node_name);
   auto log = log::Log::open(file_system, options.directory / "log", log_options,
                             std::max(applied_position.lsn, options.verified_lsn));
   if (!log && is_store_missing && log.error().code == ErrorCode::kCorruption) {

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Epoch kEpoch{1};
 constexpr Position kEndPosition{kEpoch, Lsn{40'000}};
+constexpr std::size_t kAckedFrameCount = 6;
 
 class DataEndTest : public log::LogFixture {
  protected:
@@ -27,6 +28,30 @@ class DataEndTest : public log::LogFixture {
     const std::uint64_t marker_end_offset = align_up(segment.end_lsn - segment.start_lsn, env::kBlockBytes);
     for (const std::uint64_t sector_offset : {offset, marker_end_offset - env::kSectorBytes})
       get_or_throw(open_file(segment.path)->write(sector_offset, std::string(env::kSectorBytes, '\0')));
+  }
+
+  // Returns the bytes of the frames. This log is member 1; member 0 and the commit LSN are ahead of it.
+  std::string write_acked_frames(std::size_t frames_per_flush) {
+    options_.can_repair = true;
+    options_.own_ack_entry = log::AckEntry{kEpoch, 1};
+    std::string bytes;
+    for (std::size_t count = 1; count <= kAckedFrameCount; ++count) {
+      const Lsn lsn = log_->get_end_lsn();
+      log::FrameBuilder builder(/*buffer_bytes=*/0);
+      builder.start_frame(lsn, /*member_count=*/2);
+      builder.append_record(std::string(1000, 'x'));
+      const log::Frame frame = builder.seal(
+          {.epoch = kEpoch, .lsn = lsn, .commit_lsn = lsn, .acked_lsns = {lsn, log_->get_flushed_lsn()}});
+      bytes += frame.get_bytes().get_view();
+      log_->append(frame);
+      if (count % frames_per_flush == 0) get_or_throw(log_->flush());
+    }
+    return bytes;
+  }
+
+  // Zeroes the first whole sector after kEndPosition, and the one with the write marker.
+  void zero_acked_frame_and_marker() {
+    zero_sector_and_marker(align_up(kEndPosition.lsn - segments_.back().start_lsn, env::kSectorBytes));
   }
 
   std::vector<log::SegmentInfo> segments_;
@@ -76,12 +101,59 @@ TEST_F(DataEndTest, UpperBoundExcludesATornFrameThatContainsZeros) {
   EXPECT_EQ(read_bounds(/*is_cut=*/false).max_position, kEndPosition);
 }
 
-// Expected to fail: journal/bug-zeroed-marker-cuts-flushed-log.md.
 TEST_F(DataEndTest, OpenReportsALossIfFlushedFramesFollowZerosAndTheMarkerIsZeroed) {
+  write_acked_frames(/*frames_per_flush=*/1);
+  zero_acked_frame_and_marker();
+  const log::OpenReport& report = reopen_log();
+  EXPECT_EQ(report.end_position, kEndPosition);
+  EXPECT_TRUE(report.has_lost_data());
+}
+
+TEST_F(DataEndTest, TornCatchUpWriteIsNoLossAndItsBytesAreKept) {
+  const std::string bytes = write_acked_frames(/*frames_per_flush=*/kAckedFrameCount);
+  zero_acked_frame_and_marker();
+  const log::OpenReport& report = reopen_log();
+  EXPECT_EQ(report.end_position, kEndPosition);
+  EXPECT_EQ(report.condition, log::LogCondition::kTornTail);
+  const auto kept_bytes = get_or_throw(env::read_checksummed_file(file_system_, "log/torn-at-40000", 1));
+  EXPECT_THAT(kept_bytes.value_or(""), testing::HasSubstr(bytes.substr(2 * env::kSectorBytes)));
+}
+
+// Expected to fail: journal/bug-zeroed-marker-cuts-flushed-log.md.
+TEST_F(DataEndTest, OpenReportsALossIfNoFrameAfterTheZerosRecordsTheFlush) {
   zero_sector_and_marker(2 * env::kSectorBytes);
   const log::OpenReport& report = reopen_log();
   ASSERT_LT(report.end_position, kEndPosition);
   if (!report.has_lost_data()) GTEST_SKIP() << "known issue: the damage passes for a torn write";
+}
+
+TEST_F(DataEndTest, TornWriteIsCutOnAFullDisk) {
+  write_acked_frames(/*frames_per_flush=*/kAckedFrameCount);
+  zero_acked_frame_and_marker();
+  file_system_.set_disk_full(true);
+  EXPECT_EQ(reopen_log().condition, log::LogCondition::kTornTail);
+}
+
+TEST_F(DataEndTest, AcknowledgementsOfAnotherEpochAreNoEvidence) {
+  write_acked_frames(/*frames_per_flush=*/1);
+  zero_acked_frame_and_marker();
+  options_.own_ack_entry = log::AckEntry{Epoch{2}, 1};
+  EXPECT_EQ(reopen_log().condition, log::LogCondition::kTornTail);
+}
+
+TEST_F(DataEndTest, PowerLossDuringAcknowledgedWritesIsNoLoss) {
+  unsigned ambiguous_count = 0;
+  for (unsigned seed = 0; seed < 1000; ++seed) {
+    log_.reset();
+    file_system_ = test_support::SimulatedFileSystem(seed);
+    reopen_log();
+    file_system_.schedule_power_loss(seed % 23);
+    EXPECT_THROW(while (true) write_acked_frames(1 + seed % kAckedFrameCount), log::SimulatedCrash);
+    const log::OpenReport& report = reopen_log();
+    ASSERT_FALSE(report.has_lost_data()) << "seed=" << seed << ": " << report.detail;
+    ambiguous_count += report.ambiguous_end_lsn ? 1 : 0;
+  }
+  EXPECT_GT(ambiguous_count, 10) << "the power losses no longer tear writes out of order";
 }
 
 TEST_F(DataEndTest, LowerBoundWithoutAStoreStartsAfterTheGapsOfRetention) {

@@ -59,6 +59,43 @@ class NodeStorageTest : public testing::Test {
   Lsn end_lsn_;
 };
 
+TEST_F(NodeStorageTest, ZerosBelowItsAcknowledgedLsnAreDamageExceptAtLevelReceived) {
+  {
+    const auto storage = open_storage();
+    for (int count = 0; count < 3; ++count) {
+      const Lsn lsn = storage->get_end_lsn();
+      log::FrameBuilder builder;
+      builder.start_frame(lsn, /*member_count=*/2);
+      builder.append_record(std::string(1200, 'x'));
+      storage->append_frame(builder.seal({.epoch = Epoch{1}, .lsn = lsn, .acked_lsns = {Lsn{}, lsn}}));
+      get_or_throw(storage->get_log().flush());
+    }
+  }
+  const auto file = get_or_throw(file_system_.open_file("/data/log/" + log::format_segment_name({}),
+                                                        env::OpenMode::kReadWrite, env::Caching::kBuffered));
+  for (const std::uint64_t offset : {env::kSectorBytes, env::kBlockBytes - env::kSectorBytes})
+    get_or_throw(file->write(offset, std::string(env::kSectorBytes, '\0')));
+  const test_support::SimulatedFileSystem damaged_disk = file_system_;
+  config::Config config;
+  for (const char* name : {"dr1", "main1", "main2"}) {
+    config::NodeConfig& node = config.nodes.emplace_back();
+    node.name = name;
+    node.site = node.name.substr(0, node.name.size() - 1);
+  }
+  config.preferred_site = "main";
+  consensus::Configuration& configuration = *state_.mutable_record()->mutable_configuration();
+  configuration = get_or_throw(consensus::make_initial_record(config, 7)).configuration();
+  const auto find_suspect_reason = [&](const char* ack_level) {
+    file_system_ = damaged_disk;
+    configuration.mutable_members(1)->set_ack_level(ack_level);
+    get_or_throw(write_state_file(file_system_, "/data", state_));
+    return open_storage()->get_initial_state().suspect_reason();
+  };
+  EXPECT_THAT(find_suspect_reason("flushed"), HasSubstr("this node acknowledged it"));
+  EXPECT_THAT(find_suspect_reason("replayed"), HasSubstr("this node acknowledged it"));
+  EXPECT_EQ(find_suspect_reason("received"), "");
+}
+
 TEST_F(NodeStorageTest, RefusesOtherName) {
   EXPECT_THAT(expect_refusal("dr1").message,
               HasSubstr("node main1 of cluster 0000000000000007, not to node dr1"));

@@ -6,6 +6,6 @@
 
 **Cause.** The fix took any data after a zero sector for a later write, also within one frame.
 
-**Fix.** Only data beyond the invalid frame counts. That [misses short frames in its last sector](bug-zeroed-marker-hides-short-frames.md).
+**Fix.** Only data beyond the invalid frame counts. The first version [missed short frames in its last sector](bug-zeroed-marker-hides-short-frames.md).
 
 **Test.** `DataEndTest.UpperBoundExcludesATornFrameThatContainsZeros`.

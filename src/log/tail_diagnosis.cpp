@@ -16,6 +16,7 @@ struct TailEvidence {
   Lsn marked_flushed_lsn;  // The highest in any write marker.
   Lsn marked_end_lsn;
   Lsn nonzero_end_lsn;                   // The end of the last sector that holds data.
+  Lsn nonzero_byte_end_lsn;              // The end of the last nonzero byte in that sector.
   Lsn first_unwritten_lsn = Lsn::max();  // The start of the first sector that holds none.
 };
 
@@ -35,6 +36,7 @@ void inspect_sector(std::string_view bytes, Lsn lsn, bool ends_block, TailEviden
     evidence.first_unwritten_lsn = std::min(evidence.first_unwritten_lsn, lsn);
   } else {
     evidence.nonzero_end_lsn = lsn + bytes.size();
+    evidence.nonzero_byte_end_lsn = lsn + (bytes.find_last_not_of('\0') + 1);
   }
 }
 
@@ -113,8 +115,7 @@ Result<Diagnosis> diagnose_segment_end(const SegmentFile& segment, const ScanRes
   if (evidence->first_unwritten_lsn >= *frame_end_lsn)
     return report_damage("no sector of the frame is unwritten");
   Diagnosis diagnosis{LogCondition::kTornTail, fmt::format("an incomplete write follows lsn={}", lsn)};
-  if (evidence->marked_end_lsn > lsn || evidence->nonzero_end_lsn <= *frame_end_lsn + env::kSectorBytes)
-    return diagnosis;
+  if (evidence->marked_end_lsn > lsn || evidence->nonzero_byte_end_lsn <= *frame_end_lsn) return diagnosis;
 
   if (own_ack_entry) {
     const auto bytes = segment.file->read(lsn - segment.start_lsn, evidence->nonzero_end_lsn - lsn);

@@ -7,7 +7,6 @@ namespace {
 
 using ShortFrameTest = LogFixture;
 
-// Expected to fail: journal/bug-zeroed-marker-hides-short-frames.md.
 TEST_F(ShortFrameTest, UpperBoundIncludesAFrameInTheLastSectorOfAZeroedOne) {
   write_frames(1, 1000);
   const Lsn valid_end_lsn = log_->get_end_lsn();
@@ -17,8 +16,7 @@ TEST_F(ShortFrameTest, UpperBoundIncludesAFrameInTheLastSectorOfAZeroedOne) {
   for (const std::uint64_t offset : {3 * env::kSectorBytes, env::kBlockBytes - env::kSectorBytes})
     get_or_throw(file->write(offset, std::string(env::kSectorBytes, '\0')));
   ASSERT_EQ(get_or_throw(read_end_position(file_system_, "log")).lsn, valid_end_lsn);
-  if (read_max_end_lsn(file_system_, "log", valid_end_lsn).value_or(Lsn::max()) < log_->get_end_lsn())
-    GTEST_SKIP() << "known issue: the damage passes for a torn write";
+  EXPECT_GE(read_max_end_lsn(file_system_, "log", valid_end_lsn).value_or(Lsn::max()), log_->get_end_lsn());
 }
 
 }  // namespace

@@ -87,12 +87,10 @@ Both scenarios were replaced, with the same random draws:
 
 ### The sorted runs of `transfer`
 
-They grew from 64 to 232 in 11 minutes. **That is a bug of availability, and it is not fixed.** `kUnlimitedNewRunPercent` is a factor of only 1,000, so RocksDB merges all transfers
-once they are that much larger than the oldest run. Until that merge ends, RocksDB chooses it first whenever it is not running.
+They grew from 64 to 232 in 11 minutes. **That was a bug of availability, [now fixed](bug-full-transfer-merge-stops-writes.md).** `kUnlimitedNewRunPercent` was a factor of only 1,000, so RocksDB merged all transfers
+once they were that much larger than the oldest run. Until that merge ends, RocksDB chooses it first whenever it is not running.
 
 - **Restarts.** Each one cancels the merge, and the next attempt also takes the new runs. `RunLimit` excuses them all, so the merge stays paced: about 180 s for 3 GB. It ends with the first uptime that is long enough.
   This is inferred: writes continued at 232 runs, while eight ordinary merges could raise the limit only to 168.
 - **Too little space.** If the merge does not fit, no smaller one runs, and writes stop at 72 runs until space is added. Reproduced once on two nodes at 15,000/s, with a first run of 800 transfers and 60 MiB of spare space:
   both nodes stopped, at about 155 MiB of rows. Without the small first run, writes continued to the end, at 275 MiB. A disk with the documented room for merges avoids it.
-
-An untried fix is to raise the percentage to its maximum once the oldest run has about 1 MB. The constant alone would still merge everything at about 50 GB after a first run of 1 KB.

@@ -19,7 +19,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | Only the volume of the log is probed. If a separate volume for `state` hangs, a node acknowledges but cannot save a fence | `DiskProbe` |
 | If every member has an unrepairable segment, a corrupt node waits for ever. | `ResetGuard` |
 | Under recurring stalls of over 1 s, a second replacement of a slow primary waits for the backoff of 10 minutes, and a standby's timer for a stalled rebuild restarts | `SlowPrimaryDetector` |
-| **Reproduced:** an unintended [merge of all transfers](failed-fault-runs.md#the-sorted-runs-of-transfer) stops writes if it does not fit on the disk. Restarts repeat it, and the sorted runs grow meanwhile | `kTransferMerges` |
 | Statuses need about 10 KB/s on each connection, so a smaller share of a link would queue them | `NodeStatus` |
 | A crash of the primary between the end of a freeze and a standby's flush of the uncommitted tail can block the failover | `AmendmentAuthor` |
 | The fetch before a cut took 135 s for 11 MB at 3 Mbit/s. With equal logs, a corrupt `dr` node waits for one with a full disk | `ResetGuard` |

@@ -4,6 +4,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 
+#include <limits>
 #include <string_view>
 #include <vector>
 
@@ -14,6 +15,7 @@ namespace sitelog::store {
 
 // Indexes in Schema::families. Key space N has index N.
 inline constexpr auto kAccountFamilyIndex = static_cast<std::size_t>(KeySpace::kAccount);
+inline constexpr auto kTransferFamilyIndex = static_cast<std::size_t>(KeySpace::kTransfer);
 inline constexpr auto kKeyValueFamilyIndex = static_cast<std::size_t>(KeySpace::kKeyValue);
 inline constexpr std::size_t kPayloadFamilyIndex = kKeySpaceCount;
 inline constexpr std::size_t kStateFamilyIndex = kKeySpaceCount + 1;
@@ -34,7 +36,10 @@ struct MergePolicy {
   bool operator==(const MergePolicy&) const = default;
 };
 
-inline constexpr unsigned kUnlimitedNewRunPercent = 100000;
+// RocksDB cannot disable the merge of all runs, and prefers it to any other. This is 43 million times the
+// oldest run. From an oldest run of 4 GiB, RocksDB's 64-bit product wraps around, which selects the merge for
+// 5 in a million sizes of that run for each TB of newer runs.
+inline constexpr unsigned kUnlimitedNewRunPercent = std::numeric_limits<unsigned>::max();
 // A transfer is written once, so merging all its runs frees no space.
 inline constexpr MergePolicy kTransferMerges{24, 10, 12, kUnlimitedNewRunPercent};
 // The filters of the newer runs stay cached, so that a cold account costs one read.

@@ -30,6 +30,7 @@
 #include "store/rocksdb/run_limit.h"
 #include "store/rocksdb/store_inspection.h"
 #include "store/rocksdb/transfer_filter.h"
+#include "store/rocksdb/transfer_merge_policy.h"
 
 namespace sitelog::store {
 namespace {
@@ -143,7 +144,8 @@ class RocksDbStorage final : public Storage {
       for (const Result<>& result :
            {update_blob_collection(*database_, families_[kKeyValueFamilyIndex], spare_bytes),
             update_account_merges(*database_, families_[kAccountFamilyIndex], spare_bytes,
-                                  !accounts_.has_overflowed())}) {
+                                  !accounts_.has_overflowed()),
+            update_transfer_merges(*database_, families_[kTransferFamilyIndex], spare_bytes)}) {
         if (!result) spdlog::warn("{}", result.error().message);
       }
     });

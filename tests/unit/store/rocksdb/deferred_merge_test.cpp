@@ -6,7 +6,9 @@
 #include <thread>
 
 #include "base/check.h"
+#include "store/rocksdb/rocksdb_schema.h"
 #include "store/rocksdb/rocksdb_storage.h"
+#include "store/rocksdb/transfer_merge_policy.h"
 #include "support/private_disk.h"
 
 namespace sitelog::store {
@@ -97,6 +99,57 @@ TEST(DeferredMergeDeathTest, TransferWritesContinueWhileAMergeOfAllRunsDoesNotFi
     for (int count = 0; count < 60; ++count) add_run(200);
     SITELOG_CHECK(writer.count_rows() == row_count, "row_count={}; expected {}", writer.count_rows(),
                   row_count);
+  });
+}
+
+// The newer runs are over 1,000 times as large as the first, and a merge of all runs does not fit.
+TEST(DeferredMergeDeathTest, TransferWritesContinueAfterASmallFirstRun) {
+  test_support::run_on_private_disk([](const std::filesystem::path& directory) {
+    RunWriter writer(directory, KeySpace::kTransfer);
+    writer.write_run(0, 2);
+    writer.write_run(2, 30000);
+    writer.limit_merge_space(24 * kMiB);
+    for (std::uint64_t index = 0; index < 100; ++index) writer.write_run(30002 + 10 * index, 10);
+    SITELOG_CHECK(writer.count_rows() == 31002, "row_count={}; expected 31002", writer.count_rows());
+  });
+}
+
+TEST(DeferredMergeDeathTest, ASmallFirstRunOfTransfersIsMergedOnceIfTheMergeFits) {
+  test_support::run_on_private_disk([](const std::filesystem::path& directory) {
+    alarm(kHangTimeoutSeconds);
+    const Schema schema = make_schema({.directory = directory, .memory_bytes = 24 * kMiB});
+    rocksdb::DB* opened_database = nullptr;
+    get_or_throw(
+        convert_status(rocksdb::DB::Open({schema.database, schema.families[kTransferFamilyIndex].options},
+                                         directory / "store", &opened_database),
+                       "open"));
+    const std::unique_ptr<rocksdb::DB> database(opened_database);
+    const auto add_run = [&](int index, std::size_t value_bytes) {
+      get_or_throw(
+          convert_status(database->Put({}, fmt::to_string(index), std::string(value_bytes, 'v')), "write"));
+      get_or_throw(convert_status(database->Flush({}), "flush"));
+    };
+    const auto update_and_check = [&](std::uint64_t spare_bytes, bool expects_full_merge) {
+      get_or_throw(update_transfer_merges(*database, database->DefaultColumnFamily(), spare_bytes));
+      const unsigned percent =
+          database->GetOptions().compaction_options_universal.max_size_amplification_percent;
+      SITELOG_CHECK((percent != kUnlimitedNewRunPercent) == expects_full_merge, "percent={} spare_bytes={}",
+                    percent, spare_bytes);
+    };
+    add_run(0, 1);
+    for (int index = 1; index < kTransferMerges.trigger_run_count - 1; ++index) add_run(index, 100 * kKiB);
+    update_and_check(kGiB, /*expects_full_merge=*/true);
+    update_and_check(kMiB, /*expects_full_merge=*/false);
+    update_and_check(kGiB, /*expects_full_merge=*/true);
+
+    add_run(kTransferMerges.trigger_run_count, 100 * kKiB);
+    for (rocksdb::ColumnFamilyMetaData metadata; metadata.file_count != 1;) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      metadata = {};
+      database->GetColumnFamilyMetaData(&metadata);
+    }
+    for (int index = 1; index < kTransferMerges.trigger_run_count - 1; ++index) add_run(index, 1);
+    update_and_check(kGiB, /*expects_full_merge=*/false);
   });
 }
 

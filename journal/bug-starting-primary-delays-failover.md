@@ -6,6 +6,6 @@
 
 **Cause.** A new monitor sees no refused connection, and `find_primary_failure` ignores the primary's report as unopened, so it waits for the silence.
 
-**Not tried.** Taking a fresh report of that kind for a restart.
+**Prototype.** It counts that report like a refused connection, if no standby hears the primary and the standbys form a recovery quorum. The failover then took 0.3 s.
 
 **Test.** `test_primary_whose_start_hangs_is_replaced_without_the_failure_timeout` is expected to fail.

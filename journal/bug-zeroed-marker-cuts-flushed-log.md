@@ -9,6 +9,8 @@ dr2 was not suspect and erased the frames after the block. dr1 was promoted, and
 
 **Failed attempt.** A prototype called the pattern damage. It fails `PowerLossTest.KeepsFlushedFramesAndNeverRevivesDiscardedOnes`: a plain power loss would then make nodes suspect, and one on every machine could block the recovery.
 
-**Not tried.** Keeping the cut bytes in a `*.damaged-at-*` file, which causes no wait but repairs nothing by itself. Taking the commit LSN of an intact later frame as evidence, which would misjudge only a standby that was catching up.
+**Not tried.** Taking the commit LSN of an intact later frame as evidence, which would misjudge only a standby that was catching up.
+
+**Prototype.** It reports damage if an intact later frame records that this node acknowledged more than the cut, and otherwise keeps the cut bytes. The reproduction and `PowerLossTest` pass.
 
 **Test.** `DataEndTest.OpenReportsALossIfFlushedFramesFollowZerosAndTheMarkerIsZeroed` is skipped while it shows the bug.

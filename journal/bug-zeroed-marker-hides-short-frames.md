@@ -6,6 +6,6 @@
 
 **Cause.** `diagnose_segment_end` measures the data after the frame in whole sectors, and so ignores up to 512 bytes.
 
-**Not tried.** Comparing the exact end of the nonzero bytes.
+**Prototype.** Comparing the exact end of the nonzero bytes passes the reproduction.
 
 **Test.** `ShortFrameTest.UpperBoundIncludesAFrameInTheLastSectorOfAZeroedOne` is skipped while it shows the bug.

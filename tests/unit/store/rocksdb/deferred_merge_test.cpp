@@ -100,5 +100,20 @@ TEST(DeferredMergeDeathTest, TransferWritesContinueWhileAMergeOfAllRunsDoesNotFi
   });
 }
 
+// Expected to fail: journal/bug-full-transfer-merge-stops-writes.md.
+TEST(DeferredMergeDeathTest, TransferWritesContinueAfterASmallFirstRun) {
+  test_support::run_on_private_disk([](const std::filesystem::path& directory) {
+    RunWriter writer(directory, KeySpace::kTransfer);
+    writer.write_run(0, 2);
+    writer.write_run(2, 30000);
+    writer.limit_merge_space(24 * kMiB);
+    std::thread([] {
+      std::this_thread::sleep_for(std::chrono::seconds(20));
+      kill(getpid(), test_support::kKnownIssueSignal);  // An exit would report the open store's threads.
+    }).detach();
+    for (std::uint64_t index = 0; index < 100; ++index) writer.write_run(30002 + 10 * index, 10);
+  });
+}
+
 }  // namespace
 }  // namespace sitelog::store

@@ -9,4 +9,5 @@
 **Fix.** That report counts like a refused connection. A delayed one cannot depose a serving primary: the primary must be unreachable, no standby may have heard it for three heartbeats,
 and standbys in its epoch must form a recovery quorum. The failover takes 0.3 s again. It has no cost.
 
-**Tests.** `StartingPrimaryTest` and `test_primary_whose_start_hangs_is_replaced_without_the_failure_timeout`.
+**Tests.** `StartingPrimaryTest` and `test_primary_whose_start_hangs_is_replaced_without_the_failure_timeout`. In the simulator, `UnopenedPrimaryTest` catches the mutations
+`ignore_unopened_primary` and `trust_delayed_unopened_report`. The random faults include no hung start.

@@ -173,3 +173,8 @@ add_progress_mutation(restart_improvement_timer recurring_stall_test src/consens
   "timers_.earlier_improvement_duration +=" "std::ignore =")
 add_progress_mutation(keep_refuted_improvement recurring_stall_test src/consensus/recovery/failure_detector.cpp
   "is_primary_best_candidate(context)" "false")
+add_progress_mutation(ignore_unopened_primary starting_primary_test src/consensus/recovery/failure_detector.cpp
+  "context.peers.find_unopened_data_end(record.primary())" "false")
+add_progress_mutation(trust_delayed_unopened_report starting_primary_test src/consensus/recovery/failure_detector.cpp
+  "(is_refusing || context.peers.find_unopened_data_end(record.primary()))"
+  "context.peers.find_unopened_data_end(record.primary()) || is_refusing")

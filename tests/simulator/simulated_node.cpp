@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/encoding.h"
+#include "node/repair/reset_guard.h"
 #include "node/storage/log_retention.h"
 #include "simulator/host_configs.h"
 #include "simulator/violation.h"
@@ -13,6 +14,7 @@
 namespace sitelog::simulator {
 
 void SimulatedNode::open() {
+  if (is_start_stalled_) return;
   node::NodeStorage::Options options = world_.scenario.storage;
   options.node_name = get_name();
   if (disk_->is_file_copy) options.suspect_reason = "its data directory is a copy";
@@ -39,6 +41,7 @@ void SimulatedNode::open() {
 }
 
 void SimulatedNode::close() {
+  is_start_stalled_ = false;
   copies_.stop_service();
   replica_.reset();
   clients_.reset();
@@ -52,6 +55,23 @@ void SimulatedNode::shut_down() {
     if (storage_->get_log().flush()) std::ignore = replica_.value().prepare_shutdown();
     kill();
   });
+}
+
+void SimulatedNode::start_unopened() {
+  SITELOG_CHECK(!is_running(), "{} is already running", get_name());
+  is_start_stalled_ = true;
+  start();
+}
+
+// As node::UnopenedEndpoint before the node has read its files.
+consensus::PeerMessage SimulatedNode::make_unopened_report() {
+  consensus::PeerMessage message;
+  consensus::StoreReport& report = *message.mutable_store_report();
+  report.set_condition(consensus::StoreReport::CORRUPT);
+  report.set_max_data_end_epoch(get_number(node::ResetGuard::kMaxPosition.epoch));
+  report.set_max_data_end_lsn(node::ResetGuard::kMaxPosition.lsn.get_offset());
+  report.set_log_loss(consensus::StoreReport::TOTAL_LOSS);
+  return message;
 }
 
 void SimulatedNode::replace_disk(std::unique_ptr<SimulatedDisk> disk) {
@@ -74,6 +94,11 @@ void SimulatedNode::submit_read() {
 }
 
 void SimulatedNode::handle_tick() {
+  if (is_start_stalled_) {
+    for (const config::ProcessConfig& monitor : world_.scenario.config.monitors)
+      world_.network.send_message(*this, monitor.name, make_unopened_report());
+    return;
+  }
   if (get_or_throw(replica_.value().get_config().find_node(get_name()))->site != get_site() &&
       (!world_.are_faults_enabled || world_.random.draw_percent(1)))
     throw test_support::SimulatedCrash("the operator corrected its site");
@@ -106,6 +131,7 @@ void SimulatedNode::maintain_store() {
 }
 
 void SimulatedNode::handle_message(const std::string& peer, const consensus::PeerMessage& message) {
+  if (is_start_stalled_) return;
   world_.rule_oracle.observe_delivery(peer, get_name(), message);
   if (message.has_copy_request() || message.has_copy_response())
     return copies_.handle_message(find_node(peer), message);
@@ -113,15 +139,18 @@ void SimulatedNode::handle_message(const std::string& peer, const consensus::Pee
 }
 
 void SimulatedNode::handle_chunk(const std::string& peer, std::size_t flow_index, const SharedBytes& bytes) {
+  if (is_start_stalled_) return;
   replica_.value().get_engine().handle_chunk(peer, flow_index, bytes);
 }
 
 void SimulatedNode::handle_peer_state(const std::string& peer, PeerState state) {
+  if (is_start_stalled_) return;
   copies_.get_service().get_client().handle_peer_state(peer, state);
   replica_.value().handle_peer_state(get_time(), peer, state);
 }
 
 void SimulatedNode::finish_step() {
+  if (is_start_stalled_) return;
   report_to_oracle();
   clients_.value().release_replies();
   schedule_disk_work();

@@ -27,6 +27,10 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void submit_writes(std::vector<Write> writes);
   void submit_read();
   void shut_down();
+  // Starts a process whose reads hang until it is killed. It accepts connections, and only sends
+  // make_unopened_report() to the monitors.
+  void start_unopened();
+  static consensus::PeerMessage make_unopened_report();
   void set_replay_paused(bool is_paused) {
     schedule_step(0ms, [this, is_paused] { replica_.value().set_replay_paused(is_paused); });
   }
@@ -105,6 +109,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   World& world_;
   const NodeList& nodes_;
   std::unique_ptr<SimulatedDisk> disk_;
+  bool is_start_stalled_ = false;
   int flush_stall_count_ = 0;
   int copy_stall_count_ = 0;
   int replay_stall_count_ = 0;

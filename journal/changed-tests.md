@@ -101,3 +101,9 @@ A model-labelled tester read them. The sharding of the unit tests, the mutations
 - `test_verify_compares_the_other_nodes_while_one_disk_hangs` now requires that exactly the hung node is unverified, but retries for 60 s.
 - The expected failure in `test_unreadable_log_recovery.py` waits 20 s for a reset, so that it can notice a fix.
 - The tests of the removed `WATCH` guard and of the wider exit hook are deleted or expected to fail, and their bugs are open.
+
+## An election during an address change
+
+`test_addresses_are_updated_only_to_those_of_the_node` required its one accepted change to succeed at the first attempt. If the active monitor loses its lease during a change, the command correctly reports an unknown outcome.
+With stalls of that monitor of 0.5 to 2.2 s, the test failed in that way in 6 of 28 runs, and in no other way. After that message alone, it now makes the change again with another port, at most twice.
+The change must still succeed with its warning, and every refusal is still required at the first attempt. With the same stalls it passed 32 of 32 runs, 4 of which had that message. This entry is by the change's author.

@@ -23,13 +23,13 @@ def run_refused_command(cluster, *arguments):
     return get_refusal(cluster.run_admin_command(*arguments, check=False))
 
 
-def write_wrong_address(cluster, name, kind, output_directory):
+def write_wrong_address(cluster, name, kind, output_directory, port=1):
     """Returns the path of a configuration file that gives `name` an address on which nothing listens."""
     old_line = f'{kind}_address = "{cluster.get_address(name, kind)}"'
     text = cluster.config_path.read_text()
     assert old_line in text
     config_path = output_directory / "edited.toml"
-    config_path.write_text(text.replace(old_line, f'{kind}_address = "127.0.0.1:1"'))
+    config_path.write_text(text.replace(old_line, f'{kind}_address = "127.0.0.1:{port}"'))
     return config_path
 
 
@@ -44,9 +44,24 @@ def hide_nodes_from_command(cluster, names, output_directory):
     return config_path
 
 
-def set_wrong_address(cluster, name, kind, output_directory):
-    config_path = write_wrong_address(cluster, name, kind, output_directory)
+def set_wrong_address(cluster, name, kind, output_directory, port=1):
+    config_path = write_wrong_address(cluster, name, kind, output_directory, port)
     return run_sitelog("member", "set", name, "--update-addresses", "--config", config_path, check=False)
+
+
+def move_to_wrong_peer_address(cluster, name, output_directory):
+    """Returns the first of up to three results that no election of a monitor interrupted.
+
+    An interrupted change may have taken effect, so each attempt has its own port.
+    """
+    for port in (1, 2, 3):
+        result = set_wrong_address(cluster, name, "peer", output_directory, port)
+        if "the monitor lost its lease, so the outcome is unknown" not in result.stderr:
+            break
+        cluster.wait_for_status(
+            lambda status: status["writable"] and status["epoch"] == status["fence_epoch"],
+            "the interrupted recovery has ended")
+    return result
 
 
 def wait_until_unreachable(cluster, name):
@@ -276,7 +291,7 @@ def test_addresses_are_updated_only_to_those_of_the_node(cluster, tmp_path):
     assert "in its own file" in get_refusal(update_address("dr1", "client"))
     assert cluster.get_status()["fence_epoch"] == 1
 
-    result = update_address("dr1", "peer")
+    result = move_to_wrong_peer_address(cluster, "dr1", tmp_path)
     assert result.returncode == 0, result.stderr
     assert "until it runs at its new peer_address" in result.stdout
 

@@ -10,4 +10,4 @@
 
 **No fix.** The guard was removed, and this is a case of [shared-client-loses-watch](bug-shared-client-loses-watch.md).
 
-**Test.** That bug's expected failure.
+**Test.** That bug's expected failure, `test_transaction_is_refused_if_another_task_ended_its_watch`.

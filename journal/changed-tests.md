@@ -107,3 +107,19 @@ A model-labelled tester read them. The sharding of the unit tests, the mutations
 `test_addresses_are_updated_only_to_those_of_the_node` required its one accepted change to succeed at the first attempt. If the active monitor loses its lease during a change, the command correctly reports an unknown outcome.
 With stalls of that monitor of 0.5 to 2.2 s, the test failed in that way in 6 of 28 runs, and in no other way. After that message alone, it now makes the change again with another port, at most twice.
 The change must still succeed with its warning, and every refusal is still required at the first attempt. With the same stalls it passed 32 of 32 runs, 4 of which had that message. This entry is by the change's author.
+
+A model-labelled reviewer read it: it is necessary, and excuses only that documented outcome. The simulator's hung start, of the same time, only adds a fault and two mutations.
+
+## Changes from 0ecf25d to 5dc3fbb
+
+A model-labelled review, by a reviewer who wrote none of these changes. Both checks that [seed 31044 failed](failed-fault-runs.md#seed-31044-20-minutes-at-the-peak-load) were wrong:
+its writes were confirmed within 1.6 s of the hang through a standby at `received`, and its successor was 2.0 s old. The product broke no promise.
+
+| Change | Verdict |
+|---|---|
+| `slow_primary` waits for a healthy successor (`65c5933`) | **Less strict than necessary.** Its 5 s begin with the scenario, not the epoch, so a successor is slowed after about 10 s instead of 4 to 5. With `kHealthyDuration = 8s`, the bug of seeds 204 and 208, the old check failed seeds 204 and 31044, and the new one passed both. The simulator's `SuccessorThatWasHealthyIsReplacedAsPromptly` still catches it. A prototype that waits only until the epoch is 4 s old, and longer only if the status is slow or unwritable, failed both seeds with that bug and passed both without it |
+| `rule_unmet` begins 2.5 s later after hung disks (`65c5933`) | Necessary. On constructed records for 90 layouts, it equals the old check in the 58 where standbys at `received` cannot meet the rule. In the others it rejects the same writes from 2.6 s after the hang. **Narrower:** that is 0.6 s beyond the documented 2 s, and it takes the levels from `status`, so it would excuse a `flushed` standby that is both reported and counted as `received`. Tracking the configured levels would close that; `test_ack_levels.py` checks the initial ones |
+| `OpenReportsALossIfFlushedFramesFollowZerosAndTheMarkerIsZeroed` (`29b4608`) | As strict. The name moved to a new case, whose frames record the flush. The old body is unchanged in `OpenReportsALossIfNoFrameAfterTheZerosRecordsTheFlush`, and **still shows the bug**, which is fixed only in part |
+| Expected failures that became ordinary tests (`de48525`, `46330e4`, `c82fc9b`) | Stricter: the same setup and limits, and no skip. The first also counts the rows. All pass |
+| The other files | Only additions, or setup moved to a helper |
+| The reproduction of the [revoked key](bug-revoked-key-blocks-administration.md), with protocol version 4 in place of 3 | As strict: it still requires accepted connections before the revocation. It and its control pass, and the original shows the bug on 0.2.0 |

@@ -123,3 +123,5 @@ its writes were confirmed within 1.6 s of the hang through a standby at `receive
 | Expected failures that became ordinary tests (`de48525`, `46330e4`, `c82fc9b`) | Stricter: the same setup and limits, and no skip. The first also counts the rows. All pass |
 | The other files | Only additions, or setup moved to a helper |
 | The reproduction of the [revoked key](bug-revoked-key-blocks-administration.md), with protocol version 4 in place of 3 | As strict: it still requires accepted connections before the revocation. It and its control pass, and the original shows the bug on 0.2.0 |
+
+The first two were then repaired as proposed. `slow_primary` counts a successor's 4 s from the start of its epoch. `rule_unmet` excuses a level of `received` only if the run has configured it.

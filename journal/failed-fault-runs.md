@@ -81,7 +81,7 @@ Both scenarios were replaced, with the same random draws:
 | Check | Replacement | No longer checked |
 |---|---|---|
 | `rule_unmet` | If the remote standbys at `received` can meet the rule, the interval begins 2.5 s later: the [documented 2 s](../docs/commit-rules.md#acknowledgement-levels), and a margin. Its end is the same | Those 2.5 s, in those layouts only |
-| `slow_primary` | The fault waits until the successor of a slow primary has been healthy for 5 s. The limit stays at 30 s. Allowing 10 minutes instead would have been weaker | A fault in a successor's first seconds |
+| `slow_primary` | The fault waits until the successor of a slow primary is 4 s old, or 5 s past its last slow status. The limit stays at 30 s. Allowing 10 minutes instead would have been weaker | A fault in a successor's first seconds |
 
 `test_scenario_expectations.py` shows where each change applies, and where it does not. With this seed at the default load, three hangs and five slow primaries passed. **The run at the peak load was not repeated.**
 

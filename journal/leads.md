@@ -62,6 +62,5 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 ## Tests that are narrower or stricter than the product
 
 - A [review of the changed tests](changed-tests.md) left four gaps. No test runs node-redis's `createSentinel`. ThreadSanitizer ignores races in callbacks from RocksDB. A node whose `/health` returns 200 may refuse `LOG.READ` for 30 s. The black box's background load pauses while its consumer lags.
-- The black box's `slow_primary` and `rule_unmet` are [narrower since seed 31044](changed-tests.md#changes-from-0ecf25d-to-5dc3fbb): one slows a successor later than necessary, and the other trusts the reported levels.
 - Only the simulator, with its own model of `DiskProbe`, checks that a hung disk is noticed within the documented 3 s.
 - The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.

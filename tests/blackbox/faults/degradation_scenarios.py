@@ -1,6 +1,7 @@
 """Disks, processes and links that are slow but not dead. Each scenario starts on a healthy cluster."""
 
 import time
+from datetime import datetime
 from itertools import takewhile
 
 from ..command_line import Status
@@ -14,9 +15,9 @@ SLOW_DISK_OPTIONS = [["--delay-ms", "20"], ["--delay-ms", "200"],
 # Each is the duration and the period, in milliseconds.
 PAUSE_SCHEDULES = [(300, 1000), (4000, 5000)]
 MINIMUM_STREAM_MBIT = 20
-# docs/slow-primary.md: a successor that is slow within its first 4 s stays for 10 minutes. The other second
-# covers the age of a status.
-SUCCESSOR_HEALTHY_SECONDS = 5
+# docs/slow-primary.md: a successor that is slow within this time stays for 10 minutes.
+SUCCESSOR_HEALTHY_SECONDS = 4
+STATUS_AGE_MARGIN_SECONDS = 1
 
 
 def count_slow_replacements(injector: Injector) -> int:
@@ -27,17 +28,21 @@ def count_slow_replacements(injector: Injector) -> int:
 
 def wait_for_healthy_successor(injector: Injector) -> None:
     """If the primary replaced a slow one, waits until the backoff of 10 minutes no longer applies to it."""
-    healthy_start_times: dict[int, float] = {}
+    if count_slow_replacements(injector) == 0:
+        return
+    last_epoch = injector.cluster.command_line.get_epochs()[-1]
+    # The successor counts as healthy since the start of its epoch, unless a status shows otherwise.
+    healthy_start_times = {last_epoch["epoch"]: datetime.fromisoformat(last_epoch["time"]).timestamp()}
 
     def has_been_healthy(status: Status) -> bool:
         if not status["writable"] or status["slow_primary"]:
             healthy_start_times.clear()
             return False
-        now = time.monotonic()
-        return now - healthy_start_times.setdefault(status["epoch"], now) >= SUCCESSOR_HEALTHY_SECONDS
+        now = time.time()
+        start_time = healthy_start_times.setdefault(status["epoch"], now + STATUS_AGE_MARGIN_SECONDS)
+        return now - start_time >= SUCCESSOR_HEALTHY_SECONDS
 
-    if count_slow_replacements(injector) > 0:
-        injector.wait_for_status(has_been_healthy)
+    injector.wait_for_status(has_been_healthy)
 
 
 def compute_backoff_seconds(injector: Injector) -> float:

@@ -42,8 +42,9 @@ class Injector:
         self.scenario = "start"
         self.primary = ""
         self.epoch = 0
-        # As of the last `restore_health`, because `member set` changes the levels of the layout.
-        self.ack_levels: dict[str, str] = {}
+        # The nodes that this run may have configured at `received`, and those that last reported that level.
+        self._configured_received_nodes = self.layout.get_received_nodes()
+        self._reported_received_nodes: set[str] = set()
         self.load = recorder.load
         self.writer = recorder.writer
         self.get_confirmed_position = recorder.get_confirmed_position
@@ -112,7 +113,18 @@ class Injector:
         result = self.cluster.command_line.run_with_config(*arguments)
         error = result.stderr.strip() if result.returncode != 0 else ""
         self.record_fault(f"{' '.join(arguments)}: exit code {result.returncode} {error}")
+        match arguments:
+            case ("member", "set", node, "--ack", "received"):  # A failed command may have taken effect.
+                self._configured_received_nodes.add(node)
+            case ("member", "set", node, "--ack", _) if result.returncode == 0:
+                self._configured_received_nodes.discard(node)
+            case ("member", "add", node):
+                self._configured_received_nodes |= {node} & self.layout.get_received_nodes()
         return result.returncode == 0
+
+    def get_received_nodes(self) -> set[str]:
+        """Returns the nodes at `received`. A level that only the cluster reports does not count."""
+        return self._configured_received_nodes & self._reported_received_nodes
 
     def revert_fault(self, *command: str) -> None:
         self._revert_commands.remove(command)
@@ -209,7 +221,8 @@ class Injector:
                 self._healthy_time = time.monotonic()
                 # An interrupted `rule set` may or may not have taken effect.
                 self.layout.rule = RULES_BY_TEXT[status["rule"]]
-                self.ack_levels = {node["name"]: node["ack"] for node in status["nodes"]}
+                self._reported_received_nodes = {node["name"] for node in status["nodes"]
+                                                 if node["ack"] == "received"}
                 self.cluster.delete_discarded_data()
                 return True, status
             time.sleep(0.2)

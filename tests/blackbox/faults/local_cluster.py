@@ -54,6 +54,9 @@ class Layout:
     def get_sites(self) -> list[str]:
         return ["main", "dr", "witness"] if self.has_witness else ["main", "dr"]
 
+    def get_received_nodes(self) -> set[str]:
+        return {node for node, level in self.ack_levels.items() if level == "received"}
+
     def get_monitor_sites(self) -> dict[str, str]:
         return {"monitor1": "main", "monitor2": "dr", "monitor3": self.get_sites()[-1]}
 

@@ -30,10 +30,10 @@ def move_primary_to_main(injector: Injector) -> None:
         injector.restore_health()
 
 
-def compute_hung_disk_grace_seconds(rule: Rule, primary: str, ack_levels: dict[str, str]) -> float:
+def compute_hung_disk_grace_seconds(rule: Rule, primary: str, received_nodes: set[str]) -> float:
     """Returns how long `rule` may still be met from memory after the other site's disks hang."""
     nodes = frozenset(node for node in NODES if NODE_SITES[node] == NODE_SITES[primary]
-                      or (ack_levels[node] == "received" and not rule.raises_remote_level))
+                      or (node in received_nodes and not rule.raises_remote_level))
     if not rule.is_satisfied(primary, nodes):
         return 0
     return FLUSH_STALL_TIMEOUT_SECONDS + FLUSH_STALL_MARGIN_SECONDS
@@ -43,7 +43,7 @@ def kill_primary_after_remote_disks_hang(injector: Injector) -> None:
     """The remote nodes cannot report to the recovery, and must not block it."""
     move_primary_to_main(injector)
     grace_seconds = compute_hung_disk_grace_seconds(injector.layout.rule, injector.primary,
-                                                    injector.ack_levels)
+                                                    injector.get_received_nodes())
     injector.slow_disks("dr", "--hang")
     time.sleep(grace_seconds)
     injector.expect_rule_unmet(injector.generator.uniform(12, 15) - grace_seconds)

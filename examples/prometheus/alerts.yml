@@ -31,14 +31,23 @@ groups:
       - record: sitelog:writes_stopped
         expr: count by (job) (sitelog:up) unless count by (job) (sitelog_node_writable == 1)
 
+      # These read the scraped series, because a recorded one has only the resolution of evaluation_interval.
+      - record: sitelog:writes_stopped_seconds:1m
+        expr: >
+          5 * count_over_time((count by (job) (sitelog:up) unless count by (job) (sitelog_node_writable == 1))[1m:5s])
+      # One outage changes the job's state at most twice. Failed scrapes alone change no node's series.
+      - record: sitelog:outages_recur:1m
+        expr: >
+          changes((max by (job) (sitelog_node_writable) or 0 * count by (job) (sitelog:up))[1m:5s]) > 2
+          and on (job) changes(sitelog_node_writable[1m]) > 0
+
       # Behind a saturated link, the primary is writable for about 2 s after each acknowledgement. A slow scrape
-      # repeats one sample, so the count applies only to recurring outages, and to one that has fired the alert.
+      # repeats one sample, so the sum applies only to recurring outages, and to one that has fired the alert.
       - alert: SitelogWritesStopped
         expr: >
           sitelog:writes_stopped
-          or (count_over_time(sitelog:writes_stopped[1m:5s]) > 4 and on (job)
-              (sum by (job) (changes(sitelog_node_writable[1m])) > 2
-               or ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}))
+          or (sitelog:writes_stopped_seconds:1m > 20 and on (job)
+              (sitelog:outages_recur:1m or ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}))
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "No node accepts writes. sitelog status says why."}

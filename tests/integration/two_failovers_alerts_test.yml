@@ -16,3 +16,23 @@ tests:
       - expr: count(count_over_time(ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}[5m]))
         eval_time: 5m
         exp_samples: [{labels: '{}', value: 1}]
+
+  # Neither job may fire. sitelog-a has two failovers of 10 s. Half of the scrapes of sitelog-b's primary fail.
+  - interval: 5s
+    input_series:
+      - series: 'up{job="sitelog-a", instance="n1"}'
+        values: 1x60
+      - series: 'sitelog_node_writable{job="sitelog-a", instance="n1"}'
+        values: 1x14 stale
+      - series: 'sitelog_node_writable{job="sitelog-a", instance="n2"}'
+        values: 0x16 1x3 stale
+      - series: 'sitelog_node_writable{job="sitelog-a", instance="n3"}'
+        values: 0x22 1x37
+      - series: 'up{job="sitelog-b", instance="n2"}'
+        values: 1x60
+      - series: 'sitelog_node_writable{job="sitelog-b", instance="n1"}'
+        values: 1x11 stale _ _ 1x2 stale _ _ 1x2 stale _ _ 1x33
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}[5m])
+        eval_time: 5m
+        exp_samples: []

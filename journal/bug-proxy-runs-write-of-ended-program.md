@@ -7,10 +7,11 @@ and the held write then restored 1000. The first write's outcome was unknown, so
 
 **Cause.** The ids for `CLIENT KILL` end with the process, and its reset ends at the proxy.
 
-**Fix, in part.** The redis-py examples kill their closed connections in an `atexit` hook.
+**Fix, in part.** The redis-py examples kill their closed connections in an `atexit` hook. The JavaScript examples count each connection's
+requests without a reply. `disconnect()`, and the end of an ioredis client after `quit()`, kill the closed connections that have some.
 
-**What remains.** A program that is killed, or cannot reach the node at its exit, and the JavaScript examples if they end before they reconnect.
-`process.exit()` runs no asynchronous hook. A kill in `beforeExit` or `disconnect()` could cover their other exits, and was not tried.
+**What remains.** A program that is killed, or cannot reach the node at its exit, and a JavaScript program that ends without `disconnect()`,
+or does not await it before `process.exit()`. Neither that call nor an uncaught exception runs an asynchronous hook.
 In Python, also [a forked worker and a daemon thread's unanswered write](bug-exit-does-not-kill-held-write.md), and [a forkserver worker](bug-exit-hook-lost-in-forkserver-worker.md).
 A hook that covered the first two broke correct programs, and was removed.
 
@@ -20,8 +21,10 @@ second. B sees no difference either. So a fix needs more input: a deadline in ea
 The first is a new command. The second is the application's to supply, as stored connection ids, which the manual describes.
 
 **Rejected.** Killing all of the user's connections at start: it closes those of other running programs.
+A `beforeExit` hook: its I/O makes Node.js run the program's own `beforeExit` listeners a second time.
 
 **Cost.** An exit after a closed connection opens one more connection to that node, and waits 2 s if the node is silent.
+In JavaScript, only a connection with an unanswered request has that cost.
 
-**Tests.** `test_write_of_an_exited_program_does_not_follow_its_successor`, and `test_write_missed_by_the_exit_hook_does_not_follow_a_successor`,
+**Tests.** `test_write_of_an_exited_program_does_not_follow_its_successor`, `test_javascript_disconnect.py`, and `test_write_missed_by_the_exit_hook_does_not_follow_a_successor`,
 which is expected to fail.

@@ -49,13 +49,46 @@ export function enableResetOnClose(socket) {
 }
 
 // A node may still hold writes of a client's previous connection, which could undo later ones. Await this before
-// the new connection's first command. `connectionIds` has the id of the client's last connection to each address.
-export async function killPreviousConnection(connectionIds, address, sendCommand) {
-  const previousId = connectionIds.get(address);
+// the new connection's first command. `connections` has the client's last connection to each address.
+export async function killPreviousConnection(connections, { host, port }, sendCommand) {
+  const address = `${host}:${port}`;
+  const previousId = connections.get(address)?.id;
   const [id] = await Promise.all([
     sendCommand(["CLIENT", "ID"]), previousId && sendCommand(["CLIENT", "KILL", "ID", previousId]),
   ]);
-  connectionIds.set(address, String(id));
+  const connection = { host, port, id: String(id), unansweredCount: 0 };
+  connections.set(address, connection);
+  return connection;
+}
+
+// Counts a request on `connection` as unanswered, unless its promise `reply` settles with a reply of the node.
+export async function trackReply(connection, reply) {
+  connection.unansweredCount++;
+  try {
+    const result = await reply;
+    connection.unansweredCount--;
+    return result;
+  } catch (error) {
+    if (isErrorReply(error)) connection.unansweredCount--;
+    throw error;
+  }
+}
+
+// A proxy may still hold the requests of the closed `connections`, and the program's successor does not know their
+// ids. This never rejects, and takes at most NODE_TIMEOUT_MS.
+export function killUnansweredConnections(connections, { username, password, tls }) {
+  const timeouts = { connectTimeout: NODE_TIMEOUT_MS, commandTimeout: NODE_TIMEOUT_MS, disconnectTimeout: 0 };
+  const unanswered = [...connections.values()].filter(({ unansweredCount }) => unansweredCount > 0);
+  return Promise.allSettled(unanswered.map(async (connection) => {
+    connection.unansweredCount = 0;
+    const { host, port, id, servername } = connection;
+    const client = new Redis({
+      host, port, username, password, ...timeouts, tls: tls && { servername, ...tls },
+      retryStrategy: null, enableReadyCheck: false,
+    });
+    client.on("error", () => {}); // The command fails too.
+    await client.call("CLIENT", "KILL", "ID", id).finally(() => client.disconnect());
+  }));
 }
 
 // Names the last known node while no monitor answers. A deposed primary refuses commands.
@@ -88,11 +121,19 @@ class FallbackConnector extends SentinelConnector {
 class FailoverClient extends Redis {
   #watchSocket; // The socket of the WATCH that guards the next EXEC.
   #isLeavingNode = false;
-  #connectionIds = new Map();
+  #connections = new Map();
+  #connection; // The current one.
 
   constructor(options) {
     super({ ...options, Connector: FallbackConnector, enableReadyCheck: true });
     this.on("connect", () => this.stream.writable && enableResetOnClose(this.stream));
+    this.on("end", () => killUnansweredConnections(this.#connections, this.options)); // As after quit().
+  }
+
+  // Await the result before process.exit().
+  disconnect(reconnect = false) {
+    super.disconnect(reconnect);
+    return reconnect ? undefined : killUnansweredConnections(this.#connections, this.options);
   }
 
   sendCommand(command, pipeline) {
@@ -104,6 +145,7 @@ class FailoverClient extends Redis {
     if (this.status === "ready" && this.stream.writable) {
       this.#guardWatch(name);
       this.#leaveNodeOnFailure(command);
+      trackReply(this.#connection, command.promise).catch(() => {}); // The caller gets the error too.
     }
     return super.sendCommand(command, pipeline);
   }
@@ -116,9 +158,10 @@ class FailoverClient extends Redis {
   // ioredis holds the program's commands until `callback` is called.
   _readyCheck(callback) {
     if (!this.stream.writable) return callback(new Error("the connection closed during its handshake"));
-    const address = `${this.stream.remoteAddress}:${this.stream.remotePort}`;
+    const { remoteAddress: host, remotePort: port, _host: servername } = this.stream;
     const sendCommand = ([name, ...parameters]) => super.sendCommand(new Redis.Command(name.toLowerCase(), parameters));
-    const killed = killPreviousConnection(this.#connectionIds, address, sendCommand);
+    const killed = killPreviousConnection(this.#connections, { host, port }, sendCommand)
+      .then((connection) => (this.#connection = Object.assign(connection, { servername })));
     killed.catch(() => {}); // It may fail before the ready check ends.
     super._readyCheck((error, info) => killed.then(() => callback(error, info), callback));
   }

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { AbortReadError, ErrorReply, RESP_TYPES, RedisClient, TimeoutError, TimeoutReadError } from "redis";
 import {
   MONITOR_TIMEOUT_MS, NODE_TIMEOUT_MS, RETRY_INTERVAL_MS, SERVICE_NAME, credentials, enableResetOnClose,
-  killPreviousConnection, monitors, tls,
+  killPreviousConnection, killUnansweredConnections, monitors, tls, trackReply,
 } from "./client.js";
 
 const FAILOVER_CHECK_INTERVAL_MS = 500; // While a request has no reply.
@@ -91,7 +91,7 @@ export class PrimaryConnection {
   #address; // The last that a monitor named.
   #replacement; // The running attempt to replace #client.
   #failedClient;
-  #connectionIds = new Map();
+  #connections = new Map();
 
   // Returns a node-redis client. Run a WATCH and its EXEC on one result of this, which no other task uses. For a
   // second connection, create another PrimaryConnection: the client's duplicate() stays with one node.
@@ -110,6 +110,7 @@ export class PrimaryConnection {
       this.#client?.destroy();
       await this.#replacement?.catch(() => {});
     } while (this.#client?.isOpen);
+    await killUnansweredConnections(this.#connections, { ...credentials, tls });
   }
 
   // A closed client reconnects to the last known primary while no monitor answers. A deposed one refuses commands.
@@ -125,14 +126,14 @@ export class PrimaryConnection {
 
   async #openNodeClient(address) {
     const client = await openClient(address, NODE_TIMEOUT_MS);
+    let connection;
     try {
-      const sendCommand = (command) => client.sendCommand(command);
-      await killPreviousConnection(this.#connectionIds, `${address.host}:${address.port}`, sendCommand);
+      connection = await killPreviousConnection(this.#connections, address, (command) => client.sendCommand(command));
     } catch (error) {
       client.destroy();
       throw error;
     }
-    interceptRequests(client, (sendRequest) => this.#runRequest(client, address, sendRequest));
+    interceptRequests(client, (sendRequest) => trackReply(connection, this.#runRequest(client, address, sendRequest)));
     return client;
   }
 

@@ -121,6 +121,7 @@ void Node::handle_tick() {
   replica_.record_cpu_usage(get_time(), cpu_usage_reader_.read_usage());
   replica_.record_disk_probe(get_time(), disk_probe_.get_pending_call());
   replica_.handle_tick(get_time());
+  quarantined_log_feeder_.handle_tick(read_pool_);
   needs_replay_progress_ = replica_.needs_replay_progress();
   database_driver_.set_replay_paused(replica_.is_replay_paused());
   maintenance_.set_retain_lsn(replica_.get_retain_lsn());

@@ -20,6 +20,7 @@
 #include "node/cpu_usage_reader.h"
 #include "node/peer_network.h"
 #include "node/repair/log_scrubber.h"
+#include "node/repair/quarantined_log_feeder.h"
 #include "node/repair/store_scrubber.h"
 #include "node/reset_service.h"
 #include "node/storage/data_directory.h"
@@ -124,6 +125,8 @@ class Node final : private consensus::ReplicaHost,
   log::LogWriter log_writer_;
   InlineFlusher inline_flusher_{io_context_, storage_.get_log(), log_writer_,
                                 [this] { handle_storage_progress(); }};
+  QuarantinedLogFeeder quarantined_log_feeder_{directory_.get_path() / "log", storage_.get_log(), replica_,
+                                               io_context_};
   asio::thread_pool read_pool_;
   asio::signal_set stop_signals_;
   asio::steady_timer engine_timer_{io_context_};

@@ -2,19 +2,15 @@
 
 import re
 import socket
-import time
 
 from .support.cluster import MAIN_NODES
-from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
-from .support.storage import find_segment, flip_bit, get_lsn, list_segments, write_transfers
+from .support.storage import SMALL_SEGMENTS, find_segment, flip_bit, get_lsn, list_segments, write_transfers
 from .test_identity import TWO_NODES
 from .test_necessary_waits import kill_together
-from .test_open_unopened_bugs import (confirm_write, make_sector_unreadable, start_unopened_node,
-                                      write_old_transfers)
+from .test_open_unopened_bugs import (assert_node_payloads, confirm_write, make_sector_unreadable,
+                                      start_unopened_node, write_old_transfers)
 from .test_unreadable_log_recovery import BLOCKER_TIMEOUT, remove_store_files
-
-LINK_OUTAGE_SECONDS = 5
 
 
 def make_sole_holder(make_cluster):
@@ -113,14 +109,31 @@ def test_node_with_a_damaged_write_marker_keeps_its_log_beyond_the_damage(make_c
 
 
 def test_node_that_starts_during_a_link_outage_keeps_its_log_beyond_the_damage(make_cluster, start_program):
-    cluster, confirmed_lsn = damage_sole_remote_log(make_cluster)
-    cluster.change_link("main", "dr", "--cut")
+    """`main` is destroyed once dr1 has fetched the frames around the damage, before it could catch up."""
+    cluster = make_cluster(*TWO_NODES, settings=SMALL_SEGMENTS)
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    damaged_lsn = max(map(get_lsn, positions.values())) - 1
+    positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=8)
+    cluster.kill_processes("dr1")
+    remove_store_files(cluster, "dr1")
+    flip_bit(*find_segment(cluster, "dr1", damaged_lsn))
+    cluster.change_link("main1", "dr1", "--cut")
     start_unopened_node(cluster, start_program, "dr1")
-    time.sleep(LINK_OUTAGE_SECONDS)
-    cluster.change_link("main", "dr", "--heal")
-    end_lsn = wait_for_reopened_end_lsn(cluster, "dr1")
-    with expect_known_bug("only-remote-node-cuts-without-fetch", is_strict=False):
-        assert end_lsn >= confirmed_lsn
+    assert wait_for_reopened_end_lsn(cluster, "dr1") <= damaged_lsn
+
+    def wait_for_flushed_lsn(lsn):
+        cluster.wait_for_status(
+            lambda status: any(node["name"] == "dr1" and node["reachable"] and node["flushed_lsn"] >= lsn
+                               for node in status["nodes"]), f"dr1 has flushed lsn={lsn}")
+
+    cluster.change_link("main1", "dr1", "--heal", "--bandwidth-mbit", 2)
+    wait_for_flushed_lsn(get_lsn(positions["new-0"]))
+    cluster.destroy_site("main")
+    wait_for_flushed_lsn(max(map(get_lsn, positions.values())))
+    promote_arguments = ("promote", "--to", "dr1", "--accept-data-loss")
+    wait_until(lambda: cluster.run_admin_command(*promote_arguments, check=False).returncode == 0,
+               "dr1 is promoted", timeout=BLOCKER_TIMEOUT)
+    assert_node_payloads(cluster, "dr1", positions)
 
 
 def test_primary_whose_start_hangs_is_replaced_without_the_failure_timeout(make_cluster, start_program):

@@ -240,10 +240,33 @@ void Replica::handle_log_tail(const std::string& peer, const LogTail& tail) {
       storage_.get_end_lsn() >= log_fetcher_.get_limit_lsn())
     return;
   const std::optional<Lsn> commit_lsn = log_tail_receiver_.handle_tail(peer, tail, now_);
-  if (!commit_lsn) return;
+  if (commit_lsn) handle_unfetched_frames(*commit_lsn);
+}
+
+// A fenced node is no standby, so its log cannot outgrow its report to a recovery.
+bool Replica::can_append_quarantined_frames() const {
+  return standby_ && is_active() && !local_state_.get_suspect_reason().empty() && !rebuild_status_ &&
+         !is_log_paused_ && storage_.get_end_lsn() < log_fetcher_.get_limit_lsn();
+}
+
+bool Replica::append_quarantined_frames(std::span<const log::Frame> frames) {
+  std::optional<Lsn> commit_lsn;
+  for (const log::Frame& frame : frames) {
+    if (frame.get_lsn() < storage_.get_end_lsn()) continue;  // A member has supplied it during the read.
+    if (!can_append_quarantined_frames() || frame.get_lsn() != storage_.get_end_lsn() ||
+        frame.get_epoch() != local_state_.get_history().get_epoch_at(frame.get_lsn()))
+      break;
+    commit_lsn = frame.get_commit_lsn();
+    storage_.append_frame(frame);
+  }
+  if (commit_lsn) handle_unfetched_frames(*commit_lsn);
+  return commit_lsn.has_value();
+}
+
+void Replica::handle_unfetched_frames(Lsn commit_lsn) {
   log_fetcher_.set_goal(std::nullopt, now_);  // It continues at the new end of the log.
   update_fetch_goal();
-  handle_received_frames(*commit_lsn);
+  handle_received_frames(commit_lsn);
 }
 
 void Replica::handle_received_frames(Lsn commit_lsn) {

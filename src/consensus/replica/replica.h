@@ -52,6 +52,10 @@ class Replica {
   void handle_engine_timer(TimePoint now);
   // The host passes chunks and reports of packet loss to it.
   replication::Engine& get_engine() { return engine_; }
+  // For frames from log::QuarantinedLog. Only a suspect standby takes them, as if a member had sent them.
+  // The second function appends those that continue the log on its history, and returns whether any did.
+  bool can_append_quarantined_frames() const;
+  bool append_quarantined_frames(std::span<const log::Frame> frames);
   // Call it last, after the whole log is flushed, so that the next start is not suspect.
   Result<> prepare_shutdown();
 
@@ -91,6 +95,7 @@ class Replica {
   void advance_time(TimePoint now);
   void handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat);
   void handle_log_tail(const std::string& peer, const LogTail& tail);
+  void handle_unfetched_frames(Lsn commit_lsn);  // For frames that bypassed `log_fetcher_`.
   void handle_registration(const Registration& registration);
   void handle_admission_request(const std::string& peer, const Admission& request);
   void handle_received_frames(Lsn commit_lsn);

@@ -160,6 +160,41 @@ TEST_F(ReplicaTest, OrderToCopyFromARelayStartsARebuildOnlyIfLogIsMissing) {
   EXPECT_TRUE(node_.is_rebuild_requested);
 }
 
+// Returns consecutive frames of epoch 1 from LSN 0.
+std::vector<log::Frame> make_empty_frames(std::size_t frame_count) {
+  log::FrameBuilder builder(/*buffer_bytes=*/0);
+  std::vector<log::Frame> frames;
+  for (Lsn lsn; frames.size() < frame_count; lsn = frames.back().get_end_lsn()) {
+    builder.start_frame(lsn, /*member_count=*/0);
+    frames.push_back(builder.seal({.epoch = Epoch{1}, .lsn = lsn}));
+  }
+  return frames;
+}
+
+TEST_F(ReplicaTest, QuarantinedFramesFillNoGapAndReviveNoVoidLog) {
+  const std::vector<log::Frame> frames = make_empty_frames(5);
+  state_.set_suspect_reason("its log was damaged");
+  node_.end = {Epoch{1}, frames[0].get_end_lsn()};
+  activate_epoch(frames[3].get_lsn().get_offset());
+  Replica& replica = start_replica("dr1");
+  EXPECT_FALSE(replica.append_quarantined_frames(std::span(frames).subspan(2)));
+  EXPECT_TRUE(replica.append_quarantined_frames(frames));
+  EXPECT_EQ(node_.end.lsn, frames[3].get_lsn());
+}
+
+TEST_F(ReplicaTest, FencedNodeRefusesQuarantinedFrames) {
+  state_.set_suspect_reason("its log was damaged");
+  Replica& replica = start_replica("dr1");
+  ASSERT_TRUE(replica.can_append_quarantined_frames());
+  record_.set_version(record_.version() + 1);
+  record_.set_fence_epoch(record_.epoch() + 1);
+  PeerMessage message;
+  *message.mutable_record() = record_;
+  replica.handle_message(kNow, "monitor", message);
+  EXPECT_FALSE(replica.append_quarantined_frames(make_empty_frames(1)));
+  EXPECT_EQ(node_.end.lsn, Lsn{});
+}
+
 TEST_F(ReplicaTest, VoidTailAloneIsNotSuspect) {
   node_.end = {Epoch{1}, Lsn{1000}};
   activate_epoch(500);

@@ -1,0 +1,62 @@
+#include "log/quarantined_log.h"
+
+#include "log/segment_file.h"
+#include "log_fixture.h"
+
+namespace sitelog::log {
+namespace {
+
+// Frames 0 to 59 have epoch 1, and frames 60 to 69 epoch 2. They fill three segments.
+class QuarantinedLogTest : public LogFixture {
+ protected:
+  static constexpr std::uint64_t kFrameBytes = 1000;
+
+  QuarantinedLogTest() {
+    options_.can_repair = true;
+    get_or_throw(env::write_checksummed_file(file_system_, "log/owner", 1, "owner"));
+    reopen_log();
+    write_frames(60, kFrameBytes);
+    write_frames(10, kFrameBytes, Epoch{2});
+    log_.reset();
+    get_or_throw(open_file("log/" + format_segment_name({}))->write(2 * kFrameBytes, "damage"));
+    EXPECT_EQ(reopen_log().end_position.lsn, Lsn{2 * kFrameBytes});
+  }
+
+  static Frame make_original_frame(std::uint64_t index) {
+    return make_frame(Lsn{index * kFrameBytes}, kFrameBytes, Epoch{index < 60 ? 1U : 2U});
+  }
+
+  // Returns the index of the first frame after `last_frame` that repeated reads do not supply.
+  std::uint64_t read_all_frames(Frame last_frame) {
+    const QuarantinedLog log = get_or_throw(QuarantinedLog::open(file_system_, "log"));
+    while (true) {
+      const std::vector<Frame> frames = log.read_next_frames(last_frame, 10 * kKiB);
+      if (frames.empty()) return last_frame.get_end_lsn().get_offset() / kFrameBytes;
+      const std::string bytes = join_frames(frames);
+      EXPECT_TRUE(bytes == appended_bytes_.substr(last_frame.get_end_lsn().get_offset(), bytes.size()));
+      last_frame = frames.back();
+    }
+  }
+};
+
+TEST_F(QuarantinedLogTest, SuppliesTheRestOfAnEpochAfterOneIntactFrame) {
+  EXPECT_EQ(read_all_frames(make_original_frame(1)), 2);
+  EXPECT_EQ(read_all_frames(make_original_frame(2)), 3);
+  EXPECT_EQ(read_all_frames(make_original_frame(3)), 60);
+  EXPECT_EQ(read_all_frames(make_original_frame(60)), 70);
+}
+
+TEST_F(QuarantinedLogTest, DoesNotContinueAnotherHistoryWithTheSameEpochAndBoundaries) {
+  const std::string record(kFrameBytes - kMinFrameBytes, 'x');
+  EXPECT_EQ(read_all_frames(make_frame_with_record(Lsn{3 * kFrameBytes}, record)), 4);
+}
+
+TEST_F(QuarantinedLogTest, StopsAtAnUnreadableBlockAndContinuesAfterIt) {
+  file_system_.make_block_unreadable("log/" + format_segment_name({}) + ".damaged-at-2000",
+                                     2 * env::kBlockBytes);
+  EXPECT_EQ(read_all_frames(make_original_frame(3)), 8);
+  EXPECT_EQ(read_all_frames(make_original_frame(13)), 60);
+}
+
+}  // namespace
+}  // namespace sitelog::log

@@ -50,8 +50,9 @@ class Node final : private consensus::ReplicaHost,
   Exit run();
 
   asio::io_context& get_core_context() { return io_context_; }
-  consensus::NodeStatus make_status() const { return replica_.make_status(); }  // On the core thread.
-  ClientMetrics get_client_metrics() const { return clients_.get_metrics(); }   // On any thread.
+  const consensus::ClusterRecord& get_record() const { return replica_.get_record(); }  // On the core thread.
+  consensus::NodeStatus make_status() const { return replica_.make_status(); }          // On the core thread.
+  ClientMetrics get_client_metrics() const { return clients_.get_metrics(); }           // On any thread.
 
  private:
   // PeerNetwork::Handler.

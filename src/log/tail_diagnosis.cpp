@@ -118,7 +118,9 @@ Result<Diagnosis> diagnose_segment_end(const SegmentFile& segment, const ScanRes
   if (evidence->marked_end_lsn > lsn || evidence->nonzero_byte_end_lsn <= *frame_end_lsn) return diagnosis;
 
   if (own_ack_entry) {
-    const auto bytes = segment.file->read(lsn - segment.start_lsn, evidence->nonzero_end_lsn - lsn);
+    // The last frame extends beyond nonzero_end_lsn if it ends with zeros.
+    const auto bytes =
+        segment.file->read(lsn - segment.start_lsn, evidence->nonzero_end_lsn - lsn + kMaxFrameBytes);
     SITELOG_RETURN_IF_ERROR(bytes);
     if (const Lsn acked_lsn = find_max_acked_lsn(*bytes, lsn, *own_ack_entry); acked_lsn > lsn)
       return report_damage(fmt::format("this node acknowledged it up to lsn={}", acked_lsn));

@@ -127,6 +127,20 @@ TEST_F(DataEndTest, OpenReportsALossIfNoFrameAfterTheZerosRecordsTheFlush) {
   if (!report.has_lost_data()) GTEST_SKIP() << "known issue: the damage passes for a torn write";
 }
 
+TEST_F(DataEndTest, FrameWhoseLastSectorsHoldOnlyZerosRecordsTheFlush) {
+  write_acked_frames(/*frames_per_flush=*/kAckedFrameCount);
+  const Lsn lsn = log_->get_end_lsn();
+  log::FrameBuilder builder(/*buffer_bytes=*/0);
+  builder.start_frame(lsn, /*member_count=*/2);
+  builder.append_record(std::string(2 * env::kBlockBytes, '\0'));
+  log_->append(builder.seal({.epoch = kEpoch, .lsn = lsn, .acked_lsns = {lsn, lsn}}));
+  get_or_throw(log_->flush());
+  zero_acked_frame_and_marker();
+  const log::OpenReport& report = reopen_log();
+  EXPECT_EQ(report.end_position, kEndPosition);
+  EXPECT_THAT(report.detail, testing::HasSubstr(fmt::format("acknowledged it up to lsn={}", lsn)));
+}
+
 TEST_F(DataEndTest, TornWriteIsCutOnAFullDisk) {
   write_acked_frames(/*frames_per_flush=*/kAckedFrameCount);
   zero_acked_frame_and_marker();

@@ -14,7 +14,7 @@ dr2 was not suspect and erased the frames after the block. dr1 was promoted, and
 **Fix.** Each frame records the LSN that each member had acknowledged. If a valid frame after the zeros records more than the cut for this node, the node had flushed that log, and recovery reports damage.
 No torn write can produce that, unless the node had already lost acknowledged log and was fetching it again. It is then suspect already, or should be.
 
-**Cost.** No format of existing files changes. A torn tail without a marker is read once more, and copied to `log/torn-at-<X>` if the disk has space.
+**Cost.** No format of existing files changes. A torn tail without a marker is read once more.
 
 **Tests.** `DataEndTest.OpenReportsALossIfFlushedFramesFollowZerosAndTheMarkerIsZeroed`, `NodeStorageTest.ZerosBelowItsAcknowledgedLsnAreDamageExceptAtLevelReceived`,
 and `DataEndTest.PowerLossDuringAcknowledgedWritesIsNoLoss` for the opposite error.
@@ -23,5 +23,5 @@ and `DataEndTest.PowerLossDuringAcknowledgedWritesIsNoLoss` for the opposite err
 
 There is no evidence if no later frame records the flush: the damage is in the last round trip before the log ends, or the node lagged, was no voter, or has since adopted another epoch.
 The files are then byte for byte those that a power loss leaves if the same frames are one write, whose zeroed sectors do not reach the disk. No rule that reads them can separate the two.
-A second marker would only raise the number of sectors that must be zeroed. The node is not suspect, but keeps the cut bytes in `log/torn-at-<X>`; nothing restores them automatically.
+A second marker would only raise the number of sectors that must be zeroed. The node is not suspect, and erases the cut bytes: a copy of them [caused two other bugs](bug-torn-tail-copy-fills-disk.md).
 `DataEndTest.OpenReportsALossIfNoFrameAfterTheZerosRecordsTheFlush` is skipped while it shows this.

@@ -1,7 +1,5 @@
 #include "log/log.h"
 
-#include <spdlog/spdlog.h>
-
 #include <set>
 #include <shared_mutex>
 
@@ -113,11 +111,6 @@ Result<> Log::State::recover(bool has_segments, Lsn scan_from_lsn) {
   // The frames after the damage may be committed, and no other node may have them.
   if (options.can_repair && has_segments && open_report.has_lost_data())
     SITELOG_RETURN_IF_ERROR(segments.quarantine_segments(end_lsn));
-  // A plain power loss can leave such a tail, so a full disk must not fail the recovery.
-  if (options.can_repair && !open_report.has_lost_data() && open_report.ambiguous_end_lsn) {
-    if (const Result<> saved = segments.save_torn_tail(end_lsn, *open_report.ambiguous_end_lsn); !saved)
-      spdlog::warn("cannot keep the torn tail at lsn={}: {}", end_lsn, saved.error().message);
-  }
   const auto loss = loss_record.load();
   SITELOG_RETURN_IF_ERROR(loss);
   if (loss->condition != LogCondition::kClean) {

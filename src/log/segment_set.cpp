@@ -126,16 +126,6 @@ Result<> SegmentSet::quarantine_segments(Lsn lsn) {
   return file_system_.sync_directory(directory_);
 }
 
-Result<> SegmentSet::save_torn_tail(Lsn from_lsn, Lsn to_lsn) {
-  constexpr std::uint32_t kFormatVersion = 1;
-  const auto segment = open_segment(from_lsn);
-  SITELOG_RETURN_IF_ERROR(segment);
-  const auto bytes = segment->file->read(from_lsn - segment->start_lsn, to_lsn - from_lsn);
-  SITELOG_RETURN_IF_ERROR(bytes);
-  return env::write_checksummed_file(file_system_, directory_ / fmt::format("torn-at-{}", from_lsn),
-                                     kFormatVersion, bytes->get_view());
-}
-
 // The original is the one that is kept, because its unreadable blocks may become readable again.
 Result<> SegmentSet::replace_by_copy(const std::filesystem::path& path,
                                      const std::filesystem::path& kept_path) {

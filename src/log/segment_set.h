@@ -49,8 +49,6 @@ class SegmentSet {
   bool fill_gap(Lsn start_lsn, Lsn end_lsn);
   // Keeps the log from `lsn` on, which the caller is about to cut off, in files that no scan reads.
   Result<> quarantine_segments(Lsn lsn);
-  // Copies that range of one segment to the checksummed file `torn-at-<from_lsn>`.
-  Result<> save_torn_tail(Lsn from_lsn, Lsn to_lsn);
   // Durably removes the segments that start after `lsn`, and opens the last one for writing.
   Result<SegmentFile> make_last_segment(Lsn lsn);
   // Durably removes a segment that is not the last. Returns false, and does nothing, while pinned.

@@ -30,11 +30,10 @@ class DataEndTest : public log::LogFixture {
       get_or_throw(open_file(segment.path)->write(sector_offset, std::string(env::kSectorBytes, '\0')));
   }
 
-  // Returns the bytes of the frames. This log is member 1; member 0 and the commit LSN are ahead of it.
-  std::string write_acked_frames(std::size_t frames_per_flush) {
+  // This log is member 1; member 0 and the commit LSN are ahead of it.
+  void write_acked_frames(std::size_t frames_per_flush) {
     options_.can_repair = true;
     options_.own_ack_entry = log::AckEntry{kEpoch, 1};
-    std::string bytes;
     for (std::size_t count = 1; count <= kAckedFrameCount; ++count) {
       const Lsn lsn = log_->get_end_lsn();
       log::FrameBuilder builder(/*buffer_bytes=*/0);
@@ -42,11 +41,9 @@ class DataEndTest : public log::LogFixture {
       builder.append_record(std::string(1000, 'x'));
       const log::Frame frame = builder.seal(
           {.epoch = kEpoch, .lsn = lsn, .commit_lsn = lsn, .acked_lsns = {lsn, log_->get_flushed_lsn()}});
-      bytes += frame.get_bytes().get_view();
       log_->append(frame);
       if (count % frames_per_flush == 0) get_or_throw(log_->flush());
     }
-    return bytes;
   }
 
   // Zeroes the first whole sector after kEndPosition, and the one with the write marker.
@@ -109,14 +106,14 @@ TEST_F(DataEndTest, OpenReportsALossIfFlushedFramesFollowZerosAndTheMarkerIsZero
   EXPECT_TRUE(report.has_lost_data());
 }
 
-TEST_F(DataEndTest, TornCatchUpWriteIsNoLossAndItsBytesAreKept) {
-  const std::string bytes = write_acked_frames(/*frames_per_flush=*/kAckedFrameCount);
+TEST_F(DataEndTest, TornCatchUpWriteIsNoLossAndLeavesNoCopy) {
+  write_acked_frames(/*frames_per_flush=*/kAckedFrameCount);
   zero_acked_frame_and_marker();
+  const std::vector<std::string> old_names = get_or_throw(file_system_.list_directory("log"));
   const log::OpenReport& report = reopen_log();
   EXPECT_EQ(report.end_position, kEndPosition);
   EXPECT_EQ(report.condition, log::LogCondition::kTornTail);
-  const auto kept_bytes = get_or_throw(env::read_checksummed_file(file_system_, "log/torn-at-40000", 1));
-  EXPECT_THAT(kept_bytes.value_or(""), testing::HasSubstr(bytes.substr(2 * env::kSectorBytes)));
+  EXPECT_THAT(get_or_throw(file_system_.list_directory("log")), testing::IsSubsetOf(old_names));
 }
 
 // Expected to fail: journal/bug-zeroed-marker-cuts-flushed-log.md.

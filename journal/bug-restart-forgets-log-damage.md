@@ -16,6 +16,6 @@ repairs still starts again at 0, which only makes the guards stricter.
 
 **Rejected.** One file with a list: it needs a free block, and can be damaged itself. A new scrub at every start: it takes days.
 
-**Cost.** One directory sync for each change of the reported segments. A node that crashes within a tick of a failed read, or cannot create a file, still forgets that report.
+**Cost.** One directory sync for each change of the reported segments. A node that crashes within a tick of a failed read still forgets that report. So did [one without a free inode](bug-damage-report-is-forgotten-without-inodes.md).
 
 **Tests.** `DamagedLogTest.DamageThatWasFoundBeforeARestartIsRepaired`, and four in `LogRepairTest`, from `DamageIsKnownAfterEachRestartUntilItIsRepaired` on.

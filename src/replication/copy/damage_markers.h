@@ -9,6 +9,9 @@
 
 namespace sitelog::replication {
 
+// Reserves an inode for save_damage_markers, if one is free. Each successful save does so again.
+void create_spare_damage_marker(env::FileSystem& file_system, const std::filesystem::path& directory);
+
 // Returns the start LSNs of the segments that have a marker in `directory`.
 Result<std::set<Lsn>> list_damage_markers(env::FileSystem& file_system,
                                           const std::filesystem::path& directory);

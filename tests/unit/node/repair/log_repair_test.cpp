@@ -73,7 +73,11 @@ class LogRepairTest : public log::LogFixture, public replication::EngineHost {
     create_repairer();
   }
 
-  std::vector<std::string> list_markers() { return get_or_throw(file_system_.list_directory("data")); }
+  std::vector<std::string> list_markers() {
+    std::vector<std::string> names = get_or_throw(file_system_.list_directory("data"));
+    std::erase(names, "spare-damage-marker");
+    return names;
+  }
 
   // Returns the number of repaired segments.
   std::uint64_t repair_log() {
@@ -185,6 +189,20 @@ TEST_F(LogRepairTest, FailedSaveOfAMarkerHidesNoDamageAndIsRepeated) {
   get_or_throw(file_system_.create_directory("data"));
   continue_repair();
   EXPECT_EQ(list_markers().size(), 1U);
+}
+
+TEST_F(LogRepairTest, ReportsSurviveARestartIfNoFileCanBeCreated) {
+  context_.sources.holders = {"down"};
+  create_repairer();
+  file_system_.set_disk_full(true);
+  for (const std::uint64_t lsn : {500, 40'500}) {
+    flip_bit(lsn);
+    log_->report_damage(Lsn{lsn});
+  }
+  ASSERT_EQ(continue_repair().size(), 2U);
+  file_system_.set_disk_full(false);
+  restart_after_power_loss();
+  EXPECT_EQ(continue_repair().size(), 2U);
 }
 
 TEST_F(LogRepairTest, RepairsAnyUnreadableBlock) {

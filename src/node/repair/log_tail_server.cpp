@@ -9,8 +9,10 @@ namespace {
 
 constexpr std::size_t kPartBytes = kMiB;
 
-consensus::PeerMessage read_response(const log::Log& log, const consensus::LogFetchRequest& request,
-                                     Lsn cut_lsn) {
+// Returns nothing after a failed read of retained log, because the error can end. A response without data
+// would tell the peer that it may give that log up.
+std::optional<consensus::PeerMessage> read_response(const log::Log& log,
+                                                    const consensus::LogFetchRequest& request, Lsn cut_lsn) {
   consensus::PeerMessage message;
   consensus::LogFetchResponse& response = *message.mutable_log_fetch_response();
   *response.mutable_request() = request;
@@ -23,6 +25,7 @@ consensus::PeerMessage read_response(const log::Log& log, const consensus::LogFe
   } else {
     spdlog::warn("cannot send the log at lsn={}: {}", start_lsn, bytes.error().message);
   }
+  if (response.data().empty() && log.find_segment(start_lsn)) return std::nullopt;
   return message;
 }
 
@@ -45,7 +48,7 @@ void LogTailServer::send_responses() {
       ++entry;
       continue;
     }
-    send_message_(entry->first, entry->second.get());
+    if (const auto message = entry->second.get()) send_message_(entry->first, *message);
     entry = responses_.erase(entry);
   }
 }

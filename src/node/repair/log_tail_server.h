@@ -3,6 +3,7 @@
 #include <functional>
 #include <future>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "consensus/messages.pb.h"
@@ -29,7 +30,7 @@ class LogTailServer {
  private:
   const log::Log& log_;
   const Sender send_message_;
-  std::map<std::string, std::future<consensus::PeerMessage>> responses_;  // By peer.
+  std::map<std::string, std::future<std::optional<consensus::PeerMessage>>> responses_;  // By peer.
 };
 
 }  // namespace sitelog::node

@@ -120,6 +120,30 @@ TEST_F(LogTailFetcherTest, FetchIsImpossibleOnceEachSourceHasAnsweredWithoutData
   EXPECT_TRUE(fetcher.can_fetch({"main1"}));
 }
 
+TEST_F(LogTailFetcherTest, ServerAnswersWithoutDataForTrimmedLogButNotAfterAReadError) {
+  for (int count = 0; count < 7; ++count) write_frame();
+  const log::SegmentInfo segment = source_log_->list_segments().at(1);
+  source_file_system_.make_block_unreadable(segment.path, 0);
+  get_or_throw(source_log_->trim(segment.start_lsn));
+  std::optional<consensus::LogFetchResponse> response;
+  LogTailServer server(*source_log_, [&](const std::string&, const consensus::PeerMessage& message) {
+    response = message.log_fetch_response();
+  });
+  consensus::LogFetchRequest request;
+  request.set_epoch(1);
+  request.set_claim_id(source_record_.history(0).claim_id());
+  request.set_start_lsn(segment.start_lsn.get_offset());
+  server.handle_request("dr1", request, source_record_);
+  request.set_start_lsn(0);
+  // The server ignores this request until the read for the first one has ended.
+  for (; !response; server.send_responses()) {
+    server.handle_request("dr1", request, source_record_);
+    std::this_thread::yield();
+  }
+  EXPECT_EQ(response->request().start_lsn(), 0);
+  EXPECT_EQ(response->data(), "");
+}
+
 TEST_F(LogTailFetcherTest, ServerIgnoresAnotherHistoryWithTheSameEpoch) {
   write_frame();
   std::optional<std::uint64_t> claim_id;

@@ -37,3 +37,5 @@ A forced promotion still loses the confirmed log from the first of these that no
 - The first intact frame after each damage, and the first frame of each later epoch. The comparison needs them, because the files do not record their epochs' claim ids.
 
 A node reuses nothing while a recovery or a promotion has fenced it, or during a rebuild. In one run, 300 MiB were copied before `promote` accepted the loss of `main`, 4 s later.
+
+`test_node_that_starts_during_a_link_outage_keeps_a_later_epoch` is expected to fail.

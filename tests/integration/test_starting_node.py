@@ -1,15 +1,19 @@
 """A node process whose data is not open yet."""
 
+import contextlib
 import re
 import socket
 
-from .support.cluster import MAIN_NODES
+from .support.cluster import MAIN_NODES, RECOVERY_TIMEOUT
+from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
-from .support.storage import SMALL_SEGMENTS, find_segment, flip_bit, get_lsn, list_segments, write_transfers
+from .support.storage import (MIB, SMALL_SEGMENTS, find_segment, flip_bit, get_lsn, list_segments,
+                              write_transfers)
 from .test_identity import TWO_NODES
 from .test_necessary_waits import kill_together
 from .test_open_unopened_bugs import (assert_node_payloads, confirm_write, make_sector_unreadable,
                                       start_unopened_node, write_old_transfers)
+from .test_operation_checks import wait_for_success
 from .test_unreadable_log_recovery import BLOCKER_TIMEOUT, remove_store_files
 
 
@@ -108,32 +112,52 @@ def test_node_with_a_damaged_write_marker_keeps_its_log_beyond_the_damage(make_c
     assert wait_for_reopened_end_lsn(cluster, "dr1") >= confirmed_lsn
 
 
-def test_node_that_starts_during_a_link_outage_keeps_its_log_beyond_the_damage(make_cluster, start_program):
-    """`main` is destroyed once dr1 has fetched the frames around the damage, before it could catch up."""
-    cluster = make_cluster(*TWO_NODES, settings=SMALL_SEGMENTS)
-    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=1)
-    damaged_lsn = max(map(get_lsn, positions.values())) - 1
-    positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=8)
+def wait_for_remote_flush(cluster, position, timeout=RECOVERY_TIMEOUT):
+    cluster.wait_for_status(
+        lambda status: any(node["name"] == "dr1" and node["reachable"]
+                           and node["flushed_lsn"] >= get_lsn(position) for node in status["nodes"]),
+        f"dr1 has flushed {position}", timeout=timeout)
+
+
+def destroy_main_during_catch_up(cluster, start_program, positions):
+    """dr1 cuts its log in the last "old" transfer during a link outage, and then fetches up to "new-0"."""
+    damaged_lsn = max(get_lsn(position) for name, position in positions.items() if name.startswith("old")) - 1
     cluster.kill_processes("dr1")
     remove_store_files(cluster, "dr1")
     flip_bit(*find_segment(cluster, "dr1", damaged_lsn))
     cluster.change_link("main1", "dr1", "--cut")
     start_unopened_node(cluster, start_program, "dr1")
     assert wait_for_reopened_end_lsn(cluster, "dr1") <= damaged_lsn
-
-    def wait_for_flushed_lsn(lsn):
-        cluster.wait_for_status(
-            lambda status: any(node["name"] == "dr1" and node["reachable"] and node["flushed_lsn"] >= lsn
-                               for node in status["nodes"]), f"dr1 has flushed lsn={lsn}")
-
     cluster.change_link("main1", "dr1", "--heal", "--bandwidth-mbit", 2)
-    wait_for_flushed_lsn(get_lsn(positions["new-0"]))
+    wait_for_remote_flush(cluster, positions["new-0"])
     cluster.destroy_site("main")
-    wait_for_flushed_lsn(max(map(get_lsn, positions.values())))
-    promote_arguments = ("promote", "--to", "dr1", "--accept-data-loss")
-    wait_until(lambda: cluster.run_admin_command(*promote_arguments, check=False).returncode == 0,
-               "dr1 is promoted", timeout=BLOCKER_TIMEOUT)
+
+
+def test_node_that_starts_during_a_link_outage_keeps_its_log_beyond_the_damage(make_cluster, start_program):
+    cluster = make_cluster(*TWO_NODES, settings=SMALL_SEGMENTS)
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=8)
+    destroy_main_during_catch_up(cluster, start_program, positions)
+    wait_for_remote_flush(cluster, max(positions.values(), key=get_lsn))
+    wait_for_success(cluster, "promote", "--to", "dr1", "--accept-data-loss")
     assert_node_payloads(cluster, "dr1", positions)
+
+
+def test_node_that_starts_during_a_link_outage_keeps_a_later_epoch(make_cluster, start_program):
+    cluster = make_cluster(*TWO_NODES)
+    positions = write_transfers(cluster.connect_primary(), "old", mebibytes=1)
+    positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    wait_for_success(cluster, "rule", "set", "ANY 1 OF site(dr)")  # This starts an epoch.
+
+    def try_write():  # The frame takes 4 s on the slow link.
+        with contextlib.suppress(OSError):
+            return cluster.open_connection("main1").run_command("SET", "key", bytes(MIB)) == b"OK"
+
+    wait_until(try_write, "the first write of the new epoch is confirmed")
+    last_position = write_transfers(cluster.open_connection("main1"), "last", mebibytes=1)["last-0"]
+    destroy_main_during_catch_up(cluster, start_program, positions)
+    with expect_known_bug("only-remote-node-cuts-without-fetch", is_strict=False):
+        wait_for_remote_flush(cluster, last_position, timeout=3)
 
 
 def test_primary_whose_start_hangs_is_replaced_without_the_failure_timeout(make_cluster, start_program):

@@ -34,6 +34,7 @@ bool authenticate_connection(const CommandCall& call, std::string_view user, std
   }
   settings.role = role;
   settings.info.user = user;
+  settings.info.authenticated_users.emplace(user);
   call.context.connections.put_connection(settings.info);
   return true;
 }
@@ -126,6 +127,7 @@ void reset_settings(ConnectionSettings& settings, const ClientContext& context) 
   settings.allows_standby_reads = false;
   settings.role = context.authenticator.is_required() ? std::nullopt : std::optional(config::Role::kAdmin);
   settings.info.user = settings.role ? net::kDefaultUserName : "";
+  if (settings.role) settings.info.authenticated_users.insert(settings.info.user);
   settings.info.name.clear();
   context.connections.put_connection(settings.info);
 }

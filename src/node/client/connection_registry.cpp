@@ -24,7 +24,7 @@ bool ConnectionRegistry::kill_connection(std::uint64_t id, std::string_view user
   {
     const std::scoped_lock lock(mutex_);
     const auto entry = connections_.find(id);
-    if (entry == connections_.end() || entry->second.user != user) return false;
+    if (entry == connections_.end() || !entry->second.authenticated_users.contains(user)) return false;
     if (entry->second.is_killed->exchange(true)) return false;
   }
   ++kill_count_;

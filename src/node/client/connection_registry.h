@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "base/types.h"
@@ -17,6 +18,8 @@ struct ConnectionInfo {
   std::string address;
   TimePoint accept_time;
   std::string user;
+  // `user`, and its predecessors while they may have unfinished writes, which RESET and AUTH overtake.
+  std::set<std::string, std::less<>> authenticated_users;
   std::string name;
   std::string library_name;
   std::string library_version;

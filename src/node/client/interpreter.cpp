@@ -96,6 +96,13 @@ Interpreter::Interpreter(const ClientContext& context, ConnectionInfo info)
 
 Interpreter::~Interpreter() { context_.connections.remove_connection(settings_.info.id); }
 
+void Interpreter::remove_previous_users() {
+  // After RESET, the unparsed input may have another AUTH and write of the previous user.
+  if (settings_.info.authenticated_users.size() < 2 || !settings_.role) return;
+  settings_.info.authenticated_users = {settings_.info.user};
+  context_.connections.put_connection(settings_.info);
+}
+
 Output Interpreter::interpret_command(const Input& input) {
   const std::string_view name = input.arguments.front();
   const ledger::CommandSpec* spec = ledger::find_command_spec(name);

@@ -38,6 +38,8 @@ class Interpreter {
   Output reject_request(resp::Arguments arguments, std::string& reply, std::string_view error_line);
 
   const ConnectionSettings& get_settings() const { return settings_; }
+  // Call it while no write is unfinished. Only the current user can then kill the connection.
+  void remove_previous_users();
   std::size_t get_buffered_bytes() const { return (multi_ ? multi_->byte_count : 0) + watched_bytes_; }
 
  private:

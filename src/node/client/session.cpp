@@ -47,6 +47,7 @@ void Session::process_output() {
     has_paused_reads_ = pipeline_.advance_requests(
         output,
         output.size() - unsent_bytes + std::min(get_read_ahead_bytes(), unsent_bytes + kMaxTurnOutputBytes));
+    if (!pipeline_.get_window().has_writes()) interpreter_.remove_previous_users();
     connection_.send_output();
     update_role();
     continue_closing();

@@ -251,6 +251,28 @@ TEST_F(SecureConnectionTest, ClientKillClosesOnlyConnectionsOfTheSameUser) {
   EXPECT_EQ(client_.receive_reply(), TestClient::kClosed);
 }
 
+TEST_F(SecureConnectionTest, ClientKillDiscardsAWriteThatAChangeOfUserFollows) {
+  EXPECT_EQ(client_.call("AUTH app app_password"), "OK");
+  std::uint64_t command_count = 1;
+  for (const std::string command : {"RESET", "AUTH default_password"}) {
+    TestClient old_client = node_.connect(tls_.get());
+    const std::string id = old_client.call_pipeline({"AUTH app app_password", "CLIENT ID"}).back();
+    node_.set_write_budget(0);
+    old_client.send_lines({"SET old 1", command});
+    node_.wait_for_commands(command_count += 4);
+    EXPECT_EQ(client_.call("CLIENT KILL ID " + id), "1") << command;
+    node_.set_write_budget(kMiB);
+    EXPECT_THAT(client_.call_pipeline({"SET new 1", "GET old"}), ElementsAre("OK", "nil")) << command;
+    command_count += 3;
+  }
+  TestClient reused_client = node_.connect(tls_.get());
+  const std::string id =
+      reused_client
+          .call_pipeline({"AUTH app app_password", "SET key 1", "AUTH default_password", "CLIENT ID"})
+          .back();
+  EXPECT_EQ(client_.call("CLIENT KILL ID " + id), "0");
+}
+
 TEST_F(SecureConnectionTest, CarriesLargePipelinesAfterAuthentication) {
   const std::string value(kMiB, 'v');
   client_.send_lines({"AUTH app app_password", "SET key " + value, "GET key", "GET key", "PING"});

@@ -107,4 +107,11 @@ std::optional<TimePoint> WriteAdmission::schedule_large_write(std::size_t key_co
   return start_time;
 }
 
+void WriteAdmission::extend_large_write(std::size_t byte_count, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  if (!has_steady_writes(now)) return;
+  next_large_write_time_ =
+      std::max(now, next_large_write_time_) + kPacingPerByte * static_cast<Duration::rep>(byte_count);
+}
+
 }  // namespace sitelog::execution

@@ -24,7 +24,8 @@ class WriteAdmission {
   static constexpr std::size_t kMinDeepBytes = 96 * kKiB;
   static constexpr std::size_t kMaxWindowBytes = 32 * kMiB;
   static constexpr std::size_t kMinPacedWriteBytes = 256 * kKiB;
-  static constexpr Duration kMaxPacingDelay = std::chrono::seconds(8);
+  // Below the documented client timeouts: a write that its client abandons leaves its interval unused.
+  static constexpr Duration kMaxPacingDelay = std::chrono::milliseconds(500);
 
   // Sums over confirmed writes.
   struct WriteSums {
@@ -58,6 +59,8 @@ class WriteAdmission {
   // Returns when a write of at least kMinPacedWriteBytes may start, or nullopt if that is beyond
   // kMaxPacingDelay. It stops all other writes while it executes and replicates, so such writes are spaced.
   std::optional<TimePoint> schedule_large_write(std::size_t key_count, std::size_t byte_count, TimePoint now);
+  // Adds `byte_count` to the cost of a write that was scheduled already. It delays only later writes.
+  void extend_large_write(std::size_t byte_count, TimePoint now);
 
  private:
   void end_interval(TimePoint now);

@@ -152,7 +152,10 @@ void Prefetcher::finish_job(const std::vector<Request*>& requests,
       request->keys = loaded_keys;
       // The executor copies the values that a transaction reads.
       const std::size_t copied_bytes = request->is_exec ? keys->get_byte_count() / requests.size() : 0;
-      if (!pace_request(*request, copied_bytes, now)) callbacks_.on_prefetched(*request);
+      // A request that add_request has paced would wait for its own interval, or get BUSY at every attempt.
+      const bool is_paced = request->byte_count >= WriteAdmission::kMinPacedWriteBytes;
+      if (is_paced) context_.write_admission.extend_large_write(copied_bytes, now);
+      if (is_paced || !pace_request(*request, copied_bytes, now)) callbacks_.on_prefetched(*request);
     } else if (requests.size() > 1) {  // The failure may be another request's.
       cold_requests_.push_front(request);
       ++single_request_job_count_;

@@ -114,10 +114,36 @@ TEST_F(WriteAdmissionTest, LargeWritesAreSpacedOnlyBesideSteadyTraffic) {
   for (int count = 0; count < 10; ++count) EXPECT_EQ(schedule_write(), now_);
   run_load(40'000, 0);
   EXPECT_EQ(schedule_write(), now_);
-  EXPECT_GT(schedule_write(), now_ + 2s);
+  const TimePoint first_start_time = now_;
+  for (int second = 0; second < 4; ++second) {
+    EXPECT_EQ(schedule_write(), std::nullopt);
+    run_load(40'000, 0);
+  }
+  now_ += 100ms;
+  EXPECT_EQ(schedule_write(), first_start_time + 200'000 * 20us + 25 * kMiB * 20ns);
   EXPECT_EQ(schedule_write(), std::nullopt);
   now_ += 1s;
   EXPECT_EQ(schedule_write(), now_);
+}
+
+TEST_F(WriteAdmissionTest, ExtensionOfLargeWriteDelaysTheNextOne) {
+  run_load(40'000, 0);
+  EXPECT_EQ(admission_.schedule_large_write(1000, 0, now_), now_);
+  admission_.extend_large_write(1'000'000, now_);
+  EXPECT_EQ(admission_.schedule_large_write(1000, 0, now_), now_ + 40ms);
+}
+
+TEST_F(WriteAdmissionTest, LargeWritesThatAreRetriedAfterClientTimeoutAllStart) {
+  constexpr Duration kClientTimeout = 1s;
+  int pending_count = 12;
+  for (int second = 0; second < 30; ++second) {
+    run_load(5'000, 0);
+    for (int attempt_count = pending_count; attempt_count > 0; --attempt_count) {
+      const std::optional<TimePoint> start_time = admission_.schedule_large_write(50'000, kMiB, now_);
+      if (start_time && *start_time < now_ + kClientTimeout) --pending_count;
+    }
+  }
+  EXPECT_EQ(pending_count, 0);
 }
 
 }  // namespace

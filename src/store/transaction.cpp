@@ -60,8 +60,9 @@ bool Transaction::load_published_version(const ReadSet& keys, ReadSet::Index ind
   const ReadSet::Slot& slot = keys.slots_[index];
   if (const TailEntry* entry = tail_.find_newest(keys.get_key(index), slot.hash)) {
     entry->load_version(version);
-  } else if (slot.state >= ReadSet::State::kAbsent && tail_.get_evicted_lsn() <= keys.position_.lsn) {
-    // Every write since the prefetched state is still in the tail, and none is to this key.
+  } else if (slot.state >= ReadSet::State::kAbsent &&
+             tail_.get_evicted_lsn(slot.space) <= keys.position_.lsn) {
+    // Every write to this space since the prefetched state is still in the tail, and none is to this key.
     keys.load_version(index, version);
   } else {
     return false;

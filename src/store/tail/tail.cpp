@@ -30,6 +30,7 @@ Tail::Tail(std::uint64_t max_bytes, Position applied_position, std::shared_ptr<c
       evicted_lsn_(applied_position.lsn),
       unapplied_hashes_(kUnappliedHashCount),
       arena_(max_bytes + kMaxExcessBytes, use_huge_pages_),
+      max_key_value_lsn_(applied_position.lsn),
       frames_(FrameMark{applied_position}),
       applied_mark_{applied_position},
       base_(std::move(base)) {}
@@ -51,6 +52,8 @@ Lsn Tail::get_max_deletion_lsn(Key key) const { return deletions_.get_max_deleti
 
 void Tail::insert(Key key, std::uint64_t hash, const Version& version) {
   if (!version.value) deletions_.record_deletion(key, version.position.lsn);
+  if (key.space == KeySpace::kKeyValue)
+    max_key_value_lsn_ = std::max(max_key_value_lsn_, version.position.lsn);
   if (entry_count_ - evicted_entry_count_ >= index_.get_max_key_count()) grow_index();
 
   const TailAddress begin_address = begin_address_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <deque>
 #include <memory>
@@ -85,6 +86,11 @@ class Tail {
   // A key that find_newest missed, before this call, was not written above the result.
   Lsn get_evicted_lsn() const { return evicted_lsn_; }
 
+  // The same for a key of `space`. Transfers do not raise it for KeySpace::kKeyValue.
+  Lsn get_evicted_lsn(KeySpace space) const {
+    return space == KeySpace::kKeyValue ? std::min(get_evicted_lsn(), max_key_value_lsn_) : get_evicted_lsn();
+  }
+
   // Returns an upper bound of the LSN at which `key` was last deleted, since this Tail was constructed.
   Lsn get_max_deletion_lsn(Key key) const;
 
@@ -130,6 +136,7 @@ class Tail {
   TailAddress frame_address_ = TailArena::kFirstAddress;  // Where the unfinished frame starts.
   std::optional<Epoch> executing_epoch_;
   DeletionHistory deletions_;
+  Lsn max_key_value_lsn_;  // No key of KeySpace::kKeyValue was written above it. truncate does not lower it.
 
   alignas(64) FrameTracker frames_;
 

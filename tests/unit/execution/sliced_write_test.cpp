@@ -285,12 +285,29 @@ class StalePrefetchTest : public SlicedWriteTest {
   void write_fillers() {
     for (std::size_t index = 0; index < kFillerCount; ++index) {
       submit_write(1, {"SET", fmt::format("filler{}", index), std::string(256 * kKiB, 'v')});
-      run_until_idle();
-      database_.set_commit_lsn(log_->get_end_lsn());
-      database_.set_flushed_lsn(get_or_throw(log_->flush()).flushed_lsn);
-      while (get_or_throw(database_.apply_step(/*force=*/true))) continue;
+      apply_writes();
     }
   }
+
+  // The same without a key-value write.
+  void write_transfers() {
+    for (std::size_t index = 0; index < 20'000; ++index) {
+      const bool is_even = index % 2 == 0;
+      submit_write(1, {"TRANSFER", fmt::format("t{}", ++transfer_count_), is_even ? "a" : "b",
+                       is_even ? "b" : "a", "1"});
+      if (index % 500 == 0) apply_writes();
+    }
+    apply_writes();
+  }
+
+  void apply_writes() {
+    run_until_idle();
+    database_.set_commit_lsn(log_->get_end_lsn());
+    database_.set_flushed_lsn(get_or_throw(log_->flush()).flushed_lsn);
+    while (get_or_throw(database_.apply_step(/*force=*/true))) continue;
+  }
+
+  std::size_t transfer_count_ = 0;
 };
 
 // The INCRs are prefetched before their key changes and leaves the tail.
@@ -311,6 +328,44 @@ TEST_F(StalePrefetchTest, StalePrefetchIsRepeatedWithoutReordering) {
     EXPECT_NE(requests[0]->keys, stale_keys) << "the prefetch was not repeated";
     EXPECT_EQ(format_reply(requests[0]) + format_reply(requests[1]), ":41\r\n:42\r\n");
   }
+}
+
+TEST_F(StalePrefetchTest, TransfersMakeOnlyPrefetchesOfChangedSpacesStale) {
+  submit_write(1, {"MSET", "k7", "1", "counter", "1"});
+  apply_writes();
+  const std::array requests{prepare_write(0, make_large_command("DEL")),
+                            prepare_write(0, {"TRANSFER", "last", "a", "b", "1"})};
+  const std::array old_keys{requests[0]->keys, requests[1]->keys};
+  write_transfers();
+  executor_.add_requests(requests);
+  run_until_idle();
+  EXPECT_EQ(format_reply(requests[0]), ":1\r\n");
+  EXPECT_EQ(requests[0]->keys, old_keys[0]);
+  EXPECT_NE(requests[1]->keys, old_keys[1]);
+
+  apply_writes();
+  Request* const increment = prepare_write(0, {"INCR", "counter"});
+  submit_write(1, {"SET", "counter", "40"});
+  write_transfers();
+  executor_.add_requests({&increment, 1});
+  run_until_idle();
+  EXPECT_EQ(format_reply(increment), ":41\r\n");
+}
+
+TEST_F(StalePrefetchTest, SlowPrefetchIsNotRepeatedWhileTransfersWait) {
+  submit_write(1, {"SET", "k7", "1"});
+  Request* const deletion = prepare_write(0, make_large_command("DEL"));
+  deletion->has_slow_prefetch = true;
+  write_fillers();
+  storage_.set_cache_cold(true);
+  executor_.add_requests({&deletion, 1});
+  run_until_idle();
+  EXPECT_THAT(format_reply(deletion), StartsWith("-BUSY"));
+  const Request* transfer = submit_write(1, {"TRANSFER", "t", "a", "b", "1"});
+  const Request* retry = submit_write(0, make_large_command("DEL"));
+  run_until_idle();
+  EXPECT_TRUE(transfer->is_logged);
+  EXPECT_EQ(format_reply(retry), ":1\r\n");
 }
 
 TEST_F(StalePrefetchTest, WorkerRepeatsPresenceChecksOfLargeValues) {

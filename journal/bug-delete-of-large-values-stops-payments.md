@@ -1,0 +1,18 @@
+# A DEL of many large values stopped transfers, and got BUSY at every attempt
+
+**Who found it.** A model-labelled tester of the clients.
+
+**How it showed.** At 40,000 transfers/s with `memory_bytes = 256MiB`, each attempt to delete 4,000 values of 512 KiB stopped all transfers for 0.5 s and got `BUSY`.
+
+**Cause.** The prefetch took seconds, in which the transfers evicted the tail past its position. That made it stale, although none of its keys had changed. The executor's
+queue then waited for the repetition, until `max_queue_delay` refused the `DEL`.
+
+**Fix.** The tail records the LSN of its newest key-value write. A prefetch of such keys at or above that LSN is never stale. A large write whose
+prefetch took over 100 ms and is stale gets `BUSY` at once, so that the queue does not wait.
+
+**Still open.** If other connections write keys during the prefetch, and the tail turns over, the write gets `BUSY` at each attempt and must be split.
+A table of LSNs by key hash was considered: thousands of keys collide with thousands of writes at any affordable size.
+
+**Cost.** One comparison for each insert into the tail.
+
+**Tests.** `StalePrefetchTest.TransfersMakeOnlyPrefetchesOfChangedSpacesStale` and `SlowPrefetchIsNotRepeatedWhileTransfersWait`.

@@ -9,6 +9,7 @@ import {
 } from "./client.js";
 
 const FAILOVER_CHECK_INTERVAL_MS = 500; // While a request has no reply.
+const TRANSACTION_END_COMMANDS = ["EXEC", "DISCARD", "RESET"];
 
 // Amounts have 64 bits, so convert them with BigInt. Ids, values and payloads are arbitrary bytes.
 const typeMapping = { [RESP_TYPES.NUMBER]: String, [RESP_TYPES.BLOB_STRING]: Buffer, [RESP_TYPES.MAP]: Array };
@@ -59,18 +60,22 @@ function discoverPrimaryAddress() {
   return discovery;
 }
 
+const getName = (command) => String(command[0]).toUpperCase();
+
 function isNodeFailure(error) {
   if (error instanceof ErrorReply) return /^(READONLY|REDIRECT)\b/.test(error.message);
   return error instanceof TimeoutError || error instanceof TimeoutReadError;
 }
 
-// Replaces each request of `client` with intercept(sendRequest). Every command, transaction and pipeline passes
-// through one of these methods of `_self`, the object that `client` inherits from.
+// Replaces each request of `client` with intercept(sendRequest, endsWatch). Every command, transaction and pipeline
+// passes through one of these methods of `_self`, the object that `client` inherits from.
 function interceptRequests(client, intercept) {
   for (const methodName of ["sendCommand", "_executeMulti", "_executePipeline"]) {
     const method = client._self[methodName];
     client._self[methodName] = function (...parameters) {
-      return intercept(() => method.apply(this, parameters));
+      const endsWatch = methodName === "_executeMulti" ||
+        (methodName === "sendCommand" && ["UNWATCH", ...TRANSACTION_END_COMMANDS].includes(getName(parameters[0])));
+      return intercept(() => method.apply(this, parameters), endsWatch);
     };
   }
 }
@@ -92,6 +97,8 @@ export class PrimaryConnection {
   #replacement; // The running attempt to replace #client.
   #failedClient;
   #connections = new Map();
+  #multiClient; // The promise of the client to which callBuffer has sent an open MULTI.
+  #hasWatch = false; // callBuffer has sent a WATCH that guards the next EXEC.
 
   // Returns a node-redis client. Run a WATCH and its EXEC on one result of this, which no other task uses. For a
   // second connection, create another PrimaryConnection: the client's duplicate() stays with one node.
@@ -100,12 +107,28 @@ export class PrimaryConnection {
     return this.#client;
   }
 
+  // A transaction stays on the client of its MULTI. If that fails, only the EXEC or DISCARD reports it, because a
+  // retry of another command would run outside the transaction.
   async callBuffer(...command) {
-    const client = await this.getClient();
-    return client.sendCommand(command.map((argument) => (Buffer.isBuffer(argument) ? argument : String(argument))));
+    const name = getName(command);
+    const [wasMultiOpen, endsMulti] = [Boolean(this.#multiClient), TRANSACTION_END_COMMANDS.includes(name)];
+    const pendingClient = this.#multiClient ?? this.getClient();
+    if (name === "MULTI" || endsMulti) this.#multiClient = endsMulti ? undefined : pendingClient;
+    let client;
+    try {
+      client = await pendingClient;
+      this.#hasWatch ||= name === "WATCH";
+      return await client.sendCommand(command.map((word) => (Buffer.isBuffer(word) ? word : String(word))));
+    } catch (error) {
+      if (!wasMultiOpen && this.#multiClient === pendingClient) this.#multiClient = undefined;
+      if (!wasMultiOpen || endsMulti || error instanceof ErrorReply) throw error;
+      client?.destroy();
+      return Buffer.from("QUEUED");
+    }
   }
 
   async disconnect() {
+    this.#multiClient = undefined;
     do {
       this.#client?.destroy();
       await this.#replacement?.catch(() => {});
@@ -133,7 +156,10 @@ export class PrimaryConnection {
       client.destroy();
       throw error;
     }
-    interceptRequests(client, (sendRequest) => trackReply(connection, this.#runRequest(client, address, sendRequest)));
+    interceptRequests(client, (sendRequest, endsWatch) => {
+      if (endsWatch && client === this.#client) this.#hasWatch = false;
+      return trackReply(connection, this.#runRequest(client, address, sendRequest));
+    });
     return client;
   }
 
@@ -143,6 +169,8 @@ export class PrimaryConnection {
       .then((client) => {
         this.#client?.destroy();
         this.#client = client;
+        // A WATCH ends with its connection. The node refuses one without keys, and then fails the next EXEC.
+        if (this.#hasWatch) client.sendCommand(["WATCH"]).catch(() => {});
       })
       .catch((error) => {
         // A refused handshake, as at the limit on connections, is not the final reply to a request.

@@ -13,7 +13,7 @@ import redis.asyncio.sentinel
 from client import (FAILOVER_CHECK_INTERVAL, LOST_WATCH_MESSAGE, RETRY_INTERVAL, SERVICE_NAME,
                     connect_monitors, copy_sentinel, enable_reset_on_close, expose_connection_error,
                     get_closed_ids, has_other_primary, is_redirect, is_retryable, record_closed_id,
-                    reserve_failover_check)
+                    reserve_failover_check, validate_pooled_command)
 from client import Pipeline as BlockingPipeline
 
 
@@ -107,6 +107,10 @@ class Pipeline(redis.asyncio.client.Pipeline):  # type: ignore[misc]
 
 
 class Client(redis.asyncio.Redis):  # type: ignore[misc]
+    async def execute_command(self, *arguments: Any, **options: Any) -> Any:
+        validate_pooled_command(arguments[0])
+        return await super().execute_command(*arguments, **options)
+
     def pipeline(self, transaction: bool = True, shard_hint: Any = None) -> Pipeline:
         return Pipeline(self.connection_pool, self.response_callbacks, transaction, shard_hint)
 

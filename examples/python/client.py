@@ -153,8 +153,18 @@ def expose_connection_error() -> Iterator[None]:
         raise
 
 
+def validate_pooled_command(name: Any) -> None:
+    """The pool replaces a lost connection, and so its MULTI or WATCH, without an error."""
+    if name.upper() in ("MULTI", "WATCH", b"MULTI", b"WATCH"):
+        raise redis.DataError(f"{name!r} needs pipeline(): the next command may use another connection")
+
+
 class Client(redis.Redis):  # type: ignore[misc]
     """Raises WatchError only for a transaction that had no effect, so transaction() may repeat it."""
+
+    def execute_command(self, *arguments: Any, **options: Any) -> Any:
+        validate_pooled_command(arguments[0])
+        return super().execute_command(*arguments, **options)
 
     def pipeline(self, transaction: bool = True, shard_hint: Any = None) -> "Pipeline":
         return Pipeline(self.connection_pool, self.response_callbacks, transaction, shard_hint)

@@ -743,6 +743,40 @@ async def main():
 """) == ["b'own'"]
 
 
+def test_node_redis_commits_no_transaction_that_lost_its_connection(shared_cluster, start_javascript):
+    assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + """
+        const primary = new PrimaryConnection();
+        const getOutcome = (reply) => reply.then(() => "committed", (error) => error.message.split(" ")[0]);
+        await runWithRetry(primary, ["MULTI"]);
+        await runWithRetry(primary, ["SET", "split:debit", 1]);
+        (await primary.getClient()).destroy();
+        await runWithRetry(primary, ["SET", "split:credit", 1]);
+        console.log(await primary.callBuffer("EXEC").then(() => "committed", () => "failed"));
+
+        await runWithRetry(primary, ["WATCH", "split:limit"]);
+        (await primary.getClient()).destroy();
+        await runWithRetry(primary, ["PING"]);
+        console.log(await getOutcome((await primary.getClient()).multi().set("split:limit", "1").exec()));
+        console.log(await runWithRetry(primary, ["EXISTS", "split:debit", "split:credit", "split:limit"]));
+
+        (await primary.getClient()).destroy();
+        await runWithRetry(primary, ["PING"]);
+        const commands = [["MULTI"], ["PING"], ["EXEC"]];
+        console.log(String(await Promise.all(commands.map((command) => primary.callBuffer(...command)))));
+    """).finish() == ["failed", "EXECABORT", "0", "OK,QUEUED,PONG"]
+
+
+def test_redis_py_refuses_multi_and_watch_outside_a_pipeline(run_python):
+    assert run_python("""
+async def main():
+    for command in (["MULTI"], ["watch", "key"]):
+        try:
+            await complete(module.run_with_retry(primary, *command))
+        except redis.DataError:
+            print("DataError")
+""") == ["DataError"] * 2
+
+
 def test_redis_py_exec_fails_if_its_watch_was_on_another_connection(run_python):
     assert run_python("""
 async def main():

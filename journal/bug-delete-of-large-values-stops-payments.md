@@ -16,3 +16,4 @@ A table of LSNs by key hash was considered: thousands of keys collide with thous
 **Cost.** One comparison for each insert into the tail.
 
 **Tests.** `StalePrefetchTest.TransfersMakeOnlyPrefetchesOfChangedSpacesStale` and `SlowPrefetchIsNotRepeatedWhileTransfersWait`.
+`test_delete_of_cold_values_commits_beside_other_key_writes` is the expected failure.

@@ -74,21 +74,21 @@ export async function trackReply(connection, reply) {
   }
 }
 
-// A proxy may still hold the requests of the closed `connections`, and the program's successor does not know their
-// ids. This never rejects, and takes at most NODE_TIMEOUT_MS.
-export function killUnansweredConnections(connections, { username, password, tls }) {
+async function killConnection({ host, port, id, servername }, { username, password, tls }) {
   const timeouts = { connectTimeout: NODE_TIMEOUT_MS, commandTimeout: NODE_TIMEOUT_MS, disconnectTimeout: 0 };
+  const client = new Redis({
+    host, port, username, password, ...timeouts, tls: tls && { servername, ...tls },
+    retryStrategy: null, enableReadyCheck: false,
+  });
+  client.on("error", () => {}); // The command fails too.
+  await client.call("CLIENT", "KILL", "ID", id).finally(() => client.disconnect());
+}
+
+// A proxy may still hold the requests of the closed `connections`, and the program's successor does not know their
+// ids. Every call waits for a connection's one kill. This never rejects, and takes at most NODE_TIMEOUT_MS.
+export function killUnansweredConnections(connections, options) {
   const unanswered = [...connections.values()].filter(({ unansweredCount }) => unansweredCount > 0);
-  return Promise.allSettled(unanswered.map(async (connection) => {
-    connection.unansweredCount = 0;
-    const { host, port, id, servername } = connection;
-    const client = new Redis({
-      host, port, username, password, ...timeouts, tls: tls && { servername, ...tls },
-      retryStrategy: null, enableReadyCheck: false,
-    });
-    client.on("error", () => {}); // The command fails too.
-    await client.call("CLIENT", "KILL", "ID", id).finally(() => client.disconnect());
-  }));
+  return Promise.allSettled(unanswered.map((connection) => (connection.kill ??= killConnection(connection, options))));
 }
 
 // Names the last known node while no monitor answers. A deposed primary refuses commands.

@@ -68,3 +68,22 @@ def test_disconnect_ends_if_the_node_is_silent(start_client, client_expression):
         await primary.disconnect();
         console.log(hasConnected);
     """).finish() == ["true"]
+
+
+@pytest.mark.parametrize("client_expression", CLIENT_EXPRESSIONS)
+def test_second_disconnect_waits_for_the_kill_of_the_first(start_client, client_expression):
+    """The kill's connection is the only new one. It ends with the reply or the timeout."""
+    assert start_client(client_expression, """
+        const { Socket } = await import("node:net");
+        const client = primary.stream ? primary : await primary.getClient();
+        const { connect } = Socket.prototype;
+        const sockets = [];
+        Socket.prototype.connect = function (...parameters) {
+          sockets.push(this);
+          return connect.apply(this, parameters);
+        };
+        client.ping().catch(() => {});
+        primary.disconnect();
+        await primary.disconnect();
+        console.log(sockets.map((socket) => socket.writable).join());
+    """).finish() == ["false"]

@@ -176,6 +176,19 @@ TEST_P(SlowPrimaryTest, SuccessorThatWasHealthyIsReplacedAsPromptly) {
   EXPECT_TRUE(wait_for_new_epoch(10s));
 }
 
+TEST_P(SlowPrimaryTest, SuccessorThatWasHealthyIsReplacedAfterTheMonitorsRestart) {
+  start_cluster();
+  slow_disks("main1");
+  ASSERT_TRUE(wait_for_new_epoch(4s));
+  slow_disks("main1", -60ms);
+  run_for(10s);
+  kill_processes("monitors");
+  slow_disks(get_record().primary());
+  start_processes("monitors");
+  EXPECT_TRUE(wait_for_new_epoch(20s));
+  EXPECT_THAT(get_last_cause(), HasSubstr("was slow"));
+}
+
 TEST_P(SlowPrimaryTest, SlownessThatFollowsTheRoleCausesNoLoop) {
   start_cluster();
   for (int count = 0; count < 40; ++count) {

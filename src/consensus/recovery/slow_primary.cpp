@@ -109,7 +109,9 @@ std::optional<SlowPrimaryDetector::Finding> SlowPrimaryDetector::find_slowness(
 void SlowPrimaryDetector::update_timers(const RecoveryContext& context) {
   const TimePoint now = context.peers.get_time();
   if (context.record.epoch() != epoch_) {
+    const bool has_missed_epoch_start = epoch_ == 0;
     *this = {};
+    was_healthy_ = has_missed_epoch_start;  // A needless replacement costs less than the backoff.
     epoch_ = context.record.epoch();
     epoch_start_time_ = now;
   }

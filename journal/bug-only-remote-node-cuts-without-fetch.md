@@ -26,7 +26,8 @@ Now a suspect standby compares the last frame of its log with those files (`Quar
 Rejected: restarting the node to build a `fetched-tail`. A node that a forced promotion has just chosen could then reopen with log beyond the promotion's cut, apply it, and reset.
 
 - **Cost.** While it is suspect and has such files, a standby reads from them once for each tick in which its log has grown, and otherwise once a second.
-- **Tests.** `test_node_that_starts_during_a_link_outage_keeps_its_log_beyond_the_damage`, `QuarantinedLogTest`, `QuarantinedFramesFillNoGapAndReviveNoVoidLog` and `FencedNodeRefusesQuarantinedFrames`. The simulator does not run the reuse.
+- **Tests.** `test_node_that_starts_during_a_link_outage_keeps_its_log_beyond_the_damage`, `QuarantinedLogTest`, `QuarantinedFramesFillNoGapAndReviveNoVoidLog` and `FencedNodeRefusesQuarantinedFrames`.
+  The simulator runs the reuse in `QuarantinedLogReuseTest`, which catches the mutations `reuse_void_frames` and `reuse_frames_while_fenced`, and in random seeds with `--reuse-quarantined-log`. The default seeds run without it, so they replay as before.
   The cluster test used to require the whole log at the node's start, which only an unbounded wait could give. It now destroys `main`, promotes dr1 and reads every confirmed transfer.
 
 ## What remains

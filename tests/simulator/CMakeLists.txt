@@ -12,6 +12,7 @@ cmake_host_system_information(RESULT core_count QUERY NUMBER_OF_LOGICAL_CORES)
 math(EXPR seed_count "${core_count} * 150")
 add_test(NAME simulator COMMAND simulator --seeds ${seed_count})
 add_test(NAME simulator_determinism COMMAND simulator --first-seed 1000000 --seeds 20 --repeat)
+add_test(NAME simulator_quarantine_seeds COMMAND simulator --reuse-quarantined-log --seeds 32)
 add_test(NAME simulator_seed_4319 COMMAND simulator --first-seed 4319 --seeds 1)
 add_test(NAME simulator_seed_800205 COMMAND simulator --first-seed 800205 --seeds 1)
 add_test(NAME simulator_seed_803317 COMMAND simulator --first-seed 803317 --seeds 1)
@@ -31,3 +32,7 @@ endforeach()
 target_link_libraries(prediction_test PRIVATE sitelog_admin)
 
 include(mutations.cmake)
+add_directed_mutation(reuse_void_frames log_reuse_test src/consensus/replica/replica.cpp
+  "frame.get_epoch() != local_state_.get_history().get_epoch_at(frame.get_lsn())" "false")
+add_directed_mutation(reuse_frames_while_fenced log_reuse_test src/consensus/replica/replica.cpp
+  "return standby_ && is_active() &&" "return is_active() &&")

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
+#include "simulator/simulated_log_feeder.h"
 #include "simulator/simulated_monitor.h"
 #include "simulator/simulated_node.h"
 
@@ -33,6 +35,7 @@ class Cluster {
 
  private:
   void schedule_requests();
+  void tick_log_feeders();
   Write make_write();
 
   World& world_;
@@ -40,6 +43,8 @@ class Cluster {
   std::vector<std::unique_ptr<SimulatedMonitor>> monitors_;
   std::vector<Process*> processes_;
   std::vector<Write> writes_;  // By id.
+  // By the node's name and the generation of its process.
+  std::map<std::pair<std::string, std::uint64_t>, SimulatedLogFeeder> log_feeders_;
   bool is_loaded_ = true;
 };
 

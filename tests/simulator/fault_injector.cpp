@@ -52,6 +52,8 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
   weighted_faults_.push_back(faults.front());
   if (!world.scenario.config.site_loss_rule.empty())
     weighted_faults_.insert(weighted_faults_.end(), 6, {"site loss", &FaultInjector::isolate_site});
+  if (world.scenario.reuses_quarantined_log)
+    weighted_faults_.insert(weighted_faults_.end(), 20, {"flipped bit", &FaultInjector::flip_log_bits});
   for (const NamedFault& fault : faults) {
     weighted_faults_.insert(weighted_faults_.end(), (1U << world.random.draw_index(4)) / 2, fault);
   }

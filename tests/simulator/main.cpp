@@ -27,6 +27,7 @@ struct Options {
   bool is_verbose = false;
   bool should_repeat = false;
   bool expects_violation = false;
+  bool reuses_quarantined_log = false;
 };
 
 struct Counter {
@@ -51,13 +52,16 @@ constexpr std::array kCounters{
     Counter{"payload expiries", &Statistics::expiry_count},
     Counter{"rebuilds", &Statistics::rebuild_count},
     Counter{"damaged segments", &Statistics::damaged_segment_count},
+    Counter{"batches of quarantined frames", &Statistics::quarantined_batch_count},
     Counter{"forwarded chunks", &Statistics::forwarded_chunk_count},
     Counter{"runs rightly blocked by data loss", &Statistics::rightly_blocked_count}};
 
 [[noreturn]] void run_child(const Options& options, std::uint64_t seed, Statistics& totals) {
-  const Statistics statistics = run_simulation(seed, !options.expects_violation);
-  SITELOG_CHECK(!options.should_repeat || run_simulation(seed, !options.expects_violation) == statistics,
-                "seed {} did not replay exactly", seed);
+  const auto run_seed = [&] {
+    return run_simulation(seed, !options.expects_violation, options.reuses_quarantined_log);
+  };
+  const Statistics statistics = run_seed();
+  SITELOG_CHECK(!options.should_repeat || run_seed() == statistics, "seed {} did not replay exactly", seed);
   for (const Counter& counter : kCounters)
     std::atomic_ref(totals.*counter.field) += statistics.*counter.field;
   std::fflush(stdout);
@@ -89,7 +93,8 @@ int run_seeds(const Options& options) {
       continue;
     }
     ++failure_count;
-    fmt::print("seed {0} failed; replay it with --first-seed {0} --verbose\n", seed);
+    fmt::print("seed {0} failed; replay it with --first-seed {0}{1} --verbose\n", seed,
+               options.reuses_quarantined_log ? " --reuse-quarantined-log" : "");
   }
   if (options.expects_violation) {
     fmt::print("the mutation was {} within {} seeds\n", failure_count == 0 ? "NOT caught" : "caught",
@@ -116,6 +121,8 @@ int main(int argument_count, char** arguments) try {
   application.add_flag("--repeat", options.should_repeat, "Run each seed twice and compare the runs");
   application.add_flag("--expect-violation", options.expects_violation,
                        "Succeed only if an oracle reports a violation of safety");
+  application.add_flag("--reuse-quarantined-log", options.reuses_quarantined_log,
+                       "Damage logs more often, and let nodes append the frames that a cut has quarantined");
   CLI11_PARSE(application, argument_count, arguments);
 
   const rlimit no_core_dumps{};

@@ -14,8 +14,9 @@ namespace sitelog::simulator {
 struct Scenario {
   config::Config config;  // Lists every node, including those that are not members at first.
   std::size_t initial_member_count = 0;
-  bool has_differing_files = false;  // The hosts read variations of `config`.
-  bool has_more_full_disks = false;  // Adds a kind of fault that always fills the disk completely.
+  bool has_differing_files = false;     // The hosts read variations of `config`.
+  bool has_more_full_disks = false;     // Adds a kind of fault that always fills the disk completely.
+  bool reuses_quarantined_log = false;  // Nodes run SimulatedLogFeeder, and more faults flip bits.
   node::NodeStorage::Options storage;
   std::uint64_t retained_log_bytes = 0;
   std::uint64_t payload_retention_bytes = 0;  // Payloads expire after this much log; 0 keeps them.

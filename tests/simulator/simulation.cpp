@@ -18,7 +18,7 @@ constexpr Duration kProgressTimeout = 30s;  // Promise 5.
 
 class Simulation {
  public:
-  explicit Simulation(std::uint64_t seed) : world_(seed) {
+  Simulation(std::uint64_t seed, bool reuses_quarantined_log) : world_(seed, reuses_quarantined_log) {
     world_.scenario.has_differing_files = seed % 4 == 0;
     if (seed % 8 == 1)
       world_.etcd.contents.record.value().mutable_configuration()->clear_settings();  // To migrate.
@@ -191,8 +191,8 @@ class Simulation {
 
 }  // namespace
 
-Statistics run_simulation(std::uint64_t seed, bool checks_progress) {
-  return Simulation(seed).run(checks_progress);
+Statistics run_simulation(std::uint64_t seed, bool checks_progress, bool reuses_quarantined_log) {
+  return Simulation(seed, reuses_quarantined_log).run(checks_progress);
 }
 
 }  // namespace sitelog::simulator

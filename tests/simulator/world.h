@@ -34,7 +34,8 @@ struct Statistics {
   std::uint64_t expiry_count = 0;
   std::uint64_t rebuild_count = 0;
   std::uint64_t damaged_segment_count = 0;
-  std::uint64_t forwarded_chunk_count = 0;  // Sent by a node that was being rebuilt itself.
+  std::uint64_t quarantined_batch_count = 0;  // Reads of quarantined frames that extended a log.
+  std::uint64_t forwarded_chunk_count = 0;    // Sent by a node that was being rebuilt itself.
   std::uint64_t cross_site_frame_bytes = 0;
   std::uint64_t cross_site_copy_bytes = 0;
   std::uint64_t rightly_blocked_count = 0;  // Runs in which the faults destroyed a whole commit set.
@@ -58,8 +59,12 @@ struct Etcd {
 
 // What the simulated processes share.
 struct World {
-  explicit World(std::uint64_t seed) : random(seed), scenario(make_scenario(random)) {
+  explicit World(std::uint64_t seed, bool reuses_quarantined_log = false)
+      : random(seed), scenario(make_scenario(random)) {
     scenario.has_more_full_disks = seed % 4 >= 2;
+    // Without `can_repair`, a cut at damage quarantines nothing.
+    scenario.reuses_quarantined_log = scenario.storage.log.can_repair = reuses_quarantined_log;
+    if (reuses_quarantined_log) scenario.hazard = Scenario::Hazard::kDiskLoss;
   }
 
   Random random;

@@ -15,7 +15,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | Lead | Where |
 |---|---|
 | `site_loss_rule` does not apply to a site whose disks hang (documented, and required by `SiteWithOneIntactNodeIsNotLost`), nor while a standby that returned from a pause or a cut catches up | `PeerTable::is_node_lost` |
-| Only the volume of the log is probed. If a separate volume for `state` hangs, a node acknowledges but cannot save a fence | `DiskProbe` |
 | If every member has an unrepairable segment, a corrupt node waits for ever. | `ResetGuard` |
 | Under recurring stalls of over 1 s, a second replacement of a slow primary waits for the backoff of 10 minutes, and a standby's timer for a stalled rebuild restarts | `SlowPrimaryDetector` |
 | Statuses need about 10 KB/s on each connection, so a smaller share of a link would queue them | `NodeStatus` |

@@ -120,6 +120,7 @@ Node::Exit Node::run() {
 void Node::handle_tick() {
   replica_.record_cpu_usage(get_time(), cpu_usage_reader_.read_usage());
   replica_.record_disk_probe(get_time(), disk_probe_.get_pending_call());
+  replica_.record_state_probe(get_time(), state_probe_.get_pending_call());
   replica_.handle_tick(get_time());
   quarantined_log_feeder_.handle_tick(read_pool_);
   needs_replay_progress_ = replica_.needs_replay_progress();

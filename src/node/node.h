@@ -121,6 +121,8 @@ class Node final : private consensus::ReplicaHost,
   AdminService admin_;
   DiskMaintenance maintenance_;
   DiskProbe disk_probe_{env::get_posix_file_system(), directory_.get_path() / "log", storage_};
+  DiskProbe state_probe_{env::get_posix_file_system(), directory_.get_path(), storage_,
+                         DiskProbe::Target::kState};
   LogScrubThread log_scrubber_;
   StoreScrubber store_scrubber_;
   log::LogWriter log_writer_;

@@ -1,4 +1,4 @@
-"""A disk hangs or fails while its node has no log to flush."""
+"""A disk hangs or fails while its node flushes no log to it."""
 
 import time
 
@@ -24,6 +24,21 @@ def test_can_stop_notices_the_faulty_disk_of_an_idle_spare(make_cluster, fault):
         return cluster.run_admin_command("member", "can-stop", "dr1", check=False)
 
     cluster.disks.set_fault(fault, "dr2", path_prefix="log/")
+    wait_until(lambda: cluster.get_node_status("dr2")["disk_fault"], "dr2 reports its disk")
+    assert run_can_stop().returncode == 1
+    cluster.disks.clear_fault("dr2")
+    wait_until(lambda: run_can_stop().returncode == 0, "dr2 is a spare again")
+
+
+def test_can_stop_notices_the_hung_state_volume_of_a_spare_under_load(make_cluster, start_load):
+    cluster = make_cluster(has_disk_faults=True)
+    start_load(cluster)
+
+    def run_can_stop():
+        return cluster.run_admin_command("member", "can-stop", "dr1", check=False)
+
+    # No prefix selects all the files outside log/ and store/.
+    cluster.disks.set_fault("stall_sync", "dr2", path_prefix="write-probe")
     wait_until(lambda: cluster.get_node_status("dr2")["disk_fault"], "dr2 reports its disk")
     assert run_can_stop().returncode == 1
     cluster.disks.clear_fault("dr2")

@@ -45,6 +45,9 @@ class Replica {
   void record_disk_probe(TimePoint now, std::optional<std::uint64_t> pending_call) {
     storage_stalls_.update_probe(pending_call, storage_.get_flushed_lsn(), now);
   }
+  void record_state_probe(TimePoint now, std::optional<std::uint64_t> pending_call) {
+    storage_stalls_.update_state_probe(pending_call, now);
+  }
   void handle_message(TimePoint now, const std::string& peer, const PeerMessage& message);
   void handle_peer_state(TimePoint now, const std::string& peer, PeerState state);
   // The flushed or the replayed LSN advanced. Replay matters only if needs_replay_progress().

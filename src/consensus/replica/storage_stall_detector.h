@@ -30,23 +30,35 @@ class StorageStallDetector {
     probe_.update(std::exchange(probe_progress_, progress) == progress && pending_call.has_value(),
                   now - paused_duration_);
   }
+  // The same for the volume of `state`, which can hang while the log is flushed.
+  void update_state_probe(std::optional<std::uint64_t> pending_call, TimePoint now) {
+    state_probe_.update(
+        std::exchange(state_probe_call_, pending_call) == pending_call && pending_call.has_value(),
+        now - paused_duration_);
+  }
   // The last `duration` does not count, because this process was paused.
   void skip_pause(Duration duration) { paused_duration_ += duration; }
 
   bool is_flush_stalled() const {
     const Duration timeout = get_disk_stall_timeout(config_.timeouts);
-    return flush_.is_stalled(timeout) || probe_.has_held_for(timeout);
+    return flush_.is_stalled(timeout) || probe_.has_held_for(timeout) ||
+           state_probe_.has_held_for(kStateStallTimeout);
   }
   bool is_replay_stalled() const { return replay_.is_stalled(); }
   // RocksDB can pause writes for seconds under overload, so this waits longer than the other stalls.
   bool is_store_stalled() const { return apply_.is_stalled(config_.timeouts.failure_timeout); }
 
  private:
+  // No commit waits for the volume of `state`, so it may be slower than that of the log.
+  static constexpr Duration kStateStallTimeout = std::chrono::seconds(5);
+
   const config::Config& config_;
   Duration paused_duration_{};
   StallDetector flush_;
   ConditionTimer probe_;
   std::pair<std::optional<std::uint64_t>, Lsn> probe_progress_;
+  ConditionTimer state_probe_;
+  std::optional<std::uint64_t> state_probe_call_;
   StallDetector replay_;
   StallDetector apply_;  // Only while the tail is full.
 };

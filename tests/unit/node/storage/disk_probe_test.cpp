@@ -53,6 +53,40 @@ TEST_F(DiskProbeTest, WriteThatFindsTheDiskFullIsNotPending) {
   EXPECT_TRUE(wait_until([&] { return !probe.get_pending_call(); }));
 }
 
+TEST_F(DiskProbeTest, StateProbeStaysPendingWhileNoFileCanBeAllocated) {
+  const DiskProbe probe(file_system_, "/data", *storage_, DiskProbe::Target::kState);
+  ASSERT_TRUE(wait_until(
+      [&] { return file_system_.has_file("/data/write-probe").value() && !probe.get_pending_call(); }));
+  file_system_.set_disk_full(true);  // The existing block can still be overwritten.
+  ASSERT_TRUE(wait_until([&] { return probe.get_pending_call().has_value(); }));
+  std::this_thread::sleep_for(100ms);  // A successful probe ends in this time.
+  EXPECT_TRUE(probe.get_pending_call());
+  file_system_.set_disk_full(false);
+  EXPECT_TRUE(wait_until([&] { return !probe.get_pending_call(); }));
+}
+
+TEST(ProbeStallTest, StateVolumeIsStalledAfterFiveSecondsDespiteFlushes) {
+  const config::Config config;
+  consensus::StorageStallDetector detector(config);
+  TimePoint now;
+  std::uint64_t flushed_bytes = 0;
+  const auto is_stalled_after = [&](Duration duration, std::optional<std::uint64_t> call) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += kTickInterval) {
+      detector.update_probe(std::nullopt, Lsn{++flushed_bytes}, now);
+      detector.update_state_probe(call, now);
+    }
+    return detector.is_flush_stalled();
+  };
+  EXPECT_FALSE(is_stalled_after(10s, std::nullopt));
+  EXPECT_FALSE(is_stalled_after(4900ms, 1));
+  EXPECT_FALSE(is_stalled_after(4900ms, 2));
+  detector.skip_pause(10s);
+  now += 10s;
+  EXPECT_FALSE(is_stalled_after(kTickInterval, 2));
+  EXPECT_TRUE(is_stalled_after(200ms, 2));
+  EXPECT_FALSE(is_stalled_after(kTickInterval, std::nullopt));
+}
+
 TEST(ProbeStallTest, DiskIsStalledOnlyIfNeitherACallNorAFlushCompletes) {
   const config::Config config;
   consensus::StorageStallDetector detector(config);

@@ -27,6 +27,25 @@ std::string add_config_option(const std::string& text, const std::filesystem::pa
                             "$& --config " + std::regex_replace(path, std::regex(R"(\$)"), "$$$$"));
 }
 
+// The monitor replaces a corrupt primary only if the intact members can meet the rule. Otherwise the corrupt
+// nodes wait for a switchover, because one intact member is a recovery quorum only as the primary.
+std::string choose_next_command(const ClusterState& state) {
+  const consensus::ClusterView& view = state.view;
+  if (!view.next_command().empty() || !view.is_writable() || !state.membership ||
+      state.get_node(view.serving_primary()).status().log_health().store_corruption().empty())
+    return view.next_command();
+  const consensus::Membership& membership = *state.membership;
+  const rule::NodeSet intact_nodes = membership.select_nodes([&](std::size_t index) {
+    const consensus::NodeStatus& status = state.get_node(membership[index].name).status();
+    return status.log_health().store_corruption().empty() && find_health_problem(status).empty();
+  }) & state.get_healthy_voters();
+  const rule::NodeSet replacements = membership.select_nodes([&](std::size_t index) {
+    return membership.get_rule().is_satisfied(index, intact_nodes);
+  }) & intact_nodes;
+  if (intact_nodes == 0 || replacements != 0) return "";
+  return "sitelog switchover --to " + membership.get_names(intact_nodes).Get(0);
+}
+
 void add_rules(const consensus::Membership& membership, Json& json, std::vector<TableRow>& rows) {
   const consensus::Configuration& configuration = membership.get_configuration();
   json["rule"] = membership.get_rule().format();
@@ -120,7 +139,7 @@ void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& r
 Report report_status(const ClusterState& state, const config::Config& config,
                      const std::filesystem::path& config_path) {
   const consensus::ClusterView& view = state.view;
-  const std::string next_command = add_config_option(view.next_command(), config_path);
+  const std::string next_command = add_config_option(choose_next_command(state), config_path);
   // A monitor's record is behind the primary if etcd is unreachable, or went backwards.
   const std::uint64_t epoch =
       std::max(view.record().epoch(), state.get_node(view.serving_primary()).status().epoch());

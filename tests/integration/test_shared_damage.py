@@ -71,6 +71,37 @@ def test_nodes_keep_stores_with_the_same_damage_until_one_is_intact(make_cluster
     assert cluster.connect_primary().run_command("GET", "key") == b"value"
 
 
+def test_documented_repair_of_running_nodes_whose_stores_are_all_damaged(make_cluster):
+    """Follows the row "Every store is damaged" of docs/storage.md."""
+    cluster, positions = prepare_stopped_cluster(make_cluster)
+    cluster.run_cluster_command("up")
+    cluster.wait_until_healthy()
+    for name in NODES:
+        flip_table_bit(cluster, name)
+    with contextlib.suppress(OSError):
+        cluster.open_connection("dr1").run_command("AFTER", positions["old-0"], "TRANSFER.GET", "old-0")
+    primary = cluster.wait_for_status(
+        lambda status: status["primary"] and all(node["log_health"].get("store_corruption")
+                                                 for node in status["nodes"]),
+        "every node has found the damage")["primary"]
+
+    cluster.kill_processes(primary)
+    cluster.wait_for_status(lambda status: status["primary"] not in (None, primary), "the failover ends")
+    shutil.rmtree(cluster.directory / primary / "store")  # Its log starts at LSN 0.
+    (cluster.directory / primary / "store-corrupt").unlink()
+    cluster.start_processes(primary)
+
+    def follow_advice():
+        next_command = cluster.get_status()["next_command"]
+        if next_command.startswith("sitelog switchover"):
+            cluster.run_admin_command("switchover", "--to", next_command.split()[-1], check=False)
+        return list_reset_nodes(cluster) == sorted(set(NODES) - {primary})
+
+    wait_until(follow_advice, "the others have reset", interval=0.2)
+    cluster.verify_replicas()
+    assert_payloads(cluster.connect_primary(), positions)
+
+
 def test_nodes_keep_their_logs_if_no_store_opens(make_cluster, start_program):
     cluster, positions = prepare_stopped_cluster(make_cluster)
     for name in NODES:

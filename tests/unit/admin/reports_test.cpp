@@ -1,6 +1,8 @@
 // Reports and operations, on constructed cluster states.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "admin/audit.h"
 #include "admin/explain.h"
 #include "admin/history.h"
@@ -177,6 +179,23 @@ TEST_F(ReportTest, StatusIgnoresAPrimaryThatAnotherNodeKnowsToBeFenced) {
   EXPECT_FALSE(report.is_success);
   EXPECT_TRUE(report.json["primary"].is_null());
   EXPECT_EQ(report.json["next_command"], R"(sitelog monitor --config 'a $1 '\''b'\''.toml' --name MONITOR)");
+}
+
+TEST_F(ReportTest, StatusAdvisesASwitchoverIfTooFewStandbysOfACorruptPrimaryAreIntact) {
+  const auto get_next_command = [&](const std::set<std::string>& intact_names) {
+    for (consensus::NodeState& node : nodes)
+      node.status.mutable_log_health()->set_store_corruption(intact_names.contains(node.name) ? ""
+                                                                                              : "a flip");
+    ClusterState state = make_state();
+    state.view.clear_next_command();  // A view from the nodes advises starting a monitor.
+    return report_status(state, config, "f").json["next_command"].get<std::string>();
+  };
+  EXPECT_EQ(get_next_command({"main3"}), "sitelog switchover --config f --to main3");
+  EXPECT_EQ(get_next_command({}), "");
+  EXPECT_EQ(get_next_command({"main1", "main3"}), "");
+  EXPECT_EQ(get_next_command({"main2", "main3", "main4", "dr1", "dr2"}), "");
+  nodes.at(2).status.set_suspect_reason("its log was lost");
+  EXPECT_EQ(get_next_command({"main3"}), "");
 }
 
 TEST_F(ReportTest, StatusAndHistoryShowAWeakenedRule) {

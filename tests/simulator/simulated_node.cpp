@@ -154,6 +154,19 @@ void SimulatedNode::finish_step() {
   report_to_oracle();
   clients_.value().release_replies();
   schedule_disk_work();
+  pause_if_state_saved();
+}
+
+void SimulatedNode::pause_if_state_saved() {
+  if (!is_open() || !get_replica().get_local_state().is_durable()) return;
+  const consensus::LocalState& state = get_replica().get_local_state();
+  const std::tuple version(state.get_record().fence_epoch(), state.get_record().epoch(),
+                           state.get_amendment().sequence());
+  if (std::exchange(saved_version_, version) == version || save_delay_ == Duration{}) return;
+  pause();
+  world_.scheduler.schedule(save_delay_, [this, generation = get_generation()] {
+    if (generation == get_generation()) resume();
+  });
 }
 
 void SimulatedNode::report_appended_frames() {
@@ -215,7 +228,12 @@ void SimulatedNode::schedule_disk_work() {
 
 void SimulatedNode::send_message(const std::string& peer, const consensus::PeerMessage& message) {
   world_.log_oracle.observe_message(get_name(), peer, message);
-  world_.network.send_message(*this, peer, message);
+  pause_if_state_saved();
+  if (is_paused()) {
+    run_step([this, peer, message] { world_.network.send_message(*this, peer, message); });
+  } else {
+    world_.network.send_message(*this, peer, message);
+  }
   if (message.has_admission_grant()) ++world_.statistics.admission_count;
   const consensus::NodeStatus& status = message.node_status();
   check_host_config(world_, replica_.value(), status);

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "simulator/process.h"
@@ -57,6 +58,8 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void add_copy_stall(int count) { copy_stall_count_ += count; }  // As if only the volume of the store hung.
   void add_replay_stall(int count) { replay_stall_count_ += count; }
   void add_flush_delay(Duration delay) { flush_delay_ += delay; }
+  // The save of a fence, an epoch or an amendment blocks the process for `delay`.
+  void set_save_delay(Duration delay) { save_delay_ = delay; }
   void add_full_disk(int count);
   void add_low_space(int count) {
     low_space_count_ += count;
@@ -100,6 +103,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   std::int64_t get_unix_time_us() override { return get_time().time_since_epoch().count(); }
 
   SimulatedNode& find_node(const std::string& name) const;
+  void pause_if_state_saved();
   void report_to_oracle();
   void report_appended_frames();
   void schedule_disk_work();
@@ -117,6 +121,9 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   int low_space_count_ = 0;
   SimulatedCpu cpu_;
   Duration flush_delay_{};
+  Duration save_delay_{};
+  // The fence epoch, the epoch and the amendment sequence of the last save.
+  std::tuple<std::uint64_t, std::uint64_t, std::uint64_t> saved_version_;
 
   std::unique_ptr<node::NodeStorage> storage_;
   std::optional<SimulatedClients> clients_;

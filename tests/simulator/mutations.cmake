@@ -169,6 +169,8 @@ add_progress_mutation(keep_lost_source damaged_log_test src/replication/copy/cop
   " || failure_detector_.has_log_failure(get_time())" " ")
 add_progress_mutation(unfreeze_for_empty_standby catch_up_freeze_test src/consensus/replica/amendment_author.cpp
   "standbys_.get_behind_since_start()" "0UL")
+add_progress_mutation(freeze_during_saves slow_amendment_save_test src/consensus/replica/amendment_author.cpp
+  "!is_awaiting_saves" "true")
 add_progress_mutation(restart_improvement_timer recurring_stall_test src/consensus/recovery/failure_detector.cpp
   "timers_.earlier_improvement_duration +=" "std::ignore =")
 add_progress_mutation(keep_refuted_improvement recurring_stall_test src/consensus/recovery/failure_detector.cpp

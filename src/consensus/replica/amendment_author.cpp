@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "consensus/record/amendment.h"
+#include "consensus/timeouts.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -76,6 +77,16 @@ bool AmendmentAuthor::should_freeze_with(rule::NodeSet witnesses, bool has_activ
   return has_active_monitor || 2 * std::popcount(witnesses) > std::popcount(witnesses | local_voters);
 }
 
+// Returns the standbys that may be silent only because they are still saving the last freeze or its end.
+rule::NodeSet AmendmentAuthor::find_saving_standbys(TimePoint now) const {
+  return replication::filter_nodes(unfreeze_standbys_ & ~get_holders(unfreeze_sequence_),
+                                   [&](std::size_t index) {
+                                     const replication::Progress& standby = standbys_[index];
+                                     return !standby.is_refusing && !standby.has_disk_fault &&
+                                            standby.ack_time && now - *standby.ack_time < kStateSaveTimeout;
+                                   });
+}
+
 void AmendmentAuthor::update_freezes(Lsn commit_lsn, bool has_active_monitor, TimePoint now) {
   // Until a restarted standby has the committed log, no commit can count on it, and it may be no evidence for
   // a failover. Without a monitor there is no failover, and a freeze would stop reads and admissions.
@@ -84,10 +95,19 @@ void AmendmentAuthor::update_freezes(Lsn commit_lsn, bool has_active_monitor, Ti
       membership_.get_rule().is_satisfied(primary_index_, standbys_.get_usable() & current_nodes);
   unfreeze_timer_.update(is_frozen() && can_meet_rule, now);
   const rule::NodeSet witnesses = standbys_.get_healthy() & standbys_.get_acknowledging() & current_nodes;
-  freeze_timer_.update(!can_meet_rule && should_freeze_with(witnesses, has_active_monitor), now);
   const auto& freezes = amendment_.freezes();
+  // A freeze during those saves would cause two more saves, and so the next freeze.
+  const bool is_awaiting_saves =
+      !can_meet_rule && freezes.empty() &&
+      membership_.get_rule().is_satisfied(
+          primary_index_, (standbys_.get_usable() | find_saving_standbys(now)) & current_nodes);
+  freeze_timer_.update(
+      !can_meet_rule && !is_awaiting_saves && should_freeze_with(witnesses, has_active_monitor), now);
   if (can_meet_rule) {
+    if (freezes.empty()) return;
     while (!freezes.empty()) end_freeze(0);
+    unfreeze_standbys_ = standbys_.get_usable();
+    unfreeze_sequence_ = amendment_.sequence();
   } else if (freeze_timer_.has_held_for(kFreezeDelay)) {
     add_freeze(commit_lsn, witnesses);
   } else if (freezes.size() > 1) {

@@ -43,6 +43,7 @@ class AmendmentAuthor {
   std::uint64_t advance_sequence();
   bool is_stored_by_half(rule::NodeSet witnesses, std::uint64_t sequence) const;
   bool should_freeze_with(rule::NodeSet witnesses, bool has_active_monitor) const;
+  rule::NodeSet find_saving_standbys(TimePoint now) const;
   void update_freezes(Lsn commit_lsn, bool has_active_monitor, TimePoint now);
   void add_freeze(Lsn commit_lsn, rule::NodeSet witnesses);
   void end_freeze(int index);  // `index` is in `amendment_.freezes()`.
@@ -57,6 +58,9 @@ class AmendmentAuthor {
   // By the witnesses of each freeze that a recovery could still use: the sequence of the first amendment
   // without it, or UINT64_MAX.
   std::map<rule::NodeSet, std::uint64_t> freeze_end_sequences_;
+  // The standbys that were usable when the last freeze ended, and the sequence of that end.
+  rule::NodeSet unfreeze_standbys_ = 0;
+  std::uint64_t unfreeze_sequence_ = 0;
   ConditionTimer request_timer_;
   ConditionTimer freeze_timer_;
   ConditionTimer unfreeze_timer_;

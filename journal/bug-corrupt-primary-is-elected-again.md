@@ -10,6 +10,6 @@
 
 **Rejected.** Naming the new primary in the operation would keep the cluster fenced if that node failed, because only an operator's request is dropped when it stalls.
 
-**Cost.** If the standbys stall just as such a replacement starts, writes stop for up to 2 s instead of 0.3 s before the old primary continues. Standbys that need over 2 s to save a fence still leave the corrupt primary in its role.
+**Cost.** If the standbys stall just as such a replacement starts, writes stop for up to 2 s instead of 0.3 s before the old primary continues. [A later fix](bug-fence-save-ends-wait-for-reports.md) covers slower standbys.
 
 **Tests.** `CorruptCandidateTest.SwitchoverWaitsForSlowReports` and `FailedSwitchoverIsRepeatedAfterABackoff`.

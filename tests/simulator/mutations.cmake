@@ -153,6 +153,10 @@ add_mutation(activate_without_cas tests/simulator/simulated_monitor.cpp
 add_mutation(ignore_site_conflict src/consensus/record/cluster_settings.cpp "member->site() == file.member().site()" "true")
 add_mutation(keep_file_settings src/consensus/record/cluster_settings.cpp
   "set_cluster_settings(get_cluster_settings(configuration)" "set_cluster_settings({}")
+add_progress_mutation(ignore_saving_nodes slow_fence_save_test src/consensus/recovery/recovery.cpp
+  "may_be_saving ?" "false ?")
+add_progress_mutation(activate_after_last_report slow_fence_save_test src/consensus/recovery/recovery.cpp
+  "context.peers.get_reachability_timeout() / 2" "Duration{}")
 add_progress_mutation(ignore_disk_probe hung_disk_test src/consensus/replica/replica.cpp
   "storage_stalls_.update(storage_, now)" "storage_stalls_.update(storage_, now), record_disk_probe(now, std::nullopt)")
 add_progress_mutation(wait_for_idle_relay rebuild_relay_test src/replication/copy/holder_set.cpp

@@ -8,6 +8,7 @@
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/record.h"
 #include "consensus/recovery/operation_check.h"
+#include "consensus/timeouts.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -40,6 +41,7 @@ bool may_avoid_site_loss_rule(const RecoveryContext& context, const RecoveryPlan
 Recovery::Recovery(MonitorHost& host, Operation operation, const RecoveryContext& context)
     : host_(host),
       operation_(std::move(operation)),
+      initially_reachable_nodes_(context.peers.get_reachable_nodes()),
       claim_id_(host.make_random_id()),
       base_version_(context.record.version()),
       progress_time_(context.peers.get_time()),
@@ -197,16 +199,32 @@ void Recovery::send_fetch_orders(const RecoveryContext& context, const RecoveryP
   }
 }
 
+Duration Recovery::get_report_timeout(const RecoveryPlan& plan) const {
+  // What a forced promotion leaves out is lost, so it waits longer.
+  if (operation_.accept_data_loss()) return kCommitSetWait;
+  // The primary that is to be replaced may report long before its standbys have saved the fence. The longer
+  // timeout applies only if its activation would not resume writes.
+  if (plan.get_primary() == operation_.replaced_primary())
+    return plan.can_meet_rule ? kStallTimeout : kStateSaveTimeout;
+  // Once the expected primary can meet the rule, a missing report costs only a voter, which is added later.
+  return plan.can_meet_rule && plan.get_primary() == expected_primary_ ? kVoterWait : kReportWait;
+}
+
 bool Recovery::is_awaiting_reports(const RecoveryContext& context, const RecoveryPlan& plan,
                                    const NodeReports& reports) const {
-  // Once the expected primary can meet the rule, a missing report costs only a voter, which is added later.
-  Duration wait = plan.can_meet_rule && plan.get_primary() == expected_primary_ ? kVoterWait : kReportWait;
-  // The primary that is to be replaced may report long before its standbys have saved the fence.
-  if (plan.get_primary() == operation_.replaced_primary()) wait = kStallTimeout;
-  // What a forced promotion leaves out is lost, so it waits longer.
-  if (plan_timer_.has_held_for(operation_.accept_data_loss() ? kCommitSetWait : wait)) return false;
+  const bool keeps_replaced_primary = plan.get_primary() == operation_.replaced_primary();
+  // Slow reports arrive one by one, and the other statuses show a reporter as silent until it is heard again.
+  if (keeps_replaced_primary && !plan_timer_.has_held_for(kStateSaveTimeout) &&
+      context.peers.get_time() - progress_time_ < context.peers.get_reachability_timeout() / 2)
+    return true;
+  if (plan_timer_.has_held_for(get_report_timeout(plan))) return false;
   return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
-    const NodeStatus* status = context.peers.find_node(member.name());
+    // The save of the fence can take longer than the reachability timeout.
+    const bool may_be_saving = keeps_replaced_primary &&
+                               contains_name(initially_reachable_nodes_, member.name()) &&
+                               !context.peers.is_refusing(member.name());
+    const NodeStatus* status = may_be_saving ? context.peers.find_last_status(member.name())
+                                             : context.peers.find_node(member.name());
     return status != nullptr && status->disk_fault().empty() && status->site_conflict().empty() &&
            !reports.contains(member.name()) &&
            !(plan.can_meet_rule && member.name() == operation_.replaced_primary());

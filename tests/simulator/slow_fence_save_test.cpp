@@ -1,0 +1,49 @@
+// The `dr` nodes need longer than the reachability timeout to save a fence, and send nothing meanwhile.
+#include "simulator/standard_cluster.h"
+
+namespace sitelog::simulator {
+namespace {
+
+class SlowFenceSaveTest : public StandardClusterTest {
+ protected:
+  // Returns once the monitor has claimed an epoch to replace main1.
+  void cut_primary_from_remote_site(Duration save_delay) {
+    start_cluster();
+    for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay(save_delay);
+    add_cut("main1", "dr");
+    ASSERT_TRUE(wait_until(10s, [&] { return get_record().fence_epoch() == 2; }));
+  }
+
+  void expect_new_primary() {
+    ASSERT_TRUE(wait_for_new_epoch(5s));
+    EXPECT_NE(get_record().primary(), "main1");
+    for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay({});
+    EXPECT_TRUE(wait_for_confirmation(10s));
+  }
+};
+
+TEST_P(SlowFenceSaveTest, RecoveryWaitsBeyondTheReachabilityTimeout) {
+  cut_primary_from_remote_site(1200ms);
+  expect_new_primary();
+}
+
+TEST_P(SlowFenceSaveTest, RecoveryWaitsBeyondTheStallTimeout) {
+  cut_primary_from_remote_site(2800ms);
+  expect_new_primary();
+}
+
+TEST_P(SlowFenceSaveTest, RecoveryDoesNotWaitForCrashedNodes) {
+  cut_primary_from_remote_site(2800ms);
+  kill_processes("dr");
+  EXPECT_TRUE(wait_for_new_epoch(1500ms));
+}
+
+TEST_P(SlowFenceSaveTest, RecoveryWaitsForSilentNodesOnlyUntilTheSaveTimeout) {
+  cut_primary_from_remote_site(60s);
+  EXPECT_TRUE(wait_for_new_epoch(7s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowFenceSaveTest, testing::Range<std::uint64_t>(1, 3));
+
+}  // namespace
+}  // namespace sitelog::simulator

@@ -161,6 +161,8 @@ add_progress_mutation(ignore_disk_probe hung_disk_test src/consensus/replica/rep
   "storage_stalls_.update(storage_, now)" "storage_stalls_.update(storage_, now), record_disk_probe(now, std::nullopt)")
 add_progress_mutation(wait_for_idle_relay rebuild_relay_test src/replication/copy/holder_set.cpp
   "has_progress || !source.offer.value().is_forwarding()" "true")
+add_progress_mutation(repeat_large_record large_record_test src/consensus/recovery/monitor.cpp
+  "!record_limiter_.acquire_send(" "false && !record_limiter_.acquire_send(")
 add_progress_mutation(ignore_relayed_refusal hidden_primary_test src/consensus/recovery/failure_detector.cpp
   "status.has_primary_write_refusal()" "false")
 add_directed_mutation(copy_zeros_for_damage damaged_log_test src/replication/copy/damaged_frames.cpp

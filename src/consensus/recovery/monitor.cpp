@@ -123,6 +123,8 @@ void Monitor::handle_node_status(const std::string& name, const NodeStatus& stat
 void Monitor::handle_peer_state(TimePoint now, const std::string& peer, PeerState state) {
   advance_time(now);
   peers_.update_connection(peer, state);
+  record_limiter_.reset_peer(peer);
+  registrar_.handle_peer_state(peer);
   start_due_work();
 }
 
@@ -198,7 +200,9 @@ void Monitor::send_record(const std::string& name) {
   const ClusterRecord& record = *etcd_.get_record();
   const NodeStatus* status = peers_.find_node(name);
   if (status == nullptr || !status->is_registered() || status->cluster_id() != record.cluster_id() ||
-      status->record_version() >= record.version()) {
+      status->record_version() >= record.version() ||
+      !record_limiter_.acquire_send(name, {.incarnation = status->incarnation()}, record,
+                                    peers_.get_time())) {
     return;
   }
   PeerMessage message;

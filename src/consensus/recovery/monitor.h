@@ -7,6 +7,7 @@
 #include "base/timing.h"
 #include "config/config.h"
 #include "consensus/record/cluster_settings.h"
+#include "consensus/record/record_send_limiter.h"
 #include "consensus/recovery/etcd_view.h"
 #include "consensus/recovery/failure_detector.h"
 #include "consensus/recovery/lease_policy.h"
@@ -96,6 +97,7 @@ class Monitor {
   PeerTable peers_;
   EtcdView etcd_;
   Registrar registrar_;
+  RecordSendLimiter record_limiter_;
   replication::CommitTimeline commits_;
   FailureDetector failure_detector_;
   MonitorFreshness freshness_{config_, peers_};

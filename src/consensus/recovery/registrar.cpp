@@ -116,10 +116,13 @@ Observations Registrar::make_observations() const {
   return observations;
 }
 
-void Registrar::send_registration(const std::string& name) const {
+void Registrar::send_registration(const std::string& name) {
   const NodeStatus* status = find_unregistered_node(name);
   if (status == nullptr || !is_verified(name, *status) || find_unsaved_start(name) != nullptr) return;
-  send_observation(name, status->incarnation());
+  const RecordSendLimiter::Recipient recipient{status->incarnation(),
+                                               get_stored_observation(name).start_count()};
+  if (record_limiter_.acquire_send(name, recipient, *etcd_.get_record(), peers_.get_time()))
+    send_observation(name, status->incarnation());
 }
 
 bool Registrar::reject_superseded_process(const std::string& name, const NodeStatus& status) const {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/types.h"
+#include "consensus/record/record_send_limiter.h"
 #include "consensus/recovery/etcd_view.h"
 #include "consensus/recovery/monitor_host.h"
 #include "consensus/recovery/peer_table.h"
@@ -40,7 +41,8 @@ class Registrar {
   Observations make_observations() const;
 
   // Answers `name` if it is unregistered and its read has completed.
-  void send_registration(const std::string& name) const;
+  void send_registration(const std::string& name);
+  void handle_peer_state(const std::string& peer) { record_limiter_.reset_peer(peer); }
 
   // A process is superseded once another has registered under its name. Each knows nothing of what the other
   // acknowledged, so only the later one counts. Returns whether `status` is from such a process, and tells
@@ -64,6 +66,7 @@ class Registrar {
   std::map<std::string, std::uint64_t> reading_incarnations_;
   std::map<std::string, std::uint64_t> verified_incarnations_;
   std::map<std::string, Position> durable_commit_positions_;
+  RecordSendLimiter record_limiter_;
   Position commit_position_;
   Lsn confirmed_lsn_;  // The highest reported commit LSN that exceeded the start LSN of its epoch.
 };

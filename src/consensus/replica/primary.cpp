@@ -88,6 +88,7 @@ bool Primary::update_commit(TimePoint now) {
 void Primary::handle_peer_state(const std::string& peer, PeerState state) {
   const auto index = membership_.find_index(peer);
   if (!index) return;
+  record_limiter_.reset_peer(peer);
   standbys_.set_refusing(*index, state == PeerState::kRefused);
   unjoined_nodes_ &= ~rule::make_node_set(*index);
   if (state == PeerState::kConnected) unjoined_nodes_ |= rule::make_node_set(*index);
@@ -142,6 +143,7 @@ void Primary::supervise_epoch(const ClusterRecord& record, const std::string& di
     recipients = all_standbys_;
     // A standby that no monitor reaches learns of this epoch here.
     for (const std::string& name : membership_.get_names(all_standbys_ & ~standbys_.get_acknowledging())) {
+      if (!record_limiter_.acquire_send(name, {}, record, now)) continue;
       PeerMessage message;
       *message.mutable_record() = record;
       host_.send_message(name, message);

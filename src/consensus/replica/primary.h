@@ -8,6 +8,7 @@
 #include "config/config.h"
 #include "consensus/health/ack_delay_meter.h"
 #include "consensus/record/membership.h"
+#include "consensus/record/record_send_limiter.h"
 #include "consensus/replica/amendment_author.h"
 #include "consensus/replica/barrier_requests.h"
 #include "consensus/replica/flow_control.h"
@@ -118,6 +119,7 @@ class Primary {
   bool are_writes_blocked_ = false;
   bool needs_status_ = false;
   TimePoint next_heartbeat_time_;
+  RecordSendLimiter record_limiter_;
 
   // confirmed <= sent <= requested <= sent + 1.
   std::uint64_t confirmed_barrier_;

@@ -14,6 +14,6 @@ for several that total less, or for short scrape failures alone.
 
 **Limits.** Each outage is measured to within one `scrape_interval`, and the total must stay above 20 s for 15 s. In generated scrapes at 5 s,
 two outages of 14 s fired in 10 of 12 cases (before: 1). Hangs of under 15 s without a failover look like failed scrapes, and fire nothing.
-Failed scrapes count as outages in a minute in which a node's `sitelog_node_writable` changes.
+Failed scrapes count as outages in a minute with [more than one switchover](bug-failed-scrapes-and-switchover-fire-alert.md).
 
 **Test.** `test_two_failovers_in_a_row_fire_the_alert_on_stopped_writes`.

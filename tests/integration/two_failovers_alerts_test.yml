@@ -36,3 +36,17 @@ tests:
       - expr: count_over_time(ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}[5m])
         eval_time: 5m
         exp_samples: []
+
+  # Half of the scrapes of the primary fail, before and after one planned switchover.
+  - interval: 5s
+    input_series:
+      - series: 'up{job="sitelog", instance="n3"}'
+        values: 1x60
+      - series: 'sitelog_node_writable{job="sitelog", instance="n1"}'
+        values: 1x11 stale _ _ 1x2 stale _ _ 1 0x38
+      - series: 'sitelog_node_writable{job="sitelog", instance="n2"}'
+        values: 0x21 1x1 stale _ _ 1x2 stale _ _ 1x27
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}[5m])
+        eval_time: 5m
+        exp_samples: []

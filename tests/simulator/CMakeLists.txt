@@ -32,7 +32,3 @@ endforeach()
 target_link_libraries(prediction_test PRIVATE sitelog_admin)
 
 include(mutations.cmake)
-add_directed_mutation(reuse_void_frames log_reuse_test src/consensus/replica/replica.cpp
-  "frame.get_epoch() != local_state_.get_history().get_epoch_at(frame.get_lsn())" "false")
-add_directed_mutation(reuse_frames_while_fenced log_reuse_test src/consensus/replica/replica.cpp
-  "return standby_ && is_active() &&" "return is_active() &&")

@@ -186,3 +186,9 @@ add_progress_mutation(ignore_unopened_primary starting_primary_test src/consensu
 add_progress_mutation(trust_delayed_unopened_report starting_primary_test src/consensus/recovery/failure_detector.cpp
   "(is_refusing || context.peers.find_unopened_data_end(record.primary()))"
   "context.peers.find_unopened_data_end(record.primary()) || is_refusing")
+add_progress_mutation(back_off_after_monitor_restart slow_primary_test src/consensus/recovery/slow_primary.cpp
+  "was_healthy_ = has_missed_epoch_start" "std::ignore = has_missed_epoch_start")
+add_directed_mutation(reuse_void_frames log_reuse_test src/consensus/replica/replica.cpp
+  "frame.get_epoch() != local_state_.get_history().get_epoch_at(frame.get_lsn())" "false")
+add_directed_mutation(reuse_frames_while_fenced log_reuse_test src/consensus/replica/replica.cpp
+  "return standby_ && is_active() &&" "return is_active() &&")

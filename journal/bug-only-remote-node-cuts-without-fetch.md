@@ -21,7 +21,7 @@ Now a suspect standby compares the last frame of its log with those files (`Quar
   The files of one cut are consecutive parts of one log. Only two cuts at the same LSN share a suffix; their files could mix only across a discarded history with the same epoch number and segment boundary.
 - **No void log returns.** As for a fetched frame, the current history must prescribe the frame's epoch at its LSN.
 - **No new state.** Only a standby appends them, so they are like frames that a member has sent. A fenced node takes none, and so its log does not outgrow its report.
-- **No new wait.** The open is unchanged, the files are only read, and a failed read leaves the work to the catch-up.
+- **No wait at the open.** The files are only read, and a failed read leaves the work to the catch-up. A stop or a restart waits for the current batch, which [ends at its first failed read](bug-quarantined-sector-blocks-rebuild.md).
 
 Rejected: restarting the node to build a `fetched-tail`. A node that a forced promotion has just chosen could then reopen with log beyond the promotion's cut, apply it, and reset.
 

@@ -22,7 +22,7 @@ class SimulatedLogFeeder {
 
   World& world_;
   Process& process_;
-  const log::QuarantinedLog quarantined_log_;
+  log::QuarantinedLog quarantined_log_;
   const log::Log& log_;
   consensus::Replica& replica_;
   bool is_reading_ = false;

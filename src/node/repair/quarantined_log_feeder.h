@@ -23,7 +23,7 @@ class QuarantinedLogFeeder {
  private:
   void handle_frames(Lsn end_lsn, const std::vector<log::Frame>& frames);
 
-  const log::QuarantinedLog quarantined_log_;
+  log::QuarantinedLog quarantined_log_;
   const log::Log& log_;
   consensus::Replica& replica_;
   asio::io_context& core_context_;

@@ -28,9 +28,10 @@ class QuarantinedLogTest : public LogFixture {
 
   // Returns the index of the first frame after `last_frame` that repeated reads do not supply.
   std::uint64_t read_all_frames(Frame last_frame) {
-    const QuarantinedLog log = get_or_throw(QuarantinedLog::open(file_system_, "log"));
+    QuarantinedLog log = get_or_throw(QuarantinedLog::open(file_system_, "log"));
     while (true) {
-      const std::vector<Frame> frames = log.read_next_frames(last_frame, 10 * kKiB);
+      std::vector<Frame> frames = log.read_next_frames(last_frame, 10 * kKiB);
+      if (frames.empty()) frames = log.read_next_frames(last_frame, 10 * kKiB);  // After a failed batch.
       if (frames.empty()) return last_frame.get_end_lsn().get_offset() / kFrameBytes;
       const std::string bytes = join_frames(frames);
       EXPECT_TRUE(bytes == appended_bytes_.substr(last_frame.get_end_lsn().get_offset(), bytes.size()));
@@ -56,6 +57,27 @@ TEST_F(QuarantinedLogTest, StopsAtAnUnreadableBlockAndContinuesAfterIt) {
                                      2 * env::kBlockBytes);
   EXPECT_EQ(read_all_frames(make_original_frame(3)), 8);
   EXPECT_EQ(read_all_frames(make_original_frame(13)), 60);
+}
+
+TEST_F(QuarantinedLogTest, DoesNotReadTheFrameAtTheCut) {
+  QuarantinedLog log = get_or_throw(QuarantinedLog::open(file_system_, "log"));
+  const std::uint64_t read_byte_count = file_system_.get_read_byte_count();
+  EXPECT_TRUE(log.read_next_frames(make_original_frame(2), 10 * kKiB).empty());
+  EXPECT_EQ(file_system_.get_read_byte_count(), read_byte_count);
+}
+
+TEST_F(QuarantinedLogTest, StopsReadingAFrameThatHasFailedTwice) {
+  file_system_.make_block_unreadable("log/" + format_segment_name({}) + ".damaged-at-2000",
+                                     2 * env::kBlockBytes);
+  QuarantinedLog log = get_or_throw(QuarantinedLog::open(file_system_, "log"));
+  const auto count_read_bytes = [&] {
+    const std::uint64_t read_byte_count = file_system_.get_read_byte_count();
+    EXPECT_TRUE(log.read_next_frames(make_original_frame(8), 10 * kKiB).empty());
+    return file_system_.get_read_byte_count() - read_byte_count;
+  };
+  EXPECT_GT(count_read_bytes(), 0);  // Only the prefix of frame 8 is readable.
+  EXPECT_GT(count_read_bytes(), 0);
+  EXPECT_EQ(count_read_bytes(), 0);
 }
 
 }  // namespace

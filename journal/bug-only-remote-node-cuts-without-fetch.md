@@ -28,7 +28,7 @@ Rejected: restarting the node to build a `fetched-tail`. A node that a forced pr
 - **Cost.** While it is suspect and has such files, a standby reads from them once for each tick in which its log has grown, and otherwise once a second.
 - **Tests.** `test_node_that_starts_during_a_link_outage_keeps_its_log_beyond_the_damage`, `QuarantinedLogTest`, `QuarantinedFramesFillNoGapAndReviveNoVoidLog` and `FencedNodeRefusesQuarantinedFrames`.
   The simulator runs the reuse in `QuarantinedLogReuseTest`, which catches the mutations `reuse_void_frames` and `reuse_frames_while_fenced`, and in random seeds with `--reuse-quarantined-log`. The default seeds run without it, so they replay as before.
-  The cluster test used to require the whole log at the node's start, which only an unbounded wait could give. It now destroys `main`, promotes dr1 and reads every confirmed transfer.
+  The cluster test destroys `main`, promotes dr1 and reads every confirmed transfer.
 
 ## What remains
 
@@ -39,4 +39,6 @@ A forced promotion still loses the confirmed log from the first of these that no
 
 A node reuses nothing while a recovery or a promotion has fenced it, or during a rebuild. In one run, 300 MiB were copied before `promote` accepted the loss of `main`, 4 s later.
 
-`test_node_that_starts_during_a_link_outage_keeps_a_later_epoch` is expected to fail.
+A member of the same site [supplies nothing if it starts after the cut](bug-damaged-frame-is-not-fetched-from-remote-peer.md).
+
+`test_node_that_starts_during_a_link_outage_opens_with_its_whole_log` (the damaged frame) and `test_node_that_starts_during_a_link_outage_keeps_a_later_epoch` are expected to fail.

@@ -3,6 +3,7 @@
 import contextlib
 import re
 import socket
+import time
 
 from .support.cluster import MAIN_NODES, RECOVERY_TIMEOUT
 from .support.known_bugs import expect_known_bug
@@ -11,10 +12,12 @@ from .support.storage import (MIB, SMALL_SEGMENTS, find_segment, flip_bit, get_l
                               write_transfers)
 from .test_identity import TWO_NODES
 from .test_necessary_waits import kill_together
-from .test_open_unopened_bugs import (assert_node_payloads, confirm_write, make_sector_unreadable,
-                                      start_unopened_node, write_old_transfers)
+from .test_open_unopened_bugs import (READ_RETRY_SECONDS, assert_node_payloads, confirm_write,
+                                      make_sector_unreadable, start_unopened_node, write_old_transfers)
 from .test_operation_checks import wait_for_success
 from .test_unreadable_log_recovery import BLOCKER_TIMEOUT, remove_store_files
+
+LINK_OUTAGE_SECONDS = 5
 
 
 def make_sole_holder(make_cluster):
@@ -112,6 +115,17 @@ def test_node_with_a_damaged_write_marker_keeps_its_log_beyond_the_damage(make_c
     assert wait_for_reopened_end_lsn(cluster, "dr1") >= confirmed_lsn
 
 
+def test_node_that_starts_during_a_link_outage_opens_with_its_whole_log(make_cluster, start_program):
+    cluster, confirmed_lsn = damage_sole_remote_log(make_cluster)
+    cluster.change_link("main", "dr", "--cut")
+    start_unopened_node(cluster, start_program, "dr1")
+    time.sleep(LINK_OUTAGE_SECONDS)
+    cluster.change_link("main", "dr", "--heal")
+    end_lsn = wait_for_reopened_end_lsn(cluster, "dr1")
+    with expect_known_bug("only-remote-node-cuts-without-fetch", is_strict=False):
+        assert end_lsn >= confirmed_lsn
+
+
 def wait_for_remote_flush(cluster, position, timeout=RECOVERY_TIMEOUT):
     cluster.wait_for_status(
         lambda status: any(node["name"] == "dr1" and node["reachable"]
@@ -172,3 +186,33 @@ def test_primary_whose_start_hangs_is_replaced_without_the_failure_timeout(make_
     cluster.start_processes("monitors")
     wait_until(lambda: cluster.get_status()["primary"] not in (None, name), "another node is the primary",
                timeout=10)
+
+
+def test_node_fetches_its_damaged_frame_from_a_remote_peer_that_starts_later(make_cluster, start_program):
+    cluster = make_cluster("--sites", "main=1,dr=2", "--rule", "ANY 1 OF remote")
+    _, middle_lsn = write_old_transfers(cluster)
+    cluster.kill_processes("dr2")
+    positions = write_transfers(cluster.connect_primary(), "new", mebibytes=1)
+    cluster.kill_processes("dr1")
+    cluster.destroy_site("main")
+    remove_store_files(cluster, "dr1")
+    flip_bit(*find_segment(cluster, "dr1", middle_lsn))
+    start_unopened_node(cluster, start_program, "dr1")
+    wait_for_reopened_end_lsn(cluster, "dr1")
+    cluster.start_processes("dr2")
+    with expect_known_bug("damaged-frame-is-not-fetched-from-remote-peer", is_strict=False):
+        wait_for_remote_flush(cluster, max(positions.values(), key=get_lsn), timeout=5)
+
+
+def test_two_members_with_bad_sectors_at_different_lsns_repair_each_other(make_cluster, start_program):
+    cluster = make_cluster(*TWO_NODES, has_disk_faults=True)
+    _, middle_lsn = write_old_transfers(cluster)
+    positions = write_transfers(cluster.connect_primary(), "new", mebibytes=4)
+    cluster.kill_processes("dr1")
+    remove_store_files(cluster, "dr1")
+    make_sector_unreadable(cluster, "dr1", middle_lsn)
+    make_sector_unreadable(cluster, "main1", max(map(get_lsn, positions.values())) // 2)
+    start_unopened_node(cluster, start_program, "dr1")
+    with expect_known_bug("two-bad-sectors-block-writes", is_strict=False):
+        wait_until(lambda: cluster.read_log("dr1").count("started with the log") > 1, "dr1 has opened",
+                   timeout=2 * READ_RETRY_SECONDS)

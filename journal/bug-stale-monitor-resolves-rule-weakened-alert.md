@@ -6,6 +6,6 @@
 
 **Cause.** The rules fell back to `dr`'s monitor, whose record preceded `site_loss_rule`.
 
-**Fix.** The recording rule ignores a monitor whose epoch is below a node's, and keeps its last value. It has no cost.
+**Fix.** An inactive monitor cannot resolve the alert. The first fix ignored any monitor whose epoch was below a node's, which failed with a [foreign node](bug-foreign-epoch-hides-rule-weakened-alert.md) and after a [gap in the scrapes](bug-scrape-gap-resolves-rule-weakened-alert.md).
 
 **Test.** The case of `alerts_test.yml` with an older epoch.

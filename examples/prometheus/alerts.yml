@@ -14,10 +14,13 @@ groups:
               unless on (job) sitelog_monitor_active == 1)
 
       # These keep their last values while no monitor reports them, so that their alerts do not resolve.
+      # Only the writable primary and the active monitor are current, so another monitor can only raise this one.
       - record: sitelog:rule_weakened
         expr: >
-          max by (job) (sitelog_cluster_rule_weakened and sitelog:selected_monitor
-                        unless sitelog_cluster_epoch < on (job) group_left max by (job) (sitelog_node_epoch))
+          max by (job) (sitelog_node_rule_weakened and sitelog_node_writable == 1)
+          or max by (job) (sitelog_cluster_rule_weakened and sitelog_monitor_active == 1)
+          or max by (job) (sitelog_cluster_rule_weakened == 1 and sitelog:selected_monitor
+                           unless sitelog_cluster_epoch < on (job) group_left max by (job) (sitelog_node_epoch))
           or (sitelog:rule_weakened and on (job) up)
       - record: sitelog:survives_site_loss
         expr: >

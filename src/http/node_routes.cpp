@@ -15,6 +15,11 @@ using admin::find_health_problem;
 using consensus::NodeStatus;
 using node::ClientMetrics;
 
+struct NodeSnapshot {
+  NodeStatus status;
+  bool is_rule_weakened = false;
+};
+
 // A primary that is cut off cannot learn that it was replaced, but it does know that it cannot commit.
 std::string find_write_problem(const NodeStatus& status) {
   if (!status.has_primary()) return "not the primary";
@@ -140,18 +145,22 @@ void add_disk_metrics(const std::filesystem::path& directory, const config::Stor
 
 Routes make_node_routes(node::Node& node, const config::Config& config,
                         const config::NodeConfig& node_config) {
-  const CoreQuery<NodeStatus> query(node.get_core_context(), [&node] { return node.make_status(); });
+  const CoreQuery<NodeSnapshot> query(node.get_core_context(), [&node] {
+    return NodeSnapshot{node.make_status(), node.get_record().configuration().is_site_loss_rule_active()};
+  });
   const ProcessMetrics process_metrics(config, node_config.name);
   const auto make_check = [&](std::string (*find_problem)(const NodeStatus&)) {
     return query.make_handler(
-        [=](const NodeStatus& status) { return make_check_response(find_problem(status)); });
+        [=](const NodeSnapshot& snapshot) { return make_check_response(find_problem(snapshot.status)); });
   };
   return {{"/health", make_check(find_health_problem)},
           {"/primary", make_check(find_write_problem)},
-          {"/metrics", query.make_handler([&, process_metrics](const NodeStatus& status) {
+          {"/metrics", query.make_handler([&, process_metrics](const NodeSnapshot& snapshot) {
              MetricSet metrics;
-             add_status_metrics(status, metrics);
-             add_path_metrics(status.replication(), metrics);
+             add_status_metrics(snapshot.status, metrics);
+             metrics.add_gauge("node_rule_weakened", "1 if site_loss_rule is in force in this node's epoch.",
+                               snapshot.is_rule_weakened);
+             add_path_metrics(snapshot.status.replication(), metrics);
              add_client_metrics(node.get_client_metrics(), metrics);
              add_disk_metrics(node_config.data_directory, config.storage, metrics);
              process_metrics.add_metrics(metrics);

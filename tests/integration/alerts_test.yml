@@ -184,6 +184,38 @@ tests:
         eval_time: 14m
         exp_samples: [{labels: '{}', value: 1}]
 
+  # Job a: n2 has another cluster's epoch, and n1 is not scraped. Job b: n1 is not scraped from minute 5 to 7, and
+  # m1 and n2 are cut off. Job c: no monitor runs, and the rule ends after 10 minutes, unknown to n2.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="a", instance="m1"}', values: 1x15}
+      - {series: 'sitelog_node_epoch{job="a", instance="n2"}', values: 5x15}
+      - {series: 'sitelog_monitor_active{job="a", instance="m1"}', values: 1x15}
+      - {series: 'sitelog_cluster_epoch{job="a", instance="m1"}', values: 1x2 2x12}
+      - {series: 'sitelog_cluster_rule_weakened{job="a", instance="m1"}', values: 0x2 1x12}
+      - {series: 'up{job="b", instance="m1"}', values: 1x15}
+      - {series: 'sitelog_node_epoch{job="b", instance="n1"}', values: 2x4 stale _ _ 2x7}
+      - {series: 'sitelog_node_writable{job="b", instance="n1"}', values: 1x4 stale _ _ 1x7}
+      - {series: 'sitelog_node_rule_weakened{job="b", instance="n1"}', values: 1x4 stale _ _ 1x7}
+      - {series: 'sitelog_node_epoch{job="b", instance="n2"}', values: 1x15}
+      - {series: 'sitelog_node_writable{job="b", instance="n2"}', values: 0x15}
+      - {series: 'sitelog_node_rule_weakened{job="b", instance="n2"}', values: 0x15}
+      - {series: 'sitelog_cluster_epoch{job="b", instance="m1"}', values: 1x15}
+      - {series: 'sitelog_member_reachable{job="b", instance="m1", node="n1", site="main"}', values: 0x15}
+      - {series: 'sitelog_cluster_rule_weakened{job="b", instance="m1"}', values: 0x15}
+      - {series: 'up{job="c", instance="n1"}', values: 1x15}
+      - {series: 'sitelog_node_writable{job="c", instance="n1"}', values: 1x15}
+      - {series: 'sitelog_node_rule_weakened{job="c", instance="n1"}', values: 1x9 0x5}
+      - {series: 'sitelog_node_writable{job="c", instance="n2"}', values: 0x15}
+      - {series: 'sitelog_node_rule_weakened{job="c", instance="n2"}', values: 1x15}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="SitelogRuleWeakened", alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{job="a"}', value: 1}, {labels: '{job="b"}', value: 1}, {labels: '{job="c"}', value: 1}]
+      - expr: count by (job) (ALERTS{alertname="SitelogRuleWeakened", alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{labels: '{job="a"}', value: 1}, {labels: '{job="b"}', value: 1}]
+
   # Job sitelog-a is writable at every second evaluation for 4 minutes, and then recovers. Job sitelog-b has one failover.
   - interval: 15s
     input_series:

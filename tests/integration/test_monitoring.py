@@ -79,6 +79,7 @@ def test_metrics_follow_the_loss_of_a_site(make_cluster):
     cluster = make_cluster("--site-loss-rule", "ANY 1 OF standbys")
     wait_for_metrics(cluster, cluster_healthy_remote_standbys=2, cluster_failover_available=1,
                      cluster_rule_weakened=0, cluster_writable=1, cluster_expected_stall_seconds=0)
+    assert fetch_metrics(cluster, "main1")["node_rule_weakened"] == 0
     cluster.kill_processes("dr1")
     wait_for_metrics(cluster, cluster_healthy_remote_standbys=1, cluster_expected_stall_seconds=math.inf,
                      cluster_failures_until_writes_stop=1, **{'member_reachable{node="dr1",site="dr"}': 0})
@@ -87,6 +88,7 @@ def test_metrics_follow_the_loss_of_a_site(make_cluster):
     wait_for_metrics(cluster, cluster_writable=0, cluster_failover_available=1, cluster_rule_weakened=0,
                      **{'clause_holding_commits{index="1",clause="ANY 1 OF remote"}': 1})
     wait_for_metrics(cluster, cluster_rule_weakened=1, cluster_writable=1)
+    wait_until(lambda: fetch_metrics(cluster, "main1")["node_rule_weakened"] == 1, "main1 exports the rule")
     cluster.kill_processes(*MAIN_STANDBYS)
     wait_for_metrics(cluster, cluster_writable=0, cluster_failover_available=0)
 

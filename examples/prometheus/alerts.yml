@@ -73,9 +73,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The hosts' configuration files disagree. sitelog settings show lists the values."}
       - alert: SitelogLogConflict
-        expr: sitelog_node_log_conflict == 1
+        expr: sitelog_node_log_conflict == 1 or max by (job) (sitelog_cluster_histories_conflict) == 1
         labels: {severity: critical}
-        annotations: {summary: "This node holds committed writes that the cluster has lost. Do not wipe it."}
+        annotations: {summary: "A node holds committed writes that the cluster has lost. Do not wipe it. sitelog status names it."}
 
       - alert: SitelogIdentityMismatch
         expr: max by (job, node) (sitelog_member_identity_mismatch) == 1

@@ -207,7 +207,8 @@ void add_monitor_table(const ClusterState& state, const config::Config& config, 
                                        {"active", view.status().is_active()},
                                        {"etcd_reachable", view.status().is_etcd_reachable()}});
     const char* const role = view.status().is_active() ? "active" : "standby";
-    const char* const etcd_state = view.status().is_etcd_reachable() ? "reachable" : "unreachable";
+    // The flag is also false if etcd answers, but went backwards or refuses writes.
+    const char* const etcd_state = view.status().is_etcd_reachable() ? "reachable" : "unusable";
     rows.push_back({monitor.name, monitor.site, view.is_reachable() ? role : "unreachable",
                     view.is_reachable() ? etcd_state : "-", monitor.client_address});
   }

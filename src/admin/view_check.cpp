@@ -45,26 +45,28 @@ void copy_primary(const ClusterView& source, ClusterView& view) {
   view.set_reason(source.reason());
 }
 
+std::vector<std::string> list_conflicting_nodes(const std::vector<consensus::NodeState>& nodes,
+                                                const ClusterRecord& record, bool allows_successors) {
+  std::vector<std::string> names;
+  for (const consensus::NodeState& node : nodes) {
+    if (node.record.cluster_id() == record.cluster_id() && !consensus::is_successor(node.record, record) &&
+        !(allows_successors && consensus::is_successor(record, node.record))) {
+      names.push_back(node.name);
+    }
+  }
+  return names;
+}
+
 // `store rebuild` refuses nodes of different histories. If `nodes` has such, marks those outside the history
 // of etcd's record, or of the newest record if etcd's does not decide, and advises the runbook.
 void advise_history_choice(const std::vector<consensus::NodeState>& nodes,
                            const std::optional<ClusterRecord>& etcd_record, ClusterView& view) {
-  const auto list_conflicting_nodes = [&](const ClusterRecord& record, bool allows_successors) {
-    std::vector<std::string> names;
-    for (const consensus::NodeState& node : nodes) {
-      if (node.record.cluster_id() == record.cluster_id() && !consensus::is_successor(node.record, record) &&
-          !(allows_successors && consensus::is_successor(record, node.record))) {
-        names.push_back(node.name);
-      }
-    }
-    return names;
-  };
   ClusterRecord record = make_view_from_nodes(nodes).record();
-  std::vector<std::string> names = list_conflicting_nodes(record, false);
+  std::vector<std::string> names = list_conflicting_nodes(nodes, record, false);
   if (names.empty()) return;
-  if (etcd_record && !list_conflicting_nodes(*etcd_record, true).empty()) {
+  if (etcd_record && !list_conflicting_nodes(nodes, *etcd_record, true).empty()) {
     record = *etcd_record;
-    names = list_conflicting_nodes(record, true);
+    names = list_conflicting_nodes(nodes, record, true);
   }
   for (NodeView& node : *view.mutable_nodes()) {
     if (std::ranges::count(names, node.name()) == 0 || !node.status().log_conflict().empty()) continue;
@@ -107,6 +109,10 @@ std::vector<std::string> add_hidden_nodes(const ClusterView& direct_view, Cluste
 }
 
 }  // namespace
+
+bool has_conflicting_histories(const std::vector<consensus::NodeState>& nodes) {
+  return !list_conflicting_nodes(nodes, make_view_from_nodes(nodes).record(), false).empty();
+}
 
 void check_view(const std::vector<consensus::NodeState>& nodes,
                 const std::function<Result<consensus::EtcdSnapshot>()>& read_etcd, ClusterView& view) {

@@ -9,6 +9,9 @@
 
 namespace sitelog::admin {
 
+// Whether the record of some node is outside the history of the newest record in `nodes`.
+bool has_conflicting_histories(const std::vector<consensus::NodeState>& nodes);
+
 // Takes the primary from `nodes` if the monitor does not reach it. Turns `view.last_resort` into
 // `view.next_command` only if `nodes` and etcd confirm the need for it.
 void check_view(const std::vector<consensus::NodeState>& nodes,

@@ -1,6 +1,7 @@
 #include "http/monitor_routes.h"
 
 #include "admin/status.h"
+#include "admin/view_check.h"
 #include "http/cluster_metrics.h"
 #include "http/core_query.h"
 #include "http/page_files.h"
@@ -12,15 +13,27 @@ namespace {
 using admin::Json;
 using consensus::ClusterView;
 
+struct MonitorSnapshot {
+  ClusterView view;
+  bool has_conflicting_histories = false;
+};
+
+MonitorSnapshot make_snapshot(monitor::MonitorProcess& process) {
+  MonitorSnapshot snapshot{process.get_view()};
+  snapshot.has_conflicting_histories =
+      admin::has_conflicting_histories(process.collect_node_states(snapshot.view));
+  return snapshot;
+}
+
 Handler make_file_handler(const char* content, const std::string& media_type) {
   return [=](const std::stop_token&) { return Response{200, content, media_type + "; charset=utf-8"}; };
 }
 
-Response make_json_response(const ClusterView& /*view*/, const Json& status) {
+Response make_json_response(const MonitorSnapshot& /*snapshot*/, const Json& status) {
   return {200, status.dump(-1, ' ', false, Json::error_handler_t::replace), "application/json"};
 }
 
-Response make_primary_response(const ClusterView& /*view*/, const Json& status) {
+Response make_primary_response(const MonitorSnapshot& /*snapshot*/, const Json& status) {
   for (const Json& node : status.at("nodes")) {
     if (node.at("role") == "primary" && status.at("writable") == true)
       return {200, node.at("client_address").get<std::string>() + '\n'};
@@ -33,15 +46,18 @@ std::string find_monitor_problem(const ClusterView& view) {
   return view.failover_blocker().empty() ? "" : "failover is unavailable: " + view.failover_blocker();
 }
 
-Response make_health_response(const ClusterView& view) {
-  const std::string problem = find_monitor_problem(view);
+Response make_health_response(const MonitorSnapshot& snapshot) {
+  const std::string problem = find_monitor_problem(snapshot.view);
   return problem.empty() ? Response{200, "ok\n"} : Response{503, problem + '\n'};
 }
 
-Response make_metrics_response(const ProcessMetrics& process_metrics, const ClusterView& view,
+Response make_metrics_response(const ProcessMetrics& process_metrics, const MonitorSnapshot& snapshot,
                                const Json& status) {
   MetricSet metrics = make_cluster_metrics(status);
-  metrics.add_gauge("monitor_healthy", "1 if /health succeeds.", find_monitor_problem(view).empty());
+  metrics.add_gauge("monitor_healthy", "1 if /health succeeds.", find_monitor_problem(snapshot.view).empty());
+  metrics.add_gauge("cluster_histories_conflict",
+                    "1 if etcd lost the record or went backwards, and the nodes hold different histories.",
+                    snapshot.has_conflicting_histories);
   process_metrics.add_metrics(metrics);
   return metrics.make_response();
 }
@@ -50,13 +66,14 @@ Response make_metrics_response(const ProcessMetrics& process_metrics, const Clus
 
 Routes make_monitor_routes(monitor::MonitorProcess& process, const config::Config& config,
                            const std::string& name, const std::filesystem::path& config_path) {
-  const CoreQuery<ClusterView> query(process.get_core_context(), [&process] { return process.get_view(); });
+  const CoreQuery<MonitorSnapshot> query(process.get_core_context(),
+                                         [&process] { return make_snapshot(process); });
   const auto make_status_handler =
-      [&](const std::function<Response(const ClusterView&, const Json&)>& make_response) {
-        return query.make_handler([=, &config](const ClusterView& view) {
-          const Result<admin::ClusterState> state = admin::make_cluster_state(view, name);
+      [&](const std::function<Response(const MonitorSnapshot&, const Json&)>& make_response) {
+        return query.make_handler([=, &config](const MonitorSnapshot& snapshot) {
+          const Result<admin::ClusterState> state = admin::make_cluster_state(snapshot.view, name);
           if (!state) return Response{500, state.error().message + '\n'};
-          return make_response(view, admin::report_status(*state, config, config_path).json);
+          return make_response(snapshot, admin::report_status(*state, config, config_path).json);
         });
       };
   return {

@@ -120,6 +120,11 @@ consensus::ClusterView MonitorProcess::get_view() const {
   return view;
 }
 
+std::vector<consensus::NodeState> MonitorProcess::collect_node_states(const consensus::ClusterView& view) {
+  return node_records_.collect_node_states(view, std::chrono::steady_clock::now(),
+                                           std::bind_front(&MonitorProcess::send_message, this));
+}
+
 void MonitorProcess::publish_record(const consensus::ClusterRecord& record) {
   std::vector<net::PeerConfig> peers;
   const auto add_peer = [&](const std::string& name, const std::string& site, const std::string& address) {
@@ -154,6 +159,7 @@ void MonitorProcess::on_message(const std::string& peer, std::string_view bytes)
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return spdlog::warn("ignoring a malformed message from {}", peer);
   }
+  if (message.has_record()) return node_records_.handle_record(peer, message.record());
   if (!monitor_.call_handler(&Monitor::record_message, peer, message) ||
       std::exchange(has_recorded_messages_, true))
     return;

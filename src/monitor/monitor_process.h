@@ -6,12 +6,14 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "config/config.h"
 #include "monitor/clocked_monitor.h"
 #include "monitor/discovery.h"
 #include "monitor/etcd_records.h"
 #include "monitor/lease_election.h"
+#include "monitor/node_records.h"
 #include "monitor/sentinel_server.h"
 #include "net/periodic_timer.h"
 #include "net/transport/transport.h"
@@ -32,6 +34,8 @@ class MonitorProcess final : private consensus::MonitorHost, private net::Transp
 
   asio::io_context& get_core_context() { return io_context_; }
   consensus::ClusterView get_view() const;  // On the thread that calls run().
+  // See NodeRecords. On the thread that calls run().
+  std::vector<consensus::NodeState> collect_node_states(const consensus::ClusterView& view);
 
  private:
   void send_message(const std::string& peer, const consensus::PeerMessage& message) override;
@@ -78,6 +82,7 @@ class MonitorProcess final : private consensus::MonitorHost, private net::Transp
   bool has_reached_member_ = false;
   bool has_recorded_messages_ = false;
   bool is_campaigning_ = true;  // As the state machine asks.
+  NodeRecords node_records_;
   Discovery discovery_;
   std::string serving_primary_;  // When `discovery_` was made.
   TimePoint next_discovery_time_;

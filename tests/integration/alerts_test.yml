@@ -216,6 +216,18 @@ tests:
         eval_time: 14m
         exp_samples: [{labels: '{job="a"}', value: 1}, {labels: '{job="b"}', value: 1}]
 
+  # After 5 minutes, one stopped monitor sees two histories. No node has found a conflict.
+  - interval: 1m
+    input_series:
+      - {series: 'sitelog_node_log_conflict{job="sitelog", instance="n1"}', values: 0x10}
+      - {series: 'sitelog_cluster_histories_conflict{job="sitelog", instance="m1"}', values: 0x4 1x5}
+      - {series: 'sitelog_cluster_histories_conflict{job="sitelog", instance="m2"}', values: 0x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="SitelogLogConflict"}', eval_time: 4m, exp_samples: []}
+      - expr: count(ALERTS{alertname="SitelogLogConflict", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{}', value: 1}]
+
   # Job sitelog-a is writable at every second evaluation for 4 minutes, and then recovers. Job sitelog-b has one failover.
   - interval: 15s
     input_series:

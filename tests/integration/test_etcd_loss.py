@@ -1,5 +1,6 @@
 """etcd loses or rewinds its data, and the operator's commands must not start another history unnoticed."""
 
+import contextlib
 import pathlib
 import shutil
 
@@ -25,11 +26,16 @@ def restart_with_empty_etcd(cluster, *node_names):
     cluster.start_processes("etcd", "monitors", *node_names)
 
 
-def rebuild_record(cluster, *arguments):
-    """Returns the CompletedProcess of `store rebuild`, once a primary is in service."""
+def write_rebuilt_record(cluster, *arguments):
+    """Returns the CompletedProcess of `store rebuild`."""
     wait_until(lambda: cluster.run_admin_command("store", "rebuild", "--dry-run", *arguments,
                                                  check=False).returncode == 0, "the nodes answer")
-    result = cluster.run_admin_command("store", "rebuild", *arguments)
+    return cluster.run_admin_command("store", "rebuild", *arguments)
+
+
+def rebuild_record(cluster, *arguments):
+    """Returns the CompletedProcess of `store rebuild`, once a primary is in service."""
+    result = write_rebuilt_record(cluster, *arguments)
     cluster.wait_for_status(lambda status: status["primary"], "a primary is in service")
     return result
 
@@ -173,3 +179,28 @@ def test_reports_follow_the_primary_after_etcd_went_backwards(cluster, tmp_path)
     position = cluster.open_connection("main2").run_command("ACCOUNT.CREATE", "after-rollback")
     backup_position = cluster.run_json_command("backup", "--to", tmp_path / "backups")["position"]
     assert parse_position(backup_position.encode()) >= parse_position(position)
+
+
+def test_monitor_exports_a_conflict_of_histories(cluster):
+    def has_conflict_flag(expected_value):
+        with contextlib.suppress(ConnectionRefusedError):  # The HTTP port opens last.
+            _, text = fetch_path(cluster, "monitor1", "/metrics")
+            return f"sitelog_cluster_histories_conflict {expected_value}" in text.splitlines()
+
+    def move_primary(command, name, *options):
+        arguments = (command, "--to", name, *options)
+        wait_until(lambda: cluster.run_admin_command(*arguments, check=False).returncode == 0
+                   or cluster.get_status()["primary"] == name, f"{name} is the primary", interval=0.5)
+
+    first_nodes, second_nodes = ("main1", "main2", "dr1"), ("main3", "main4", "dr2")
+    cluster.kill_processes(*second_nodes)
+    move_primary("switchover", "main2")
+    restart_with_empty_etcd(cluster, *second_nodes)
+    write_rebuilt_record(cluster, "--destroyed", ",".join(first_nodes))
+    move_primary("promote", "main3", "--accept-data-loss")  # second_nodes are no recovery quorum.
+    wait_until(lambda: has_conflict_flag(0), "monitor1 exports no conflict")
+
+    restart_with_empty_etcd(cluster, "nodes")
+    wait_until(lambda: has_conflict_flag(1), "monitor1 exports the conflict")
+    wait_until(lambda: "unusable" in cluster.run_admin_command("status", check=False).stdout,
+               "status reports etcd as unusable")

@@ -67,6 +67,8 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
     amendments_.handle_admission_grant(message.admission_grant());
     reconcile_role();
   }
+  if (message.has_record_query() && is_from_monitor)  // For reports, so an unregistered node answers too.
+    return correct_outdated_peer(peer, message.record_query().epoch());
   const bool is_needed_record = message.has_record() && amendments_.needs_record(message.record(), now);
   if (!local_state_.is_registered() && !is_needed_record) return;
 

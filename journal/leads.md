@@ -7,7 +7,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | Lead | Where |
 |---|---|
 | A report of log damage is forgotten if the node crashes within one tick of the failed read | `LogRepairer` |
-| `SitelogDiskNearlyFull` has no series for the data directory itself | `node_routes.cpp` |
 
 ## Hangs
 

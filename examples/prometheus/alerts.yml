@@ -133,13 +133,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The p99 commit latency is above 30 ms. sitelog status names the slow part."}
 
+      # last_over_time spans the scrapes that fail while a node restarts.
       - alert: SitelogDiskNearlyFull
         expr: >
-          sitelog_node_disk_usable_bytes / sitelog_node_disk_size_bytes < 0.1
+          last_over_time(sitelog_node_disk_usable_bytes[2m]) / last_over_time(sitelog_node_disk_size_bytes[2m]) < 0.1
           or predict_linear(sitelog_node_disk_usable_bytes[30m], 2 * 3600) < 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "The disk of log/ or store/ has under 10% left, or will be full within 2 hours."}
+        annotations: {summary: "The disk of the data directory, log/ or store/ has under 10% left, or will be full within 2 hours."}
 
       - alert: SitelogCertificateExpiring
         expr: sitelog_certificate_expiry_timestamp_seconds - time() < 30 * 86400

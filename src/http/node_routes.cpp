@@ -1,9 +1,11 @@
 #include "http/node_routes.h"
 
 #include <limits>
+#include <tuple>
 
 #include "admin/cluster_state.h"
 #include "base/text.h"
+#include "config/free_space.h"
 #include "http/core_query.h"
 #include "http/metric_set.h"
 #include "http/process_metrics.h"
@@ -128,16 +130,19 @@ void add_path_metrics(const replication::ReplicationStatus& replication, MetricS
 
 void add_disk_metrics(const std::filesystem::path& directory, const config::StorageConfig& storage,
                       MetricSet& metrics) {
-  // Each of the two directories can be a volume.
-  for (const char* name : {"log", "store"}) {
+  // Each of the three directories can be a volume.
+  for (const auto& [name, path, min_free_bytes] :
+       {std::tuple{"log", directory / "log", storage.min_free_bytes},
+        {"store", directory / "store", storage.min_free_bytes},
+        {"data", directory, config::get_min_state_free_bytes(storage)}}) {
     std::error_code error;
-    const std::filesystem::space_info space = std::filesystem::space(directory / name, error);
+    const std::filesystem::space_info space = std::filesystem::space(path, error);
     if (error) continue;
     metrics.add_gauge("node_disk_size_bytes", "Size of the directory's file system.", space.capacity,
                       {{"directory", name}});
-    metrics.add_gauge(
-        "node_disk_usable_bytes", "Free space above min_free_bytes; at 0 the node accepts no more log.",
-        space.available - std::min(space.available, storage.min_free_bytes), {{"directory", name}});
+    metrics.add_gauge("node_disk_usable_bytes",
+                      "Free space above the required minimum; at 0 the node accepts no more log.",
+                      space.available - std::min(space.available, min_free_bytes), {{"directory", name}});
   }
 }
 
@@ -169,17 +174,18 @@ Routes make_node_routes(node::Node& node, const config::Config& config,
 }
 
 Routes make_unopened_node_routes(const config::Config& config, const config::NodeConfig& node_config,
-                                 const std::string& reason) {
+                                 const std::string& reason, UnopenedCause cause) {
   const std::string problem = "cannot open its data: " + make_printable(reason);
   NodeStatus status;
-  status.mutable_log_health()->set_store_corruption(problem);
+  if (cause == UnopenedCause::kCorruption) status.mutable_log_health()->set_store_corruption(problem);
   const ProcessMetrics process_metrics(config, node_config.name);
   const Handler check = [problem](const std::stop_token&) { return make_check_response(problem); };
   return {{"/health", check},
           {"/primary", check},
-          {"/metrics", [status, process_metrics](const std::stop_token&) {
+          {"/metrics", [&, status, process_metrics](const std::stop_token&) {
              MetricSet metrics;
              add_health_metrics(status, metrics);
+             add_disk_metrics(node_config.data_directory, config.storage, metrics);
              process_metrics.add_metrics(metrics);
              return metrics.make_response();
            }}};

@@ -9,8 +9,11 @@ namespace sitelog::http {
 Routes make_node_routes(node::Node& node, const config::Config& config,
                         const config::NodeConfig& node_config);
 
-// The same paths, for a node that cannot open its data because of `reason`, and waits for its reset.
+enum class UnopenedCause : std::uint8_t { kCorruption, kDiskFull };
+
+// The same paths, for a node that cannot open its data because of `reason`. `config` and `node_config` must
+// outlive the routes.
 Routes make_unopened_node_routes(const config::Config& config, const config::NodeConfig& node_config,
-                                 const std::string& reason);
+                                 const std::string& reason, UnopenedCause cause);
 
 }  // namespace sitelog::http

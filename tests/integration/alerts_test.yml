@@ -228,6 +228,16 @@ tests:
         eval_time: 6m
         exp_samples: [{labels: '{}', value: 1}]
 
+  # A node with a full disk restarts after 5 minutes, and one scrape fails.
+  - interval: 1m
+    input_series:
+      - {series: 'sitelog_node_disk_size_bytes{job="sitelog", instance="n1"}', values: 10000x4 stale 10000x4}
+      - {series: 'sitelog_node_disk_usable_bytes{job="sitelog", instance="n1"}', values: 0x4 stale 0x4}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SitelogDiskNearlyFull", alertstate="firing"})
+        eval_time: 6m30s
+        exp_samples: [{labels: '{}', value: 1}]
+
   # Job sitelog-a is writable at every second evaluation for 4 minutes, and then recovers. Job sitelog-b has one failover.
   - interval: 15s
     input_series:

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from .support.cluster import NODES
+from .support.http import fetch_metrics
 from .support.polling import wait_until
 from .support.resp import get_error_code, parse_map
 from .support.storage import (MIB, SHORT_LOG, SMALL_SEGMENTS, TRIM_TIMEOUT, assert_payloads, get_lsn,
@@ -182,8 +183,13 @@ def test_node_waits_for_space_to_open_its_store(make_cluster):
     with ThreadPoolExecutor() as executor:
         started = executor.submit(cluster.start_processes, "dr1")
         wait_until(lambda: cluster.read_log("dr1").count("waiting for disk space") >= 2, "dr1 has retried")
-        cluster.disks.clear_all_faults()
+        try:
+            metrics = fetch_metrics(cluster, "dr1")
+        finally:
+            cluster.disks.clear_all_faults()
         started.result()
+    assert metrics["node_healthy"] == metrics["node_store_corrupt"] == 0
+    assert metrics['node_disk_size_bytes{directory="store"}'] > 0
     cluster.verify_replicas()
     assert_payloads(cluster.open_connection("dr1"), positions)
     assert not list(cluster.directory.glob("*/aside-*"))

@@ -70,7 +70,7 @@ def test_node_metrics_count_writes_and_their_latency(shared_cluster):
 
 def test_disk_metrics_cover_both_directories(shared_cluster):
     metrics = fetch_metrics(shared_cluster, "dr1")
-    for directory in ("log", "store"):
+    for directory in ("log", "store", "data"):
         labels = f'{{directory="{directory}"}}'
         assert 0 < metrics[f"node_disk_usable_bytes{labels}"] < metrics[f"node_disk_size_bytes{labels}"]
 

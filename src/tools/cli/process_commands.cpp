@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <memory>
+#include <optional>
 #include <thread>
 #include <utility>
 
@@ -40,10 +41,13 @@ struct ProcessOptions {
 std::unique_ptr<node::Node> open_node(const config::Config& config, const config::NodeConfig& node_config,
                                       std::unique_ptr<node::UnopenedEndpoint>& endpoint, bool should_reset) {
   std::jthread full_disk_reporter;  // It also runs during the attempts.
+  std::optional<http::Server> full_disk_http_server;
   const auto wait_for_grant = [&](const std::string& reason, const std::function<bool()>& can_read) {
     full_disk_reporter = {};
-    const http::Server http_server(config, node_config,
-                                   http::make_unopened_node_routes(config, node_config, reason));
+    full_disk_http_server.reset();
+    const http::Server http_server(
+        config, node_config,
+        http::make_unopened_node_routes(config, node_config, reason, http::UnopenedCause::kCorruption));
     return node::wait_for_reset_approval(config, node_config, *endpoint, reason, can_read);
   };
   const auto release_port = [&] {
@@ -67,6 +71,11 @@ std::unique_ptr<node::Node> open_node(const config::Config& config, const config
       if (!endpoint) endpoint = std::make_unique<node::UnopenedEndpoint>(config, node_config);
       if (!full_disk_reporter.joinable())
         full_disk_reporter = node::start_unopened_reporter(config, node_config, *endpoint, exception.what());
+      if (!full_disk_http_server) {
+        full_disk_http_server.emplace(config, node_config,
+                                      http::make_unopened_node_routes(config, node_config, exception.what(),
+                                                                      http::UnopenedCause::kDiskFull));
+      }
     }
     std::this_thread::sleep_for(kOpenRetryDelay);
   }

@@ -131,6 +131,7 @@ struct DiskState {
   bool crash_loses_power = false;
   bool fails_next_sync = false;
   bool is_full = false;
+  bool should_links_fail = false;
   std::function<void()> write_callback;
 
   void add_change(DirectoryChange change) {
@@ -326,6 +327,11 @@ void SimulatedFileSystem::intercept_next_write(std::function<void()> callback) {
   disk_->write_callback = std::move(callback);
 }
 
+void SimulatedFileSystem::set_link_failure(bool should_fail) {
+  const std::lock_guard lock(disk_->mutex);
+  disk_->should_links_fail = should_fail;
+}
+
 void SimulatedFileSystem::set_disk_full(bool is_full) {
   const std::lock_guard lock(disk_->mutex);
   disk_->is_full = is_full;
@@ -409,6 +415,7 @@ Result<> SimulatedFileSystem::link_file(const path& old_path, const path& new_pa
   disk_->begin_operation();
   const auto entry = disk_->visible_names.find(old_path.native());
   if (entry == disk_->visible_names.end()) return make_missing_error(old_path);
+  if (disk_->should_links_fail) return make_error("cannot link {}: no free inode", new_path.native());
   disk_->add_change({get_directory(new_path), "", new_path.native(), entry->second});
   return {};
 }

@@ -38,6 +38,8 @@ class SimulatedFileSystem final : public env::FileSystem {
   void cancel_scheduled_faults();
   // While the disk is full, creating or extending a file fails, possibly after a partial write.
   void set_disk_full(bool is_full);
+  // While set, link_file fails, as on tmpfs without a free inode.
+  void set_link_failure(bool should_fail);
   // The next File::write first calls `callback`, without any lock. No other thread may write until then.
   void intercept_next_write(std::function<void()> callback);
   // Durably inverts bit `bit_index` of the byte at `offset`.

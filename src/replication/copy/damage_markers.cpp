@@ -1,5 +1,6 @@
 #include "replication/copy/damage_markers.h"
 
+#include <algorithm>
 #include <tuple>
 
 #include "log/segment_file.h"
@@ -9,6 +10,7 @@ namespace {
 
 constexpr const char* kMarkerExtension = ".needs-repair";
 constexpr const char* kSpareMarkerName = "spare-damage-marker";
+constexpr const char* kWholeLogMarkerName = "log.needs-repair";
 
 std::string format_marker_name(Lsn start_lsn) {
   return log::format_segment_name({start_lsn}) + kMarkerExtension;
@@ -18,12 +20,13 @@ Result<> create_empty_file(env::FileSystem& file_system, const std::filesystem::
   return file_system.open_file(path, env::OpenMode::kCreate, env::Caching::kBuffered).map([](const auto&) {});
 }
 
-// A hard link needs no free inode on ext4 and XFS. A rename needs none anywhere, but consumes the spare.
+// A hard link needs no free inode on ext4 and XFS. A rename needs none anywhere, but consumes the spare, so
+// its new name stands for every segment.
 Result<> create_marker(env::FileSystem& file_system, const std::filesystem::path& path) {
   Result<> result = create_empty_file(file_system, path);
   const std::filesystem::path spare_path = path.parent_path() / kSpareMarkerName;
-  if (!result && (file_system.link_file(spare_path, path) || file_system.rename_file(spare_path, path)))
-    return {};
+  if (result || file_system.link_file(spare_path, path)) return {};
+  std::ignore = file_system.rename_file(spare_path, path.parent_path() / kWholeLogMarkerName);
   return result;
 }
 
@@ -34,10 +37,14 @@ void create_spare_damage_marker(env::FileSystem& file_system, const std::filesys
 }
 
 Result<std::set<Lsn>> list_damage_markers(env::FileSystem& file_system,
-                                          const std::filesystem::path& directory) {
+                                          const std::filesystem::path& directory,
+                                          std::span<const log::SegmentInfo> segments) {
   const auto names = file_system.list_directory(directory);
   SITELOG_RETURN_IF_ERROR(names);
   std::set<Lsn> start_lsns;
+  if (std::ranges::find(*names, kWholeLogMarkerName) != names->end()) {
+    for (const log::SegmentInfo& segment : segments) start_lsns.insert(segment.start_lsn);
+  }
   for (const std::string& name : *names) {
     const auto segment_name = log::parse_segment_name(std::filesystem::path(name).stem().native());
     if (segment_name && name == format_marker_name(segment_name->start_lsn))
@@ -48,7 +55,7 @@ Result<std::set<Lsn>> list_damage_markers(env::FileSystem& file_system,
 
 Result<> save_damage_markers(env::FileSystem& file_system, const std::filesystem::path& directory,
                              const std::set<Lsn>& start_lsns) {
-  auto obsolete_lsns = list_damage_markers(file_system, directory);
+  auto obsolete_lsns = list_damage_markers(file_system, directory, /*segments=*/{});
   SITELOG_RETURN_IF_ERROR(obsolete_lsns);
   Result<> created;
   for (const Lsn lsn : start_lsns) {
@@ -61,6 +68,7 @@ Result<> save_damage_markers(env::FileSystem& file_system, const std::filesystem
   // A marker that a power loss restores only causes another verification.
   for (const Lsn lsn : *obsolete_lsns)
     SITELOG_RETURN_IF_ERROR(file_system.remove_file(directory / format_marker_name(lsn)));
+  std::ignore = file_system.rename_file(directory / kWholeLogMarkerName, directory / kSpareMarkerName);
   create_spare_damage_marker(file_system, directory);
   return {};
 }

@@ -27,7 +27,7 @@ LogRepairer::LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const Co
       context_(context),
       file_system_(file_system),
       marker_directory_(std::move(marker_directory)),
-      saved_lsns_(get_or_throw(list_damage_markers(file_system, marker_directory_))) {
+      saved_lsns_(get_or_throw(list_damage_markers(file_system, marker_directory_, log.list_segments()))) {
   create_spare_damage_marker(file_system_, marker_directory_);
   // A rebuild or a reset may have replaced the log, and so its segment boundaries.
   for (const Lsn lsn : saved_lsns_) {

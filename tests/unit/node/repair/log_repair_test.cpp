@@ -205,6 +205,23 @@ TEST_F(LogRepairTest, ReportsSurviveARestartIfNoFileCanBeCreated) {
   EXPECT_EQ(continue_repair().size(), 2U);
 }
 
+TEST_F(LogRepairTest, ReportsSurviveARestartIfNoFileCanBeCreatedOrLinked) {
+  context_.sources.holders = {"down"};
+  create_repairer();
+  file_system_.set_disk_full(true);
+  file_system_.set_link_failure(true);
+  for (const std::uint64_t lsn : {500, 40'500}) {
+    flip_bit(lsn);
+    log_->report_damage(Lsn{lsn});
+    continue_repair();
+  }
+  file_system_.set_disk_full(false);
+  restart_after_power_loss();
+  EXPECT_EQ(continue_repair().size(), 2U);
+  continue_repair();
+  EXPECT_EQ(list_markers().size(), 2U);
+}
+
 TEST_F(LogRepairTest, RepairsAnyUnreadableBlock) {
   for (std::uint64_t lsn = 3; lsn < kLogBytes; lsn += 1999) {
     const log::SegmentInfo segment = log_->find_segment(Lsn{lsn}).value();

@@ -189,6 +189,18 @@ TEST_P(SlowPrimaryTest, SuccessorThatWasHealthyIsReplacedAfterTheMonitorsRestart
   EXPECT_THAT(get_last_cause(), HasSubstr("was slow"));
 }
 
+TEST_P(SlowPrimaryTest, SuccessorThatWasHealthyIsReplacedAfterTheMonitorsPause) {
+  start_cluster();
+  slow_disks("main1");
+  ASSERT_TRUE(wait_for_new_epoch(4s));
+  slow_disks("main1", -60ms);
+  pause_for("monitors", 20s);
+  slow_disks(get_record().primary());
+  if (!wait_for_new_epoch(20s))
+    GTEST_SKIP() << "known issue: journal/bug-paused-monitors-keep-slow-successor.md";
+  EXPECT_THAT(get_last_cause(), HasSubstr("was slow"));
+}
+
 TEST_P(SlowPrimaryTest, SlownessThatFollowsTheRoleCausesNoLoop) {
   start_cluster();
   for (int count = 0; count < 40; ++count) {

@@ -97,7 +97,6 @@ export class PrimaryConnection {
   #replacement; // The running attempt to replace #client.
   #failedClient;
   #connections = new Map();
-  #multiClient; // The promise of the client to which callBuffer has sent an open MULTI.
   #hasWatch = false; // callBuffer has sent a WATCH that guards the next EXEC.
 
   // Returns a node-redis client. Run a WATCH and its EXEC on one result of this, which no other task uses. For a
@@ -107,28 +106,19 @@ export class PrimaryConnection {
     return this.#client;
   }
 
-  // A transaction stays on the client of its MULTI. If that fails, only the EXEC or DISCARD reports it, because a
-  // retry of another command would run outside the transaction.
-  async callBuffer(...command) {
+  // Throws for MULTI synchronously, so that a caller that does not await it sends no further command.
+  callBuffer(...command) {
     const name = getName(command);
-    const [wasMultiOpen, endsMulti] = [Boolean(this.#multiClient), TRANSACTION_END_COMMANDS.includes(name)];
-    const pendingClient = this.#multiClient ?? this.getClient();
-    if (name === "MULTI" || endsMulti) this.#multiClient = endsMulti ? undefined : pendingClient;
-    let client;
-    try {
-      client = await pendingClient;
-      this.#hasWatch ||= name === "WATCH";
-      return await client.sendCommand(command.map((word) => (Buffer.isBuffer(word) ? word : String(word))));
-    } catch (error) {
-      if (!wasMultiOpen && this.#multiClient === pendingClient) this.#multiClient = undefined;
-      if (!wasMultiOpen || endsMulti || error instanceof ErrorReply) throw error;
-      client?.destroy();
-      return Buffer.from("QUEUED");
+    if (name === "MULTI") {
+      throw new TypeError("use getClient() and multi(): after a reconnection, separate commands would run outside MULTI");
     }
+    return this.getClient().then((client) => {
+      this.#hasWatch ||= name === "WATCH";
+      return client.sendCommand(command.map((word) => (Buffer.isBuffer(word) ? word : String(word))));
+    });
   }
 
   async disconnect() {
-    this.#multiClient = undefined;
     do {
       this.#client?.destroy();
       await this.#replacement?.catch(() => {});

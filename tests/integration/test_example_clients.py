@@ -747,23 +747,33 @@ def test_node_redis_commits_no_transaction_that_lost_its_connection(shared_clust
     assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + """
         const primary = new PrimaryConnection();
         const getOutcome = (reply) => reply.then(() => "committed", (error) => error.message.split(" ")[0]);
-        await runWithRetry(primary, ["MULTI"]);
-        await runWithRetry(primary, ["SET", "split:debit", 1]);
-        (await primary.getClient()).destroy();
-        await runWithRetry(primary, ["SET", "split:credit", 1]);
-        console.log(await primary.callBuffer("EXEC").then(() => "committed", () => "failed"));
-
         await runWithRetry(primary, ["WATCH", "split:limit"]);
         (await primary.getClient()).destroy();
         await runWithRetry(primary, ["PING"]);
         console.log(await getOutcome((await primary.getClient()).multi().set("split:limit", "1").exec()));
-        console.log(await runWithRetry(primary, ["EXISTS", "split:debit", "split:credit", "split:limit"]));
+        console.log(await runWithRetry(primary, ["EXISTS", "split:limit"]));
 
         (await primary.getClient()).destroy();
         await runWithRetry(primary, ["PING"]);
-        const commands = [["MULTI"], ["PING"], ["EXEC"]];
-        console.log(String(await Promise.all(commands.map((command) => primary.callBuffer(...command)))));
-    """).finish() == ["failed", "EXECABORT", "0", "OK,QUEUED,PONG"]
+        console.log(await getOutcome((await primary.getClient()).multi().ping().exec()));
+    """).finish() == ["EXECABORT", "0", "committed"]
+
+
+def test_node_redis_refuses_a_separate_multi(shared_cluster, start_javascript):
+    assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + """
+        const primary = new PrimaryConnection();
+        console.log(await runWithRetry(primary, ["multi"]).catch((error) => error.name));
+        (await primary.getClient().catch(() => {}))?.destroy();
+        console.log(await runWithRetry(primary, ["SET", "separate:later", 1]));
+
+        const commands = [["MULTI"], ["SET", "separate:debit", 1], ["EXEC"]];
+        try {
+          await Promise.all(commands.map((command) => primary.callBuffer(...command)));
+        } catch (error) {
+          console.log(error.name);
+        }
+        console.log(await runWithRetry(primary, ["EXISTS", "separate:debit"]));
+    """).finish() == ["TypeError", "OK", "TypeError", "0"]
 
 
 def test_redis_py_refuses_multi_and_watch_outside_a_pipeline(run_python):

@@ -193,10 +193,6 @@ bool Executor::execute_request(Request& request) {
   std::optional<RunSummary> summary = run_request(request, transaction_, max_reply_bytes);
   while (!summary) {
     transaction_.abort();
-    if (request.has_slow_prefetch) {
-      refuse_request(request, Outcome::kBusy, "BUSY the keys loaded too slowly; retry, or send fewer keys");
-      return true;
-    }
     if (!repeat_prefetch(request)) return false;
     summary = run_request(request, transaction_, max_reply_bytes);
   }

@@ -123,7 +123,6 @@ struct Request {
   bool is_logged = false;          // `position` is that of this request's own record.
   bool is_large = false;           // It has too many keys or bytes for a thread that serves small requests.
   bool is_on_bulk_worker = false;  // Only there may a read load more than kMaxSmallRequestBytes.
-  bool has_slow_prefetch = false;  // The executor's queue must not wait for a repetition of it.
   std::uint32_t thread_index = 0;
   store::ReadSet::Index first_key_index = 0;
   store::ReadSet::Index key_count = 0;

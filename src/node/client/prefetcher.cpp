@@ -16,8 +16,6 @@ constexpr std::size_t kMaxJobRequestCount = 4;
 constexpr std::size_t kMinTrackedBytes = 16 * kKiB;
 constexpr std::size_t kSmallValueBytes = 2 * kKiB;
 constexpr std::size_t kMaxOrdinaryLoadBytes = 4 * kMiB;
-// All writes wait while the executor repeats a stale prefetch.
-constexpr Duration kMaxRepeatedLoadDuration = std::chrono::milliseconds(100);
 
 std::shared_ptr<store::ReadSet> collect_keys(const std::vector<Request*>& requests) {
   auto keys = std::make_shared<store::ReadSet>();
@@ -152,7 +150,6 @@ void Prefetcher::finish_job(const std::vector<Request*>& requests,
   for (Request* request : requests) {
     if (status && request->is_loaded(*keys)) {
       request->keys = loaded_keys;
-      request->has_slow_prefetch = request->is_large && now - request->queue_time > kMaxRepeatedLoadDuration;
       // The executor copies the values that a transaction reads.
       const std::size_t copied_bytes = request->is_exec ? keys->get_byte_count() / requests.size() : 0;
       // A request that add_request has paced would wait for its own interval, or get BUSY at every attempt.

@@ -352,22 +352,6 @@ TEST_F(StalePrefetchTest, TransfersMakeOnlyPrefetchesOfChangedSpacesStale) {
   EXPECT_EQ(format_reply(increment), ":41\r\n");
 }
 
-TEST_F(StalePrefetchTest, SlowPrefetchIsNotRepeatedWhileTransfersWait) {
-  submit_write(1, {"SET", "k7", "1"});
-  Request* const deletion = prepare_write(0, make_large_command("DEL"));
-  deletion->has_slow_prefetch = true;
-  write_fillers();
-  storage_.set_cache_cold(true);
-  executor_.add_requests({&deletion, 1});
-  run_until_idle();
-  EXPECT_THAT(format_reply(deletion), StartsWith("-BUSY"));
-  const Request* transfer = submit_write(1, {"TRANSFER", "t", "a", "b", "1"});
-  const Request* retry = submit_write(0, make_large_command("DEL"));
-  run_until_idle();
-  EXPECT_TRUE(transfer->is_logged);
-  EXPECT_EQ(format_reply(retry), ":1\r\n");
-}
-
 TEST_F(StalePrefetchTest, WorkerRepeatsPresenceChecksOfLargeValues) {
   write_fillers();
   Words words{"DEL"};

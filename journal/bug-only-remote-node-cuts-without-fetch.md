@@ -39,6 +39,6 @@ A forced promotion still loses the confirmed log from the first of these that no
 
 A node reuses nothing while a recovery or a promotion has fenced it, or during a rebuild. In one run, 300 MiB were copied before `promote` accepted the loss of `main`, 4 s later.
 
-A member of the same site [supplies nothing if it starts after the cut](bug-damaged-frame-is-not-fetched-from-remote-peer.md).
+A member that starts after the cut [supplies the frame](bug-damaged-frame-is-not-fetched-from-remote-peer.md) only if the primary names it, or has never answered the node.
 
 `test_node_that_starts_during_a_link_outage_opens_with_its_whole_log` (the damaged frame) and `test_node_that_starts_during_a_link_outage_keeps_a_later_epoch` are expected to fail.

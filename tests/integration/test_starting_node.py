@@ -200,8 +200,7 @@ def test_node_fetches_its_damaged_frame_from_a_remote_peer_that_starts_later(mak
     start_unopened_node(cluster, start_program, "dr1")
     wait_for_reopened_end_lsn(cluster, "dr1")
     cluster.start_processes("dr2")
-    with expect_known_bug("damaged-frame-is-not-fetched-from-remote-peer", is_strict=False):
-        wait_for_remote_flush(cluster, max(positions.values(), key=get_lsn), timeout=5)
+    wait_for_remote_flush(cluster, max(positions.values(), key=get_lsn))
 
 
 def test_two_members_with_bad_sectors_at_different_lsns_repair_each_other(make_cluster, start_program):

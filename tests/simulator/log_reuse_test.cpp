@@ -119,6 +119,23 @@ TEST_P(QuarantinedLogReuseTest, LogOfAFencedNodeDoesNotExceedItsReport) {
   expect_catch_up("dr1");
 }
 
+TEST_P(QuarantinedLogReuseTest, StandbyWithoutAPrimaryFetchesItsDamagedFrameFromAMemberThatStartsLater) {
+  ASSERT_NO_FATAL_FAILURE(write_unapplied_log("dr1"));
+  const Lsn peer_end_lsn = get_end_lsn("dr2");
+  kill_processes("dr2");
+  ASSERT_TRUE(wait_until(60s, [&] { return get_end_lsn("dr1") > peer_end_lsn + 16 * kKiB; }));
+  kill_and_damage_node("dr1");
+  add_cut("main", "dr");
+  start_processes("dr1");
+  run_reuse();
+  ASSERT_EQ(get_end_lsn("dr1"), damaged_lsn_);
+
+  start_processes("dr2");
+  EXPECT_TRUE(wait_until(30s, [&] { return get_end_lsn("dr1") == old_end_lsn_; }));
+  add_cut("main", "dr", -1);
+  expect_catch_up("dr1");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, QuarantinedLogReuseTest, testing::Range<std::uint64_t>(0, 2));
 
 }  // namespace

@@ -192,3 +192,5 @@ add_directed_mutation(reuse_void_frames log_reuse_test src/consensus/replica/rep
   "frame.get_epoch() != local_state_.get_history().get_epoch_at(frame.get_lsn())" "false")
 add_directed_mutation(reuse_frames_while_fenced log_reuse_test src/consensus/replica/replica.cpp
   "return standby_ && is_active() &&" "return is_active() &&")
+add_progress_mutation(fetch_only_from_primary log_reuse_test src/consensus/replica/replica.cpp
+  "standby_->is_primary_absent(now_)" "false")

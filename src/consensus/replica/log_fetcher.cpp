@@ -12,17 +12,18 @@ LogFetcher::LogFetcher(const config::Config& config, const LocalState& state, re
     : config_(config), state_(state), engine_(engine), storage_(storage), on_append_(std::move(on_append)) {}
 
 void LogFetcher::set_goal(std::optional<Goal> goal, TimePoint now) {
-  goal_ = std::move(goal);
-  engine_.set_rate_limit(goal_ ? goal_->rate_limit : 0);
-  if (!goal_) {
+  if (!goal || (goal_ && goal_->claim_tag != goal->claim_tag)) {
     receiver_.reset();
     trimmed_timer_.reset();
-    return;
   }
+  goal_ = std::move(goal);
+  engine_.set_rate_limit(goal_ ? goal_->rate_limit : 0);
+  if (!goal_) return;
   if (!receiver_) {
     assembler_ = replication::FrameAssembler(storage_.get_end_lsn());
-    receiver_.emplace(engine_, replication::make_log_object(Epoch{state_.get_record().epoch()}),
-                      storage_.get_end_lsn().get_offset(), [this] { append_frames(); });
+    replication::Object object = replication::make_log_object(Epoch{state_.get_record().epoch()});
+    object.index = goal_->claim_tag;
+    receiver_.emplace(engine_, object, storage_.get_end_lsn().get_offset(), [this] { append_frames(); });
   }
 
   const replication::SourceOrder& order = goal_->sources;
@@ -34,7 +35,8 @@ void LogFetcher::set_goal(std::optional<Goal> goal, TimePoint now) {
   receiver_->set_sources({get_names(order.holders()), get_names(order.fallback_holders()),
                           order.is_relayed() ? 0 : goal_->min_rate});
   using enum replication::Priority;
-  const bool has_backlog = get_backlog_bytes() > config_.replication.window_bytes;
+  const bool has_backlog =
+      goal_->pull_lsn == Lsn::max() || get_backlog_bytes() > config_.replication.window_bytes;
   receiver_->set_priority(goal_->rate_limit == 0 ? kCommit : (has_backlog ? kCatchUp : kSpare));
   receiver_->expect_pushed_bytes(goal_->target_lsn.get_offset());
   drain_rate_.update(get_backlog_bytes(), now);

@@ -25,6 +25,7 @@ class LogFetcher {
     Lsn max_lsn = Lsn::max();      // Frames from here on are refused.
     std::uint64_t rate_limit = 0;  // Bytes per second for a large backlog; 0 is no limit.
     std::uint64_t min_rate = 0;    // Holders that deliver less are too slow.
+    std::uint32_t claim_tag = 0;   // Unless it is 0, only holders with this get_claim_tag supply log.
   };
 
   // `on_append` gets the highest commit LSN in the frames that were appended.

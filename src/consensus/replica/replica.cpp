@@ -343,6 +343,7 @@ void Replica::reconcile_role() {
   update_local_state();
   if (is_active()) {
     log_source_.set_epoch(Epoch{get_record().epoch()});
+    log_source_.set_claim_tag(get_claim_tag(get_record()));
     engine_.get_sender().serve_subscriptions();
     if (!primary_ && !standby_) start_role();
     if (primary_) supervise_primary();
@@ -438,6 +439,9 @@ void Replica::update_fetch_goal() {
     if (is_rebuild_stalled) standby_->avoid_assigned_source(now_);
     goal = standby_->make_fetch_goal(get_peer_state(standby_->get_assigned_source()) == PeerState::kConnected,
                                      now_);
+    // No primary names the holders, and a frame from any of them can start the reuse of quarantined log.
+    if (standby_->is_primary_absent(now_) && !local_state_.get_suspect_reason().empty() && !rebuild_status_)
+      goal = standby_->make_member_fetch_goal(get_claim_tag(get_record()));
   } else if (fetch_order_ && is_active()) {
     const Lsn end_lsn{fetch_order_->end_lsn()};
     goal = {

@@ -195,6 +195,84 @@ TEST_F(ReplicaTest, FencedNodeRefusesQuarantinedFrames) {
   EXPECT_EQ(node_.end.lsn, Lsn{});
 }
 
+// dr1 has a session with dr2, and none with the primary.
+class MemberFetchTest : public ReplicaTest {
+ protected:
+  static constexpr std::uint32_t kClaimTag = 1234;
+
+  MemberFetchTest() {
+    config::NodeConfig& node = config_.nodes.emplace_back();
+    node.name = "dr2";
+    node.site = "dr1";
+    *record_.mutable_configuration() = get_or_throw(make_initial_record(config_, 1)).configuration();
+    record_.mutable_history(0)->set_claim_id(kClaimTag);
+    *state_.mutable_record() = record_;
+  }
+
+  void start_standby(const std::string& suspect_reason) {
+    state_.set_suspect_reason(suspect_reason);
+    start_replica("dr1").handle_peer_state(kNow, "dr2", PeerState::kConnected);
+  }
+
+  void deliver_frame(const log::Frame& frame, const replication::Object& object) {
+    const replication::ChunkHeader header{.kind = replication::ChunkKind::kData,
+                                          .object = object,
+                                          .offset = frame.get_lsn().get_offset(),
+                                          .end_offset = frame.get_end_lsn().get_offset()};
+    std::string bytes(reinterpret_cast<const char*>(&header), sizeof header);
+    bytes += frame.get_bytes().get_view();
+    replica_.value().get_engine().handle_chunk("dr2", 0, SharedBytes(std::move(bytes)));
+  }
+
+  bool has_subscribed() const { return node_.subscription.kind == replication::ChunkKind::kSubscribe; }
+};
+
+TEST_F(MemberFetchTest, SuspectTakesOnlyFramesWithItsClaimTagUntilItIsFenced) {
+  const std::vector<log::Frame> frames = make_empty_frames(2);
+  start_standby("its log was damaged");
+  advance_time(3s, [] {});
+  const replication::Object object{.index = kClaimTag, .id = 1};
+  ASSERT_EQ(node_.subscription.object, object);
+  deliver_frame(frames[0], replication::make_log_object(Epoch{1}));
+  deliver_frame(frames[0], {.index = kClaimTag + 1, .id = 1});
+  EXPECT_EQ(node_.end.lsn, Lsn{});
+  deliver_frame(frames[0], object);
+  EXPECT_EQ(node_.end.lsn, frames[0].get_end_lsn());
+
+  record_.set_version(record_.version() + 1);
+  record_.set_fence_epoch(record_.epoch() + 1);
+  PeerMessage message;
+  *message.mutable_record() = record_;
+  replica_.value().handle_message(now_, "monitor", message);
+  advance_time(3s, [] {});
+  deliver_frame(frames[1], object);
+  EXPECT_EQ(node_.end.lsn, frames[0].get_end_lsn());
+}
+
+TEST_F(MemberFetchTest, IntactStandbyRequestsNothing) {
+  start_standby("");
+  advance_time(5s, [] {});
+  EXPECT_FALSE(has_subscribed());
+}
+
+TEST_F(MemberFetchTest, SuspectThatHearsItsPrimaryRequestsNothing) {
+  start_standby("its log was damaged");
+  PeerMessage message;
+  message.mutable_heartbeat()->set_epoch(record_.epoch());
+  advance_time(5s, [&] { replica_.value().handle_message(now_, "main1", message); });
+  EXPECT_FALSE(has_subscribed());
+}
+
+TEST_F(MemberFetchTest, HolderRefusesTheClaimTagOfAnotherHistory) {
+  LogSource source(node_, node_);
+  source.set_epoch(Epoch{1});
+  source.set_claim_tag(get_claim_tag(record_));
+  node_.end = {Epoch{1}, Lsn{1000}};
+  EXPECT_EQ(source.get_availability("dr2", {.index = kClaimTag, .id = 1}, 0).end_offset, 1000U);
+  EXPECT_EQ(source.get_availability("dr2", replication::make_log_object(Epoch{1}), 0).end_offset, 1000U);
+  EXPECT_EQ(source.get_availability("dr2", {.index = kClaimTag + 1, .id = 1}, 0).end_offset, 0U);
+}
+
 TEST_F(ReplicaTest, VoidTailAloneIsNotSuspect) {
   node_.end = {Epoch{1}, Lsn{1000}};
   activate_epoch(500);

@@ -8,6 +8,6 @@
 
 **Fix.** It requires three changes, or two changes to writable. One switchover has two changes, of which one is to writable.
 
-**Cost.** None. Two switchovers in a minute of failed scrapes still fire it, as before that fix: the series equal those of two real outages.
+**Cost.** It [missed a failover with a hang of the successor](bug-failover-and-pause-miss-writes-stopped-alert.md). Two switchovers in a minute of failed scrapes still fire it, as before that fix: the series equal those of two real outages.
 
-**Test.** The last case of `two_failovers_alerts_test.yml`.
+**Test.** A case of `two_failovers_alerts_test.yml`.

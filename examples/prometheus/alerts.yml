@@ -31,6 +31,13 @@ groups:
           max by (job) (sitelog_cluster_record_fill_ratio and sitelog:selected_monitor)
           or (sitelog:record_fill_ratio and on (job) up)
 
+      # A monitor exports 0 if it has not read etcd, so only one that accepts etcd's record ends a conflict.
+      - record: sitelog:histories_conflict
+        expr: >
+          max by (job) (sitelog_cluster_histories_conflict == 1)
+          or max by (job) (sitelog_cluster_histories_conflict and sitelog_monitor_etcd_reachable == 1)
+          or (sitelog:histories_conflict and on (job) up)
+
       - record: sitelog:writes_stopped
         expr: count by (job) (sitelog:up) unless count by (job) (sitelog_node_writable == 1)
 
@@ -38,13 +45,14 @@ groups:
       - record: sitelog:writes_stopped_seconds:1m
         expr: >
           5 * count_over_time((count by (job) (sitelog:up) unless count by (job) (sitelog_node_writable == 1))[1m:5s])
-      # One outage changes the job's state at most twice. Failed scrapes do too, so the nodes' own series must show
-      # more than one switchover: three changes, or two changes to writable.
+      # One outage changes the job's state at most twice. Failed scrapes do too, so the nodes' or the monitors' series
+      # must show more than one switchover: three changes, or two changes to writable.
       - record: sitelog:outages_recur:1m
         expr: >
           changes((max by (job) (sitelog_node_writable) or 0 * count by (job) (sitelog:up))[1m:5s]) > 2
           and (sum by (job) (changes(sitelog_node_writable[1m])) > 2
-               or sum by (job) (changes(sitelog_node_writable[1m]) - resets(sitelog_node_writable[1m])) > 1)
+               or sum by (job) (changes(sitelog_node_writable[1m]) - resets(sitelog_node_writable[1m])) > 1
+               or changes((max by (job) (sitelog_cluster_writable))[1m:5s]) > 2)
 
       # Behind a saturated link, the primary is writable for about 2 s after each acknowledgement. A slow scrape
       # repeats one sample, so the sum applies only to recurring outages, and to one that has fired the alert.
@@ -73,7 +81,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The hosts' configuration files disagree. sitelog settings show lists the values."}
       - alert: SitelogLogConflict
-        expr: sitelog_node_log_conflict == 1 or max by (job) (sitelog_cluster_histories_conflict) == 1
+        expr: sitelog_node_log_conflict == 1 or sitelog:histories_conflict == 1
         labels: {severity: critical}
         annotations: {summary: "A node holds committed writes that the cluster has lost. Do not wipe it. sitelog status names it."}
 

@@ -85,6 +85,19 @@ void advise_history_choice(const std::vector<consensus::NodeState>& nodes,
       R"(follow the runbook "Log conflict"; these nodes hold another history: {})", fmt::join(names, ", ")));
 }
 
+// Returns the record of a primary that accepts writes. It stands in for that of an unreadable etcd.
+std::optional<ClusterRecord> find_writable_record(const std::vector<consensus::NodeState>& nodes) {
+  for (const consensus::NodeState& node : nodes) {
+    if (make_view_from_nodes({node}).is_writable()) return node.record;
+  }
+  return std::nullopt;
+}
+
+bool is_etcd_usable(const ClusterView& view) {
+  return std::ranges::any_of(view.monitors(),
+                             [](const auto& monitor) { return monitor.status().is_etcd_reachable(); });
+}
+
 // For an etcd without a record, if no node in `nodes` has data. A node that has not answered may have some.
 void advise_initialization(const std::vector<consensus::NodeState>& nodes, ClusterView& view) {
   const std::vector<std::string> silent_names =
@@ -111,7 +124,12 @@ std::vector<std::string> add_hidden_nodes(const ClusterView& direct_view, Cluste
 }  // namespace
 
 bool has_conflicting_histories(const std::vector<consensus::NodeState>& nodes) {
-  return !list_conflicting_nodes(nodes, make_view_from_nodes(nodes).record(), false).empty();
+  std::map<std::uint64_t, std::vector<consensus::NodeState>> nodes_by_cluster_id;
+  for (const consensus::NodeState& node : nodes)
+    nodes_by_cluster_id[node.record.cluster_id()].push_back(node);
+  return std::ranges::any_of(nodes_by_cluster_id, [](const auto& entry) {
+    return !list_conflicting_nodes(entry.second, make_view_from_nodes(entry.second).record(), false).empty();
+  });
 }
 
 void check_view(const std::vector<consensus::NodeState>& nodes,
@@ -136,7 +154,9 @@ void check_view(const std::vector<consensus::NodeState>& nodes,
         view.record().version() != 0 || std::ranges::any_of(nodes, &consensus::NodeState::has_data);
     if (snapshot && !snapshot->record && !has_data) return advise_initialization(nodes, view);
     view.set_next_command(choose_record_command(view.record(), snapshot));
-    if (snapshot) advise_history_choice(nodes, snapshot->record, view);
+    advise_history_choice(nodes, snapshot ? snapshot->record : find_writable_record(nodes), view);
+  } else if (!is_etcd_usable(view) && has_conflicting_histories(nodes)) {
+    advise_history_choice(nodes, find_writable_record(nodes), view);
   } else if (!hidden_names.empty() || nodes.empty()) {
     view.set_next_command(kDiagnosticCommand);
   } else if (view.last_resort() == consensus::LAST_RESORT_FORCE_PROMOTION) {
@@ -158,13 +178,14 @@ Result<ClusterState> fetch_checked_state(const ClusterClient& client) {
       (view.record().epoch() != 0 && std::ranges::none_of(view.nodes(), &NodeView::is_reachable));
   const bool is_record_outdated =
       state->get_node(view.serving_primary()).status().epoch() > view.record().epoch();
-  if (view.last_resort() == consensus::LAST_RESORT_NONE && !is_record_outdated &&
-      (view.is_writable() || !may_be_partial)) {
-    return state;
-  }
+  const bool needs_check = view.last_resort() != consensus::LAST_RESORT_NONE || is_record_outdated ||
+                           (!view.is_writable() && may_be_partial);
+  // A monitor that has started without etcd can take its record from a node of either history.
+  if (!needs_check && (view.is_writable() || is_etcd_usable(view))) return state;
+  const std::vector<consensus::NodeState> nodes = fetch_node_states(client);
+  if (!needs_check && !has_conflicting_histories(nodes)) return state;
   check_view(
-      fetch_node_states(client), [&] { return monitor::EtcdRecords(client.get_config()).read_snapshot(); },
-      view);
+      nodes, [&] { return monitor::EtcdRecords(client.get_config()).read_snapshot(); }, view);
   return make_cluster_state(std::move(view), state->monitor_name);
 }
 

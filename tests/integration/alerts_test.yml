@@ -228,6 +228,18 @@ tests:
         eval_time: 6m
         exp_samples: [{labels: '{}', value: 1}]
 
+  # The monitor restarts without etcd after 3 minutes, and accepts etcd's record after 8.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="sitelog", instance="m1"}', values: 1x10}
+      - {series: 'sitelog_cluster_histories_conflict{job="sitelog", instance="m1"}', values: 1x2 0x7}
+      - {series: 'sitelog_monitor_etcd_reachable{job="sitelog", instance="m1"}', values: 0x7 1x2}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SitelogLogConflict", alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{}', value: 1}]
+      - {expr: 'ALERTS{alertname="SitelogLogConflict"}', eval_time: 9m, exp_samples: []}
+
   # A node with a full disk restarts after 5 minutes, and one scrape fails.
   - interval: 1m
     input_series:

@@ -33,14 +33,15 @@ Result<QuarantinedLog> QuarantinedLog::open(env::FileSystem& file_system,
   return log;
 }
 
-std::vector<Frame> QuarantinedLog::read_next_frames(const Frame& last_frame, std::size_t max_bytes) {
+std::vector<Frame> QuarantinedLog::read_next_frames(const Frame& last_frame, std::size_t max_bytes,
+                                                    bool should_retry) {
   for (auto& [suffix, cut] : cuts_) {
     std::vector<Frame> copies;
-    if (!read_frames(cut, last_frame.get_lsn(), /*max_bytes=*/0, copies)) return {};
+    if (!read_frames(cut, last_frame.get_lsn(), /*max_bytes=*/0, should_retry, copies)) return {};
     if (copies.empty() || copies.front().get_bytes().get_view() != last_frame.get_bytes().get_view())
       continue;
     std::vector<Frame> frames;
-    const bool is_readable = read_frames(cut, last_frame.get_end_lsn(), max_bytes, frames);
+    const bool is_readable = read_frames(cut, last_frame.get_end_lsn(), max_bytes, should_retry, frames);
     const auto has_other_epoch = [&](const Frame& frame) {
       return frame.get_epoch() != last_frame.get_epoch();
     };
@@ -50,18 +51,20 @@ std::vector<Frame> QuarantinedLog::read_next_frames(const Frame& last_frame, std
   return {};
 }
 
-bool QuarantinedLog::read_frames(Cut& cut, Lsn lsn, std::size_t max_bytes, std::vector<Frame>& frames) {
+bool QuarantinedLog::read_frames(Cut& cut, Lsn lsn, std::size_t max_bytes, bool should_retry,
+                                 std::vector<Frame>& frames) {
   const auto next_entry = cut.paths.upper_bound(lsn);
   if (next_entry == cut.paths.begin()) return true;
   const auto& [start_lsn, path] = *std::prev(next_entry);
   const auto file = file_system_.open_file(path, env::OpenMode::kRead, env::Caching::kDirect);
   if (!file) return true;
-  const SegmentFile segment{*file, start_lsn, lsn <= cut.damaged_lsn ? cut.damaged_lsn : Lsn::max()};
+  const SegmentFile segment{*file, start_lsn,
+                            lsn <= cut.damaged_lsn && !should_retry ? cut.damaged_lsn : Lsn::max()};
   const bool is_batch = max_bytes > 0 && !cut.failed_segment_lsns.contains(start_lsn);
   for (Lsn next_lsn = lsn; next_lsn < segment.end_lsn && frames.size() < kMaxSingleFrameCount;) {
     const Lsn block_lsn = start_lsn + (next_lsn - start_lsn) / env::kBlockBytes * env::kBlockBytes;
     const auto entry = cut.failure_counts.find(block_lsn);
-    if (entry != cut.failure_counts.end() && entry->second >= kMaxFailureCount) break;
+    if (!should_retry && entry != cut.failure_counts.end() && entry->second >= kMaxFailureCount) break;
     const auto batch = read_segment_frames(segment, next_lsn, is_batch ? max_bytes : 0);
     if (!batch) {
       cut.failed_segment_lsns.insert(start_lsn);

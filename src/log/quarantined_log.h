@@ -19,11 +19,13 @@ class QuarantinedLog {
 
   // Blocks. Returns the intact frames that follow an exact copy of `last_frame` and have its epoch, within
   // `max_bytes` as in Log::read_frames. A call ends at its first failed read, which can take seconds, so a
-  // later call can return more. The frame at a cut's X is never read from that cut's files.
+  // later call can return more. Only with `should_retry` does it read the frame at a cut's X, or one that
+  // has failed twice.
   //
   // The process that wrote `last_frame` wrote them too. The epoch alone would not show that, because a
   // discarded history can have used its number.
-  std::vector<Frame> read_next_frames(const Frame& last_frame, std::size_t max_bytes);
+  std::vector<Frame> read_next_frames(const Frame& last_frame, std::size_t max_bytes,
+                                      bool should_retry = false);
 
  private:
   struct Cut {
@@ -35,7 +37,7 @@ class QuarantinedLog {
 
   explicit QuarantinedLog(env::FileSystem& file_system) : file_system_(file_system) {}
   // Appends to `frames`. Returns false if a read has failed.
-  bool read_frames(Cut& cut, Lsn lsn, std::size_t max_bytes, std::vector<Frame>& frames);
+  bool read_frames(Cut& cut, Lsn lsn, std::size_t max_bytes, bool should_retry, std::vector<Frame>& frames);
 
   env::FileSystem& file_system_;
   std::map<std::string, Cut> cuts_;  // By the suffix of the file names.

@@ -12,6 +12,7 @@ namespace sitelog::replication {
 namespace {
 
 constexpr std::size_t kReadBytes = 256 * kKiB;
+constexpr std::size_t kSegmentsPerVerification = 4;  // A repair and a shutdown wait for that job.
 constexpr std::uint64_t kFailuresPerVerification = 10;
 constexpr std::uint64_t kUnrepairableFailureCount = 3;
 constexpr Duration kFetchTimeout = 60s;
@@ -97,9 +98,11 @@ void LogRepairer::start_next_step() {
 }
 
 void LogRepairer::start_repair() {
-  const auto next =
-      std::ranges::min_element(damages_, {}, [](const auto& entry) { return entry.second.retry_time; });
-  is_busy_ = next != damages_.end() && next->second.retry_time <= host_.get_time();
+  const auto get_repair_time = [this](const auto& entry) {  // A marker's segment is verified first.
+    return reported_lsns_.contains(entry.first) ? TimePoint::max() : entry.second.retry_time;
+  };
+  const auto next = std::ranges::min_element(damages_, {}, get_repair_time);
+  is_busy_ = next != damages_.end() && get_repair_time(*next) <= host_.get_time();
   if (!is_busy_) return;
   const Lsn lsn = next->second.lsn;
   const Lsn end_lsn =
@@ -118,7 +121,8 @@ void LogRepairer::start_repair() {
 
 void LogRepairer::confirm_reports() {
   is_busy_ = true;
-  verifying_lsns_ = std::exchange(reported_lsns_, {});
+  while (!reported_lsns_.empty() && verifying_lsns_.size() < kSegmentsPerVerification)
+    verifying_lsns_.insert(reported_lsns_.extract(reported_lsns_.begin()));
   const auto find_damages = [this, lsns = verifying_lsns_] {
     DamageMap damages;
     for (const Lsn start_lsn : lsns) {

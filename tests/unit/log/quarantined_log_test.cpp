@@ -27,11 +27,12 @@ class QuarantinedLogTest : public LogFixture {
   }
 
   // Returns the index of the first frame after `last_frame` that repeated reads do not supply.
-  std::uint64_t read_all_frames(Frame last_frame) {
+  std::uint64_t read_all_frames(Frame last_frame, bool can_fail = false) {
     QuarantinedLog log = get_or_throw(QuarantinedLog::open(file_system_, "log"));
     while (true) {
       std::vector<Frame> frames = log.read_next_frames(last_frame, 10 * kKiB);
-      if (frames.empty()) frames = log.read_next_frames(last_frame, 10 * kKiB);  // After a failed batch.
+      if (frames.empty() && can_fail)
+        frames = log.read_next_frames(last_frame, 10 * kKiB);  // After a failed batch.
       if (frames.empty()) return last_frame.get_end_lsn().get_offset() / kFrameBytes;
       const std::string bytes = join_frames(frames);
       EXPECT_TRUE(bytes == appended_bytes_.substr(last_frame.get_end_lsn().get_offset(), bytes.size()));
@@ -55,7 +56,7 @@ TEST_F(QuarantinedLogTest, DoesNotContinueAnotherHistoryWithTheSameEpochAndBound
 TEST_F(QuarantinedLogTest, StopsAtAnUnreadableBlockAndContinuesAfterIt) {
   file_system_.make_block_unreadable("log/" + format_segment_name({}) + ".damaged-at-2000",
                                      2 * env::kBlockBytes);
-  EXPECT_EQ(read_all_frames(make_original_frame(3)), 8);
+  EXPECT_EQ(read_all_frames(make_original_frame(3), /*can_fail=*/true), 8);
   EXPECT_EQ(read_all_frames(make_original_frame(13)), 60);
 }
 
@@ -78,6 +79,26 @@ TEST_F(QuarantinedLogTest, StopsReadingAFrameThatHasFailedTwice) {
   EXPECT_GT(count_read_bytes(), 0);  // Only the prefix of frame 8 is readable.
   EXPECT_GT(count_read_bytes(), 0);
   EXPECT_EQ(count_read_bytes(), 0);
+}
+
+TEST_F(QuarantinedLogTest, RetryReadsAFrameWhoseErrorsHaveEnded) {
+  const std::string path = "log/" + format_segment_name({}) + ".damaged-at-2000";
+  QuarantinedLog log = get_or_throw(QuarantinedLog::open(file_system_, "log"));
+  const std::size_t offset = 2 * env::kBlockBytes;
+  file_system_.make_block_unreadable(path, offset);
+  for (int count = 0; count < 3; ++count)
+    ASSERT_TRUE(log.read_next_frames(make_original_frame(8), 10 * kKiB).empty());
+  get_or_throw(open_file(path)->write(offset, appended_bytes_.substr(offset, env::kBlockBytes)));
+  ASSERT_TRUE(log.read_next_frames(make_original_frame(8), 10 * kKiB).empty());
+  EXPECT_FALSE(log.read_next_frames(make_original_frame(8), 10 * kKiB, /*should_retry=*/true).empty());
+}
+
+TEST_F(QuarantinedLogTest, RetryReadsTheFrameAtTheCutOnceItIsIntact) {
+  QuarantinedLog log = get_or_throw(QuarantinedLog::open(file_system_, "log"));
+  EXPECT_TRUE(log.read_next_frames(make_original_frame(1), 10 * kKiB, /*should_retry=*/true).empty());
+  get_or_throw(open_file("log/" + format_segment_name({}) + ".damaged-at-2000")
+                   ->write(2 * kFrameBytes, make_original_frame(2).get_bytes().get_view()));
+  EXPECT_FALSE(log.read_next_frames(make_original_frame(1), 10 * kKiB, /*should_retry=*/true).empty());
 }
 
 }  // namespace

@@ -222,6 +222,20 @@ TEST_F(LogRepairTest, ReportsSurviveARestartIfNoFileCanBeCreatedOrLinked) {
   EXPECT_EQ(list_markers().size(), 2U);
 }
 
+TEST_F(LogRepairTest, RepairDoesNotWaitForTheVerificationOfTheWholeLog) {
+  write_frames(200, kFrameBytes);
+  flip_bit(500);
+  get_or_throw(
+      file_system_.open_file("data/log.needs-repair", env::OpenMode::kCreate, env::Caching::kBuffered));
+  create_repairer();
+  EXPECT_FALSE(continue_repair().empty());
+  EXPECT_EQ(repairer_->get_repaired_segment_count(), 1U);
+  for (int count = 0; count < 20; ++count) continue_repair();
+  EXPECT_THAT(repairer_->get_damages(), IsEmpty());
+  EXPECT_EQ(repairer_->get_repaired_segment_count(), 1U);
+  EXPECT_THAT(list_markers(), IsEmpty());
+}
+
 TEST_F(LogRepairTest, RepairsAnyUnreadableBlock) {
   for (std::uint64_t lsn = 3; lsn < kLogBytes; lsn += 1999) {
     const log::SegmentInfo segment = log_->find_segment(Lsn{lsn}).value();

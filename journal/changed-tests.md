@@ -125,3 +125,13 @@ its writes were confirmed within 1.6 s of the hang through a standby at `receive
 | The reproduction of the [revoked key](bug-revoked-key-blocks-administration.md), with protocol version 4 in place of 3 | As strict: it still requires accepted connections before the revocation. It and its control pass, and the original shows the bug on 0.2.0 |
 
 The first two were then repaired as proposed. `slow_primary` counts a successor's 4 s from the start of its epoch. `rule_unmet` excuses a level of `received` only if the run has configured it.
+
+## Unit tests on an overloaded machine
+
+Three failed in the sanitizers' builds at a load average of 170 on 32 cores.
+
+| Test | Cause | Change |
+|---|---|---|
+| `IsolationAnswersHeldWritesAndClosesEachRefusedConnection` | The node had not yet accepted the idle connection that it was to close | A `PING` precedes the fault, also in the test of a demotion |
+| `LogReadBoundsItsReplyAndReportsTrimmedLog` | Applying the log blocked the core thread for over 2 s, so the read correctly got `TRYAGAIN` | It waits until that ends, before the trim |
+| `WriteBehindUnreadRepliesRunsUnlessTheyExceedTheLimit` | It took 171 s instead of 14 s, and one wait exceeded its 60 s | None |

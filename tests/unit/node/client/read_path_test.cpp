@@ -270,6 +270,9 @@ TEST_F(ReadPathTest, LogReadBoundsItsReplyAndReportsTrimmedLog) {
   const std::string position = write_key("a");
   EXPECT_EQ(client_.call("LOG.READ 0-0").size() / kMiB, 4U);
   node_.apply_log();
+  // On a slow machine, applying 8 MiB blocks the core thread for longer than kStallTimeout.
+  wait_until(
+      [&] { return !node_.connect().call("LOG.READ " + position).ends_with("core thread is blocked"); });
   get_or_throw(node_.get_log().trim(Lsn{4 * kMiB}));
   EXPECT_THAT(client_.call("LOG.READ 0-0"), StartsWith("-TRIMMED"));
   EXPECT_EQ(client_.call("LOG.READ " + position), "[]");

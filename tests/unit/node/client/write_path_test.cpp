@@ -127,6 +127,7 @@ TEST_F(WritePathTest, DemotionAnswersLoggedAndUnexecutedWritesAndCloses) {
   node_.set_write_budget(0);
   client_.send_lines({"TRANSFER queued a b 1", "GET key"});
   node_.wait_for_commands(kAccountCount + 3);
+  ASSERT_EQ(other_client_.call("PING"), "PONG");  // Only an accepted connection is closed.
   node_.become_standby();
 
   // On a slow machine the queued write times out first, which has no effect either.
@@ -141,6 +142,7 @@ TEST_F(WritePathTest, DemotionAnswersLoggedAndUnexecutedWritesAndCloses) {
 }
 
 TEST_F(WritePathTest, IsolationAnswersHeldWritesAndClosesEachRefusedConnection) {
+  ASSERT_EQ(other_client_.call("PING"), "PONG");  // Only an accepted connection is closed.
   node_.hold_commits();
   client_.send_lines({"TRANSFER logged a b 1"});
   node_.wait_for_records(kAccountCount + 1);

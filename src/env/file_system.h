@@ -36,6 +36,8 @@ class File {
   // Makes the content and size durable. Does not return on failure, because the kernel may have dropped
   // the data and a second call would succeed: the process ends, or a simulated file throws.
   virtual void sync() = 0;
+  // Like sync(), but returns the error. Only for a file whose content nothing reads.
+  virtual Result<> try_sync() = 0;
 };
 
 enum class OpenMode : std::uint8_t { kRead, kReadWrite, kCreate };  // kCreate empties an existing file.

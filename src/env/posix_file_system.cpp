@@ -81,8 +81,13 @@ class PosixFile final : public File {
   }
 
   void sync() override {
-    SITELOG_CHECK(::fdatasync(descriptor_) == 0, "cannot sync {}: {}", path_.native(),
-                  convert_errno().message);
+    const Result<> result = try_sync();
+    SITELOG_CHECK(result.has_value(), "{}", result.error().message);
+  }
+
+  Result<> try_sync() override {
+    if (::fdatasync(descriptor_) == 0) return {};
+    return make_errno_error("sync", path_);
   }
 
  private:

@@ -24,6 +24,7 @@ class WrappedFile final : public env::File {
   Result<> truncate(std::uint64_t byte_count) override { return file_->truncate(byte_count); }
   Result<std::uint64_t> get_size() override { return file_->get_size(); }
   void sync() override { file_->sync(); }
+  Result<> try_sync() override { return file_->try_sync(); }
 
  private:
   const BadBlockReader reader_;

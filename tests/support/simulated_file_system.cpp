@@ -254,14 +254,19 @@ class SimulatedFileSystem::SimulatedFile final : public env::File {
   }
 
   void sync() override {
+    if (const Result<> result = try_sync(); !result) throw SimulatedCrash(result.error().message);
+  }
+
+  Result<> try_sync() override {
     const std::lock_guard lock(disk_->mutex);
     disk_->begin_operation();
     if (std::exchange(disk_->fails_next_sync, false)) {
       inode_->drop_random_changes(disk_->random);
-      throw SimulatedCrash("simulated sync failure");
+      return make_error("simulated sync failure");
     }
     for (const Change& change : inode_->unsynced_changes) change.apply_to(inode_->durable);
     inode_->unsynced_changes.clear();
+    return {};
   }
 
  private:

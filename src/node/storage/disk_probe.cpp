@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
@@ -59,7 +60,7 @@ bool DiskProbe::is_disk_fault(const Error& error) const {
   // The log reports a lack of space itself. Free space does not show an exceeded quota for `state`.
   if (error.code == ErrorCode::kNoSpace) return target_ == Target::kState;
   // A file that does not open, as at the limit of descriptors, says nothing about the disk.
-  return files_.front() != nullptr;
+  return std::ranges::any_of(files_, [](const auto& file) { return file != nullptr; });
 }
 
 Result<> DiskProbe::probe_disk() {
@@ -73,6 +74,8 @@ Result<> DiskProbe::probe_disk() {
     file = std::move(*opened);
   }
   SITELOG_RETURN_IF_ERROR(file->write(0, {kBlock.data(), kBlock.size()}));
+  // `pending_call_` keeps its number, so that repeated sync errors count as one stall.
+  if (target_ == Target::kState) return file->try_sync();
   pending_call_ = ++call_count_;
   file->sync();
   return {};

@@ -65,6 +65,23 @@ TEST_F(DiskProbeTest, StateProbeStaysPendingWhileNoFileCanBeAllocated) {
   EXPECT_TRUE(wait_until([&] { return !probe.get_pending_call(); }));
 }
 
+TEST_F(DiskProbeTest, StateProbeKeepsItsCallPendingAfterAQuotaErrorAndASyncError) {
+  file_system_.set_disk_full(true);
+  const DiskProbe probe(file_system_, "/data", *storage_, DiskProbe::Target::kState);
+  ASSERT_TRUE(wait_until([&] { return probe.get_pending_call().has_value(); }));
+  const std::optional<std::uint64_t> first_call = probe.get_pending_call();
+  std::this_thread::sleep_for(100ms);  // The first probe fails in this time.
+  file_system_.fail_next_sync();
+  file_system_.set_disk_full(false);
+  ASSERT_TRUE(wait_until([&] {
+    return file_system_.has_file("/data/write-probe").value() ||
+           file_system_.has_file("/data/second-write-probe").value();
+  }));
+  std::this_thread::sleep_for(100ms);  // The sync fails in this time.
+  EXPECT_EQ(probe.get_pending_call(), first_call);
+  EXPECT_TRUE(wait_until([&] { return !probe.get_pending_call(); }));
+}
+
 TEST(ProbeStallTest, StateVolumeIsStalledAfterFiveSecondsDespiteFlushes) {
   const config::Config config;
   consensus::StorageStallDetector detector(config);

@@ -10,6 +10,6 @@
 
 **Options that lost,** by reasoning. The log's limit of 2 s would depose a primary for a pause of its root file system, which delays no commit. A probe only where the device numbers differ would miss a directory's quota. A real save of a file needs two syncs and a journal commit beside the log.
 
-**Cost.** One thread, and one sync of 4 KiB every 2 s. Such a node stops counting for the rule at once, and such a primary is replaced: writes stopped for 5 s. The fault goes unnoticed for up to 7 s. So does, until the next save, a quota with room for one block but not for `state`, or a directory without write permission.
+**Cost.** One thread, and one sync of 4 KiB every 2 s. Such a node [still counts for commits](bug-hung-state-volume-stops-working-commits.md). The fault goes unnoticed for up to 7 s. So does, until the next save, a quota with room for one block but not for `state`, or a directory without write permission.
 
 **Tests.** `test_can_stop_notices_the_hung_state_volume_of_a_spare_under_load`, `DiskProbeTest.StateProbeStaysPendingWhileNoFileCanBeAllocated`, `ProbeStallTest.StateVolumeIsStalledAfterFiveSecondsDespiteFlushes`. The simulator has one disk for each node, and does not model this probe.

@@ -1,5 +1,6 @@
 """A disk hangs or fails while its node flushes no log to it."""
 
+import contextlib
 import time
 
 import pytest
@@ -43,6 +44,25 @@ def test_can_stop_notices_the_hung_state_volume_of_a_spare_under_load(make_clust
     assert run_can_stop().returncode == 1
     cluster.disks.clear_fault("dr2")
     wait_until(lambda: run_can_stop().returncode == 0, "dr2 is a spare again")
+
+
+def test_commits_continue_while_state_volumes_hang(make_cluster):
+    cluster = start_idle_cluster(make_cluster)
+    names = [*DR_NODES, "main1"]
+    cluster.disks.set_fault("stall_sync", *names, path_prefix="write-probe")
+    wait_until(
+        lambda: all(cluster.get_node_status(name)["disk_fault"] for name in names),
+        "the nodes report their state volumes",
+    )
+    result = cluster.run_admin_command("switchover", "--to", "main2", check=False)
+    assert result.returncode != 0
+
+    def is_write_confirmed():
+        with contextlib.suppress(OSError):
+            return cluster.connect_primary().run_command("SET", "key", "new") == b"OK"
+
+    wait_until(is_write_confirmed, "a write is confirmed")
+    cluster.disks.clear_fault(*names)
 
 
 def test_failover_after_the_disks_of_idle_dr_nodes_hang(make_cluster):

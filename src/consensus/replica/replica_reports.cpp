@@ -106,7 +106,13 @@ NodeStatus Replica::make_status() const {
   status.set_commit_lsn(commit_lsn_.get_offset());
   status.set_stale_reason(freshness_.get_stale_reason());
   status.set_disk_fault(find_disk_fault());
-  status.set_is_disk_stalled(storage_stalls_.is_flush_stalled() || !save_error_.empty());
+  // A fence needs the volume of `state`, but a commit does not. So only the status has this fault, and
+  // acknowledgements and the primary's write refusal do not.
+  const bool is_state_volume_stalled = storage_stalls_.is_state_volume_stalled();
+  if (is_state_volume_stalled && status.disk_fault().empty())
+    status.set_disk_fault("its state volume is stalled");
+  status.set_is_disk_stalled(storage_stalls_.is_flush_stalled() || is_state_volume_stalled ||
+                             !save_error_.empty());
   status.set_is_replay_stalled(storage_stalls_.is_replay_stalled() || storage_stalls_.is_store_stalled());
   for (const auto& [peer, state] : peer_states_) {
     if (state == PeerState::kConnected) status.add_connected_peers(peer);

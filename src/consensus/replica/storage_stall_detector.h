@@ -41,9 +41,9 @@ class StorageStallDetector {
 
   bool is_flush_stalled() const {
     const Duration timeout = get_disk_stall_timeout(config_.timeouts);
-    return flush_.is_stalled(timeout) || probe_.has_held_for(timeout) ||
-           state_probe_.has_held_for(kStateStallTimeout);
+    return flush_.is_stalled(timeout) || probe_.has_held_for(timeout);
   }
+  bool is_state_volume_stalled() const { return state_probe_.has_held_for(kStateStallTimeout); }
   bool is_replay_stalled() const { return replay_.is_stalled(); }
   // RocksDB can pause writes for seconds under overload, so this waits longer than the other stalls.
   bool is_store_stalled() const { return apply_.is_stalled(config_.timeouts.failure_timeout); }

@@ -92,7 +92,8 @@ TEST(ProbeStallTest, StateVolumeIsStalledAfterFiveSecondsDespiteFlushes) {
       detector.update_probe(std::nullopt, Lsn{++flushed_bytes}, now);
       detector.update_state_probe(call, now);
     }
-    return detector.is_flush_stalled();
+    EXPECT_FALSE(detector.is_flush_stalled());
+    return detector.is_state_volume_stalled();
   };
   EXPECT_FALSE(is_stalled_after(10s, std::nullopt));
   EXPECT_FALSE(is_stalled_after(4900ms, 1));

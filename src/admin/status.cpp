@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <regex>
+#include <tuple>
 
 #include "admin/commit_progress.h"
 #include "admin/explain.h"
@@ -43,7 +44,15 @@ std::string choose_next_command(const ClusterState& state) {
     return membership.get_rule().is_satisfied(index, intact_nodes);
   }) & intact_nodes;
   if (intact_nodes == 0 || replacements != 0) return "";
-  return "sitelog switchover --to " + membership.get_names(intact_nodes).Get(0);
+  // A switchover to a node whose replay is blocked is refused, so it is named only if no other is intact.
+  const auto get_rank = [&](const std::string& name) {
+    const consensus::NodeStatus& status = state.get_node(name).status();
+    const consensus::Member& member = membership.get_member(membership.find_index(name).value());
+    return std::tuple(!status.is_replay_paused() && !status.is_replay_stalled(),
+                      member.site() == membership.get_configuration().preferred_site(), member.priority());
+  };
+  const auto names = membership.get_names(intact_nodes);
+  return "sitelog switchover --to " + *std::ranges::max_element(names, {}, get_rank);
 }
 
 void add_rules(const consensus::Membership& membership, Json& json, std::vector<TableRow>& rows) {

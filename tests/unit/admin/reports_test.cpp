@@ -194,6 +194,13 @@ TEST_F(ReportTest, StatusAdvisesASwitchoverIfTooFewStandbysOfACorruptPrimaryAreI
   EXPECT_EQ(get_next_command({}), "");
   EXPECT_EQ(get_next_command({"main1", "main3"}), "");
   EXPECT_EQ(get_next_command({"main2", "main3", "main4", "dr1", "dr2"}), "");
+  EXPECT_EQ(get_next_command({"main2", "main3"}), "sitelog switchover --config f --to main2");
+  nodes.at(1).status.set_is_replay_paused(true);
+  EXPECT_EQ(get_next_command({"main2", "main3"}), "sitelog switchover --config f --to main3");
+  EXPECT_EQ(get_next_command({"main2"}), "sitelog switchover --config f --to main2");
+  nodes.at(1).status.set_is_replay_paused(false);
+  nodes.at(1).status.set_is_replay_stalled(true);
+  EXPECT_EQ(get_next_command({"main2", "main3"}), "sitelog switchover --config f --to main3");
   nodes.at(2).status.set_suspect_reason("its log was lost");
   EXPECT_EQ(get_next_command({"main3"}), "");
 }

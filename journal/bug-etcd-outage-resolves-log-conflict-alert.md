@@ -10,4 +10,4 @@
 
 **Cost.** In that state `status` also asks the nodes, and so waits for silent ones. The alert does not begin to fire while etcd is down; `SitelogNoActiveMonitor` does.
 
-**Tests.** A case of `alerts_test.yml`, and `ReportTest.TwoHistoriesAreReportedWithoutEtcd`.
+**Tests.** A case of `alerts_test.yml`, and `TwoHistoriesTest.TheyAreReportedWithoutEtcd`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ReportTest.ForeignNodeHidesNoConflictOfHistories`.
+**Test.** `TwoHistoriesTest.ForeignNodeDoesNotHideThem`.

@@ -383,6 +383,42 @@ TEST_F(ReportTest, NodesOfTwoHistoriesGetALogConflictInsteadOfARebuild) {
   EXPECT_EQ(view.serving_primary(), "main1");
 }
 
+class TwoHistoriesTest : public ReportTest {
+ protected:
+  // main1 is writable in one history, and main2 has a newer record of another.
+  TwoHistoriesTest() {
+    add_epoch();
+    record.set_version(record.version() + 1);
+    nodes[0].record = nodes[1].record = record;
+    nodes[0].status.set_epoch(record.epoch());
+    consensus::ClusterRecord& other_record = nodes[1].record;
+    other_record.set_version(record.version() + 1);
+    other_record.set_claim_id(record.claim_id() + 1);
+    other_record.set_fence_epoch(record.epoch() + 1);
+    other_record.mutable_history()->rbegin()->set_primary("main2");
+  }
+};
+
+TEST_F(TwoHistoriesTest, TheyAreReportedWithoutEtcd) {
+  for (const auto last_resort : {consensus::LAST_RESORT_NONE, consensus::LAST_RESORT_CREATE_RECORD}) {
+    consensus::ClusterView view = make_state().view;
+    view.set_last_resort(last_resort);
+    check_view(
+        nodes, []() -> Result<consensus::EtcdSnapshot> { return make_error("timeout"); }, view);
+    EXPECT_THAT(view.next_command(), testing::EndsWith("another history: main2"));
+    EXPECT_EQ(view.serving_primary(), "main1");
+  }
+}
+
+TEST_F(TwoHistoriesTest, ForeignNodeDoesNotHideThem) {
+  consensus::ClusterRecord& foreign_record = nodes[2].record = record;
+  foreign_record.set_cluster_id(record.cluster_id() + 1);
+  foreign_record.set_version(record.version() + 10);
+  EXPECT_TRUE(has_conflicting_histories(nodes));
+  nodes[1].record = record;
+  EXPECT_FALSE(has_conflicting_histories(nodes));
+}
+
 TEST_F(ReportTest, RefusesInvalidMemberChanges) {
   record.mutable_configuration()->set_rule("ANY 1 OF (dr1, dr2)");
   EXPECT_THAT(make_member_removal(make_state(), "dr1").error().message, HasSubstr("unknown node \"dr1\""));

@@ -8,4 +8,4 @@
 
 **Failed attempts.** A limit of 2 s was too short: these standbys acknowledge at `received`, so they save twice, and reported after 2.4 s. With 6 s, the first two reports completed a commit set for the old primary, which was activated before the others arrived. The 0.5 s after each report now apply beyond the 2 s too.
 
-**Tests.** `CorruptCandidateTest.SwitchoverWaitsForReportsBeyondTheReachabilityTimeout` and `SwitchoverWaitsForTheReportsThatFollowALateCommitSet`. `FailedSwitchoverIsRepeatedAfterABackoff` now delays the reports by 7 s, because a switchover no longer fails with 3 s.
+**Test.** `CorruptCandidateTest.SwitchoverWaitsForTheReportsThatFollowALateCommitSet`.

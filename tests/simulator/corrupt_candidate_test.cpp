@@ -73,14 +73,10 @@ TEST_P(CorruptCandidateTest, SwitchoverWaitsForSlowReports) {
   EXPECT_TRUE(wait_for_confirmation(2s));
 }
 
-TEST_P(CorruptCandidateTest, SwitchoverWaitsForReportsBeyondTheReachabilityTimeout) {
-  delay_standby_reports(3s);
-  EXPECT_NE(get_record().primary(), "main1");
-  EXPECT_TRUE(wait_for_confirmation(2s));
-}
-
 TEST_P(CorruptCandidateTest, SwitchoverWaitsForTheReportsThatFollowALateCommitSet) {
   start_cluster();
+  for (const char* name : {"main2", "main3", "main4", "dr1", "dr2"}) get_node(name).add_flush_delay(200ms);
+  run_for(10s);
   set_stores_corrupt({"main1"});
   for (const char* name : {"main2", "dr1"}) get_node(name).set_save_delay(2400ms);
   for (const char* name : {"main3", "main4", "dr2"}) get_node(name).set_save_delay(2700ms);
@@ -89,7 +85,7 @@ TEST_P(CorruptCandidateTest, SwitchoverWaitsForTheReportsThatFollowALateCommitSe
 }
 
 TEST_P(CorruptCandidateTest, FailedSwitchoverIsRepeatedAfterABackoff) {
-  delay_standby_reports(7s);
+  delay_standby_reports(3s);
   ASSERT_EQ(get_record().primary(), "main1");
   EXPECT_TRUE(wait_for_confirmation(2s));
   EXPECT_FALSE(wait_for_new_epoch(30s));

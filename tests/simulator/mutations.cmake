@@ -194,3 +194,5 @@ add_directed_mutation(reuse_frames_while_fenced log_reuse_test src/consensus/rep
   "return standby_ && is_active() &&" "return is_active() &&")
 add_progress_mutation(fetch_only_from_primary log_reuse_test src/consensus/replica/replica.cpp
   "standby_->is_primary_absent(now_)" "false")
+add_progress_mutation(wait_for_fast_disks slow_fence_save_test src/consensus/recovery/recovery.cpp
+  "status->health().flush_us() < kMaxFastFlushUs" "kMaxFastFlushUs == 0")

@@ -66,6 +66,13 @@ TEST_P(SlowAmendmentSaveTest, SiteLossAfterTheSavesFreezesWithoutExtraDelay) {
   EXPECT_TRUE(wait_until(1600ms, [&] { return is_frozen(); }));
 }
 
+TEST_P(SlowAmendmentSaveTest, SiteLossAtTheEndOfAFirstFreezeFreezesWithoutExtraDelay) {
+  set_remote_save_delay(300ms);
+  pause_remote_site();
+  add_cut("dr", "all");
+  EXPECT_TRUE(wait_until(1600ms, [&] { return is_frozen(); }));
+}
+
 TEST_P(SlowAmendmentSaveTest, CrashDuringTheSavesFreezesWithoutExtraDelay) {
   set_remote_save_delay(1800ms);
   pause_remote_site();

@@ -36,6 +36,13 @@ bool may_avoid_site_loss_rule(const RecoveryContext& context, const RecoveryPlan
                              });
 }
 
+// A flush_us of 0 means that the node has not flushed recently.
+bool has_fast_disk(const NodeStatus* status) {
+  constexpr std::uint64_t kMaxFastFlushUs = 100'000;
+  return status != nullptr && status->health().flush_us() != 0 &&
+         status->health().flush_us() < kMaxFastFlushUs;
+}
+
 }  // namespace
 
 Recovery::Recovery(MonitorHost& host, Operation operation, const RecoveryContext& context)
@@ -220,9 +227,9 @@ bool Recovery::is_awaiting_reports(const RecoveryContext& context, const Recover
   if (plan_timer_.has_held_for(get_report_timeout(plan))) return false;
   return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
     // The save of the fence can take longer than the reachability timeout.
-    const bool may_be_saving = keeps_replaced_primary &&
-                               contains_name(initially_reachable_nodes_, member.name()) &&
-                               !context.peers.is_refusing(member.name());
+    const bool may_be_saving =
+        keeps_replaced_primary && !has_fast_disk(context.peers.find_last_status(member.name())) &&
+        contains_name(initially_reachable_nodes_, member.name()) && !context.peers.is_refusing(member.name());
     const NodeStatus* status = may_be_saving ? context.peers.find_last_status(member.name())
                                              : context.peers.find_node(member.name());
     return status != nullptr && status->disk_fault().empty() && status->site_conflict().empty() &&

@@ -96,9 +96,10 @@ void AmendmentAuthor::update_freezes(Lsn commit_lsn, bool has_active_monitor, Ti
   unfreeze_timer_.update(is_frozen() && can_meet_rule, now);
   const rule::NodeSet witnesses = standbys_.get_healthy() & standbys_.get_acknowledging() & current_nodes;
   const auto& freezes = amendment_.freezes();
-  // A freeze during those saves would cause two more saves, and so the next freeze.
+  // A freeze during those saves would cause two more saves, and so the next freeze. The wait delays a
+  // freeze after a real loss, so it applies only once a freeze has followed the end of another.
   const bool is_awaiting_saves =
-      !can_meet_rule && freezes.empty() &&
+      !can_meet_rule && freezes.empty() && has_freeze_recurred_ &&
       membership_.get_rule().is_satisfied(
           primary_index_, (standbys_.get_usable() | find_saving_standbys(now)) & current_nodes);
   freeze_timer_.update(
@@ -108,7 +109,9 @@ void AmendmentAuthor::update_freezes(Lsn commit_lsn, bool has_active_monitor, Ti
     while (!freezes.empty()) end_freeze(0);
     unfreeze_standbys_ = standbys_.get_usable();
     unfreeze_sequence_ = amendment_.sequence();
+    unfreeze_time_ = now;
   } else if (freeze_timer_.has_held_for(kFreezeDelay)) {
+    if (freezes.empty()) has_freeze_recurred_ = unfreeze_time_ && now - *unfreeze_time_ < kStateSaveTimeout;
     add_freeze(commit_lsn, witnesses);
   } else if (freezes.size() > 1) {
     // An earlier freeze ends only once the last one is stored and includes all of its witnesses. A standby

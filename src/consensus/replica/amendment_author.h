@@ -61,6 +61,9 @@ class AmendmentAuthor {
   // The standbys that were usable when the last freeze ended, and the sequence of that end.
   rule::NodeSet unfreeze_standbys_ = 0;
   std::uint64_t unfreeze_sequence_ = 0;
+  std::optional<TimePoint> unfreeze_time_;
+  bool has_freeze_recurred_ =
+      false;  // The last freeze began within kStateSaveTimeout of an earlier one's end.
   ConditionTimer request_timer_;
   ConditionTimer freeze_timer_;
   ConditionTimer unfreeze_timer_;

@@ -6,8 +6,8 @@
 
 **Cause.** A hung node is not scraped, so the nodes' series equal those of one failover among failed scrapes.
 
-**Fix.** Three changes of the monitors' `cluster_writable` are evidence of recurring outages too.
+**Fix.** Three changes of the [active monitor's](bug-witness-link-flap-fires-writes-stopped-alert.md) `cluster_writable` are evidence of recurring outages too.
 
 **Cost.** None is known.
 
-**Test.** The last case of `two_failovers_alerts_test.yml`.
+**Test.** A case of `two_failovers_alerts_test.yml`.

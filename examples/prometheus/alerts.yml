@@ -52,7 +52,7 @@ groups:
           changes((max by (job) (sitelog_node_writable) or 0 * count by (job) (sitelog:up))[1m:5s]) > 2
           and (sum by (job) (changes(sitelog_node_writable[1m])) > 2
                or sum by (job) (changes(sitelog_node_writable[1m]) - resets(sitelog_node_writable[1m])) > 1
-               or changes((max by (job) (sitelog_cluster_writable))[1m:5s]) > 2)
+               or changes((max by (job) (sitelog_cluster_writable and sitelog_monitor_active == 1))[1m:5s]) > 2)
 
       # Behind a saturated link, the primary is writable for about 2 s after each acknowledgement. A slow scrape
       # repeats one sample, so the sum applies only to recurring outages, and to one that has fired the alert.

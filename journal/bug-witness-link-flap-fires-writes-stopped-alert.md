@@ -1,0 +1,13 @@
+# Flapping links of the witness site fired `SitelogWritesStopped`
+
+**Who found it.** A model-labelled tester of [the fix for a hung successor](bug-failover-and-pause-miss-writes-stopped-alert.md), which caused it.
+
+**How it showed.** Prometheus ran in the witness site, whose links flapped. The alert fired, although writes never paused for over 0.23 s.
+
+**Cause.** The rule took the changes of `cluster_writable` from a monitor that was itself cut off.
+
+**Fix.** It uses only the active monitor, as the tester proposed and ran.
+
+**Cost.** None is known.
+
+**Test.** A case of `two_failovers_alerts_test.yml`.

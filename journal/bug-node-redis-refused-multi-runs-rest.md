@@ -4,10 +4,12 @@
 
 **How it showed.** A program sent `MULTI`, `SET` and `EXEC` through `runWithRetry` in one `Promise.all`. The `SET` committed, although its watched key had changed.
 
-**Cause.** `runWithRetry` was an async function, so the refusal only rejected its promise.
+**Cause.** `runWithRetry` is an async function, so the refusal only rejected its promise.
 
-**Fix.** It throws synchronously.
+**Failed attempt.** A synchronous throw crashed three reproductions that handle the refusal with `.catch()`.
 
-**Cost.** `.catch()` on its result does not see that error. A program that catches or defers it, and goes on, still runs its next commands one by one.
+**Fix.** After a `MULTI`, `runWithRetry` refuses that client's commands until the next microtask.
+
+**Cost.** Another task's command in that tick is refused too. A program that ignores the error and sends its next commands later still runs them one by one.
 
 **Test.** `test_refused_multi_stops_the_commands_of_the_same_tick`.

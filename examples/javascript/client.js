@@ -243,19 +243,21 @@ function decodeReply(reply) {
   return Buffer.isBuffer(reply) && isUtf8(reply) ? reply.toString() : reply;
 }
 
-// Call it outside an async function, so that a caller that does not await the MULTI sends no further command.
-export function refuseSeparateMulti([name]) {
-  if (String(name).toUpperCase() !== "MULTI") return;
-  throw new TypeError("use the client's multi(): after a reconnection, separate commands would run outside MULTI");
+// A caller that does not await a MULTI sends the rest of its transaction before the next microtask.
+const clientsWithRefusedMulti = new WeakSet();
+function refuseSeparateTransaction(client, [name]) {
+  if (String(name).toUpperCase() === "MULTI") {
+    clientsWithRefusedMulti.add(client);
+    queueMicrotask(() => clientsWithRefusedMulti.delete(client));
+  }
+  if (clientsWithRefusedMulti.has(client)) {
+    throw new TypeError("use the client's multi(): after a reconnection, separate commands would run outside MULTI");
+  }
 }
 
 // Repeats an idempotent command until its reply is final. After the timeout, the outcome is unknown.
-export function runWithRetry(client, command, timeoutMs = 60_000) {
-  refuseSeparateMulti(command);
-  return repeatCommand(client, command, timeoutMs);
-}
-
-async function repeatCommand(client, command, timeoutMs) {
+export async function runWithRetry(client, command, timeoutMs = 60_000) {
+  refuseSeparateTransaction(client, command);
   const deadline = performance.now() + timeoutMs;
   for (;;) {
     try {

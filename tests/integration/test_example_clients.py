@@ -762,7 +762,7 @@ def test_node_redis_commits_no_transaction_that_lost_its_connection(shared_clust
 def test_node_redis_refuses_a_separate_multi(shared_cluster, start_javascript):
     assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + """
         const primary = new PrimaryConnection();
-        console.log(await (async () => runWithRetry(primary, ["multi"]))().catch((error) => error.name));
+        console.log(await runWithRetry(primary, ["multi"]).catch((error) => error.name));
         (await primary.getClient().catch(() => {}))?.destroy();
         console.log(await runWithRetry(primary, ["SET", "separate:later", 1]));
 
@@ -777,19 +777,17 @@ def test_node_redis_refuses_a_separate_multi(shared_cluster, start_javascript):
 
 
 @pytest.mark.parametrize("client_expression", ["connectPrimary()", "new PrimaryConnection()"])
-def test_refused_multi_stops_the_commands_of_the_same_tick(shared_cluster, start_javascript, client_expression):
+def test_refused_multi_stops_the_commands_of_the_same_tick(shared_cluster, start_javascript,
+                                                           client_expression):
     assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + f"""
         const primary = {client_expression};
         const key = `same-tick:${{process.pid}}`;
         await runWithRetry(primary, ["PING"]);
-        try {{
-          const commands = [["MULTI"], ["SET", key, 1], ["EXEC"]];
-          await Promise.allSettled(commands.map((command) => runWithRetry(primary, command, 1000)));
-        }} catch (error) {{
-          console.log(error.name);
-        }}
+        const commands = [["MULTI"], ["SET", key, 1], ["EXEC"]];
+        const results = await Promise.allSettled(commands.map((words) => runWithRetry(primary, words, 1000)));
+        console.log(results.map(({{ reason }}) => reason?.name).join());
         console.log(await runWithRetry(primary, ["EXISTS", key]));
-    """).finish() == ["TypeError", "0"]
+    """).finish() == ["TypeError,TypeError,TypeError", "0"]
 
 
 def test_redis_py_refuses_multi_and_watch_outside_a_pipeline(run_python):

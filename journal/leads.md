@@ -7,6 +7,8 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | Lead | Where |
 |---|---|
 | A report of log damage is forgotten if the node crashes within one tick of the failed read | `LogRepairer` |
+| `SitelogSiteLossUnprotected` resolved once after a rollback of etcd, with all nodes down and restarted monitors | `alerts.yml` |
+| A program that changes an argument array after `exec()`, in the same tick, commits part of the transaction (one run). `execute_command("WATCH key")` as one string passes the Python guard | `examples/` |
 
 ## Hangs
 
@@ -25,6 +27,8 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
 | While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |
 | Two parallel backups during a rebuild waited about 60 s for their sources' checkpoints (one run) | `backup` |
+| A recovery just after the monitors' start chose a corrupt node over the repaired one, which was not yet connected to any standby | `Recovery` |
+| A source counted as damaged for 90 s after its read error had ended (one run) | `LogRepairer` |
 
 ## Failed fault runs
 
@@ -34,12 +38,11 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 - Payload expiry during the out-of-order copy of payloads.
 - Kept freezes without a monitor, and the limit of 32 freezes.
-- A repeated prefetch of thousands of distinct large values: the executor's queue waits for that worker.
 - The transfer of an unopened node's log tail with a kill, a concurrent forced promotion or standbys at `received`. A forced promotion when damage hides the end of such a log. Owner files on real volumes.
-- `CLIENT KILL` between different users, and after a backward step of the clock. A connection with TLS that is half-closed for minutes.
-- The package's units under systemd.
+- `CLIENT KILL` after a backward step of the clock.
+- The package's units under systemd. They pass `systemd-analyze verify`.
 - go-redis 9, Jedis and Lettuce, which neither Debian 12 nor conda-forge has.
-- The etcd runbooks with `etcdctl` after the latest fixes, and the manual repairs of `docs/storage.md`.
+- The manual repair of an unmounted volume. Inode exhaustion on XFS, real quotas, and `fsfreeze`.
 
 ## Tried, and held
 
@@ -52,6 +55,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - Seven recorded histories of 3.1 million operations and 355 epochs on b183086, with overlapping faults, power losses and continuous scrubbing, lost no write and showed no wrong value.
 - `AT RISK` showed falsely once during a switchover, and in none of 2,226 later samples. New variants of a hung verifier and of a blocked core thread held.
 - On dcc257d, three histories of 2.0 million replies and 332 trials of lasting partial faults lost no write. All 18 alerts fired on a real Prometheus over TLS, and seven `LOG.READ` consumers kept exact balances through 147 random faults.
+- On 5dc3fbb, three histories of 1.8 million replies and 200 epochs broke no promise, and 394,000 replies equalled an exact model through 40 faults. The etcd runbooks with `etcdctl`, a return to 0.2.0, and `CLIENT KILL` between users held.
 - The upgrade from 0.2.0 with TLS, and the package's contents. redis-py 7.4.0 and go-redis 5.2.9 in the failover sequences.
 - The runbook for a full etcd, a record of 200,000 epochs, 30 random upgrades from 0.1.0, and a power loss after 12 backups and 5 restores.
 

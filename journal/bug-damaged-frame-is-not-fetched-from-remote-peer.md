@@ -22,3 +22,5 @@
 
 Members in another epoch supply nothing. A standby that the primary has answered since its start keeps the sources that the primary assigned, also once that is silent.
 A promotion that fences the node before the fetch and the reuse end still loses the rest.
+
+The holder checks the claim. A tester showed that an unreleased build of protocol 4 without that check supplies a discarded history. No release can: 0.2.0 has protocol 3, and is refused.

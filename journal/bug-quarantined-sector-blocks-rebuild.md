@@ -5,6 +5,6 @@
 - **Cause.** The reuse first read the frame at the cut, which is known to be damaged. `BadBlockReader` repeated the read three times, and the restart that installs the checkpoint joins the read threads.
   During a link outage, the four reads were repeated without end.
 - **Fix.** `QuarantinedLog` never reads the frame at a cut's X from that cut's files, and a call ends at its first failed read. After one, it reads that segment frame by frame, at most 256 in a call, and abandons a frame that has failed twice.
-- **Cost.** It lost frames whose error had ended, so both rules now [hold only until the log has not grown for 2 s](bug-transient-read-error-ends-reuse.md).
+- **Cost.** The frame at X is [not reused if its error ends](bug-ended-error-at-cut-is-not-reused.md). A later one is [read again](bug-transient-read-error-ends-reuse.md) once the log has not grown for 2 s.
 - **What remains.** A stop or a restart can wait for one failed read. A read that never returns blocks them, as one of the live log does.
 - **Tests.** `DoesNotReadTheFrameAtTheCut` and `StopsReadingAFrameThatHasFailedTwice` of `QuarantinedLogTest`.

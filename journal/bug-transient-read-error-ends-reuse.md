@@ -6,8 +6,8 @@
 
 **Cause.** A frame that had failed twice was never read again.
 
-**Fix.** Once nothing has extended the log for 2 s, the node reads known damage again. It waits 1 s, and four times the failed read's duration, between attempts.
+**Fix.** Once nothing has extended the log for 2 s, the node reads such a frame again, once a second.
 
-**Cost.** While the log does not grow, a stop or a restart can wait for one failed read.
+**Cost.** With a second bad sector, while the log does not grow, a stop or a restart can wait for one failed read.
 
 **Test.** `QuarantinedLogTest.RetryReadsAFrameWhoseErrorsHaveEnded`. Only the reproduction covers the timing.

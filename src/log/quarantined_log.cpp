@@ -58,8 +58,7 @@ bool QuarantinedLog::read_frames(Cut& cut, Lsn lsn, std::size_t max_bytes, bool 
   const auto& [start_lsn, path] = *std::prev(next_entry);
   const auto file = file_system_.open_file(path, env::OpenMode::kRead, env::Caching::kDirect);
   if (!file) return true;
-  const SegmentFile segment{*file, start_lsn,
-                            lsn <= cut.damaged_lsn && !should_retry ? cut.damaged_lsn : Lsn::max()};
+  const SegmentFile segment{*file, start_lsn, lsn <= cut.damaged_lsn ? cut.damaged_lsn : Lsn::max()};
   const bool is_batch = max_bytes > 0 && !cut.failed_segment_lsns.contains(start_lsn);
   for (Lsn next_lsn = lsn; next_lsn < segment.end_lsn && frames.size() < kMaxSingleFrameCount;) {
     const Lsn block_lsn = start_lsn + (next_lsn - start_lsn) / env::kBlockBytes * env::kBlockBytes;

@@ -19,8 +19,8 @@ class QuarantinedLog {
 
   // Blocks. Returns the intact frames that follow an exact copy of `last_frame` and have its epoch, within
   // `max_bytes` as in Log::read_frames. A call ends at its first failed read, which can take seconds, so a
-  // later call can return more. Only with `should_retry` does it read the frame at a cut's X, or one that
-  // has failed twice.
+  // later call can return more. It never reads the frame at a cut's X from that cut's files, and one that
+  // has failed twice only with `should_retry`.
   //
   // The process that wrote `last_frame` wrote them too. The epoch alone would not show that, because a
   // discarded history can have used its number.

@@ -12,10 +12,9 @@ namespace {
 
 constexpr std::size_t kBatchBytes = 8 * kMiB;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);  // A read error can end.
-// Known damage is read again only once nothing has extended the log for this long, because a restart waits
-// for a read in progress.
+// A frame that has failed twice is read again only once nothing has extended the log for this long, because a
+// restart waits for a read in progress.
 constexpr Duration kGrowthTimeout = std::chrono::seconds(2);
-constexpr int kRetryDelayFactor = 4;  // The delay grows by this multiple of the failed read's duration.
 
 }  // namespace
 
@@ -31,9 +30,7 @@ void QuarantinedLogFeeder::handle_tick(asio::thread_pool& read_pool) {
   const Lsn end_lsn = log_.get_end_lsn();
   if (end_lsn == log_.get_start_lsn() || (end_lsn == failed_lsn_ && get_time() < retry_time_)) return;
   is_reading_ = true;
-  read_start_time_ = get_time();
-  const bool should_retry =
-      end_lsn == failed_lsn_ && read_start_time_ - first_failure_time_ >= kGrowthTimeout;
+  const bool should_retry = end_lsn == failed_lsn_ && get_time() - first_failure_time_ >= kGrowthTimeout;
   asio::post(read_pool, [this, end_lsn, should_retry] {
     std::vector<log::Frame> frames;
     if (const auto last_frame = log_.find_frame(Lsn{end_lsn - Lsn{1}}))
@@ -51,7 +48,7 @@ void QuarantinedLogFeeder::handle_frames(Lsn end_lsn, const std::vector<log::Fra
   }
   const TimePoint now = get_time();
   if (std::exchange(failed_lsn_, end_lsn) != end_lsn) first_failure_time_ = now;
-  retry_time_ = now + kRetryDelay + kRetryDelayFactor * (now - read_start_time_);
+  retry_time_ = now + kRetryDelay;
 }
 
 }  // namespace sitelog::node

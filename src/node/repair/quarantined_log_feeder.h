@@ -31,7 +31,6 @@ class QuarantinedLogFeeder {
   bool has_appended_ = false;
   Lsn failed_lsn_;                // The end of the log at the last read that did not extend it.
   TimePoint first_failure_time_;  // At `failed_lsn_`.
-  TimePoint read_start_time_;
   TimePoint retry_time_;
 };
 

@@ -8,4 +8,7 @@
 
 **Not tried.** A longer limit, which would [delay other failovers](bug-long-report-wait-blocks-failover.md).
 
+**Further cases,** from a model-labelled tester of the state volume's probe. If only that volume's syncs take 6 to 7 s on the needed standbys, a node is promoted, but writes stop until the fault ends; the cause is unknown.
+With syncs of 14 s, [that probe](bug-slow-state-probe-delays-fence.md) adds 5 s. The test covers neither.
+
 **Test.** `RecoveryWaitsForDisksJustBelowTheStallTimeout` is skipped while it shows this.

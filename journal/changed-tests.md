@@ -144,7 +144,7 @@ Each was checked by a model-labelled tester who wrote none of them, mostly by re
 |---|---|
 | The repaired `slow_primary` and `rule_unmet` | Both catch the review's faults again. `rule_unmet` still excuses 0.6 s beyond the documented 2 s, and `slow_primary` would miss a `kHealthyDuration` of 6 s |
 | `test_node_that_starts_during_a_link_outage_keeps_its_log_beyond_the_damage` destroys `main` later | Weaker in its timing, so the old body is restored as an expected failure |
-| The tests of the removed copy of a torn tail, `list_markers`, `LargeWritesAreSpacedOnlyBesideSteadyTraffic`, and those of the metrics | As strict |
+| The tests of the removed copy of a torn tail, `list_markers`, `LargeWritesAreSpacedOnlyBesideSteadyTraffic`, `StateVolumeIsStalledAfterFiveSecondsDespiteFlushes`, and those of the metrics | As strict |
 | `SlowPrefetchIsNotRepeatedWhileTransfersWait` was deleted | Right, because it asserted a withdrawn refusal. Its replacement allows three attempts, and does not check the delay of other writes |
 | The node-redis test lost its transaction of one tick | Less strict, and it hid [a bug](bug-node-redis-refused-multi-runs-rest.md). A new test restores it |
 | The reproductions of [the repair of every store](bug-store-repair-leaves-others-corrupt.md), and of [an exit inside `MULTI`](bug-node-redis-disconnect-splits-transaction.md) | The first follows the manual's old steps, and the second ignores a refusal, so both still report their bug. Replacements pass, and the first is stricter |

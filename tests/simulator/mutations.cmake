@@ -196,3 +196,5 @@ add_progress_mutation(fetch_only_from_primary log_reuse_test src/consensus/repli
   "standby_->is_primary_absent(now_)" "false")
 add_progress_mutation(wait_for_fast_disks slow_fence_save_test src/consensus/recovery/recovery.cpp
   "status->health().flush_us() < kMaxFastFlushUs" "kMaxFastFlushUs == 0")
+add_progress_mutation(trust_old_flush_time slow_fence_save_test src/consensus/recovery/recovery.cpp
+  "history.rbegin()->cause() == operation_.cause()" "false")

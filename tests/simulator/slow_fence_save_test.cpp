@@ -53,6 +53,13 @@ TEST_P(SlowFenceSaveTest, RecoveryDoesNotWaitForSilentNodesWithFastDisks) {
   EXPECT_TRUE(wait_for_new_epoch(2500ms));
 }
 
+TEST_P(SlowFenceSaveTest, RepeatedRecoveryWaitsForDisksThatWereFast) {
+  start_cluster();
+  for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay(1800ms);
+  add_cut("main1", "dr");
+  EXPECT_TRUE(wait_until(25s, [&] { return get_record().primary() != "main1"; }));
+}
+
 TEST_P(SlowFenceSaveTest, SwitchoverWaitsForASlowSaveOfTheFence) {
   start_cluster();
   for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay(2300ms);

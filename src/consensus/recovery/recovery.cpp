@@ -225,10 +225,14 @@ bool Recovery::is_awaiting_reports(const RecoveryContext& context, const Recover
       context.peers.get_time() - progress_time_ < context.peers.get_reachability_timeout() / 2)
     return true;
   if (plan_timer_.has_held_for(get_report_timeout(plan))) return false;
+  // A disk can have become slow since its last flush, so a repeated attempt does not trust that time.
+  const auto& history = context.record.history();
+  const bool is_repeated = !history.empty() && history.rbegin()->cause() == operation_.cause();
   return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
     // The save of the fence can take longer than the reachability timeout.
     const bool may_be_saving =
-        keeps_replaced_primary && !has_fast_disk(context.peers.find_last_status(member.name())) &&
+        keeps_replaced_primary &&
+        (is_repeated || !has_fast_disk(context.peers.find_last_status(member.name()))) &&
         contains_name(initially_reachable_nodes_, member.name()) && !context.peers.is_refusing(member.name());
     const NodeStatus* status = may_be_saving ? context.peers.find_last_status(member.name())
                                              : context.peers.find_node(member.name());

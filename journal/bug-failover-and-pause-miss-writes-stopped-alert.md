@@ -1,13 +1,14 @@
-# A failover and a hang of the successor did not fire `SitelogWritesStopped`
+# Open: short hangs of a primary that is not replaced do not fire `SitelogWritesStopped`
 
-**Who found it.** A model-labelled tester of [the fix for failed scrapes](bug-failed-scrapes-and-switchover-fire-alert.md), which caused it.
+**Who found it.** A model-labelled tester of [the fix for failed scrapes](bug-failed-scrapes-and-switchover-fire-alert.md).
 
-**How it showed.** With `failure_timeout = "18s"`, a failover and a hang of 16 s stopped writes for 34 of 45 s, and the alert stayed silent.
+**How it showed.** With `failure_timeout = "18s"`, a failover and a hang of 16 s stopped writes for 34 of 45 s, and the alert stayed silent. So it does for [repeated hangs without etcd](bug-etcd-outage-and-pauses-miss-writes-stopped-alert.md).
 
 **Cause.** A hung node is not scraped, so the nodes' series equal those of one failover among failed scrapes.
 
-**Fix.** Three changes of the [active monitor's](bug-witness-link-flap-fires-writes-stopped-alert.md) `cluster_writable` are evidence of recurring outages too.
+**Failed attempts.** The changes of the monitors' `cluster_writable` showed these outages. But a monitor that is cut off together with Prometheus shows the same, and fired the alert falsely:
+[any monitor](bug-witness-link-flap-fires-writes-stopped-alert.md) in the first attempt, and [the active one](bug-sole-monitor-link-flap-fires-writes-stopped-alert.md) in the second. Both are undone.
 
-**Cost.** None is known.
+**Not tried.** A metric in which a resumed primary reports its own pause.
 
-**Test.** A case of `two_failovers_alerts_test.yml`.
+**Test.** `test_failover_and_hung_successor_fire_the_alert_on_stopped_writes` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Once nothing has extended the log for 2 s, the node reads such a frame again, once a second.
 
-**Cost.** With a second bad sector, while the log does not grow, a stop or a restart can wait for one failed read.
+**Cost.** If a later frame has a bad sector, then while the log does not grow, a stop or a restart can wait for one failed read.
 
 **Test.** `QuarantinedLogTest.RetryReadsAFrameWhoseErrorsHaveEnded`. Only the reproduction covers the timing.

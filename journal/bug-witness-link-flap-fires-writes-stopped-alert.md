@@ -6,8 +6,8 @@
 
 **Cause.** The rule took the changes of `cluster_writable` from a monitor that was itself cut off.
 
-**Fix.** It uses only the active monitor, as the tester proposed and ran.
+**Fix.** That change is undone. Using only the active monitor [was not enough](bug-sole-monitor-link-flap-fires-writes-stopped-alert.md).
 
-**Cost.** None is known.
+**Cost.** The bug of the hung successor is open.
 
 **Test.** A case of `two_failovers_alerts_test.yml`.

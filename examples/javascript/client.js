@@ -91,6 +91,18 @@ export function killUnansweredConnections(connections, options) {
   return Promise.allSettled(unanswered.map((connection) => (connection.kill ??= killConnection(connection, options))));
 }
 
+// A caller that does not await a MULTI sends the rest of its transaction before the next microtask.
+const clientsWithRefusedMulti = new WeakSet();
+export function refuseSeparateTransaction(client, [name]) {
+  if (String(name).toUpperCase() === "MULTI") {
+    clientsWithRefusedMulti.add(client);
+    queueMicrotask(() => clientsWithRefusedMulti.delete(client));
+  }
+  if (clientsWithRefusedMulti.has(client)) {
+    throw new TypeError("use multi()...exec(): after a reconnection, separate commands would run outside MULTI");
+  }
+}
+
 // Names the last known node while no monitor answers. A deposed primary refuses commands.
 class FallbackConnector extends SentinelConnector {
   #lastResult;
@@ -138,9 +150,7 @@ class FailoverClient extends Redis {
 
   sendCommand(command, pipeline) {
     const name = command.name.toLowerCase();
-    if (name === "multi" && !pipeline) {
-      throw new Error("use multi()...exec(): after a reconnection, separate commands would run outside MULTI");
-    }
+    if (!pipeline) refuseSeparateTransaction(this, [name]);
     // Otherwise ioredis queues the command, and calls this again on the next connection.
     if (this.status === "ready" && this.stream.writable) {
       this.#guardWatch(name);
@@ -241,18 +251,6 @@ export function isRetryable(error) {
 function decodeReply(reply) {
   if (Array.isArray(reply)) return reply.map(decodeReply);
   return Buffer.isBuffer(reply) && isUtf8(reply) ? reply.toString() : reply;
-}
-
-// A caller that does not await a MULTI sends the rest of its transaction before the next microtask.
-const clientsWithRefusedMulti = new WeakSet();
-function refuseSeparateTransaction(client, [name]) {
-  if (String(name).toUpperCase() === "MULTI") {
-    clientsWithRefusedMulti.add(client);
-    queueMicrotask(() => clientsWithRefusedMulti.delete(client));
-  }
-  if (clientsWithRefusedMulti.has(client)) {
-    throw new TypeError("use the client's multi(): after a reconnection, separate commands would run outside MULTI");
-  }
 }
 
 // Repeats an idempotent command until its reply is final. After the timeout, the outcome is unknown.

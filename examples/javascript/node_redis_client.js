@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { AbortReadError, ErrorReply, RESP_TYPES, RedisClient, TimeoutError, TimeoutReadError } from "redis";
 import {
   MONITOR_TIMEOUT_MS, NODE_TIMEOUT_MS, RETRY_INTERVAL_MS, SERVICE_NAME, credentials, enableResetOnClose,
-  killPreviousConnection, killUnansweredConnections, monitors, tls, trackReply,
+  killPreviousConnection, killUnansweredConnections, monitors, refuseSeparateTransaction, tls, trackReply,
 } from "./client.js";
 
 const FAILOVER_CHECK_INTERVAL_MS = 500; // While a request has no reply.
@@ -107,13 +107,11 @@ export class PrimaryConnection {
   }
 
   // Throws for MULTI synchronously, so that a caller that does not await it sends no further command.
+  // For a transaction, use multi() of the result of getClient().
   callBuffer(...command) {
-    const name = getName(command);
-    if (name === "MULTI") {
-      throw new TypeError("use getClient() and multi(): after a reconnection, separate commands would run outside MULTI");
-    }
+    refuseSeparateTransaction(this, command);
     return this.getClient().then((client) => {
-      this.#hasWatch ||= name === "WATCH";
+      this.#hasWatch ||= getName(command) === "WATCH";
       return client.sendCommand(command.map((word) => (Buffer.isBuffer(word) ? word : String(word))));
     });
   }

@@ -45,14 +45,13 @@ groups:
       - record: sitelog:writes_stopped_seconds:1m
         expr: >
           5 * count_over_time((count by (job) (sitelog:up) unless count by (job) (sitelog_node_writable == 1))[1m:5s])
-      # One outage changes the job's state at most twice. Failed scrapes do too, so the nodes' or the monitors' series
+      # One outage changes the job's state at most twice. Failed scrapes do too, so the nodes' own series
       # must show more than one switchover: three changes, or two changes to writable.
       - record: sitelog:outages_recur:1m
         expr: >
           changes((max by (job) (sitelog_node_writable) or 0 * count by (job) (sitelog:up))[1m:5s]) > 2
           and (sum by (job) (changes(sitelog_node_writable[1m])) > 2
-               or sum by (job) (changes(sitelog_node_writable[1m]) - resets(sitelog_node_writable[1m])) > 1
-               or changes((max by (job) (sitelog_cluster_writable and sitelog_monitor_active == 1))[1m:5s]) > 2)
+               or sum by (job) (changes(sitelog_node_writable[1m]) - resets(sitelog_node_writable[1m])) > 1)
 
       # Behind a saturated link, the primary is writable for about 2 s after each acknowledgement. A slow scrape
       # repeats one sample, so the sum applies only to recurring outages, and to one that has fired the alert.

@@ -36,6 +36,8 @@ Result<QuarantinedLog> QuarantinedLog::open(env::FileSystem& file_system,
 std::vector<Frame> QuarantinedLog::read_next_frames(const Frame& last_frame, std::size_t max_bytes,
                                                     bool should_retry) {
   for (auto& [suffix, cut] : cuts_) {
+    // Nothing follows in these files, and the copy of `last_frame` can share the damaged sector.
+    if (last_frame.get_end_lsn() == cut.damaged_lsn) continue;
     std::vector<Frame> copies;
     if (!read_frames(cut, last_frame.get_lsn(), /*max_bytes=*/0, should_retry, copies)) return {};
     if (copies.empty() || copies.front().get_bytes().get_view() != last_frame.get_bytes().get_view())

@@ -772,6 +772,7 @@ def test_node_redis_refuses_a_separate_multi(shared_cluster, start_javascript):
         } catch (error) {
           console.log(error.name);
         }
+        await new Promise(setImmediate); // The rest of that tick is refused too.
         console.log(await runWithRetry(primary, ["EXISTS", "separate:debit"]));
     """).finish() == ["TypeError", "OK", "TypeError", "0"]
 
@@ -784,10 +785,13 @@ def test_refused_multi_stops_the_commands_of_the_same_tick(shared_cluster, start
         const key = `same-tick:${{process.pid}}`;
         await runWithRetry(primary, ["PING"]);
         const commands = [["MULTI"], ["SET", key, 1], ["EXEC"]];
-        const results = await Promise.allSettled(commands.map((words) => runWithRetry(primary, words, 1000)));
-        console.log(results.map(({{ reason }}) => reason?.name).join());
+        for (const send of [(words) => runWithRetry(primary, words, 1000),
+                            async (words) => primary.callBuffer(...words)]) {{
+          const results = await Promise.allSettled(commands.map(send));
+          console.log(results.map(({{ reason }}) => reason?.name).join());
+        }}
         console.log(await runWithRetry(primary, ["EXISTS", key]));
-    """).finish() == ["TypeError,TypeError,TypeError", "0"]
+    """).finish() == ["TypeError,TypeError,TypeError"] * 2 + ["0"]
 
 
 def test_redis_py_refuses_multi_and_watch_outside_a_pipeline(run_python):

@@ -12,6 +12,7 @@ import pytest
 
 from .support.cluster import MAIN_STANDBYS, NODES, REPOSITORY_ROOT
 from .support.http import fetch_metrics, fetch_path
+from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
 
 ALERTS_PATH = REPOSITORY_ROOT / "examples/prometheus/alerts.yml"
@@ -43,6 +44,11 @@ def test_example_alerts_pass_their_unit_tests():
 
 def test_two_failovers_in_a_row_fire_the_alert_on_stopped_writes():
     run_promtool("test", "rules", REPOSITORY_ROOT / "tests/integration/two_failovers_alerts_test.yml")
+
+
+def test_failover_and_hung_successor_fire_the_alert_on_stopped_writes():
+    with expect_known_bug("failover-and-pause-miss-writes-stopped-alert"):
+        run_promtool("test", "rules", REPOSITORY_ROOT / "tests/integration/hung_successor_alerts_test.yml")
 
 
 def test_metrics_are_valid_documented_and_cover_the_alerts(shared_cluster):

@@ -68,6 +68,13 @@ TEST_F(QuarantinedLogTest, DoesNotReadTheFrameAtTheCut) {
   EXPECT_EQ(file_system_.get_read_byte_count(), read_byte_count);
 }
 
+TEST_F(QuarantinedLogTest, DoesNotReadTheFrameBeforeTheCut) {
+  QuarantinedLog log = get_or_throw(QuarantinedLog::open(file_system_, "log"));
+  const std::uint64_t read_byte_count = file_system_.get_read_byte_count();
+  EXPECT_TRUE(log.read_next_frames(make_original_frame(1), 10 * kKiB, /*should_retry=*/true).empty());
+  EXPECT_EQ(file_system_.get_read_byte_count(), read_byte_count);
+}
+
 TEST_F(QuarantinedLogTest, StopsReadingAFrameThatHasFailedTwice) {
   file_system_.make_block_unreadable("log/" + format_segment_name({}) + ".damaged-at-2000",
                                      2 * env::kBlockBytes);

@@ -148,4 +148,6 @@ Each was checked by a model-labelled tester who wrote none of them, mostly by re
 | `SlowPrefetchIsNotRepeatedWhileTransfersWait` was deleted | Right, because it asserted a withdrawn refusal. Its replacement allows three attempts, and does not check the delay of other writes |
 | The node-redis test lost its transaction of one tick | Less strict, and it hid [a bug](bug-node-redis-refused-multi-runs-rest.md). A new test restores it |
 | The tests of slow saves also slow the flushes, and three unit tests have more waits | As strict. The first lost the case of a disk that was fast, which hid [a bug](bug-stale-flush-time-keeps-primary-that-cannot-commit.md) and has a new test |
+| `test_node_redis_refuses_a_separate_multi` waits a tick before its last read | As strict that nothing commits. A command directly after a synchronous `catch` is now refused on purpose |
+| `RetryReadsTheFrameAtTheCutOnceItIsIntact` and the alert's case of a hung successor became expected failures | **Weaker, and the old tests were right.** Their fixes were undone, and both bugs are open |
 | The reproductions of [the repair of every store](bug-store-repair-leaves-others-corrupt.md), and of [an exit inside `MULTI`](bug-node-redis-disconnect-splits-transaction.md) | The first follows the manual's old steps, and the second ignores a refusal, so both still report their bug. Replacements pass, and the first is stricter |

@@ -150,6 +150,10 @@ class FailoverClient extends Redis {
 
   sendCommand(command, pipeline) {
     const name = command.name.toLowerCase();
+    if (!pipeline && name === "multi" && this.options.enableAutoPipelining) {
+      this.options.enableAutoPipelining = false; // It would defer the rest of this tick past the guard.
+      queueMicrotask(() => (this.options.enableAutoPipelining = true));
+    }
     if (!pipeline) refuseSeparateTransaction(this, [name]);
     // Otherwise ioredis queues the command, and calls this again on the next connection.
     if (this.status === "ready" && this.stream.writable) {

@@ -777,7 +777,10 @@ def test_node_redis_refuses_a_separate_multi(shared_cluster, start_javascript):
     """).finish() == ["TypeError", "OK", "TypeError", "0"]
 
 
-@pytest.mark.parametrize("client_expression", ["connectPrimary()", "new PrimaryConnection()"])
+@pytest.mark.parametrize("client_expression", [
+    "connectPrimary()", "connectPrimary().duplicate({ enableAutoPipelining: true })",
+    "new PrimaryConnection()",
+])
 def test_refused_multi_stops_the_commands_of_the_same_tick(shared_cluster, start_javascript,
                                                            client_expression):
     assert start_javascript(shared_cluster, NODE_REDIS_IMPORT + f"""

@@ -29,3 +29,5 @@ destroyed, are stopped.
 
 **Tests.** `test_forced_promotion_is_refused_while_the_command_reaches_the_primary` and `OperationTest.ForcedPromotionIsRefusedWhileAnyProcessReachesThePrimary`.
 `test_primary_that_nothing_reaches_confirms_nothing_after_a_forced_promotion` shows execution B, and is expected to fail.
+
+**Review.** A model-labelled review, by reading, agrees only for this design. A lease of the primary, which `promote` waits out, would fix it, but commits would then need etcd.

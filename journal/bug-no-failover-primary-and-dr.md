@@ -24,3 +24,5 @@ If `dr` fails earlier, the primary freezes its commit LSN on the local standbys,
 `ANY 1 OF local AND ANY 1 OF remote`. A mark that the primary is idle helps only an idle cluster.
 
 **Test.** `test_failover_after_primary_and_dr_crash_together` requires that `status` names the three nodes, and is expected to fail at its last assertion.
+
+**Review.** A model-labelled review, by reading, agrees that no fix is possible.

@@ -24,3 +24,5 @@ acknowledgement, so under load the note is never there, and after a pause `recei
 the log reaches that limit. The level `flushed`, the default, has no such wait.
 
 **Test.** `test_failover_after_primary_and_received_standbys_crash_together` requires that `status` names the three nodes and says why the running ones are suspect, and is expected to fail at its last assertion.
+
+**Review.** A model-labelled review, by reading, agrees for a power loss. After a crash of the process alone, frames in shared memory could be trusted while `boot_id` is unchanged. That was not tried.

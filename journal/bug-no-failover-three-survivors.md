@@ -27,3 +27,5 @@ three disks still hold X. No timeout helps, because the executions stay equal wh
   gets that with `ANY 3 OF standbys AND ANY 1 OF remote`.
 
 **Test.** `test_failover_with_three_survivors` requires that `status` names the three nodes, and is expected to fail at its last assertion.
+
+**Review.** A model-labelled review, by reading, agrees that no fix is possible.

@@ -29,3 +29,5 @@ etcd and every returning disk are the same in both. In execution 2, only M has t
 A monitor that survives the power loss avoids the wait.
 
 **Test.** `test_writes_resume_after_a_power_loss_that_destroys_one_of_three_nodes` is expected to fail.
+
+**Review.** A model-labelled review, by reading, agrees as long as an undetectable rollback of a disk must be tolerated.

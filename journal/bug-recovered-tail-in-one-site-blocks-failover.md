@@ -15,3 +15,5 @@ To promote `main` without it would give that transfer two outcomes, so only the 
 `main` would then hold every frame that `dr` does, unless `main1` is the node that stays away, but each commit would wait for two flushes in a row.
 
 **Test.** `test_failover_after_the_only_site_with_a_recovered_tail_is_lost` is expected to fail.
+
+**Review.** A model-labelled review, by reading, agrees only for this design. A flush on the primary before it sends would fix the reproduction, at a cost in latency. That was not tried.

@@ -14,3 +14,5 @@ activated a new epoch, and then have started from snapshots taken before the fen
 **What changed.** The refusal and `docs/guarantees.md` now say that a standby that has restarted needs a monitor.
 
 **Test.** `test_restarted_witnesses_end_a_freeze_without_a_monitor` is expected to fail.
+
+**Review.** A model-labelled review, by reading, **disagrees** that the wait is necessary if the witnesses restart in turn: the others could save the admission of each. That was not tried.

@@ -19,3 +19,5 @@ A last message from a stopping process would cover shutdowns, but no crash. A pr
 **Avoidance.** Empty a node's data directory instead of restoring a snapshot of its disk.
 
 **Test.** `RollbackBehindARejectingFirewallLosesNoWrite` is skipped while it shows the loss.
+
+**Review.** A model-labelled review, by reading, **disagrees** that this cannot be fixed. A recovery that waits in more cases ends the loss, so it is a risk that was accepted to keep ordinary failovers.

@@ -14,3 +14,5 @@ and three simulator tests failed. The two runs differ in nothing that a survivor
 **Avoidance.** Empty a node's data directory instead of restoring a snapshot of its disk.
 
 **Test.** `RollbackOfTwoDisksLosesNoWrite` is skipped while it shows the loss.
+
+**Review.** A model-labelled review, by reading, **disagrees** that this cannot be fixed. A recovery that waits in more cases ends the loss, so it is a risk that was accepted to keep ordinary failovers.

@@ -52,3 +52,5 @@ the run without a rollback leaves the same bytes. A refusal in both ends only wh
 **Tests.** `test_rebuild_states_and_records_a_possible_loss` in `tests/integration/test_etcd_loss.py` checks the statement and the record; its
 last assertion, that the transfer is present, is an expected failure. `RebuiltHistoryTest.RecordsTheMembersWithoutData` and
 `KeepsTheStartCountsOfRestartedNodes`.
+
+**Review.** A model-labelled review, by reading, agrees that no fix is possible if the monitors have restarted too, as in the test.

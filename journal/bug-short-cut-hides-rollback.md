@@ -15,3 +15,5 @@
 **Avoidance.** Empty a node's data directory instead of restoring a snapshot of its disk.
 
 **Tests.** `RollbackBehindAShortCutLosesNoWrite` is skipped while it shows the loss. `SilentRebootThatEndsJustAfterTheLossOfASiteDoesNotBlockAFailover` is the other run.
+
+**Review.** A model-labelled review, by reading, **disagrees** that this cannot be fixed. A recovery that waits in more cases ends the loss, so it is a risk that was accepted to keep ordinary failovers.

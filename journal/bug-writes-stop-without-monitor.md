@@ -31,3 +31,5 @@ A lease for the primary would make safety depend on clocks, and would stop commi
 active to register dr1". An empty node rejects its peers, which the primary cannot tell from a cut, so the refusal names both causes.
 
 **Test.** `test_writes_resume_without_monitor` runs the four cases, requires that refusal, and is expected to fail at its last assertion.
+
+**Review.** A model-labelled review, by reading, agrees only if etcd is unreachable too. Nodes that use etcd directly could end all four waits. That was not tried.

@@ -6,8 +6,8 @@
 
 **Cause.** Auto-pipelining sent it later, in a pipeline, which the guard does not check.
 
-**Fix.** A refused `MULTI` turns auto-pipelining off until the next microtask.
+**Fix.** A `MULTI` that the client refuses turns auto-pipelining off until the next microtask.
 
-**Cost.** None.
+**Cost.** A `duplicate()` in that tick stays without auto-pipelining. [Two routes](bug-refused-multi-runs-explicit-pipeline.md) remain.
 
 **Test.** `test_refused_multi_stops_the_commands_of_the_same_tick`.

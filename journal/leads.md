@@ -28,6 +28,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |
 | Two parallel backups during a rebuild waited about 60 s for their sources' checkpoints (one run) | `backup` |
 | A recovery just after the monitors' start chose a corrupt node over the repaired one, which was not yet connected to any standby | `Recovery` |
+| With ioredis's auto-pipelining, `call("Multi")` in mixed case hangs the client, and a `Buffer` as a command's name ends the process | `examples/` |
 | A source counted as damaged for 90 s after its read error had ended (one run) | `LogRepairer` |
 
 ## Failed fault runs

@@ -797,6 +797,21 @@ def test_refused_multi_stops_the_commands_of_the_same_tick(shared_cluster, start
     """).finish() == ["TypeError,TypeError,TypeError"] * 2 + ["0"]
 
 
+@pytest.mark.parametrize("write_expression", [
+    'primary.pipeline().set(key, 1).exec()', 'primary.set(key, 1)',
+], ids=["explicit", "automatic"])
+def test_refused_multi_stops_a_pipeline_of_the_same_tick(shared_cluster, start_javascript, write_expression):
+    lines = start_javascript(shared_cluster, f"""
+        const primary = connectPrimary().duplicate({{ enableAutoPipelining: true }});
+        const key = `pipelined:${{process.pid}}`;
+        await runWithRetry(primary, ["PING"]);
+        await Promise.allSettled([runWithRetry(primary, ["MULTI"]), (async () => {write_expression})()]);
+        console.log(await runWithRetry(primary, ["EXISTS", key]));
+    """).finish()
+    with expect_known_bug("refused-multi-runs-explicit-pipeline", is_strict=False):
+        assert lines == ["0"]
+
+
 def test_redis_py_refuses_multi_and_watch_outside_a_pipeline(run_python):
     assert run_python("""
 async def main():

@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(sitelog VERSION 0.3.0 LANGUAGES C CXX)
+project(sitelog VERSION 0.4.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -11,10 +11,14 @@ endif()
 set(CMAKE_CXX_FLAGS_RELWITHDEBINFO "-O2 -g1 -DNDEBUG")
 
 option(SITELOG_BUILD_TESTS "Build the tests, the simulator and the microbenchmarks" ON)
+option(SITELOG_LINK_TIME_OPTIMIZATION "Optimize the executor at link time; OFF shortens each link" ON)
 set(SITELOG_SANITIZER "" CACHE STRING "Argument of -fsanitize, such as address,undefined or thread")
 
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -fno-omit-frame-pointer)
-add_compile_definitions(SITELOG_VERSION="${PROJECT_VERSION}")
+add_compile_definitions(SITELOG_VERSION="${PROJECT_VERSION}" _FILE_OFFSET_BITS=64)
+# net/asio.cpp compiles Asio's non-template code once, instead of in every translation unit. Without the last
+# definition Asio 1.22 decides from the include order, and one file then frees what another got from new.
+add_compile_definitions(ASIO_SEPARATE_COMPILATION ASIO_NO_DEPRECATED ASIO_HAS_STD_ALIGNED_ALLOC=1)
 if(SITELOG_SANITIZER)
   # Instrumentation causes false warnings, which the ordinary build checks for anyway.
   add_compile_options(-fsanitize=${SITELOG_SANITIZER} -fno-sanitize-recover=all -O1 -w)
@@ -24,6 +28,7 @@ endif()
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 include(cmake/commit_path.cmake)
+include(cmake/build_speed.cmake)
 
 # A module may depend only on modules that are listed before it.
 add_module(base DEPENDS fmt::fmt spdlog::spdlog tl::expected Threads::Threads PkgConfig::xxhash)
@@ -50,6 +55,7 @@ add_module(tools/local_cluster DEPENDS sitelog_monitor)
 file(GLOB cli_sources CONFIGURE_DEPENDS src/tools/cli/*.cpp)
 add_executable(sitelog ${cli_sources})
 target_link_libraries(sitelog PRIVATE sitelog_http sitelog_backup sitelog_bench sitelog_local_cluster CLI11::CLI11)
+use_precompiled_headers(sitelog network)
 if(NOT SITELOG_SANITIZER)
   target_link_libraries(sitelog PRIVATE PkgConfig::jemalloc)
 endif()

@@ -4,7 +4,7 @@ file(GLOB ledger_sources CONFIGURE_DEPENDS src/ledger/*.cpp)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   add_compile_options(-mprfchw)  # For prefetch_for_writing. GCC inlines only between files with equal -m options.
 endif()
-if(SITELOG_SANITIZER)
+if(SITELOG_SANITIZER OR NOT SITELOG_LINK_TIME_OPTIMIZATION)
   return()
 endif()
 set_source_files_properties(

@@ -16,7 +16,7 @@ namespace sitelog::net {
 
 enum class FrameKind : std::uint32_t;
 
-inline constexpr std::uint32_t kProtocolVersion = 4;
+inline constexpr std::uint32_t kProtocolVersion = 5;
 
 // One end of a connection.
 struct PeerIdentity {

@@ -32,6 +32,3 @@ endfunction()
 
 add_precompiled_headers(base ${base_headers})
 add_precompiled_headers(network ${base_headers} ${network_headers})
-if(SITELOG_BUILD_TESTS)
-  add_precompiled_headers(test ${base_headers} <gmock/gmock.h> <gtest/gtest.h>)
-endif()

@@ -1,5 +1,5 @@
 # The executor's files are optimized together at link time, which gains more than a tenth of its throughput
-# (journal/executor-throughput.md).
+# (journal/decisions/executor-throughput.md).
 file(GLOB ledger_sources CONFIGURE_DEPENDS src/ledger/*.cpp)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   add_compile_options(-mprfchw)  # For prefetch_for_writing. GCC inlines only between files with equal -m options.

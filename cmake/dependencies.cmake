@@ -15,7 +15,7 @@ find_library(liburing_archive liburing.a REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
-# The shared library calls __tls_get_addr for each key that a merge or a scan compares (journal/account-table.md).
+# The shared library calls __tls_get_addr for each key that a merge or a scan compares (journal/decisions/account-table.md).
 # ThreadSanitizer can ignore uninstrumented code only in a shared library.
 set(rocksdb_library RocksDB::rocksdb)
 if(SITELOG_SANITIZER)

@@ -1,5 +1,5 @@
 // Tells the CPU scheduler which threads a commit waits for. Linux may queue a woken thread behind a running
-// one for several timer ticks, even while other cores are idle. See journal/thread-scheduling.md.
+// one for several timer ticks, even while other cores are idle. See journal/decisions/thread-scheduling.md.
 //
 // Both functions act on the calling thread and on the threads that it starts later. They need no privilege,
 // leave a real-time or idle policy that an operator chose, and ignore a refusal: only speed depends on them.

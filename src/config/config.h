@@ -84,7 +84,7 @@ struct ReplicationConfig {
   std::string congestion_control;
   // LZ4 between sites: a third of the bytes for XML payloads, and no gain for random ones. Off because it
   // adds about 0.2 cores to the thread that commits, and under TLS reveals how well payloads compress. Turn
-  // it on if payloads are text and the link is the limit. See journal/link-bandwidth.md.
+  // it on if payloads are text and the link is the limit. See journal/decisions/link-bandwidth.md.
   bool compression = false;
 };
 
@@ -93,7 +93,7 @@ enum class PayloadStorage : std::uint8_t { kBlob, kLog };
 struct StorageConfig {
   // kBlob lets a node delete old segments, and puts the payloads into store checkpoints. It is off because it
   // writes each payload twice and costs about 17 us of CPU per transfer on each node. Turn it on if the log's
-  // volume must stay small and the store's is large. See journal/payload-storage.md.
+  // volume must stay small and the store's is large. See journal/decisions/payload-storage.md.
   PayloadStorage payload_storage = PayloadStorage::kLog;
   std::optional<Duration> payload_retention;  // Unset keeps payloads forever.
   std::uint64_t segment_bytes = 64 * kMiB;
@@ -107,19 +107,20 @@ struct StorageConfig {
       16 * kMiB;  // Bytes of log that are verified per second; 0 disables the scrubber.
   Duration scrub_interval = std::chrono::hours(24);  // The least time between the starts of two passes.
   // Reads the store with O_DIRECT, which halves the bytes of a cache miss. Off because spare RAM then caches
-  // nothing. Turn it on when the rows in use far exceed RAM (journal/cold-reads.md).
+  // nothing. Turn it on when the rows in use far exceed RAM (journal/decisions/cold-reads.md).
   bool direct_reads = false;
 };
 
 struct ClientConfig {
   unsigned io_thread_count = 0;  // 0 selects it from the usable cores.
   // Each thread loads the keys of up to four writes at once, so this bounds the reads in the disk's queue.
-  // Raise it if the disk is not saturated while writes wait for reads. See journal/cold-reads.md.
+  // Raise it if the disk is not saturated while writes wait for reads. See journal/decisions/cold-reads.md.
   unsigned prefetch_thread_count = 32;
   unsigned max_connection_count = 16384;
   // The least time between two frames that are not full. It bounds the sends, flushes and acknowledgements
   // per second, and adds half its length to the mean latency. At 40,000/s, 250us saves 0.2 cores on the
-  // primary. Off because it costs 0.15 ms; turn it on if cores are scarce. See journal/client-path.md.
+  // primary. Off because it costs 0.15 ms; turn it on if cores are scarce. See
+  // journal/decisions/client-path.md.
   Duration frame_interval{};
 };
 

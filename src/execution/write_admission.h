@@ -1,5 +1,5 @@
 // Keeps connections with deep pipelines or large writes from delaying the others. No I/O, no clock.
-// journal/write-admission.md has the reasons for the constants.
+// journal/decisions/write-admission.md has the reasons for the constants.
 #pragma once
 
 #include <atomic>

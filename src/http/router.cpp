@@ -40,7 +40,7 @@ class MemoryStream final : public httplib::Stream {
 }  // namespace
 
 // cpp-httplib parses and formats. Its own listener is unused, because that spends a thread on each
-// connection and bounds neither a request's size nor its duration (journal/visibility.md).
+// connection and bounds neither a request's size nor its duration (journal/decisions/visibility.md).
 class Router::Processor final : private httplib::Server {
  public:
   Processor(Routes routes, std::stop_token stop_token)

@@ -82,7 +82,8 @@ bool has_equal_payload(const Transfer& first, const Command& retry) {
 
 }  // namespace
 
-// Inlining everything keeps the versions and accounts in registers (journal/executor-throughput.md).
+// Inlining everything keeps the versions and accounts in registers
+// (journal/decisions/executor-throughput.md).
 [[gnu::flatten]] Reply execute_transfer(const Command& command, Execution& execution) {
   Transfer transfer = make_transfer(command, execution);
   if (const store::Version version = execution.get_version(kIdIndex); version.value) {

@@ -28,18 +28,18 @@ struct LogOptions {
   // The preallocated size of a segment. Frames never span segments, so a large frame extends its file.
   std::uint64_t segment_bytes = 64 * kMiB;
   // The most that is written between two syncs, and so the window that a power loss can tear. A multiple
-  // of kBlockBytes. Only a catch-up writes this much (journal/catch-up.md). Lowering it would make the torn
-  // write of an earlier version look like damage.
+  // of kBlockBytes. Only a catch-up writes this much (journal/decisions/catch-up.md). Lowering it would make
+  // the torn write of an earlier version look like damage.
   std::uint64_t max_write_bytes = 8 * kMiB;
   // Flushed frames that stay in memory. Unflushed frames always do; the caller bounds those.
   std::uint64_t cache_bytes = 64 * kMiB;
   std::size_t max_open_segment_count = 128;
   // While writes are small, one that enters fresh space also writes this many zeros (at most
-  // max_write_bytes), so that the next few syncs change no metadata. See journal/log-write-path.md.
+  // max_write_bytes), so that the next few syncs change no metadata. See journal/decisions/log-write-path.md.
   std::uint64_t prewrite_bytes = 256 * kKiB;
   // Log::open keeps the log that follows damage below `scan_from_lsn`, and reports that damage for repair.
   // It quarantines the log that follows any later damage.
-  // Only for an owner that calls repair_frames; any other needs the cut. See journal/log-repair.md.
+  // Only for an owner that calls repair_frames; any other needs the cut. See journal/decisions/log-repair.md.
   bool can_repair = false;
   // If set, recovery treats an unreadable block as damage while the file with this name in the log's
   // directory is readable.

@@ -14,7 +14,7 @@ namespace sitelog::log {
 std::size_t compute_spare_count(std::uint64_t byte_count, Duration duration, std::uint64_t segment_bytes);
 
 // Owns the threads that keep spare segments for about a second of log, so that no flush waits for the file
-// system to allocate one. Thread-safe. See journal/commit-stalls.md.
+// system to allocate one. Thread-safe. See journal/decisions/commit-stalls.md.
 class SegmentPreparer {
  public:
   static constexpr std::size_t kMaxSpareCount = 6;

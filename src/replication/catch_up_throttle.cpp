@@ -23,7 +23,8 @@ constexpr double kMaxDecreaseFactor = 0.95;
 constexpr double kBaselineLatencyStepFraction = 0.02;
 
 // The live load is an overload if the delay was too long at the minimum rate in this many of the last
-// intervals. A share of a third would also count the catch-up's own queue; see journal/standby-lag.md.
+// intervals. A share of a third would also count the catch-up's own queue; see
+// journal/decisions/standby-lag.md.
 constexpr std::size_t kMinOverloadIntervalCount = 20;
 constexpr std::size_t kOverloadWindowIntervalCount = 40;
 // After this long, the catch-up yields again to find out whether the overload remains.

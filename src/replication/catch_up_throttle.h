@@ -12,7 +12,7 @@ namespace sitelog::replication {
 
 // Makes catch-ups yield to commits. The primary measures the delay from an append to its commit, and lowers
 // the rate of every catch-up that commits do not wait for while that delay is above its usual value. So it
-// needs no knowledge of which disk, link or processor they share. See journal/catch-up-yielding.md.
+// needs no knowledge of which disk, link or processor they share. See journal/decisions/catch-up-yielding.md.
 class CatchUpThrottle {
  public:
   enum class Demand : std::uint8_t {

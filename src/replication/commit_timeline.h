@@ -7,7 +7,7 @@
 namespace sitelog::replication {
 
 // A standby that holds everything that was committed this long ago does not lag, whatever the byte count: a
-// longer route or a slow flush keeps megabytes in flight under load. See journal/standby-lag.md.
+// longer route or a slow flush keeps megabytes in flight under load. See journal/decisions/standby-lag.md.
 inline constexpr Duration kMaxCurrentDelay = 1s;
 
 // The commit LSN over the last kMaxCurrentDelay.

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kPlanInterval = 1ms;
 // A queue towards every site is in the primary's own host. Fewer frames then save packets: chunks,
-// acknowledgements and replies. See journal/replication-engine.md.
+// acknowledgements and replies. See journal/decisions/replication-engine.md.
 constexpr Duration kSaturatedFrameInterval = std::chrono::microseconds(700);
 // A chunk of this size is sent at once, because its bytes cost more than its system calls.
 constexpr std::uint64_t kFullBatchBytes = 128 * kKiB;

@@ -17,7 +17,7 @@ namespace sitelog::replication {
 //
 // One flow is used while it suffices, because that takes the fewest system calls and recovers fastest from a
 // lost packet. A queue activates all, and the slower half is then retired repeatedly while none forms. See
-// journal/replication-engine.md.
+// journal/decisions/replication-engine.md.
 class Path {
  public:
   struct Choice {

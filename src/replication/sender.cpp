@@ -10,7 +10,7 @@ namespace {
 using enum ByteSource::Availability::State;
 
 // Reads bypass the page cache, so the kernel reads nothing ahead, but this node's flushes wait behind them
-// (journal/catch-up.md).
+// (journal/decisions/catch-up.md).
 constexpr std::size_t kMaxReadCount = 4;
 constexpr std::size_t kMaxUrgentReadCount = 12;
 // For each peer. A Receiver stays far below both.

@@ -50,7 +50,8 @@ SourceOrder make_source_order(std::span<const rule::Member> members, const Progr
 // never safety.
 //
 // What no holder in a site has crosses the link once. One receiver there, the relay, fetches it. The others
-// stream the relay's log as it arrives, or wait and then copy its checkpoint. See journal/site-relay.md.
+// stream the relay's log as it arrives, or wait and then copy its checkpoint. See
+// journal/decisions/site-relay.md.
 class SourceSelector {
  public:
   // A relay's rate is judged over at least this long.

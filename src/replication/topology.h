@@ -1,5 +1,5 @@
 // How new log reaches one site. It affects bandwidth and latency, never safety. See
-// journal/replication-engine.md.
+// journal/decisions/replication-engine.md.
 #pragma once
 
 #include <span>

@@ -72,7 +72,7 @@ std::optional<Applier::BatchPlan> Applier::plan_batch(const FrameMark& begin, bo
     end = frames.find_next_mark(begin.position.lsn);  // One large frame.
 
   // Copying costs several times as much as the rows, and only trimming waits for it, so a backlog defers it.
-  // See journal/standby-lag.md.
+  // See journal/decisions/standby-lag.md.
   const bool is_replay_behind = flushed_lsn_.load() - frames.get_replayed_lsn() > options_.apply_batch_bytes;
   const bool copies_payloads = !options_.keep_payloads_in_log && !is_batch_full && !is_replay_behind;
   const bool is_copy_due =

@@ -14,7 +14,7 @@ class Cache;
 namespace sitelog::store {
 
 // The most recently read payloads. The log is read with O_DIRECT, so the kernel caches none of them. An entry
-// is keyed by its whole PayloadReference and is never stale. Thread-safe. See journal/read-path.md.
+// is keyed by its whole PayloadReference and is never stale. Thread-safe. See journal/decisions/read-path.md.
 class PayloadCache {
  public:
   explicit PayloadCache(std::uint64_t max_bytes);

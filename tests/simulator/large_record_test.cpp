@@ -39,7 +39,7 @@ TEST_P(LargeRecordTest, RepeatedCopiesDoNotDelayTheNextFailover) {
   }
 }
 
-// Expected to fail: see journal/bug-repeated-records-delay-failover.md. One copy takes 4.5 s, which exceeds
+// Expected to fail: see journal/bugs/repeated-records-delay-failover.md. One copy takes 4.5 s, which exceeds
 // the resend interval. The claim and the activation need two copies, but a repeated one comes between them.
 TEST_P(LargeRecordTest, RepeatedCopiesDoNotDelayAFailoverOnAVerySlowLink) {
   set_monitor_link_rate(static_cast<double>(get_record().ByteSizeLong()) / 4.5);

@@ -197,7 +197,7 @@ TEST_P(SlowPrimaryTest, SuccessorThatWasHealthyIsReplacedAfterTheMonitorsPause) 
   pause_for("monitors", 20s);
   slow_disks(get_record().primary());
   if (!wait_for_new_epoch(20s))
-    GTEST_SKIP() << "known issue: journal/bug-paused-monitors-keep-slow-successor.md";
+    GTEST_SKIP() << "known issue: journal/bugs/paused-monitors-keep-slow-successor.md";
   EXPECT_THAT(get_last_cause(), HasSubstr("was slow"));
 }
 

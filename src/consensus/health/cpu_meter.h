@@ -19,7 +19,7 @@ struct CpuUsage {
 
 // Measures whether the core thread gets a CPU when it needs one. An overloaded thread runs all the time, and
 // a starved one waits. The lateness of the ticks samples the delay of an event, so the figures of a busy
-// primary and an idle standby are comparable. See journal/slow-primary.md.
+// primary and an idle standby are comparable. See journal/decisions/slow-primary.md.
 class CpuMeter {
  public:
   // Call it at the start of every tick, which is due kTickInterval after the start of the previous one.

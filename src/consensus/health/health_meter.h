@@ -13,7 +13,7 @@
 namespace sitelog::consensus {
 
 // Measures the delays that one node causes: its flushes, and the pauses of its process. Every node writes the
-// same log, so the figures of different nodes are comparable. See journal/slow-primary.md.
+// same log, so the figures of different nodes are comparable. See journal/decisions/slow-primary.md.
 //
 // On a primary it also times the standbys' quorum, and a wait for a flush counts as a stall only from the
 // moment at which the commit waited for nothing else.

@@ -11,7 +11,7 @@ namespace sitelog::consensus {
 bool replaces_slow_primary(const EpochEntry& entry);
 
 // Replaces a primary that is alive but itself delays commits, if a whole commit set of other nodes is clearly
-// better. See journal/slow-primary.md.
+// better. See journal/decisions/slow-primary.md.
 //
 // If the load is the cause, the next primary is slow too. So replacements back off exponentially: at once if
 // the current primary has never been healthy, and otherwise after a few in a row.

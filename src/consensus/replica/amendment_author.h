@@ -13,7 +13,7 @@
 namespace sitelog::consensus {
 
 // The primary's side of the Amendment: the three changes that it can make without etcd. Each rests on an
-// intersection with the nodes that report to a recovery. See journal/amendments.md.
+// intersection with the nodes that report to a recovery. See journal/decisions/amendments.md.
 //
 // Invariants: a voter is added, or a process admitted, only once a commit set has stored that. The standbys
 // confirm neither a write nor a read barrier until, for every freeze, half of its witnesses have stored its

@@ -14,7 +14,7 @@ namespace sitelog::consensus {
 //
 // It times one frame at a time. A member's slack is the shortest delay to a commit minus the shortest delay
 // to that member's flush. Minima are used because a flush interval does not raise them. See
-// journal/commit-latency.md.
+// journal/decisions/commit-latency.md.
 class FlushPacer {
  public:
   FlushPacer(std::size_t member_count, Duration max_interval);

@@ -98,7 +98,7 @@ class Primary {
   replication::CatchUpThrottle throttle_;
   // Freeing log as fast as a catch-up releases it can occupy a disk as much as the copy. So until it ends,
   // only `unawaited_nodes_`, which catch up without delaying commits, trim beyond this. See
-  // journal/catch-up-discards.md.
+  // journal/decisions/catch-up-discards.md.
   Lsn held_retain_lsn_ = Lsn::max();
   rule::NodeSet unawaited_nodes_ = 0;
   FlushPacer flush_pacer_;

@@ -1,4 +1,4 @@
-// TCP settings of the connections in a session. journal/link-packet-loss.md has the measurements.
+// TCP settings of the connections in a session. journal/decisions/link-packet-loss.md has the measurements.
 #pragma once
 
 #include <string>

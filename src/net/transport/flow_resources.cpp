@@ -7,7 +7,7 @@
 namespace sitelog::net {
 namespace {
 
-// See journal/executor-throughput.md and journal/commit-path-cpu.md.
+// See journal/decisions/executor-throughput.md and journal/decisions/commit-path-cpu.md.
 constexpr std::size_t kMinOffloadedBytes = 40 * kKiB;
 constexpr double kMaxInlineBytesPerSecond = 300e6;  // About a tenth of the event loop's time.
 constexpr Duration kMaxInlineBurst = 3ms;

@@ -65,7 +65,7 @@ void Peer::open_session(ConnectionList connections) {
     return;
   }
   for (std::size_t index = 0; index < connections.size(); ++index) {
-    // See journal/replication-engine.md.
+    // See journal/decisions/replication-engine.md.
     configure_peer_socket(
         connections[index]->get_stream().get_socket().native_handle(),
         index <= kLossTolerantFlowCount ? local_.replication.congestion_control : kUnpacedCongestionControl);

@@ -25,7 +25,7 @@ inline constexpr std::chrono::milliseconds kTickInterval{100};
 // It is below TCP's first SYN retransmission (1 s), so the time to reconnect after a cut does not depend on
 // the kernel's exponential backoff.
 inline constexpr unsigned kConnectTimeoutTicks = 7;
-// For each later step of a dial attempt. See journal/dial-timeouts.md.
+// For each later step of a dial attempt. See journal/decisions/dial-timeouts.md.
 inline constexpr unsigned kMinStepTimeoutTicks = 7;
 inline constexpr unsigned kMaxStepTimeoutTicks = 28;
 // A session's first connection waits this long for the handshakes of all the others.

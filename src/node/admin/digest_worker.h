@@ -1,4 +1,4 @@
-// A node's part of `sitelog verify`. journal/online-verification.md explains the two steps.
+// A node's part of `sitelog verify`. journal/decisions/online-verification.md explains the two steps.
 #pragma once
 
 #include <condition_variable>

@@ -12,7 +12,8 @@
 namespace sitelog::node {
 
 // Level-triggered epoll with a wake-up call. A readable socket costs one read, whereas Asio's edge-triggered
-// reactor adds a read that fails or an epoll_ctl (journal/client-path.md). Only wake is thread-safe.
+// reactor adds a read that fails or an epoll_ctl (journal/decisions/client-path.md). Only wake is
+// thread-safe.
 class Poller {
  public:
   Poller();  // Throws if the process has no free descriptors.

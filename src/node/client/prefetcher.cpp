@@ -10,7 +10,7 @@ namespace sitelog::node {
 namespace {
 
 // All reads of a job are in the disk's queue at once. With larger jobs, an overload fills that queue, the
-// log's writes wait behind it, and throughput collapses (journal/cold-reads.md).
+// log's writes wait behind it, and throughput collapses (journal/decisions/cold-reads.md).
 constexpr std::size_t kMaxJobRequestCount = 4;
 // Smaller sets are covered by the bytes that each request is charged for its keys.
 constexpr std::size_t kMinTrackedBytes = 16 * kKiB;

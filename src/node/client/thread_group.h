@@ -12,7 +12,7 @@ namespace sitelog::node {
 class IoThread;
 
 // Every I/O thread can serve every request, so a role decides only who waits for whom. A session moves to a
-// thread of the role that its current work needs (journal/request-isolation.md).
+// thread of the role that its current work needs (journal/decisions/request-isolation.md).
 enum class ThreadRole : std::uint8_t {
   kWrite,      // Small writes, and the small reads between them.
   kRead,       // Connections that have not written recently.

@@ -13,7 +13,7 @@
 namespace sitelog::node {
 
 // Flushes a standby's log on the core thread while a flush takes less time than the two wake-ups of handing
-// it to the LogWriter. See journal/commit-path-cpu.md.
+// it to the LogWriter. See journal/decisions/commit-path-cpu.md.
 //
 // A disk that stalls must not silence the node. So if a flush lasts longer than kTakeoverDelay, a backup
 // thread runs the core loop until that flush returns. Only one of the two threads uses the node's state at a

@@ -7,7 +7,7 @@
 namespace sitelog::node {
 
 // Frees the blocks of removed files in small steps. On a file system that is mounted with `discard`, freeing
-// a whole segment delays the log's flushes by about 10 ms (journal/catch-up.md). Not thread-safe.
+// a whole segment delays the log's flushes by about 10 ms (journal/decisions/catch-up.md). Not thread-safe.
 class SpaceReclaimer {
  public:
   SpaceReclaimer() = default;

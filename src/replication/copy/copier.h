@@ -5,7 +5,7 @@
 // 3. A rebuild follows the log until little is missing. Then the copy is opened and checked.
 //
 // A failure of any node repeats only a few chunks, unless the checkpoint itself is lost. See
-// journal/copy-engine.md.
+// journal/decisions/copy-engine.md.
 #pragma once
 
 #include "base/rate_meter.h"

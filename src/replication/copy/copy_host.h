@@ -47,7 +47,7 @@ struct CopyDisk {
   std::function<Result<>(const std::filesystem::path& path, const std::filesystem::path& extension)>
       verify_store_file;
   // The size of a write, and a multiple of env::kBlockBytes. A flush of the log queues behind each, and a
-  // delayed commit lowers the copy's rate limit. See journal/retention-and-rebuild.md.
+  // delayed commit lowers the copy's rate limit. See journal/decisions/retention-and-rebuild.md.
   std::uint64_t chunk_bytes = 256 * kKiB;
 };
 

@@ -1,4 +1,4 @@
-// Keeps the accounts in memory. journal/account-table.md has the design and the measurements.
+// Keeps the accounts in memory. journal/decisions/account-table.md has the design and the measurements.
 #pragma once
 
 #include <atomic>

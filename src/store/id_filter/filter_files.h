@@ -1,5 +1,5 @@
 // The stored copy of the transfer id filter. docs/store-format.md gives the layout, and
-// journal/transfer-id-lookup.md the reasons.
+// journal/decisions/transfer-id-lookup.md the reasons.
 #pragma once
 
 #include <mutex>

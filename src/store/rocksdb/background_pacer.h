@@ -1,4 +1,4 @@
-// Spreads compactions and scans over time. journal/merge-pacing.md has the measurements.
+// Spreads compactions and scans over time. journal/decisions/merge-pacing.md has the measurements.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // Turns RocksDB's garbage collection of blob files on only while they hold much garbage. While it is on,
-// every compaction copies the values that it meets, garbage or not. See journal/large-values.md.
+// every compaction copies the values that it meets, garbage or not. See journal/decisions/large-values.md.
 #pragma once
 
 #include <rocksdb/db.h>

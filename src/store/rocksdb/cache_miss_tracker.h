@@ -7,7 +7,7 @@ namespace sitelog::store {
 
 // Decides whether an IoMode::kOpportunistic lookup searches RocksDB's cache. A search that misses costs
 // nearly as much as the blocking lookup that repeats it, so while most keys miss, only a sample is searched.
-// See journal/cold-reads.md. Thread-safe: a lost update only changes the estimate.
+// See journal/decisions/cold-reads.md. Thread-safe: a lost update only changes the estimate.
 class CacheMissTracker {
  public:
   bool should_search_cache() {

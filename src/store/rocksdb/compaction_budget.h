@@ -13,8 +13,8 @@ namespace sitelog::store {
 
 // Defers each compaction whose inputs exceed the free disk space. Otherwise it would fill the disk, stop the
 // node's writes, and start again. RocksDB retries a deferred one every second. See
-// journal/large-databases.md. While space is plentiful, it also spreads out the deletion of a compaction's
-// inputs, which otherwise stalls the log's flushes (journal/commit-latency.md).
+// journal/decisions/large-databases.md. While space is plentiful, it also spreads out the deletion of a
+// compaction's inputs, which otherwise stalls the log's flushes (journal/decisions/commit-latency.md).
 class CompactionBudget {
  public:
   // `spare_bytes` is the free space beyond `reserved_bytes`.

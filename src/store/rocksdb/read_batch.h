@@ -1,4 +1,4 @@
-// Overlaps the disk reads of several RocksDB lookups on one thread. journal/cold-reads.md has the
+// Overlaps the disk reads of several RocksDB lookups on one thread. journal/decisions/cold-reads.md has the
 // measurements.
 #pragma once
 

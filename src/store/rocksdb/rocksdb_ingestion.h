@@ -1,5 +1,5 @@
 // Writes a large batch as one sorted file for each column family, bypassing the memtables and their flush.
-// journal/rocksdb-tuning.md compares the two paths.
+// journal/decisions/rocksdb-tuning.md compares the two paths.
 #pragma once
 
 #include <rocksdb/db.h>

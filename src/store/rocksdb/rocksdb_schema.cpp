@@ -102,7 +102,7 @@ rocksdb::ColumnFamilyOptions make_account_options(const rocksdb::ColumnFamilyOpt
   return family;
 }
 
-// Compactions then move only the keys of large values. See journal/large-values.md.
+// Compactions then move only the keys of large values. See journal/decisions/large-values.md.
 rocksdb::ColumnFamilyOptions make_key_value_options(rocksdb::ColumnFamilyOptions family,
                                                     const std::shared_ptr<rocksdb::Cache>& block_cache) {
   family.enable_blob_files = true;

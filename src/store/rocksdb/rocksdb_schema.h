@@ -1,4 +1,5 @@
-// The column families of the store and their tuning. journal/rocksdb-tuning.md has the measurements.
+// The column families of the store and their tuning. journal/decisions/rocksdb-tuning.md has the
+// measurements.
 #pragma once
 
 #include <rocksdb/db.h>

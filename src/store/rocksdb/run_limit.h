@@ -9,7 +9,7 @@ namespace sitelog::store {
 // RocksDB delays and then stops writes at a number of sorted runs that includes the inputs of running merges.
 // A merge of all accounts takes minutes, and its inputs alone can reach that number. This class raises a
 // column family's limits by those inputs, so that only the runs that no merge has taken can stop writes. See
-// journal/merge-write-stop.md. Not thread-safe.
+// journal/decisions/merge-write-stop.md. Not thread-safe.
 class RunLimit {
  public:
   // `family` uses universal compaction. It and `database` must outlive the object.

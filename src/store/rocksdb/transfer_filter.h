@@ -1,5 +1,5 @@
 // Keeps one in-memory filter over all stored transfer ids, so that the lookup of a new id does not search
-// RocksDB's sorted runs. journal/transfer-id-lookup.md has the measurements.
+// RocksDB's sorted runs. journal/decisions/transfer-id-lookup.md has the measurements.
 #pragma once
 
 #include <rocksdb/db.h>

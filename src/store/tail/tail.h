@@ -21,7 +21,8 @@ namespace sitelog::store {
 //
 // Three roles run concurrently. The writer (the executor or the replayer, never both) takes no lock except to
 // truncate or to grow the index. Readers hold a shared lock. The applier takes the lock exclusively to
-// advance the begin address; only then can the writer reuse the memory below it. See journal/tail.md.
+// advance the begin address; only then can the writer reuse the memory below it. See
+// journal/decisions/tail.md.
 class Tail {
  public:
   // A consistent view for any thread. Keep it short-lived, and do no I/O while it exists.

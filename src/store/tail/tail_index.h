@@ -14,7 +14,7 @@ namespace sitelog::store {
 std::uint64_t hash_key(Key key);
 
 // A hint that misses the TLB stalls until its page walk ends, and only adjacent hints overlap their walks. So
-// give this many at once rather than one for each lookup (journal/tail.md).
+// give this many at once rather than one for each lookup (journal/decisions/tail.md).
 inline constexpr std::size_t kHintBatchSize = 64;
 
 // An open-addressing table of cache-line buckets. A slot whose address is below the tail's begin address is

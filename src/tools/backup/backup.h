@@ -13,10 +13,11 @@ struct BackupOptions {
   std::string source;                       // Empty chooses a standby.
   std::optional<std::uint64_t> rate_limit;  // Bytes per second; 0 is no limit. Defaults to `catch_up_rate`.
   // Saves reading the whole directory. Off, because the new backup would share a damaged file unnoticed. Turn
-  // it on for frequent backups between verified ones. See journal/backup-and-restore.md.
+  // it on for frequent backups between verified ones. See journal/decisions/backup-and-restore.md.
   bool should_skip_verification = false;
   // Needs no primary, and does not wait for the source to catch up. Off, because the backup may then lack
-  // confirmed writes. Turn it on to save what is left during an outage. See journal/complete-copies.md.
+  // confirmed writes. Turn it on to save what is left during an outage. See
+  // journal/decisions/complete-copies.md.
   bool allows_stale = false;
 };
 

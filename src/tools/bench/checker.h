@@ -13,7 +13,8 @@ namespace sitelog::bench {
 // Balances are checked for the accounts with the lowest indexes, which are the hottest ones.
 inline constexpr std::uint64_t kMaxCheckedAccountCount = 250'000;
 
-// One request creates this many accounts, pipelined. MULTI is slower. See journal/load-generator.md.
+// One request creates this many accounts, pipelined. MULTI is slower. See
+// journal/decisions/load-generator.md.
 inline constexpr std::uint64_t kAccountsPerRequest = 128;
 
 // One thread's contribution to an account's expected balance, or the sum of all of them.

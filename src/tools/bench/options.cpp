@@ -18,7 +18,7 @@ constexpr double kMaxSeconds = 1e7;
 constexpr double kRequestsPerSecondPerThread = 20'000;
 constexpr double kConnectionsPerThread = 500;  // A TLS handshake takes milliseconds of CPU.
 // Above kMaxUnpipelinedRate, one system call per request would take CPU from a cluster on the same machine.
-// See journal/load-generator.md.
+// See journal/decisions/load-generator.md.
 constexpr double kMaxUnpipelinedRate = 200'000;
 constexpr double kPipelinedSendsPerSecond = 40'000;
 constexpr unsigned kMaxAutomaticThreadCount = 8;

@@ -48,7 +48,7 @@ struct Options {
   double drain_seconds = 30;  // After the schedule ends, requests may take this long to be confirmed.
   bool is_poisson = false;
   // Keeps the generator's own wake-ups out of the latency: 0.05 ms at p50. Off because each thread then uses
-  // a whole core; turn it on where cores are spare (journal/load-generator.md).
+  // a whole core; turn it on where cores are spare (journal/decisions/load-generator.md).
   bool is_busy_polling = false;
 
   WorkloadKind workload = WorkloadKind::kTransfer;

@@ -32,7 +32,7 @@ class Cluster {
   // Keeps the processes that this object starts in the caller's session. Linux's autogroups give each session
   // one share of the CPU, so only then do nice values apply between nodes. Use it to benchmark a busy
   // machine. It is off because its gain is within the noise, and a cluster then competes thread by thread
-  // with the caller's other work. See journal/scheduling-groups.md.
+  // with the caller's other work. See journal/decisions/scheduling-groups.md.
   void share_session() { is_session_shared_ = true; }
 
   // Starts every process that is not running and returns when the cluster is writable. If a process cannot

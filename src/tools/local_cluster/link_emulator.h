@@ -35,7 +35,7 @@ class LinkEmulator {
   void add_traffic_to(TrafficTable& traffic);
 
   // Forwards traffic until stop(). With `may_spin`, the thread polls instead of sleeping while traffic is
-  // heavy, because an idle virtual CPU wakes up late. See journal/link-emulator.md.
+  // heavy, because an idle virtual CPU wakes up late. See journal/decisions/link-emulator.md.
   void run(bool may_spin);
   void stop() { io_context_.stop(); }
 

@@ -24,7 +24,7 @@ struct Pipe {
 
 namespace {
 
-// journal/link-emulator.md compares splicing with copying.
+// journal/decisions/link-emulator.md compares splicing with copying.
 constexpr std::size_t kMinSpliceBytes = 8 * kKiB;
 // Linux shrinks new pipes once a user has 1,024, and several clusters may run at once.
 constexpr std::size_t kMaxPipeCount = 128;

@@ -116,7 +116,7 @@ TEST_F(DataEndTest, TornCatchUpWriteIsNoLossAndLeavesNoCopy) {
   EXPECT_THAT(get_or_throw(file_system_.list_directory("log")), testing::IsSubsetOf(old_names));
 }
 
-// Expected to fail: journal/bug-zeroed-marker-cuts-flushed-log.md.
+// Expected to fail: journal/bugs/zeroed-marker-cuts-flushed-log.md.
 TEST_F(DataEndTest, OpenReportsALossIfNoFrameAfterTheZerosRecordsTheFlush) {
   zero_sector_and_marker(2 * env::kSectorBytes);
   const log::OpenReport& report = reopen_log();

@@ -1,11 +1,0 @@
-# The copy of a torn tail kept expired payloads
-
-**Who found it.** A model-labelled tester of [the fix for a zeroed marker](bug-zeroed-marker-cuts-flushed-log.md), which added the copy. No release has it.
-
-**How it showed.** A power loss tore one write on a standby. After `payload_retention`, `TRANSFER.GET` answered `payload_expired`, but a file in `log/` still held the payload.
-
-**Cause.** Recovery copied a torn tail without a marker to a file that nothing removed or reported.
-
-**Fix and cost.** [Recovery makes no copy](bug-torn-tail-copy-fills-disk.md).
-
-**Test.** `DataEndTest.TornCatchUpWriteIsNoLossAndLeavesNoCopy`.

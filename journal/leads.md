@@ -1,67 +1,0 @@
-# Suspected bugs
-
-What model-labelled testers and fixers suspected, and nobody has reproduced. Unless it says otherwise, each comes from reading the code. Within a group, the worst is first.
-
-## Lost data or a wrong answer
-
-| Lead | Where |
-|---|---|
-| A report of log damage is forgotten if the node crashes within one tick of the failed read | `LogRepairer` |
-| `SitelogSiteLossUnprotected` resolved once after a rollback of etcd, with all nodes down and restarted monitors | `alerts.yml` |
-| A program that changes an argument array after `exec()`, in the same tick, commits part of the transaction (one run). `execute_command("WATCH key")` as one string passes the Python guard | `examples/` |
-
-## Hangs
-
-| Lead | Where |
-|---|---|
-| `site_loss_rule` does not apply to a site whose disks hang (documented, and required by `SiteWithOneIntactNodeIsNotLost`), nor while a standby that returned from a pause or a cut catches up | `PeerTable::is_node_lost` |
-| If every member has an unrepairable segment, a corrupt node waits for ever. | `ResetGuard` |
-| Under recurring stalls of over 1 s, a second replacement of a slow primary waits for the backoff of 10 minutes, and a standby's timer for a stalled rebuild restarts | `SlowPrimaryDetector` |
-| Statuses need about 10 KB/s on each connection, so a smaller share of a link would queue them | `NodeStatus` |
-| A crash of the primary between the end of a freeze and a standby's flush of the uncommitted tail can block the failover | `AmendmentAuthor` |
-| The fetch before a cut took 135 s for 11 MB at 3 Mbit/s. With equal logs, a corrupt `dr` node waits for one with a full disk | `ResetGuard` |
-| The second hold of `verify` fails a node whose disk calls take over 1 s, and the next `verify` is then often refused | `verify.cpp` |
-| A dial's limit for counting a refusal includes its name lookup, so a slow lookup of the primary's name delays the failover after a crash to `failure_timeout` | `DialAttempt` |
-| A stale monitor could make the examples close a good connection. A new ioredis client could inherit a dead shared subscription | `examples/` |
-| Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
-| One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
-| While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |
-| Two parallel backups during a rebuild waited about 60 s for their sources' checkpoints (one run) | `backup` |
-| A recovery just after the monitors' start chose a corrupt node over the repaired one, which was not yet connected to any standby | `Recovery` |
-| With ioredis's auto-pipelining, `call("Multi")` in mixed case hangs the client, and a `Buffer` as a command's name ends the process | `examples/` |
-| A source counted as damaged for 90 s after its read error had ended (one run) | `LogRepairer` |
-
-## Failed fault runs
-
-[Each](failed-fault-runs.md) has been examined. The one of `availability` was [a bug](bug-saturated-link-delays-recovery.md). The two failures of seed 31044 came from wrong checks, which were replaced.
-
-## Not tried
-
-- Payload expiry during the out-of-order copy of payloads.
-- Kept freezes without a monitor, and the limit of 32 freezes.
-- The transfer of an unopened node's log tail with a kill, a concurrent forced promotion or standbys at `received`. A forced promotion when damage hides the end of such a log. Owner files on real volumes.
-- `CLIENT KILL` after a backward step of the clock.
-- The package's units under systemd. They pass `systemd-analyze verify`.
-- go-redis 9, Jedis and Lettuce, which neither Debian 12 nor conda-forge has.
-- The manual repair of an unmounted volume. Inode exhaustion on XFS, real quotas, and `fsfreeze`.
-
-## Tried, and held
-
-- A corrupt standby keeps no slow primary in its role, because it [ranks below](bug-corrupt-primary-keeps-role.md) the intact ones.
-- A direct change of address to a file-level copy, while the old primary or standby was only paused, lost nothing (one run each): the copy is suspect. One during another operator's recovery was not tried.
-- `member add` under `ALL OF remote` moves the primary to `dr`, because only a primary there can commit before the new node has its copy. The dry run says so, and `switchover` returns it.
-- An old value after `DEL` and a restart did not show in two runs against an exact model, without the scrubber.
-- RocksDB 7.8.3's read-only open has no fault beyond its [reader of `MANIFEST`](bug-manifest-zeros-drop-flush.md).
-- Five recorded histories on 3 to 5 sites with 7 to 20 nodes, of over 600,000 operations, broke no promise on 0.2.0. Nor did 982,577 operations under the faults of the fixes to voters and freezes.
-- Seven recorded histories of 3.1 million operations and 355 epochs on b183086, with overlapping faults, power losses and continuous scrubbing, lost no write and showed no wrong value.
-- `AT RISK` showed falsely once during a switchover, and in none of 2,226 later samples. New variants of a hung verifier and of a blocked core thread held.
-- On dcc257d, three histories of 2.0 million replies and 332 trials of lasting partial faults lost no write. All 18 alerts fired on a real Prometheus over TLS, and seven `LOG.READ` consumers kept exact balances through 147 random faults.
-- On 5dc3fbb, three histories of 1.8 million replies and 200 epochs broke no promise, and 394,000 replies equalled an exact model through 40 faults. The etcd runbooks with `etcdctl`, a return to 0.2.0, and `CLIENT KILL` between users held.
-- The upgrade from 0.2.0 with TLS, and the package's contents. redis-py 7.4.0 and go-redis 5.2.9 in the failover sequences.
-- The runbook for a full etcd, a record of 200,000 epochs, 30 random upgrades from 0.1.0, and a power loss after 12 backups and 5 restores.
-
-## Tests that are narrower or stricter than the product
-
-- A [review of the changed tests](changed-tests.md) left four gaps. No test runs node-redis's `createSentinel`. ThreadSanitizer ignores races in callbacks from RocksDB. A node whose `/health` returns 200 may refuse `LOG.READ` for 30 s. The black box's background load pauses while its consumer lags.
-- Only the simulator, with its own model of `DiskProbe`, checks that a hung disk is noticed within the documented 3 s.
-- The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.

@@ -129,9 +129,9 @@ void Executor::execute_batch() {
     if (frame_builder_.is_open() && frame_builder_.get_byte_count() >= budget) break;
     if (batch_work_bytes_ >= kMaxBatchWorkBytes) {
       // The other connections go first, so that a pipeline of large requests cannot make them time out.
-      if (heavy_session_ != nullptr)
+      if (heavy_client_ != ClientHandle{})
         std::ranges::stable_partition(
-            queue_, [&](const Request* request) { return request->session != heavy_session_; });
+            queue_, [&](const Request* request) { return request->client != heavy_client_; });
       break;
     }
     if (count % kHintRequestCount == 0) hint_next_requests();
@@ -219,7 +219,7 @@ void Executor::record_work(const Request& request, const RunSummary& summary) {
   const std::size_t reply_bytes = std::min(summary.reply_bytes, get_max_reply_bytes(request));
   const std::size_t work_bytes = request.byte_count + reply_bytes;
   batch_work_bytes_ += work_bytes;
-  heavy_session_ = work_bytes > kMaxSmallRequestBytes ? request.session : nullptr;
+  heavy_client_ = work_bytes > kMaxSmallRequestBytes ? request.client : ClientHandle{};
   if (!request.is_exec || reply_bytes <= kMaxUnpacedReplyBytes) return;
   large_reply_end_time_ = std::max(large_reply_end_time_, now_) +
                           from_seconds(static_cast<double>(reply_bytes) / kLargeReplyBytesPerSecond);

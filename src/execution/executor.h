@@ -129,9 +129,9 @@ class Executor {
   log::FrameHeader frame_header_;  // Of the open frame.
   ReplyGate<HeldReply> reply_gate_;
   std::size_t held_reply_bytes_ = 0;
-  std::size_t batch_work_bytes_ = 0;              // The requests and replies of the current batch.
-  const node::Session* heavy_session_ = nullptr;  // Of the batch's last request, if that was large.
-  TimePoint large_reply_end_time_;  // When the large replies so far are due at kLargeReplyBytesPerSecond.
+  std::size_t batch_work_bytes_ = 0;  // The requests and replies of the current batch.
+  ClientHandle heavy_client_{};       // Of the batch's last request, if that was large.
+  TimePoint large_reply_end_time_;    // When the large replies so far are due at kLargeReplyBytesPerSecond.
   std::deque<StartedBarrier> started_barriers_;
   std::uint64_t completed_sequence_ = 0;
   std::uint64_t started_ticket_ = 0;  // The newest in this epoch, or one that completed in an earlier epoch.

@@ -14,11 +14,11 @@
 #include "ledger/scan.h"
 #include "store/read_set.h"
 
-namespace sitelog::node {
-class Session;
-}
-
 namespace sitelog::execution {
+
+// Identifies the client connection of a request among those that have requests. Only the request's owner
+// knows what the value means. 0 is no connection.
+enum class ClientHandle : std::uintptr_t {};
 
 // One command of a request. Only an EXEC has more or fewer than one.
 struct Step {
@@ -72,8 +72,8 @@ struct ReadState {
   std::optional<TimePoint> first_wait_time;
 };
 
-// Owned by its Session. While `stage` is kExecuting the core thread, and while it is kOnWorker a worker
-// thread, has exclusive use of every member but `stage`, `session` and the two byte counts.
+// Owned by its connection. While `stage` is kExecuting the core thread, and while it is kOnWorker a worker
+// thread, has exclusive use of every member but `stage`, `client` and the two byte counts.
 struct Request {
   enum class Kind : std::uint8_t {
     kReply,     // Answered when it was parsed.
@@ -133,7 +133,7 @@ struct Request {
   absl::InlinedVector<Step, 1> steps;
   Position expiry_position;  // Covers the expiry of each payload that a reply reports as expired.
 
-  node::Session* session = nullptr;                      // Only the owner dereferences it.
+  ClientHandle client{};
   std::size_t byte_count = 0;                            // Charged to the session while the request exists.
   std::size_t buffer_byte_count = 0;                     // The same, but charged as a buffer.
   const std::atomic<bool>* is_session_killed = nullptr;  // Set by CLIENT KILL on any thread.

@@ -29,9 +29,9 @@ bool SlicedWrite::start_write(Request& request) {
 }
 
 bool SlicedWrite::hold_request(Request& request) {
-  if (request.is_lone_ledger_write() && !sessions_.contains(request.session)) return false;
+  if (request.is_lone_ledger_write() && !clients_.contains(request.client)) return false;
   requests_.push_back(&request);
-  sessions_.insert(request.session);
+  clients_.insert(request.client);
   return true;
 }
 
@@ -57,7 +57,7 @@ void SlicedWrite::run_slice(std::deque<Request*>& queue) {
 void SlicedWrite::restore_requests(std::deque<Request*>& queue) {
   queue.insert(queue.begin(), requests_.begin(), requests_.end());
   requests_.clear();
-  sessions_.clear();
+  clients_.clear();
 }
 
 }  // namespace sitelog::execution

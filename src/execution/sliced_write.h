@@ -41,7 +41,7 @@ class SlicedWrite {
 
   store::Transaction transaction_;
   std::vector<Request*> requests_;             // The running write, then the requests that wait for it.
-  absl::flat_hash_set<const void*> sessions_;  // Of requests_.
+  absl::flat_hash_set<ClientHandle> clients_;  // Of requests_.
   std::uint32_t executed_key_count_ = 0;
   std::int64_t deleted_count_ = 0;
 };

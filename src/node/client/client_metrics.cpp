@@ -13,11 +13,10 @@ void ClientMetrics::add_confirmed_write(Duration latency) {
 }
 
 ClientMetrics& ClientMetrics::operator+=(const ClientMetrics& other) {
+  SessionMetrics::operator+=(other);
   using Self = ClientMetrics;
   for (const auto counter :
-       {&Self::open_connection_count, &Self::accepted_connection_count, &Self::rejected_connection_count,
-        &Self::connection_move_count, &Self::command_count, &Self::read_count, &Self::redirect_count,
-        &Self::protocol_error_count, &Self::authentication_failure_count, &Self::confirmed_write_count,
+       {&Self::connection_move_count, &Self::read_count, &Self::redirect_count, &Self::confirmed_write_count,
         &Self::busy_count, &Self::no_quorum_count, &Self::read_only_count, &Self::unknown_count,
         &Self::cold_prefetch_count, &Self::commit_latency_sum_us}) {
     this->*counter += other.*counter;

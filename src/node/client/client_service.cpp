@@ -4,12 +4,13 @@
 
 #include "base/descriptor_budget.h"
 #include "config/resource_share.h"
+#include "frontend/listener.h"
+#include "net/authenticator.h"
 #include "net/periodic_timer.h"
 #include "net/thread_pool.h"
 #include "node/client/core_watchdog.h"
 #include "node/client/executor_driver.h"
 #include "node/client/io_thread.h"
-#include "node/client/listener.h"
 
 namespace sitelog::node {
 namespace {
@@ -18,6 +19,8 @@ namespace {
 constexpr unsigned kReadThreadCount = 16;
 constexpr unsigned kMaxAutomaticThreadCount = 8;
 constexpr unsigned kMaxHandshakeThreadCount = 16;
+constexpr Duration kMaxBurstGap = std::chrono::milliseconds(500);
+constexpr Duration kMaxBurstDuration = std::chrono::seconds(10);
 constexpr Duration kScanExpiryInterval = std::chrono::seconds(5);
 
 ThreadGroups make_thread_groups(const config::Config& config, unsigned core_count) {
@@ -73,18 +76,20 @@ struct ClientService::Components {
                                          /*is_background=*/true)),
         groups(make_thread_groups(config, core_count)),
         context{config,
-                node,
-                authenticator,
+                {.process_name = node.name,
+                 .site = node.site,
+                 .connections = connections,
+                 .max_connection_count = limit_client_connection_count(config.clients.max_connection_count),
+                 .is_authentication_required = authenticator.is_required(),
+                 .authenticate_user = std::bind_front(&net::Authenticator::authenticate_user, &authenticator),
+                 .get_visible_position = [&database] { return database.get_visible_position(); }},
                 database,
                 published_state,
                 reader,
-                connections,
                 write_admission,
                 *prefetch_pool,
                 *read_pool,
-                *bulk_pool,
-                std::chrono::steady_clock::now(),
-                limit_client_connection_count(config.clients.max_connection_count)},
+                *bulk_pool},
         executor(std::make_shared<ExecutorDriver>(ExecutorDriver::Dependencies{
             core_context, *prefetch_pool, database, primary_port, published_state, config,
             [this](std::size_t index, std::vector<Request*>& requests) {
@@ -94,7 +99,10 @@ struct ClientService::Components {
               for (const auto& io_thread : io_threads) io_thread->notify_barrier_completed();
             }})),
         io_threads(start_io_threads(groups, context, *executor)),
-        listener(listener_context, context, groups),
+        listener(listener_context, node.client_address, config.tls, context.server,
+                 [this](net::Stream stream, frontend::ConnectionInfo info) {
+                   assign_connection(std::move(stream), std::move(info));
+                 }),
         scan_expiry_timer(listener_context, kScanExpiryInterval,
                           [this] { scan_cursors.expire_scans(std::chrono::steady_clock::now()); }),
         core_watchdog(listener_context, core_context,
@@ -118,11 +126,27 @@ struct ClientService::Components {
     }
   }
 
+  // Returns whether the connection belongs to a burst that began without steady writes, as after a failover.
+  bool record_arrival(TimePoint now) {
+    if (now - std::exchange(last_arrival_time, now) > kMaxBurstGap) burst_end_time = {};
+    if (!write_admission.has_steady_writes(now)) burst_end_time = now + kMaxBurstDuration;
+    return now < burst_end_time;
+  }
+
+  void assign_connection(net::Stream stream, frontend::ConnectionInfo info) {
+    ThreadGroup& group = groups[stream.is_tls() ? ThreadRole::kHandshake : ThreadRole::kRead];
+    const std::uint32_t session_number = group.add_session();
+    // Handshakes get all their threads only while the load itself waits for them.
+    const bool is_urgent = stream.is_tls() && record_arrival(info.accept_time);
+    group.get_thread(session_number, is_urgent ? group.get_thread_count() : group.get_used_count())
+        .add_connection(std::move(stream), std::move(info), session_number);
+  }
+
   const unsigned core_count;
   const net::Authenticator authenticator;
   PublishedState published_state;
   ScanCursors scan_cursors;
-  ConnectionRegistry connections;
+  frontend::ConnectionRegistry connections;
   const Reader reader;
   WriteAdmission write_admission;
   const std::unique_ptr<asio::thread_pool> prefetch_pool;
@@ -133,7 +157,9 @@ struct ClientService::Components {
   const std::shared_ptr<ExecutorDriver> executor;
   asio::io_context listener_context;  // Outlives the streams that it accepted.
   const std::vector<std::unique_ptr<IoThread>> io_threads;
-  Listener listener;
+  TimePoint last_arrival_time;
+  TimePoint burst_end_time;
+  frontend::Listener listener;
   net::PeriodicTimer scan_expiry_timer;
   CoreWatchdog core_watchdog;
   std::thread listener_thread;

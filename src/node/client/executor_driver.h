@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "execution/executor.h"
+#include "frontend/mailbox.h"
 #include "node/client/execution_names.h"
-#include "node/client/mailbox.h"
 
 namespace sitelog::node {
 
@@ -57,7 +57,7 @@ class ExecutorDriver final : public std::enable_shared_from_this<ExecutorDriver>
   void start_timeout_timer();
 
   const Dependencies dependencies_;
-  Mailbox<Request*> inbox_;
+  frontend::Mailbox<Request*> inbox_;
   std::atomic<bool> is_run_scheduled_ = false;
   std::atomic<bool> is_waiting_for_tail_ = false;
   std::atomic<std::uint64_t> requested_ticket_ = 0;

@@ -51,7 +51,7 @@ IoThread::IoThread(std::uint32_t index, ThreadRole role, ThreadGroups& groups, c
                   {.on_prefetched =
                        [this](Request& request) {
                          request.stage = request.keys ? Stage::kQueued : Stage::kDone;
-                         schedule_session(*request.session);
+                         schedule_session(Pipeline::get_owner(request).get_session());
                        },
                    .post_task = [this](std::function<void()> task) { post_task(std::move(task)); }}),
       thread_([this](const std::stop_token& stop_token) {
@@ -66,7 +66,8 @@ void IoThread::stop() {
   thread_.join();
 }
 
-void IoThread::add_connection(net::Stream stream, ConnectionInfo info, std::uint32_t session_number) {
+void IoThread::add_connection(net::Stream stream, frontend::ConnectionInfo info,
+                              std::uint32_t session_number) {
   stream.detach_socket();
   StateSnapshot state;
   context_.published_state.refresh_snapshot(state);
@@ -165,9 +166,9 @@ void IoThread::start_worker_jobs() {
       post_task([this, attempted_reads = std::move(reads), done_count] {
         for (std::size_t index = 0; index < attempted_reads.size(); ++index) {
           attempted_reads[index]->stage = index < done_count ? Stage::kDone : Stage::kQueued;
-          attempted_reads[index]->session->charge_reply(*attempted_reads[index]);
+          Pipeline::get_owner(*attempted_reads[index]).charge_reply(*attempted_reads[index]);
         }
-        schedule_session(*attempted_reads.front()->session);
+        schedule_session(Pipeline::get_owner(*attempted_reads.front()).get_session());
         --running_worker_job_count_;
         start_worker_jobs();
       });
@@ -202,7 +203,7 @@ void IoThread::run_pass() {
   receive_messages();
   refresh_state();
   if (state_.demotion_count != handled_demotion_count_) close_demoted_sessions();
-  if (context_.connections.get_kill_count() != handled_kill_count_) close_killed_sessions();
+  if (context_.server.connections.get_kill_count() != handled_kill_count_) close_killed_sessions();
   for (const epoll_event& event : events) {
     if (event.data.ptr != nullptr) handle_socket_event(*static_cast<Session*>(event.data.ptr), event.events);
   }
@@ -226,12 +227,13 @@ void IoThread::receive_messages() {
   for (Request* request : received_requests_) {
     request->stage = Stage::kDone;
     request->keys.reset();
-    request->session->charge_reply(*request);
+    Pipeline& pipeline = Pipeline::get_owner(*request);
+    pipeline.charge_reply(*request);
     if (request->has_missing_payload()) {
       request->kind = Request::Kind::kLoadPayloads;
       request->stage = Stage::kQueued;
     }
-    schedule_session(*request->session);
+    schedule_session(pipeline.get_session());
   }
   tasks_.take_items(received_tasks_);
   for (const auto& task : received_tasks_) task();
@@ -261,7 +263,7 @@ void IoThread::close_demoted_sessions() {
 }
 
 void IoThread::close_killed_sessions() {
-  handled_kill_count_ = context_.connections.get_kill_count();
+  handled_kill_count_ = context_.server.connections.get_kill_count();
   for (const auto& [session, owner] : sessions_) {
     if (!*session->get_info().is_killed) continue;
     session->close();
@@ -318,7 +320,7 @@ void IoThread::close_expired_sessions() {
   next_expiry_check_time_ = now_ + kExpiryCheckInterval;
   for (Session* session : sessions_with_deadline_) {
     if (now_ < session->get_deadline().value_or(TimePoint::max())) continue;
-    session->handle_deadline();
+    session->handle_deadline(now_);
     schedule_session(*session);
   }
 }

@@ -8,9 +8,9 @@
 #include <thread>
 #include <vector>
 
+#include "frontend/mailbox.h"
+#include "frontend/poller.h"
 #include "node/client/client_metrics.h"
-#include "node/client/mailbox.h"
-#include "node/client/poller.h"
 #include "node/client/prefetcher.h"
 #include "node/client/session.h"
 
@@ -31,7 +31,7 @@ class IoThread {
   // ---- Any thread ----
 
   // `session_number` is from ThreadGroup::add_session.
-  void add_connection(net::Stream stream, ConnectionInfo info, std::uint32_t session_number);
+  void add_connection(net::Stream stream, frontend::ConnectionInfo info, std::uint32_t session_number);
   // Takes back requests from the executor. Empties `requests`.
   void return_requests(std::vector<Request*>& requests);
   void notify_state_changed() { poller_.wake(); }
@@ -47,7 +47,7 @@ class IoThread {
   TimePoint get_time() const { return now_; }  // When the pass started.
   const StateSnapshot& get_state() const { return state_; }
   void refresh_state() { context_.published_state.refresh_snapshot(state_); }
-  std::span<char, Connection::kScratchBytes> get_scratch_buffer() { return scratch_buffer_; }
+  std::span<char, frontend::Connection::kScratchBytes> get_scratch_buffer() { return scratch_buffer_; }
   ThreadRole get_role() const { return role_; }
   bool is_assigned(std::uint32_t session_number) const {
     return role_ == ThreadRole::kHandshake ||
@@ -97,11 +97,11 @@ class IoThread {
   ThreadGroups& groups_;
   const ClientContext& context_;
   ExecutorDriver& executor_;
-  Poller poller_;
+  frontend::Poller poller_;
 
   // Shared with other threads.
-  Mailbox<Request*> returned_requests_;
-  Mailbox<std::function<void()>> tasks_;
+  frontend::Mailbox<Request*> returned_requests_;
+  frontend::Mailbox<std::function<void()>> tasks_;
   std::atomic<std::uint64_t> awaited_offset_ = Lsn::max().get_offset();  // The lowest LSN that a read awaits.
   std::atomic<bool> is_awaiting_barrier_ = false;
   mutable std::mutex metrics_mutex_;
@@ -146,7 +146,7 @@ class IoThread {
   std::size_t max_connection_request_bytes_ = 0;
   std::size_t buffer_bytes_ = 0;
   ClientMetrics counters_;
-  std::array<char, Connection::kScratchBytes> scratch_buffer_;
+  std::array<char, frontend::Connection::kScratchBytes> scratch_buffer_;
   std::jthread thread_;
 };
 

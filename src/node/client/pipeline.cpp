@@ -51,10 +51,11 @@ bool needs_primary(const ReadState& read) {
 
 }  // namespace
 
-void Pipeline::add_request(std::unique_ptr<Request> request, Session& session) {
-  request->session = &session;
-  request->is_session_killed = session.get_info().is_killed.get();
+void Pipeline::add_request(std::unique_ptr<Request> request) {
+  request->client = std::bit_cast<execution::ClientHandle>(this);
+  request->is_session_killed = session_.get_info().is_killed.get();
   request->arrival_time = thread_->get_time();
+  if (request->read) request->read->barrier_ticket = thread_->get_context().published_state.get_next_ticket();
   byte_count_ += request->byte_count;
   Request& added = *requests_.emplace_back(std::move(request));
   if (is_charged_as_buffer(added)) {
@@ -147,7 +148,7 @@ void Pipeline::finish_request(Request& request, std::string& output) {
     window_.record_write(request.byte_count, now - request.arrival_time, now, thread_->get_write_sample());
   }
   if (track_redirects(request) || should_close_connection(request, thread_->get_state()))
-    request.session->start_closing();
+    session_.start_closing();
   pop_request();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -9,6 +10,7 @@
 namespace sitelog::node {
 
 class IoThread;
+class Session;
 
 // One connection's requests that have no reply yet. It makes them take effect in order:
 //  - A write goes to the executor once every earlier write has gone there and every earlier read is done.
@@ -19,13 +21,19 @@ class IoThread;
 // connection has logged a write or has read something. Not thread-safe.
 class Pipeline {
  public:
-  explicit Pipeline(IoThread& thread) : thread_(&thread) {}
+  Pipeline(IoThread& thread, Session& session) : thread_(&thread), session_(session) {}
+  Pipeline(const Pipeline&) = delete;  // Its address is the handle in its requests.
+  Pipeline& operator=(const Pipeline&) = delete;
+
+  // Returns the pipeline that `request` was added to.
+  static Pipeline& get_owner(const Request& request) { return *std::bit_cast<Pipeline*>(request.client); }
+  Session& get_session() const { return session_; }
 
   // Requires that has_referenced_request() is false.
   void set_thread(IoThread& thread) { thread_ = &thread; }
 
   // A write does not start before start_new_write, which may be called on another thread.
-  void add_request(std::unique_ptr<Request> request, Session& session);
+  void add_request(std::unique_ptr<Request> request);
   void start_new_write();
   // Queues a serialized reply behind the requests.
   void add_reply(std::string_view reply);
@@ -76,6 +84,7 @@ class Pipeline {
   void pop_request();
 
   IoThread* thread_;
+  Session& session_;
   std::deque<std::unique_ptr<Request>> requests_;
   std::size_t dispatched_count_ = 0;  // That many first requests no longer hold back a later write.
   std::size_t started_count_ = 0;     // That many first requests need no prefetch any more.

@@ -62,7 +62,7 @@ class SlicedWriteTest : public testing::Test, private ExecutorHost, private Prim
     Request* const request = &requests_.emplace_back();
     request->kind = Request::Kind::kWrite;
     request->queue_time = now_;
-    request->session = reinterpret_cast<decltype(request->session)>(&connections_.at(connection_index));
+    request->client = ClientHandle{connection_index + 1};
     request->steps.emplace_back().command =
         get_or_throw(ledger::parse_command(*ledger::find_command_spec(arguments[0]), arguments));
     const auto keys = std::make_shared<store::ReadSet>();
@@ -121,7 +121,6 @@ class SlicedWriteTest : public testing::Test, private ExecutorHost, private Prim
   std::uint64_t get_write_budget() override { return write_budget_; }
   std::uint64_t start_barrier() override { return ++barrier_count_; }
 
-  std::array<std::max_align_t, 3> connections_{};  // Only their addresses are used.
   std::list<Words> commands_;
   std::list<Request> requests_;
   bool is_run_scheduled_ = false;

@@ -287,9 +287,9 @@ TEST_F(SecureConnectionTest, KeepsItsSessionWhenItMovesBetweenThreads) {
 }
 
 TEST_F(SecureConnectionTest, ClosesAfterLargeRequestOrRepeatedFailures) {
-  client_.send_command({"AUTH", std::string(kUnauthenticatedLimits.max_request_bytes, 'p')});
+  client_.send_command({"AUTH", std::string(frontend::kUnauthenticatedLimits.max_request_bytes, 'p')});
   EXPECT_THAT(client_.receive_replies(2), ElementsAre(StartsWith("-ERR"), TestClient::kClosed));
-  std::vector<std::string> lines(kMaxAuthenticationFailureCount, "AUTH wrong");
+  std::vector<std::string> lines(frontend::kMaxAuthenticationFailureCount, "AUTH wrong");
   lines.push_back("AUTH default_password");
   EXPECT_EQ(node_.connect(tls_.get()).call_pipeline(lines).back(), TestClient::kClosed);
 }
@@ -298,7 +298,7 @@ TEST_F(SecureConnectionTest, LongInlineCommandDoesNotLiftTheUnauthenticatedLimit
   std::string line = "PING";
   for (int count = 0; count < 64; ++count) line += " x";
   client_.send_bytes(line + "\r\n");
-  client_.send_command({"PING", std::string(kUnauthenticatedLimits.max_request_bytes, 'p')});
+  client_.send_command({"PING", std::string(frontend::kUnauthenticatedLimits.max_request_bytes, 'p')});
   EXPECT_THAT(client_.receive_reply(), HasSubstr("65 arguments, which exceeds the limit of 16"));
   EXPECT_EQ(client_.receive_reply(), TestClient::kClosed);
 }

@@ -3,7 +3,7 @@
 
 #include "execution/error_lines.h"
 #include "fake_node.h"
-#include "node/client/connection.h"
+#include "frontend/connection.h"
 #include "node/client/execution_names.h"
 
 namespace sitelog::node {
@@ -141,7 +141,7 @@ TEST(ConnectionMemoryTest, SentOutputIsFreedAndCapacityIsCharged) {
   peer.connect(acceptor.local_endpoint());
   asio::ip::tcp::socket socket = acceptor.accept();
   socket.set_option(asio::socket_base::send_buffer_size(64 * kKiB));
-  Connection connection(net::Stream(std::move(socket), nullptr, net::Stream::Side::kServer));
+  frontend::Connection connection(net::Stream(std::move(socket), nullptr, net::Stream::Side::kServer));
 
   connection.get_output().assign(32 * kMiB, 'v');
   std::string buffer(kMiB, ' ');

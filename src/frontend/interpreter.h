@@ -4,10 +4,14 @@
 #include <optional>
 #include <vector>
 
-#include "node/client/command_table.h"
-#include "node/client/execution_names.h"
+#include "execution/request.h"
+#include "frontend/command_table.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
+
+using execution::Request;
+using execution::Step;
+using execution::Watch;
 
 // Turns one connection's commands into Requests, and keeps its settings, its MULTI queue and its watches.
 // Performs no I/O. Not thread-safe.
@@ -26,7 +30,7 @@ class Interpreter {
   };
 
   // Registers the connection until the interpreter is destroyed.
-  Interpreter(const ClientContext& context, ConnectionInfo info);
+  Interpreter(const ServerContext& context, ConnectionInfo info);
   ~Interpreter();
   Interpreter(const Interpreter&) = delete;
   Interpreter& operator=(const Interpreter&) = delete;
@@ -68,7 +72,7 @@ class Interpreter {
   std::unique_ptr<Request> make_request(Request::Kind kind) const;
   std::vector<std::shared_ptr<Watch>> take_watches();
 
-  const ClientContext& context_;
+  const ServerContext& context_;
   ConnectionSettings settings_;
   std::unique_ptr<Multi> multi_;
   std::vector<std::shared_ptr<Watch>> watches_;
@@ -76,4 +80,4 @@ class Interpreter {
   bool has_refused_watch_ = false;  // A pipelined EXEC must not run without its guard.
 };
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

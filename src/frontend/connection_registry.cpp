@@ -1,6 +1,6 @@
-#include "node/client/connection_registry.h"
+#include "frontend/connection_registry.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 
 std::string format_connection_info(const ConnectionInfo& info) {
   const auto age =
@@ -44,4 +44,4 @@ std::string ConnectionRegistry::format_connections() const {
   return lines;
 }
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

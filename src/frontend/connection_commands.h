@@ -4,11 +4,12 @@
 #include <optional>
 #include <span>
 
-#include "node/client/client_context.h"
+#include "consensus/replica/serving_state.h"
+#include "frontend/server_context.h"
 #include "resp/request_parser.h"
 #include "resp/writer.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 
 // Changes as commands are parsed. Each request copies what it needs, so a later command cannot affect it.
 struct ConnectionSettings {
@@ -23,7 +24,7 @@ struct ConnectionSettings {
 struct CommandCall {
   resp::Arguments arguments;  // Their count matches the command's arity.
   ConnectionSettings& settings;
-  const ClientContext& context;
+  const ServerContext& context;
   const consensus::ServingState& state;
   std::string& output;
 
@@ -31,7 +32,7 @@ struct CommandCall {
 };
 
 // Restores the settings of a new connection, except for its identity and its failure count.
-void reset_settings(ConnectionSettings& settings, const ClientContext& context);
+void reset_settings(ConnectionSettings& settings, const ServerContext& context);
 
 void run_auth(const CommandCall& call);
 void run_client(const CommandCall& call);
@@ -45,4 +46,4 @@ void run_readwrite(const CommandCall& call);
 void run_role(const CommandCall& call);
 void run_select(const CommandCall& call);
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

@@ -1,15 +1,16 @@
-#include "node/client/connection_commands.h"
+#include "frontend/connection_commands.h"
 
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "config/address.h"
-#include "node/client/limits.h"
+#include "frontend/limits.h"
+#include "net/authenticator.h"
 #include "resp/hello.h"
 #include "resp/text.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 namespace {
 
 using resp::matches_keyword;
@@ -22,11 +23,11 @@ constexpr std::size_t kMaxLabelBytes = 256;
 // Writes the error if it fails.
 bool authenticate_connection(const CommandCall& call, std::string_view user, std::string_view password) {
   ConnectionSettings& settings = call.settings;
-  if (!call.context.authenticator.is_required()) {
+  if (!call.context.is_authentication_required) {
     call.get_writer().write_error("ERR AUTH called without any password configured for the default user");
     return false;
   }
-  const std::optional<config::Role> role = call.context.authenticator.authenticate_user(user, password);
+  const std::optional<config::Role> role = call.context.authenticate_user(user, password);
   if (!role) {
     settings.should_close = ++settings.authentication_failure_count >= kMaxAuthenticationFailureCount;
     call.get_writer().write_error("WRONGPASS invalid username-password pair or user is disabled.");
@@ -102,7 +103,7 @@ std::string format_server_section(const CommandCall& call) {
   return fmt::format(
       "redis_version:{}\r\nredis_mode:standalone\r\nsitelog_version:{}\r\nnode_name:{}\r\nsite:{}\r\n"
       "process_id:{}\r\nuptime_in_seconds:{}\r\n",
-      kRedisVersion, SITELOG_VERSION, call.context.node.name, call.context.node.site, getpid(),
+      kRedisVersion, SITELOG_VERSION, call.context.process_name, call.context.site, getpid(),
       std::chrono::floor<std::chrono::seconds>(uptime).count());
 }
 
@@ -115,17 +116,16 @@ std::string format_replication_section(const CommandCall& call) {
           : fmt::format("role:slave\r\nmaster_host:{}\r\nmaster_port:{}\r\nmaster_link_status:{}\r\n",
                         primary.host, primary.port, is_following_primary(state) ? "up" : "down");
   return fmt::format("{}epoch:{}\r\nposition:{}\r\nreadable:{:d}\r\nwritable:{:d}\r\n", role,
-                     state.history.get_last_epoch(),
-                     format_position(call.context.database.get_visible_position()), state.is_readable,
-                     state.is_primary && state.write_refusal.empty());
+                     state.history.get_last_epoch(), format_position(call.context.get_visible_position()),
+                     state.is_readable, state.is_primary && state.write_refusal.empty());
 }
 
 }  // namespace
 
-void reset_settings(ConnectionSettings& settings, const ClientContext& context) {
+void reset_settings(ConnectionSettings& settings, const ServerContext& context) {
   settings.version = resp::Version::kResp2;
   settings.allows_standby_reads = false;
-  settings.role = context.authenticator.is_required() ? std::nullopt : std::optional(config::Role::kAdmin);
+  settings.role = context.is_authentication_required ? std::nullopt : std::optional(config::Role::kAdmin);
   settings.info.user = settings.role ? net::kDefaultUserName : "";
   if (settings.role) settings.info.authenticated_users.insert(settings.info.user);
   settings.info.name.clear();
@@ -210,7 +210,7 @@ void run_info(const CommandCall& call) {
 
 void run_role(const CommandCall& call) {
   resp::Writer writer = call.get_writer();
-  const auto offset = static_cast<std::int64_t>(call.context.database.get_visible_lsn().get_offset());
+  const auto offset = static_cast<std::int64_t>(call.context.get_visible_position().lsn.get_offset());
   if (call.state.is_primary) {
     writer.write_array_header(3);
     writer.write_bulk_string("master");
@@ -254,4 +254,4 @@ void run_select(const CommandCall& call) {
       fmt::format("ERR DB index is out of range: {} is not 0", quote_text(call.arguments[1])));
 }
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

@@ -5,7 +5,7 @@
 
 #include "net/stream.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 
 // A client socket with its unparsed input and unsent output. An idle connection holds no buffer, because it
 // reads into its thread's. Never blocks. Not thread-safe.
@@ -63,4 +63,4 @@ class Connection {
   bool is_flushing_ = false;
 };
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

@@ -9,7 +9,7 @@
 
 #include "base/types.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 
 // Level-triggered epoll with a wake-up call. A readable socket costs one read, whereas Asio's edge-triggered
 // reactor adds a read that fails or an epoll_ctl (journal/decisions/client-path.md). Only wake is
@@ -42,4 +42,4 @@ class Poller {
   std::array<epoll_event, 256> events_{};
 };
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

@@ -1,4 +1,4 @@
-#include "node/client/command_table.h"
+#include "frontend/command_table.h"
 
 #include <absl/strings/ascii.h>
 
@@ -8,7 +8,7 @@
 #include "ledger/command.h"
 #include "resp/text.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 namespace {
 
 using Kind = SessionCommand::Kind;
@@ -108,4 +108,4 @@ const SessionCommand* find_session_command(std::string_view name) {
   return command == kSessionCommands.end() ? nullptr : &*command;
 }
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

@@ -3,7 +3,7 @@
 #include <mutex>
 #include <vector>
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 
 // Moves batches of items to one consumer thread. Thread-safe. Its users bound the number of items.
 template <class Item>
@@ -33,4 +33,4 @@ class Mailbox {
   std::vector<Item> items_;
 };
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

@@ -1,4 +1,4 @@
-#include "node/client/connection.h"
+#include "frontend/connection.h"
 
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
@@ -7,7 +7,7 @@
 
 #include <utility>
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 namespace {
 
 constexpr std::size_t kMaxIdleBufferBytes = 2 * kKiB;
@@ -116,4 +116,4 @@ std::uint32_t Connection::get_awaited_events(bool should_read) const {
   return events;
 }
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

@@ -1,15 +1,16 @@
-#include "node/client/interpreter.h"
+#include "frontend/interpreter.h"
 
 #include <algorithm>
 
-#include "node/client/execution_names.h"
-#include "node/client/limits.h"
+#include "execution/error_lines.h"
+#include "frontend/limits.h"
 #include "resp/text.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 namespace {
 
 using CommandKind = SessionCommand::Kind;
+using execution::ReadState;
 using Outcome = Request::Outcome;
 using Output = Interpreter::Output;
 
@@ -89,7 +90,7 @@ Result<> parse_log_read_options(resp::Arguments options, ReadState::LogRead& log
 
 }  // namespace
 
-Interpreter::Interpreter(const ClientContext& context, ConnectionInfo info)
+Interpreter::Interpreter(const ServerContext& context, ConnectionInfo info)
     : context_(context), settings_{std::move(info)} {
   reset_settings(settings_, context_);
 }
@@ -305,9 +306,9 @@ Output Interpreter::queue_step(Step step, const Input& input) {
 
 std::optional<Output> Interpreter::refuse_admission(bool is_write, const Input& input) const {
   if (is_write && !input.state.is_primary) {
-    return answer_error(input.reply, format_read_only_error(input.state), Outcome::kReadOnly);
+    return answer_error(input.reply, execution::format_read_only_error(input.state), Outcome::kReadOnly);
   }
-  if (input.is_overloaded) return answer_error(input.reply, kRequestMemoryError, Outcome::kBusy);
+  if (input.is_overloaded) return answer_error(input.reply, execution::kRequestMemoryError, Outcome::kBusy);
   return std::nullopt;
 }
 
@@ -320,7 +321,6 @@ std::unique_ptr<Request> Interpreter::make_request(Request::Kind kind) const {
   if (kind != Request::Kind::kWrite && kind != Request::Kind::kWatch) {
     request->read = std::make_unique<ReadState>();
     request->read->allows_standby = settings_.allows_standby_reads;
-    request->read->barrier_ticket = context_.published_state.get_next_ticket();
     request->byte_count += sizeof(ReadState);
   }
   return request;
@@ -332,4 +332,4 @@ std::vector<std::shared_ptr<Watch>> Interpreter::take_watches() {
   return std::exchange(watches_, {});
 }
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

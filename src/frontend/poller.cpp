@@ -1,4 +1,4 @@
-#include "node/client/poller.h"
+#include "frontend/poller.h"
 
 #include <sys/eventfd.h>
 #include <unistd.h>
@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 namespace {
 
 int compute_timeout_ms(TimePoint deadline) {
@@ -66,4 +66,4 @@ void Poller::wake() {
   if (state_.exchange(State::kWoken) == State::kBlocked) eventfd_write(event_descriptor_, 1);
 }
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

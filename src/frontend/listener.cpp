@@ -1,14 +1,12 @@
-#include "node/client/listener.h"
+#include "frontend/listener.h"
 
 #include <netinet/tcp.h>
 
 #include "net/address.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 namespace {
 
-constexpr Duration kMaxBurstGap = std::chrono::milliseconds(500);
-constexpr Duration kMaxBurstDuration = std::chrono::seconds(10);
 constexpr int kKeepAliveIdleSeconds = 300;
 // Clients that do not read must not use up the kernel's TCP memory, which the peers' sockets share.
 constexpr int kMaxUnsentSocketBytes = 256 * kKiB;
@@ -32,25 +30,20 @@ std::uint64_t get_unix_microseconds() {
 
 }  // namespace
 
-Listener::Listener(asio::io_context& io_context, const ClientContext& context, ThreadGroups& groups)
+Listener::Listener(asio::io_context& io_context, std::string_view address,
+                   const std::optional<config::TlsConfig>& tls, const ServerContext& context,
+                   AcceptHandler on_accepted)
     : context_(context),
-      groups_(groups),
-      tls_(get_or_throw(
-          net::TlsContext::create(context.config.tls, net::TlsMode::kServer, context.node.name))),
+      on_accepted_(std::move(on_accepted)),
+      tls_(get_or_throw(net::TlsContext::create(tls, net::TlsMode::kServer, context.process_name))),
       base_connection_id_(get_unix_microseconds()),
-      accept_loop_(open_acceptor(io_context, context.node.client_address),
+      accept_loop_(open_acceptor(io_context, address),
                    [this](asio::ip::tcp::socket socket) { admit_connection(std::move(socket)); }) {}
 
-void Listener::add_metrics(ClientMetrics& total) const {
+void Listener::add_metrics(SessionMetrics& total) const {
   total.open_connection_count += context_.connections.get_connection_count();
   total.accepted_connection_count += accepted_count_;
   total.rejected_connection_count += rejected_count_;
-}
-
-bool Listener::record_arrival(TimePoint now) {
-  if (now - std::exchange(last_arrival_time_, now) > kMaxBurstGap) burst_end_time_ = {};
-  if (!context_.write_admission.has_steady_writes(now)) burst_end_time_ = now + kMaxBurstDuration;
-  return now < burst_end_time_;
 }
 
 void Listener::admit_connection(asio::ip::tcp::socket socket) {
@@ -66,13 +59,7 @@ void Listener::admit_connection(asio::ip::tcp::socket socket) {
                             .address = fmt::format("{}:{}", peer.address().to_string(), peer.port()),
                             .accept_time = std::chrono::steady_clock::now()};
   context_.connections.put_connection(info);
-  ThreadGroup& group = groups_[tls_ ? ThreadRole::kHandshake : ThreadRole::kRead];
-  const std::uint32_t session_number = group.add_session();
-  // Handshakes get all their threads only while the load itself waits for them.
-  const bool is_urgent = tls_ && record_arrival(info.accept_time);
-  group.get_thread(session_number, is_urgent ? group.get_thread_count() : group.get_used_count())
-      .add_connection(net::Stream(std::move(socket), tls_.get(), net::Stream::Side::kServer), info,
-                      session_number);
+  on_accepted_(net::Stream(std::move(socket), tls_.get(), net::Stream::Side::kServer), info);
 }
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

@@ -4,9 +4,9 @@
 #include <cstdint>
 #include <string_view>
 
-#include "node/client/connection_commands.h"
+#include "frontend/connection_commands.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 
 struct SessionCommand {
   enum class Kind : std::uint8_t {
@@ -41,4 +41,4 @@ struct SessionCommand {
 // Ignores letter case. Returns nullptr for any other command.
 const SessionCommand* find_session_command(std::string_view name);
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

@@ -11,7 +11,7 @@
 
 #include "base/types.h"
 
-namespace sitelog::node {
+namespace sitelog::frontend {
 
 struct ConnectionInfo {
   std::uint64_t id = 0;
@@ -50,4 +50,4 @@ class ConnectionRegistry {
   std::map<std::uint64_t, ConnectionInfo> connections_;
 };
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

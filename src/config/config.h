@@ -20,6 +20,7 @@ using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 
 inline constexpr std::string_view kDefaultRule = "ANY 2 OF standbys AND ANY 1 OF remote";
+inline constexpr std::string_view kGatewayName = "gateway";
 inline constexpr int kMaxPriority = 1000;
 
 // Addresses are "host:port" strings. A process listens on the addresses that it advertises.
@@ -130,7 +131,17 @@ struct TlsConfig {
   std::filesystem::path directory;
 };
 
-enum class Role : std::uint8_t { kRead, kWrite, kAdmin };  // Each role includes the ones before it.
+// Each role includes the ones before it, except that only kDiscover may open a gateway's links.
+enum class Role : std::uint8_t { kDiscover, kRead, kWrite, kAdmin };
+
+struct GatewayConfig {
+  // The addresses under which clients dial the gateways, for the certificate "gateway" that they share.
+  std::vector<std::string> addresses;
+  Duration hold_timeout = 30s;                 // How long a request waits for a node that can serve it.
+  unsigned thread_count = 0;                   // 0 selects it from the usable cores.
+  std::uint64_t max_request_bytes = 1 * kGiB;  // The memory of all requests without a reply.
+  unsigned max_connection_count = 65536;
+};
 
 struct UserConfig {
   std::string name;
@@ -150,6 +161,7 @@ struct Config {
   ReplicationConfig replication;
   StorageConfig storage;
   ClientConfig clients;
+  std::optional<GatewayConfig> gateway;
   std::optional<TlsConfig> tls;
   std::vector<UserConfig> users;
   bool insecure = false;  // Permits non-loopback addresses without TLS and authentication.

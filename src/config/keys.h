@@ -13,7 +13,7 @@ namespace sitelog::config {
 
 enum class Presence : std::uint8_t { kOptional, kRequired };
 
-inline EnumCodec<Role> make_role_codec() { return {{"read", "write", "admin"}}; }
+inline EnumCodec<Role> make_role_codec() { return {{"discover", "read", "write", "admin"}}; }
 
 template <class Visitor>
 void visit_keys(Visitor& visitor, ProcessConfig& process) {
@@ -89,6 +89,15 @@ void visit_keys(Visitor& visitor, ClientConfig& clients) {
 }
 
 template <class Visitor>
+void visit_keys(Visitor& visitor, GatewayConfig& gateway) {
+  visitor.visit_key("addresses", gateway.addresses, AddressListCodec{});
+  visitor.visit_key("hold_timeout", gateway.hold_timeout, DurationCodec{100ms, 3600s});
+  visitor.visit_key("thread_count", gateway.thread_count, IntegerCodec{0, 64});
+  visitor.visit_key("max_request_bytes", gateway.max_request_bytes, SizeCodec{kMiB});
+  visitor.visit_key("max_connection_count", gateway.max_connection_count, IntegerCodec{1, 1'000'000});
+}
+
+template <class Visitor>
 void visit_keys(Visitor& visitor, TlsConfig& tls) {
   visitor.visit_key("directory", tls.directory, PathCodec{}, Presence::kRequired);
 }
@@ -112,6 +121,7 @@ void visit_keys(Visitor& visitor, Config& config) {
   visitor.visit_table("replication", config.replication);
   visitor.visit_table("storage", config.storage);
   visitor.visit_table("clients", config.clients);
+  visitor.visit_table("gateway", config.gateway);
   visitor.visit_table("tls", config.tls);
   visitor.visit_tables("user", config.users);
   visitor.visit_tables("node", config.nodes);

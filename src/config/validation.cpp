@@ -65,6 +65,7 @@ Finding check_process_names(const Config& config) {
   std::vector<KeyValue> names{{"the administrative commands", "admin"},
                               {"the certificate authority", "ca"},
                               {"etcd's certificate", "etcd"}};
+  if (config.gateway) names.push_back({"the gateways' certificate", std::string(kGatewayName)});
   for (const auto& [path, process] : list_processes(config)) names.push_back({path + ".name", process->name});
   return find_duplicate(names);
 }

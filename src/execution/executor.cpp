@@ -181,6 +181,16 @@ bool Executor::execute_request(Request& request) {
     refuse_request(request, Outcome::kBusy, "BUSY CLIENT KILL has closed this connection");
     return true;
   }
+  // Otherwise: a gateway abandons a link to this node, resends through a successor, and this node becomes the
+  // primary again before the old write leaves its socket.
+  if (!request.order.allows_epoch(state_->history.get_last_epoch())) {
+    refuse_request(request, Outcome::kReadOnly, "READONLY the write is for another epoch");
+    return true;
+  }
+  if (!request.order.is_next()) {
+    refuse_request(request, Outcome::kOutOfOrder, "BUSY an earlier write of this connection was refused");
+    return true;
+  }
   if (request.slicing == Request::Slicing::kPrepared) {
     finish_request(request, sliced_write_.get_summary(), sliced_write_.get_transaction());
     return true;
@@ -307,6 +317,8 @@ void Executor::seal_frame() {
 
 [[gnu::flatten]] void Executor::hold_reply(Request& request, ReleaseCondition condition,
                                            std::size_t reply_bytes) {
+  request.is_executed = true;
+  request.order.record_execution();
   held_reply_bytes_ += reply_bytes;
   reply_gate_.hold_reply({&request, request.thread_index, static_cast<std::uint32_t>(reply_bytes)}, condition,
                          now_ + dependencies_.config.timeouts.commit_timeout);
@@ -327,6 +339,7 @@ void Executor::refuse_request(Request& request, Outcome outcome, std::string_vie
 
 void Executor::refuse_held_reply(const HeldReply& reply, std::string_view error_line) {
   held_reply_bytes_ -= reply.byte_count;
+  reply.request->unconfirmed_position = reply.request->position;
   refuse_request(*reply.request, Outcome::kUnknown, error_line);
 }
 

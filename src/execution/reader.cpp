@@ -115,6 +115,12 @@ ReadStatus Reader::attempt_read(Request& request, const StateSnapshot& state, st
   if (!state.serving->is_readable) {
     return redirect_read(request, *state.serving, "this node is starting or catching up and serves no reads");
   }
+  if (read.min_position != Position{}) {
+    if (const auto status = await_position(request, state, read.min_position)) {
+      if (*status == ReadStatus::kDone) request.outcome = Outcome::kVoidPosition;
+      return *status;
+    }
+  }
   if (read.after_position) {
     if (const auto status = await_position(request, state, *read.after_position)) return *status;
   }
@@ -296,7 +302,7 @@ void Reader::write_scan_page(Request& request) const {
                        : scan_cursors_.find_cursor(scan.cursor, now);
   if (!start || start->space != scan.space) {
     return request.refuse(
-        Outcome::kFailed,
+        Outcome::kUnknownCursor,
         fmt::format("ERR cursor {} has expired or is not from this node; start again at 0", scan.cursor));
   }
   const store::Snapshot& snapshot = *start->snapshot;

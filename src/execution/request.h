@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "execution/write_order.h"
 #include "ledger/command.h"
 #include "ledger/reply.h"
 #include "ledger/scan.h"
@@ -41,6 +42,7 @@ struct Step {
 struct Watch {
   std::vector<std::string> keys;
   Lsn lsn;
+  Epoch epoch{};  // Only on a gateway: the epoch of the primary that gave `lsn`.
 };
 
 // The arguments and progress of a request that the Reader answers.
@@ -62,6 +64,9 @@ struct ReadState {
   };
 
   std::optional<Position> after_position;
+  // From a gateway: the read waits for this position too, and is otherwise as fresh as it would be without
+  // it.
+  Position min_position;
   bool allows_standby = false;  // The connection sent READONLY.
   std::uint64_t barrier_ticket = 0;
   std::optional<ledger::ScanRequest> scan;
@@ -98,6 +103,11 @@ struct Request {
     kReadOnly,
     kUnknown,
     kRedirected,
+    kUnknownCursor,
+    // Only a gateway gets these three. See frontend::link::Verdict.
+    kOutOfOrder,
+    kTooLarge,
+    kVoidPosition,
   };
 
   // Adds the watched keys and then each step's keys, and sets `first_key_index` and `key_count`.
@@ -120,6 +130,7 @@ struct Request {
   resp::Version version = resp::Version::kResp2;
   Slicing slicing = Slicing::kNone;
   bool is_exec = false;
+  bool is_executed = false;        // A write whose reply has entered the ReplyGate.
   bool is_logged = false;          // `position` is that of this request's own record.
   bool is_large = false;           // It has too many keys or bytes for a thread that serves small requests.
   bool is_on_bulk_worker = false;  // Only there may a read load more than kMaxSmallRequestBytes.
@@ -129,6 +140,7 @@ struct Request {
   std::shared_ptr<const store::ReadSet> keys;  // Prefetched, and shared with the rest of its batch.
   TimePoint queue_time;                        // When it entered the prefetch queue, then the executor's.
   Position position;                           // The newest that the request wrote or read.
+  WriteOrder order;
   std::vector<std::shared_ptr<Watch>> watches;
   absl::InlinedVector<Step, 1> steps;
   Position expiry_position;  // Covers the expiry of each payload that a reply reports as expired.
@@ -137,6 +149,7 @@ struct Request {
   std::size_t byte_count = 0;                            // Charged to the session while the request exists.
   std::size_t buffer_byte_count = 0;                     // The same, but charged as a buffer.
   const std::atomic<bool>* is_session_killed = nullptr;  // Set by CLIENT KILL on any thread.
+  Position unconfirmed_position;                         // After Outcome::kUnknown: what `position` was.
   TimePoint arrival_time;
   std::string reply;  // Serialized. If it is empty, the steps' replies are the answer.
   std::unique_ptr<ReadState> read;

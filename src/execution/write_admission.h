@@ -91,6 +91,8 @@ class ConnectionWindow {
   void remove_write(std::size_t byte_count) { in_flight_bytes_ -= byte_count; }
   // Call it when all input has been parsed.
   void end_backlog() { backlog_bytes_ = in_flight_bytes_; }
+  // For a connection whose input waits in a gateway.
+  void set_backlog(std::size_t byte_count) { backlog_bytes_ = byte_count; }
 
   // Adds a confirmed write, which is still in flight, to `sample`.
   void record_write(std::size_t byte_count, Duration latency, TimePoint now,

@@ -15,7 +15,7 @@ struct SessionCommand {
     kQuery,      // `run` changes nothing, and is allowed inside MULTI.
     kQuit,
     kReset,
-    kMulti,
+    kMulti,  // This kind and the later ones concern data.
     kExec,
     kDiscard,
     kWatch,

@@ -10,13 +10,7 @@
 namespace sitelog::frontend {
 namespace {
 
-constexpr std::size_t kMaxIdleBufferBytes = 2 * kKiB;
 constexpr std::size_t kMaxReusedOutputBytes = 256 * kKiB;
-
-void clear_buffer(std::string& buffer) {
-  buffer.clear();
-  if (buffer.capacity() > kMaxIdleBufferBytes) buffer.shrink_to_fit();
-}
 
 }  // namespace
 
@@ -58,6 +52,11 @@ std::size_t Connection::read_socket(std::span<char> buffer) {
     is_broken_ = true;
   }
   return byte_count;
+}
+
+void Connection::clear_buffer(std::string& buffer) const {
+  buffer.clear();
+  if (buffer.capacity() > max_idle_buffer_bytes_) buffer.shrink_to_fit();
 }
 
 void Connection::send_output() {

@@ -22,6 +22,9 @@ class Connection {
   std::span<char> receive_input(std::span<char, kScratchBytes> scratch, std::size_t read_bytes);
   void keep_input(std::span<char> rest);
 
+  // Keeps the buffers' memory while they are empty, for a connection that is never idle for long.
+  void retain_buffers() { max_idle_buffer_bytes_ = 256 * kKiB; }
+
   // Replies are appended to this.
   std::string& get_output() { return output_; }
   void send_output();
@@ -45,17 +48,20 @@ class Connection {
   bool has_decrypted_input() const { return can_read_buffered_input_; }
   bool is_input_ended() const { return is_input_ended_; }
   bool is_broken() const { return is_broken_; }
+  std::size_t get_unparsed_bytes() const { return input_.size() - parsed_byte_count_; }
   std::size_t get_unsent_bytes() const { return output_.size() - sent_byte_count_; }
   std::size_t get_buffered_bytes() const { return input_.capacity() + output_.capacity(); }
 
  private:
   std::size_t read_socket(std::span<char> buffer);
+  void clear_buffer(std::string& buffer) const;
 
   net::Stream stream_;
   std::string input_;
   std::size_t parsed_byte_count_ = 0;  // Of input_.
   std::string output_;
   std::size_t sent_byte_count_ = 0;  // Of output_.
+  std::uint32_t max_idle_buffer_bytes_ = 2 * kKiB;
   bool is_handshake_done_;
   bool can_read_buffered_input_ = false;  // TLS holds input that the socket's readiness does not announce.
   bool is_input_ended_ = false;

@@ -27,13 +27,14 @@ bool authenticate_connection(const CommandCall& call, std::string_view user, std
     call.get_writer().write_error("ERR AUTH called without any password configured for the default user");
     return false;
   }
-  const std::optional<config::Role> role = call.context.authenticate_user(user, password);
-  if (!role) {
+  const std::optional<Login> login = call.context.authenticate_user(user, password);
+  if (!login) {
     settings.should_close = ++settings.authentication_failure_count >= kMaxAuthenticationFailureCount;
     call.get_writer().write_error("WRONGPASS invalid username-password pair or user is disabled.");
     return false;
   }
-  settings.role = role;
+  settings.role = login->role;
+  settings.credential_index = login->credential_index;
   settings.info.user = user;
   settings.info.authenticated_users.emplace(user);
   call.context.connections.put_connection(settings.info);
@@ -65,9 +66,11 @@ void run_client_kill(const CommandCall& call) {
   }
   const ConnectionInfo& caller = call.settings.info;
   std::int64_t killed_count = 0;
-  for (const std::uint64_t id : ids) {
-    if (id != caller.id && call.context.connections.kill_connection(id, caller.user)) ++killed_count;
-  }
+  std::erase(ids, caller.id);
+  for (const std::uint64_t id : ids)
+    killed_count += call.context.connections.kill_connection(id, caller.user) ? 1 : 0;
+  std::erase_if(ids, [&](std::uint64_t id) { return !call.context.connections.is_closing(id); });
+  if (call.context.is_gateway) call.settings.killed_ids = std::move(ids);
   call.get_writer().write_integer(killed_count);
 }
 
@@ -115,12 +118,22 @@ std::string format_replication_section(const CommandCall& call) {
           ? "role:master\r\n"
           : fmt::format("role:slave\r\nmaster_host:{}\r\nmaster_port:{}\r\nmaster_link_status:{}\r\n",
                         primary.host, primary.port, is_following_primary(state) ? "up" : "down");
+  const Position position = call.context.get_visible_position();
   return fmt::format("{}epoch:{}\r\nposition:{}\r\nreadable:{:d}\r\nwritable:{:d}\r\n", role,
-                     state.history.get_last_epoch(), format_position(call.context.get_visible_position()),
-                     state.is_readable, state.is_primary && state.write_refusal.empty());
+                     call.context.is_gateway ? position.epoch : state.history.get_last_epoch(),
+                     format_position(position), state.is_readable,
+                     state.is_primary && state.write_refusal.empty());
 }
 
 }  // namespace
+
+std::optional<resp::HelloRequest::Credentials> find_credentials(resp::Arguments arguments) {
+  if (matches_keyword(arguments[0], "HELLO"))
+    return resp::parse_hello(arguments).value_or(resp::HelloRequest{}).credentials;
+  if (!matches_keyword(arguments[0], "AUTH") || arguments.size() < 2 || arguments.size() > 3)
+    return std::nullopt;
+  return {{arguments.size() == 3 ? arguments[1] : net::kDefaultUserName, arguments.back()}};
+}
 
 void reset_settings(ConnectionSettings& settings, const ServerContext& context) {
   settings.version = resp::Version::kResp2;
@@ -133,10 +146,9 @@ void reset_settings(ConnectionSettings& settings, const ServerContext& context) 
 }
 
 void run_auth(const CommandCall& call) {
-  if (call.arguments.size() > 3)
-    return call.get_writer().write_error("ERR expected AUTH [username] password");
-  const std::string_view user = call.arguments.size() == 3 ? call.arguments[1] : net::kDefaultUserName;
-  if (authenticate_connection(call, user, call.arguments.back())) call.get_writer().write_ok();
+  const auto credentials = find_credentials(call.arguments);
+  if (!credentials) return call.get_writer().write_error("ERR expected AUTH [username] password");
+  if (authenticate_connection(call, credentials->user, credentials->password)) call.get_writer().write_ok();
 }
 
 void run_hello(const CommandCall& call) {

@@ -6,6 +6,7 @@
 
 #include "consensus/replica/serving_state.h"
 #include "frontend/server_context.h"
+#include "resp/hello.h"
 #include "resp/request_parser.h"
 #include "resp/writer.h"
 
@@ -15,7 +16,10 @@ namespace sitelog::frontend {
 struct ConnectionSettings {
   ConnectionInfo info;
   resp::Version version = resp::Version::kResp2;
-  std::optional<config::Role> role;  // Unset before authentication.
+  std::optional<config::Role> role;    // Unset before authentication.
+  std::uint64_t credential_index = 0;  // See Login.
+  std::vector<std::uint64_t>
+      killed_ids;  // On a gateway: the connections that the last CLIENT KILL must outlast.
   bool allows_standby_reads = false;
   bool should_close = false;
   unsigned authentication_failure_count = 0;
@@ -30,6 +34,9 @@ struct CommandCall {
 
   resp::Writer get_writer() const { return resp::Writer(output, settings.version); }
 };
+
+// Returns what the command would authenticate with, if it is a well-formed AUTH or HELLO.
+std::optional<resp::HelloRequest::Credentials> find_credentials(resp::Arguments arguments);
 
 // Restores the settings of a new connection, except for its identity and its failure count.
 void reset_settings(ConnectionSettings& settings, const ServerContext& context);

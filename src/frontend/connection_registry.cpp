@@ -32,6 +32,12 @@ bool ConnectionRegistry::kill_connection(std::uint64_t id, std::string_view user
   return true;
 }
 
+bool ConnectionRegistry::is_closing(std::uint64_t id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = connections_.find(id);
+  return entry != connections_.end() && *entry->second.is_killed;
+}
+
 std::size_t ConnectionRegistry::get_connection_count() const {
   const std::scoped_lock lock(mutex_);
   return connections_.size();

@@ -39,6 +39,8 @@ class ConnectionRegistry {
   void remove_connection(std::uint64_t id);
   // Sets `is_killed` and returns true, if the connection `id` is open and belongs to `user`.
   bool kill_connection(std::uint64_t id, std::string_view user);
+  // True if the connection `id` is killed and still registered.
+  bool is_closing(std::uint64_t id) const;
   std::uint64_t get_kill_count() const { return kill_count_; }
   std::size_t get_connection_count() const;
   std::string format_connections() const;

@@ -4,6 +4,7 @@
 
 #include "execution/error_lines.h"
 #include "frontend/limits.h"
+#include "frontend/link_protocol.h"
 #include "resp/text.h"
 
 namespace sitelog::frontend {
@@ -43,7 +44,8 @@ std::size_t count_step_bytes(const Step& step) {
 }
 
 // Copies the arguments out of the input buffer, which the next read overwrites.
-Result<> parse_step(const ledger::CommandSpec& spec, resp::Arguments arguments, Step& step) {
+Result<> parse_step(const ledger::CommandSpec& spec, resp::Arguments arguments, const ServerContext& context,
+                    Step& step) {
   for (const std::string_view argument : arguments) step.byte_count += argument.size();
   step.bytes = std::make_unique_for_overwrite<char[]>(step.byte_count);
   absl::InlinedVector<std::string_view, 8> copies;
@@ -52,7 +54,8 @@ Result<> parse_step(const ledger::CommandSpec& spec, resp::Arguments arguments, 
     copies.emplace_back(next_byte, argument.size());
     next_byte += argument.copy(next_byte, argument.size());  // GCC 12's ranges::copy copies byte by byte.
   }
-  Result<ledger::Command> command = ledger::parse_command(spec, copies);
+  Result<ledger::Command> command =
+      context.is_gateway ? ledger::validate_command(spec, copies) : ledger::parse_command(spec, copies);
   if (!command) return tl::unexpected(std::move(command.error()));
   step.command = std::move(*command);
   return {};
@@ -107,19 +110,44 @@ void Interpreter::remove_previous_users() {
 Output Interpreter::interpret_command(const Input& input) {
   const std::string_view name = input.arguments.front();
   const ledger::CommandSpec* spec = ledger::find_command_spec(name);
-  if (spec != nullptr && settings_.role) return interpret_data_command(*spec, input);
+  if (spec != nullptr && settings_.role >= config::Role::kRead) return interpret_data_command(*spec, input);
 
   const SessionCommand* command = find_session_command(name);
   const bool is_public =
       command != nullptr && (command->kind == CommandKind::kHandshake ||
                              command->kind == CommandKind::kQuit || command->kind == CommandKind::kReset);
   if (!settings_.role && !is_public) return reject_command(input, "NOAUTH Authentication required.");
+  if (settings_.role == config::Role::kDiscover &&
+      (spec != nullptr || (command != nullptr && command->kind >= CommandKind::kMulti))) {
+    return reject_command(input, fmt::format("NOPERM {} needs the read role, which user {} does not have",
+                                             resp::quote_text(name), resp::quote_text(settings_.info.user)));
+  }
   if (command == nullptr) return reject_command(input, "ERR unknown command " + resp::quote_text(name));
   if (!command->matches_arity(input.arguments.size())) {
     return reject_command(
         input, fmt::format("ERR wrong number of arguments for {} command", resp::quote_text(name)));
   }
   return multi_ ? interpret_in_multi(*command, input) : interpret_session_command(*command, input);
+}
+
+void Interpreter::start_forwarded_request(const ForwardedClient& client) {
+  multi_.reset();
+  take_watches();
+  settings_.version = client.version;
+  settings_.allows_standby_reads = client.allows_standby_reads;
+  settings_.info.user = client.user;
+  settings_.role = client.role;
+}
+
+Output Interpreter::interpret_forwarded_command(const Input& input) {
+  const std::string_view name = input.arguments.front();
+  if (ledger::find_command_spec(name) != nullptr) return interpret_command(input);
+  if (multi_ && name == link::kConstantCommand && input.arguments.size() == 2)
+    return queue_step(make_constant_step(input.arguments[1]), input);
+  const SessionCommand* command = find_session_command(name);
+  if (command != nullptr && command->kind < CommandKind::kMulti)
+    return reject_command(input, fmt::format("ERR a gateway cannot forward {}", command->name));
+  return interpret_command(input);
 }
 
 Output Interpreter::reject_request(resp::Arguments arguments, std::string& reply,
@@ -136,13 +164,13 @@ Output Interpreter::interpret_data_command(const ledger::CommandSpec& spec, cons
   }
   if (multi_) {
     Step step;
-    const Result<> parsed = parse_step(spec, input.arguments, step);
+    const Result<> parsed = parse_step(spec, input.arguments, context_, step);
     return parsed ? queue_step(std::move(step), input) : reject_command(input, parsed.error().message);
   }
   if (auto refusal = refuse_admission(spec.is_write, input)) return std::move(*refusal);
   auto request = make_request(spec.is_write ? Request::Kind::kWrite : Request::Kind::kRead);
   Step& step = request->steps.emplace_back();
-  if (const Result<> parsed = parse_step(spec, input.arguments, step); !parsed) {
+  if (const Result<> parsed = parse_step(spec, input.arguments, context_, step); !parsed) {
     return answer_error(input.reply, parsed.error().message);
   }
   request->byte_count += count_step_bytes(step) - sizeof(Step);

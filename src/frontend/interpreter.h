@@ -29,6 +29,15 @@ class Interpreter {
     Request::Outcome outcome = Request::Outcome::kSucceeded;  // Of an immediate reply.
   };
 
+  struct ForwardedClient {
+    resp::Version version = resp::Version::kResp2;
+    bool allows_standby_reads = false;
+    std::string_view user;
+    config::Role role = config::Role::kAdmin;
+  };
+
+  // For the requests that a gateway forwards. It has no connection of its own.
+  explicit Interpreter(const ServerContext& context) : context_(context) {}
   // Registers the connection until the interpreter is destroyed.
   Interpreter(const ServerContext& context, ConnectionInfo info);
   ~Interpreter();
@@ -37,11 +46,21 @@ class Interpreter {
 
   Output interpret_command(const Input& input);
 
+  // Forgets the previous request. The next commands run with the settings of `client`.
+  void start_forwarded_request(const ForwardedClient& client);
+  // Refuses the commands that change a connection's settings, and accepts link::kConstantCommand.
+  Output interpret_forwarded_command(const Input& input);
+
   // Writes the error of a request that was not accepted. The next EXEC then fails if the request is inside
   // MULTI or may be a WATCH. `arguments` is empty if the command name is unknown.
   Output reject_request(resp::Arguments arguments, std::string& reply, std::string_view error_line);
 
   const ConnectionSettings& get_settings() const { return settings_; }
+  std::vector<std::uint64_t> take_killed_ids() { return std::exchange(settings_.killed_ids, {}); }
+  std::span<const Step> get_queued_steps() const {
+    return multi_ ? std::span<const Step>(multi_->steps.data(), multi_->steps.size())
+                  : std::span<const Step>();
+  }
   // Call it while no write is unfinished. Only the current user can then kill the connection.
   void remove_previous_users();
   std::size_t get_buffered_bytes() const { return (multi_ ? multi_->byte_count : 0) + watched_bytes_; }

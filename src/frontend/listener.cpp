@@ -37,7 +37,7 @@ Listener::Listener(asio::io_context& io_context, std::string_view address,
       on_accepted_(std::move(on_accepted)),
       tls_(get_or_throw(net::TlsContext::create(tls, net::TlsMode::kServer, context.process_name))),
       base_connection_id_(get_unix_microseconds()),
-      accept_loop_(open_acceptor(io_context, address),
+      accept_loop_(std::in_place, open_acceptor(io_context, address),
                    [this](asio::ip::tcp::socket socket) { admit_connection(std::move(socket)); }) {}
 
 void Listener::add_metrics(SessionMetrics& total) const {

@@ -25,6 +25,8 @@ class Listener {
            const std::optional<config::TlsConfig>& tls, const ServerContext& context,
            AcceptHandler on_accepted);
 
+  // Refuses further connections.
+  void close_port() { accept_loop_.reset(); }
   void add_metrics(SessionMetrics& total) const;  // Any thread.
 
  private:
@@ -36,7 +38,7 @@ class Listener {
   const std::uint64_t base_connection_id_;
   std::atomic<std::uint64_t> accepted_count_ = 0;
   std::atomic<std::uint64_t> rejected_count_ = 0;
-  net::AcceptLoop accept_loop_;
+  std::optional<net::AcceptLoop> accept_loop_;
 };
 
 }  // namespace sitelog::frontend

@@ -44,7 +44,6 @@ bool Session::is_throttled() const {
 
 std::span<char> Session::parse_requests(std::span<char> input, TimePoint now, SessionMetrics& metrics) {
   has_unparsed_requests_ = false;
-  std::string reply;
   const auto count_bytes = [this] { return get_request_bytes() + connection_.get_unsent_bytes(); };
   const std::size_t max_bytes = count_bytes() + kMaxTurnBytes;
   for (std::size_t count = 0; phase_ == Phase::kOpen && !input.empty(); ++count) {
@@ -59,19 +58,16 @@ std::span<char> Session::parse_requests(std::span<char> input, TimePoint now, Se
         is_incomplete && input.size() + result.missing_bytes > execution::kMaxSmallRequestBytes;
     if (is_incomplete) break;
 
-    reply.clear();
     if (result.status == resp::ParseStatus::kRequest) {
-      run_command(parser_.get_arguments(), reply, now, metrics);
+      const resp::Arguments arguments = parser_.get_arguments();
+      if (!defer_command(arguments)) run_command(arguments, now, metrics);
+      if (arguments.size() > kMaxRetainedArgumentCount) parser_.release_memory();
     } else {
       ++metrics.protocol_error_count;
+      std::string reply;
       interpreter_.reject_request(parser_.get_arguments(), reply, parser_.get_error());
+      add_reply(reply);
       if (result.status == resp::ParseStatus::kMalformed || !is_authenticated_) start_closing();
-    }
-    if (reply.empty()) continue;
-    if (get_request_bytes() == 0) {
-      connection_.get_output() += reply;
-    } else {
-      queue_reply(reply);
     }
   }
   return input;
@@ -82,14 +78,22 @@ void Session::keep_input(std::span<char> rest) {
   if (connection_.is_input_ended() && !has_unparsed_requests_) start_closing();
 }
 
-void Session::run_command(resp::Arguments arguments, std::string& reply, TimePoint now,
-                          SessionMetrics& metrics) {
+void Session::add_reply(std::string_view reply) {
+  if (get_request_bytes() == 0) {
+    connection_.get_output() += reply;
+  } else {
+    queue_reply(reply);
+  }
+}
+
+void Session::run_command(resp::Arguments arguments, TimePoint now, SessionMetrics& metrics) {
   const ConnectionSettings& settings = interpreter_.get_settings();
   const unsigned old_failure_count = settings.authentication_failure_count;
+  std::string reply;
   handle_command(arguments, reply);
+  if (!reply.empty()) add_reply(reply);
   ++metrics.command_count;
   metrics.authentication_failure_count += settings.authentication_failure_count - old_failure_count;
-  if (arguments.size() > kMaxRetainedArgumentCount) parser_.release_memory();
   apply_authentication_state(now);
   if (settings.should_close) start_closing();
 }

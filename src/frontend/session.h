@@ -35,6 +35,9 @@ class Session {
 
   Session(const ServerContext& context, net::Stream stream, ConnectionInfo info, TimePoint now);
 
+  // Returns true if the subclass keeps a copy of `arguments`, and is throttled until it calls run_command
+  // with it.
+  virtual bool defer_command(resp::Arguments /*arguments*/) { return false; }
   // Passes `arguments` to interpreter_, and takes the request, if there is one. Otherwise `reply` is
   // extended.
   virtual void handle_command(resp::Arguments arguments, std::string& reply) = 0;
@@ -49,6 +52,7 @@ class Session {
 
   // Parses one turn's worth of `input`, which is from Connection::receive_input. Returns the rest.
   std::span<char> parse_requests(std::span<char> input, TimePoint now, SessionMetrics& metrics);
+  void run_command(resp::Arguments arguments, TimePoint now, SessionMetrics& metrics);
   // Must follow each Connection::receive_input.
   void keep_input(std::span<char> rest);
   // Call it after each Connection::send_output.
@@ -69,7 +73,7 @@ class Session {
   Interpreter interpreter_;
 
  private:
-  void run_command(resp::Arguments arguments, std::string& reply, TimePoint now, SessionMetrics& metrics);
+  void add_reply(std::string_view reply);
   void apply_authentication_state(TimePoint now);
 
   resp::RequestParser parser_;

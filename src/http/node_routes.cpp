@@ -29,10 +29,6 @@ std::string find_write_problem(const NodeStatus& status) {
   return status.primary().write_refusal();
 }
 
-Response make_check_response(const std::string& problem) {
-  return problem.empty() ? Response{200, "ok\n"} : Response{503, problem + '\n'};
-}
-
 double convert_to_seconds(std::uint64_t time_us) { return static_cast<double>(time_us) / 1e6; }
 
 prometheus::ClientMetric::Histogram make_latency_histogram(const ClientMetrics& clients) {

@@ -15,6 +15,11 @@ struct Response {
   std::string content_type = "text/plain; charset=utf-8";
 };
 
+// For a health check. An empty `problem` is a success.
+inline Response make_check_response(const std::string& problem) {
+  return problem.empty() ? Response{200, "ok\n"} : Response{503, problem + '\n'};
+}
+
 // A handler that waits returns as soon as a stop is requested.
 using Handler = std::function<Response(const std::stop_token&)>;
 using Routes = std::map<std::string, Handler>;  // By path.

@@ -53,11 +53,8 @@ Result<> parse_leg(Arguments leg, std::int64_t& amount) {
 }
 
 Result<> parse_payload(std::string_view payload, Command& command) {
-  if (payload.empty()) return {};
-  if (auto checked = check_size("payload", payload, store::kMaxPayloadBytes); !checked) return checked;
-  command.payload = store::make_payload(payload);
-  command.payload_hash = PayloadHash::compute_from_payload(payload);
-  return {};
+  if (!payload.empty()) command.payload.bytes = payload;
+  return check_size("payload", payload, store::kMaxPayloadBytes);
 }
 
 Result<> parse_transfer(Arguments arguments, Command& command) {
@@ -241,6 +238,15 @@ const CommandSpec* find_command_spec(std::string_view name) {
 }
 
 Result<Command> parse_command(const CommandSpec& spec, Arguments arguments) {
+  Result<Command> command = validate_command(spec, arguments);
+  if (command && !command->payload.bytes.empty()) {
+    command->payload = store::make_payload(command->payload.bytes);
+    command->payload_hash = PayloadHash::compute_from_payload(command->payload.bytes);
+  }
+  return command;
+}
+
+Result<Command> validate_command(const CommandSpec& spec, Arguments arguments) {
   const auto argument_count = std::ssize(arguments);
   Result<Command> command;
   command->kind = spec.kind;

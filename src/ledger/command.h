@@ -84,5 +84,7 @@ const CommandSpec* find_command_spec(std::string_view name);
 
 // Validates `arguments` and hashes the payload. An error's message is the whole error line ("ERR ...").
 Result<Command> parse_command(const CommandSpec& spec, resp::Arguments arguments);
+// The same without the hashes, for a command that is not executed in this process.
+Result<Command> validate_command(const CommandSpec& spec, resp::Arguments arguments);
 
 }  // namespace sitelog::ledger

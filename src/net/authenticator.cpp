@@ -6,17 +6,13 @@
 #include <fstream>
 
 namespace sitelog::net {
-namespace {
 
-std::array<unsigned char, SHA256_DIGEST_LENGTH> hash_credentials(std::string_view name,
-                                                                 std::string_view password) {
+CredentialDigest hash_credentials(std::string_view name, std::string_view password) {
   const std::string text = fmt::format("{}:{}{}", name.size(), name, password);
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  CredentialDigest digest{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
   return digest;
 }
-
-}  // namespace
 
 Result<std::string> read_password(const config::UserConfig& user) {
   std::ifstream file(user.password_file);

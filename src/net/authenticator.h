@@ -17,6 +17,9 @@ inline constexpr std::string_view kDefaultUserName = "default";
 // Returns the first line of the user's password file. Rejects an empty password.
 Result<std::string> read_password(const config::UserConfig& user);
 
+using CredentialDigest = std::array<unsigned char, 32>;
+CredentialDigest hash_credentials(std::string_view name, std::string_view password);
+
 // Checks clients' passwords. Immutable, so it is thread-safe.
 class Authenticator {
  public:
@@ -30,7 +33,7 @@ class Authenticator {
 
  private:
   struct User {
-    std::array<unsigned char, 32> credential_digest;
+    CredentialDigest credential_digest;
     config::Role role;
   };
   std::vector<User> users_;

@@ -37,7 +37,7 @@ void Writer::write_position(Position position) {
   write_bulk_string({buffer.data(), end});
 }
 
-void Writer::write_string_array(std::initializer_list<std::string_view> elements) {
+void Writer::write_string_array(std::span<const std::string_view> elements) {
   write_array_header(elements.size());
   for (const std::string_view element : elements) write_bulk_string(element);
 }

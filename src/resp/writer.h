@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -48,7 +49,10 @@ class Writer {
   void write_serialized(std::string_view values) { output_ += values; }
 
   // Writes an array of bulk strings, which is also the form of a request.
-  void write_string_array(std::initializer_list<std::string_view> elements);
+  void write_string_array(std::span<const std::string_view> elements);
+  void write_string_array(std::initializer_list<std::string_view> elements) {
+    write_string_array(std::span(elements.begin(), elements.size()));
+  }
 
  private:
   bool is_resp3() const { return version_ == Version::kResp3; }

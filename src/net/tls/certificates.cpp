@@ -143,6 +143,10 @@ Result<std::vector<CertificateSubject>> list_certificate_subjects(const config::
   // etcd's JSON gateway dials its own member, and uses the loopback address if that listens on 0.0.0.0.
   subjects.back().hosts.emplace_back("127.0.0.1");
   subjects.push_back({.name = std::string(kAdminName)});
+  if (config.gateway && !config.gateway->addresses.empty()) {
+    subjects.push_back(make_subject(config::kGatewayName, config.gateway->addresses, {}));
+    subjects.back().may_use_etcd = false;
+  }
   return subjects;
 } catch (const std::runtime_error& error) {
   return make_error("{}", error.what());

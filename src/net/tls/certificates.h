@@ -19,7 +19,8 @@ struct CertificateSubject {
   bool may_use_etcd = true;
 };
 
-// Every node and monitor, "etcd" (which all etcd members share) and "admin".
+// Every node and monitor, "etcd" (which all etcd members share), "admin", and "gateway" if gateway.addresses
+// is set.
 Result<std::vector<CertificateSubject>> list_certificate_subjects(const config::Config& config);
 
 // Writes a new certificate for each subject. Creates the directory, the CA and any key that is missing, and

@@ -81,7 +81,12 @@ struct ClientService::Components {
                  .connections = connections,
                  .max_connection_count = limit_client_connection_count(config.clients.max_connection_count),
                  .is_authentication_required = authenticator.is_required(),
-                 .authenticate_user = std::bind_front(&net::Authenticator::authenticate_user, &authenticator),
+                 .authenticate_user =
+                     [this](std::string_view user, std::string_view password) {
+                       const std::optional<config::Role> role =
+                           authenticator.authenticate_user(user, password);
+                       return role ? std::optional(frontend::Login{*role}) : std::nullopt;
+                     },
                  .get_visible_position = [&database] { return database.get_visible_position(); }},
                 database,
                 published_state,

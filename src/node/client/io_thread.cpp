@@ -51,7 +51,7 @@ IoThread::IoThread(std::uint32_t index, ThreadRole role, ThreadGroups& groups, c
                   {.on_prefetched =
                        [this](Request& request) {
                          request.stage = request.keys ? Stage::kQueued : Stage::kDone;
-                         schedule_session(Pipeline::get_owner(request).get_session());
+                         schedule_owner(request);
                        },
                    .post_task = [this](std::function<void()> task) { post_task(std::move(task)); }}),
       thread_([this](const std::stop_token& stop_token) {
@@ -88,7 +88,7 @@ void IoThread::adopt_session(std::unique_ptr<Session> owner, std::uint32_t sessi
     session.close();
   if (*session.get_info().is_killed) session.close();
   sessions_.emplace(&session, std::move(owner));
-  if (session.get_demotion_count() < handled_demotion_count_) session.start_closing();
+  if (session.get_demotion_count() < handled_demotion_count_ && !session.is_link()) session.start_closing();
   schedule_session(session);
 }
 
@@ -105,7 +105,8 @@ void IoThread::move_session(Session& session) {
     groups_[role_].remove_session();
     number = group.add_session();
   }
-  IoThread& target = group.get_thread(number, group.get_used_count());
+  IoThread& target =
+      group.get_thread(number, session.is_link() ? group.get_thread_count() : group.get_used_count());
   auto owner = std::make_shared<std::unique_ptr<Session>>(std::move(sessions_.extract(&session).mapped()));
   target.post_task(
       [&target, number, owner = std::move(owner)] { target.adopt_session(std::move(*owner), number); });
@@ -149,7 +150,7 @@ void IoThread::execute_write(Request& request) {
 void IoThread::read_on_worker(std::vector<Request*> requests) {
   for (Request* request : requests) {
     request->stage = Stage::kOnWorker;
-    request->is_on_bulk_worker = role_ == ThreadRole::kBulk;
+    request->is_on_bulk_worker = role_ == ThreadRole::kBulk || request->is_large;
   }
   queued_worker_jobs_.push_back(std::move(requests));
   start_worker_jobs();
@@ -168,7 +169,7 @@ void IoThread::start_worker_jobs() {
           attempted_reads[index]->stage = index < done_count ? Stage::kDone : Stage::kQueued;
           Pipeline::get_owner(*attempted_reads[index]).charge_reply(*attempted_reads[index]);
         }
-        schedule_session(Pipeline::get_owner(*attempted_reads.front()).get_session());
+        schedule_owner(*attempted_reads.front());
         --running_worker_job_count_;
         start_worker_jobs();
       });
@@ -227,13 +228,12 @@ void IoThread::receive_messages() {
   for (Request* request : received_requests_) {
     request->stage = Stage::kDone;
     request->keys.reset();
-    Pipeline& pipeline = Pipeline::get_owner(*request);
-    pipeline.charge_reply(*request);
+    Pipeline::get_owner(*request).charge_reply(*request);
     if (request->has_missing_payload()) {
       request->kind = Request::Kind::kLoadPayloads;
       request->stage = Stage::kQueued;
     }
-    schedule_session(pipeline.get_session());
+    schedule_owner(*request);
   }
   tasks_.take_items(received_tasks_);
   for (const auto& task : received_tasks_) task();
@@ -256,7 +256,7 @@ void IoThread::handle_socket_event(Session& session, std::uint32_t events) {
 void IoThread::close_demoted_sessions() {
   handled_demotion_count_ = state_.demotion_count;
   for (const auto& [session, owner] : sessions_) {
-    if (session->get_demotion_count() >= handled_demotion_count_) continue;
+    if (session->get_demotion_count() >= handled_demotion_count_ || session->is_link()) continue;
     session->start_closing();
     schedule_session(*session);
   }
@@ -275,28 +275,24 @@ void IoThread::schedule_session(Session& session) {
   if (!std::exchange(session.bookkeeping.is_scheduled, true)) scheduled_sessions_.push_back(&session);
 }
 
-void IoThread::WaitSummary::add_read(const ReadState& read) {
-  deadline = std::min(deadline, read.wait->deadline);
-  visible_lsn = std::min(visible_lsn, read.wait->visible_lsn);
-  state_version = std::min(state_version, read.wait->state_version);
-  if (read.wait->is_for_barrier) barrier_ticket = std::min(barrier_ticket, read.barrier_ticket);
+void IoThread::schedule_owner(const Request& request) {
+  const Pipeline& pipeline = Pipeline::get_owner(request);
+  pipeline.get_session().mark_changed(pipeline);
+  schedule_session(pipeline.get_session());
 }
 
 bool IoThread::is_any_wait_over() const {
-  return !waiting_sessions_.empty() &&
-         (now_ >= wait_summary_.deadline || state_.version > wait_summary_.state_version ||
-          context_.published_state.get_completed_ticket() >= wait_summary_.barrier_ticket ||
-          context_.database.get_visible_lsn() >= wait_summary_.visible_lsn);
+  return !waiting_sessions_.empty() && wait_summary_.is_any_over(context_, state_, now_);
 }
 
 void IoThread::schedule_ready_reads() {
   wait_summary_ = {};
   for (Session* session : waiting_sessions_) {
-    const ReadState& read = *session->get_waiting_read();
-    if (now_ >= read.wait->deadline || context_.reader.is_wait_over(read, state_)) {
+    const std::optional<WaitSummary> waits = session->get_waits();
+    if (!waits || waits->is_any_over(context_, state_, now_)) {
       schedule_session(*session);
     } else {
-      wait_summary_.add_read(read);
+      wait_summary_.add_waits(*waits);
     }
   }
 }
@@ -354,9 +350,9 @@ void IoThread::update_bookkeeping(Session& session) {
     if (std::exchange(is_member, should_be_member) == should_be_member) return;
     should_be_member ? static_cast<void>(set.insert(&session)) : static_cast<void>(set.erase(&session));
   };
-  const ReadState* waiting_read = session.get_waiting_read();
-  if (waiting_read != nullptr) wait_summary_.add_read(*waiting_read);
-  update_membership(waiting_sessions_, recorded.is_waiting, waiting_read != nullptr);
+  const std::optional<WaitSummary> waits = session.get_waits();
+  if (waits) wait_summary_.add_waits(*waits);
+  update_membership(waiting_sessions_, recorded.is_waiting, waits.has_value());
   update_membership(sessions_with_deadline_, recorded.has_deadline, session.get_deadline().has_value());
   update_memory_usage(session);
 
@@ -382,8 +378,8 @@ void IoThread::record_usage(Session& session, Session::Usage usage) {
   unpublished_buffer_bytes_ += static_cast<std::ptrdiff_t>(usage.buffer_bytes - old_usage.buffer_bytes);
   unpublished_request_bytes_ += static_cast<std::ptrdiff_t>(usage.request_bytes - old_usage.request_bytes);
   unpublished_active_session_count_ += int{usage.request_bytes > 0} - int{old_usage.request_bytes > 0};
-  if (usage.is_deep != old_usage.is_deep)
-    context_.write_admission.add_deep_connections(usage.is_deep ? 1 : -1);
+  if (usage.deep_count != old_usage.deep_count)
+    context_.write_admission.add_deep_connections(usage.deep_count - old_usage.deep_count);
 }
 
 void IoThread::publish_usage() {

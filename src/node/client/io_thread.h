@@ -49,9 +49,11 @@ class IoThread {
   void refresh_state() { context_.published_state.refresh_snapshot(state_); }
   std::span<char, frontend::Connection::kScratchBytes> get_scratch_buffer() { return scratch_buffer_; }
   ThreadRole get_role() const { return role_; }
-  bool is_assigned(std::uint32_t session_number) const {
+  // Links carry many clients and cannot move under load, so they are spread over all threads.
+  bool is_assigned(std::uint32_t session_number, bool is_link) const {
+    const ThreadGroup& group = groups_[role_];
     return role_ == ThreadRole::kHandshake ||
-           &groups_[role_].get_thread(session_number, used_thread_count_) == this;
+           &group.get_thread(session_number, is_link ? group.get_thread_count() : used_thread_count_) == this;
   }
   // The ThreadGroup's limits, as of the last pass or large request.
   bool is_overloaded() const { return is_overloaded_; }
@@ -79,6 +81,7 @@ class IoThread {
   void close_demoted_sessions();
   void close_killed_sessions();
   void schedule_session(Session& session);
+  void schedule_owner(const Request& request);
   void schedule_ready_reads();
   void close_expired_sessions();
   void dispatch_scheduled_writes();
@@ -107,15 +110,6 @@ class IoThread {
   mutable std::mutex metrics_mutex_;
   ClientMetrics published_counters_;  // Guarded by metrics_mutex_.
 
-  // The lowest of what the waiting reads wait for. It may be lower than necessary.
-  struct WaitSummary {
-    TimePoint deadline = TimePoint::max();
-    Lsn visible_lsn = Lsn::max();
-    std::uint64_t barrier_ticket = std::numeric_limits<std::uint64_t>::max();
-    std::uint64_t state_version = std::numeric_limits<std::uint64_t>::max();
-
-    void add_read(const ReadState& read);
-  };
   bool is_any_wait_over() const;
 
   TimePoint now_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "node/client/io_thread.h"
+#include "node/client/limits.h"
+#include "node/client/link_reply.h"
 #include "node/client/session.h"
 
 namespace sitelog::node {
@@ -112,6 +114,7 @@ bool Pipeline::advance_requests(std::string& output, std::size_t max_output_size
   for (std::size_t count = 0; !requests_.empty(); ++count) {
     Request& request = *requests_.front();
     complete_position(request);
+    refuse_large_read(request);
     const bool is_runnable_read = request.stage == Stage::kQueued && request.kind != Kind::kWrite;
     if ((!is_runnable_read && request.stage != Stage::kDone) || defer_large_request()) break;
     is_paused = count == kMaxTurnRequestCount ||
@@ -132,7 +135,15 @@ bool Pipeline::defer_large_request() {
   request.is_large = request.is_large || request.count_reply_bytes() > kMaxSmallRequestBytes;
   if (!request.is_large) return false;
   large_end_index_ = std::max<std::size_t>(large_end_index_, 1);
-  return thread_->get_role() != ThreadRole::kBulk;
+  return thread_->get_role() != ThreadRole::kBulk && !client_index_;
+}
+
+void Pipeline::refuse_large_read(Request& request) const {
+  if (!client_index_ || !request.is_large || !request.read || request.stage != Stage::kQueued ||
+      thread_->get_role() == ThreadRole::kBulk)
+    return;
+  request.refuse(Request::Outcome::kTooLarge, "TRYAGAIN the reply is too large for this link");
+  request.stage = Stage::kDone;
 }
 
 void Pipeline::finish_request(Request& request, std::string& output) {
@@ -141,13 +152,28 @@ void Pipeline::finish_request(Request& request, std::string& output) {
                        (request.is_logged || (request.read && Reader::has_latest_position(
                                                                   request, *thread_->get_state().serving)));
   if (request.is_large) output.reserve(output.size() + request.count_reply_bytes());
-  request.write_reply(output, position_);
+  if (client_index_) {
+    // Later reads show at least this position, so any write that they miss aborts the EXEC.
+    const Position position =
+        request.kind == Kind::kWatch ? thread_->get_context().database.get_visible_position() : position_;
+    const frontend::link::Reply header{.position = position,
+                                       .client_index = *client_index_,
+                                       .window_bytes = get_window_bytes(),
+                                       .is_latest_position = has_own_position_};
+    if (request.kind == Kind::kReply) {
+      output += request.reply;
+    } else {
+      write_link_reply(output, header, request, *thread_->get_state().serving);
+    }
+  } else {
+    request.write_reply(output, position_);
+  }
   thread_->count_reply(request);
   if (request.is_logged && request.outcome == Request::Outcome::kSucceeded) {
     const TimePoint now = thread_->get_time();
     window_.record_write(request.byte_count, now - request.arrival_time, now, thread_->get_write_sample());
   }
-  if (track_redirects(request) || should_close_connection(request, thread_->get_state()))
+  if (!client_index_ && (track_redirects(request) || should_close_connection(request, thread_->get_state())))
     session_.start_closing();
   pop_request();
 }
@@ -166,6 +192,19 @@ bool Pipeline::track_redirects(const Request& request) {
 
 void Pipeline::discard_requests() {
   while (!requests_.empty() && !is_referenced(requests_.front())) pop_request();
+}
+
+Pipeline::Usage Pipeline::get_usage() const {
+  return {refusable_bytes_, buffer_bytes_, window_.is_deep(thread_->get_time()) ? 1 : 0};
+}
+
+// A shallow client may send up to the threshold, beyond which its backlog makes it deep.
+std::uint32_t Pipeline::get_window_bytes() const {
+  const WriteAdmission& admission = thread_->get_context().write_admission;
+  return static_cast<std::uint32_t>(
+      std::min(kMaxConnectionRequestBytes, window_.is_deep(thread_->get_time())
+                                               ? admission.get_connection_window_bytes()
+                                               : admission.get_deep_threshold_bytes()));
 }
 
 bool Pipeline::has_referenced_request() const { return std::ranges::any_of(requests_, is_referenced); }
@@ -192,6 +231,8 @@ bool Pipeline::run_first_read() {
                                   : reader.attempt_read(request, state, store::IoMode::kNonBlocking);
     if (status == ReadStatus::kDone) return true;
     if (status == ReadStatus::kWouldBlock) {
+      refuse_large_read(request);
+      if (request.stage == Stage::kDone) return true;
       if (!defer_large_request()) start_worker_reads();
       return false;
     }

@@ -21,13 +21,30 @@ class Session;
 // connection has logged a write or has read something. Not thread-safe.
 class Pipeline {
  public:
-  Pipeline(IoThread& thread, Session& session) : thread_(&thread), session_(session) {}
+  struct Usage {
+    std::size_t request_bytes = 0;  // What BUSY can limit.
+    std::size_t buffer_bytes = 0;   // The other requests, and the finished replies.
+    int deep_count = 0;             // See WriteAdmission.
+
+    void replace_part(const Usage& old_part, const Usage& part) {
+      request_bytes += part.request_bytes - old_part.request_bytes;
+      buffer_bytes += part.buffer_bytes - old_part.buffer_bytes;
+      deep_count += part.deep_count - old_part.deep_count;
+    }
+  };
+
+  // With `client_index`, the connection is a gateway's client, `session` is a link, and the replies are its
+  // frames.
+  Pipeline(IoThread& thread, Session& session, std::optional<std::uint32_t> client_index = {})
+      : thread_(&thread), session_(session), client_index_(client_index) {}
   Pipeline(const Pipeline&) = delete;  // Its address is the handle in its requests.
   Pipeline& operator=(const Pipeline&) = delete;
 
   // Returns the pipeline that `request` was added to.
   static Pipeline& get_owner(const Request& request) { return *std::bit_cast<Pipeline*>(request.client); }
   Session& get_session() const { return session_; }
+
+  std::optional<std::uint32_t> get_client_index() const { return client_index_; }
 
   // Requires that has_referenced_request() is false.
   void set_thread(IoThread& thread) { thread_ = &thread; }
@@ -48,6 +65,9 @@ class Pipeline {
   // The part of advance_requests that hands writes to the executor.
   void dispatch_writes();
 
+  // Adds a position that the client has seen elsewhere.
+  void raise_position(Position position) { position_ = std::max(position_, position); }
+
   // Makes LOG.READ BLOCK return at once, from now on.
   void stop_blocking() { can_block_ = false; }
   bool can_block() const { return can_block_; }
@@ -61,16 +81,16 @@ class Pipeline {
   execution::ConnectionWindow& get_window() { return window_; }
   const execution::ConnectionWindow& get_window() const { return window_; }
   std::size_t get_byte_count() const { return byte_count_; }
-  // The part of get_byte_count() that BUSY can limit.
-  std::size_t get_refusable_bytes() const { return refusable_bytes_; }
-  // The other part, and the memory of the finished replies.
-  std::size_t get_buffer_bytes() const { return buffer_bytes_; }
+  Usage get_usage() const;
+  std::uint32_t get_window_bytes() const;  // See frontend::link::Reply.
   // Returns the state of the first request if it is a read that waits, else nullptr.
   const ReadState* get_waiting_read() const;
 
  private:
   // Returns true, and records it, if the first request is too large for this thread.
   bool defer_large_request();
+  // A link cannot move to a bulk thread, so its gateway must resend a large read.
+  void refuse_large_read(Request& request) const;
   // Marks `request` as done if it is a POSITION that needs no read.
   void complete_position(Request& request) const;
   // Returns true if the connection keeps sending reads that only another node can answer.
@@ -85,6 +105,7 @@ class Pipeline {
 
   IoThread* thread_;
   Session& session_;
+  const std::optional<std::uint32_t> client_index_;
   std::deque<std::unique_ptr<Request>> requests_;
   std::size_t dispatched_count_ = 0;  // That many first requests no longer hold back a later write.
   std::size_t started_count_ = 0;     // That many first requests need no prefetch any more.

@@ -1,9 +1,11 @@
 #include "node/client/session.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
 #include "node/client/io_thread.h"
 #include "node/client/limits.h"
+#include "resp/text.h"
 
 namespace sitelog::node {
 namespace {
@@ -25,6 +27,7 @@ Session::Session(IoThread& thread, net::Stream stream, frontend::ConnectionInfo 
 
 void Session::process_input() {
   if (is_closed()) return;
+  if (link_) return process_link_input();
   std::span<char> input = connection_.receive_input(thread_->get_scratch_buffer(), get_read_bytes());
   thread_->refresh_state();
   if (get_phase() == Phase::kOpen && !input.empty()) {
@@ -36,13 +39,28 @@ void Session::process_input() {
   update_role();
 }
 
+void Session::process_link_input() {
+  if (needs_other_thread()) return;
+  const std::span<char> input = connection_.receive_input(thread_->get_scratch_buffer(), get_read_bytes());
+  thread_->refresh_state();
+  const Result<std::span<char>> rest = link_->handle_frames(input, connection_.get_output());
+  if (!rest) spdlog::warn("closing the link of gateway {}: {}", get_info().address, rest.error().message);
+  connection_.keep_input(rest.value_or(std::span<char>{}));
+  if (!rest || connection_.is_input_ended()) close();
+}
+
+void Session::dispatch_writes() {
+  if (!is_closed()) link_ ? link_->dispatch_writes() : pipeline_.dispatch_writes();
+}
+
 void Session::process_output() {
   if (!is_closed()) {
     std::string& output = connection_.get_output();
     const std::size_t unsent_bytes = connection_.get_unsent_bytes();
-    has_paused_reads_ = pipeline_.advance_requests(
-        output,
-        output.size() - unsent_bytes + std::min(get_read_ahead_bytes(), unsent_bytes + kMaxTurnOutputBytes));
+    const std::size_t max_output_size =
+        output.size() - unsent_bytes + std::min(get_read_ahead_bytes(), unsent_bytes + kMaxTurnOutputBytes);
+    has_paused_reads_ = link_ ? link_->advance_requests(output, max_output_size)
+                              : pipeline_.advance_requests(output, max_output_size);
     if (!pipeline_.get_window().has_writes()) interpreter_.remove_previous_users();
     connection_.send_output();
     update_role();
@@ -51,6 +69,7 @@ void Session::process_output() {
   if (is_closed()) {
     connection_.close();
     pipeline_.discard_requests();
+    if (link_) link_->discard_requests();
   }
 }
 
@@ -64,13 +83,20 @@ bool Session::has_pending_work() const {
 void Session::set_thread(IoThread& thread) {
   thread_ = &thread;
   pipeline_.set_thread(thread);
+  if (link_) link_->set_thread(thread);
   pipeline_.start_new_write();
 }
 
 Session::Usage Session::get_usage() const {
-  const std::size_t buffer_bytes = get_buffered_bytes() + pipeline_.get_buffer_bytes();
-  return {pipeline_.get_refusable_bytes(), is_closed() ? 0 : buffer_bytes,
-          pipeline_.get_window().is_deep(thread_->get_time())};
+  Usage usage = link_ ? link_->get_usage() : pipeline_.get_usage();
+  usage.buffer_bytes = is_closed() ? 0 : usage.buffer_bytes + get_buffered_bytes();
+  return usage;
+}
+
+std::optional<WaitSummary> Session::get_waits() const {
+  if (link_) return is_closed() ? std::nullopt : std::optional(link_->get_waits());
+  const ReadState* read = has_paused_reads_ ? nullptr : pipeline_.get_waiting_read();
+  return read != nullptr ? std::optional(WaitSummary::summarize_read(*read)) : std::nullopt;
 }
 
 // A session that is not read would otherwise outlive its client for as long as a LOG.READ blocks.
@@ -81,6 +107,7 @@ std::uint32_t Session::get_awaited_events() const {
 }
 
 void Session::update_role() {
+  if (link_) return;
   const TimePoint now = thread_->get_time();
   if (has_large_input() || pipeline_.has_large_request() ||
       std::max(interpreter_.get_buffered_bytes(), connection_.get_unsent_bytes()) > kMaxSmallRequestBytes) {
@@ -100,12 +127,13 @@ void Session::update_role() {
 }
 
 bool Session::needs_other_thread() const {
-  return role_ != thread_->get_role() || !thread_->is_assigned(bookkeeping.number);
+  return role_ != thread_->get_role() || !thread_->is_assigned(bookkeeping.number, is_link());
 }
 
 // Input that cannot be admitted soon stays in the socket, where it slows the client and costs no copy.
 std::size_t Session::get_read_bytes() const {
   if (!can_read()) return 0;
+  if (link_) return frontend::Connection::kReadBytes;
   if (role_ == ThreadRole::kRead && get_phase() == Phase::kOpen) return kMinReadBytes;
   return std::clamp(thread_->get_max_connection_request_bytes(), kMinReadBytes,
                     frontend::Connection::kReadBytes);
@@ -119,12 +147,37 @@ bool Session::is_throttled() const {
 
 // Replies that the client does not read are produced only if a write or further input waits behind them.
 std::size_t Session::get_read_ahead_bytes() const {
+  if (link_) return kMaxTurnOutputBytes;
   const bool is_blocking = pipeline_.get_window().has_writes() ||
                            pipeline_.get_byte_count() > thread_->get_max_connection_request_bytes();
   return is_blocking && role_ == ThreadRole::kBulk ? kMaxConnectionOutputBytes : kMaxSmallRequestBytes;
 }
 
+void Session::open_link(resp::Arguments arguments, std::string& reply) {
+  namespace link = frontend::link;
+  resp::Writer writer(reply);
+  if (thread_->get_context().server.is_authentication_required &&
+      interpreter_.get_settings().role != config::Role::kDiscover)
+    return writer.write_error("NOPERM GATEWAY.LINK needs a user with the discover role");
+  if (arguments.size() != 3 || resp::parse_integer(arguments[1]) != link::kVersion)
+    return writer.write_error(
+        fmt::format("ERR expected GATEWAY.LINK {} lane; the gateway's release may differ from this node's",
+                    link::kVersion));
+  const std::int64_t lane = resp::parse_integer(arguments[2]).value_or(-1);
+  if (lane < 0 || std::cmp_greater_equal(lane, link::kLaneCount) || !pipeline_.is_empty())
+    return writer.write_error(
+        fmt::format("ERR GATEWAY.LINK needs a lane below {} and no unanswered request", link::kLaneCount));
+  constexpr std::array kRolesByLane{ThreadRole::kWrite, ThreadRole::kRead, ThreadRole::kBulk};
+  role_ = kRolesByLane.at(static_cast<std::size_t>(lane));
+  link_ = std::make_unique<GatewayLink>(*thread_, *this);
+  connection_.retain_buffers();
+  writer.write_integer(static_cast<std::int64_t>(get_info().id));
+}
+
 void Session::handle_command(resp::Arguments arguments, std::string& reply) {
+  if (link_) return close();  // A gateway awaits the reply to GATEWAY.LINK.
+  if (resp::matches_keyword(arguments[0], frontend::link::kOpenCommand) && interpreter_.get_settings().role)
+    return open_link(arguments, reply);
   frontend::Interpreter::Output output = interpreter_.interpret_command(
       {arguments, *thread_->get_state().serving, thread_->is_overloaded(), reply});
   if (interpreter_.get_buffered_bytes() == 0) ++command_count_since_write_;  // Not inside a transaction.

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "frontend/session.h"
+#include "node/client/gateway_link.h"
 #include "node/client/pipeline.h"
 #include "node/client/thread_group.h"
 
@@ -13,11 +14,7 @@ namespace sitelog::node {
 // requests.
 class Session final : public frontend::Session {
  public:
-  struct Usage {
-    std::size_t request_bytes = 0;
-    std::size_t buffer_bytes = 0;
-    bool is_deep = false;  // See WriteAdmission.
-  };
+  using Usage = Pipeline::Usage;
 
   // What the IoThread has recorded about this session.
   struct Bookkeeping {
@@ -33,8 +30,10 @@ class Session final : public frontend::Session {
 
   // Reads once, unless a limit forbids it, and parses one turn's worth of the input.
   void process_input();
-  void dispatch_writes() {
-    if (!is_closed()) pipeline_.dispatch_writes();
+  void dispatch_writes();
+  // Call it when the stage of a request of `pipeline` has changed.
+  void mark_changed(const Pipeline& pipeline) {
+    if (pipeline.get_client_index()) link_->schedule_client(*pipeline.get_client_index());
   }
   // Advances the pipeline and sends replies.
   void process_output();
@@ -51,12 +50,12 @@ class Session final : public frontend::Session {
   // The client has ended its input, of which some may be unread.
   void handle_input_end() { pipeline_.stop_blocking(); }
 
-  bool is_finished() const { return is_closed() && pipeline_.is_empty(); }
+  bool is_finished() const { return is_closed() && pipeline_.is_empty() && (!link_ || link_->is_empty()); }
   std::uint32_t get_awaited_events() const;
   std::uint64_t get_demotion_count() const { return demotion_count_; }
-  const ReadState* get_waiting_read() const {
-    return has_paused_reads_ ? nullptr : pipeline_.get_waiting_read();
-  }
+  std::optional<WaitSummary> get_waits() const;
+  // A link stays open through a demotion, and on one thread.
+  bool is_link() const { return link_ != nullptr; }
   Usage get_usage() const;
 
   Bookkeeping bookkeeping;
@@ -71,6 +70,8 @@ class Session final : public frontend::Session {
   bool is_throttled() const override;
   void stop_blocking() override { pipeline_.stop_blocking(); }
 
+  void open_link(resp::Arguments arguments, std::string& reply);
+  void process_link_input();
   void update_role();
   bool needs_other_thread() const;
   std::size_t get_read_bytes() const;
@@ -79,6 +80,7 @@ class Session final : public frontend::Session {
 
   IoThread* thread_;
   Pipeline pipeline_;
+  std::unique_ptr<GatewayLink> link_;   // Once it is set, it takes all input, and pipeline_ is empty.
   const std::uint64_t demotion_count_;  // When the connection was accepted.
   ThreadRole role_;
   std::uint64_t command_count_since_write_ = kMinReadOnlyCommandCount;

@@ -28,7 +28,8 @@ void run_certificates(const CertificateOptions& options) {
   for (const std::string& name : options.names) {
     const auto subject = std::ranges::find(all_subjects, name, &net::CertificateSubject::name);
     if (subject == all_subjects.end()) {
-      throw std::runtime_error(fmt::format("--name {:?} is not a node, a monitor, etcd or admin", name));
+      throw std::runtime_error(
+          fmt::format("--name {:?} is not a node, a monitor, etcd, admin or gateway", name));
     }
     subjects.push_back(*subject);
   }

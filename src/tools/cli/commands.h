@@ -10,6 +10,7 @@ namespace sitelog::cli {
 
 void add_demo_command(CLI::App& application);
 void add_process_commands(CLI::App& application);  // node, monitor
+void add_gateway_command(CLI::App& application);
 void add_certificates_command(CLI::App& application);
 void add_setup_commands(CLI::App& application);       // init, doctor
 void add_inspection_commands(CLI::App& application);  // status, verify, history, audit

@@ -1,0 +1,146 @@
+#pragma once
+
+#include <deque>
+
+#include "execution/write_admission.h"
+#include "gateway/gateway_metrics.h"
+#include "gateway/route_table.h"
+
+namespace sitelog::gateway {
+
+// What the queues of one thread share. No call may call back into a ClientQueue.
+class QueueHost {
+ public:
+  virtual ~QueueHost() = default;
+
+  virtual const RouteTable& get_routes() const = 0;
+  virtual Duration get_hold_timeout() const = 0;
+  virtual GatewayMetrics& get_counters() = 0;
+  // Sets `header.number` to a new one, which it returns. Each attempt later gets handle_reply or
+  // handle_link_loss.
+  virtual std::uint64_t send_request(const Route& route, link::Request header,
+                                     const Operation& operation) = 0;
+  virtual void send_cancel(const Route& route, std::uint32_t client_index) = 0;
+};
+
+// One client's operations without a reply. Decides when each is sent, resent or failed. No I/O, no clock. Not
+// thread-safe.
+//
+// Invariants:
+//  1. The attempts in flight are on one link, which answers them in order, and no write is behind a read. So
+//  a read
+//     that is resent cannot see a later write.
+//  2. After an attempt that does not finish its operation, nothing is sent until every attempt in flight has
+//  ended.
+//     The operations that are not done are then sent again in order.
+//  3. A write that may have had an effect is executed again only if it is idempotent, and is never answered
+//  with an
+//     error that means "no effect".
+// Of the writes in flight, a prefix executes (execution/write_order.h), and a failover keeps a prefix of
+// that. So if a resent write has an effect, no later write has had one.
+class ClientQueue {
+ public:
+  ClientQueue(QueueHost& host, std::uint32_t client_index) : host_(host), client_index_(client_index) {}
+
+  void add_operation(Operation operation);
+  void add_reply(std::string_view reply);
+
+  // Sends the operations whose turn has come, and fails those that have been held for too long. Sends no read
+  // unless `can_read`. Call it after every other method that changes the queue, and while is_held().
+  void send_operations(TimePoint now, bool can_read);
+  // Appends the replies that are due.
+  void take_replies(std::string& output);
+
+  void handle_reply(const link::Reply& reply, std::string_view body, TimePoint now);
+  // The link of get_route() has ended, and will be fenced.
+  void handle_link_loss(TimePoint now);
+
+  // Makes LOG.READ BLOCK return at once, from now on.
+  void stop_blocking();
+  // The client has ended its input. From now on, an operation that would have to wait fails instead.
+  void stop_holding();
+  // The client has gone. Sends nothing more, and drops each operation once it is not in flight.
+  void discard_operations();
+
+  bool is_empty() const { return operations_.empty(); }
+  bool has_writes() const { return write_bytes_ > 0; }
+  bool can_hold() const { return can_hold_; }
+  // The memory of the operations, and of the finished replies among them.
+  std::size_t get_request_bytes() const { return request_bytes_; }
+  std::size_t get_reply_bytes() const { return reply_bytes_; }
+  // The route of the attempts in flight, or null.
+  const Route* get_route() const { return sent_count_ > 0 ? &route_ : nullptr; }
+  bool has_write_in_flight() const { return sent_write_bytes_ > 0; }
+  // True if the first operation waits for a change of the routes, or for get_retry_time().
+  bool is_held() const { return is_held_; }
+  TimePoint get_retry_time() const { return retry_time_; }
+  // True if a node has left an attempt without a reply for the hold timeout. The host then abandons its
+  // links.
+  bool is_stuck(TimePoint now) const;
+  // True once the primary has rejected the client's password.
+  bool is_rejected() const { return is_rejected_; }
+
+ private:
+  // Returns nullopt if `operation` must wait for the attempts in flight.
+  std::optional<Route> join_route(const Operation& operation, const Route& route) const;
+  bool has_valid_watches(const Operation& operation, const Route& route) const;
+  void send_attempt(Operation& operation, const Route& route, TimePoint now);
+  // Marks the oldest attempt in flight as ended.
+  Operation& end_attempt(TimePoint now);
+
+  void handle_write_reply(Operation& operation, const link::Reply& reply, std::string_view body);
+  void handle_read_reply(Operation& operation, const link::Reply& reply, std::string_view body);
+  void skip_scan_node(Operation& operation);
+  void handle_probe_reply(Operation& operation, const link::Reply& reply);
+  void handle_unknown_outcome(Operation& operation, std::string_view reason);
+  void answer_operation(Operation& operation, const link::Reply& reply, std::string_view body);
+  void finish_operation(Operation& operation, std::string_view reply);
+  void fail_operation(Operation& operation, std::string_view error_line);
+  // Keeps the error of a refusal, and delays the next attempt.
+  void record_refusal(Operation& operation, const link::Reply& reply, std::string_view body);
+
+  // Runs when the last attempt in flight has ended, if any did not finish its operation.
+  void restart_sending(TimePoint now);
+  void hold_operations(TimePoint now);
+  void end_hold();
+  void expire_operations();
+
+  QueueHost& host_;
+  const std::uint32_t client_index_;
+  std::deque<Operation> operations_;
+  std::size_t next_index_ = 0;   // No earlier operation is waiting to be sent, unless is_draining_.
+  std::size_t reply_index_ = 0;  // No earlier operation is in flight.
+  std::size_t request_bytes_ = 0;
+  std::size_t reply_bytes_ = 0;
+  std::size_t write_bytes_ = 0;  // Of the writes that are not done.
+
+  // The attempts in flight.
+  Route route_;
+  std::size_t sent_count_ = 0;
+  std::size_t sent_read_count_ = 0;
+  std::size_t sent_write_bytes_ = 0;
+  std::size_t diverted_count_ = 0;  // Reads for a standby that followed other attempts to the primary.
+  std::uint64_t last_write_number_ = 0;
+  std::size_t window_bytes_ = execution::WriteAdmission::kMinDeepBytes;
+  TimePoint progress_time_;  // When an attempt last ended, or the first was sent.
+  bool is_probing_ = false;
+  bool is_draining_ = false;   // See invariant 2.
+  bool is_disrupted_ = false;  // An attempt was refused or lost, as opposed to being redirected.
+
+  std::optional<TimePoint> hold_start_time_;  // Unset by each answer.
+  TimePoint retry_time_;
+  Duration retry_delay_{};
+  std::uint64_t refusal_route_version_ = 0;
+  bool is_held_ = false;
+  bool can_hold_ = true;
+  bool can_block_ = true;
+  bool must_expire_ = false;
+  bool is_discarding_ = false;
+  bool is_rejected_ = false;
+
+  Position position_;              // The newest in the replies that take_replies has returned.
+  Position min_position_;          // The newest in any answer.
+  bool has_own_position_ = false;  // See node::Pipeline.
+};
+
+}  // namespace sitelog::gateway

@@ -1,0 +1,260 @@
+#include "gateway/node_links.h"
+
+#include <spdlog/spdlog.h>
+
+#include "config/address.h"
+
+namespace sitelog::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPingInterval = 100ms;
+// Abandoning the primary turns its writes without an id into UNKNOWN, and gains nothing unless only the
+// connection has failed. A silent primary is left as soon as another is named.
+constexpr Duration kPrimarySilenceTimeout = 6s;
+// A standby's reads can go elsewhere at once.
+constexpr Duration kStandbySilenceTimeout = 300ms;
+constexpr Duration kBulkSilenceTimeout = 30s;  // The node serves that lane at a low priority.
+// A primary that knows of its demotion reports where its unconfirmed writes are within this time.
+constexpr Duration kDepositionTimeout = 20ms;
+constexpr Duration kRedialDelay = 250ms;
+constexpr Duration kUrgentRedialDelay = 20ms;  // While there is no primary.
+
+}  // namespace
+
+void NodeLinks::set_members(const std::vector<std::string>& addresses) {
+  for (Node& node : nodes_) node.is_member = false;
+  for (const std::string& address : addresses) add_member(address);
+}
+
+void NodeLinks::add_member(std::string_view address) {
+  if (address.empty()) return;
+  auto node = std::ranges::find(nodes_, address, &Node::address);
+  if (node == nodes_.end()) {
+    node = std::ranges::find(nodes_, "", &Node::address);
+    if (!config::parse_address(address) ||
+        (node == nodes_.end() && nodes_.size() == RouteTable::kMaxNodeCount))
+      return;
+    if (node == nodes_.end()) node = nodes_.emplace(nodes_.end());
+    *node = {std::string(address)};
+  }
+  node->is_member = true;
+}
+
+void NodeLinks::dial_node(std::uint32_t node_index) {
+  nodes_[node_index].is_dialing = true;
+  dependencies_.dialer.open_links(
+      nodes_[node_index].address, [this, node_index](std::shared_ptr<Dialer::OpenLinks> links) {
+        dependencies_.post_task([this, node_index, opened_links = std::move(links)] {
+          nodes_[node_index].is_dialing = false;
+          nodes_[node_index].failure_time = dependencies_.now;
+          if (opened_links) adopt_links(node_index, *opened_links);
+        });
+      });
+}
+
+void NodeLinks::adopt_links(std::uint32_t node_index, Dialer::OpenLinks& links) {
+  Node& node = nodes_[node_index];
+  bool is_polled = true;
+  for (std::uint32_t lane = 0; lane < link::kLaneCount; ++lane) {
+    Link& added = node.links.emplace_back(
+        Link{frontend::Connection(std::move(*links.at(lane).stream)), links.at(lane).connection_id, EPOLLIN});
+    added.connection.retain_buffers();
+    credentials_.write_logins(added.connection.get_output(), /*are_pending=*/false);
+    node.tags.at(lane) = {true, static_cast<std::uint32_t>(node_index * link::kLaneCount + lane)};
+    is_polled &=
+        dependencies_.poller.add_descriptor(added.connection.get_descriptor(), EPOLLIN, &node.tags.at(lane));
+  }
+  is_polled ? send_pings(node) : abandon_node(node_index, "epoll refuses its sockets");
+}
+
+void NodeLinks::abandon_node(std::uint32_t node_index, std::string_view reason) {
+  Node& node = nodes_[node_index];
+  if (node.links.empty()) return;
+  if (dependencies_.should_log) spdlog::warn("closing the links to {}: {}", node.address, reason);
+  ++dependencies_.counters.abandoned_node_count;
+  for (const Link& abandoned : node.links) {
+    if (abandoned.write_epoch) fences_.add_link(*abandoned.write_epoch, abandoned.connection_id);
+  }
+  dependencies_.on_node_lost(node_index);
+  node.links.clear();
+  node.deposition_time.reset();
+  routes_.remove_node(node_index);
+  update_login_node();
+}
+
+void NodeLinks::run_timers() {
+  for (std::uint32_t index = 0; index < nodes_.size(); ++index) check_node(index);
+  if (dependencies_.now < next_ping_time_) return;
+  next_ping_time_ = dependencies_.now + kPingInterval;
+  routes_.measure_lag();
+  for (Node& node : nodes_) send_pings(node);
+  // CLIENT KILL waits for the fences, even if no write follows.
+  if (const link::Status* status = get_primary_status())
+    send_fences(get_output(*routes_.get_primary_index(), link::Lane::kWrite), status->epoch);
+}
+
+void NodeLinks::check_node(std::uint32_t node_index) {
+  Node& node = nodes_[node_index];
+  const TimePoint now = dependencies_.now;
+  if (!node.is_member && routes_.get_primary_index() != node_index) {
+    abandon_node(node_index, "it is not a member");
+    if (!node.is_dialing) node.address.clear();
+  } else if (node.links.empty()) {
+    const Duration delay = routes_.get_primary_index() ? kRedialDelay : kUrgentRedialDelay;
+    if (!node.is_dialing && now >= node.failure_time + delay) dial_node(node_index);
+  } else if (!routes_.is_deposed(node_index)) {
+    node.deposition_time.reset();
+  } else if (!node.deposition_time) {
+    node.deposition_time = now;
+  } else if (now >= *node.deposition_time + kDepositionTimeout) {
+    abandon_node(node_index, "a newer epoch has replaced it as the primary");
+    node.failure_time = now;
+  }
+  for (std::size_t lane = 0; lane < node.links.size(); ++lane) {
+    if (!is_silent(node_index, lane)) continue;
+    handle_event(node.tags.at(lane).index);  // This process may have been paused instead.
+    if (!node.links.empty() && is_silent(node_index, lane)) abandon_node(node_index, "it does not answer");
+  }
+}
+
+bool NodeLinks::is_silent(std::uint32_t node_index, std::size_t lane) const {
+  const Link& checked = nodes_[node_index].links[lane];
+  if (!checked.ping_time) return false;
+  const link::Status* status = routes_.get_status(node_index);
+  Duration timeout =
+      status == nullptr || status->is_primary != 0 ? kPrimarySilenceTimeout : kStandbySilenceTimeout;
+  if (static_cast<link::Lane>(lane) == link::Lane::kBulk) timeout = kBulkSilenceTimeout;
+  return dependencies_.now >= std::max(*checked.ping_time, checked.input_time) + timeout;
+}
+
+void NodeLinks::send_pings(Node& node) {
+  for (Link& pinged : node.links) {
+    if (pinged.ping_time) continue;
+    pinged.ping_time = dependencies_.now;
+    link::write_frame(pinged.connection.get_output(), link::Ping{++last_request_number_});
+  }
+}
+
+void NodeLinks::send_fences(std::string& output, Epoch epoch) const {
+  fences_.send_fences(
+      epoch, [&](std::uint64_t connection_id) { link::write_frame(output, link::Fence{connection_id}); });
+}
+
+std::uint64_t NodeLinks::send_request(const Route& route, link::Request header, const Operation& operation) {
+  Link& target = nodes_[route.node_index].links[static_cast<std::size_t>(route.lane)];
+  if (operation.is_write_attempt()) {
+    send_fences(target.connection.get_output(), route.epoch);
+    target.write_epoch = route.epoch;
+  }
+  header.number = ++last_request_number_;
+  write_request_frame(target.connection.get_output(), header, operation);
+  return header.number;
+}
+
+void NodeLinks::send_cancel(const Route& route, std::uint32_t client_index) {
+  link::write_frame(get_output(route.node_index, route.lane), link::Cancel{client_index});
+}
+
+void NodeLinks::flush_links() {
+  for (Node& node : nodes_) {
+    for (std::size_t lane = 0; lane < node.links.size(); ++lane) {
+      Link& flushed = node.links[lane];
+      flushed.connection.send_output();  // After an error, the socket's next event abandons the node.
+      const std::uint32_t events = flushed.connection.get_awaited_events(/*should_read=*/true);
+      if (std::exchange(flushed.awaited_events, events) != events)
+        dependencies_.poller.set_events(flushed.connection.get_descriptor(), events, &node.tags.at(lane));
+    }
+  }
+}
+
+void NodeLinks::handle_event(std::uint32_t link_index) {
+  const auto node_index = static_cast<std::uint32_t>(link_index / link::kLaneCount);
+  if (nodes_[node_index].links.empty()) return;
+  Link& source = nodes_[node_index].links[link_index % link::kLaneCount];
+  frontend::Connection& connection = source.connection;
+  do {
+    const std::size_t old_byte_count = connection.get_unparsed_bytes();
+    std::span<char> input = connection.receive_input(dependencies_.scratch, frontend::Connection::kReadBytes);
+    if (input.size() > old_byte_count) source.input_time = dependencies_.now;
+    while (true) {
+      const Result<std::optional<link::Frame>> frame = link::take_frame(input, link::kMaxReplyFrameBytes);
+      if (frame && !*frame) break;
+      const Result<> handled =
+          frame ? handle_frame(node_index, source, **frame) : tl::unexpected(frame.error());
+      if (!handled) return abandon_node(node_index, handled.error().message);
+    }
+    connection.keep_input(input);
+  } while (connection.has_decrypted_input());
+  if (connection.is_broken() || connection.is_input_ended())
+    abandon_node(node_index, "the connection has ended");
+}
+
+Result<> NodeLinks::handle_frame(std::uint32_t node_index, Link& source, link::Frame frame) {
+  if (frame.type == link::FrameType::kReply) {
+    const auto reply = frame.take_message<link::Reply>();
+    if (reply && dependencies_.on_reply(node_index, *reply, frame.get_body())) return {};
+  } else if (frame.type == link::FrameType::kStatus) {
+    if (const auto status = frame.take_message<link::Status>()) {
+      handle_status(node_index, source, *status, frame.get_body());
+      return {};
+    }
+  } else if (frame.type == link::FrameType::kLoginResult) {
+    if (const auto result = frame.take_message<link::LoginResult>()) {
+      handle_login_result(node_index, *result);
+      return {};
+    }
+  } else if (frame.type == link::FrameType::kFence) {
+    if (const auto fence = frame.take_message<link::Fence>()) {
+      fences_.acknowledge_fence(fence->connection_id);
+      return {};
+    }
+  }
+  return make_error("unexpected frame of type {}", static_cast<std::uint32_t>(frame.type));
+}
+
+void NodeLinks::handle_status(std::uint32_t node_index, Link& source, const link::Status& status,
+                              std::string_view primary_address) {
+  routes_.set_status(node_index, status);
+  if (status.ping_number != 0 && source.ping_time)
+    routes_.record_round_trip(node_index, dependencies_.now - *std::exchange(source.ping_time, std::nullopt));
+  fences_.end_epochs_before(status.epoch);
+  update_login_node();
+  const link::Status* primary_status = get_primary_status();
+  if (primary_status == nullptr) return add_member(primary_address);
+  if (dependencies_.should_log &&
+      std::exchange(logged_epoch_, primary_status->epoch) != primary_status->epoch)
+    spdlog::info("the primary of epoch {} is {}", primary_status->epoch,
+                 nodes_[*routes_.get_primary_index()].address);
+}
+
+const link::Status* NodeLinks::get_primary_status() const {
+  return routes_.get_primary_index() ? routes_.get_status(*routes_.get_primary_index()) : nullptr;
+}
+
+std::uint64_t NodeLinks::start_login(std::string_view user, std::string_view password) {
+  const std::uint64_t index = credentials_.add_credential(user, password);
+  if (login_node_index_) credentials_.write_login(get_output(*login_node_index_, link::Lane::kRead), index);
+  return index;
+}
+
+void NodeLinks::update_login_node() {
+  std::optional<std::uint32_t> index = routes_.get_primary_index();
+  for (std::uint32_t other_index = 0; other_index < nodes_.size() && !index; ++other_index) {
+    if (routes_.get_status(other_index) != nullptr) index = other_index;
+  }
+  if (std::exchange(login_node_index_, index) != index && index)
+    credentials_.write_logins(get_output(*index, link::Lane::kRead), /*are_pending=*/true);
+}
+
+void NodeLinks::handle_login_result(std::uint32_t node_index, const link::LoginResult& result) {
+  ++login_result_count_;
+  if (!credentials_.apply_result(result, routes_.get_primary_index() == node_index)) return;
+  for (Node& node : nodes_) {
+    for (Link& target : node.links)
+      credentials_.write_login(target.connection.get_output(), result.credential_index);
+  }
+}
+
+}  // namespace sitelog::gateway

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "frontend/connection.h"
+#include "frontend/poller.h"
+#include "gateway/client_queue.h"
+#include "gateway/credential_cache.h"
+#include "gateway/dialer.h"
+#include "gateway/fence_list.h"
+
+namespace sitelog::gateway {
+
+// What a Poller's tag points to.
+struct EventTag {
+  bool is_link = false;
+  std::uint32_t index = 0;  // A client's index, or a link's among all lanes of all nodes.
+};
+
+// One thread's links to every node: opens them, detects their failure, and exchanges frames. The links to one
+// node are opened and abandoned together, so that a client's later write on another lane also follows the
+// fence. Not thread-safe.
+class NodeLinks final : public QueueHost {
+ public:
+  struct Dependencies {
+    Dialer& dialer;
+    frontend::Poller& poller;
+    std::span<char, frontend::Connection::kScratchBytes> scratch;
+    const TimePoint& now;
+    GatewayMetrics& counters;
+    Duration hold_timeout;
+    bool should_log = false;                               // Every thread sees the same changes.
+    std::function<void(std::function<void()>)> post_task;  // From any thread to this one.
+    // Returns false if the client has no attempt in flight on that link.
+    std::function<bool(std::uint32_t node_index, const link::Reply& reply, std::string_view body)> on_reply;
+    std::function<void(std::uint32_t node_index)> on_node_lost;
+  };
+
+  explicit NodeLinks(Dependencies dependencies) : dependencies_(std::move(dependencies)) {}
+
+  // Keeps links to these nodes, to the primary, and to any node that another names as the primary.
+  void set_members(const std::vector<std::string>& addresses);
+  void handle_event(std::uint32_t link_index);
+  // Call it every few milliseconds.
+  void run_timers();
+  // Sends the frames that have accumulated since the last call.
+  void flush_links();
+  void abandon_node(std::uint32_t node_index, std::string_view reason);
+
+  // Starts the check of a password that get_credentials() lacks. Returns its index.
+  std::uint64_t start_login(std::string_view user, std::string_view password);
+  CredentialCache& get_credentials() { return credentials_; }
+  // Changes whenever a node has answered a login.
+  std::uint64_t get_login_result_count() const { return login_result_count_; }
+  const FenceList& get_fences() const { return fences_; }
+  // Null if there is no primary.
+  const link::Status* get_primary_status() const;
+
+  const RouteTable& get_routes() const override { return routes_; }
+  Duration get_hold_timeout() const override { return dependencies_.hold_timeout; }
+  GatewayMetrics& get_counters() override { return dependencies_.counters; }
+  std::uint64_t send_request(const Route& route, link::Request header, const Operation& operation) override;
+  void send_cancel(const Route& route, std::uint32_t client_index) override;
+
+ private:
+  struct Link {
+    frontend::Connection connection;
+    std::uint64_t connection_id = 0;
+    std::uint32_t awaited_events = 0;
+    std::optional<Epoch> write_epoch;    // Of the last write.
+    std::optional<TimePoint> ping_time;  // Of the Ping that has no answer yet.
+    TimePoint input_time;
+  };
+  struct Node {
+    std::string address;  // Empty if the entry is free.
+    bool is_member = false;
+    bool is_dialing = false;
+    TimePoint failure_time;
+    std::optional<TimePoint> deposition_time;
+    std::array<EventTag, link::kLaneCount> tags;
+    std::vector<Link> links;  // By lane; empty while the node is not connected.
+  };
+
+  void add_member(std::string_view address);
+  void dial_node(std::uint32_t node_index);
+  void adopt_links(std::uint32_t node_index, Dialer::OpenLinks& links);
+  void check_node(std::uint32_t node_index);
+  bool is_silent(std::uint32_t node_index, std::size_t lane) const;
+  void send_pings(Node& node);
+  void send_fences(std::string& output, Epoch epoch) const;
+  Result<> handle_frame(std::uint32_t node_index, Link& source, link::Frame frame);
+  void handle_status(std::uint32_t node_index, Link& source, const link::Status& status,
+                     std::string_view primary_address);
+  void handle_login_result(std::uint32_t node_index, const link::LoginResult& result);
+  // Sends the pending logins again if the node that checks them has changed.
+  void update_login_node();
+  std::string& get_output(std::uint32_t node_index, link::Lane lane) {
+    return nodes_[node_index].links[static_cast<std::size_t>(lane)].connection.get_output();
+  }
+
+  const Dependencies dependencies_;
+  std::deque<Node> nodes_;  // Their addresses are stable.
+  RouteTable routes_;
+  FenceList fences_;
+  CredentialCache credentials_;
+  std::optional<std::uint32_t> login_node_index_;
+  std::uint64_t login_result_count_ = 0;
+  std::uint64_t last_request_number_ = 0;
+  TimePoint next_ping_time_;
+  std::optional<Epoch> logged_epoch_;
+};
+
+}  // namespace sitelog::gateway

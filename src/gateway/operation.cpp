@@ -1,0 +1,85 @@
+#include "gateway/operation.h"
+
+#include <algorithm>
+
+#include "execution/limits.h"
+
+namespace sitelog::gateway {
+namespace {
+
+using execution::Request;
+using execution::Step;
+
+// A linearizable read without keys.
+constexpr std::string_view kProbeCommands =
+    "*1\r\n$5\r\nMULTI\r\n*1\r\n$8\r\nPOSITION\r\n*1\r\n$4\r\nEXEC\r\n";
+
+// A read beside the writes is not repeatable: the second execution would show a later state than the first
+// wrote.
+bool is_repeatable(const Step& step) {
+  using enum ledger::CommandKind;
+  const ledger::CommandKind kind = step.command.kind;
+  return step.kind != Step::Kind::kCommand || kind == kTransfer || kind == kTransferBatch ||
+         kind == kTransferResolve || kind == kAccountCreate;
+}
+
+void classify_read(const Request& request, Operation& operation) {
+  const execution::ReadState& read = *request.read;
+  const bool is_transfer_lookup = request.kind == Request::Kind::kRead && !request.is_exec &&
+                                  request.steps.front().command.kind == ledger::CommandKind::kTransferGet;
+  operation.kind =
+      request.kind == Request::Kind::kPosition ? Operation::Kind::kPosition : Operation::Kind::kRead;
+  operation.allows_standby = read.allows_standby;
+  operation.is_blocking = read.log_read && read.log_read->block_timeout;
+  operation.is_large |= read.scan || read.log_read;
+  if (read.scan && read.scan->cursor != 0) {
+    operation.target = Operation::Target::kScanNode;
+    operation.needs_min_position = false;
+  } else if (read.allows_standby || read.after_position) {
+    operation.target = Operation::Target::kStandby;
+  } else if (is_transfer_lookup) {  // A standby answers it only if the transfer exists, which is final.
+    operation.target = Operation::Target::kStandby;
+    operation.needs_min_position = false;
+  }
+}
+
+}  // namespace
+
+Operation make_operation(Request& request, std::string commands) {
+  std::size_t key_count = 0;
+  for (const auto& watch : request.watches) key_count += watch->keys.size();
+  for (const Step& step : request.steps) key_count += step.command.get_key_count();
+  Operation operation{.stage = Operation::Stage::kQueued,
+                      .version = request.version,
+                      .is_large = request.byte_count > execution::kMaxSmallRequestBytes ||
+                                  key_count > execution::kMaxSmallRequestKeyCount,
+                      .byte_count = request.byte_count,
+                      .commands = std::move(commands),
+                      .watches = std::move(request.watches)};
+  if (request.kind == Request::Kind::kWrite) {
+    operation.kind = Operation::Kind::kWrite;
+    operation.is_idempotent = operation.watches.empty() && std::ranges::all_of(request.steps, is_repeatable);
+  } else if (request.kind == Request::Kind::kWatch) {
+    operation.kind = Operation::Kind::kWatch;
+  } else {
+    classify_read(request, operation);
+  }
+  return operation;
+}
+
+void write_request_frame(std::string& output, const link::Request& header, const Operation& operation) {
+  const std::size_t offset = link::start_frame(output, header);
+  if (header.watch_count > 0) {
+    for (const auto& watch : operation.watches) output += view_bytes(watch->lsn);
+    resp::Writer writer(output);
+    for (const auto& watch : operation.watches) {
+      writer.write_array_header(1 + watch->keys.size());
+      writer.write_bulk_string("WATCH");
+      for (const std::string& key : watch->keys) writer.write_bulk_string(key);
+    }
+  }
+  output += operation.is_probe() ? kProbeCommands : operation.commands;
+  link::finish_frame(output, offset);
+}
+
+}  // namespace sitelog::gateway

@@ -1,0 +1,117 @@
+#include "gateway/route_table.h"
+
+#include <bit>
+#include <tuple>
+
+#include "base/check.h"
+
+namespace sitelog::gateway {
+namespace {
+
+// A standby is nearby if its round trip exceeds the shortest by at most this.
+constexpr Duration kNearbyMargin = std::chrono::microseconds(500);
+
+auto get_serving_fields(const link::Status& status) {
+  return std::tuple(status.epoch, status.is_primary, status.is_writable, status.is_readable,
+                    status.is_current);
+}
+
+}  // namespace
+
+void RouteTable::set_status(std::uint32_t node_index, const link::Status& status) {
+  SITELOG_CHECK(node_index < kMaxNodeCount, "node_index={}", node_index);
+  if (node_index >= nodes_.size()) nodes_.resize(node_index + 1);
+  std::optional<link::Status>& known_status = nodes_[node_index].status;
+  if (known_status && status.state_version < known_status->state_version) return;
+  const bool has_changed = !known_status || get_serving_fields(*known_status) != get_serving_fields(status);
+  known_status = status;
+  if (!has_changed) return;
+  ++version_;
+  select_nodes();
+}
+
+void RouteTable::remove_node(std::uint32_t node_index) {
+  if (get_status(node_index) == nullptr) return;
+  nodes_[node_index] = {};
+  ++version_;
+  select_nodes();
+}
+
+void RouteTable::record_round_trip(std::uint32_t node_index, Duration round_trip) {
+  if (get_status(node_index) == nullptr) return;
+  nodes_[node_index].min_round_trip = std::min(nodes_[node_index].min_round_trip, round_trip);
+}
+
+void RouteTable::measure_lag() {
+  for (Node& node : nodes_)
+    node.is_lagging = node.status && node.status->visible_position.lsn < past_primary_lsns_[0];
+  past_primary_lsns_ = {past_primary_lsns_[1],
+                        primary_index_ ? nodes_[*primary_index_].status->visible_position.lsn : Lsn{}};
+  select_nodes();
+}
+
+void RouteTable::select_nodes() {
+  newest_epoch_ = {};
+  for (const Node& node : nodes_) {
+    if (node.status) newest_epoch_ = std::max(newest_epoch_, node.status->epoch);
+  }
+  // Two addresses may lead to one node. A change between them would let writes overtake those in flight.
+  const auto is_primary = [&](std::uint32_t index) {
+    const link::Status* status = get_status(index);
+    return status != nullptr && status->is_primary != 0 && status->epoch == newest_epoch_;
+  };
+  if (primary_index_ && !is_primary(*primary_index_)) primary_index_.reset();
+  readable_index_.reset();
+  standby_indexes_.clear();
+  reporting_mask_ = 0;
+  Duration min_round_trip = Duration::max();
+  for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
+    const auto& [status, round_trip, is_lagging] = nodes_[index];
+    if (!status) continue;
+    reporting_mask_ |= std::uint64_t{1} << index;
+    if (!primary_index_ && is_primary(index)) primary_index_ = index;
+    if (status->is_readable == 0 || status->is_primary != 0) continue;
+    readable_index_ = index;
+    if (status->is_current == 0 || status->epoch != newest_epoch_ || is_lagging) continue;
+    standby_indexes_.push_back(index);
+    min_round_trip = std::min(min_round_trip, round_trip);
+  }
+  std::erase_if(standby_indexes_, [&](std::uint32_t index) {
+    return nodes_[index].min_round_trip - min_round_trip > kNearbyMargin;
+  });
+}
+
+std::optional<std::uint32_t> RouteTable::select_node(const Operation& operation,
+                                                     std::uint32_t client_index) const {
+  const auto get_standby = [&] { return standby_indexes_[client_index % standby_indexes_.size()]; };
+  if (operation.target == Operation::Target::kPrimary) return primary_index_;
+  if (operation.target == Operation::Target::kStandby) {
+    if (!standby_indexes_.empty()) return get_standby();
+    return primary_index_ ? primary_index_ : readable_index_;
+  }
+  // The scan probably started on the node that its first page would go to now.
+  const std::uint64_t untried_mask = reporting_mask_ & ~operation.tried_node_mask;
+  const auto likely_index =
+      operation.allows_standby && !standby_indexes_.empty() ? get_standby() : primary_index_;
+  if (likely_index && (untried_mask >> *likely_index & 1) != 0) return likely_index;
+  return untried_mask == 0 ? std::nullopt : std::optional<std::uint32_t>(std::countr_zero(untried_mask));
+}
+
+std::optional<Route> RouteTable::select_route(const Operation& operation, std::uint32_t client_index) const {
+  const std::optional<std::uint32_t> index = select_node(operation, client_index);
+  if (!index) return std::nullopt;
+  link::Lane lane = operation.is_write_attempt() ? link::Lane::kWrite : link::Lane::kRead;
+  if (operation.is_large) lane = link::Lane::kBulk;
+  return Route{*index, lane, nodes_[*index].status->epoch, index == primary_index_};
+}
+
+const link::Status* RouteTable::get_status(std::uint32_t node_index) const {
+  return node_index < nodes_.size() && nodes_[node_index].status ? &*nodes_[node_index].status : nullptr;
+}
+
+bool RouteTable::is_deposed(std::uint32_t node_index) const {
+  const link::Status* status = get_status(node_index);
+  return status != nullptr && status->is_primary != 0 && status->epoch < newest_epoch_;
+}
+
+}  // namespace sitelog::gateway

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "gateway/operation.h"
+
+namespace sitelog::gateway {
+
+struct Route {
+  std::uint32_t node_index = 0;
+  link::Lane lane{};
+  Epoch epoch{};  // The node's, when the route was selected.
+  bool is_primary = false;
+  bool operator==(const Route&) const = default;
+};
+
+// What one thread knows about the nodes that it has links to, and the choice of a node for each operation. No
+// choice matters for safety: a node checks that it may serve each request. No I/O, no clock. Not thread-safe.
+class RouteTable {
+ public:
+  static constexpr std::size_t kMaxNodeCount = 64;
+
+  // Ignores a status that is older than one that another link has delivered.
+  void set_status(std::uint32_t node_index, const link::Status& status);
+  void remove_node(std::uint32_t node_index);
+  void record_round_trip(std::uint32_t node_index, Duration round_trip);
+  // Call it at intervals in which every node reports. A standby that has not reached the position that the
+  // primary had two calls ago gets no reads.
+  void measure_lag();
+
+  std::optional<Route> select_route(const Operation& operation, std::uint32_t client_index) const;
+
+  // The node that is the primary of the newest epoch that any node reports.
+  std::optional<std::uint32_t> get_primary_index() const { return primary_index_; }
+  // Null unless the node has reported.
+  const link::Status* get_status(std::uint32_t node_index) const;
+  // True if the node claims to be the primary of an epoch that has ended.
+  bool is_deposed(std::uint32_t node_index) const;
+  bool has_untried_node(std::uint64_t tried_node_mask) const {
+    return (reporting_mask_ & ~tried_node_mask) != 0;
+  }
+  std::size_t get_standby_count() const { return standby_indexes_.size(); }
+  // Changes whenever an operation that had no route, or was refused, may succeed.
+  std::uint64_t get_version() const { return version_; }
+
+ private:
+  struct Node {
+    std::optional<link::Status> status;
+    Duration min_round_trip = Duration::max();
+    bool is_lagging = false;
+  };
+
+  void select_nodes();
+  std::optional<std::uint32_t> select_node(const Operation& operation, std::uint32_t client_index) const;
+
+  std::vector<Node> nodes_;
+  std::uint64_t reporting_mask_ = 0;
+  Epoch newest_epoch_{};
+  std::optional<std::uint32_t> primary_index_;
+  std::vector<std::uint32_t> standby_indexes_;   // The nearest of those that follow the primary.
+  std::optional<std::uint32_t> readable_index_;  // Any node that serves reads.
+  std::array<Lsn, 2> past_primary_lsns_{};       // Oldest first.
+  std::uint64_t version_ = 0;
+};
+
+}  // namespace sitelog::gateway

@@ -181,7 +181,8 @@ bool Executor::execute_request(Request& request) {
     refuse_request(request, Outcome::kBusy, "BUSY CLIENT KILL has closed this connection");
     return true;
   }
-  if (request.slicing == Request::Slicing::kPrepared) {
+  const std::int64_t log_time_us = find_log_time(request);
+  if (request.slicing == Request::Slicing::kPrepared && log_time_us < request.get_earliest_deadline_us()) {
     finish_request(request, sliced_write_.get_summary(), sliced_write_.get_transaction());
     return true;
   }
@@ -190,11 +191,11 @@ bool Executor::execute_request(Request& request) {
     return true;
   }
   const std::size_t max_reply_bytes = get_max_reply_bytes(request);
-  std::optional<RunSummary> summary = run_request(request, transaction_, max_reply_bytes);
+  std::optional<RunSummary> summary = run_request(request, transaction_, max_reply_bytes, log_time_us);
   while (!summary) {
     transaction_.abort();
     if (!repeat_prefetch(request)) return false;
-    summary = run_request(request, transaction_, max_reply_bytes);
+    summary = run_request(request, transaction_, max_reply_bytes, log_time_us);
   }
   record_work(request, *summary);
   if (summary->reply_bytes <= max_reply_bytes) {
@@ -249,6 +250,12 @@ void Executor::finish_without_record(Request& request, const RunSummary& summary
       condition.barrier_sequence = dependencies_.published_state.get_next_ticket();
       request_barrier(condition.barrier_sequence);
     }
+    // Otherwise: this node answers EXPIRED and fails, a successor with a slower clock logs a delayed copy of
+    // the write, and that undoes what the client wrote in reliance on the error.
+    if (summary.has_expired_reply) {
+      condition.lsn = frame_header_.lsn + 1;
+      is_frame_awaited_ = true;
+    }
   } else if (transaction.has_writes() || summary.has_mutable_reply || !reply_gate_.is_met(condition)) {
     // NOQUORUM would suggest that the id is unused, although its record may still be confirmed.
     if (summary.retried_lsn && !reply_gate_.is_met({.lsn = *summary.retried_lsn})) {
@@ -286,18 +293,27 @@ bool Executor::repeat_prefetch(Request& request) {
   return false;
 }
 
+std::int64_t Executor::find_log_time(const Request& request) {
+  if (request.get_earliest_deadline_us() == ledger::kNoDeadline || !state_->write_refusal.empty()) return -1;
+  open_frame();
+  return frame_header_.unix_time_us;
+}
+
+void Executor::open_frame() {
+  if (frame_builder_.is_open()) return;
+  frame_header_ = dependencies_.port.make_frame_header();
+  frame_builder_.start_frame(frame_header_.lsn, frame_header_.acked_lsns.size());
+}
+
 Result<Position> Executor::commit_transaction(store::Transaction& transaction) {
-  if (!frame_builder_.is_open()) {
-    frame_header_ = dependencies_.port.make_frame_header();
-    frame_builder_.start_frame(frame_header_.lsn, frame_header_.acked_lsns.size());
-  }
+  open_frame();
   return transaction.commit(frame_builder_);
 }
 
 void Executor::seal_frame() {
-  const bool has_records = frame_builder_.get_record_count() > 0;
+  const bool is_needed = std::exchange(is_frame_awaited_, false) || frame_builder_.get_record_count() > 0;
   log::Frame frame = frame_builder_.seal(frame_header_);
-  if (!has_records) return;  // Its only transaction exceeded a limit.
+  if (!is_needed) return;
   if (queue_.empty())
     next_frame_time_ =
         now_ + std::max(dependencies_.config.clients.frame_interval, dependencies_.port.get_frame_interval());

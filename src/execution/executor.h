@@ -102,6 +102,10 @@ class Executor {
   void finish_without_record(Request& request, const RunSummary& summary,
                              const store::Transaction& transaction);
   bool repeat_prefetch(Request& request);
+  // Returns the log time of the open frame, which it opens, if `request` may be logged and has a deadline.
+  // Otherwise returns -1, which precedes every deadline.
+  std::int64_t find_log_time(const Request& request);
+  void open_frame();
   Result<Position> commit_transaction(store::Transaction& transaction);
   void seal_frame();
 
@@ -127,6 +131,8 @@ class Executor {
   SlicedWrite sliced_write_{dependencies_.database};
   log::FrameBuilder frame_builder_;
   log::FrameHeader frame_header_;  // Of the open frame.
+  bool is_frame_awaited_ =
+      false;  // A reply waits for the open frame, so it is appended even without a record.
   ReplyGate<HeldReply> reply_gate_;
   std::size_t held_reply_bytes_ = 0;
   std::size_t batch_work_bytes_ = 0;  // The requests and replies of the current batch.

@@ -38,6 +38,12 @@ bool Request::has_position_step() const {
   return std::ranges::any_of(steps, [](const Step& step) { return step.kind == Step::Kind::kPosition; });
 }
 
+std::int64_t Request::get_earliest_deadline_us() const {
+  std::int64_t deadline_us = ledger::kNoDeadline;
+  for (const Step& step : steps) deadline_us = std::min(deadline_us, step.command.deadline_us);
+  return deadline_us;
+}
+
 bool Request::is_lone_ledger_write() const {
   using enum ledger::CommandKind;
   if (is_exec) return false;

@@ -91,7 +91,7 @@ struct Request {
   // Every outcome but kSucceeded and kAborted has its serialized error in `reply`.
   enum class Outcome : std::uint8_t {
     kSucceeded,
-    kAborted,  // An EXEC whose watched keys changed.
+    kAborted,  // An EXEC whose watched keys changed, or one of whose CHECKs failed.
     kFailed,
     kBusy,
     kNoQuorum,
@@ -105,6 +105,7 @@ struct Request {
   bool is_loaded(const store::ReadSet& read_set) const;
   bool has_missing_payload() const;
   bool has_position_step() const;
+  std::int64_t get_earliest_deadline_us() const;
   // True for a transfer or an account command outside MULTI.
   bool is_lone_ledger_write() const;
   bool may_read_large_values() const { return !is_lone_ledger_write(); }

@@ -17,17 +17,32 @@ std::optional<bool> has_watched_key_changed(const Request& request, store::Trans
   return false;
 }
 
+// `key_index` is that of the first step. Returns nullopt if the prefetch is stale.
+std::optional<bool> has_failed_check(const Request& request, store::Transaction& transaction,
+                                     store::ReadSet::Index key_index) {
+  for (const Step& step : request.steps) {
+    if (step.command.kind == ledger::CommandKind::kCheck) {
+      const auto is_met = ledger::evaluate_check(step.command, *request.keys, key_index, transaction);
+      if (!is_met) return std::nullopt;
+      if (!*is_met) return true;
+    }
+    key_index += step.command.get_key_count();
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<RunSummary> run_request(Request& request, store::Transaction& transaction,
-                                      std::size_t max_reply_bytes) {
+                                      std::size_t max_reply_bytes, std::int64_t log_time_us) {
   RunSummary summary{.has_mutable_reply = !request.watches.empty()};
   store::ReadSet::Index key_index = request.first_key_index;
-  const std::optional<bool> has_changed = has_watched_key_changed(request, transaction, key_index);
-  if (!has_changed) return std::nullopt;
-  if (*has_changed) {
+  std::optional<bool> is_aborted = has_watched_key_changed(request, transaction, key_index);
+  if (request.is_exec && is_aborted == false) is_aborted = has_failed_check(request, transaction, key_index);
+  if (!is_aborted) return std::nullopt;
+  if (*is_aborted) {
     request.outcome = Request::Outcome::kAborted;
-    return summary;
+    return RunSummary{.has_mutable_reply = true};
   }
 
   if (request.is_exec) summary.reply_bytes = resp::count_number_bytes(std::ssize(request.steps));
@@ -37,11 +52,13 @@ std::optional<RunSummary> run_request(Request& request, store::Transaction& tran
       summary.reply_bytes += step.count_reply_bytes();
       continue;
     }
-    std::optional<ledger::Reply> reply = ledger::execute_command(
-        step.command, *request.keys, key_index, transaction, max_reply_bytes - summary.reply_bytes);
+    std::optional<ledger::Reply> reply =
+        ledger::execute_command(step.command, *request.keys, key_index, transaction,
+                                max_reply_bytes - summary.reply_bytes, log_time_us);
     if (!reply) return std::nullopt;
     key_index += step.command.get_key_count();
     summary.has_mutable_reply |= reply->effect == ledger::Effect::kReadOnly;
+    summary.has_expired_reply |= reply->effect == ledger::Effect::kExpired;
     if (reply->effect == ledger::Effect::kImmutable && step.command.is_write &&
         reply->position != store::kPendingPosition)
       summary.retried_lsn = std::max(summary.retried_lsn.value_or(Lsn{}), reply->position.lsn);

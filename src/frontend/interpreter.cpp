@@ -139,6 +139,7 @@ Output Interpreter::interpret_data_command(const ledger::CommandSpec& spec, cons
     const Result<> parsed = parse_step(spec, input.arguments, step);
     return parsed ? queue_step(std::move(step), input) : reject_command(input, parsed.error().message);
   }
+  if (spec.kind == ledger::CommandKind::kCheck) return answer_error(input.reply, "ERR CHECK without MULTI");
   if (auto refusal = refuse_admission(spec.is_write, input)) return std::move(*refusal);
   auto request = make_request(spec.is_write ? Request::Kind::kWrite : Request::Kind::kRead);
   Step& step = request->steps.emplace_back();
@@ -277,7 +278,7 @@ Output Interpreter::interpret_exec(const Input& input) {
   if (has_error) {
     return answer_error(input.reply, "EXECABORT Transaction discarded because of previous errors.");
   }
-  const bool needs_executor = multi->has_write || !watches.empty();
+  const bool needs_executor = multi->needs_executor || !watches.empty();
   if (auto refusal = refuse_admission(needs_executor, input)) return std::move(*refusal);
   auto request = make_request(needs_executor ? Request::Kind::kWrite : Request::Kind::kRead);
   request->is_exec = true;
@@ -299,7 +300,7 @@ Output Interpreter::queue_step(Step step, const Input& input) {
     return reject_command(input, fmt::format("ERR the transaction exceeds the limit of {} bytes of memory",
                                              kMaxQueuedCommandBytes));
   }
-  multi_->has_write |= step.command.is_write;
+  multi_->needs_executor |= step.command.is_write || step.command.kind == ledger::CommandKind::kCheck;
   multi_->steps.push_back(std::move(step));
   return answer_status(input.reply, "QUEUED");
 }

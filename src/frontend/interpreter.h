@@ -50,7 +50,7 @@ class Interpreter {
   struct Multi {
     absl::InlinedVector<Step, 1> steps;
     std::size_t byte_count = 0;
-    bool has_write = false;
+    bool needs_executor = false;
     bool has_error = false;
   };
 

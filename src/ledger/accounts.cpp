@@ -41,7 +41,13 @@ Reply update_account(const Command& command, Execution& execution) {
   if (!loaded) return {loaded.error()};
   std::optional<Account>& account = *loaded;
   if (!account) return {Error{fmt::format("ERR unknown account {}", resp::quote_text(command.keys[0]))}};
+  if (command.expected_version.value_or(account->version) != account->version) {
+    return {
+        Error{fmt::format("CONFLICT account {} has version {}; IFVERSION expected {}",
+                          resp::quote_text(command.keys[0]), account->version, *command.expected_version)}};
+  }
   account->overdraft = command.overdraft;
+  ++account->version;
   store_account(execution, 0, *account);
   return make_logged_reply(PositionReply{});
 }
@@ -51,7 +57,7 @@ Reply get_account(Execution& execution) {
   if (!version.value) return {NullReply{}};
   const std::optional<Account> account = decode_account(*version.value);
   if (!account) return {make_corruption_error(execution.get_key(0))};
-  return {AccountReply{account->balance, account->overdraft}, Effect::kReadOnly, version.position};
+  return {make_account_reply(*account), Effect::kReadOnly, version.position};
 }
 
 }  // namespace sitelog::ledger

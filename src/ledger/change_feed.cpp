@@ -25,7 +25,7 @@ bool write_change(resp::Writer& writer, const store::Change& change) {
     const auto account = decode_account(change.value.value_or(""));
     if (!account) return false;
     write_change_header(writer, "account", change.key, kAccountFieldCount);
-    write_account_fields(writer, {account->balance, account->overdraft});
+    write_account_fields(writer, make_account_reply(*account), std::nullopt);
   } else if (change.key.space == store::KeySpace::kTransfer) {
     const auto transfer = decode_transfer(change.value.value_or(""));
     if (!transfer) return false;

@@ -104,20 +104,30 @@ Result<> parse_batch(Arguments arguments, Command& command) {
 Result<> parse_account(Arguments arguments, Command& command) {
   if (auto parsed = parse_id(arguments, command); !parsed) return parsed;
   const bool is_creation = command.kind == CommandKind::kAccountCreate;
+  const auto make_syntax_error = [&](std::string_view option) {
+    return make_error("ERR syntax error at {}: expected {}", quote_text(option),
+                      is_creation ? "[BALANCE n] [OVERDRAFT n]" : "OVERDRAFT n [IFVERSION n]");
+  };
   bool accepts_balance = is_creation;
   bool accepts_overdraft = true;
+  bool accepts_version = !is_creation;
   for (Arguments options = arguments.subspan(2); !options.empty(); options = options.subspan(2)) {
-    const bool is_balance = matches_keyword(options[0], "BALANCE") && std::exchange(accepts_balance, false);
-    const bool is_overdraft =
-        matches_keyword(options[0], "OVERDRAFT") && std::exchange(accepts_overdraft, false);
-    if (options.size() < 2 || (!is_balance && !is_overdraft)) {
-      return make_error("ERR syntax error at {}: expected {}", quote_text(options[0]),
-                        is_creation ? "[BALANCE n] [OVERDRAFT n]" : "OVERDRAFT n");
+    const auto take_option = [&](std::string_view name, bool& is_accepted) {
+      return options.size() >= 2 && matches_keyword(options[0], name) && std::exchange(is_accepted, false);
+    };
+    Result<> parsed;
+    if (take_option("BALANCE", accepts_balance)) {
+      parsed = parse_amount("BALANCE", options[1], 0, command.amount);
+    } else if (take_option("OVERDRAFT", accepts_overdraft)) {
+      parsed = parse_amount("OVERDRAFT", options[1], 0, command.overdraft);
+    } else if (take_option("IFVERSION", accepts_version)) {
+      parsed = parse_amount("IFVERSION", options[1], 0, command.expected_version.emplace());
+    } else {
+      return make_syntax_error(options[0]);
     }
-    auto parsed = is_balance ? parse_amount("BALANCE", options[1], 0, command.amount)
-                             : parse_amount("OVERDRAFT", options[1], 0, command.overdraft);
     if (!parsed) return parsed;
   }
+  if (!is_creation && accepts_overdraft) return make_syntax_error(arguments[2]);
   return {};
 }
 
@@ -144,18 +154,53 @@ Result<> parse_pairs(Arguments arguments, Command& command) {
   return {};
 }
 
+Result<> parse_expected_value(std::string_view value, Command& command) {
+  command.expected_value = value;
+  return check_size("value", value, store::kMaxPayloadBytes);
+}
+
 Result<> parse_set(Arguments arguments, Command& command) {
-  for (const std::string_view option : arguments.subspan(3)) {
-    if (matches_keyword(option, "NX") && command.kind != CommandKind::kSetIfPresent) {
-      command.kind = CommandKind::kSetIfAbsent;
-    } else if (matches_keyword(option, "XX") && command.kind != CommandKind::kSetIfAbsent) {
-      command.kind = CommandKind::kSetIfPresent;
-    } else {
-      return make_error("ERR syntax error at {}: SET accepts either NX or XX, and keys do not expire",
-                        quote_text(option));
+  for (Arguments options = arguments.subspan(3); !options.empty(); options = options.subspan(1)) {
+    const auto take_condition = [&](std::string_view name, CommandKind kind) {
+      if (!matches_keyword(options[0], name) || (command.kind != CommandKind::kSet && command.kind != kind))
+        return false;
+      command.kind = kind;
+      return true;
+    };
+    if (options.size() >= 2 && !command.expected_value && take_condition("IFEQ", CommandKind::kSetIfEqual)) {
+      options = options.subspan(1);
+      if (auto parsed = parse_expected_value(options[0], command); !parsed) return parsed;
+    } else if (!take_condition("NX", CommandKind::kSetIfAbsent) &&
+               !take_condition("XX", CommandKind::kSetIfPresent)) {
+      return make_error(
+          "ERR syntax error at {}: SET accepts one of NX, XX and IFEQ value, and keys do not expire",
+          quote_text(options[0]));
     }
   }
   return parse_pairs(arguments.first(3), command);
+}
+
+Result<> parse_check(Arguments arguments, Command& command) {
+  if (arguments.size() > 3) return make_arity_error(arguments[0]);
+  if (auto added = add_key(arguments[1], command); !added || arguments.size() == 2) return added;
+  return parse_expected_value(arguments[2], command);
+}
+
+Result<> parse_before(Arguments arguments, Command& command) {
+  constexpr std::int64_t kMaxDeadlineMs = kNoDeadline / 1000;
+  const std::int64_t deadline_ms = resp::parse_integer(arguments[1]).value_or(-1);
+  if (deadline_ms < 0 || deadline_ms > kMaxDeadlineMs) {
+    return make_error("ERR the deadline of BEFORE must be Unix milliseconds from 0 to {}, got {}",
+                      kMaxDeadlineMs, quote_text(arguments[1]));
+  }
+  const CommandSpec* spec = find_command_spec(arguments[2]);
+  if (spec == nullptr || !spec->is_write || spec->parse_arguments == parse_before)
+    return make_error("ERR BEFORE needs a write command, got {}", quote_text(arguments[2]));
+  Result<Command> write = parse_command(*spec, arguments.subspan(2));
+  if (!write) return tl::unexpected(std::move(write.error()));
+  command = std::move(*write);
+  command.deadline_us = deadline_ms * 1000;
+  return {};
 }
 
 Result<> parse_increment(Arguments arguments, Command& command) {
@@ -175,12 +220,13 @@ Result<> parse_decrement(Arguments arguments, Command& command) {
 // The most frequent commands are first, because the lookup is linear.
 constexpr CommandSpec kCommandSpecs[] = {
     {"TRANSFER", CommandKind::kTransfer, true, -5, 1, 1, parse_transfer},
+    {"BEFORE", CommandKind::kSet, true, -3, 0, 0, parse_before},  // It takes the kind of its write.
     {"TRANSFER.GET", CommandKind::kTransferGet, false, 2, 1, 1, parse_id},
     {"TRANSFER.BATCH", CommandKind::kTransferBatch, true, -5, 1, 1, parse_batch},
     {"TRANSFER.RESOLVE", CommandKind::kTransferResolve, true, 2, 1, 1, parse_id},
     {"ACCOUNT.GET", CommandKind::kAccountGet, false, 2, 1, 1, parse_id},
     {"ACCOUNT.CREATE", CommandKind::kAccountCreate, true, -2, 1, 1, parse_account},
-    {"ACCOUNT.UPDATE", CommandKind::kAccountUpdate, true, 4, 1, 1, parse_account},
+    {"ACCOUNT.UPDATE", CommandKind::kAccountUpdate, true, -4, 1, 1, parse_account},
     {"GET", CommandKind::kGet, false, 2, 1, 1, parse_keys},
     {"SET", CommandKind::kSet, true, -3, 1, 1, parse_set},
     {"INCRBY", CommandKind::kIncrement, true, 3, 1, 1, parse_increment},
@@ -191,6 +237,7 @@ constexpr CommandSpec kCommandSpecs[] = {
     {"EXISTS", CommandKind::kExists, false, -2, -1, 1, parse_keys},
     {"MGET", CommandKind::kMultiGet, false, -2, -1, 1, parse_keys},
     {"MSET", CommandKind::kSet, true, -3, -1, 2, parse_pairs},
+    {"CHECK", CommandKind::kCheck, false, -2, 1, 1, parse_check},
 };
 
 store::ReadSet::Need get_key_need(CommandKind kind) {

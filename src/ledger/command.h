@@ -23,6 +23,8 @@ namespace sitelog::ledger {
 // With the longest ids, this many legs still fit in store::kMaxValueBytes.
 inline constexpr std::size_t kMaxLegCount = 7500;
 
+inline constexpr std::int64_t kNoDeadline = INT64_MAX;
+
 enum class CommandKind : std::uint8_t {
   kTransfer,
   kTransferBatch,
@@ -37,6 +39,8 @@ enum class CommandKind : std::uint8_t {
   kSet,  // Also MSET.
   kSetIfAbsent,
   kSetIfPresent,
+  kSetIfEqual,
+  kCheck,  // Only inside MULTI.
   kDelete,
   kIncrement,  // INCR, INCRBY, DECR and DECRBY.
 };
@@ -59,6 +63,10 @@ struct Command {
   absl::InlinedVector<std::string_view, 1> values;  // One for each key of a SET or MSET.
   std::int64_t amount = 0;                          // An opening balance or an increment.
   std::int64_t overdraft = 0;
+  std::int64_t deadline_us = kNoDeadline;  // BEFORE: the write is valid while log time is lower.
+  // IFEQ, or the value of a CHECK. Without one, a CHECK expects an absent key.
+  std::optional<std::string_view> expected_value;
+  std::optional<std::int64_t> expected_version;  // IFVERSION.
 
   std::uint32_t get_key_count() const { return static_cast<std::uint32_t>(keys.size()); }
   store::Key get_key(std::uint32_t index) const;
@@ -72,7 +80,7 @@ struct CommandSpec {
   CommandKind kind;
   bool is_write;
   int arity;     // The argument count with the name; negative means "at least".
-  int last_key;  // The first key is argument 1.
+  int last_key;  // 0 if the keys have no fixed index; otherwise the first key is argument 1.
   int key_step;
   Result<> (*parse_arguments)(resp::Arguments arguments, Command& command);
 };

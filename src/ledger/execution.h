@@ -62,12 +62,14 @@ Reply update_account(const Command& command, Execution& execution);
 Reply get_account(Execution& execution);
 
 Reply execute_transfer(const Command& command, Execution& execution);
+Reply decline_expired_transfer(const Command& command, Execution& execution);  // Its id must be absent.
 Reply get_transfer(Execution& execution);
 Reply resolve_transfer(Execution& execution);
 
 Reply get_value(Execution& execution);
 Reply get_values(const Command& command, Execution& execution, std::size_t max_bytes);
 Reply count_present_keys(const Command& command, Execution& execution);
+bool has_expected_value(const Command& command, Execution& execution);
 Reply set_values(const Command& command, Execution& execution);
 Reply delete_keys(const Command& command, Execution& execution);
 Reply increment_value(const Command& command, Execution& execution);

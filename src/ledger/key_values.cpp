@@ -28,10 +28,15 @@ Reply count_present_keys(const Command& command, Execution& execution) {
   return {present_count};
 }
 
+bool has_expected_value(const Command& command, Execution& execution) {
+  return execution.get_version(0).value == command.expected_value;
+}
+
 Reply set_values(const Command& command, Execution& execution) {
-  if (command.kind != CommandKind::kSet) {
-    const bool is_present = execution.get_version(0).value.has_value();
-    if (is_present != (command.kind == CommandKind::kSetIfPresent)) return {NullReply{}};
+  if (command.kind == CommandKind::kSetIfPresent) {
+    if (!execution.get_version(0).value) return {NullReply{}};
+  } else if (command.kind != CommandKind::kSet && !has_expected_value(command, execution)) {
+    return {NullReply{}};
   }
   for (std::uint32_t index = 0; index < command.get_key_count(); ++index) {
     execution.put_value(index, command.values[index]);

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kNullBytes = 5;
 constexpr std::size_t kOkBytes = 5;
 constexpr std::size_t kLegNameBytes = 39;  // The map's header and its three field names.
-constexpr std::size_t kMaxAccountBytes = 92 + resp::kMaxPositionBytes;
+constexpr std::size_t kMaxAccountBytes = 128 + resp::kMaxPositionBytes;
 // All of a transfer's map but its legs, its reason and its payload's bytes.
 constexpr std::size_t kMaxTransferBytes = 176 + resp::kMaxPositionBytes;
 
@@ -55,8 +55,7 @@ struct ReplyWriter {
 
   void operator()(AccountReply account) const {
     writer.write_map_header(kAccountFieldCount + 1);
-    write_account_fields(writer, account);
-    write_position_field();
+    write_account_fields(writer, account, position);
   }
 
   void operator()(const std::unique_ptr<TransferReply>& reply) const {
@@ -64,10 +63,6 @@ struct ReplyWriter {
     SITELOG_CHECK(transfer && reply->reference.size == 0, "transfer at {} is not loaded", position.lsn);
     writer.write_map_header(count_transfer_fields(*transfer, reply->payload) + 1);
     write_transfer_fields(writer, *transfer, reply->payload);
-    write_position_field();
-  }
-
-  void write_position_field() const {
     writer.write_bulk_string("position");
     writer.write_position(position);
   }
@@ -180,11 +175,17 @@ std::size_t compute_max_field_bytes(const Transfer& transfer) {
   return byte_count;
 }
 
-void write_account_fields(resp::Writer& writer, AccountReply account) {
+void write_account_fields(resp::Writer& writer, AccountReply account, std::optional<Position> position) {
   writer.write_bulk_string("balance");
   writer.write_integer(account.balance);
   writer.write_bulk_string("overdraft");
   writer.write_integer(account.overdraft);
+  if (position) {
+    writer.write_bulk_string("position");
+    writer.write_position(*position);
+  }
+  writer.write_bulk_string("version");
+  writer.write_integer(account.version);
 }
 
 }  // namespace sitelog::ledger

@@ -24,6 +24,9 @@ enum class Effect : std::uint8_t {
   kImmutable,
   // The answer comes from mutable state. Wait for Transaction::get_dependency and for a read barrier.
   kReadOnly,
+  // The deadline had passed at the log time of the command's frame. Wait until that frame is committed: only
+  // then is every later primary's log time past the deadline too.
+  kExpired,
 };
 
 struct OkReply {};
@@ -33,6 +36,7 @@ struct PositionReply {};
 struct AccountReply {
   std::int64_t balance = 0;
   std::int64_t overdraft = 0;
+  std::int64_t version = 0;
 };
 
 struct TransferReply {
@@ -83,7 +87,11 @@ void write_transfer_fields(resp::Writer& writer, const Transfer& transfer,
 // Returns at least the serialized size of a transfer's map, without the bytes of its payload.
 std::size_t compute_max_field_bytes(const Transfer& transfer);
 
-inline constexpr std::size_t kAccountFieldCount = 2;
-void write_account_fields(resp::Writer& writer, AccountReply account);
+// The fields of an account's map. kAccountFieldCount leaves out `position`, which only some maps have.
+inline constexpr std::size_t kAccountFieldCount = 3;
+inline AccountReply make_account_reply(const Account& account) {
+  return {account.balance, account.overdraft, account.version};
+}
+void write_account_fields(resp::Writer& writer, AccountReply account, std::optional<Position> position);
 
 }  // namespace sitelog::ledger

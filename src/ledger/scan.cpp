@@ -43,9 +43,7 @@ Result<> write_row(resp::Writer& writer, const store::Row& row) {
   writer.write_map_header(kAccountFieldCount + 2);
   writer.write_bulk_string("id");
   writer.write_bulk_string(row.key.name);
-  write_account_fields(writer, {account->balance, account->overdraft});
-  writer.write_bulk_string("position");
-  writer.write_position(row.version.position);
+  write_account_fields(writer, make_account_reply(*account), row.version.position);
   return {};
 }
 

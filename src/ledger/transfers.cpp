@@ -106,6 +106,13 @@ bool has_equal_payload(const Transfer& first, const Command& retry) {
   return make_outcome_reply(transfer, Effect::kLogged, store::kPendingPosition);
 }
 
+Reply decline_expired_transfer(const Command& command, Execution& execution) {
+  Transfer transfer = make_transfer(command, execution);
+  transfer.outcome = Outcome::kExpired;
+  store_transfer(execution, transfer, command.payload);
+  return make_outcome_reply(transfer, Effect::kLogged, store::kPendingPosition);
+}
+
 Reply get_transfer(Execution& execution) {
   const store::Version version = execution.get_version(kIdIndex);
   if (!version.value) return {NullReply{}};

@@ -31,14 +31,15 @@ std::string_view read_string(ByteReader& reader) { return reader.read_bytes(read
 }  // namespace
 
 std::string_view encode_account(const Account& account, AccountBuffer& buffer) {
-  static_assert(sizeof(AccountBuffer) >= 1 + 6 * kMaxVarintBytes);
+  static_assert(sizeof(AccountBuffer) >= 1 + 7 * kMaxVarintBytes);
   char* end = write_varint(buffer.data(), kFormatVersion);
   end = write_signed(end, account.balance);
   end = write_signed(end, account.overdraft);
   end = write_signed(end, account.opening_balance);
   end = write_signed(end, account.opening_overdraft);
   end = write_varint(end, get_number(account.creation_position.epoch));
-  return {buffer.data(), write_varint(end, account.creation_position.lsn.get_offset())};
+  end = write_varint(end, account.creation_position.lsn.get_offset());
+  return {buffer.data(), account.version == 0 ? end : write_signed(end, account.version)};
 }
 
 std::optional<Account> decode_account(std::string_view value) {
@@ -48,7 +49,8 @@ std::optional<Account> decode_account(std::string_view value) {
                         .overdraft = read_signed(reader),
                         .opening_balance = read_signed(reader),
                         .opening_overdraft = read_signed(reader),
-                        .creation_position = {Epoch{reader.read_varint()}, Lsn{reader.read_varint()}}};
+                        .creation_position = {Epoch{reader.read_varint()}, Lsn{reader.read_varint()}},
+                        .version = reader.get_remainder().empty() ? 0 : read_signed(reader)};
   if (reader.has_failed() || !reader.get_remainder().empty()) return std::nullopt;
   return account;
 }
@@ -89,7 +91,7 @@ std::optional<Transfer> decode_transfer(std::string_view value) {
   const bool has_valid_legs = transfer.outcome == Outcome::kVoided
                                   ? transfer.legs.empty()
                                   : declined_leg_index < transfer.legs.size();
-  if (reader.has_failed() || outcome > static_cast<std::uint8_t>(Outcome::kOverflow) || !has_valid_legs) {
+  if (reader.has_failed() || outcome > static_cast<std::uint8_t>(Outcome::kExpired) || !has_valid_legs) {
     return std::nullopt;
   }
   if (hash.empty()) return transfer;
@@ -105,6 +107,7 @@ std::string_view format_status(const Transfer& transfer) {
 
 std::string format_decline_reason(const Transfer& transfer) {
   if (transfer.outcome == Outcome::kVoided) return "voided: TRANSFER.RESOLVE voided this id";
+  if (transfer.outcome == Outcome::kExpired) return "expired";
   std::string_view reason = "unknown account";
   if (transfer.outcome == Outcome::kInsufficientFunds) reason = "insufficient funds";
   if (transfer.outcome == Outcome::kOverflow) reason = "overflow";

@@ -23,10 +23,11 @@ struct Account {
   std::int64_t opening_balance = 0;
   std::int64_t opening_overdraft = 0;
   Position creation_position;  // 0-0 in the creating record, whose position is not known when it is built.
+  std::int64_t version = 0;    // The number of ACCOUNT.UPDATE commands that it has had.
   bool operator==(const Account&) const = default;
 };
 
-using AccountBuffer = std::array<char, 64>;
+using AccountBuffer = std::array<char, 72>;
 std::string_view encode_account(const Account& account, AccountBuffer& buffer);  // Points into `buffer`.
 std::optional<Account> decode_account(std::string_view value);                   // Accepts arbitrary bytes.
 
@@ -38,6 +39,7 @@ enum class Outcome : std::uint8_t {
   kUnknownCreditAccount = 3,
   kInsufficientFunds = 4,
   kOverflow = 5,
+  kExpired = 6,
 };
 
 struct Leg {

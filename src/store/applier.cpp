@@ -85,6 +85,7 @@ std::optional<Applier::BatchPlan> Applier::plan_batch(const FrameMark& begin, bo
 StorageState Applier::make_state(Position position) {
   StorageState state = storage_.get_applied_state();
   state.position = position;
+  state.log_time_us = std::max(state.log_time_us, tail_.get_log_time_us());
   for (const Row& row : collector_.get_rows()) {
     if (row.key.space != KeySpace::kMeta) break;
     if (row.key == kPayloadExpiryKey) state.payload_expiry_lsn = decode_payload_expiry(row.version.value);

@@ -159,7 +159,11 @@ void Database::finish_frame(const log::Frame& frame) {
   SITELOG_CHECK(tail_->get_executing_epoch() == frame.get_epoch() && frame.get_lsn() == get_replayed_lsn(),
                 "frame epoch={} lsn={}; executing epoch={} replayed_lsn={}", frame.get_epoch(),
                 frame.get_lsn(), tail_->get_executing_epoch().value_or(Epoch{}), get_replayed_lsn());
-  tail_->finish_frame({frame.get_epoch(), frame.get_end_lsn()});
+  tail_->finish_frame({frame.get_epoch(), frame.get_end_lsn()}, frame.get_header().unix_time_us);
+}
+
+std::int64_t Database::get_log_time_us() const {
+  return std::max(storage_.get_applied_state().log_time_us, tail_->get_log_time_us());
 }
 
 void Database::stop_executing() { replayer_->stop_executing(); }

@@ -88,6 +88,9 @@ class Database {
   Position get_visible_position() const;
   Position get_applied_position() const;
 
+  // At least the log time of every replayed frame, including those that were applied before a restart.
+  std::int64_t get_log_time_us() const;
+
   // Replay starts here after a crash, so the log must be kept from here.
   Position get_durable_position() const;
 

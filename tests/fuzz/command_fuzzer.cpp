@@ -67,7 +67,9 @@ std::vector<std::string> make_seed_inputs() {
       "TRANSFER.RESOLVE v\nTRANSFER t a b 5 memo\nACCOUNT.UPDATE a OVERDRAFT 1\nACCOUNT.GET a\n"
       "TRANSFER.GET u\nACCOUNT.SCAN 0 COUNT 1",
       "SET k 1 NX\nMSET a 1 b 2;DEL a b;INCRBY k 9223372036854775806;SET k 2 XX\napply\nDECRBY k 3\nINCR k\n"
-      "MGET k a\nEXISTS k\nGET k\nSCAN 0 MATCH [a-k]*"};
+      "MGET k a\nEXISTS k\nGET k\nSCAN 0 MATCH [a-k]*",
+      "BEFORE 1 SET k 1\nCHECK k 1;SET k 2 IFEQ 1\nBEFORE 0 ACCOUNT.CREATE a\nACCOUNT.CREATE a\n"
+      "ACCOUNT.UPDATE a OVERDRAFT 1 IFVERSION 0\nBEFORE 0 TRANSFER t a a 1 memo;TRANSFER.GET t"};
 }
 
 }  // namespace sitelog::fuzz

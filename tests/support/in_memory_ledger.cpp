@@ -46,7 +46,9 @@ std::vector<InMemoryLedger::Answer> InMemoryLedger::run_transaction(const std::v
     keys.add_key(store::kPayloadExpiryKey);  // Makes the command's first index nonzero.
     const auto first_index = command->add_keys(keys);
     get_or_throw(database_.prefetch(keys, store::IoMode::kBlocking));
-    replies.push_back(ledger::execute_command(*command, keys, first_index, transaction_).value());
+    replies.push_back(ledger::execute_command(*command, keys, first_index, transaction_,
+                                              store::ReadSet::kMaxValueByteCount, log_time_us_)
+                          .value());
   }
   commit_transaction();
   std::vector<Answer> answers;
@@ -91,7 +93,7 @@ ledger::MoneyTotals InMemoryLedger::compute_totals() const {
 
 void InMemoryLedger::commit_transaction() {
   if (!transaction_.has_writes()) return transaction_.abort();
-  const log::FrameHeader header{.epoch = kEpoch, .lsn = log_->get_end_lsn()};
+  const log::FrameHeader header{.epoch = kEpoch, .lsn = log_->get_end_lsn(), .unix_time_us = log_time_us_};
   frame_builder_.start_frame(header.lsn, 0);
   last_position_ = get_or_throw(transaction_.commit(frame_builder_));
   const log::Frame frame = frame_builder_.seal(header);

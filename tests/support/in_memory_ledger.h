@@ -30,6 +30,7 @@ class InMemoryLedger {
   // A read takes the path for committed state, and a write runs in its own transaction.
   Answer run_request(const Request& request);
 
+  void set_log_time_us(std::int64_t log_time_us) { log_time_us_ = log_time_us; }
   void expire_payloads();
   void apply_log();  // Moves the committed state from the tail to the storage.
 
@@ -52,6 +53,7 @@ class InMemoryLedger {
   store::Transaction transaction_{database_};
   log::FrameBuilder frame_builder_{64 * kKiB};
   Position last_position_;
+  std::int64_t log_time_us_ = 0;
 };
 
 // Returns one RESP2 reply as text for assertions, such as `[balance 5 payload nil]` or `-ERR unknown`.

@@ -33,6 +33,7 @@ struct StorageState {
   Position position;  // The storage holds exactly the effects of the log below it. A frame end.
   Lsn payload_expiry_lsn;
   std::vector<LsnRange> log_payload_ranges;  // Ascending; they cover the payloads that only the log holds.
+  std::int64_t log_time_us = 0;              // At least the log time of every frame below `position`.
   bool operator==(const StorageState&) const = default;
 };
 

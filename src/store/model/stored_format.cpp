@@ -6,7 +6,8 @@ namespace sitelog::store {
 namespace {
 
 // Covers every encoding in the store. It is stored once, in the state.
-constexpr std::uint64_t kStoreVersion = 1;
+constexpr std::uint64_t kStoreVersion = 2;
+constexpr std::uint64_t kStoreVersionWithoutLogTime = 1;
 
 }  // namespace
 
@@ -49,6 +50,7 @@ std::string encode_state(const StorageState& state) {
   append_varint(bytes, get_number(state.position.epoch));
   append_varint(bytes, state.position.lsn.get_offset());
   append_varint(bytes, state.payload_expiry_lsn.get_offset());
+  append_varint(bytes, static_cast<std::uint64_t>(state.log_time_us));
   for (const LsnRange& range : state.log_payload_ranges) {
     append_varint(bytes, range.begin.get_offset());
     append_varint(bytes, range.end.get_offset());
@@ -58,7 +60,8 @@ std::string encode_state(const StorageState& state) {
 
 Result<StorageState> decode_state(std::string_view bytes) {
   ByteReader reader(bytes);
-  if (const std::uint64_t version = reader.read_varint(); version != kStoreVersion) {
+  const std::uint64_t version = reader.read_varint();
+  if (version != kStoreVersion && version != kStoreVersionWithoutLogTime) {
     return make_error(ErrorCode::kUnsupportedVersion, "the store has format version {}; expected {}", version,
                       kStoreVersion);
   }
@@ -66,6 +69,8 @@ Result<StorageState> decode_state(std::string_view bytes) {
   state.position.epoch = Epoch{reader.read_varint()};
   state.position.lsn = Lsn{reader.read_varint()};
   state.payload_expiry_lsn = Lsn{reader.read_varint()};
+  if (version != kStoreVersionWithoutLogTime)
+    state.log_time_us = static_cast<std::int64_t>(reader.read_varint());
   while (!reader.get_remainder().empty()) {
     state.log_payload_ranges.push_back({Lsn{reader.read_varint()}, Lsn{reader.read_varint()}});
   }

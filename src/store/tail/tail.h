@@ -68,6 +68,7 @@ class Tail {
   void prepare_memory();
   FrameMark get_applied_mark() const { return Reader(*this).get_applied_mark(); }
   std::uint64_t get_unapplied_bytes() const;
+  std::int64_t get_log_time_us() const { return log_time_us_; }  // The highest of any finished frame.
   bool is_full() const { return get_unapplied_bytes() >= max_bytes_ / 2; }
 
   // While the lock is held, the applied mark stays fixed and the finished entries above it stay readable.
@@ -98,7 +99,7 @@ class Tail {
   void insert(Key key, std::uint64_t hash, const Version& version);
 
   // Ends the frame that holds the entries inserted since the last call.
-  void finish_frame(Position end_position);
+  void finish_frame(Position end_position, std::int64_t log_time_us);
 
   // Discards the unfinished frame and the frames above `lsn`, which is at least the visible LSN.
   void truncate(Lsn lsn);
@@ -134,6 +135,7 @@ class Tail {
   // The writer's.
   alignas(64) std::uint64_t entry_count_ = 0;
   std::uint64_t payload_bytes_ = 0;
+  std::atomic<std::int64_t> log_time_us_ = 0;
   TailAddress frame_address_ = TailArena::kFirstAddress;  // Where the unfinished frame starts.
   std::optional<Epoch> executing_epoch_;
   DeletionHistory deletions_;

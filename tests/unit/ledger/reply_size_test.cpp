@@ -28,7 +28,7 @@ TEST(ReplySizeTest, BoundsTheBytesOfSimpleReplies) {
   expect_tight_bound({kMinNumber}, 0);
   expect_tight_bound({std::string(1000, 'v')}, 0);
   expect_tight_bound({ValueList{"", std::nullopt, std::string(10, 'v')}}, 0);
-  expect_tight_bound({AccountReply{kMinNumber, kMinNumber}}, 0);
+  expect_tight_bound({AccountReply{kMinNumber, kMinNumber, kMinNumber}}, 0);
   expect_tight_bound({Error{"ERR text"}}, 0);
 }
 

@@ -64,6 +64,7 @@ struct Options {
   double check_delay_seconds = 0;    // Between the load and the final checks.
   std::uint32_t sample_size = 4096;  // Each thread's uniform sample of confirmed writes.
 
+  std::vector<std::string> gateway_addresses;  // If there are any, the load uses them instead of the nodes.
   std::uint32_t connection_count = 64;
   std::uint32_t max_in_flight = 0;   // Per connection; 0 selects a value from the other options.
   std::uint32_t pipeline_depth = 0;  // Consecutive writes that are sent together; 0 selects it from the rate.

@@ -49,8 +49,11 @@ void add_topology_options(CLI::App& command, UpOptions& options) {
       "--no-witness", [&] { options.has_witness = false; },
       "Run the third monitor and etcd member in a data site");
   command.add_flag_callback(
+      "--no-gateway", [&] { options.has_gateway = false; }, "Start no gateway");
+  command.add_flag_callback(
       "--tls", [&] { options.has_tls = true; },
-      "Require TLS and passwords; DIR/tls gets the certificates and the users admin, writer and reader");
+      "Require TLS and passwords; DIR/tls gets the certificates and the users admin, writer, reader and "
+      "gateway");
   command.add_flag_callback(
       "--intra-site-links", [&] { options.has_intra_site_links = true; },
       "Route the traffic inside each site through the link emulator too");
@@ -99,6 +102,8 @@ void start_cluster(const Directory& directory, const UpOptions& options) {
   update_cluster_settings(cluster, config, options);
   if (const std::string& address = config.monitors.front().http_address; !address.empty())
     fmt::print("Status page: {}://{}/\n", config.tls ? "https" : "http", address);
+  for (const local_cluster::ProcessSpec& gateway : layout.select_kind(local_cluster::ProcessKind::kGateway))
+    fmt::print("Gateway for clients: {}\n", local_cluster::format_address(gateway.client_port));
   fmt::print("Next: sitelog status --config {}\n", directory.get_config_path().string());
 }
 

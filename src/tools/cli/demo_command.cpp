@@ -113,13 +113,14 @@ DemoPlan plan_demo(const DemoOptions& options) {
 }
 
 // Calls `on_second` with the seconds since the load started. Throws unless every answer was right.
-bench::Report run_load(const Cluster& cluster, const bench::Options& options, const SignalWatcher& signals,
+bench::Report run_load(const Cluster& cluster, bench::Options options, const SignalWatcher& signals,
                        const std::function<void(double)>& on_second = {}) {
   const bench::Observer observer{.on_interval = [&](const bench::Interval& interval) {
     print_line("  {}", format_interval(interval));
     if (on_second) on_second(interval.end_seconds);
   }};
   const config::Config config = get_or_throw(config::load_config(cluster.get_directory().get_config_path()));
+  options.gateway_addresses = config.gateway->addresses;
   auto result = run_bench(config, options, observer, signals.get_stop_token());
   signals.throw_if_interrupted();
   bench::Report report = get_or_throw(std::move(result));
@@ -160,14 +161,15 @@ void run_demo(const DemoOptions& options) {
   const SignalWatcher signals;
   TemporaryCluster temporary_cluster(options.parent_directory);
 
-  print_line("\n[1/4] Starting 4 nodes in main and 2 in dr, 4 ms apart, with 3 monitors and etcd");
+  print_line("\n[1/4] Starting 4 nodes in main and 2 in dr, 4 ms apart, with 3 monitors, etcd and a gateway");
   print_line("  Commit rule: {}", config::kDefaultRule);
   const Cluster& cluster = temporary_cluster.start(
       {.base_port = options.base_port ? *options.base_port : local_cluster::find_free_base_port(),
        .settings = {"storage.memory_bytes=" + format_byte_count(plan.node_memory_bytes)}});
   signals.throw_if_interrupted();
 
-  print_line("\n[2/4] Running {} transfers/s of 2 KB on 1,000 skewed accounts", plan.rate);
+  print_line("\n[2/4] Running {} transfers/s of 2 KB on 1,000 skewed accounts, through the gateway",
+             plan.rate);
   const bench::Report steady = run_load(cluster,
                                         {.rate = rate,
                                          .seconds = local_cluster::kDemoSteadySeconds,

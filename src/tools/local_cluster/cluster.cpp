@@ -227,6 +227,11 @@ ProcessCommand Cluster::make_command(const ProcessSpec& process) const {
                          .log_path = directory_.get_log_path(process.name)};
   if (process.kind == ProcessKind::kLink) {
     command.arguments = {executable_, "cluster", "emulate-links", "--dir", directory_.get_root()};
+  } else if (process.kind == ProcessKind::kGateway) {
+    command.arguments = {executable_, "gateway",
+                         "--config",  directory_.get_config_path(),
+                         "--listen",  format_address(process.client_port),
+                         "--http",    format_address(process.http_port)};
   } else {
     command.arguments = {executable_, std::string(format_process_kind(process.kind)),
                          "--config",  directory_.get_config_path(),

@@ -36,6 +36,8 @@ json load_topology_file(const Directory& directory) {
                                          directory.get_topology_path().string(), file.at("version").dump(),
                                          kFormatVersion));
   }
+  file.at("topology")
+      .emplace("has_gateway", false);  // A cluster of 0.3.0 has no certificate or user for one.
   return file;
 }
 
@@ -57,6 +59,7 @@ void apply_topology_options(bool is_new, const UpOptions& options, Topology& top
   apply_fixed_option(is_new, "--sites", options.sites, topology.sites);
   apply_fixed_option(is_new, "--spare", options.spare_sites, topology.spare_sites);
   apply_fixed_option(is_new, "--no-witness: witness", options.has_witness, topology.has_witness);
+  apply_fixed_option(is_new, "--no-gateway: gateway", options.has_gateway, topology.has_gateway);
   apply_fixed_option(is_new, "--tls", options.has_tls, topology.has_tls);
   apply_fixed_option(is_new, "--intra-site-links", options.has_intra_site_links,
                      topology.has_intra_site_links);

@@ -18,6 +18,7 @@ struct UpOptions {
   std::optional<std::vector<SiteSize>> sites;
   std::optional<std::map<std::string, std::string>> spare_sites;
   std::optional<bool> has_witness;
+  std::optional<bool> has_gateway;
   std::optional<bool> has_tls;
   std::optional<bool> has_intra_site_links;
   std::optional<bool> has_slow_disks;

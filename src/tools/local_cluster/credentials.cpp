@@ -10,7 +10,7 @@ void add_security_settings(const Directory& directory, config::Config& config) {
   config.tls = {directory.get_tls_directory()};
   for (const auto& [name, role] :
        {std::pair{"writer", config::Role::kWrite}, std::pair{"reader", config::Role::kRead},
-        std::pair{"admin", config::Role::kAdmin}}) {
+        std::pair{"admin", config::Role::kAdmin}, std::pair{"gateway", config::Role::kDiscover}}) {
     config.users.push_back({name, role, directory.get_tls_directory() / fmt::format("{}.password", name)});
   }
 }

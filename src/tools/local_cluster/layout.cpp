@@ -16,7 +16,7 @@ constexpr int kMaxNodeCount = 32;
 constexpr int kMonitorCount = 3;
 
 std::string_view get_group_name(ProcessKind kind) {
-  constexpr std::array kNames{"link", "etcd", "nodes", "monitors"};
+  constexpr std::array kNames{"link", "etcd", "nodes", "monitors", "gateway"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
@@ -75,6 +75,8 @@ std::vector<ProcessSpec> list_processes(const Topology& topology) {
   for (int index = 0; index < kMonitorCount; ++index)
     processes.push_back(
         {fmt::format("monitor{}", index + 1), get_monitor_site(topology, index), ProcessKind::kMonitor});
+  if (topology.has_gateway)
+    processes.push_back({.name = std::string(config::kGatewayName), .kind = ProcessKind::kGateway});
   return processes;
 }
 
@@ -85,6 +87,7 @@ bool is_sitelog_process(const ProcessSpec& process) {
 void assign_ports(Layout& layout) {
   const auto allocate_port = [&] { return layout.topology.base_port + layout.port_count++; };
   for (ProcessSpec& process : layout.processes) {
+    if (process.kind == ProcessKind::kGateway) continue;
     process.client_port = allocate_port();
     if (process.kind != ProcessKind::kLink) process.peer_port = allocate_port();
     if (is_sitelog_process(process)) process.http_port = allocate_port();
@@ -102,10 +105,14 @@ void assign_ports(Layout& layout) {
         layout.routes.push_back({source.name, target.name, allocate_port(), target.client_port});
     }
   }
+  if (!layout.topology.has_gateway) return;
+  // These are last, so that the other ports are the same with and without a gateway.
+  layout.processes.back().client_port = allocate_port();
+  layout.processes.back().http_port = allocate_port();
 }
 
 bool matches_target(const ProcessSpec& process, std::string_view target) {
-  if (process.kind == ProcessKind::kLink) return target == process.name || target == "all";
+  if (process.site.empty()) return target == process.name || target == "all";
   return target == process.name || target == process.site || target == get_group_name(process.kind) ||
          target == "all";
 }
@@ -127,7 +134,7 @@ std::string format_etcd_socket_name(int peer_port) { return fmt::format("localho
 }  // namespace
 
 std::string_view format_process_kind(ProcessKind kind) {
-  constexpr std::array kNames{"link", "etcd", "node", "monitor"};
+  constexpr std::array kNames{"link", "etcd", "node", "monitor", "gateway"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
@@ -196,6 +203,8 @@ config::Config make_config(const Layout& layout, const std::filesystem::path& di
     config.monitors.push_back(make_process_config(layout, monitor));
   for (const ProcessSpec& member : layout.select_kind(ProcessKind::kEtcd))
     config.etcd.endpoints.push_back(format_address(member.client_port));
+  for (const ProcessSpec& gateway : layout.select_kind(ProcessKind::kGateway))
+    config.gateway = {.addresses = {format_address(gateway.client_port)}};
   return config;
 }
 

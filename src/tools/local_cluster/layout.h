@@ -29,26 +29,27 @@ struct Topology {
   std::vector<SiteSize> sites{{"main", 4}, {"dr", 2}};  // The first site has the first primary.
   std::map<std::string, std::string> spare_sites;       // The site of each node that is no initial member.
   bool has_witness = true;
+  bool has_gateway = true;
   bool has_tls = false;
   bool has_intra_site_links = false;  // Traffic inside a site crosses the emulator too.
   bool has_slow_disks = false;        // The nodes load tools/disk_delay.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SiteSize, name, node_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Topology, base_port, sites, spare_sites, has_witness, has_tls,
-                                                has_intra_site_links, has_slow_disks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Topology, base_port, sites, spare_sites, has_witness,
+                                                has_gateway, has_tls, has_intra_site_links, has_slow_disks)
 
 // In start order.
-enum class ProcessKind : std::uint8_t { kLink, kEtcd, kNode, kMonitor };
+enum class ProcessKind : std::uint8_t { kLink, kEtcd, kNode, kMonitor, kGateway };
 std::string_view format_process_kind(ProcessKind kind);
 
 struct ProcessSpec {
   std::string name;
-  std::string site;  // Empty for the link emulator.
+  std::string site;  // Empty for the link emulator and the gateway.
   ProcessKind kind{};
   bool is_spare = false;
   int client_port = 0;  // The link emulator's control port.
-  int peer_port = 0;    // 0 for the link emulator.
-  int http_port = 0;    // Nodes and monitors only.
+  int peer_port = 0;    // 0 for the link emulator and the gateway.
+  int http_port = 0;    // Nodes, monitors and the gateway only.
 };
 
 // The emulator accepts the connections of `source` on `listen_port` and forwards them to `target_port`.

@@ -65,19 +65,7 @@ class Dialer::Exchange : public std::enable_shared_from_this<Exchange> {
         socket_(dialer.io_context_),
         timer_(dialer.io_context_, kExchangeTimeout) {}
 
-  void start(const std::string& address) {
-    timer_.async_wait([self = shared_from_this()](const asio::error_code&) {
-      self->finish(make_error("the connection timed out"));
-    });
-    asio::use_service<net::ResolverService>(dialer_.io_context_)
-        .start_lookup(
-            address, weak_from_this(), [this, address](const net::ResolverService::Endpoints& endpoints) {
-              if (!endpoints || !handler_)
-                return finish(make_error("{}", endpoints ? "" : endpoints.error().message));
-              asio::async_connect(socket_, *endpoints,
-                                  bind_step([this, address](const auto&) { start_handshake(address); }));
-            });
-  }
+  void start(const std::string& address);
 
  private:
   // Returns a completion handler that runs `step` unless the exchange has failed.
@@ -111,6 +99,20 @@ class Dialer::Exchange : public std::enable_shared_from_this<Exchange> {
   std::string input_;
   std::array<char, 4 * kKiB> buffer_{};
 };
+
+void Dialer::Exchange::start(const std::string& address) {
+  timer_.async_wait([self = shared_from_this()](const asio::error_code&) {
+    self->finish(make_error("the connection timed out"));
+  });
+  asio::use_service<net::ResolverService>(dialer_.io_context_)
+      .start_lookup(
+          address, weak_from_this(), [this, address](const net::ResolverService::Endpoints& endpoints) {
+            if (!endpoints || !handler_)
+              return finish(make_error("{}", endpoints ? "" : endpoints.error().message));
+            asio::async_connect(socket_, *endpoints,
+                                bind_step([this, address](const auto&) { start_handshake(address); }));
+          });
+}
 
 void Dialer::Exchange::start_handshake(const std::string& address) {
   stream_ = std::make_unique<net::Stream>(std::move(socket_), dialer_.tls_.get(), net::Stream::Side::kClient);

@@ -316,7 +316,7 @@ Result<Report> run_bench(const config::Config& config, const Options& options, c
   std::vector<std::string> monitor_addresses;
   for (const config::ProcessConfig& monitor : config.monitors)
     monitor_addresses.push_back(monitor.client_address);
-  Discovery discovery(monitor_addresses, *credentials);
+  Discovery discovery(monitor_addresses, options.gateway_addresses, *credentials);
   GapTracker gap_tracker;
   return Run({*completed_options, run_id, *credentials, discovery, gap_tracker, stop_token}, observer)
       .run_stages();

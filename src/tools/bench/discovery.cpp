@@ -86,8 +86,9 @@ class Discovery::MonitorClient final : public Connection::Listener {
   Topology topology_;
 };
 
-Discovery::Discovery(const std::vector<std::string>& monitor_addresses, const Credentials& credentials)
-    : credentials_(credentials) {
+Discovery::Discovery(const std::vector<std::string>& monitor_addresses,
+                     std::vector<std::string> gateway_addresses, const Credentials& credentials)
+    : gateway_addresses_(std::move(gateway_addresses)), credentials_(credentials) {
   for (const std::string& address : monitor_addresses) {
     monitors_.push_back(std::make_unique<MonitorClient>(*this, address));
   }
@@ -126,6 +127,10 @@ void Discovery::update_topology(const MonitorClient& source, Topology topology) 
 Topology Discovery::get_topology() const {
   const std::scoped_lock lock(mutex_);
   return topology_;
+}
+
+std::vector<std::string> Discovery::get_write_addresses() const {
+  return gateway_addresses_.empty() ? std::vector{get_topology().primary_address} : gateway_addresses_;
 }
 
 std::string Discovery::get_last_error() const {

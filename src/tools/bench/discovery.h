@@ -26,12 +26,15 @@ struct Topology {
 class Discovery {
  public:
   // `credentials` must outlive this object.
-  Discovery(const std::vector<std::string>& monitor_addresses, const Credentials& credentials);
+  Discovery(const std::vector<std::string>& monitor_addresses, std::vector<std::string> gateway_addresses,
+            const Credentials& credentials);
   ~Discovery();
 
   // Changes whenever the topology does; 0 until a primary is known.
   std::uint64_t get_generation() const { return generation_; }
   Topology get_topology() const;
+  // Returns the gateways, or else the primary.
+  std::vector<std::string> get_write_addresses() const;
   std::uint64_t get_failover_count() const { return failover_count_; }  // Observed changes of epoch.
   std::string get_last_error() const;
 
@@ -44,6 +47,7 @@ class Discovery {
   void poll_monitors();
   void update_topology(const MonitorClient& source, Topology topology);
 
+  const std::vector<std::string> gateway_addresses_;
   const Credentials& credentials_;
   asio::io_context io_context_{1};
   asio::steady_timer timer_{io_context_};

@@ -26,7 +26,7 @@ class SetupClient final : public Connection::Listener {
   SetupClient(const RunContext& context, std::string commands, std::uint64_t command_count)
       : commands_(std::move(commands)),
         remaining_reply_count_(command_count),
-        connection_(Connection::open(io_context_, context.discovery.get_topology().primary_address,
+        connection_(Connection::open(io_context_, context.discovery.get_write_addresses().front(),
                                      context.credentials, *this)) {}
 
   Result<std::string> run_commands() {
@@ -84,7 +84,7 @@ class Disturber::ClientGroup {
     const RunContext& context = disturber_.context_;
     const auto work_guard = asio::make_work_guard(io_context_);
     while (get_time() < end_time && !stop_token.stop_requested()) {
-      const std::string address = context.discovery.get_topology().primary_address;
+      const std::string address = context.discovery.get_write_addresses().front();
       for (Client& client : clients_)
         if (!client.connection)
           client.connection = Connection::open(io_context_, address, context.credentials, client);

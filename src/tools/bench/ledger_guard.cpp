@@ -86,7 +86,7 @@ Result<> check_only_bench_accounts(const Discovery& discovery, const Credentials
   const TimePoint deadline = std::chrono::steady_clock::now() + kRetryTimeout;
   while (true) {
     const auto account_id =
-        AccountSearch(discovery.get_topology().primary_address, credentials).find_real_account();
+        AccountSearch(discovery.get_write_addresses().front(), credentials).find_real_account();
     if (account_id && !*account_id) return {};
     if (account_id) {
       return make_error(

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/types.h"
+#include "config/address.h"
 #include "resp/text.h"
 
 namespace sitelog::bench {
@@ -126,6 +127,10 @@ Result<Options> complete_options(Options options, std::uint64_t run_id, unsigned
   }
   if (options.skip_account_creation && options.account_prefix.empty()) {
     return make_error("--skip-account-creation requires the --account-prefix of an earlier run");
+  }
+  for (const std::string& address : options.gateway_addresses) {
+    if (const auto parsed = config::parse_address(address); !parsed)
+      return wrap_error(parsed.error(), "--gateway");
   }
   if (options.thread_count == 0) options.thread_count = select_thread_count(options, core_count);
   options.thread_count = std::min(options.thread_count, options.connection_count);

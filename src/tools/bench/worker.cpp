@@ -41,12 +41,17 @@ TimePoint Worker::begin_step() {
   if (const std::uint64_t generation = context_.discovery.get_generation();
       generation != topology_generation_) {
     topology_generation_ = generation;
-    Topology topology = context_.discovery.get_topology();
-    write_pool_.set_addresses({topology.primary_address});
-    std::vector<std::string>& addresses = topology.standby_addresses;
-    if (options_.read_kind != ReadKind::kAfter || addresses.empty()) addresses = {topology.primary_address};
-    std::rotate(addresses.begin(), addresses.begin() + index_ % std::ssize(addresses), addresses.end());
-    read_pool_.set_addresses(addresses);
+    // Each thread starts at another address, so that the connections are spread evenly.
+    const auto rotate_addresses = [this](std::vector<std::string> addresses) {
+      std::rotate(addresses.begin(), addresses.begin() + index_ % std::ssize(addresses), addresses.end());
+      return addresses;
+    };
+    const std::vector<std::string> write_addresses = context_.discovery.get_write_addresses();
+    const std::vector<std::string> standby_addresses = context_.discovery.get_topology().standby_addresses;
+    const bool uses_standbys = options_.read_kind == ReadKind::kAfter && !standby_addresses.empty() &&
+                               options_.gateway_addresses.empty();
+    write_pool_.set_addresses(rotate_addresses(write_addresses));
+    read_pool_.set_addresses(rotate_addresses(uses_standbys ? standby_addresses : write_addresses));
   }
   const TimePoint now = get_time();
   if (write_pool_.get_pending_count() == 0) progress_time_ = now;

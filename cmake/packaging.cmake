@@ -6,7 +6,8 @@ install(FILES README.md CHANGELOG.md CONTRIBUTING.md TYPE DOC)
 install(DIRECTORY docs examples journal TYPE DOC PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
 
 # systemd finds `sitelog` in /usr/local/bin or /usr/bin, so the units do not depend on the prefix.
-install(FILES packaging/sitelog-node@.service packaging/sitelog-monitor@.service DESTINATION lib/systemd/system)
+install(FILES packaging/sitelog-node@.service packaging/sitelog-monitor@.service packaging/sitelog-gateway.service
+        DESTINATION lib/systemd/system)
 install(FILES packaging/sitelog.sysusers DESTINATION lib/sysusers.d RENAME sitelog.conf)
 
 set(CPACK_GENERATOR DEB)

@@ -3,12 +3,21 @@
 // Takes an end-of-day snapshot of the accounts, and then totals every later transfer per account. The totals
 // and their position are one file that is replaced atomically, so after a crash of this program or a
 // failover, no transfer is missed or repeated. With a database, use one transaction instead.
+import { isUtf8 } from "node:buffer";
 import fs from "node:fs";
-import { connectPrimary, parseMap, runWithRetry } from "./client.js";
+import { connectGateway, parseMap } from "./client.js";
 
 if (process.argv.length !== 3) throw new Error("Usage: node snapshot_and_follow.js STATE_FILE");
 const statePath = process.argv[2];
-const primary = connectPrimary();
+const client = connectGateway();
+
+// Ids are bytes, so those that are not UTF-8 stay Buffers.
+function decodeReply(reply) {
+  if (Array.isArray(reply)) return reply.map(decodeReply);
+  return Buffer.isBuffer(reply) && isUtf8(reply) ? reply.toString() : reply;
+}
+
+const runCommand = async (...command) => decodeReply(await client.callBuffer(...command));
 
 // JSON holds only text. In an id that is not UTF-8, a byte from 0x80 on becomes the code point 0xdc00 plus that
 // byte, which no UTF-8 id contains.
@@ -16,12 +25,12 @@ function encodeId(id) {
   return Buffer.isBuffer(id) ? String.fromCharCode(...[...id].map((byte) => (byte < 0x80 ? byte : 0xdc00 + byte))) : id;
 }
 
-// Throws if a failover expires the cursor. Nothing is stored then, so run the program again.
+// Throws if the node that has the cursor fails. Nothing is stored then, so run the program again.
 async function fetchSnapshot() {
   const snapshot = [];
   let cursor = "0", position, accounts;
   do {
-    [cursor, position, accounts] = await runWithRetry(primary, ["ACCOUNT.SCAN", cursor, "COUNT", 1000]);
+    [cursor, position, accounts] = await runCommand("ACCOUNT.SCAN", cursor, "COUNT", 1000);
     snapshot.push(...accounts.map(parseMap).map(({ id, balance }) => [encodeId(id), balance]));
   } while (cursor !== "0");
   return { position, snapshot, totals: [] };
@@ -52,7 +61,7 @@ if (!fs.existsSync(statePath)) storeState(await fetchSnapshot());
 let state = JSON.parse(fs.readFileSync(statePath, "utf8"));
 console.log("following the log");
 for (;;) {
-  const transactions = await runWithRetry(primary, ["LOG.READ", state.position, "BLOCK", 1000]);
+  const transactions = await runCommand("LOG.READ", state.position, "BLOCK", 1000);
   if (transactions.length === 0) continue;
   state = applyTransactions(state, transactions.map(parseMap));
   storeState(state);

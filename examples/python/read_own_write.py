@@ -1,25 +1,18 @@
 """Usage: read_own_write.py ID DEBIT CREDIT AMOUNT
 
-Reads the credited balance on a standby. AFTER makes the standby wait until it has the transfer.
+Reads the credited balance on another connection, as another program could. The gateway sends an AFTER read to
+a standby that has the transfer, or else to the primary.
 """
 
 import sys
 
-import redis
-
-from client import connect_primary, connect_standby, is_retryable, parse_map, run_with_retry
+from client import connect_gateway, parse_map
 
 if len(sys.argv) != 5:
     sys.exit(__doc__)
 transfer_id, debit, credit, amount = sys.argv[1:]
-primary, standby = connect_primary(), connect_standby()
+writer, reader = connect_gateway(), connect_gateway()
 
-position = run_with_retry(primary, "TRANSFER", transfer_id, debit, credit, amount)
-read_command = ("AFTER", position, "ACCOUNT.GET", credit)
-try:
-    source, account = "standby", standby.execute_command(*read_command)
-except redis.RedisError as error:
-    if not is_retryable(error):
-        raise
-    source, account = "primary", run_with_retry(primary, *read_command)  # The standby lags or is down.
-print(f"{credit} has {parse_map(account)['balance']} on the {source}")
+position = writer.execute_command("TRANSFER", transfer_id, debit, credit, amount)
+account = parse_map(reader.execute_command("AFTER", position, "ACCOUNT.GET", credit))
+print(f"{credit} has {account['balance']}")

@@ -8,11 +8,11 @@ failover, no transfer is missed or repeated.
 import sqlite3
 import sys
 
-from client import connect_primary, parse_map, run_with_retry
+from client import connect_gateway, parse_map
 
 if len(sys.argv) != 2:
     sys.exit(__doc__)
-primary = connect_primary()
+client = connect_gateway()
 database = sqlite3.connect(sys.argv[1])
 database.executescript("""
     CREATE TABLE IF NOT EXISTS snapshot (account BLOB, balance INTEGER);
@@ -22,10 +22,10 @@ database.executescript("""
 
 
 def store_snapshot() -> None:
-    """Raises if a failover expires the cursor. Nothing is stored then, so run the program again."""
+    """Raises if the node that has the cursor fails. Nothing is stored then, so run the program again."""
     cursor = "0"
     while True:
-        next_cursor, position, accounts = run_with_retry(primary, "ACCOUNT.SCAN", cursor, "COUNT", 1000)
+        next_cursor, position, accounts = client.execute_command("ACCOUNT.SCAN", cursor, "COUNT", 1000)
         database.executemany("INSERT INTO snapshot VALUES (:id, :balance)", map(parse_map, accounts))
         cursor = next_cursor.decode()
         if cursor == "0":
@@ -35,7 +35,7 @@ def store_snapshot() -> None:
 
 def store_next_transactions() -> None:
     (position,) = database.execute("SELECT position FROM progress").fetchone()
-    for transaction in map(parse_map, run_with_retry(primary, "LOG.READ", position, "BLOCK", 1000)):
+    for transaction in map(parse_map, client.execute_command("LOG.READ", position, "BLOCK", 1000)):
         for change in map(parse_map, transaction["changes"]):
             if change["type"] != b"transfer" or change["status"] != b"committed":
                 continue

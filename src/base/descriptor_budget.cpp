@@ -27,13 +27,13 @@ DescriptorBudget get_descriptor_budget() {
   return compute_descriptor_budget(static_cast<std::size_t>(sysconf(_SC_OPEN_MAX)));
 }
 
-std::size_t limit_client_connection_count(std::size_t max_connection_count) {
+std::size_t limit_client_connection_count(std::size_t max_connection_count, std::string_view key) {
   const std::size_t allowed_count = get_descriptor_budget().client_connection_count;
   if (max_connection_count <= allowed_count) return max_connection_count;
   spdlog::warn(
-      "accepting {} client connections instead of clients.max_connection_count={}, because the limit on open "
+      "accepting {} client connections instead of {}={}, because the limit on open "
       "files (LimitNOFILE, ulimit -n) is {}",
-      allowed_count, max_connection_count, sysconf(_SC_OPEN_MAX));
+      allowed_count, key, max_connection_count, sysconf(_SC_OPEN_MAX));
   return allowed_count;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string_view>
 
 namespace sitelog {
 
@@ -20,7 +21,9 @@ DescriptorBudget compute_descriptor_budget(std::size_t descriptor_limit);
 // For the current soft limit.
 DescriptorBudget get_descriptor_budget();
 
-// Returns `max_connection_count` or, with a warning, the lower count that the budget allows.
-std::size_t limit_client_connection_count(std::size_t max_connection_count);
+// Returns `max_connection_count` or, with a warning, the lower count that the budget allows. `key` names the
+// setting.
+std::size_t limit_client_connection_count(std::size_t max_connection_count,
+                                          std::string_view key = "clients.max_connection_count");
 
 }  // namespace sitelog

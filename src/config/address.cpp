@@ -20,6 +20,14 @@ bool Address::is_loopback() const {
 }
 
 Result<Address> parse_address(std::string_view text) {
+  Result<Address> address = parse_listen_address(text);
+  if (address && (address->host == "0.0.0.0" || address->host == "::")) {
+    return make_error(R"("{}" is a wildcard; expected an address that other hosts can connect to)", text);
+  }
+  return address;
+}
+
+Result<Address> parse_listen_address(std::string_view text) {
   const std::size_t colon_index = text.rfind(':');
   Address address{.host = std::string(text.substr(0, colon_index))};
   bool is_host_valid = !address.host.empty() && std::ranges::all_of(address.host, rule::is_name_character);
@@ -32,9 +40,6 @@ Result<Address> parse_address(std::string_view text) {
   if (colon_index == std::string_view::npos || !is_host_valid ||
       std::from_chars(text.data() + colon_index + 1, end, address.port).ptr != end || address.port == 0) {
     return make_error(R"(expected "host:port" with a port from 1 to 65535, got "{}")", make_printable(text));
-  }
-  if (address.host == "0.0.0.0" || address.host == "::") {
-    return make_error(R"("{}" is a wildcard; expected an address that other hosts can connect to)", text);
   }
   return address;
 }

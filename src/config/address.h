@@ -18,5 +18,7 @@ struct Address {
 
 // Accepts "host:port" and "[IPv6 address]:port". Does not resolve names.
 Result<Address> parse_address(std::string_view text);
+// Also accepts the wildcard hosts 0.0.0.0 and [::].
+Result<Address> parse_listen_address(std::string_view text);
 
 }  // namespace sitelog::config

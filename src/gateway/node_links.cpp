@@ -219,7 +219,7 @@ void NodeLinks::handle_status(std::uint32_t node_index, Link& source, const link
   routes_.set_status(node_index, status);
   if (status.ping_number != 0 && source.ping_time)
     routes_.record_round_trip(node_index, dependencies_.now - *std::exchange(source.ping_time, std::nullopt));
-  fences_.end_epochs_before(status.epoch);
+  fences_.end_epochs_before(routes_.get_newest_epoch());
   update_login_node();
   const link::Status* primary_status = get_primary_status();
   if (primary_status == nullptr) return add_member(primary_address);
@@ -235,7 +235,7 @@ const link::Status* NodeLinks::get_primary_status() const {
 
 std::uint64_t NodeLinks::start_login(std::string_view user, std::string_view password) {
   const std::uint64_t index = credentials_.add_credential(user, password);
-  if (login_node_index_) credentials_.write_login(get_output(*login_node_index_, link::Lane::kRead), index);
+  if (login_node_.index) credentials_.write_login(get_output(*login_node_.index, link::Lane::kRead), index);
   return index;
 }
 
@@ -244,8 +244,13 @@ void NodeLinks::update_login_node() {
   for (std::uint32_t other_index = 0; other_index < nodes_.size() && !index; ++other_index) {
     if (routes_.get_status(other_index) != nullptr) index = other_index;
   }
-  if (std::exchange(login_node_index_, index) != index && index)
-    credentials_.write_logins(get_output(*index, link::Lane::kRead), /*are_pending=*/true);
+  const bool has_primary = routes_.get_primary_index().has_value();
+  const LoginNode login_node{index, has_primary};
+  if (std::exchange(login_node_, login_node) == login_node || !index) return;
+  std::string& output = get_output(*index, link::Lane::kRead);
+  credentials_.write_logins(output, /*are_pending=*/true);
+  // It may have rejected a changed password while it was a standby, which revokes nothing.
+  if (has_primary) credentials_.write_logins(output, /*are_pending=*/false);
 }
 
 void NodeLinks::handle_login_result(std::uint32_t node_index, const link::LoginResult& result) {

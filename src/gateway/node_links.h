@@ -82,6 +82,12 @@ class NodeLinks final : public QueueHost {
     std::vector<Link> links;  // By lane; empty while the node is not connected.
   };
 
+  struct LoginNode {
+    std::optional<std::uint32_t> index;
+    bool is_primary = false;
+    bool operator==(const LoginNode&) const = default;
+  };
+
   void add_member(std::string_view address);
   void dial_node(std::uint32_t node_index);
   void adopt_links(std::uint32_t node_index, Dialer::OpenLinks& links);
@@ -93,7 +99,7 @@ class NodeLinks final : public QueueHost {
   void handle_status(std::uint32_t node_index, Link& source, const link::Status& status,
                      std::string_view primary_address);
   void handle_login_result(std::uint32_t node_index, const link::LoginResult& result);
-  // Sends the pending logins again if the node that checks them has changed.
+  // Sends the logins again if the node that checks them has changed.
   void update_login_node();
   std::string& get_output(std::uint32_t node_index, link::Lane lane) {
     return nodes_[node_index].links[static_cast<std::size_t>(lane)].connection.get_output();
@@ -104,7 +110,7 @@ class NodeLinks final : public QueueHost {
   RouteTable routes_;
   FenceList fences_;
   CredentialCache credentials_;
-  std::optional<std::uint32_t> login_node_index_;
+  LoginNode login_node_;
   std::uint64_t login_result_count_ = 0;
   std::uint64_t last_request_number_ = 0;
   TimePoint next_ping_time_;

@@ -53,7 +53,8 @@ void RouteTable::measure_lag() {
 void RouteTable::select_nodes() {
   newest_epoch_ = {};
   for (const Node& node : nodes_) {
-    if (node.status) newest_epoch_ = std::max(newest_epoch_, node.status->epoch);
+    if (node.status && (node.status->is_readable != 0 || node.status->is_primary != 0))
+      newest_epoch_ = std::max(newest_epoch_, node.status->epoch);
   }
   // Two addresses may lead to one node. A change between them would let writes overtake those in flight.
   const auto is_primary = [&](std::uint32_t index) {

@@ -31,7 +31,9 @@ class RouteTable {
 
   std::optional<Route> select_route(const Operation& operation, std::uint32_t client_index) const;
 
-  // The node that is the primary of the newest epoch that any node reports.
+  // Only a node that its cluster has accepted, and that is therefore readable, counts.
+  Epoch get_newest_epoch() const { return newest_epoch_; }
+  // The node that is the primary of the newest epoch.
   std::optional<std::uint32_t> get_primary_index() const { return primary_index_; }
   // Null unless the node has reported.
   const link::Status* get_status(std::uint32_t node_index) const;

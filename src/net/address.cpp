@@ -7,7 +7,7 @@ namespace sitelog::net {
 using asio::ip::tcp;
 
 Result<tcp::resolver::results_type> resolve_address(std::string_view text) {
-  const auto address = config::parse_address(text);
+  const auto address = config::parse_listen_address(text);
   if (!address) return tl::unexpected(address.error());
   asio::io_context io_context;
   asio::error_code error;

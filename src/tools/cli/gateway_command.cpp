@@ -17,7 +17,7 @@ struct GatewayOptions {
 };
 
 void check_listen_address(const config::Config& config, std::string_view option, const std::string& text) {
-  const Result<config::Address> address = config::parse_address(text);
+  const Result<config::Address> address = config::parse_listen_address(text);
   if (!address) throw std::runtime_error(fmt::format("{}: {}", option, address.error().message));
   if (address->is_loopback() || config.insecure || (config.tls && !config.users.empty())) return;
   throw std::runtime_error(

@@ -20,6 +20,15 @@ def language(request):
 
 
 @pytest.fixture
+def cluster(request, make_cluster):
+    return make_cluster(settings=getattr(request, "param", None))
+
+
+has_short_hold_timeout = pytest.mark.parametrize("cluster", [{"gateway.hold_timeout": "3s"}], indirect=True,
+                                                 ids=["short-hold"])
+
+
+@pytest.fixture
 def start_example(cluster, start_program, language):
     cluster.connect_primary().run_pipeline([("ACCOUNT.CREATE", "alice"),
                                             ("ACCOUNT.CREATE", "bob", "BALANCE", OPENING_BALANCE)])
@@ -32,16 +41,17 @@ def get_balance(cluster, account):
     return parse_map(cluster.connect_primary().run_command("ACCOUNT.GET", account))["balance"]
 
 
-def test_transfer_with_retry(cluster, start_example):
+def test_transfer(cluster, start_example):
     cluster.pause_processes("main1")
-    [line] = start_example("transfer_with_retry", "t1", "bob", "alice", 30).finish()
+    [line] = start_example("transfer", "t1", "bob", "alice", 30).finish()
     assert is_position(line.removeprefix("committed at ").encode())
-    assert start_example("transfer_with_retry", "t1", "bob", "alice", 30).finish() == [line]
-    assert start_example("transfer_with_retry", "t2", "alice", "bob", 31).finish() == [
+    assert start_example("transfer", "t1", "bob", "alice", 30).finish() == [line]
+    assert start_example("transfer", "t2", "alice", "bob", 31).finish() == [
         "DECLINED insufficient funds: debit account 'alice'"]
     assert get_balance(cluster, "alice") == 30
 
 
+@has_short_hold_timeout
 def test_resolve_unknown_outcome(cluster, start_example):
     assert start_example("resolve_unknown_outcome", "t1", "bob", "alice", 30).finish() == ["committed"]
     assert start_example("resolve_unknown_outcome", "t2", "alice", "bob", 31).finish() == ["declined"]
@@ -67,6 +77,7 @@ def test_resolve_unknown_outcome(cluster, start_example):
     assert get_balance(cluster, "alice") == 30
 
 
+@has_short_hold_timeout
 def test_resolve_unknown_outcome_reports_the_outcome_of_its_own_arguments(cluster, start_example):
     cluster.connect_primary().run_pipeline([("TRANSFER", "paid", "bob", "alice", 1),
                                             ("TRANSFER", "unpaid", "alice", "bob", 2)])
@@ -86,13 +97,19 @@ def test_resolve_unknown_outcome_reports_the_outcome_of_its_own_arguments(cluste
 def test_read_own_write(cluster, start_example):
     cluster.connect_primary().run_command("TRANSFER", "t1", "bob", "alice", 30)
     assert start_example("read_own_write", "t2", "alice", "bob", 10).finish() == [
-        f"bob has {OPENING_BALANCE - 20} on the standby"]
+        f"bob has {OPENING_BALANCE - 20}"]
 
     for node in cluster.get_status()["nodes"]:
         if node["role"] == "standby":
             cluster.run_admin_command("replay", "pause", "--node", node["name"])
     assert start_example("read_own_write", "t3", "alice", "bob", 10).finish() == [
-        f"bob has {OPENING_BALANCE - 10} on the primary"]
+        f"bob has {OPENING_BALANCE - 10}"]
+
+
+def test_raise_overdraft_loses_no_concurrent_update(cluster, start_example):
+    programs = [start_example("raise_overdraft", "alice", OPENING_BALANCE) for _ in range(5)]
+    assert sorted(program.finish() for program in programs) == [
+        [f"alice has an overdraft of {count * OPENING_BALANCE}"] for count in range(1, 6)]
 
 
 def read_consumer_balances(language, path):

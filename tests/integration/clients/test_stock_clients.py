@@ -90,8 +90,8 @@ FAULTS = {"crash": lambda cluster: cluster.kill_processes("main1"),
 
 @pytest.mark.parametrize("fault", FAULTS)
 def test_every_client_follows_a_failover_under_load(cluster, load, start_program, fault):
-    redis_cli = {"redis-cli": [failover_matrix.DIRECTORY / "redis_cli_load.sh"]}
-    programs = start_clients(cluster, start_program, failover_matrix.CLIENT_COMMANDS | redis_cli)
+    redis_cli = {"redis-cli-sentinel": [failover_matrix.DIRECTORY / "redis_cli_load.sh"]}
+    programs = start_clients(cluster, start_program, failover_matrix.DIRECT_CLIENT_COMMANDS | redis_cli)
     old_epoch = cluster.get_status()["epoch"]
     FAULTS[fault](cluster)
     cluster.wait_for_new_epoch(old_epoch)

@@ -3,8 +3,9 @@
 Run it as `python3 -m tests.integration.stock_clients.failover_matrix`. It prints a JSON line for each run,
 and exits with status 1 if a client exceeds --limit.
 
-Given an account, each client program transfers 1 from "source" to it under new ids, retries each id until it
-is confirmed, prints the id and the position, and stops at the end of its standard input.
+Given an account, each client program transfers 1 from "source" to it under new ids, prints each id and its
+position, and stops at the end of its standard input. A direct client retries each id until it is confirmed. A
+gateway's client fails at the first error.
 """
 
 import argparse
@@ -23,10 +24,14 @@ from ..support.programs import PYTHON, Program
 from ..support.resp import is_position, parse_map, parse_position
 
 DIRECTORY = pathlib.Path(__file__).parent
-CLIENT_COMMANDS = {"redis-py": [PYTHON, DIRECTORY / "redis_py_load.py", "blocking"],
-                   "redis-py-asyncio": [PYTHON, DIRECTORY / "redis_py_load.py", "asyncio"],
-                   "ioredis": ["node", DIRECTORY / "javascript_load.mjs", "ioredis"],
-                   "node-redis": ["node", DIRECTORY / "javascript_load.mjs", "node-redis"]}
+GATEWAY_CLIENT_COMMANDS = {"redis-py": [PYTHON, DIRECTORY / "redis_py_load.py", "blocking"],
+                           "redis-py-asyncio": [PYTHON, DIRECTORY / "redis_py_load.py", "asyncio"],
+                           "ioredis": ["node", DIRECTORY / "javascript_load.mjs", "ioredis"],
+                           "node-redis": ["node", DIRECTORY / "javascript_load.mjs", "node-redis"],
+                           "redis-cli": [DIRECTORY / "redis_cli_gateway_load.sh"]}
+DIRECT_CLIENT_COMMANDS = {"redis-py-sentinel": [PYTHON, DIRECTORY / "redis_py_load.py", "sentinel"],
+                          "ioredis-sentinel": ["node", DIRECTORY / "javascript_load.mjs", "sentinel"]}
+CLIENT_COMMANDS = GATEWAY_CLIENT_COMMANDS | DIRECT_CLIENT_COMMANDS
 CLUSTER_OPTIONS = ("--tls", "--site-loss-rule", "ANY 1 OF standbys")
 FAULTS = {"crash": lambda cluster: cluster.kill_processes("main1"),
           "pause": lambda cluster: cluster.pause_processes("main1"),
@@ -116,7 +121,7 @@ def main():
                         help="adds a client program; repeatable")
     parser.add_argument("--set", action="append", default=[], nargs=2, metavar=("KEY", "VALUE"),
                         help="a configuration key of the cluster; repeatable")
-    parser.add_argument("--limit", type=float, default=1, help="seconds after the cluster (default: 1)")
+    parser.add_argument("--limit", type=float, default=2.5, help="seconds after the cluster (default: 2.5)")
     parser.add_argument("--base-port", type=int, default=7400)
     options = parser.parse_args()
     commands = CLIENT_COMMANDS | {name: shlex.split(command) for name, command in options.client}

@@ -3,7 +3,7 @@
 import contextlib
 import socket
 
-RANGE_SIZE = 400  # 16 nodes in 4 sites use 348 ports.
+RANGE_SIZE = 400  # 16 nodes in 4 sites use 350 ports.
 BASE_PORTS = range(10000, 24000, RANGE_SIZE)
 
 

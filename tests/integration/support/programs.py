@@ -1,4 +1,4 @@
-"""Runs client programs that find a cluster through $SITELOG_MONITORS.
+"""Runs client programs that find a cluster through $SITELOG_GATEWAY or $SITELOG_MONITORS.
 
 $SITELOG_CLIENT_PYTHON selects another interpreter, and so another redis-py.
 """
@@ -21,6 +21,8 @@ class Program:
     def __init__(self, cluster, *command):
         monitors = ",".join(map(cluster.get_address, cluster.list_running("monitor")))
         environment = {"SITELOG_MONITORS": monitors, "PYTHONPATH": str(EXAMPLES / "python")}
+        if "gateway" in cluster.list_processes():
+            environment["SITELOG_GATEWAY"] = cluster.get_address("gateway")
         if (tls_directory := cluster.directory / "tls").exists():
             environment.update(SITELOG_CA_FILE=str(tls_directory / "ca.crt"), SITELOG_USER="writer",
                                SITELOG_PASSWORD_FILE=str(tls_directory / "writer.password"))

@@ -137,7 +137,7 @@ class QueueSimulation final : private QueueHost {
     }
     if (!node_links.empty() && draw_chance(300)) {
       routes_.set_status(node_index, cluster_.get_status(node_index));
-      fences_.end_epochs_before(cluster_.get_status(node_index).epoch);
+      fences_.end_epochs_before(routes_.get_newest_epoch());
     }
     for (const OpenLink& source : node_links) receive_frames(cluster_.get_link(source.connection_id).output);
     for (Client& client : clients_) {

@@ -27,10 +27,11 @@ std::string get_layout_error(const Topology& topology) {
 const Topology kFourSites{.sites = {{"a", 4}, {"b", 4}, {"c", 4}, {"d", 4}}};
 
 TEST(LayoutTest, UsesEachPortOfOneDocumentedRangeOnce) {
-  for (const auto& [topology, expected_port_count] : {std::pair{Topology{}, 86},
-                                                      {Topology{.has_witness = false}, 78},
-                                                      {Topology{.has_intra_site_links = true}, 115},
-                                                      {kFourSites, 348}}) {
+  for (const auto& [topology, expected_port_count] : {std::pair{Topology{}, 88},
+                                                      {Topology{.has_gateway = false}, 86},
+                                                      {Topology{.has_witness = false}, 80},
+                                                      {Topology{.has_intra_site_links = true}, 117},
+                                                      {kFourSites, 350}}) {
     const Layout layout = get_or_throw(make_layout(topology));
     std::multiset<int> ports;
     for (const ProcessSpec& process : layout.processes)

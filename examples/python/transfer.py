@@ -1,19 +1,20 @@
-"""Usage: transfer_with_retry.py ID DEBIT CREDIT AMOUNT
+"""Usage: transfer.py ID DEBIT CREDIT AMOUNT
 
-Every attempt has the same id, so the money moves once, whatever fails in between.
+The gateway resends the transfer through a failover. If this program fails instead, run it again with the same
+id: the money moves once.
 """
 
 import sys
 
 import redis
 
-from client import connect_primary, run_with_retry
+from client import connect_gateway
 
 if len(sys.argv) != 5:
     sys.exit(__doc__)
 transfer_id, debit, credit, amount = sys.argv[1:]
 try:
-    position = run_with_retry(connect_primary(), "TRANSFER", transfer_id, debit, credit, amount)
+    position = connect_gateway().execute_command("TRANSFER", transfer_id, debit, credit, amount)
     print("committed at", position.decode())
 except redis.ResponseError as error:
     if not str(error).startswith("DECLINED"):

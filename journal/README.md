@@ -9,7 +9,7 @@ Each `bug-NAME.md` describes one bug: who found it, how it showed, its cause, th
 |---|---|
 | Protocol | [Architecture](decisions/protocol.md), [rule evaluator](decisions/rule-evaluator.md), [recovery](decisions/recovery.md), [log streams](decisions/log-streams.md), [etcd and election](decisions/etcd-client.md), [site-loss evidence](decisions/site-loss-evidence.md), [amendments](decisions/amendments.md), [degraded etcd](decisions/degraded-etcd.md), [slow primary](decisions/slow-primary.md), [identity](decisions/cluster-identity.md) |
 | Commit path | [Latency](decisions/commit-latency.md), [core thread](decisions/executor-throughput.md), [tail](decisions/tail.md), [scheduling](decisions/thread-scheduling.md), [CPU](decisions/commit-path-cpu.md), [stalls](decisions/commit-stalls.md), [scheduling groups](decisions/scheduling-groups.md) |
-| Clients | [Client path](decisions/client-path.md), [reads](decisions/read-path.md), [ledger commands](decisions/ledger-commands.md), [discovery](decisions/sentinel-discovery.md), [stale views](decisions/stale-views.md), [replies](decisions/client-replies.md), [isolation](decisions/request-isolation.md), [admission](decisions/write-admission.md), [io_uring](decisions/client-io-uring.md), [sliced writes](decisions/sliced-writes.md), [TLS handshakes](decisions/tls-handshakes.md) |
+| Clients | [Gateway](decisions/gateway.md), [client path](decisions/client-path.md), [reads](decisions/read-path.md), [ledger commands](decisions/ledger-commands.md), [discovery](decisions/sentinel-discovery.md), [stale views](decisions/stale-views.md), [replies](decisions/client-replies.md), [isolation](decisions/request-isolation.md), [admission](decisions/write-admission.md), [io_uring](decisions/client-io-uring.md), [sliced writes](decisions/sliced-writes.md), [TLS handshakes](decisions/tls-handshakes.md) |
 | Log | [Writes](decisions/log-write-path.md), [torn writes](decisions/log-recovery.md), [repair](decisions/log-repair.md), [unopened nodes](decisions/unopened-nodes.md) |
 | Store | [Payloads](decisions/payload-storage.md), [RocksDB](decisions/rocksdb-tuning.md), [large values](decisions/large-values.md), [transfer ids](decisions/transfer-id-lookup.md), [cold accounts](decisions/cold-reads.md), [large databases](decisions/large-databases.md), [scrubbing](decisions/store-scrubbing.md), [account table](decisions/account-table.md), [merge pacing](decisions/merge-pacing.md), [write stops](decisions/merge-write-stop.md) |
 | Network | [Transport](decisions/peer-transport.md), [dial timeouts](decisions/dial-timeouts.md), [packet loss](decisions/link-packet-loss.md), [relay, compression and TLS](decisions/link-bandwidth.md), [replication engine](decisions/replication-engine.md) |

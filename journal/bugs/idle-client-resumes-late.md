@@ -1,4 +1,4 @@
-# A request that started at the end of a failover resumed 1.85 s after the cluster (partly open)
+# A request that started at the end of a failover resumed 1.85 s after the cluster
 
 **Who found it.** A model-labelled tester of the clients.
 
@@ -20,3 +20,5 @@ socket, or one asyncio task, and each node-redis request one timer.
 
 **Tests.** `test_clients_leave_a_silent_primary_before_their_timeout`, and `test_stock_client_leaves_a_silent_primary_before_its_timeout`,
 which is expected to fail. It uses redis-py's own `Sentinel`, because CI installs no Java client.
+
+**Outcome in 0.4.0.** Through a [gateway](../decisions/gateway.md), a stock client no longer waits: the gateway has left the silent primary before the request arrives. A direct connection still waits for its timeout, which only the client can end, and the manual says so. `test_idle_client_does_not_wait_for_a_silent_primary` replaces the test.

@@ -1,4 +1,4 @@
-# A proxy delivers the timed-out write of a program that has ended (partly open)
+# A proxy delivers the timed-out write of a program that has ended
 
 **Who found it.** A model-labelled tester of the tools.
 
@@ -28,3 +28,5 @@ In JavaScript, only a connection with an unanswered request has that cost.
 
 **Tests.** `test_write_of_an_exited_program_does_not_follow_its_successor`, `test_javascript_disconnect.py`, and `test_write_missed_by_the_exit_hook_does_not_follow_a_successor`,
 which is expected to fail.
+
+**Outcome in 0.4.0.** The further input now exists: `BEFORE`, `IFEQ`, `IFVERSION` and `CHECK`. A delayed write without any of them can still run late, as the argument above shows it must. The examples use `IFVERSION`, and the exit hooks are gone. `test_late_conditional_write_of_an_ended_program_undoes_nothing` replaces the test.

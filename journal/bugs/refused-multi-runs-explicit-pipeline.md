@@ -1,4 +1,4 @@
-# Open: with ioredis, a pipeline in the tick of a refused MULTI still runs
+# With ioredis, a pipeline in the tick of a refused MULTI still runs
 
 **Who found it.** A model-labelled tester of [the fix for auto-pipelining](auto-pipelined-multi-runs-rest.md).
 
@@ -11,3 +11,5 @@
 **Avoidance.** Use `multi()`, as the manual says.
 
 **Test.** `test_refused_multi_stops_a_pipeline_of_the_same_tick` is expected to fail.
+
+**Outcome in 0.4.0.** The guard that refused `MULTI` was part of the failover wrapper, which the [gateway](../decisions/gateway.md) replaced. Nothing refuses a separate `MULTI` any more, so the bug and its test are gone.

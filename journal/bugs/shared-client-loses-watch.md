@@ -1,4 +1,4 @@
-# On a shared JavaScript client, another task's EXEC ends the WATCH (open)
+# On a shared JavaScript client, another task's EXEC ends the WATCH
 
 **Who found it.** A model-labelled tester of the clients.
 
@@ -25,3 +25,5 @@ The node receives the same bytes in both cases too.
 Refusing `WATCH` on every client that is not declared exclusive: it breaks each program that follows the manual.
 
 **Test.** `test_transaction_is_refused_if_another_task_ended_its_watch` is expected to fail.
+
+**Outcome in 0.4.0.** `WATCH` on a shared connection still behaves as in Redis, but no program needs it: `CHECK`, `IFEQ` and `IFVERSION` keep no state on the connection. The manual and the examples use them. `test_check_guards_a_transaction_on_a_shared_client` replaces the test.

@@ -6,10 +6,16 @@ import socket
 import threading
 
 from ..support.cluster import BINARY
-from ..support.http import fetch_metrics
+from ..support.http import fetch_metrics, fetch_path
 from ..support.polling import RECOVERY_TIMEOUT, wait_until
 from ..support.ports import RANGE_SIZE
 from ..support.resp import Connection, parse_address
+
+FAULTS = {"crash": lambda cluster: cluster.kill_processes("main1"),
+          "silence": lambda cluster: cluster.pause_processes("main1"),
+          "switchover": lambda cluster: cluster.run_admin_command("switchover", "--to", "dr1"),
+          "rule-change": lambda cluster: cluster.run_admin_command(
+              "rule", "set", "ANY 3 OF standbys AND ANY 1 OF remote")}
 
 
 def get_spare_address(cluster, index):
@@ -34,6 +40,11 @@ def start_gateway(cluster, start_program, config_text):
 
 def get_gateway_metric(cluster, name):
     return fetch_metrics(cluster, "gateway")[f"gateway_{name}"]
+
+
+def stop_writes(cluster):
+    cluster.change_link("main", "dr", "--cut")
+    wait_until(lambda: fetch_path(cluster, "gateway", "/primary")[0] == 503, "writes stop")
 
 
 def wait_for_held_connections(cluster, count):

@@ -11,8 +11,7 @@ from ..support.cluster import BINARY
 from ..support.polling import wait_until
 from ..support.programs import EXAMPLES
 from ..support.resp import Connection, get_error_code, is_position, parse_address, parse_map
-from .support import get_spare_address, is_listening
-from .test_gateway_faults import FAULTS
+from .support import FAULTS, get_spare_address, is_listening, stop_writes, wait_for_held_connections
 
 
 def run_clients_through_fault(cluster, start_program, fault, address):
@@ -54,7 +53,8 @@ def test_clients_behind_haproxy(cluster, start_program):
             timeout server 1h
     """ + "".join(f"server gateway{index} {client_address} check port {parse_address(http_address)[1]}\n"
                   for index, (client_address, http_address) in enumerate(servers)))
-    with Connection(wait_until(lambda: is_listening(second_address) and second_address, "it listens")) as client:
+    wait_until(lambda: is_listening(second_address), "the second gateway listens")
+    with Connection(second_address) as client:
         assert client.run_command("SET", "ready", 1) == b"OK"
     start_program(cluster, "/usr/sbin/haproxy", "-db", "-f", config_path)
     wait_until(lambda: is_listening(address), "HAProxy listens")
@@ -107,3 +107,19 @@ def test_late_conditional_write_of_an_ended_program_undoes_nothing(shared_cluste
     assert is_position(successor.run_command(*update, 0, "IFVERSION", version))
     assert get_error_code(proxy.run_command(*update, 1000, "IFVERSION", version)) == "CONFLICT"
     assert parse_map(successor.run_command("ACCOUNT.GET", "limited"))["overdraft"] == 0
+
+
+def test_example_client_does_not_repeat_a_write_after_its_gateway_is_killed(cluster, start_program):
+    stop_writes(cluster)
+    program = start_program(cluster, "node", "--input-type=module", "--eval", f"""
+        import {{ connectGateway }} from "{(EXAMPLES / "javascript/client.js").as_uri()}";
+        console.log(await connectGateway().incr("counter").catch(() => "failed"));
+    """)
+    wait_for_held_connections(cluster, 1)
+    cluster.kill_processes("gateway")
+    cluster.start_processes("gateway")
+    cluster.change_link("main", "dr", "--heal")
+    program.wait_for_lines(1)
+    assert program.read_lines() == ["failed"]
+    cluster.wait_until_healthy()
+    assert cluster.open_connection("gateway").run_command("GET", "counter") is None

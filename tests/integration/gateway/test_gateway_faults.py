@@ -13,15 +13,10 @@ from ..support.cluster import NODES
 from ..support.http import fetch_path
 from ..support.polling import wait_until
 from ..support.resp import Connection, encode_command, get_error_code, is_position, parse_map
-from .support import (DelayingProxy, get_gateway_metric, get_spare_address, is_listening, start_gateway,
-                      wait_for_held_connections)
+from .support import (FAULTS, DelayingProxy, get_gateway_metric, get_spare_address, is_listening,
+                      start_gateway, stop_writes, wait_for_held_connections)
 
 WORKER_COUNT = 6
-FAULTS = {"crash": lambda cluster: cluster.kill_processes("main1"),
-          "silence": lambda cluster: cluster.pause_processes("main1"),
-          "switchover": lambda cluster: cluster.run_admin_command("switchover", "--to", "dr1"),
-          "rule-change": lambda cluster: cluster.run_admin_command(
-              "rule", "set", "ANY 3 OF standbys AND ANY 1 OF remote")}
 
 
 class Worker:
@@ -79,11 +74,6 @@ def run_workers(cluster):
             stop_event.set()
         for future in futures:
             future.result()
-
-
-def stop_writes(cluster):
-    cluster.change_link("main", "dr", "--cut")
-    wait_until(lambda: fetch_path(cluster, "gateway", "/primary")[0] == 503, "writes stop")
 
 
 @pytest.mark.parametrize("fault", FAULTS)

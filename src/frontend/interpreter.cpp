@@ -94,17 +94,17 @@ Result<> parse_log_read_options(resp::Arguments options, ReadState::LogRead& log
 }  // namespace
 
 Interpreter::Interpreter(const ServerContext& context, ConnectionInfo info)
-    : context_(context), settings_{std::move(info)} {
-  reset_settings(settings_, context_);
+    : context_(&context), settings_{std::move(info)} {
+  reset_settings(settings_, *context_);
 }
 
-Interpreter::~Interpreter() { context_.connections.remove_connection(settings_.info.id); }
+Interpreter::~Interpreter() { context_->connections.remove_connection(settings_.info.id); }
 
 void Interpreter::remove_previous_users() {
   // After RESET, the unparsed input may have another AUTH and write of the previous user.
   if (settings_.info.authenticated_users.size() < 2 || !settings_.role) return;
   settings_.info.authenticated_users = {settings_.info.user};
-  context_.connections.put_connection(settings_.info);
+  context_->connections.put_connection(settings_.info);
 }
 
 Output Interpreter::interpret_command(const Input& input) {
@@ -164,14 +164,14 @@ Output Interpreter::interpret_data_command(const ledger::CommandSpec& spec, cons
   }
   if (multi_) {
     Step step;
-    const Result<> parsed = parse_step(spec, input.arguments, context_, step);
+    const Result<> parsed = parse_step(spec, input.arguments, *context_, step);
     return parsed ? queue_step(std::move(step), input) : reject_command(input, parsed.error().message);
   }
   if (spec.kind == ledger::CommandKind::kCheck) return answer_error(input.reply, "ERR CHECK without MULTI");
   if (auto refusal = refuse_admission(spec.is_write, input)) return std::move(*refusal);
   auto request = make_request(spec.is_write ? Request::Kind::kWrite : Request::Kind::kRead);
   Step& step = request->steps.emplace_back();
-  if (const Result<> parsed = parse_step(spec, input.arguments, context_, step); !parsed) {
+  if (const Result<> parsed = parse_step(spec, input.arguments, *context_, step); !parsed) {
     return answer_error(input.reply, parsed.error().message);
   }
   request->byte_count += count_step_bytes(step) - sizeof(Step);
@@ -194,7 +194,7 @@ Output Interpreter::interpret_session_command(const SessionCommand& command, con
     case CommandKind::kReset:
       multi_.reset();
       take_watches();
-      reset_settings(settings_, context_);
+      reset_settings(settings_, *context_);
       return answer_status(input.reply, "RESET");
     case CommandKind::kPosition:
       return {make_request(Request::Kind::kPosition)};
@@ -232,7 +232,7 @@ Output Interpreter::interpret_in_multi(const SessionCommand& command, const Inpu
       return queue_step(make_constant_step("+OK\r\n"), input);
     case CommandKind::kQuery: {
       std::string reply;
-      command.run({input.arguments, settings_, context_, input.state, reply});
+      command.run({input.arguments, settings_, *context_, input.state, reply});
       return queue_step(make_constant_step(reply), input);
     }
     default:
@@ -317,7 +317,7 @@ Output Interpreter::interpret_exec(const Input& input) {
 }
 
 Output Interpreter::run_connection_command(const SessionCommand& command, const Input& input) {
-  command.run({input.arguments, settings_, context_, input.state, input.reply});
+  command.run({input.arguments, settings_, *context_, input.state, input.reply});
   return {};
 }
 

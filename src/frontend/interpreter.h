@@ -37,7 +37,7 @@ class Interpreter {
   };
 
   // For the requests that a gateway forwards. It has no connection of its own.
-  explicit Interpreter(const ServerContext& context) : context_(context) {}
+  explicit Interpreter(const ServerContext& context) : context_(&context) {}
   // Registers the connection until the interpreter is destroyed.
   Interpreter(const ServerContext& context, ConnectionInfo info);
   ~Interpreter();
@@ -55,6 +55,8 @@ class Interpreter {
   // MULTI or may be a WATCH. `arguments` is empty if the command name is unknown.
   Output reject_request(resp::Arguments arguments, std::string& reply, std::string_view error_line);
 
+  // `context` must have the same ConnectionRegistry.
+  void set_context(const ServerContext& context) { context_ = &context; }
   const ConnectionSettings& get_settings() const { return settings_; }
   std::vector<std::uint64_t> take_killed_ids() { return std::exchange(settings_.killed_ids, {}); }
   std::span<const Step> get_queued_steps() const {
@@ -91,7 +93,7 @@ class Interpreter {
   std::unique_ptr<Request> make_request(Request::Kind kind) const;
   std::vector<std::shared_ptr<Watch>> take_watches();
 
-  const ServerContext& context_;
+  const ServerContext* context_;
   ConnectionSettings settings_;
   std::unique_ptr<Multi> multi_;
   std::vector<std::shared_ptr<Watch>> watches_;

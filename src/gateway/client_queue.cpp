@@ -25,7 +25,16 @@ constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(250);
 
 }  // namespace
 
+void ClientQueue::set_host(QueueHost& host, std::uint32_t client_index) {
+  SITELOG_CHECK(sent_count_ == 0, "client_index={}", client_index_);
+  host_ = &host;
+  client_index_ = client_index;
+  retry_time_ = {};
+  for (Operation& operation : operations_) operation.tried_node_mask = 0;
+}
+
 void ClientQueue::add_operation(Operation operation) {
+  large_count_ += operation.is_large ? 1 : 0;
   request_bytes_ += operation.byte_count;
   if (operation.kind == Kind::kWrite) write_bytes_ += operation.byte_count;
   operations_.push_back(std::move(operation));
@@ -44,7 +53,7 @@ void ClientQueue::send_operations(TimePoint now, bool can_read) {
   is_held_ = false;
   if (is_draining_ || is_discarding_) return;
   if (sent_count_ == 0 && must_expire_) return expire_operations();
-  const RouteTable& routes = host_.get_routes();
+  const RouteTable& routes = host_->get_routes();
   for (; next_index_ < operations_.size() && !must_expire_; ++next_index_) {
     Operation& operation = operations_[next_index_];
     if (operation.kind == Kind::kPosition && operation.stage == Stage::kQueued && has_own_position_)
@@ -112,21 +121,21 @@ void ClientQueue::send_attempt(Operation& operation, const Route& route, TimePoi
                        .is_resp3 = operation.version == resp::Version::kResp3,
                        .allows_standby = operation.allows_standby};
   operation.stage = Stage::kSent;
-  GatewayMetrics& counters = host_.get_counters();
+  GatewayMetrics& counters = host_->get_counters();
   if (is_write) {
     header.previous_number = sent_write_bytes_ > 0 ? last_write_number_ : 0;
     header.backlog_bytes = static_cast<std::uint32_t>(write_bytes_);
     header.watch_count = static_cast<std::uint32_t>(operation.watches.size());
     sent_write_bytes_ += operation.byte_count;
-    last_write_number_ = host_.send_request(route, header, operation);
+    last_write_number_ = host_->send_request(route, header, operation);
     ++counters.write_count;
     return;
   }
   ++sent_read_count_;
   if (route.is_primary && operation.target == Target::kStandby) ++diverted_count_;
   ++(route.is_primary ? counters.primary_read_count : counters.standby_read_count);
-  host_.send_request(route, header, operation);
-  if (operation.is_blocking && !can_block_) host_.send_cancel(route, client_index_);
+  host_->send_request(route, header, operation);
+  if (operation.is_blocking && !can_block_) host_->send_cancel(route, client_index_);
 }
 
 void ClientQueue::take_replies(std::string& output) {
@@ -136,6 +145,7 @@ void ClientQueue::take_replies(std::string& output) {
     if (operation.kind == Kind::kPosition && operation.reply.empty())
       resp::Writer(output).write_position(position_);
     output += operation.reply;
+    large_count_ -= operation.is_large ? 1 : 0;
     request_bytes_ -= operation.byte_count;
     reply_bytes_ -= operation.reply.size();
     if (next_index_ > 0) --next_index_;
@@ -239,7 +249,7 @@ void ClientQueue::handle_read_reply(Operation& operation, const link::Reply& rep
     case Verdict::kFailed:
       return answer_operation(operation, reply, body);
     case Verdict::kTooLarge:
-      operation.is_large = true;
+      if (!std::exchange(operation.is_large, true)) ++large_count_;
       return;
     case Verdict::kVoidPosition:  // A forced promotion has discarded what the client saw.
       position_ = min_position_ = {};
@@ -267,7 +277,7 @@ void ClientQueue::handle_read_reply(Operation& operation, const link::Reply& rep
 
 void ClientQueue::skip_scan_node(Operation& operation) {
   operation.tried_node_mask |= std::uint64_t{1} << route_.node_index;
-  if (!operation.reply.empty() && !host_.get_routes().has_untried_node(operation.tried_node_mask))
+  if (!operation.reply.empty() && !host_->get_routes().has_untried_node(operation.tried_node_mask))
     answer_operation(operation, {}, std::string(operation.reply));
 }
 
@@ -319,7 +329,7 @@ void ClientQueue::finish_operation(Operation& operation, std::string_view reply)
 void ClientQueue::fail_operation(Operation& operation, std::string_view error_line) {
   std::string reply;
   resp::Writer(reply).write_error(error_line);
-  host_.get_counters().unknown_count += operation.may_have_effect || operation.is_unlogged ? 1 : 0;
+  host_->get_counters().unknown_count += operation.may_have_effect || operation.is_unlogged ? 1 : 0;
   finish_operation(operation, reply);
 }
 
@@ -334,25 +344,25 @@ void ClientQueue::restart_sending(TimePoint now) {
     operation.is_unlogged = false;
     may_later_write_have_effect |=
         operation.may_have_effect || (operation.kind == Kind::kWrite && operation.position != Position{});
-    host_.get_counters().resend_count += operation.stage == Stage::kQueued ? 1 : 0;
+    host_->get_counters().resend_count += operation.stage == Stage::kQueued ? 1 : 0;
   }
   next_index_ = reply_index_ = 0;
   is_draining_ = false;
   if (is_discarding_) return discard_operations();
   if (!std::exchange(is_disrupted_, false)) return;
   if (!hold_start_time_) hold_start_time_ = now;
-  must_expire_ |= !can_hold_ || now - *hold_start_time_ >= host_.get_hold_timeout();
+  must_expire_ |= !can_hold_ || now - *hold_start_time_ >= host_->get_hold_timeout();
   retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
   retry_time_ = now + retry_delay_;
-  refusal_route_version_ = host_.get_routes().get_version();
+  refusal_route_version_ = host_->get_routes().get_version();
 }
 
 void ClientQueue::hold_operations(TimePoint now) {
   if (!hold_start_time_) hold_start_time_ = now;
-  const TimePoint deadline = *hold_start_time_ + host_.get_hold_timeout();
+  const TimePoint deadline = *hold_start_time_ + host_->get_hold_timeout();
   if (!can_hold_ || now >= deadline) return expire_operations();
   if (retry_time_ <= now) retry_time_ = deadline;  // There is no route.
-  if (retry_time_ == deadline) refusal_route_version_ = host_.get_routes().get_version();
+  if (retry_time_ == deadline) refusal_route_version_ = host_->get_routes().get_version();
   is_held_ = true;
 }
 
@@ -360,11 +370,11 @@ void ClientQueue::hold_operations(TimePoint now) {
 void ClientQueue::expire_operations() {
   SITELOG_CHECK(sent_count_ == 0, "client_index={}", client_index_);
   const std::string limit =
-      can_hold_ ? fmt::format("within hold_timeout ({})", format_duration(host_.get_hold_timeout()))
+      can_hold_ ? fmt::format("within hold_timeout ({})", format_duration(host_->get_hold_timeout()))
                 : "before the client ended its input";
   for (Operation& operation : operations_) {
     if (operation.stage == Stage::kDone) continue;
-    ++host_.get_counters().expired_count;
+    ++host_->get_counters().expired_count;
     if (operation.may_have_effect) {
       fail_operation(operation, "UNKNOWN the write was not confirmed " + limit);
     } else if (!operation.reply.empty()) {
@@ -381,7 +391,7 @@ void ClientQueue::expire_operations() {
 }
 
 void ClientQueue::stop_blocking() {
-  if (std::exchange(can_block_, false) && sent_read_count_ > 0) host_.send_cancel(route_, client_index_);
+  if (std::exchange(can_block_, false) && sent_read_count_ > 0) host_->send_cancel(route_, client_index_);
 }
 
 void ClientQueue::stop_holding() {
@@ -398,11 +408,11 @@ void ClientQueue::discard_operations() {
   stop_blocking();
   if (sent_count_ > 0) return;
   operations_.clear();
-  next_index_ = reply_index_ = request_bytes_ = reply_bytes_ = write_bytes_ = 0;
+  next_index_ = reply_index_ = request_bytes_ = reply_bytes_ = write_bytes_ = large_count_ = 0;
 }
 
 bool ClientQueue::is_stuck(TimePoint now) const {
-  if (sent_count_ == 0 || now - progress_time_ < host_.get_hold_timeout()) return false;
+  if (sent_count_ == 0 || now - progress_time_ < host_->get_hold_timeout()) return false;
   const auto oldest = std::ranges::find(operations_, Stage::kSent, &Operation::stage);
   return !oldest->is_blocking;
 }

@@ -40,7 +40,10 @@ class QueueHost {
 // that. So if a resent write has an effect, no later write has had one.
 class ClientQueue {
  public:
-  ClientQueue(QueueHost& host, std::uint32_t client_index) : host_(host), client_index_(client_index) {}
+  ClientQueue(QueueHost& host, std::uint32_t client_index) : host_(&host), client_index_(client_index) {}
+
+  // Requires that no attempt is in flight, and that the old host has fenced every link that the queue lost.
+  void set_host(QueueHost& host, std::uint32_t client_index);
 
   void add_operation(Operation operation);
   void add_reply(std::string_view reply);
@@ -64,6 +67,7 @@ class ClientQueue {
 
   bool is_empty() const { return operations_.empty(); }
   bool has_writes() const { return write_bytes_ > 0; }
+  bool has_large_operation() const { return large_count_ > 0; }
   bool can_hold() const { return can_hold_; }
   // The memory of the operations, and of the finished replies among them.
   std::size_t get_request_bytes() const { return request_bytes_; }
@@ -105,13 +109,14 @@ class ClientQueue {
   void end_hold();
   void expire_operations();
 
-  QueueHost& host_;
-  const std::uint32_t client_index_;
+  QueueHost* host_;
+  std::uint32_t client_index_;
   std::deque<Operation> operations_;
   std::size_t next_index_ = 0;   // No earlier operation is waiting to be sent, unless is_draining_.
   std::size_t reply_index_ = 0;  // No earlier operation is in flight.
   std::size_t request_bytes_ = 0;
   std::size_t reply_bytes_ = 0;
+  std::size_t large_count_ = 0;
   std::size_t write_bytes_ = 0;  // Of the writes that are not done.
 
   // The attempts in flight.

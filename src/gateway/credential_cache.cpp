@@ -1,5 +1,8 @@
 #include "gateway/credential_cache.h"
 
+#include <algorithm>
+#include <atomic>
+
 namespace sitelog::gateway {
 
 std::optional<frontend::Login> CredentialCache::find_login(std::string_view user,
@@ -12,8 +15,10 @@ std::optional<frontend::Login> CredentialCache::find_login(std::string_view user
 std::uint64_t CredentialCache::add_credential(std::string_view user, std::string_view password) {
   const auto [entry, is_new] = indexes_by_digest_.try_emplace(net::hash_credentials(user, password));
   if (is_new) {
-    entry->second = ++last_index_;
-    credentials_[last_index_] = {std::string(user), std::string(password)};
+    static std::atomic<std::uint64_t> last_index =
+        0;  // An index stays valid when its session changes threads.
+    entry->second = ++last_index;
+    credentials_[entry->second] = {std::string(user), std::string(password)};
   }
   ++credentials_.at(entry->second).waiter_count;
   return entry->second;
@@ -30,7 +35,17 @@ void CredentialCache::release_credential(std::uint64_t index) {
 
 void CredentialCache::remove_credential(std::uint64_t index) {
   const auto entry = credentials_.extract(index);
-  indexes_by_digest_.erase(net::hash_credentials(entry.mapped().user, entry.mapped().password));
+  const auto digest_entry =
+      indexes_by_digest_.find(net::hash_credentials(entry.mapped().user, entry.mapped().password));
+  if (digest_entry != indexes_by_digest_.end() && digest_entry->second == index)
+    indexes_by_digest_.erase(digest_entry);
+}
+
+CredentialCache::Credentials CredentialCache::copy_accepted_credentials() const {
+  Credentials accepted;
+  std::ranges::copy_if(credentials_, std::inserter(accepted, accepted.end()),
+                       [](const auto& entry) { return entry.second.role.has_value(); });
+  return accepted;
 }
 
 bool CredentialCache::apply_result(const frontend::link::LoginResult& result, bool is_from_primary) {

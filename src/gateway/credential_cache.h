@@ -14,6 +14,14 @@ namespace sitelog::gateway {
 // file: a node checks each password, and each link proves it again. No I/O. Not thread-safe.
 class CredentialCache {
  public:
+  struct Credential {
+    std::string user;
+    std::string password;
+    std::optional<config::Role> role;  // Unset while it is pending.
+    std::size_t waiter_count = 0;
+  };
+  using Credentials = std::map<std::uint64_t, Credential>;  // By index.
+
   // Null unless a node has accepted the password.
   std::optional<frontend::Login> find_login(std::string_view user, std::string_view password) const;
   // Returns the index of the credential, which is pending if it is new. Call release_credential once for each
@@ -27,23 +35,22 @@ class CredentialCache {
   // login that the primary honors, so only the primary revokes one.
   bool apply_result(const frontend::link::LoginResult& result, bool is_from_primary);
 
+  // These two take the logins of a session to another thread. The second returns false if `index` is known
+  // already.
+  Credentials copy_accepted_credentials() const;
+  bool insert_credential(std::uint64_t index, const Credential& credential) {
+    return credentials_.try_emplace(index, credential).second;
+  }
+
   void write_login(std::string& output, std::uint64_t index) const;
   void write_logins(std::string& output, bool are_pending) const;
 
  private:
-  struct Credential {
-    std::string user;
-    std::string password;
-    std::optional<config::Role> role;  // Unset while it is pending.
-    std::size_t waiter_count = 0;
-  };
-
   void remove_credential(std::uint64_t index);
 
-  std::map<std::uint64_t, Credential> credentials_;
+  Credentials credentials_;
   // Comparing digests reveals nothing about a password through its timing.
   std::map<net::CredentialDigest, std::uint64_t> indexes_by_digest_;
-  std::uint64_t last_index_ = 0;
 };
 
 }  // namespace sitelog::gateway

@@ -57,8 +57,9 @@ class Gateway::Process {
                                                /*is_background=*/true)),
         member_timer_(io_context_, kMemberFetchInterval,
                       [this] { dialer_.fetch_members(std::bind_front(&Process::set_members, this)); }) {
-    for (unsigned index = 0; index < settings_.thread_count; ++index)
-      threads_.push_back(std::make_unique<IoThread>(server_, settings_, dialer_, /*should_log=*/index == 0));
+    threads_.push_back(std::make_unique<IoThread>(server_, settings_, dialer_, /*bulk_thread=*/nullptr));
+    for (unsigned count = 0; count < settings_.thread_count; ++count)
+      threads_.push_back(std::make_unique<IoThread>(server_, settings_, dialer_, threads_.front().get()));
     std::vector<std::string> addresses;
     for (const config::NodeConfig& node : config.nodes) addresses.push_back(node.client_address);
     set_members(addresses);
@@ -138,7 +139,8 @@ class Gateway::Process {
   }
 
   void assign_connection(net::Stream stream, frontend::ConnectionInfo info) {
-    threads_[next_thread_index_++ % threads_.size()]->add_connection(std::move(stream), std::move(info));
+    threads_[1 + next_thread_index_++ % settings_.thread_count]->add_connection(std::move(stream),
+                                                                                std::move(info));
   }
 
   void start_drain() {
@@ -146,12 +148,17 @@ class Gateway::Process {
     spdlog::info("draining {} connections", connections_.get_connection_count());
     listener_.close_port();
     for (const auto& thread : threads_) thread->start_drain();
-    exit_time_ = get_time() + settings_.hold_timeout + kFinalReadTimeout;
-    drain_timer_.emplace(io_context_, kDrainCheckInterval, [this] {
-      if (std::ranges::all_of(threads_, [](const auto& thread) { return thread->get_report().is_drained; }))
-        exit_time_ = std::min(exit_time_, get_time() + kFinalReadTimeout);
-      if (connections_.get_connection_count() == 0 || get_time() >= exit_time_) io_context_.stop();
-    });
+    busy_time_ = get_time();
+    drain_timer_.emplace(
+        io_context_, kDrainCheckInterval, [this, deadline = busy_time_ + settings_.hold_timeout] {
+          const TimePoint now = get_time();
+          if (!std::ranges::all_of(threads_,
+                                   [](const auto& thread) { return thread->get_report().is_drained; }))
+            busy_time_ = now;
+          if (connections_.get_connection_count() == 0 ||
+              now >= std::min(busy_time_, deadline) + kFinalReadTimeout)
+            io_context_.stop();
+        });
   }
 
   const config::GatewayConfig settings_;
@@ -161,12 +168,12 @@ class Gateway::Process {
   Dialer dialer_;
   frontend::Listener listener_;
   const std::unique_ptr<asio::thread_pool> handshake_pool_;
-  std::vector<std::unique_ptr<IoThread>> threads_;
+  std::vector<std::unique_ptr<IoThread>> threads_;  // The first is the bulk thread.
   net::PeriodicTimer member_timer_;
   std::optional<net::PeriodicTimer> drain_timer_;
   std::size_t next_thread_index_ = 0;
   std::atomic<bool> is_draining_ = false;
-  TimePoint exit_time_;
+  TimePoint busy_time_;  // During a drain: when a session last had replies to send.
 };
 
 Gateway::Gateway(const config::Config& config, const std::string& listen_address)

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "base/scheduling.h"
 #include "base/system.h"
 
 namespace sitelog::gateway {
@@ -20,27 +21,34 @@ constexpr std::size_t kFullBatchSessionCount = 64;
 }  // namespace
 
 IoThread::IoThread(frontend::ServerContext server, const config::GatewayConfig& config, Dialer& dialer,
-                   bool should_log)
-    : links_({.dialer = dialer,
+                   IoThread* bulk_thread)
+    : bulk_thread_(bulk_thread),
+      links_({.dialer = dialer,
               .poller = poller_,
               .scratch = scratch_,
               .now = now_,
               .counters = counters_,
               .hold_timeout = config.hold_timeout,
-              .should_log = should_log,
+              .should_log = bulk_thread == nullptr,
               .post_task = std::bind_front(&IoThread::post_task, this),
               .on_reply = std::bind_front(&IoThread::handle_reply, this),
               .on_node_lost = std::bind_front(&IoThread::handle_node_loss, this)}),
       server_(std::move(server)),
-      context_{server_, links_,         scratch_,
-               now_,    request_bytes_, config.max_request_bytes / config.thread_count} {
+      context_{server_,
+               links_,
+               scratch_,
+               now_,
+               request_bytes_,
+               config.max_request_bytes / (config.thread_count + 1),
+               bulk_thread == nullptr} {
   server_.authenticate_user = std::bind_front(&CredentialCache::find_login, &links_.get_credentials());
   server_.get_visible_position = [this] {
     const link::Status* status = links_.get_primary_status();
     return status != nullptr ? status->visible_position : Position{};
   };
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    pthread_setname_np(pthread_self(), "gateway-io");
+    pthread_setname_np(pthread_self(), context_.is_bulk ? "gateway-bulk" : "gateway-io");
+    if (context_.is_bulk) lower_thread_priority();
     const std::stop_callback wake_on_stop(stop_token, [this] { poller_.wake(); });
     while (!stop_token.stop_requested()) run_pass();
   });
@@ -48,9 +56,11 @@ IoThread::IoThread(frontend::ServerContext server, const config::GatewayConfig& 
 
 void IoThread::add_connection(net::Stream stream, frontend::ConnectionInfo info) {
   stream.detach_socket();
-  post_task(
-      [this, shared_stream = std::make_shared<net::Stream>(std::move(stream)),
-       connection_info = std::move(info)] { adopt_connection(std::move(*shared_stream), connection_info); });
+  post_task([this, shared_stream = std::make_shared<net::Stream>(std::move(stream)),
+             connection_info = std::move(info)] {
+    start_session(
+        std::make_unique<Session>(context_, std::move(*shared_stream), connection_info, allocate_index()));
+  });
 }
 
 void IoThread::set_members(std::vector<std::string> addresses) {
@@ -114,22 +124,48 @@ void IoThread::run_pass() {
   process_scheduled_sessions();
 }
 
-void IoThread::adopt_connection(net::Stream stream, frontend::ConnectionInfo info) {
+std::uint32_t IoThread::allocate_index() {
   if (free_indexes_.empty()) {
-    free_indexes_.push_back(static_cast<std::uint32_t>(sessions_.size()));
     sessions_.emplace_back();
+    return static_cast<std::uint32_t>(sessions_.size() - 1);
   }
   const std::uint32_t index = free_indexes_.back();
   free_indexes_.pop_back();
-  Session& session =
-      *(sessions_[index] = std::make_unique<Session>(context_, std::move(stream), std::move(info), index));
-  session.bookkeeping.awaited_events = session.get_awaited_events();
-  if (!poller_.add_descriptor(session.get_descriptor(), session.bookkeeping.awaited_events,
-                              &session.bookkeeping.tag))
+  return index;
+}
+
+void IoThread::start_session(std::unique_ptr<Session> owner) {
+  Session& session = *owner;
+  Session::Bookkeeping& recorded = session.bookkeeping;
+  sessions_[recorded.tag.index] = std::move(owner);
+  recorded.awaited_events = session.get_awaited_events();
+  if (!poller_.add_descriptor(session.get_descriptor(), recorded.awaited_events, &recorded.tag) ||
+      *session.get_info().is_killed)
     session.close();
   session.process_input();  // TLS may have read input with the handshake.
   if (is_draining_) session.start_closing();
   schedule_session(session);
+}
+
+// `session` must not be in scheduled_sessions_.
+void IoThread::move_session(Session& session) {
+  const Session::Bookkeeping& recorded = session.bookkeeping;
+  poller_.remove_descriptor(session.get_descriptor());
+  waiting_sessions_.erase(&session);
+  request_bytes_ -= recorded.request_bytes;
+  buffer_bytes_ -= recorded.buffer_bytes;
+  free_indexes_.push_back(recorded.tag.index);
+  IoThread& target = context_.is_bulk ? *home_threads_.extract(&session).mapped() : *bulk_thread_;
+  session.set_thread(target.context_, 0);  // The task may outlive this thread.
+  target.post_task(
+      [&target, source = this,
+       owner = std::make_shared<std::unique_ptr<Session>>(std::move(sessions_[free_indexes_.back()])),
+       credentials = links_.get_credentials().copy_accepted_credentials()] {
+        if (target.context_.is_bulk) target.home_threads_[owner->get()] = source;
+        target.links_.adopt_credentials(credentials);
+        (*owner)->set_thread(target.context_, target.allocate_index());
+        target.start_session(std::move(*owner));
+      });
 }
 
 void IoThread::handle_client_event(Session& session, std::uint32_t events) {
@@ -208,7 +244,10 @@ void IoThread::update_bookkeeping(Session& session) {
   record_memory(session);
   if (session.is_finished() && !recorded.is_scheduled) {
     free_indexes_.push_back(recorded.tag.index);
+    home_threads_.erase(&session);
     sessions_[free_indexes_.back()].reset();
+  } else if (!recorded.is_scheduled && session.can_change_thread()) {
+    move_session(session);
   } else if (!session.is_closed() && session.get_awaited_events() != recorded.awaited_events) {
     recorded.awaited_events = session.get_awaited_events();
     poller_.set_events(session.get_descriptor(), recorded.awaited_events, &recorded.tag);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <thread>
@@ -9,8 +10,8 @@
 
 namespace sitelog::gateway {
 
-// One event loop, with its own sessions and its own links, so that a request never changes threads. A pass
-// reads every ready socket, sends each link's requests with one system call, and then sends the replies.
+// One event loop, with its own sessions and its own links, so that a small request never changes threads. A
+// pass reads every ready socket, sends each link's requests with one system call, and then sends the replies.
 class IoThread {
  public:
   // As of the thread's last timer tick.
@@ -22,10 +23,10 @@ class IoThread {
     bool is_drained = false;  // After start_drain: every session has sent its last reply.
   };
 
-  // `server` lacks its two functions. The thread's share of `config.max_request_bytes` is 1 /
-  // `config.thread_count`.
+  // `server` lacks its two functions. The bulk thread itself has no `bulk_thread`, and logs what all threads
+  // see.
   IoThread(frontend::ServerContext server, const config::GatewayConfig& config, Dialer& dialer,
-           bool should_log);
+           IoThread* bulk_thread);
 
   // ---- Any thread ----
 
@@ -40,7 +41,9 @@ class IoThread {
  private:
   void post_task(std::function<void()> task);
   void run_pass();
-  void adopt_connection(net::Stream stream, frontend::ConnectionInfo info);
+  std::uint32_t allocate_index();
+  void start_session(std::unique_ptr<Session> owner);
+  void move_session(Session& session);
   void handle_client_event(Session& session, std::uint32_t events);
   bool handle_reply(std::uint32_t node_index, const link::Reply& reply, std::string_view body);
   void handle_node_loss(std::uint32_t node_index);
@@ -56,7 +59,7 @@ class IoThread {
   void publish_report();
 
   frontend::Poller poller_;
-  frontend::Mailbox<std::function<void()>> tasks_;
+  IoThread* const bulk_thread_;
   mutable std::mutex report_mutex_;
   Report report_;  // Guarded by report_mutex_.
 
@@ -80,6 +83,9 @@ class IoThread {
   TimePoint next_tick_time_;
   std::size_t next_checked_index_ = 0;
   bool is_draining_ = false;
+  absl::flat_hash_map<Session*, IoThread*>
+      home_threads_;                                // On the bulk thread: where each session came from.
+  frontend::Mailbox<std::function<void()>> tasks_;  // Any thread.
   std::vector<std::function<void()>> received_tasks_;
   std::jthread thread_;
 };

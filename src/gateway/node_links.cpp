@@ -255,10 +255,20 @@ void NodeLinks::update_login_node() {
 
 void NodeLinks::handle_login_result(std::uint32_t node_index, const link::LoginResult& result) {
   ++login_result_count_;
-  if (!credentials_.apply_result(result, routes_.get_primary_index() == node_index)) return;
+  if (credentials_.apply_result(result, routes_.get_primary_index() == node_index))
+    broadcast_login(result.credential_index);
+}
+
+void NodeLinks::adopt_credentials(const CredentialCache::Credentials& credentials) {
+  for (const auto& [index, credential] : credentials) {
+    if (credentials_.insert_credential(index, credential)) broadcast_login(index);
+  }
+}
+
+void NodeLinks::broadcast_login(std::uint64_t credential_index) {
   for (Node& node : nodes_) {
     for (Link& target : node.links)
-      credentials_.write_login(target.connection.get_output(), result.credential_index);
+      credentials_.write_login(target.connection.get_output(), credential_index);
   }
 }
 

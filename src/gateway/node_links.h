@@ -50,6 +50,7 @@ class NodeLinks final : public QueueHost {
 
   // Starts the check of a password that get_credentials() lacks. Returns its index.
   std::uint64_t start_login(std::string_view user, std::string_view password);
+  void adopt_credentials(const CredentialCache::Credentials& credentials);
   CredentialCache& get_credentials() { return credentials_; }
   // Changes whenever a node has answered a login.
   std::uint64_t get_login_result_count() const { return login_result_count_; }
@@ -98,6 +99,7 @@ class NodeLinks final : public QueueHost {
   Result<> handle_frame(std::uint32_t node_index, Link& source, link::Frame frame);
   void handle_status(std::uint32_t node_index, Link& source, const link::Status& status,
                      std::string_view primary_address);
+  void broadcast_login(std::uint64_t credential_index);
   void handle_login_result(std::uint32_t node_index, const link::LoginResult& result);
   // Sends the logins again if the node that checks them has changed.
   void update_login_node();

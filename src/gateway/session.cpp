@@ -7,7 +7,8 @@ namespace sitelog::gateway {
 namespace {
 
 constexpr Duration kKillCheckInterval = std::chrono::milliseconds(5);
-constexpr std::size_t kMaxFramingBytes = 16;  // Of an array header or a bulk string.
+constexpr Duration kBulkDuration = std::chrono::seconds(1);  // Covers the pause between two pages.
+constexpr std::size_t kMaxFramingBytes = 16;                 // Of an array header or a bulk string.
 
 // To its clients a gateway is always the primary.
 const consensus::ServingState& get_serving_state(const link::Status* primary_status) {
@@ -32,36 +33,59 @@ Session::Session(const ThreadContext& context, net::Stream stream, frontend::Con
                  std::uint32_t client_index)
     : frontend::Session(context.server, std::move(stream), std::move(info), context.now),
       bookkeeping{.tag = {false, client_index}},
-      context_(context),
+      context_(&context),
       queue_(context.links, client_index) {}
+
+void Session::set_thread(const ThreadContext& context, std::uint32_t client_index) {
+  context_ = &context;
+  interpreter_.set_context(context.server);
+  queue_.set_host(context.links, client_index);
+  bookkeeping = {.tag = {false, client_index}};
+  fence_number_ = 0;
+}
+
+void Session::update_thread_kind() {
+  const std::size_t buffer_bytes =
+      std::max(interpreter_.get_buffered_bytes(), connection_.get_unsent_bytes());
+  if (has_large_input() || queue_.has_large_operation() || buffer_bytes > execution::kMaxSmallRequestBytes)
+    bulk_end_time_ = context_->now + kBulkDuration;
+  needs_bulk_thread_ = context_->now < bulk_end_time_;
+}
+
+// Another thread's links would not carry the fence for a write that this one has lost.
+bool Session::needs_other_thread() const {
+  return needs_bulk_thread_ != context_->is_bulk && !is_closed() && get_phase() == Phase::kOpen &&
+         !deferral_ && context_->links.get_fences().is_fenced(fence_number_);
+}
 
 void Session::process_input() {
   if (is_closed()) return;
   std::span<char> input =
-      connection_.receive_input(context_.scratch, can_read() ? frontend::Connection::kReadBytes : 0);
+      connection_.receive_input(context_->scratch, can_read() ? frontend::Connection::kReadBytes : 0);
   if (connection_.is_input_ended()) handle_input_end();
-  input = parse_requests(input, context_.now, context_.links.get_counters());
+  input = parse_requests(input, context_->now, context_->links.get_counters());
   keep_input(input);
+  update_thread_kind();
 }
 
 bool Session::defer_command(resp::Arguments arguments) {
-  if (!context_.server.is_authentication_required) return false;
+  if (!context_->server.is_authentication_required) return false;
   const auto credentials = frontend::find_credentials(arguments);
-  if (!credentials || context_.server.authenticate_user(credentials->user, credentials->password))
+  if (!credentials || context_->server.authenticate_user(credentials->user, credentials->password))
     return false;
   deferral_ = std::make_unique<Deferral>(
       Deferral{.arguments = {arguments.begin(), arguments.end()},
-               .credential_index = context_.links.start_login(credentials->user, credentials->password),
+               .credential_index = context_->links.start_login(credentials->user, credentials->password),
                .byte_count = sizeof(Deferral) + credentials->user.size() + credentials->password.size(),
-               .start_time = context_.now});
+               .start_time = context_->now});
   return true;
 }
 
 void Session::handle_command(resp::Arguments arguments, std::string& reply) {
   const std::size_t old_step_count = interpreter_.get_queued_steps().size();
-  const bool is_overloaded = context_.request_bytes > context_.max_request_bytes;
+  const bool is_overloaded = context_->request_bytes > context_->max_request_bytes;
   const frontend::Interpreter::Output output = interpreter_.interpret_command(
-      {arguments, get_serving_state(context_.links.get_primary_status()), is_overloaded, reply});
+      {arguments, get_serving_state(context_->links.get_primary_status()), is_overloaded, reply});
   if (output.request) {
     std::string commands = output.request->is_exec
                                ? format_command(std::array<std::string_view, 1>{"MULTI"}) +
@@ -74,9 +98,9 @@ void Session::handle_command(resp::Arguments arguments, std::string& reply) {
     deferral_ = std::make_unique<Deferral>(Deferral{.killed_ids = std::move(killed_ids),
                                                     .reply = std::exchange(reply, {}),
                                                     .byte_count = sizeof(Deferral),
-                                                    .start_time = context_.now});
+                                                    .start_time = context_->now});
   }
-  context_.links.get_counters().busy_count += output.outcome == execution::Request::Outcome::kBusy ? 1 : 0;
+  context_->links.get_counters().busy_count += output.outcome == execution::Request::Outcome::kBusy ? 1 : 0;
   record_queued_command(arguments, old_step_count);
 }
 
@@ -95,35 +119,37 @@ void Session::record_queued_command(resp::Arguments arguments, std::size_t old_s
 }
 
 void Session::continue_deferral() {
-  CredentialCache& credentials = context_.links.get_credentials();
+  CredentialCache& credentials = context_->links.get_credentials();
   std::erase_if(deferral_->killed_ids,
-                [&](std::uint64_t id) { return !context_.server.connections.is_closing(id); });
+                [&](std::uint64_t id) { return !context_->server.connections.is_closing(id); });
   const bool is_waiting = deferral_->arguments.empty() ? !deferral_->killed_ids.empty()
                                                        : credentials.is_pending(deferral_->credential_index);
-  if (is_waiting && context_.now >= deferral_->start_time + context_.links.get_hold_timeout()) close();
+  if (is_waiting && context_->now >= deferral_->start_time + context_->links.get_hold_timeout()) close();
   if (is_waiting && !is_closed()) return;
   const std::unique_ptr<Deferral> deferral = std::move(deferral_);
   if (deferral->arguments.empty()) return queue_.add_reply(deferral->reply);
   credentials.release_credential(deferral->credential_index);
   const std::vector<std::string_view> arguments(deferral->arguments.begin(), deferral->arguments.end());
-  if (!is_closed()) run_command(arguments, context_.now, context_.links.get_counters());
+  if (!is_closed()) run_command(arguments, context_->now, context_->links.get_counters());
 }
 
 void Session::send_requests() {
   if (deferral_) continue_deferral();
   if (is_closed()) return queue_.discard_operations();
+  update_thread_kind();
+  if (needs_other_thread()) return;
   has_paused_reads_ = !can_start_read();
-  queue_.send_operations(context_.now, !has_paused_reads_);
+  queue_.send_operations(context_->now, !has_paused_reads_);
 }
 
 void Session::send_replies() {
   if (!is_closed()) {
     queue_.take_replies(connection_.get_output());
     if (queue_.is_rejected()) start_closing();
-    if (!queue_.has_writes() && context_.links.get_fences().is_fenced(fence_number_))
+    if (!queue_.has_writes() && context_->links.get_fences().is_fenced(fence_number_))
       interpreter_.remove_previous_users();
     connection_.send_output();
-    continue_closing(context_.now);
+    continue_closing(context_->now);
   }
   if (!is_closed()) return;
   connection_.close();
@@ -131,8 +157,8 @@ void Session::send_replies() {
 }
 
 void Session::handle_link_loss() {
-  if (queue_.has_write_in_flight()) fence_number_ = context_.links.get_fences().get_last_number();
-  queue_.handle_link_loss(context_.now);
+  if (queue_.has_write_in_flight()) fence_number_ = context_->links.get_fences().get_last_number();
+  queue_.handle_link_loss(context_->now);
 }
 
 // Replies that the client does not read are fetched only if a write or further input waits behind them.
@@ -145,22 +171,23 @@ bool Session::can_start_read() const {
 
 // Beyond half of the memory, each connection may have one request, so that BUSY is the last resort.
 bool Session::is_throttled() const {
-  const bool is_memory_low = context_.request_bytes > context_.max_request_bytes / 2;
-  return deferral_ ||
+  const bool is_memory_low = context_->request_bytes > context_->max_request_bytes / 2;
+  return deferral_ || needs_other_thread() ||
          queue_.get_request_bytes() > (is_memory_low ? 0 : frontend::kMaxConnectionRequestBytes) ||
          frontend::Session::is_throttled();
 }
 
 bool Session::has_pending_work() const {
-  return !is_closed() && ((has_paused_reads_ && can_start_read()) || has_pending_input());
+  return !is_closed() && !needs_other_thread() &&
+         ((has_paused_reads_ && can_start_read()) || has_pending_input());
 }
 
 std::optional<TimePoint> Session::get_retry_time() const {
   std::optional<TimePoint> time = queue_.is_held() ? std::optional(queue_.get_retry_time()) : std::nullopt;
   if (!deferral_) return time;
   return std::min(time.value_or(TimePoint::max()),
-                  deferral_->arguments.empty() ? context_.now + kKillCheckInterval
-                                               : deferral_->start_time + context_.links.get_hold_timeout());
+                  deferral_->arguments.empty() ? context_->now + kKillCheckInterval
+                                               : deferral_->start_time + context_->links.get_hold_timeout());
 }
 
 // A session that is not read must still notice that its client has closed, or its held writes would be sent.
@@ -175,7 +202,7 @@ std::size_t Session::get_buffer_bytes() const {
 
 bool Session::is_finished() const {
   return is_closed() && queue_.is_empty() && !deferral_ &&
-         context_.links.get_fences().is_fenced(fence_number_);
+         context_->links.get_fences().is_fenced(fence_number_);
 }
 
 }  // namespace sitelog::gateway

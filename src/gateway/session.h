@@ -13,6 +13,7 @@ struct ThreadContext {
   const TimePoint& now;
   const std::size_t& request_bytes;  // Of all the sessions.
   std::size_t max_request_bytes = 0;
+  bool is_bulk = false;  // The thread serves the sessions with large requests or replies.
 };
 
 // A gateway's client: forwards its requests through a ClientQueue. It outlives its socket until none of its
@@ -31,6 +32,11 @@ class Session final : public frontend::Session {
 
   Session(const ThreadContext& context, net::Stream stream, frontend::ConnectionInfo info,
           std::uint32_t client_index);
+
+  // A session with a large request or reply belongs on the bulk thread, where its copies delay no payment.
+  // Until it has moved, it starts no request.
+  bool can_change_thread() const { return needs_other_thread() && queue_.get_route() == nullptr; }
+  void set_thread(const ThreadContext& context, std::uint32_t client_index);
 
   // Reads once, unless a limit forbids it, and parses one turn's worth of the input.
   void process_input();
@@ -75,14 +81,18 @@ class Session final : public frontend::Session {
   void stop_blocking() override { queue_.stop_blocking(); }
 
   void record_queued_command(resp::Arguments arguments, std::size_t old_step_count);
+  void update_thread_kind();
+  bool needs_other_thread() const;
   void continue_deferral();
   bool can_start_read() const;
 
-  const ThreadContext& context_;
+  const ThreadContext* context_;
   ClientQueue queue_;
   std::string transaction_commands_;  // The RESP text of what MULTI has queued.
   std::unique_ptr<Deferral> deferral_;
   std::uint64_t fence_number_ = 0;  // Of the last link that was abandoned with one of its writes.
+  TimePoint bulk_end_time_;
+  bool needs_bulk_thread_ = false;
   bool has_paused_reads_ = false;
 };
 

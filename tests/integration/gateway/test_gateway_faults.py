@@ -22,7 +22,8 @@ WORKER_COUNT = 6
 class Worker:
     """Passes one unit of money back and forth in pipelines, so that any change of the order is declined."""
 
-    def __init__(self, cluster, name):
+    def __init__(self, cluster, name, has_large_payloads):
+        self.has_large_payloads = has_large_payloads
         self.name, self.confirmed_count, self.counter_replies = name, 0, []
         self.connection = cluster.open_connection("gateway", timeout=60)
         self.connection.run_pipeline([("ACCOUNT.CREATE", f"{name}a", "BALANCE", 1),
@@ -35,6 +36,8 @@ class Worker:
             for debit, credit in ("ab", "ba") * 5:
                 commands += [("TRANSFER", f"{self.name}-{next(numbers)}", self.name + debit,
                               self.name + credit, 1), ("INCR", self.name)]
+            if self.has_large_payloads:
+                commands[2] += (b"p" * 200_000,)
             *replies, account = self.connection.run_pipeline([*commands, ("ACCOUNT.GET", f"{self.name}a")])
             assert all(map(is_position, replies[::2])), replies
             assert parse_map(account)["position"] == replies[-2]
@@ -55,7 +58,7 @@ class Worker:
 
 @contextlib.contextmanager
 def run_workers(cluster):
-    workers = [Worker(cluster, f"worker{index}") for index in range(WORKER_COUNT)]
+    workers = [Worker(cluster, f"worker{index}", index == 0) for index in range(WORKER_COUNT)]
     stop_event = threading.Event()
 
     def wait_for_progress():
@@ -146,7 +149,8 @@ def test_held_write_of_a_closed_client_is_dropped(cluster):
 
 
 def test_held_requests_stay_within_the_memory_limit(make_cluster):
-    cluster = make_cluster(settings={"gateway.max_request_bytes": "4MiB", "gateway.thread_count": 1})
+    # The thread for large requests has half of the memory.
+    cluster = make_cluster(settings={"gateway.max_request_bytes": "8MiB", "gateway.thread_count": 1})
     stop_writes(cluster)
     clients = [cluster.open_connection("gateway") for _ in range(12)]
     for index, client in enumerate(clients):

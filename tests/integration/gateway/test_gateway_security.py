@@ -42,6 +42,7 @@ def test_gateway_with_only_its_own_files_enforces_roles(cluster, start_program, 
         assert client.run_command("HELLO", 3, "AUTH", "admin", read_password(cluster, "admin"))["proto"] == 3
         cluster.kill_processes("main1")
         assert client.run_command("GET", "key") == b"1"
+        assert client.run_command("SCAN", 0) == [b"0", [b"key"]]  # Another thread serves it.
     with connect_client(cluster, address) as client:
         assert list_error_codes(client, *["AUTH writer wrong"] * 5) == ["WRONGPASS"] * 5
         with pytest.raises(ConnectionError):

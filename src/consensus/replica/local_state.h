@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "consensus/durable_state.pb.h"
 #include "consensus/messages.pb.h"
 #include "consensus/record/history.h"
 #include "consensus/record/membership.h"

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "consensus/durable_state.pb.h"
 #include "consensus/messages.pb.h"
 #include "consensus/replica/serving_state.h"
 #include "log/frame.h"

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "consensus/record.pb.h"
+#include "consensus/durable_state.pb.h"
 #include "env/file_system.h"
 
 namespace sitelog::node {

@@ -41,25 +41,14 @@ groups:
       - record: sitelog:writes_stopped
         expr: count by (job) (sitelog:up) unless count by (job) (sitelog_node_writable == 1)
 
-      # These read the scraped series, because a recorded one has only the resolution of evaluation_interval.
+      # Only the current primary counts, so neither a failed scrape nor a process that is cut off adds to this.
+      # The subquery keeps increase() from extrapolating one outage over a long scrape_interval.
       - record: sitelog:writes_stopped_seconds:1m
-        expr: >
-          5 * count_over_time((count by (job) (sitelog:up) unless count by (job) (sitelog_node_writable == 1))[1m:5s])
-      # One outage changes the job's state at most twice. Failed scrapes do too, so the nodes' own series
-      # must show more than one switchover: three changes, or two changes to writable.
-      - record: sitelog:outages_recur:1m
-        expr: >
-          changes((max by (job) (sitelog_node_writable) or 0 * count by (job) (sitelog:up))[1m:5s]) > 2
-          and (sum by (job) (changes(sitelog_node_writable[1m])) > 2
-               or sum by (job) (changes(sitelog_node_writable[1m]) - resets(sitelog_node_writable[1m])) > 1)
+        expr: sum by (job) (increase(sitelog_writes_stopped_seconds_total[1m:1s]))
 
-      # Behind a saturated link, the primary is writable for about 2 s after each acknowledgement. A slow scrape
-      # repeats one sample, so the sum applies only to recurring outages, and to one that has fired the alert.
+      # The counter includes a pause or a failover only after its end, so the first term covers a long one.
       - alert: SitelogWritesStopped
-        expr: >
-          sitelog:writes_stopped
-          or (sitelog:writes_stopped_seconds:1m > 20 and on (job)
-              (sitelog:outages_recur:1m or ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}))
+        expr: sitelog:writes_stopped or sitelog:writes_stopped_seconds:1m > 20
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "No node accepts writes. sitelog status says why."}

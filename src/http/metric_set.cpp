@@ -10,11 +10,6 @@ using prometheus::MetricType;
 
 MetricSet::MetricSet() { add_gauge("build_info", "Always 1.", 1, {{"version", SITELOG_VERSION}}); }
 
-void MetricSet::add_counter(std::string_view name, std::string_view help, std::uint64_t value,
-                            Labels labels) {
-  add_sample(name, help, MetricType::Counter, std::move(labels)).counter.value = static_cast<double>(value);
-}
-
 void MetricSet::add_histogram(std::string_view name, std::string_view help,
                               prometheus::ClientMetric::Histogram histogram) {
   add_sample(name, help, MetricType::Histogram, {}).histogram = std::move(histogram);

@@ -23,7 +23,11 @@ class MetricSet {
     add_sample(name, help, prometheus::MetricType::Gauge, std::move(labels)).gauge.value =
         static_cast<double>(value);
   }
-  void add_counter(std::string_view name, std::string_view help, std::uint64_t value, Labels labels = {});
+  template <class Number>
+  void add_counter(std::string_view name, std::string_view help, Number value, Labels labels = {}) {
+    add_sample(name, help, prometheus::MetricType::Counter, std::move(labels)).counter.value =
+        static_cast<double>(value);
+  }
   void add_histogram(std::string_view name, std::string_view help,
                      prometheus::ClientMetric::Histogram histogram);
 

@@ -87,6 +87,9 @@ void add_health_metrics(const NodeStatus& status, MetricSet& metrics) {
 void add_status_metrics(const NodeStatus& status, MetricSet& metrics) {
   add_health_metrics(status, metrics);
   metrics.add_gauge("node_primary", "1 if this node is the primary of its epoch.", status.has_primary());
+  metrics.add_counter("writes_stopped_seconds_total",
+                      "Time without writes that this node has counted as the primary. Sum it over the nodes.",
+                      static_cast<double>(status.health().outage_ms()) / 1000);
   metrics.add_gauge("node_epoch", "The newest activated epoch that this node knows.", status.epoch());
   metrics.add_gauge("node_suspect", "1 if this node may have lost log that it acknowledged.",
                     !status.suspect_reason().empty());

@@ -257,10 +257,14 @@ tests:
         values: 1x24
       - series: 'sitelog_node_writable{job="sitelog-a", instance="n1"}'
         values: 0 1 0 1 0 1 0 1 0 1 0 1 0 1 0 1x9
+      - series: 'sitelog_writes_stopped_seconds_total{job="sitelog-a", instance="n1"}'
+        values: 0+13x14 195x9
       - series: 'up{job="sitelog-b", instance="n1"}'
         values: 1x24
       - series: 'sitelog_node_writable{job="sitelog-b", instance="n1"}'
         values: 1x7 0 1x15
+      - series: 'sitelog_writes_stopped_seconds_total{job="sitelog-b", instance="n1"}'
+        values: 0x8 14x15
     promql_expr_test:
       - expr: count by (job) (count_over_time(ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}[119s]) == 8)
         eval_time: 3m30s
@@ -282,10 +286,16 @@ tests:
         values: 1x11 0x48
       - series: 'sitelog_node_writable{job="sitelog", instance="n2"}'
         values: 0x14 1 0x44
+      - series: 'sitelog_writes_stopped_seconds_total{job="sitelog", instance="n2"}'
+        values: 0x14 15+5x4 35x40
       - series: 'sitelog_node_writable{job="sitelog", instance="n3"}'
         values: 0x20 1 0x38
+      - series: 'sitelog_writes_stopped_seconds_total{job="sitelog", instance="n3"}'
+        values: 0x20 5+5x4 25x34
       - series: 'sitelog_node_writable{job="sitelog", instance="n4"}'
         values: 0x26 1x33
+      - series: 'sitelog_writes_stopped_seconds_total{job="sitelog", instance="n4"}'
+        values: 0x26 5x33
     promql_expr_test:
       - expr: count(count_over_time(ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}[5m]))
         eval_time: 5m

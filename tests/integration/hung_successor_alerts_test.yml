@@ -2,7 +2,7 @@
 rule_files: [../../examples/prometheus/alerts.yml]
 evaluation_interval: 15s
 tests:
-  # A failover, and then a hang of the successor that ends. Only the monitor's series shows both outages.
+  # A failover, and then a hang of the successor that ends. The successor counts both outages.
   - interval: 5s
     input_series:
       - series: 'up{job="sitelog", instance="m1"}'
@@ -11,6 +11,8 @@ tests:
         values: 1x12 stale
       - series: 'sitelog_node_writable{job="sitelog", instance="n2"}'
         values: 0x17 1 stale _ _ 1x38
+      - series: 'sitelog_writes_stopped_seconds_total{job="sitelog", instance="n2"}'
+        values: 0x17 18 stale _ _ 34x38
       - series: 'sitelog_cluster_writable{job="sitelog", instance="m1"}'
         values: 1x12 0x4 1 0x2 1x38
       - series: 'sitelog_monitor_active{job="sitelog", instance="m1"}'

@@ -8,6 +8,8 @@ tests:
         values: 1x12
       - series: 'sitelog_node_writable{job="sitelog", instance="n1"}'
         values: 1x3 0 1x7
+      - series: 'sitelog_writes_stopped_seconds_total{job="sitelog", instance="n1"}'
+        values: 0x4 14x7
     promql_expr_test:
       - expr: count by (alertstate) (count_over_time(ALERTS{alertname="SitelogWritesStopped"}[6m]))
         eval_time: 6m

@@ -7,12 +7,12 @@ import math
 import re
 import ssl
 import subprocess
+import time
 
 import pytest
 
 from .support.cluster import MAIN_STANDBYS, NODES, REPOSITORY_ROOT
 from .support.http import fetch_metrics, fetch_path
-from .support.known_bugs import expect_known_bug
 from .support.polling import wait_until
 
 ALERTS_PATH = REPOSITORY_ROOT / "examples/prometheus/alerts.yml"
@@ -47,8 +47,36 @@ def test_two_failovers_in_a_row_fire_the_alert_on_stopped_writes():
 
 
 def test_failover_and_hung_successor_fire_the_alert_on_stopped_writes():
-    with expect_known_bug("failover-and-pause-miss-writes-stopped-alert"):
-        run_promtool("test", "rules", REPOSITORY_ROOT / "tests/integration/hung_successor_alerts_test.yml")
+    run_promtool("test", "rules", REPOSITORY_ROOT / "tests/integration/hung_successor_alerts_test.yml")
+
+
+def sum_stopped_seconds(cluster):
+    return sum(fetch_metrics(cluster, name)["writes_stopped_seconds_total"] for name in NODES)
+
+
+def test_counter_includes_each_hang_of_a_primary_that_is_not_replaced(cluster):
+    cluster.kill_processes("etcd")
+    start_time, old_seconds = time.monotonic(), sum_stopped_seconds(cluster)
+    for hang_count in (1, 2):
+        cluster.pause_processes("main1")
+        time.sleep(3)
+        cluster.resume_processes("main1")
+        wait_until(lambda: sum_stopped_seconds(cluster) - old_seconds >= 3 * hang_count, "the hang is counted")
+    assert sum_stopped_seconds(cluster) - old_seconds <= time.monotonic() - start_time + 1
+
+
+def test_counter_includes_a_failover_but_not_the_pause_of_the_replaced_primary(cluster):
+    old_seconds = {name: fetch_metrics(cluster, name)["writes_stopped_seconds_total"] for name in NODES}
+    old_epoch = cluster.get_status()["epoch"]
+    cluster.pause_processes("main1")
+    primary = cluster.wait_for_new_epoch(old_epoch)["primary"]
+    time.sleep(5)
+    cluster.resume_processes("main1")
+    cluster.wait_until_healthy()
+    wait_until(lambda: fetch_metrics(cluster, primary)["writes_stopped_seconds_total"] > 0.3,
+               "the successor counts the failover")
+    for name in set(NODES) - {primary}:
+        assert fetch_metrics(cluster, name)["writes_stopped_seconds_total"] == old_seconds[name], name
 
 
 def test_metrics_are_valid_documented_and_cover_the_alerts(shared_cluster):

@@ -54,6 +54,11 @@ void Replica::handle_tick(TimePoint now) {
                             is_replay_paused_ || storage_stalls_.is_replay_stalled(), engine_, now);
   }
   reconcile_role();
+  outages_.update(primary_ ? std::optional(OutageMeter::PrimaryState{
+                                 .is_writable = is_executing_ && primary_->get_write_refusal().empty(),
+                                 .is_epoch_current = freshness_.get_stale_reason().empty()})
+                           : std::nullopt,
+                  now);
   engine_.handle_tick();
 }
 
@@ -100,6 +105,7 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
       break;
     case PeerMessage::kKeepalive:
       health_.record_keepalive(peer, message.keepalive(), now);
+      outages_.record_keepalive(message.keepalive(), now);
       break;
     case PeerMessage::kFetchOrder:
       if (is_from_monitor) handle_fetch_order(message.fetch_order());
@@ -486,6 +492,7 @@ void Replica::update_contacts() {
   if (now_ < next_keepalive_time_) return;
   next_keepalive_time_ = now_ + config_.timeouts.heartbeat_interval;
   Keepalive keepalive = health_.make_keepalive(now_);
+  outages_.fill_keepalive(keepalive, now_);
   keepalive.set_has_lost_all_data(local_state_.has_lost_all_data());
   contacts_.send_keepalives(host_, keepalive);
 }

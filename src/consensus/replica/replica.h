@@ -8,6 +8,7 @@
 
 #include "config/config.h"
 #include "consensus/health/health_meter.h"
+#include "consensus/health/outage_meter.h"
 #include "consensus/record/cluster_settings.h"
 #include "consensus/replica/amendment_follower.h"
 #include "consensus/replica/local_state.h"
@@ -160,6 +161,7 @@ class Replica {
   std::optional<TimePoint> active_monitor_time_;
   MemberContacts contacts_{config_, now_};
   HealthMeter health_;
+  OutageMeter outages_;
   TimePoint next_keepalive_time_;
   StorageStallDetector storage_stalls_{config_};
   RebuildStallDetector rebuild_stall_detector_;

@@ -120,6 +120,7 @@ NodeStatus Replica::make_status() const {
   contacts_.add_silences(status, now_);
   status.set_is_behind_since_start(contacts_.is_behind_since_start());
   *status.mutable_health() = health_.make_health(now_);
+  status.mutable_health()->set_outage_ms(to_milliseconds(outages_.get_total()));
   status.set_is_replay_paused(is_replay_paused_);
   status.set_is_store_loading(is_store_loading_);
   // A standby measures the silence from its own start, which is no contact.

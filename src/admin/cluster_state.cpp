@@ -51,6 +51,13 @@ const consensus::NodeView& ClusterState::get_node(std::string_view name) const {
   return node == view.nodes().end() ? consensus::NodeView::default_instance() : *node;
 }
 
+std::vector<consensus::Member> ClusterState::list_members(const config::Config& config) const {
+  const auto& members = view.record().configuration().members();
+  std::vector<consensus::Member> result(members.begin(), members.end());
+  if (!membership) std::ranges::transform(config.nodes, std::back_inserter(result), consensus::make_member);
+  return result;
+}
+
 const consensus::PrimaryStatus& ClusterState::get_primary_status() const {
   return get_node(view.serving_primary()).status().primary();
 }

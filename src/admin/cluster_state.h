@@ -16,6 +16,8 @@ namespace sitelog::admin {
 struct ClusterState {
   // Returns the node's entry in `view`, or an unreachable one with an empty status.
   const consensus::NodeView& get_node(std::string_view name) const;
+  // Those of the record, or without one the nodes of `config`.
+  std::vector<consensus::Member> list_members(const config::Config& config) const;
   // Empty unless a primary is in service.
   const consensus::PrimaryStatus& get_primary_status() const;
   // By member index. Empty unless a primary is in service in the epoch of `membership`.
@@ -35,6 +37,7 @@ struct ClusterState {
   std::string monitor_name;                         // The source of `view`; empty if no monitor answered.
   std::optional<consensus::Membership> membership;  // Of `view.record`; unset if nobody has a record.
   std::map<std::string, std::string> node_errors;   // By node name; see fetch_node_errors.
+  std::string unknown_reason;  // Set if a primary that `view` lacks may be accepting writes.
 };
 
 // Returns an empty string if the node is healthy.

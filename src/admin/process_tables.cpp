@@ -13,14 +13,6 @@ using std::chrono::milliseconds;
 // Heartbeats are normally ten times as frequent.
 constexpr std::uint64_t kNotableSilenceMs = 1000;
 
-std::vector<consensus::Member> list_members(const ClusterState& state, const config::Config& config) {
-  const auto& members = state.view.record().configuration().members();
-  std::vector<consensus::Member> result(members.begin(), members.end());
-  if (!state.membership)
-    std::ranges::transform(config.nodes, std::back_inserter(result), consensus::make_member);
-  return result;
-}
-
 Json report_catch_up(const consensus::CatchUpStatus& catch_up, std::vector<std::string>& notes) {
   Json json{{"source", catch_up.log_source()},
             {"rebuilding", catch_up.is_rebuilding()},
@@ -189,7 +181,7 @@ void add_node_table(const ClusterState& state, const config::Config& config, Rep
   const rule::NodeSet ready_nodes =
       forecast ? forecast->find_ready_nodes() & state.get_healthy_voters() & ~state.find_corrupt_standbys()
                : 0;
-  for (std::size_t index = 0; const consensus::Member& member : list_members(state, config))
+  for (std::size_t index = 0; const consensus::Member& member : state.list_members(config))
     report.json["nodes"].push_back(report_node(state, member, rule::contains(ready_nodes, index++), rows));
   report.text += '\n' + format_table(rows);
 }

@@ -152,10 +152,15 @@ Report report_status(const ClusterState& state, const config::Config& config,
   // A monitor's record is behind the primary if etcd is unreachable, or went backwards.
   const std::uint64_t epoch =
       std::max(view.record().epoch(), state.get_node(view.serving_primary()).status().epoch());
+  const bool is_unknown = !state.unknown_reason.empty();
+  const std::string& reason = is_unknown ? state.unknown_reason : view.reason();
   Report report{.json = {{"epoch", epoch},
                          {"primary", make_optional_string(view.serving_primary())},
                          {"writable", view.is_writable()},
-                         {"reason", view.reason()},
+                         {"state", is_unknown           ? "unknown"
+                                   : view.is_writable() ? "writable"
+                                                        : "stopped"},
+                         {"reason", reason},
                          {"cluster_id", view.record().version() == 0
                                             ? Json()
                                             : Json(fmt::format("{:016x}", view.record().cluster_id()))},
@@ -175,13 +180,14 @@ Report report_status(const ClusterState& state, const config::Config& config,
                          {"slow_primary", view.slow_primary()},
                          {"reported_by", make_optional_string(state.monitor_name)}},
                 .is_success = view.is_writable()};
-  std::vector<TableRow> rows{{"Writes:", view.is_writable() ? "accepted" : "STOPPED: " + view.reason()}};
+  const std::string_view label = is_unknown ? "UNKNOWN" : "STOPPED";
+  std::vector<TableRow> rows{
+      {"Writes:", view.is_writable() ? "accepted" : fmt::format("{}: {}", label, reason)}};
   if (!next_command.empty()) rows.push_back({"Next:", next_command});
-  rows.push_back(
-      {"Primary:",
-       fmt::format("{}, epoch {}", view.serving_primary().empty() ? "none" : view.serving_primary(), epoch)});
-  if (state.membership) {
-    add_rules(*state.membership, report.json, rows);
+  const std::string primary = view.serving_primary().empty() ? "none" : view.serving_primary();
+  rows.push_back({"Primary:", is_unknown ? "unknown" : fmt::format("{}, epoch {}", primary, epoch)});
+  if (state.membership) add_rules(*state.membership, report.json, rows);
+  if (state.membership && !is_unknown) {
     add_site_loss_risk(state, report.json, rows);
     add_margins(state, report.json, rows);
   }

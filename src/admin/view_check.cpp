@@ -169,7 +169,9 @@ void check_view(const std::vector<consensus::NodeState>& nodes,
   }
 }
 
-Result<ClusterState> fetch_checked_state(const ClusterClient& client) {
+namespace {
+
+Result<ClusterState> fetch_confirmed_view(const ClusterClient& client) {
   Result<ClusterState> state = fetch_cluster_state(client);
   if (!state || state->monitor_name.empty()) return state;
   ClusterView& view = state->view;
@@ -187,6 +189,36 @@ Result<ClusterState> fetch_checked_state(const ClusterClient& client) {
   check_view(
       nodes, [&] { return monitor::EtcdRecords(client.get_config()).read_snapshot(); }, view);
   return make_cluster_state(std::move(view), state->monitor_name);
+}
+
+// The nodes of another release can commit, although neither this command nor its monitors hear them.
+void check_unheard_nodes(const ClusterClient& client, ClusterState& state) {
+  if (!state.view.serving_primary().empty()) return;
+  std::vector<consensus::Member> members = state.list_members(client.get_config());
+  std::erase_if(members, [&](const consensus::Member& member) {
+    const NodeView& node = state.get_node(member.name());
+    return node.is_reachable() || node.is_refusing() ||
+           (node.has_status() && node.silence_ms() < kDisconnectionDelayMs);
+  });
+  const auto connections = map_in_parallel(members, [&](const consensus::Member& member) {
+    return client.connect(member.name(), member.peer_address());
+  });
+  for (const Connection& connection : connections) {
+    if (connection || connection.error().code != ErrorCode::kUnsupportedVersion) continue;
+    state.unknown_reason = fmt::format("this command is of release {}, and a node runs another: {}",
+                                       SITELOG_VERSION, connection.error().message);
+    state.view.set_next_command("run status with the release that the nodes run");
+    return;
+  }
+  if (state.monitor_name.empty() && state.view.nodes().empty()) state.unknown_reason = state.view.reason();
+}
+
+}  // namespace
+
+Result<ClusterState> fetch_checked_state(const ClusterClient& client) {
+  Result<ClusterState> state = fetch_confirmed_view(client);
+  if (state) check_unheard_nodes(client, *state);
+  return state;
 }
 
 std::map<std::string, std::string> fetch_node_errors(const ClusterClient& client, const ClusterState& state) {

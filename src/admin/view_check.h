@@ -18,7 +18,7 @@ void check_view(const std::vector<consensus::NodeState>& nodes,
                 const std::function<Result<consensus::EtcdSnapshot>()>& read_etcd,
                 consensus::ClusterView& view);
 
-// fetch_cluster_state, followed by check_view if the view gives a reason for it.
+// fetch_cluster_state, followed by check_view if the view gives a reason for it. Sets `unknown_reason`.
 Result<ClusterState> fetch_checked_state(const ClusterClient& client);
 
 // Asks the unreachable nodes that are connected to other nodes, and returns their errors by name. A node that

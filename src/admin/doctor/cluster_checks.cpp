@@ -83,7 +83,9 @@ Findings check_cluster(const config::Config& config) {
   if (!state || !state->membership) return check_file(config);
   const consensus::ClusterView& view = state->view;
   const rule::Rule& rule = state->membership->get_rule();
-  Findings findings{make_finding("writes", view.is_writable() ? "" : "stopped: " + view.reason(), "accepted"),
+  const std::string write_problem =
+      state->unknown_reason.empty() ? "stopped: " + view.reason() : "unknown: " + state->unknown_reason;
+  Findings findings{make_finding("writes", view.is_writable() ? "" : write_problem, "accepted"),
                     make_finding("failover", view.failover_blocker(), "available"),
                     check_rule(rule, "in force", find_missing_site_copy(*state, rule.get_members())),
                     {Severity::kOk, "sites", format_sites(rule.get_members())}};

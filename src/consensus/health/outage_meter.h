@@ -29,8 +29,8 @@ class OutageMeter {
 
  private:
   Duration total_{};
-  Duration pending_{};                   // Joins `total_` once the epoch is known to have outlasted it.
-  std::optional<TimePoint> tick_time_;   // Of the last update as the primary.
+  Duration pending_{};                  // Joins `total_` once the epoch is known to have outlasted it.
+  std::optional<TimePoint> tick_time_;  // Of the last update as the primary.
   ConditionTimer current_epoch_timer_;
   // Some primary has counted the outages up to `counted_time_`: this node, or one that told it so directly.
   // `reported_time_` is the latest such time of any other member, and is not passed on, because each hop

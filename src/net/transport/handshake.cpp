@@ -15,6 +15,8 @@ namespace sitelog::net {
 namespace {
 
 constexpr std::size_t kMaxPasswordCount = 8;  // Their proofs must fit in kMaxHelloBytes.
+// Part of the protocol: every release starts its rejection of another version with these bytes.
+constexpr std::string_view kVersionErrorPrefix = "protocol_version is ";
 
 std::string compute_password_proof(const std::string& password, const Hello& hello) {
   const std::string text = fmt::format("{:?} to {:?}", hello.source_name(), hello.target_name());
@@ -75,7 +77,7 @@ Hello make_hello(Hello::Purpose purpose, const PeerIdentity& source, const std::
 
 Result<> check_hello(const Hello& hello, const Stream& stream, const PeerIdentity& self) {
   if (hello.protocol_version() != kProtocolVersion) {
-    return make_error("protocol_version is {}, expected {}; {:?} and {} run different releases",
+    return make_error("{}{}, expected {}; {:?} and {} run different releases", kVersionErrorPrefix,
                       hello.protocol_version(), kProtocolVersion, hello.source_name(), self.name);
   }
   SITELOG_RETURN_IF_ERROR(verify_certificate_name(stream, hello.source_name()));
@@ -120,8 +122,9 @@ Result<HelloReply> parse_hello_reply(FrameKind kind, std::string_view body) {
 
 Result<> check_hello_reply(const HelloReply& reply) {
   if (reply.error().empty()) return {};
-  return make_error(reply.is_identity_mismatch() ? ErrorCode::kIdentityMismatch : ErrorCode::kOther,
-                    "rejected: {}", make_printable(reply.error()));
+  ErrorCode code = reply.is_identity_mismatch() ? ErrorCode::kIdentityMismatch : ErrorCode::kOther;
+  if (reply.error().starts_with(kVersionErrorPrefix)) code = ErrorCode::kUnsupportedVersion;
+  return make_error(code, "rejected: {}", make_printable(reply.error()));
 }
 
 Result<> verify_certificate_name(const Stream& stream, std::string_view expected_name) {

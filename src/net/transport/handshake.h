@@ -44,7 +44,7 @@ Result<> check_source_address(const Hello& hello, const PeerIdentity& self,
 
 std::string encode_hello_reply(const Result<>& outcome, std::uint64_t transport_id = 0);
 Result<HelloReply> parse_hello_reply(FrameKind kind, std::string_view body);
-// Fails if `reply` is a rejection.
+// Fails if `reply` is a rejection; with kUnsupportedVersion if its sender has another protocol version.
 Result<> check_hello_reply(const HelloReply& reply);
 
 // Fails if `stream` uses TLS and the other side's certificate has another name than `expected_name`.

@@ -14,7 +14,8 @@ class OutageMeterTest : public testing::Test {
   OutageMeterTest() { run_ticks(primary, kWritable, 1s); }
 
   void run_ticks(OutageMeter& meter, std::optional<OutageMeter::PrimaryState> state, Duration duration) {
-    for (const TimePoint end_time = now + duration; now < end_time;) meter.update(state, now += kTickInterval);
+    for (const TimePoint end_time = now + duration; now < end_time;)
+      meter.update(state, now += kTickInterval);
   }
 
   void send_keepalive(const OutageMeter& source, OutageMeter& target) {

@@ -1,6 +1,6 @@
 #include "http/monitor_routes.h"
 
-#include "admin/status.h"
+#include "admin/reports/status.h"
 #include "admin/view_check.h"
 #include "http/cluster_metrics.h"
 #include "http/core_query.h"

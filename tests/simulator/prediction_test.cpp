@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <array>
 
-#include "admin/status.h"
+#include "admin/reports/status.h"
 #include "simulator/standard_cluster.h"
 
 namespace sitelog::simulator {

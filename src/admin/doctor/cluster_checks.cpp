@@ -1,9 +1,9 @@
 #include <algorithm>
 
 #include "admin/doctor/doctor.h"
-#include "admin/log_copies.h"
-#include "admin/record_setup.h"
-#include "admin/setting_differences.h"
+#include "admin/operations/record_setup.h"
+#include "admin/reports/log_copies.h"
+#include "admin/reports/setting_differences.h"
 #include "admin/sites.h"
 #include "admin/view_check.h"
 #include "consensus/record/cluster_settings.h"

@@ -3,10 +3,10 @@
 
 #include <thread>
 
-#include "admin/audit.h"
-#include "admin/history.h"
-#include "admin/status.h"
-#include "admin/verify.h"
+#include "admin/reports/audit.h"
+#include "admin/reports/history.h"
+#include "admin/reports/status.h"
+#include "admin/reports/verify.h"
 #include "admin/view_check.h"
 #include "base/text.h"
 #include "tools/cli/report_options.h"

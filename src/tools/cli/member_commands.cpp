@@ -1,6 +1,6 @@
 // sitelog switchover, promote, member and replay: changes to the roles of nodes.
-#include "admin/operations.h"
-#include "admin/status.h"
+#include "admin/operations/operations.h"
+#include "admin/reports/status.h"
 #include "tools/cli/report_options.h"
 
 namespace sitelog::cli {

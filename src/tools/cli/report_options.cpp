@@ -1,6 +1,6 @@
 #include "tools/cli/report_options.h"
 
-#include "admin/operations.h"
+#include "admin/operations/operations.h"
 
 namespace sitelog::cli {
 

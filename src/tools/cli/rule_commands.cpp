@@ -1,6 +1,6 @@
 // sitelog rule explain and rule set.
-#include "admin/explain.h"
-#include "admin/operations.h"
+#include "admin/operations/operations.h"
+#include "admin/reports/explain.h"
 #include "tools/cli/report_options.h"
 
 namespace sitelog::cli {

@@ -3,8 +3,8 @@
 
 #include <iostream>
 
-#include "admin/operations.h"
-#include "admin/settings.h"
+#include "admin/operations/operations.h"
+#include "admin/operations/settings.h"
 #include "tools/cli/report_options.h"
 
 namespace sitelog::cli {

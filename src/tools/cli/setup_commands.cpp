@@ -1,6 +1,6 @@
 // sitelog init, doctor and store rebuild.
 #include "admin/doctor/doctor.h"
-#include "admin/record_setup.h"
+#include "admin/operations/record_setup.h"
 #include "admin/sites.h"
 #include "tools/cli/report_options.h"
 

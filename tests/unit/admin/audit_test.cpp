@@ -1,4 +1,4 @@
-#include "admin/audit.h"
+#include "admin/reports/audit.h"
 
 #include <gmock/gmock.h>
 

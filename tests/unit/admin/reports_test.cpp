@@ -3,13 +3,13 @@
 
 #include <set>
 
-#include "admin/audit.h"
-#include "admin/explain.h"
-#include "admin/history.h"
-#include "admin/operations.h"
-#include "admin/record_setup.h"
-#include "admin/status.h"
-#include "admin/verify.h"
+#include "admin/operations/operations.h"
+#include "admin/operations/record_setup.h"
+#include "admin/reports/audit.h"
+#include "admin/reports/explain.h"
+#include "admin/reports/history.h"
+#include "admin/reports/status.h"
+#include "admin/reports/verify.h"
 #include "admin/view_check.h"
 
 namespace sitelog::admin {

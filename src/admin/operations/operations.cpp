@@ -1,10 +1,10 @@
-#include "admin/operations.h"
+#include "admin/operations/operations.h"
 
 #include <thread>
 
-#include "admin/address_change.h"
-#include "admin/log_copies.h"
-#include "admin/operation_preconditions.h"
+#include "admin/operations/address_change.h"
+#include "admin/operations/operation_preconditions.h"
+#include "admin/reports/log_copies.h"
 #include "admin/sites.h"
 #include "base/text.h"
 #include "consensus/record/epoch_list.h"

@@ -1,4 +1,4 @@
-#include "admin/log_copies.h"
+#include "admin/reports/log_copies.h"
 
 #include <algorithm>
 #include <set>

@@ -1,4 +1,4 @@
-#include "admin/process_tables.h"
+#include "admin/reports/process_tables.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "admin/verify.h"
+#include "admin/reports/verify.h"
 
 #include <algorithm>
 #include <map>

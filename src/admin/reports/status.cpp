@@ -1,15 +1,15 @@
-#include "admin/status.h"
+#include "admin/reports/status.h"
 
 #include <algorithm>
 #include <regex>
 #include <tuple>
 
-#include "admin/commit_progress.h"
-#include "admin/explain.h"
-#include "admin/log_copies.h"
-#include "admin/process_tables.h"
-#include "admin/setting_differences.h"
-#include "admin/topology.h"
+#include "admin/reports/commit_progress.h"
+#include "admin/reports/explain.h"
+#include "admin/reports/log_copies.h"
+#include "admin/reports/process_tables.h"
+#include "admin/reports/setting_differences.h"
+#include "admin/reports/topology.h"
 #include "base/text.h"
 #include "consensus/record/cluster_settings.h"
 #include "consensus/record/record.h"

@@ -1,4 +1,4 @@
-#include "admin/setting_differences.h"
+#include "admin/reports/setting_differences.h"
 
 #include <map>
 

@@ -1,4 +1,4 @@
-#include "admin/topology.h"
+#include "admin/reports/topology.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "admin/history.h"
+#include "admin/reports/history.h"
 
 #include <fmt/ranges.h>
 

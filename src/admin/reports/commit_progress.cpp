@@ -1,4 +1,4 @@
-#include "admin/commit_progress.h"
+#include "admin/reports/commit_progress.h"
 
 #include <array>
 

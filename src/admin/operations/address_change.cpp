@@ -1,4 +1,4 @@
-#include "admin/address_change.h"
+#include "admin/operations/address_change.h"
 
 #include <google/protobuf/util/message_differencer.h>
 

@@ -1,4 +1,4 @@
-#include "admin/record_setup.h"
+#include "admin/operations/record_setup.h"
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>

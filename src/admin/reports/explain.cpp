@@ -1,4 +1,4 @@
-#include "admin/explain.h"
+#include "admin/reports/explain.h"
 
 #include <algorithm>
 #include <bit>

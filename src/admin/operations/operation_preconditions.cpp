@@ -1,11 +1,11 @@
-#include "admin/operation_preconditions.h"
+#include "admin/operations/operation_preconditions.h"
 
 #include <algorithm>
 #include <functional>
 #include <map>
 #include <thread>
 
-#include "admin/address_change.h"
+#include "admin/operations/address_change.h"
 #include "base/system.h"
 #include "node/opening_report_delay.h"
 

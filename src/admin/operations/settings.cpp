@@ -1,7 +1,7 @@
-#include "admin/settings.h"
+#include "admin/operations/settings.h"
 
-#include "admin/operations.h"
-#include "admin/setting_differences.h"
+#include "admin/operations/operations.h"
+#include "admin/reports/setting_differences.h"
 #include "base/system.h"
 #include "base/text.h"
 #include "consensus/record/cluster_settings.h"

@@ -38,6 +38,8 @@ NodePattern make_pattern(NodeSet nodes, std::span<const NodeSet> classes) {
   return pattern;
 }
 
+}  // namespace
+
 Result<std::vector<NodePattern>> find_minimal_sets(std::span<const NodeSet> classes,
                                                    const std::function<bool(NodeSet)>& has_property) {
   std::size_t combination_count = 1;
@@ -60,7 +62,25 @@ Result<std::vector<NodePattern>> find_minimal_sets(std::span<const NodeSet> clas
   return patterns;
 }
 
-}  // namespace
+NodeSet get_first_set(const NodePattern& pattern) {
+  NodeSet nodes = 0;
+  for (const NodeChoice& choice : pattern) {
+    for (std::size_t count = 0; count < choice.count; ++count)
+      nodes |= make_node_set(std::countr_zero(choice.nodes & ~nodes));
+  }
+  return nodes;
+}
+
+std::vector<NodeSet> split_node_classes(std::span<const NodeSet> classes,
+                                        std::span<const NodeSet> splitters) {
+  std::vector<NodeSet> intersections;
+  for (const NodeSet node_class : classes) {
+    for (const NodeSet splitter : splitters) {
+      if ((node_class & splitter) != 0) intersections.push_back(node_class & splitter);
+    }
+  }
+  return intersections;
+}
 
 std::size_t count_nodes(const NodePattern& pattern) {
   std::size_t node_count = 0;

@@ -1,7 +1,9 @@
 // Which failures a rule survives. Every answer comes from Rule's evaluator.
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -19,9 +21,19 @@ struct NodeChoice {
 using NodePattern = std::vector<NodeChoice>;
 
 std::size_t count_nodes(const NodePattern& pattern);
+// Returns the set of `pattern` that has the lowest indexes.
+NodeSet get_first_set(const NodePattern& pattern);
 
 // Partitions `nodes` into classes of interchangeable members.
 std::vector<NodeSet> find_node_classes(const Rule& rule, NodeSet nodes);
+
+// Returns every intersection of one of `classes` with one of `splitters` that is not empty.
+std::vector<NodeSet> split_node_classes(std::span<const NodeSet> classes, std::span<const NodeSet> splitters);
+
+// Returns the minimal subsets of `classes` that have a monotone property, smallest first. The property must
+// depend only on the number of nodes from each class. Fails if those numbers have too many combinations.
+Result<std::vector<NodePattern>> find_minimal_sets(std::span<const NodeSet> classes,
+                                                   const std::function<bool(NodeSet)>& has_property);
 
 // The next three functions enumerate node counts per class, not subsets. They return minimal sets, smallest
 // first, and fail if the rule distinguishes too many nodes for that.

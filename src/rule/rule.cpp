@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "base/check.h"
 #include "rule/syntax.h"
@@ -18,9 +19,11 @@ struct ResolvedClause {
   std::vector<NodeSet> units;
   std::size_t required_count = 0;  // At least 1, so that a clause over an empty group is false.
   AckLevel min_level = AckLevel::kReceived;
-  NodeSet limited_nodes = 0;  // Members that cannot reach the level that this clause requires of them.
+  NodeSet limited_nodes = 0;   // Members that cannot reach the level that this clause requires of them.
+  bool has_node_units = true;  // Each unit is one node.
 
   std::size_t count_units(NodeSet standbys) const {
+    if (has_node_units) return std::popcount(group & standbys & ~limited_nodes);
     return std::ranges::count_if(units,
                                  [&](NodeSet unit) { return (unit & standbys & ~limited_nodes) != 0; });
   }
@@ -53,6 +56,7 @@ ResolvedClause resolve_clause(const Clause& clause, std::span<const Member> memb
     resolved.units.push_back(is_per_site ? remaining & get_site_nodes(members[index].site, members)
                                          : make_node_set(index));
   }
+  resolved.has_node_units = std::cmp_equal(resolved.units.size(), std::popcount(resolved.group));
   if (clause.quantifier == Quantifier::kAll)
     resolved.required_count = std::max<std::size_t>(resolved.units.size(), 1);
   if (clause.quantifier == Quantifier::kMajority) resolved.required_count = resolved.units.size() / 2 + 1;
@@ -65,7 +69,7 @@ Lsn get_lsn_at_level(const AckedLsns& lsns, AckLevel level) {
   return level == AckLevel::kFlushed ? lsns.flushed_lsn : std::min(lsns.flushed_lsn, lsns.replayed_lsn);
 }
 
-// The one evaluator: returns the highest LSN at which an expression holds.
+// Returns the highest LSN at which an expression holds.
 class Evaluator {
  public:
   Evaluator(std::span<const Member> members, std::span<const ResolvedClause> clauses, NodeSet voters,
@@ -82,6 +86,18 @@ class Evaluator {
       result = is_and ? std::min(result, lsn) : std::max(result, lsn);
     }
     return result;
+  }
+
+  // Whether it would hold if the voters had acknowledged everything. The guard asks this for many sets.
+  bool can_hold(const Expression& expression) const {
+    if (expression.kind == Expression::Kind::kClause) {
+      const ResolvedClause& clause = clauses_[expression.clause_index];
+      return clause.count_units(voters_) >= clause.required_count;
+    }
+    const auto can_operand_hold = [&](const Expression& operand) { return can_hold(operand); };
+    return expression.kind == Expression::Kind::kAnd
+               ? std::ranges::all_of(expression.operands, can_operand_hold)
+               : std::ranges::any_of(expression.operands, can_operand_hold);
   }
 
   // Appends the clauses that keep `expression` from holding above `lsn`.
@@ -196,7 +212,7 @@ Rule Rule::limit_levels(std::span<const std::optional<AckLevel>> max_levels) con
 }
 
 bool Rule::is_satisfied(std::size_t primary_index, NodeSet standbys) const {
-  return compute_quorum_lsn(primary_index, standbys, kCompleteAcks) != Lsn{};
+  return formula_->make_evaluator(primary_index, standbys).can_hold(formula_->tree.root);
 }
 
 // The rule is monotone, so a commit set without a reporter exists exactly if the largest such set is one.

@@ -8,10 +8,8 @@
 
 namespace sitelog::consensus {
 
-Membership::Membership(Configuration configuration, rule::Rule normal_rule, rule::Rule effective_rule)
-    : configuration_(std::move(configuration)),
-      normal_rule_(std::move(normal_rule)),
-      effective_rule_(std::move(effective_rule)) {
+Membership::Membership(Configuration configuration, QuorumRules rules)
+    : configuration_(std::move(configuration)), rules_(std::move(rules)) {
   for (std::size_t index = 0; index < size(); ++index) indexes_.emplace((*this)[index].name, index);
 }
 
@@ -28,12 +26,12 @@ Result<Membership> Membership::parse(const Configuration& configuration) {
   }
   auto normal_rule = rule::Rule::parse(configuration.rule(), members);
   if (!normal_rule) return make_error("rule: {}", normal_rule.error().message);
-  if (configuration.site_loss_rule().empty()) return Membership(configuration, *normal_rule, *normal_rule);
+  if (configuration.site_loss_rule().empty()) return Membership(configuration, QuorumRules(*normal_rule));
 
   auto site_loss_rule = rule::Rule::parse(configuration.site_loss_rule(), members);
   if (!site_loss_rule) return make_error("site_loss_rule: {}", site_loss_rule.error().message);
-  return Membership(configuration, *normal_rule,
-                    configuration.is_site_loss_rule_active() ? *site_loss_rule : *normal_rule);
+  return Membership(configuration,
+                    QuorumRules(*normal_rule, *site_loss_rule, configuration.is_site_loss_rule_active()));
 }
 
 Membership Membership::load(const ClusterRecord& record) {

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "base/result.h"
+#include "consensus/quorum/quorum_rules.h"
 #include "consensus/record.pb.h"
 #include "rule/rule.h"
 
@@ -22,11 +23,12 @@ class Membership {
 
   const Configuration& get_configuration() const { return configuration_; }
   // The rule in force, which is the site-loss rule while that is active.
-  const rule::Rule& get_rule() const { return effective_rule_; }
-  const rule::Rule& get_normal_rule() const { return normal_rule_; }
+  const rule::Rule& get_rule() const { return rules_.get_rule(); }
+  const rule::Rule& get_normal_rule() const { return rules_.get_normal_rule(); }
+  const QuorumRules& get_quorum_rules() const { return rules_; }
 
-  std::size_t size() const { return normal_rule_.get_members().size(); }
-  const rule::Member& operator[](std::size_t index) const { return normal_rule_.get_members()[index]; }
+  std::size_t size() const { return rules_.get_members().size(); }
+  const rule::Member& operator[](std::size_t index) const { return rules_.get_members()[index]; }
   const Member& get_member(std::size_t index) const {
     return configuration_.members(static_cast<int>(index));
   }
@@ -47,12 +49,11 @@ class Membership {
   NameList get_names(rule::NodeSet nodes) const;
 
  private:
-  Membership(Configuration configuration, rule::Rule normal_rule, rule::Rule effective_rule);
+  Membership(Configuration configuration, QuorumRules rules);
 
   Configuration configuration_;
-  rule::Rule normal_rule_;
-  rule::Rule effective_rule_;
-  // The keys point into the members of `normal_rule_`, which its copies share.
+  QuorumRules rules_;
+  // The keys point into the members of `rules_`, which its copies share.
   std::unordered_map<std::string_view, std::size_t> indexes_;
 };
 

@@ -1,0 +1,87 @@
+#include "consensus/quorum/view_quorum.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/mutation.h"
+
+namespace sitelog::consensus {
+
+ViewQuorum::ViewQuorum(QuorumRules rules, const ViewRoles& roles) : rules_(std::move(rules)), roles_(roles) {}
+
+Result<ViewQuorum> ViewQuorum::parse(const QuorumRules& rules, const View& view) {
+  return parse_view_roles(view, rules.get_members()).map([&](const ViewRoles& roles) {
+    return ViewQuorum(rules, roles);
+  });
+}
+
+bool ViewQuorum::meets_rule(rule::NodeSet holders) const {
+  return rules_.get_rule().is_satisfied(roles_.primary_index, holders & roles_.voters);
+}
+
+bool ViewQuorum::is_commit_set(rule::NodeSet holders) const {
+  return meets_rule(holders) && !is_blocking(~holders);
+}
+
+// is_commit_set is monotone, so a commit set without any of `nodes` exists only if the largest such set is
+// one.
+bool ViewQuorum::intersects_every_commit_set(rule::NodeSet nodes) const {
+  return rule::contains(nodes, roles_.primary_index) || !is_commit_set(~nodes);
+}
+
+bool ViewQuorum::is_covered(rule::NodeSet nodes) const {
+  const rule::NodeSet site_nodes = rules_.expand_to_sites(nodes);
+  return rule::contains(site_nodes, roles_.primary_index) || !meets_rule(~site_nodes);
+}
+
+bool ViewQuorum::is_blocking(rule::NodeSet non_holders) const {
+  // Without the guard: the primary commits with one standby in each site, and those three fail. The others
+  // can meet the rule, but none of them can prove that it has that commit.
+  if (is_mutated("omit_guard")) return false;
+  non_holders &= roles_.successors;
+  constexpr std::uint64_t kFibonacciHashMultiplier = 0x9E37'79B9'7F4A'7C15;
+  CacheEntry& entry = cache_[non_holders * kFibonacciHashMultiplier >> (64 - kCacheIndexBitCount)];
+  if (entry.non_holders != non_holders) {
+    // Without the coverage: under `ANY 1 OF standbys`, every commit would wait for the remote site.
+    entry = {non_holders,
+             rules_.can_take_over(non_holders) && (is_covered(non_holders) || is_mutated("omit_coverage"))};
+  }
+  return entry.is_blocking;
+}
+
+Lsn ViewQuorum::compute_rule_lsn(rule::NodeSet counted_nodes,
+                                 std::span<const rule::AckedLsns> acked_lsns) const {
+  return rules_.get_rule().compute_quorum_lsn(roles_.primary_index, counted_nodes & roles_.voters,
+                                              acked_lsns);
+}
+
+Lsn ViewQuorum::compute_commit_lsn(rule::NodeSet counted_nodes,
+                                   std::span<const rule::AckedLsns> acked_lsns) const {
+  const Lsn rule_lsn = compute_rule_lsn(counted_nodes, acked_lsns);
+  // The successors that lack `rule_lsn`, each with its LSN.
+  std::array<std::pair<Lsn, rule::NodeSet>, rule::kMaxMemberCount> non_holders;
+  std::size_t non_holder_count = 0;
+  rule::NodeSet non_holder_set = 0;
+  for (rule::NodeSet nodes = roles_.successors; nodes != 0; nodes &= nodes - 1) {
+    const std::size_t index = std::countr_zero(nodes);
+    const bool acks_on_receive = rules_.get_members()[index].ack_level == AckLevel::kReceived;
+    const Lsn acked_lsn = acks_on_receive ? acked_lsns[index].received_lsn : acked_lsns[index].flushed_lsn;
+    const Lsn lsn = rule::contains(counted_nodes, index) ? acked_lsn : Lsn{};
+    if (lsn >= rule_lsn) continue;
+    non_holders[non_holder_count++] = {lsn, rule::make_node_set(index)};
+    non_holder_set |= rule::make_node_set(index);
+  }
+  // Without this, a recovery would rely on a guard that the commit did not apply.
+  if (!is_blocking(non_holder_set) || is_mutated("commit_without_guard")) return rule_lsn;
+
+  // In ascending order, the successor that completes a blocking set bounds the commit.
+  const std::span sorted_nodes = std::span(non_holders).first(non_holder_count);
+  std::ranges::sort(sorted_nodes);
+  for (rule::NodeSet prefix = 0; auto& [lsn, nodes] : sorted_nodes) nodes = prefix |= nodes;
+  return std::ranges::partition_point(sorted_nodes,
+                                      [&](const auto& entry) { return !is_blocking(entry.second); })
+      ->first;
+}
+
+}  // namespace sitelog::consensus

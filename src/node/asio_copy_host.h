@@ -3,11 +3,11 @@
 #include <asio/io_context.hpp>
 #include <asio/thread_pool.hpp>
 
-#include "replication/copy/copy_host.h"
+#include "copy/copy_host.h"
 
 namespace sitelog::node {
 
-// Runs the state machines of replication/copy on an io_context, and their jobs on threads of low priority.
+// Runs the state machines of copy/ on an io_context, and their jobs on threads of low priority.
 class AsioCopyHost final : public replication::CopyHost {
  public:
   using RequestSender = std::function<void(const std::string& peer, const replication::CopyRequest& request)>;

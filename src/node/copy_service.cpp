@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "consensus/record/record.h"
-#include "replication/copy/damaged_frames.h"
-#include "replication/copy/rebuild_directory.h"
+#include "copy/damaged_frames.h"
+#include "copy/rebuild_directory.h"
 
 namespace sitelog::node {
 

@@ -3,16 +3,16 @@
 #include <optional>
 
 #include "consensus/replica/replica.h"
+#include "copy/copy_server.h"
+#include "copy/log_repairer.h"
 #include "node/storage/node_storage.h"
-#include "replication/copy/copy_server.h"
-#include "replication/copy/log_repairer.h"
 
 namespace sitelog::node {
 
 // Takes time linear in the number of epochs.
 replication::HistoryId make_history_id(const consensus::ClusterRecord& record);
 
-// Connects the rebuild, the repair and the server of replication/copy to a node's Replica. Starts no threads,
+// Connects the rebuild, the repair and the server of copy/ to a node's Replica. Starts no threads,
 // so the simulator runs it too.
 class CopyService {
  public:

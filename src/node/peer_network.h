@@ -9,9 +9,9 @@
 #include "base/timing.h"
 #include "config/config.h"
 #include "consensus/messages.pb.h"
+#include "copy/copy_client.h"
 #include "log/frame.h"
 #include "net/transport/transport.h"
-#include "replication/copy/copy_client.h"
 #include "replication/engine.h"
 
 namespace sitelog::node {

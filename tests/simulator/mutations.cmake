@@ -159,19 +159,19 @@ add_progress_mutation(activate_after_last_report slow_fence_save_test src/consen
   "context.peers.get_reachability_timeout() / 2" "Duration{}")
 add_progress_mutation(ignore_disk_probe hung_disk_test src/consensus/replica/replica.cpp
   "storage_stalls_.update(storage_, now)" "storage_stalls_.update(storage_, now), record_disk_probe(now, std::nullopt)")
-add_progress_mutation(wait_for_idle_relay rebuild_relay_test src/replication/copy/holder_set.cpp
+add_progress_mutation(wait_for_idle_relay rebuild_relay_test src/copy/holder_set.cpp
   "has_progress || !source.offer.value().is_forwarding()" "true")
 add_progress_mutation(repeat_large_record large_record_test src/consensus/recovery/monitor.cpp
   "!record_limiter_.acquire_send(" "false && !record_limiter_.acquire_send(")
 add_progress_mutation(ignore_relayed_refusal hidden_primary_test src/consensus/recovery/failure_detector.cpp
   "status.has_primary_write_refusal()" "false")
-add_directed_mutation(copy_zeros_for_damage damaged_log_test src/replication/copy/damaged_frames.cpp
+add_directed_mutation(copy_zeros_for_damage damaged_log_test src/copy/damaged_frames.cpp
   "return std::string(bytes.get_view())" "return std::string(bytes.size(), char{})")
-add_directed_mutation(replace_own_damaged_frame damaged_log_test src/replication/copy/damaged_frames.cpp
+add_directed_mutation(replace_own_damaged_frame damaged_log_test src/copy/damaged_frames.cpp
   "if (!is_same_damage)" "if (false && !is_same_damage)")
-add_directed_mutation(forget_log_damage damaged_log_test src/replication/copy/log_repairer.cpp
+add_directed_mutation(forget_log_damage damaged_log_test src/copy/log_repairer.cpp
   "if (!segment) continue" "if (true || !segment) continue")
-add_progress_mutation(keep_lost_source damaged_log_test src/replication/copy/copier.cpp
+add_progress_mutation(keep_lost_source damaged_log_test src/copy/copier.cpp
   " || failure_detector_.has_log_failure(get_time())" " ")
 add_progress_mutation(unfreeze_for_empty_standby catch_up_freeze_test src/consensus/replica/amendment_author.cpp
   "standbys_.get_behind_since_start()" "0UL")

@@ -1,7 +1,7 @@
 #include "simulator/simulated_copy_host.h"
 
 #include "base/check.h"
-#include "replication/copy/rebuild_directory.h"
+#include "copy/rebuild_directory.h"
 
 namespace sitelog::simulator {
 namespace {

@@ -7,10 +7,10 @@
 
 #include "base/system.h"
 #include "base/text.h"
+#include "copy/rebuild_directory.h"
 #include "node/storage/identity_file.h"
 #include "node/storage/state_file.h"
 #include "node/storage/store_deletion_check.h"
-#include "replication/copy/rebuild_directory.h"
 #include "store/rocksdb/store_verification.h"
 
 namespace sitelog::node {

@@ -8,12 +8,12 @@
 #include <string>
 
 #include "config/config.h"
+#include "copy/copy_host.h"
 #include "node/storage/directory_lock.h"
 #include "node/storage/node_storage.h"
 #include "node/storage/read_error_tracker.h"
 #include "node/storage/storage_options.h"
 #include "node/storage/volume_file_system.h"
-#include "replication/copy/copy_host.h"
 #include "store/rocksdb/rocksdb_storage.h"
 
 namespace sitelog::node {

@@ -5,8 +5,8 @@
 
 #include "base/system.h"
 #include "config/free_space.h"
+#include "copy/rebuild_directory.h"
 #include "node/storage/log_retention.h"
-#include "replication/copy/rebuild_directory.h"
 #include "store/rocksdb/memory_plan.h"
 
 namespace sitelog::node {

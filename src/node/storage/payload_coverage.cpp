@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "replication/copy/copy_check.h"
+#include "copy/copy_check.h"
 
 namespace sitelog::node {
 

@@ -2,8 +2,8 @@
 // segments cannot tell a deleted file from a trimmed one; these ranges can. See journal/complete-copies.md.
 #pragma once
 
+#include "copy/lsn_ranges.h"
 #include "log/log.h"
-#include "replication/copy/lsn_ranges.h"
 
 namespace sitelog::node {
 

@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <set>
 
+#include "copy/lsn_ranges.h"
 #include "env/file_system.h"
-#include "replication/copy/lsn_ranges.h"
 #include "store/model/storage.h"
 
 namespace sitelog::node {

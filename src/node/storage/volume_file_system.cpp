@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/system.h"
-#include "replication/copy/rebuild_directory.h"
+#include "copy/rebuild_directory.h"
 
 namespace sitelog::node {
 namespace {

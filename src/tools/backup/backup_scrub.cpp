@@ -7,7 +7,7 @@
 #include <optional>
 #include <set>
 
-#include "replication/copy/copy_check.h"
+#include "copy/copy_check.h"
 #include "tools/backup/file_inspection.h"
 
 namespace sitelog::admin {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "replication/copy/copy_check.h"
+#include "copy/copy_check.h"
 #include "tools/backup/file_inspection.h"
 
 namespace sitelog::admin {

@@ -4,8 +4,8 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include "copy/file_verifier.h"
 #include "log/segment_file.h"
-#include "replication/copy/file_verifier.h"
 #include "store/rocksdb/file_verification.h"
 
 namespace sitelog::admin {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "admin/cluster_client.h"
-#include "replication/copy/copier.h"
+#include "copy/copier.h"
 
 namespace sitelog::admin {
 

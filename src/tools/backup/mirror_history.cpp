@@ -1,7 +1,7 @@
 #include "tools/backup/mirror_history.h"
 
 #include "consensus/record/record.h"
-#include "replication/copy/copy_directory.h"
+#include "copy/copy_directory.h"
 
 namespace sitelog::admin {
 namespace {

@@ -1,12 +1,12 @@
 #include <future>
 
 #include "base/encoding.h"
+#include "copy/damage_markers.h"
+#include "copy/damaged_frames.h"
+#include "copy/log_repairer.h"
 #include "node/repair/log_scrubber.h"
-#include "replication/copy/damage_markers.h"
-#include "replication/copy/damaged_frames.h"
-#include "replication/copy/log_repairer.h"
+#include "unit/copy/fake_copy_host.h"
 #include "unit/log/log_fixture.h"
-#include "unit/replication/fake_copy_host.h"
 
 namespace sitelog::node {
 namespace {

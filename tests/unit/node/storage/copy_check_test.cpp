@@ -1,4 +1,4 @@
-#include "replication/copy/copy_check.h"
+#include "copy/copy_check.h"
 
 #include <gmock/gmock.h>
 

@@ -1,0 +1,48 @@
+#include "copy/copy_check.h"
+
+#include "copy/lsn_ranges.h"
+#include "log/segment_file.h"
+
+namespace sitelog::replication {
+
+Result<store::StorageState> check_store_copy(const CopyDisk& disk,
+                                             const std::filesystem::path& store_directory,
+                                             Position expected_position) {
+  Result<store::StorageState> state = disk.inspect_store(store_directory);
+  if (!state || state->position == expected_position) return state;
+  return make_error(ErrorCode::kCorruption, "the store in {} opens at position {}, expected {}",
+                    store_directory.native(), format_position(state->position),
+                    format_position(expected_position));
+}
+
+Result<> check_copy(const CopyDisk& disk, const std::filesystem::path& directory,
+                    Position expected_position) {
+  const auto state = check_store_copy(disk, directory / "store", expected_position);
+  SITELOG_RETURN_IF_ERROR(state);
+  const auto names = log::list_segment_names(disk.file_system, directory / "log");
+  SITELOG_RETURN_IF_ERROR(names);
+  LsnRanges segments;
+  Lsn end_lsn;
+  for (const log::SegmentName& name : *names) {
+    const auto status = disk.file_system.get_file_status(directory / "log" / log::format_segment_name(name));
+    SITELOG_RETURN_IF_ERROR(status);
+    end_lsn = name.start_lsn + status->byte_count;  // A copied segment has no preallocated space.
+    if (name.start_lsn < end_lsn) segments.push_back({name.start_lsn, end_lsn});
+  }
+  if (const LsnRanges gaps = subtract_ranges(state->log_payload_ranges, segments); !gaps.empty())
+    return tl::unexpected(make_missing_payload_error(gaps.front()));
+  if (end_lsn < expected_position.lsn ||
+      !subtract_ranges({{expected_position.lsn, end_lsn}}, segments).empty()) {
+    return make_error(ErrorCode::kCorruption,
+                      "the log in {} is not contiguous from lsn={} to its end at lsn={}", directory.native(),
+                      expected_position.lsn, end_lsn);
+  }
+  return {};
+}
+
+Error make_missing_payload_error(store::LsnRange gap) {
+  return {fmt::format("a segment with payloads between LSN {} and LSN {} is missing", gap.begin, gap.end),
+          ErrorCode::kCorruption};
+}
+
+}  // namespace sitelog::replication

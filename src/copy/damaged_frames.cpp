@@ -1,0 +1,196 @@
+#include "copy/damaged_frames.h"
+
+#include <algorithm>
+
+#include "base/encoding.h"
+#include "copy/file_writer.h"
+#include "log/segment_file.h"
+
+namespace sitelog::replication {
+namespace {
+
+using std::filesystem::path;
+
+constexpr const char* kDamagedExtension = ".damaged";
+constexpr std::size_t kBatchBytes = 256 * kKiB;
+
+std::string format_file_name(store::LsnRange range) {
+  return log::format_segment_name({range.begin, range.end}) + kDamagedExtension;
+}
+
+std::optional<store::LsnRange> parse_file_name(const path& name) {
+  const auto segment_name = log::parse_segment_name(name.stem().native());
+  if (name.extension() != kDamagedExtension || !segment_name || !segment_name->end_lsn) return std::nullopt;
+  return store::LsnRange{segment_name->start_lsn, *segment_name->end_lsn};
+}
+
+// Each block is a read of its own, so that a bad sector hides no other block.
+std::string read_unverified_bytes(const log::Log& log, const log::SegmentInfo& segment, Lsn lsn,
+                                  std::size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  for (std::size_t index = 0; index < byte_count;) {
+    const std::size_t part_bytes = std::min<std::size_t>(
+        byte_count - index, env::kBlockBytes - (lsn + index - segment.start_lsn) % env::kBlockBytes);
+    if (const auto part = log.read_stored_range(lsn + index, part_bytes))
+      part->get_view().copy(&bytes[index], part_bytes);
+    index += part_bytes;
+  }
+  return bytes;
+}
+
+// Returns the end of the frame at `frame_lsn`, or the next valid header if its own is invalid.
+Lsn find_frame_end(const log::Log& log, const log::SegmentInfo& segment, Lsn frame_lsn, Lsn end_lsn) {
+  for (Lsn lsn = frame_lsn; lsn < end_lsn; lsn = lsn + env::kBlockBytes) {
+    const std::string bytes = read_unverified_bytes(
+        log, segment, lsn, std::min<std::size_t>(end_lsn - lsn, env::kBlockBytes + log::kFramePrefixBytes));
+    for (std::size_t index = 0; index + log::kFramePrefixBytes <= bytes.size(); ++index) {
+      if (bytes[index] == '\0') continue;  // A missing segment has millions of these.
+      const auto extent = log::parse_frame_extent(std::string_view(bytes).substr(index));
+      if (!extent || extent->lsn != lsn + index) continue;
+      return extent->lsn == frame_lsn ? std::min(end_lsn, frame_lsn + extent->byte_count) : extent->lsn;
+    }
+  }
+  return end_lsn;
+}
+
+// Returns nullopt if the frames of `range` are intact or trimmed.
+std::optional<Lsn> find_damaged_frame(const log::Log& log, store::LsnRange range) {
+  for (Lsn lsn = range.begin; lsn < range.end;) {
+    const std::optional<log::SegmentInfo> segment = log.find_segment_from(lsn);
+    if (!segment || segment->start_lsn >= range.end || segment->end_lsn <= lsn) break;
+    lsn = std::max(lsn, segment->start_lsn);
+    const Result<Lsn> verified_lsn = log.verify_frames(lsn, kBatchBytes);
+    if (!verified_lsn) return lsn;
+    lsn = *verified_lsn;
+  }
+  return std::nullopt;
+}
+
+// `read_part` takes an LSN and a byte count.
+Result<> write_range(env::FileSystem& file_system, const path& file_path, store::LsnRange range,
+                     const std::function<Result<std::string>(Lsn, std::size_t)>& read_part) {
+  const auto file = file_system.open_file(file_path, env::OpenMode::kCreate, env::Caching::kBuffered);
+  SITELOG_RETURN_IF_ERROR(file);
+  for (Lsn lsn = range.begin; lsn < range.end; lsn = lsn + kBatchBytes) {
+    SITELOG_RETURN_IF_ERROR(
+        read_part(lsn, std::min<std::size_t>(kBatchBytes, range.end - lsn)).and_then([&](const auto& bytes) {
+          return (*file)->write(lsn - range.begin, bytes);
+        }));
+  }
+  (*file)->sync();
+  return {};
+}
+
+// `read_prefix` takes an LSN and a byte count, and may return fewer bytes.
+Result<std::uint64_t> compute_range_checksum(
+    store::LsnRange range, const std::function<Result<SharedBytes>(Lsn, std::size_t)>& read_prefix) {
+  std::uint64_t checksum = 0;
+  for (Lsn lsn = range.begin; lsn < range.end; lsn = lsn + kBatchBytes) {
+    const std::size_t byte_count = std::min<std::size_t>(kBatchBytes, range.end - lsn);
+    std::string batch;
+    while (batch.size() < byte_count) {
+      const Result<SharedBytes> bytes = read_prefix(lsn + batch.size(), byte_count - batch.size());
+      SITELOG_RETURN_IF_ERROR(bytes);
+      if (bytes->empty()) return make_error("the data ends at lsn={}", lsn + batch.size());
+      batch += bytes->get_view();
+    }
+    checksum = compute_checksum(batch, checksum);
+  }
+  return checksum;
+}
+
+}  // namespace
+
+Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log::Log& log, Lsn first_lsn,
+                                        Lsn end_lsn, const path& output_directory) {
+  const log::SegmentInfo segment = log.find_segment(first_lsn).value_or(log::SegmentInfo{});
+  end_lsn = std::min(end_lsn, segment.end_lsn);
+  LsnRanges ranges;
+  while (const auto lsn = find_damaged_frame(log, {ranges.empty() ? first_lsn : ranges.back().end, end_lsn}))
+    ranges.push_back({*lsn, find_frame_end(log, segment, *lsn, end_lsn)});
+  ranges = merge_ranges(ranges);
+  for (const store::LsnRange range : ranges) {
+    SITELOG_RETURN_IF_ERROR(write_range(file_system, output_directory / format_file_name(range), range,
+                                        [&](Lsn lsn, std::size_t byte_count) {
+                                          return read_unverified_bytes(log, segment, lsn, byte_count);
+                                        }));
+  }
+  return ranges;
+}
+
+Result<std::uint64_t> compute_damaged_file_checksum(env::FileSystem& file_system, const path& file_path) {
+  const std::optional<store::LsnRange> range = parse_file_name(file_path);
+  if (!range) return 0;
+  const auto file = file_system.open_file(file_path, env::OpenMode::kRead, env::Caching::kBuffered);
+  SITELOG_RETURN_IF_ERROR(file);
+  return compute_range_checksum(*range, [&, start_lsn = range->begin](Lsn lsn, std::size_t byte_count) {
+    return (*file)->read(lsn - start_lsn, byte_count);
+  });
+}
+
+// An unreadable block equals nothing, because the error may end.
+Result<> check_damaged_frames(const CheckpointManifest& manifest, const log::Log* old_log, Lsn min_lsn) {
+  for (const CheckpointFile& file : manifest.files()) {
+    const std::optional<store::LsnRange> range = parse_file_name(file.path());
+    if (!range || range->begin + 1 >= min_lsn) continue;
+    const bool is_same_damage =
+        old_log != nullptr && compute_range_checksum(*range, std::bind_front(&log::Log::read_stored_range,
+                                                                             old_log)) == file.checksum();
+    if (!is_same_damage) {
+      return make_error(
+          ErrorCode::kCorruption,
+          "its log is damaged from lsn={} to lsn={}, where this node's data differs and may have the "
+          "last intact copy of a payload",
+          range->begin, range->end);
+    }
+  }
+  return {};
+}
+
+LsnRanges list_damaged_frames(const CheckpointManifest& manifest) {
+  LsnRanges ranges;
+  for (const CheckpointFile& file : manifest.files()) {
+    if (const auto range = parse_file_name(file.path())) ranges.push_back(*range);
+  }
+  std::ranges::sort(ranges, {}, &store::LsnRange::begin);
+  return ranges;
+}
+
+// The bytes are copied, because `store/` and `log/` can be on different volumes.
+Result<> import_damaged_frames(env::FileSystem& file_system, const CopyDirectory& copy) {
+  for (const store::LsnRange range : list_damaged_frames(copy.get_manifest())) {
+    const auto file = file_system.open_file(copy.path / "store" / format_file_name(range),
+                                            env::OpenMode::kRead, env::Caching::kBuffered);
+    SITELOG_RETURN_IF_ERROR(file);
+    const auto read_part = [&](Lsn lsn, std::size_t byte_count) {
+      return (*file)->read(lsn - range.begin, byte_count).map([](const SharedBytes& bytes) {
+        return std::string(bytes.get_view());
+      });
+    };
+    for (const store::LsnRange part : subtract_ranges({range}, copy.segments)) {
+      const path segment_path = copy.get_segment_path(part);
+      const path partial_path = segment_path.native() + kPartialExtension;
+      SITELOG_RETURN_IF_ERROR(write_range(file_system, partial_path, part, read_part));
+      SITELOG_RETURN_IF_ERROR(file_system.rename_file(partial_path, segment_path));
+    }
+  }
+  return {};
+}
+
+Result<> report_damaged_frames(env::FileSystem& file_system, const log::Log& log,
+                               const path& store_directory) {
+  const auto names = file_system.list_directory(store_directory);
+  SITELOG_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    const std::optional<store::LsnRange> range = parse_file_name(name);
+    if (!range) continue;
+    if (const std::optional<Lsn> lsn = find_damaged_frame(log, *range)) {
+      log.report_damage(*lsn);
+    } else {
+      SITELOG_RETURN_IF_ERROR(file_system.remove_file(store_directory / name));
+    }
+  }
+  return {};
+}
+
+}  // namespace sitelog::replication

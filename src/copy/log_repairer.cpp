@@ -1,0 +1,215 @@
+#include "copy/log_repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/timing.h"
+#include "copy/damage_markers.h"
+
+namespace sitelog::replication {
+namespace {
+
+constexpr std::size_t kReadBytes = 256 * kKiB;
+constexpr std::size_t kSegmentsPerVerification = 4;  // A repair and a shutdown wait for that job.
+constexpr std::uint64_t kFailuresPerVerification = 10;
+constexpr std::uint64_t kUnrepairableFailureCount = 3;
+constexpr Duration kFetchTimeout = 60s;
+constexpr Duration kRetryDelay = 1s;
+
+}  // namespace
+
+LogRepairer::LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const Context& context,
+                         env::FileSystem& file_system, std::filesystem::path marker_directory)
+    : host_(host),
+      engine_(engine),
+      log_(log),
+      context_(context),
+      file_system_(file_system),
+      marker_directory_(std::move(marker_directory)),
+      saved_lsns_(get_or_throw(list_damage_markers(file_system, marker_directory_, log.list_segments()))) {
+  create_spare_damage_marker(file_system_, marker_directory_);
+  // A rebuild or a reset may have replaced the log, and so its segment boundaries.
+  for (const Lsn lsn : saved_lsns_) {
+    const std::optional<log::SegmentInfo> segment = log_.find_segment(lsn);
+    if (!segment) continue;
+    damages_[segment->start_lsn] = {segment->start_lsn, "it was reported before the restart"};
+    reported_lsns_.insert(segment->start_lsn);
+  }
+}
+
+std::optional<LogRepairer::Damage> LogRepairer::find_damage(Lsn from_lsn) const {
+  const Lsn end_lsn = log_.find_segment(from_lsn).value_or(log::SegmentInfo{}).end_lsn;
+  for (Lsn lsn = from_lsn; lsn < end_lsn;) {
+    const Result<Lsn> verified_lsn = log_.verify_frames(lsn, kReadBytes);
+    if (!verified_lsn) {
+      if (!log_.find_segment(lsn)) break;
+      return Damage{lsn, verified_lsn.error().message};
+    }
+    lsn = *verified_lsn;
+  }
+  return std::nullopt;
+}
+
+std::vector<Lsn> LogRepairer::list_unrepairable_lsns(Lsn end_lsn) const {
+  std::vector<Lsn> lsns;
+  for (const auto& [start_lsn, damage] : damages_) {
+    if (damage.failure_count >= kUnrepairableFailureCount && damage.lsn < end_lsn) lsns.push_back(damage.lsn);
+  }
+  return lsns;
+}
+
+void LogRepairer::handle_tick() {
+  if (!is_saving_) {
+    for (const Lsn start_lsn : log_.take_damage_reports()) {
+      if (!damages_.contains(start_lsn)) reported_lsns_.insert(start_lsn);
+    }
+    save_markers();
+  }
+  if (fetch_) return receive_frames();
+  start_next_step();
+}
+
+// Reports are saved too, because a fetch can delay their verification until the scrubber has moved on.
+void LogRepairer::save_markers() {
+  std::set<Lsn> start_lsns = reported_lsns_;
+  start_lsns.insert(verifying_lsns_.begin(), verifying_lsns_.end());
+  for (const auto& [start_lsn, damage] : damages_) start_lsns.insert(start_lsn);
+  is_saving_ = start_lsns != saved_lsns_ || (save_retry_time_ && *save_retry_time_ <= host_.get_time());
+  if (!is_saving_) return;
+  saved_lsns_ = start_lsns;
+  host_.run_job(
+      [this, start_lsns] { return save_damage_markers(file_system_, marker_directory_, start_lsns); },
+      [this](const Result<>& result) {
+        if (!result && !save_retry_time_)
+          spdlog::error("cannot record the damage of the log yet: {}", result.error().message);
+        save_retry_time_ = result ? std::nullopt : std::optional(host_.get_time() + kRetryDelay);
+        is_saving_ = false;
+        start_next_step();
+      });
+}
+
+// A verification waits for the save, so that the node never shows damage that a crash would make it forget.
+void LogRepairer::start_next_step() {
+  if (is_busy_ || is_saving_) return;
+  if (!reported_lsns_.empty()) return confirm_reports();
+  start_repair();
+}
+
+void LogRepairer::start_repair() {
+  const auto get_repair_time = [this](const auto& entry) {  // A marker's segment is verified first.
+    return reported_lsns_.contains(entry.first) ? TimePoint::max() : entry.second.retry_time;
+  };
+  const auto next = std::ranges::min_element(damages_, {}, get_repair_time);
+  is_busy_ = next != damages_.end() && get_repair_time(*next) <= host_.get_time();
+  if (!is_busy_) return;
+  const Lsn lsn = next->second.lsn;
+  const Lsn end_lsn =
+      std::min(log_.find_segment(lsn).value_or(log::SegmentInfo{}).end_lsn, context_.commit_lsn);
+  if (lsn >= end_lsn) return handle_failure(next->first, "it is not known to be committed");
+  fetch_ = Fetch{.start_lsn = next->first,
+                 .target_lsn = std::min(end_lsn, lsn + kReadBytes + env::kBlockBytes),
+                 .max_lsn = end_lsn,
+                 .receiver = std::make_unique<Receiver>(engine_, make_object(context_.history_id),
+                                                        lsn.get_offset(), [this] { receive_frames(); }),
+                 .assembler = FrameAssembler(lsn),
+                 .deadline = host_.get_time() + kFetchTimeout};
+  fetch_->receiver->set_sources(context_.sources);
+  receive_frames();
+}
+
+void LogRepairer::confirm_reports() {
+  is_busy_ = true;
+  while (!reported_lsns_.empty() && verifying_lsns_.size() < kSegmentsPerVerification)
+    verifying_lsns_.insert(reported_lsns_.extract(reported_lsns_.begin()));
+  const auto find_damages = [this, lsns = verifying_lsns_] {
+    DamageMap damages;
+    for (const Lsn start_lsn : lsns) {
+      if (std::optional<Damage> damage = find_damage(start_lsn))
+        damages.emplace(start_lsn, std::move(*damage));
+    }
+    return damages;
+  };
+  host_.run_job(find_damages, [this](DamageMap damages) {
+    for (const auto& [start_lsn, damage] : damages)
+      spdlog::error("the log is damaged at lsn={}: {}", damage.lsn, damage.description);
+    for (const Lsn start_lsn : std::exchange(verifying_lsns_, {})) damages_.erase(start_lsn);
+    damages_.merge(damages);
+    start_repair();
+  });
+}
+
+void LogRepairer::receive_frames() {
+  auto& [start_lsn, target_lsn, max_lsn, receiver, assembler, frames, deadline] = fetch_.value();
+  for (SharedBytes bytes = receiver->take_bytes(); !bytes.empty(); bytes = receiver->take_bytes())
+    assembler.append_bytes(bytes);
+  while (assembler.get_lsn() < target_lsn) {
+    const Lsn lsn = assembler.get_lsn();
+    const Result<std::optional<log::Frame>> frame = assembler.take_frame();
+    if (frame && !*frame) break;
+    // An epoch and an LSN identify a frame, because one process wrote all the log of an epoch.
+    if (frame && (*frame)->get_epoch() == context_.get_epoch_at(lsn)) {
+      // The failed read covered kReadBytes or the first frame, and an unreadable block is only replaced
+      // whole.
+      if (frames.empty())
+        target_lsn = std::clamp((*frame)->get_end_lsn() + env::kBlockBytes, target_lsn, max_lsn);
+      frames.push_back(**frame);
+    } else {
+      assembler = FrameAssembler(lsn);
+      receiver->report_damage(lsn.get_offset());
+    }
+  }
+  if (assembler.get_lsn() < target_lsn && !receiver->have_all_holders_failed() &&
+      host_.get_time() < deadline) {
+    const std::uint64_t end_offset = std::max(target_lsn, assembler.get_required_lsn()).get_offset();
+    return receiver->set_limits(end_offset, end_offset);
+  }
+  if (frames.empty()) {
+    handle_failure(start_lsn, "no reachable member has an intact copy of it");
+  } else {
+    write_frames(start_lsn, frames);
+  }
+  fetch_.reset();
+}
+
+void LogRepairer::write_frames(Lsn start_lsn, const std::vector<log::Frame>& frames) {
+  const Lsn lsn = frames.front().get_lsn();
+  host_.run_job(
+      [this, frames, lsn] { return log_.repair_frames(frames).map([&] { return find_damage(lsn); }); },
+      [=, this, end_lsn = frames.back().get_end_lsn()](Result<std::optional<Damage>> remainder) {
+        if (!remainder) return handle_failure(start_lsn, remainder.error().message);
+        if (*remainder && (*remainder)->lsn == lsn)
+          return handle_failure(start_lsn, "the disk did not keep the repair");
+        spdlog::info("repaired the log from lsn={} to lsn={}", lsn, end_lsn);
+        if (*remainder) {
+          damages_[start_lsn] = std::move(**remainder);
+        } else {
+          damages_.erase(start_lsn);
+          ++repaired_segment_count_;
+          log_.report_damage(start_lsn);  // Its reports were ignored during the repair.
+        }
+        start_repair();
+      });
+}
+
+// Trimming, or a truncation of uncommitted log, can have removed the damaged frame.
+void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason) {
+  const Damage damage = damages_.at(start_lsn);
+  const auto verify_again = [this, start_lsn, damage] {
+    const bool is_due =
+        damage.failure_count % kFailuresPerVerification == 0 || !log_.find_segment(damage.lsn);
+    return is_due ? find_damage(start_lsn) : damage;
+  };
+  host_.run_job(verify_again, [=, this](const std::optional<Damage>& current) {
+    is_busy_ = false;
+    damages_.erase(start_lsn);
+    if (!current) return;
+    if (damage.repair_error != reason)
+      spdlog::error("cannot repair the log at lsn={} yet: {}", current->lsn, reason);
+    damages_[start_lsn] = {current->lsn, current->description, reason, damage.failure_count + 1,
+                           host_.get_time() + kRetryDelay};
+  });
+}
+
+}  // namespace sitelog::replication

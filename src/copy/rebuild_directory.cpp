@@ -1,0 +1,81 @@
+#include "copy/rebuild_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include "copy/copy_check.h"
+#include "copy/copy_directory.h"
+#include "log/segment_file.h"
+
+namespace sitelog::replication {
+namespace {
+
+using std::filesystem::path;
+
+constexpr std::string_view kCommittedName = "rebuilt";
+constexpr std::string_view kDiscardedName = "rebuild-discarded";
+
+// Does nothing if `old_path` does not exist.
+Result<> move_directory(env::FileSystem& file_system, const path& old_path, const path& new_path) {
+  if (Result<> renamed = file_system.rename_directory(old_path, new_path); !renamed)
+    return renamed.error().code == ErrorCode::kNotFound ? Result<>{} : renamed;
+  SITELOG_RETURN_IF_ERROR(file_system.sync_directory(new_path.parent_path()));
+  return file_system.sync_directory(old_path.parent_path());
+}
+
+}  // namespace
+
+bool commit_rebuild(env::FileSystem& file_system, const path& data_directory) {
+  if (!file_system.rename_directory(data_directory / kRebuildName, data_directory / kCommittedName))
+    return false;
+  get_or_throw(file_system.sync_directory(data_directory));
+  return true;
+}
+
+bool discard_rebuild(env::FileSystem& file_system, const path& data_directory) {
+  return move_directory(file_system, data_directory / kRebuildName, data_directory / kDiscardedName)
+      .has_value();
+}
+
+void remove_discarded_data(env::FileSystem& file_system, const path& data_directory) {
+  for (const std::string_view name : {kDiscardedName, kReplacedName}) {
+    if (const Result<> removed = file_system.remove_directory(data_directory / name); !removed)
+      spdlog::warn("{}", removed.error().message);
+  }
+}
+
+Result<Lsn> install_rebuilt_data(const CopyDisk& disk, const path& data_directory) {
+  env::FileSystem& file_system = disk.file_system;
+  const path committed_path = data_directory / kCommittedName;
+  const path replaced_path = data_directory / kReplacedName;
+  if (const Result<bool> exists = file_system.has_file(committed_path); exists != true)
+    return exists.map([](bool) { return Lsn{}; });
+  if (file_system.has_file(committed_path / "store") == true &&
+      file_system.has_file(data_directory / "store") == true) {
+    const Result<> checked =
+        read_progress(file_system, committed_path).and_then([&](const CopyProgress& progress) {
+          return check_copy(disk, committed_path, get_position(progress.manifest()));
+        });
+    if (!checked) {
+      spdlog::error("keeping the old data, because the rebuilt copy is unusable: {}",
+                    checked.error().message);
+      return move_directory(file_system, committed_path, data_directory / kRebuildName).map([] {
+        return Lsn{};
+      });
+    }
+    SITELOG_RETURN_IF_ERROR(file_system.remove_directory(replaced_path));
+  }
+  SITELOG_RETURN_IF_ERROR(file_system.create_directory(replaced_path));
+  for (const char* name : {"store", "log"}) {
+    const Result<bool> is_pending = file_system.has_file(committed_path / name);
+    SITELOG_RETURN_IF_ERROR(is_pending);
+    if (!*is_pending) continue;
+    SITELOG_RETURN_IF_ERROR(move_directory(file_system, data_directory / name, replaced_path / name));
+    SITELOG_RETURN_IF_ERROR(move_directory(file_system, committed_path / name, data_directory / name));
+  }
+  SITELOG_RETURN_IF_ERROR(file_system.remove_directory(committed_path));
+  SITELOG_RETURN_IF_ERROR(file_system.sync_directory(data_directory));
+  const auto names = log::list_segment_names(file_system, data_directory / "log");
+  return names && !names->empty() ? names->back().start_lsn : Lsn{};
+}
+
+}  // namespace sitelog::replication

@@ -31,6 +31,8 @@ struct FrameHeader {
   std::int64_t unix_time_us = 0;
   Lsn commit_lsn;
   AckedLsns acked_lsns;  // By member index; at most kMaxMemberCount.
+  // Of the history's entry for `epoch`. 0 in the frames of releases before 0.4.0.
+  std::uint64_t claim_id = 0;
   bool operator==(const FrameHeader&) const = default;
 };
 
@@ -74,6 +76,7 @@ class Frame {
   };
 
   Epoch get_epoch() const;
+  std::uint64_t get_claim_id() const;
   Lsn get_lsn() const { return lsn_; }
   Lsn get_end_lsn() const { return lsn_ + bytes_.size(); }
   Lsn get_commit_lsn() const;

@@ -178,7 +178,8 @@ Result<Frame> Log::State::find_stored_frame(Lsn lsn) {
 }
 
 Result<std::unique_ptr<Log>> Log::open(env::FileSystem& file_system, const std::filesystem::path& directory,
-                                       const LogOptions& options, Lsn scan_from_lsn) {
+                                       const LogOptions& options, std::optional<Lsn> applied_lsn) {
+  const Lsn scan_from_lsn = applied_lsn.value_or(Lsn{});
   SITELOG_RETURN_IF_ERROR(validate_options(options));
   SITELOG_RETURN_IF_ERROR(file_system.create_directory(directory));
   LossRecord loss_record(file_system, directory);

@@ -17,9 +17,17 @@
 namespace sitelog::log {
 
 // Starts no threads and reads no clocks: LogWriter, or a simulator, calls flush and prepare_segment.
-// One owner thread calls append and truncate. All other functions are thread-safe.
+// One owner thread calls append, truncate and the functions that change the maximum end LSN. All other
+// functions are thread-safe.
 //
-// Invariant: start LSN <= flushed LSN <= end LSN, and each is a frame boundary.
+// The end LSN is the node's verified LSN: the frames from `scan_from_lsn` up to it are intact. From the
+// maximum end LSN on, this log has never reported a frame as flushed. The bytes in between are the faulty
+// range. Appending repairs that range in place, and the range ends when the end LSN reaches its end.
+//
+// Invariants:
+// - start LSN <= flushed LSN <= end LSN <= maximum end LSN. All but the last are frame boundaries.
+// - Only truncate and lower_max_end_lsn give up a byte of the faulty range.
+// - The maximum end LSN is durable before a repair overwrites the evidence for it.
 class Log {
  public:
   // Blocks trim for as long as a copy exists. May outlive the log.
@@ -27,16 +35,20 @@ class Log {
   // Returns true to keep the segment [start_lsn, end_lsn).
   using KeepPredicate = std::function<bool(Lsn start_lsn, Lsn end_lsn)>;
 
-  // Creates or recovers the log in `directory`. Verifies it from the segment that holds the byte before
-  // `scan_from_lsn`, drops everything after the first invalid frame, and makes the rest durable. It then
-  // appends the frames of fetched_tail.h.
+  using FramePredicate = std::function<bool(const Frame& frame)>;
+
+  // Creates or opens the log in `directory`, and changes no byte of a segment. Damage and unreadable blocks
+  // are no errors: they end the verified log, and start the faulty range.
   //
-  // `directory` may hold synced copies of a peer's segments under their original names, the last one cut
-  // at any frame boundary. `file_system` must outlive the log. A log that was trimmed beyond
-  // `scan_from_lsn` is clean: compare get_start_lsn().
+  // `scan_from_lsn` is the store's applied LSN, and the end LSN is never below it. Earlier damage is only
+  // reported, by take_damage_reports. Pass nullopt if the store does not open: the scan then covers about the
+  // last GiB. A log that was trimmed beyond `scan_from_lsn` is clean: compare get_start_lsn().
+  //
+  // `directory` may instead hold only synced copies of a peer's segments under their original names, the
+  // last one cut at any frame boundary. `file_system` must outlive the log.
   static Result<std::unique_ptr<Log>> open(env::FileSystem& file_system,
                                            const std::filesystem::path& directory, const LogOptions& options,
-                                           Lsn scan_from_lsn);
+                                           std::optional<Lsn> scan_from_lsn);
   ~Log();  // Does not flush.
 
   const OpenReport& get_open_report() const;
@@ -47,12 +59,35 @@ class Log {
   Lsn get_start_lsn() const;  // The log is contiguous from here to the end.
   Lsn get_end_lsn() const;
   Lsn get_flushed_lsn() const;
+  // Equals the end LSN unless there is a faulty range. Lsn::max() if nothing bounds that range.
+  Lsn get_max_end_lsn() const;
+  bool has_faulty_range() const { return get_max_end_lsn() > get_end_lsn(); }
 
-  // Requires frame.get_lsn() == get_end_lsn(). Never waits for the disk.
+  // Neither waits for the disk. The next flush makes the change durable, even if it has no frames.
+  //
+  // For other evidence that the log reached `lsn`, such as the boot page. Only before the first append.
+  void raise_max_end_lsn(Lsn lsn);
+  // For proof that this node holds no valid log from `lsn` on: the history, the current primary's end LSN,
+  // or the boot page in place of a missing bound. Never discards a verified frame.
+  void lower_max_end_lsn(Lsn lsn);
+
+  // Blocks. Returns the intact frames at the frame boundary `from_lsn`, which may lie in the faulty range,
+  // also beyond damage. They end before the first that `is_in_history` refuses, and `max_bytes` applies as
+  // in read_frames. Returns nothing if the frame is damaged, unreadable or absent.
+  std::vector<Frame> read_intact_frames(Lsn from_lsn, std::size_t max_bytes,
+                                        const FramePredicate& is_in_history) const;
+  // Blocks. Continues the verification: returns read_intact_frames at the end LSN. The owner appends those
+  // that still start at the end LSN, which rewrites nothing that is intact on the disk. Call it after each
+  // frame from a peer, and from time to time, because a read error can end. If no frame follows and nothing
+  // was repaired, it reads the evidence again, which can lower the maximum end LSN after such an error.
+  std::vector<Frame> verify_faulty_range(std::size_t max_bytes, const FramePredicate& is_in_history);
+
+  // Requires frame.get_lsn() == get_end_lsn(). Never waits for the disk. In the faulty range, the flush
+  // preserves the bytes after the frame, even those of an unreadable block.
   void append(Frame frame);
-  // Durably discards the log from `lsn`, after waiting for a write in flight. Does nothing if `lsn` is at
-  // or beyond the end. Refuses an LSN that is below the start or inside an intact frame. After a disk error,
-  // the truncation is not durable until a later truncate or flush succeeds.
+  // Durably discards the log from `lsn`, the faulty range included, after waiting for a write in flight. Does
+  // nothing if `lsn` is at or beyond the maximum end LSN. Refuses an LSN that is below the start or inside an
+  // intact frame. After a disk error, the truncation is not durable until a later truncate or flush succeeds.
   Result<> truncate(Lsn lsn);
 
   // Writes and syncs everything that was appended before the call. An error, such as a full disk, loses

@@ -40,6 +40,7 @@ struct ProcessConfig {
 
 struct NodeConfig : ProcessConfig {
   std::filesystem::path data_directory;
+  std::filesystem::path runtime_directory;  // Empty selects the default of get_runtime_directory.
   AckLevel ack_level = AckLevel::kFlushed;
   int priority = 0;  // Among otherwise equal candidates, the highest becomes primary.
 };
@@ -109,6 +110,10 @@ struct StorageConfig {
   // Reads the store with O_DIRECT, which halves the bytes of a cache miss. Off because spare RAM then caches
   // nothing. Turn it on when the rows in use far exceed RAM (journal/cold-reads.md).
   bool direct_reads = false;
+  // Attests permanently, so that no recovery waits for `sitelog attest`. Off because a disk that is restored
+  // or cloned can then cost confirmed writes. Turn it on if this host's disks have no snapshots. See
+  // journal/decisions/boot-page.md.
+  bool assume_no_rollback = false;
 };
 
 struct ClientConfig {

@@ -29,6 +29,7 @@ template <class Visitor>
 void visit_keys(Visitor& visitor, NodeConfig& node) {
   visit_keys(visitor, static_cast<ProcessConfig&>(node));
   visitor.visit_key("data_directory", node.data_directory, PathCodec{}, Presence::kRequired);
+  visitor.visit_key("runtime_directory", node.runtime_directory, PathCodec{});
   visitor.visit_key("ack", node.ack_level, EnumCodec<AckLevel>{{"received", "flushed", "replayed"}});
   visitor.visit_key("priority", node.priority, IntegerCodec{-kMaxPriority, kMaxPriority});
 }
@@ -78,6 +79,7 @@ void visit_keys(Visitor& visitor, StorageConfig& storage) {
   visitor.visit_key("scrub_rate", storage.scrub_rate, SizeCodec{0});
   visitor.visit_key("scrub_interval", storage.scrub_interval, DurationCodec{1s, 365 * 86400s});
   visitor.visit_key("direct_reads", storage.direct_reads, BooleanCodec{});
+  visitor.visit_key("assume_no_rollback", storage.assume_no_rollback, BooleanCodec{});
 }
 
 template <class Visitor>

@@ -296,6 +296,9 @@ void add_cluster_commands(CLI::App& application) {
     print_processes(Cluster(directory), *is_json);
   })->add_flag("--json", *is_json, "Print JSON");
   add_target_command(parent, "kill", "Send SIGKILL; nothing restarts by itself", &Cluster::kill_targets);
+  add_target_command(parent, "power-loss",
+                     "Kill processes and delete the boot pages of nodes, as a reboot does",
+                     &Cluster::cut_power_of_targets);
   add_pause_commands(parent);
   add_target_command(parent, "resume", "Send SIGCONT", &Cluster::resume_targets);
   add_target_command(parent, "start", "Start stopped processes", &Cluster::start_targets);

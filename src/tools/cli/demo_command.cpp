@@ -79,7 +79,7 @@ class TemporaryCluster {
   TemporaryCluster& operator=(const TemporaryCluster&) = delete;
   ~TemporaryCluster() {
     try {
-      if (cluster_) cluster_->kill_targets({"all"});
+      if (cluster_) cluster_->cut_power_of_targets({"all"});
       remove_all(path_);
     } catch (const std::exception& exception) {
       std::fprintf(stderr, "sitelog: cannot clean up %s: %s\n", path_.c_str(), exception.what());

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "config/runtime_directory.h"
 #include "tools/local_cluster/link_emulator.h"
 #include "tools/local_cluster/link_process.h"
 #include "tools/local_cluster/text_file.h"
@@ -43,6 +44,15 @@ std::runtime_error make_log_error(const std::string& problem, const std::filesys
 bool is_port_open(int port) { return asio::ip::tcp::iostream(make_loopback_endpoint(port)).good(); }
 
 bool is_etcd_member(const ProcessSpec& process) { return process.kind == ProcessKind::kEtcd; }
+
+// A configured directory may hold other files, and then stays.
+void remove_runtime_directory(const config::NodeConfig& node) {
+  const std::filesystem::path directory = config::get_runtime_directory(node);
+  remove(directory / config::kBootPageFileName);
+  remove(directory / "lock");
+  std::error_code error;
+  remove(directory, error);
+}
 
 }  // namespace
 
@@ -137,7 +147,7 @@ Result<std::string> Cluster::run_admin_command(std::vector<std::string> argument
 void Cluster::stop_cluster() const {
   terminate_processes(layout_.select_kind(ProcessKind::kMonitor));
   terminate_processes(layout_.select_kind(ProcessKind::kNode));
-  kill_processes(layout_.processes);
+  cut_power(layout_.processes);
 }
 
 void Cluster::start_targets(const Targets& targets) const {
@@ -282,6 +292,20 @@ void Cluster::terminate_processes(const Processes& processes) const {
 
 void Cluster::kill_targets(const Targets& targets) const { kill_processes(select_targets(targets)); }
 
+void Cluster::cut_power_of_targets(const Targets& targets) const { cut_power(select_targets(targets)); }
+
+void Cluster::cut_power(const Processes& processes) const {
+  kill_processes(processes);
+  // A cluster whose configuration file has become invalid can still be stopped.
+  const config::Config config = config::load_config(directory_.get_config_path()).value_or(config::Config{});
+  for (const ProcessSpec& process : processes) {
+    if (process.kind != ProcessKind::kNode) continue;
+    const config::NodeConfig default_node{{.name = process.name},
+                                          directory_.get_data_directory(process.name)};
+    remove_runtime_directory(*config.find_node(process.name).value_or(&default_node));
+  }
+}
+
 void Cluster::pause_targets(const Targets& targets) const {
   for (const Process& handle : signal_processes(select_targets(targets), SIGSTOP))
     wait_until([&] { return handle.is_paused() || handle.wait_for_exit(Duration::zero()); }, kExitTimeout);
@@ -311,7 +335,7 @@ void Cluster::resume_targets(const Targets& targets) const {
 
 void Cluster::wipe_targets(const Targets& targets) const {
   const Processes processes = select_targets(targets);
-  kill_processes(processes);
+  cut_power(processes);
   for (const ProcessSpec& process : processes) remove_all(directory_.get_data_directory(process.name));
 }
 

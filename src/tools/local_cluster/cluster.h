@@ -38,12 +38,15 @@ class Cluster {
   // Starts every process that is not running and returns when the cluster is writable. If a process cannot
   // start, a cluster that was down is stopped again.
   void start_cluster() const;
+  // Like a shutdown of the hosts, it ends the nodes' boot pages.
   void stop_cluster() const;
 
   // Returns when the processes listen.
   void start_targets(const Targets& targets) const;
   // Returns when the processes have exited.
   void kill_targets(const Targets& targets) const;
+  // Kills the processes and deletes the nodes' boot pages. Their unsynced writes are not undone.
+  void cut_power_of_targets(const Targets& targets) const;
   void pause_targets(const Targets& targets) const;
   // Starts a background process for each target. Any later signal from this class ends its schedule.
   void schedule_pauses(const Targets& targets, const StallSchedule& schedule) const;
@@ -81,6 +84,7 @@ class Cluster {
   std::vector<Process> signal_processes(const Processes& processes, int signal_number) const;
   std::filesystem::path get_pauser_pid_path(const ProcessSpec& process) const;
   void kill_processes(const Processes& processes) const;
+  void cut_power(const Processes& processes) const;
   void terminate_processes(const Processes& processes) const;
   void reload_links() const;
   void initialize_record(const Processes& processes) const;

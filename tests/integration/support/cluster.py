@@ -73,6 +73,13 @@ class Cluster:
     def kill_processes(self, *targets):
         self.run_cluster_command("kill", *targets)
 
+    def cut_power(self, *targets):
+        """Like a reboot of the hosts: the nodes lose their tokens. After kill_processes they keep them.
+
+        With `has_power_loss`, call disks.drop_unsynced_writes as well.
+        """
+        self.run_cluster_command("power-loss", *targets)
+
     def pause_processes(self, *targets):
         self.run_cluster_command("pause", *targets)
 
@@ -188,3 +195,4 @@ class Cluster:
         self._connections.close()
         if (self.directory / "run").exists():
             self.kill_processes("all")
+            self.stop_cluster()  # Removes the boot pages, which are outside the cluster's directory.

@@ -176,22 +176,19 @@ Routes make_node_routes(node::Node& node, const config::Config& config,
            })}};
 }
 
-Routes make_unopened_node_routes(const config::Config& config, const config::NodeConfig& node_config,
-                                 const std::string& reason, UnopenedCause cause) {
+Routes make_full_disk_routes(const config::Config& config, const config::NodeConfig& node_config,
+                             const std::string& reason) {
   const std::string problem = "cannot open its data: " + make_printable(reason);
-  NodeStatus status;
-  if (cause == UnopenedCause::kCorruption) status.mutable_log_health()->set_store_corruption(problem);
   const ProcessMetrics process_metrics(config, node_config.name);
   const Handler check = [problem](const std::stop_token&) { return make_check_response(problem); };
-  return {{"/health", check},
-          {"/primary", check},
-          {"/metrics", [&, status, process_metrics](const std::stop_token&) {
-             MetricSet metrics;
-             add_health_metrics(status, metrics);
-             add_disk_metrics(node_config.data_directory, config.storage, metrics);
-             process_metrics.add_metrics(metrics);
-             return metrics.make_response();
-           }}};
+  return {{"/health", check}, {"/primary", check}, {"/metrics", [&, process_metrics](const std::stop_token&) {
+                                                      MetricSet metrics;
+                                                      add_health_metrics(NodeStatus(), metrics);
+                                                      add_disk_metrics(node_config.data_directory,
+                                                                       config.storage, metrics);
+                                                      process_metrics.add_metrics(metrics);
+                                                      return metrics.make_response();
+                                                    }}};
 }
 
 }  // namespace sitelog::http

@@ -21,11 +21,10 @@ constexpr std::size_t kReadThreadCount = 4;
 
 }  // namespace
 
-Node::Node(const config::Config& config, const config::NodeConfig& node_config,
-           const DataDirectory::ResetApproval& reset_approval)
+Node::Node(const config::Config& config, const config::NodeConfig& node_config)
     : config_(config),
       node_config_(node_config),
-      directory_(config.storage, node_config.data_directory, node_config.name, reset_approval),
+      directory_(config.storage, node_config.data_directory, node_config.name),
       storage_(directory_.get_storage()),
       cpu_usage_reader_(config::compute_resource_share(config, node_config).core_count),
       replica_(config, node_config.name, make_random_id(), storage_.get_initial_state(), *this, storage_,
@@ -37,7 +36,6 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config,
       copy_host_(io_context_, std::bind_front(&PeerNetwork::send_copy_request, &network_)),
       copies_(config, node_config, copy_host_, directory_.get_copy_disk(), make_copy_origin(), storage_,
               replica_, make_random_id()),
-      resets_(node_config.name, directory_, replica_, std::bind_front(&PeerNetwork::send_message, &network_)),
       admin_(storage_.get_database(), storage_.get_log(), make_admin_callbacks()),
       maintenance_(config.storage, directory_, [this] { return copies_.get_pinned_lsn(); }),
       log_scrubber_(config.storage, directory_.get_path(), storage_.get_log(), storage_.get_commit_lsn()),
@@ -122,7 +120,6 @@ void Node::handle_tick() {
   replica_.record_disk_probe(get_time(), disk_probe_.get_pending_call());
   replica_.record_state_probe(get_time(), state_probe_.get_pending_call());
   replica_.handle_tick(get_time());
-  quarantined_log_feeder_.handle_tick(read_pool_);
   needs_replay_progress_ = replica_.needs_replay_progress();
   database_driver_.set_replay_paused(replica_.is_replay_paused());
   maintenance_.set_retain_lsn(replica_.get_retain_lsn());
@@ -139,20 +136,17 @@ void Node::handle_tick() {
 }
 
 void Node::supervise_store() {
-  const ResetService::Action action = resets_.handle_tick(is_primary_);
   const bool is_corrupt = directory_.is_store_corrupt();
   // A recovery prefers another primary in either case.
   replica_.set_store_loading(directory_.get_store().is_loading() || is_corrupt);
   publish_log_health();
   // A compaction that met the corruption would fail again after every restart.
-  if (action != ResetService::Action::kNone || (maintenance_.should_reopen_store() && !is_corrupt))
-    request_restart();
-  if (action == ResetService::Action::kReset) exit_ = Exit::kReset;
+  if (maintenance_.should_reopen_store() && !is_corrupt) request_restart();
 }
 
 void Node::publish_log_health() {
   consensus::LogHealth health = copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms());
-  resets_.describe_store(health);
+  if (directory_.is_store_corrupt()) health.set_store_corruption(directory_.get_corruption_description());
   replica_.set_log_health(std::move(health));
 }
 
@@ -198,9 +192,6 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
         std::bind_front(&PeerNetwork::send_copy_reply, &network_, peer, message.copy_request().request_id()));
   }
   if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
-  if (message.has_store_query() || message.has_store_report() || message.has_log_fetch_request())
-    return resets_.handle_message(peer, message);
-  if (message.has_monitor_status()) resets_.handle_message(peer, message);
   replica_.handle_message(get_time(), peer, message);
   if (message.has_registration() && replica_.get_record().version() != 0)
     network_.set_cluster_id(replica_.get_record().cluster_id());

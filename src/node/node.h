@@ -20,9 +20,7 @@
 #include "node/cpu_usage_reader.h"
 #include "node/peer_network.h"
 #include "node/repair/log_scrubber.h"
-#include "node/repair/quarantined_log_feeder.h"
 #include "node/repair/store_scrubber.h"
-#include "node/reset_service.h"
 #include "node/storage/data_directory.h"
 #include "node/storage/disk_maintenance.h"
 #include "node/storage/disk_probe.h"
@@ -38,12 +36,10 @@ class Node final : private consensus::ReplicaHost,
                    private execution::PrimaryPort,
                    private PeerNetwork::Handler {
  public:
-  enum class Exit : std::uint8_t { kStop, kRestart, kReset };
+  enum class Exit : std::uint8_t { kStop, kRestart };
 
   // Opens the data directory and the ports; throws on failure. The references must outlive the node.
-  // `reset_approval.is_granted` is whether the previous incarnation has just returned Exit::kReset.
-  Node(const config::Config& config, const config::NodeConfig& node_config,
-       const DataDirectory::ResetApproval& reset_approval);
+  Node(const config::Config& config, const config::NodeConfig& node_config);
   ~Node() override { copy_host_.stop_jobs(); }
 
   // Returns after SIGTERM or SIGINT, or when the storage has to be reopened.
@@ -117,7 +113,6 @@ class Node final : private consensus::ReplicaHost,
   store::DatabaseDriver database_driver_;
   AsioCopyHost copy_host_;
   CopyService copies_;
-  ResetService resets_;
   AdminService admin_;
   DiskMaintenance maintenance_;
   DiskProbe disk_probe_{env::get_posix_file_system(), directory_.get_path() / "log", storage_};
@@ -128,8 +123,6 @@ class Node final : private consensus::ReplicaHost,
   log::LogWriter log_writer_;
   InlineFlusher inline_flusher_{io_context_, storage_.get_log(), log_writer_,
                                 [this] { handle_storage_progress(); }};
-  QuarantinedLogFeeder quarantined_log_feeder_{directory_.get_path() / "log", storage_.get_log(), replica_,
-                                               io_context_};
   asio::thread_pool read_pool_;
   asio::signal_set stop_signals_;
   asio::steady_timer engine_timer_{io_context_};

@@ -31,8 +31,9 @@ enum class ObjectKind : std::uint32_t {
   kLog,           // `id` is the epoch whose history the log conforms to. An offset is an LSN.
   kCommittedLog,  // `id` and `index` identify the history, as in HistoryId. An offset is an LSN.
   kCheckpoint,    // `id` is the checkpoint's, and `index` the file's.
+  kRawLog,  // As kCommittedLog, but with all stored bytes: also uncommitted ones, and those after a hole.
 };
-inline constexpr std::size_t kObjectKindCount = 3;
+inline constexpr std::size_t kObjectKindCount = 4;
 
 // A byte sequence that is the same on every node that holds it.
 struct Object {

@@ -7,12 +7,16 @@
 
 namespace sitelog::consensus {
 
+bool is_on_history(const log::Frame& frame, const History& history) {
+  return frame.get_epoch() == history.get_epoch_at(frame.get_lsn());
+}
+
 LogFetcher::LogFetcher(const config::Config& config, const LocalState& state, replication::Engine& engine,
                        ReplicaStorage& storage, std::function<void(Lsn)> on_append)
     : config_(config), state_(state), engine_(engine), storage_(storage), on_append_(std::move(on_append)) {}
 
 void LogFetcher::set_goal(std::optional<Goal> goal, TimePoint now) {
-  if (!goal || (goal_ && goal_->claim_tag != goal->claim_tag)) {
+  if (!goal) {
     receiver_.reset();
     trimmed_timer_.reset();
   }
@@ -21,8 +25,7 @@ void LogFetcher::set_goal(std::optional<Goal> goal, TimePoint now) {
   if (!goal_) return;
   if (!receiver_) {
     assembler_ = replication::FrameAssembler(storage_.get_end_lsn());
-    replication::Object object = replication::make_log_object(Epoch{state_.get_record().epoch()});
-    object.index = goal_->claim_tag;
+    const replication::Object object = replication::make_log_object(Epoch{state_.get_record().epoch()});
     receiver_.emplace(engine_, object, storage_.get_end_lsn().get_offset(), [this] { append_frames(); });
   }
 
@@ -35,8 +38,7 @@ void LogFetcher::set_goal(std::optional<Goal> goal, TimePoint now) {
   receiver_->set_sources({get_names(order.holders()), get_names(order.fallback_holders()),
                           order.is_relayed() ? 0 : goal_->min_rate});
   using enum replication::Priority;
-  const bool has_backlog =
-      goal_->pull_lsn == Lsn::max() || get_backlog_bytes() > config_.replication.window_bytes;
+  const bool has_backlog = get_backlog_bytes() > config_.replication.window_bytes;
   receiver_->set_priority(goal_->rate_limit == 0 ? kCommit : (has_backlog ? kCatchUp : kSpare));
   receiver_->expect_pushed_bytes(goal_->target_lsn.get_offset());
   drain_rate_.update(get_backlog_bytes(), now);
@@ -59,10 +61,9 @@ void LogFetcher::extend_limit() {
 Result<std::optional<log::Frame>> LogFetcher::take_valid_frame() {
   // Credit cannot be withdrawn, so frames keep arriving after the disk has become full.
   if (assembler_.get_lsn() >= goal_->max_lsn || storage_.is_disk_full()) return std::nullopt;
-  const Epoch expected_epoch = state_.get_history().get_epoch_at(assembler_.get_lsn());
   auto frame = assembler_.take_frame();
-  if (frame && *frame && (*frame)->get_epoch() != expected_epoch)
-    return make_error("frame has epoch={}, expected {}", (*frame)->get_epoch(), expected_epoch);
+  if (frame && *frame && !is_on_history(**frame, state_.get_history()))
+    return make_error("the history does not prescribe the frame of epoch={}", (*frame)->get_epoch());
   return frame;
 }
 

@@ -12,10 +12,11 @@
 
 namespace sitelog::consensus {
 
+// One process writes all frames of an epoch, so a frame with the epoch and the claim that `history`
+// prescribes at its LSN is the right frame, whoever supplied it.
+bool is_on_history(const log::Frame& frame, const History& history);
+
 // Extends this node's log with what the replication engine receives.
-//
-// One process writes all frames of an epoch, so a frame that starts at the end of the log and has the
-// epoch that the history prescribes there is the right frame, whoever sent it.
 class LogFetcher {
  public:
   struct Goal {
@@ -25,7 +26,6 @@ class LogFetcher {
     Lsn max_lsn = Lsn::max();      // Frames from here on are refused.
     std::uint64_t rate_limit = 0;  // Bytes per second for a large backlog; 0 is no limit.
     std::uint64_t min_rate = 0;    // Holders that deliver less are too slow.
-    std::uint32_t claim_tag = 0;   // Unless it is 0, only holders with this get_claim_tag supply log.
   };
 
   // `on_append` gets the highest commit LSN in the frames that were appended.

@@ -9,13 +9,6 @@
 
 namespace sitelog::consensus {
 
-// Identifies the last epoch of `record` among those with its number, which a discarded history can have used.
-// It is never 0. As the `index` of the log's Object, it makes holders with another tag refuse the request.
-inline std::uint32_t get_claim_tag(const ClusterRecord& record) {
-  if (record.history().empty()) return 1;
-  return std::max(static_cast<std::uint32_t>(record.history().rbegin()->claim_id()), 1U);
-}
-
 // Offers this node's log, committed or not, to the nodes that have the same history.
 class LogSource final : public replication::ByteSource {
  public:
@@ -23,14 +16,12 @@ class LogSource final : public replication::ByteSource {
 
   // The log conforms to the history of `epoch`; unset while it may not.
   void set_epoch(std::optional<Epoch> epoch) { epoch_ = epoch; }
-  void set_claim_tag(std::uint32_t claim_tag) { claim_tag_ = claim_tag; }  // Of that epoch.
   // No node can catch up across the frame at `lsn`, so the log up to it counts as trimmed.
   void set_unrepairable_lsn(std::optional<Lsn> lsn) { unrepairable_lsn_ = lsn; }
 
   Availability get_availability(const std::string& /*peer*/, const replication::Object& object,
                                 std::uint64_t offset) override {
     if (Epoch{object.id} != epoch_) return {};  // One of the two nodes is about to adopt the other's record.
-    if (object.index != 0 && object.index != claim_tag_) return {};
     if (Lsn{offset} < storage_.get_start_lsn() || Lsn{offset} <= unrepairable_lsn_)
       return {Availability::State::kTrimmed};
     return {.end_offset = storage_.get_end_lsn().get_offset()};
@@ -52,7 +43,6 @@ class LogSource final : public replication::ByteSource {
   ReplicaHost& host_;
   ReplicaStorage& storage_;
   std::optional<Epoch> epoch_;
-  std::uint32_t claim_tag_ = 0;
   std::optional<Lsn> unrepairable_lsn_;
 };
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/mutation.h"
 #include "consensus/record/cluster_identity.h"
 #include "consensus/record/record.h"
 #include "consensus/timeouts.h"
@@ -51,7 +52,7 @@ void Replica::handle_tick(TimePoint now) {
   rebuild_stall_detector_.update(checkpoint_bytes, now);
   if (standby_) {
     standby_->set_condition(checkpoint_bytes, !find_disk_fault().empty(),
-                            is_replay_paused_ || storage_stalls_.is_replay_stalled(), engine_, now);
+                            is_replay_paused() || storage_stalls_.is_replay_stalled(), engine_, now);
   }
   reconcile_role();
   outages_.update(primary_ ? std::optional(OutageMeter::PrimaryState{
@@ -64,7 +65,6 @@ void Replica::handle_tick(TimePoint now) {
 
 void Replica::handle_message(TimePoint now, const std::string& peer, const PeerMessage& message) {
   advance_time(now);
-  if (message.has_log_tail()) return handle_log_tail(peer, message.log_tail());  // Its sender is no contact.
   contacts_.record_message(peer, message, now);
   const bool is_from_monitor = !message.has_ack() && !message.has_heartbeat() && config_.find_monitor(peer);
   if (message.has_registration() && is_from_monitor) handle_registration(message.registration());
@@ -240,41 +240,29 @@ void Replica::handle_fetch_order(const FetchOrder& order) {
   update_fetch_goal();
 }
 
-void Replica::handle_log_tail(const std::string& peer, const LogTail& tail) {
-  const bool has_other_source =
-      primary_ || fetch_order_ || rebuild_status_ ||
-      (standby_ && standby_->get_primary_silence(now_) < config_.timeouts.failure_timeout);
-  if (!is_active() || has_other_source || is_log_paused_ ||
-      storage_.get_end_lsn() >= log_fetcher_.get_limit_lsn())
-    return;
-  const std::optional<Lsn> commit_lsn = log_tail_receiver_.handle_tail(peer, tail, now_);
-  if (commit_lsn) handle_unfetched_frames(*commit_lsn);
+bool Replica::can_append_repaired_frames() const {
+  return is_active() && !primary_ && storage_.get_end_lsn() < log_fetcher_.get_limit_lsn();
 }
 
-// A fenced node is no standby, so its log cannot outgrow its report to a recovery.
-bool Replica::can_append_quarantined_frames() const {
-  return standby_ && is_active() && !local_state_.get_suspect_reason().empty() && !rebuild_status_ &&
-         !is_log_paused_ && storage_.get_end_lsn() < log_fetcher_.get_limit_lsn();
-}
-
-bool Replica::append_quarantined_frames(std::span<const log::Frame> frames) {
+bool Replica::append_repaired_frames(std::span<const log::Frame> frames) {
+  if (!can_append_repaired_frames()) return false;
   std::optional<Lsn> commit_lsn;
   for (const log::Frame& frame : frames) {
     if (frame.get_lsn() < storage_.get_end_lsn()) continue;  // A member has supplied it during the read.
-    if (!can_append_quarantined_frames() || frame.get_lsn() != storage_.get_end_lsn() ||
-        frame.get_epoch() != local_state_.get_history().get_epoch_at(frame.get_lsn()))
+    // The bytes after a hole were written under an older history, which a later epoch may have voided.
+    if (frame.get_lsn() != storage_.get_end_lsn() ||
+        (!is_on_history(frame, local_state_.get_history()) && !is_mutated("reuse_void_frames")))
       break;
     commit_lsn = frame.get_commit_lsn();
     storage_.append_frame(frame);
   }
-  if (commit_lsn) handle_unfetched_frames(*commit_lsn);
-  return commit_lsn.has_value();
-}
-
-void Replica::handle_unfetched_frames(Lsn commit_lsn) {
+  if (!commit_lsn) return false;
   log_fetcher_.set_goal(std::nullopt, now_);  // It continues at the new end of the log.
   update_fetch_goal();
-  handle_received_frames(commit_lsn);
+  // A forced promotion may have chosen this node's earlier report. Applying the log beyond it would void the
+  // store of the new primary.
+  handle_received_frames(local_state_.is_fenced() ? Lsn{} : *commit_lsn);
+  return true;
 }
 
 void Replica::handle_received_frames(Lsn commit_lsn) {
@@ -325,14 +313,7 @@ void Replica::append_frame(TimePoint now, log::Frame frame) {
   health_.record_append(storage_.get_end_lsn(), now);
 }
 
-void Replica::set_log_paused(bool is_paused) {
-  if (std::exchange(is_log_paused_, is_paused) == is_paused) return;
-  update_fetch_goal();
-  if (!is_paused && is_executing_) host_.resume_writes();
-}
-
 std::uint64_t Replica::get_write_budget(TimePoint now) {
-  if (is_log_paused_) return 0;
   const std::uint64_t budget = primary_.value().get_write_budget(now);
   if (budget == 0) health_.record_backpressure(now);
   return budget;
@@ -349,7 +330,6 @@ void Replica::reconcile_role() {
   update_local_state();
   if (is_active()) {
     log_source_.set_epoch(Epoch{get_record().epoch()});
-    log_source_.set_claim_tag(get_claim_tag(get_record()));
     engine_.get_sender().serve_subscriptions();
     if (!primary_ && !standby_) start_role();
     if (primary_) supervise_primary();
@@ -445,15 +425,11 @@ void Replica::update_fetch_goal() {
     if (is_rebuild_stalled) standby_->avoid_assigned_source(now_);
     goal = standby_->make_fetch_goal(get_peer_state(standby_->get_assigned_source()) == PeerState::kConnected,
                                      now_);
-    // No primary names the holders, and a frame from any of them can start the reuse of quarantined log.
-    if (standby_->is_primary_absent(now_) && !local_state_.get_suspect_reason().empty() && !rebuild_status_)
-      goal = standby_->make_member_fetch_goal(get_claim_tag(get_record()));
   } else if (fetch_order_ && is_active()) {
     const Lsn end_lsn{fetch_order_->end_lsn()};
     goal = {
         .sources = fetch_order_->sources(), .target_lsn = end_lsn, .pull_lsn = end_lsn, .max_lsn = end_lsn};
   }
-  if (is_log_paused_) goal.reset();
   log_fetcher_.set_goal(goal, now_);
   if (!goal) return;
   // Only new log ends a needless rebuild, and the order can be from before this node installed a checkpoint.

@@ -14,7 +14,6 @@
 #include "consensus/replica/local_state.h"
 #include "consensus/replica/log_fetcher.h"
 #include "consensus/replica/log_source.h"
-#include "consensus/replica/log_tail_receiver.h"
 #include "consensus/replica/member_contacts.h"
 #include "consensus/replica/node_freshness.h"
 #include "consensus/replica/primary.h"
@@ -56,10 +55,10 @@ class Replica {
   void handle_engine_timer(TimePoint now);
   // The host passes chunks and reports of packet loss to it.
   replication::Engine& get_engine() { return engine_; }
-  // For frames from log::QuarantinedLog. Only a suspect standby takes them, as if a member had sent them.
-  // The second function appends those that continue the log on its history, and returns whether any did.
-  bool can_append_quarantined_frames() const;
-  bool append_quarantined_frames(std::span<const log::Frame> frames);
+  // For the repair of a faulty range: frames from this node's own disk or from any member. The second
+  // function appends those that continue the log on its history, and returns whether any did.
+  bool can_append_repaired_frames() const;
+  bool append_repaired_frames(std::span<const log::Frame> frames);
   // Call it last, after the whole log is flushed, so that the next start is not suspect.
   Result<> prepare_shutdown();
 
@@ -80,13 +79,11 @@ class Replica {
   Duration get_flush_interval() const;
   bool needs_replay_progress() const;
   // The host replays no log while this holds. It ends when the node becomes the primary.
-  bool is_replay_paused() const { return is_replay_paused_; }
+  bool is_replay_paused() const { return is_replay_paused_ || !storage_.has_store(); }
   void set_replay_paused(bool is_paused) {
     is_replay_paused_ = is_paused && !primary_;
     next_status_time_ = now_;
   }
-  // While this holds, the node fetches no log and admits no write, so that the others can reach its end LSN.
-  void set_log_paused(bool is_paused);
   // Replaces the catch-up status while the host copies a checkpoint.
   void set_rebuild_status(std::optional<CatchUpStatus> status) { rebuild_status_ = std::move(status); }
   void set_store_loading(bool is_loading) { is_store_loading_ = is_loading; }
@@ -98,8 +95,6 @@ class Replica {
   bool is_active() const { return local_state_.is_registered() && local_state_.is_durable(); }
   void advance_time(TimePoint now);
   void handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat);
-  void handle_log_tail(const std::string& peer, const LogTail& tail);
-  void handle_unfetched_frames(Lsn commit_lsn);  // For frames that bypassed `log_fetcher_`.
   void handle_registration(const Registration& registration);
   void handle_admission_request(const std::string& peer, const Admission& request);
   void handle_received_frames(Lsn commit_lsn);
@@ -142,13 +137,11 @@ class Replica {
   replication::Engine engine_;
   LogSource log_source_;
   LogFetcher log_fetcher_;
-  LogTailReceiver log_tail_receiver_{local_state_, storage_, host_};
   NodeFreshness freshness_{config_, now_};
   std::optional<Primary> primary_;
   std::optional<Standby> standby_;
   bool is_executing_ = false;
   bool is_replay_paused_ = false;
-  bool is_log_paused_ = false;
   bool is_store_loading_ = false;
   std::uint64_t last_barrier_ = 0;
 

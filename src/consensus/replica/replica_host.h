@@ -38,6 +38,22 @@ class ReplicaStorage {
   virtual bool is_tail_full() const = 0;  // Neither replay nor the executor can proceed.
   virtual bool is_disk_full() const = 0;
 
+  // False while the store is unusable. The node then replays nothing, serves no read and cannot be the
+  // primary, but it still appends, flushes and acknowledges.
+  virtual bool has_store() const = 0;
+
+  // The log from the applied LSN to this one is flushed and intact. It falls when the node finds damage.
+  virtual Lsn get_verified_lsn() const = 0;
+  // The node has acknowledged no log from here on. At least the end LSN, and Lsn::max() if damage hides the
+  // bound. The log between the two LSNs is faulty.
+  virtual Lsn get_max_end_lsn() const = 0;
+  // For the position of the boot page, which also replaces a missing bound.
+  virtual void raise_max_end_lsn(Lsn lsn) = 0;
+  // For an end LSN that the primary has read after this process started. Keeps the log below the end LSN.
+  virtual Result<> limit_max_end_lsn(Lsn lsn) = 0;
+  // Whether the node's own disk or a connected member may still supply the frame at the verified LSN.
+  virtual bool is_repair_pending() const = 0;
+
   virtual void append_frame(log::Frame frame) = 0;
   virtual std::vector<SharedBytes> read_cached_range(Lsn lsn, std::size_t max_bytes) const = 0;
   virtual void report_log_damage(Lsn lsn) = 0;

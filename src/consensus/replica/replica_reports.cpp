@@ -45,12 +45,13 @@ void Replica::publish_serving_state() {
   const auto index = local_state_.find_own_index();
   const bool is_trusted = local_state_.is_registered() && local_state_.get_suspect_reason().empty();
   read_bounds_.update(storage_, is_trusted, commit_lsn_, now_);
-  ServingState state{.is_primary = is_executing_,
-                     .is_readable = is_trusted && index && local_state_.is_log_conforming(),
-                     .inherited_lsn = read_bounds_.get_inherited_lsn(),
-                     .stale_reason = freshness_.get_stale_reason(),
-                     .is_isolated = freshness_.is_isolated(),
-                     .is_stalled = read_bounds_.is_stalled()};
+  ServingState state{
+      .is_primary = is_executing_,
+      .is_readable = is_trusted && index && storage_.has_store() && local_state_.is_log_conforming(),
+      .inherited_lsn = read_bounds_.get_inherited_lsn(),
+      .stale_reason = freshness_.get_stale_reason(),
+      .is_isolated = freshness_.is_isolated(),
+      .is_stalled = read_bounds_.is_stalled()};
   if (index) {
     const Membership& membership = local_state_.get_membership();
     state.ack_level = membership.get_rule().has_clause_at(AckLevel::kReplayed) ? AckLevel::kReplayed

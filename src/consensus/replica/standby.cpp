@@ -8,7 +8,6 @@ namespace sitelog::consensus {
 namespace {
 
 constexpr Duration kSourceRetryDelay = 5s;
-constexpr Duration kMinPrimaryAbsence = 2s;
 
 }  // namespace
 
@@ -104,20 +103,6 @@ LogFetcher::Goal Standby::make_fetch_goal(bool is_assigned_source_connected, Tim
   LogFetcher::Goal goal = goal_;
   if (!goal.sources.is_deferred() && (!is_assigned_source_connected || now < source_retry_time_))
     goal.sources.set_source(primary_);
-  return goal;
-}
-
-bool Standby::is_primary_absent(TimePoint now) const {
-  const Duration timeout =
-      std::max<Duration>(kMinPrimaryAbsence, config_.timeouts.heartbeat_interval * kMissedHeartbeatLimit);
-  return !is_known_to_primary() && get_primary_silence(now) >= timeout;
-}
-
-LogFetcher::Goal Standby::make_member_fetch_goal(std::uint32_t claim_tag) const {
-  LogFetcher::Goal goal = goal_;
-  goal.sources.set_holders(membership_.get_all_nodes() & ~rule::make_node_set(identity_.index));
-  goal.pull_lsn = Lsn::max();
-  goal.claim_tag = claim_tag;
   return goal;
 }
 

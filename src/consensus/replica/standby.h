@@ -39,11 +39,6 @@ class Standby {
   // Copies a checkpoint from the primary for a while, because the assigned source does not deliver.
   void avoid_assigned_source(TimePoint now);
   LogFetcher::Goal make_fetch_goal(bool is_assigned_source_connected, TimePoint now) const;
-  // Whether the primary has never answered this process, and has been silent for longer than a connection
-  // takes.
-  bool is_primary_absent(TimePoint now) const;
-  // Requests all log that any other member holds of the epoch with `claim_tag`.
-  LogFetcher::Goal make_member_fetch_goal(std::uint32_t claim_tag) const;
   const std::string& get_assigned_source() const { return goal_.sources.source(); }
 
   // Whether this node has flushed all log that the primary had at some time after this process started.

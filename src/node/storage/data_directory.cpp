@@ -31,21 +31,14 @@ void wait_for_readable_owner_files(const std::filesystem::path& directory) {
 }  // namespace
 
 DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesystem::path path,
-                             std::string node_name, const ResetApproval& approval)
+                             std::string node_name)
     : path_(std::move(path)),
       node_name_(std::move(node_name)),
       lock_(path_),
       volumes_(path_),
       copy_disk_{volumes_, replication::get_posix_copy_disk().inspect_store,
                  replication::get_posix_copy_disk().verify_store_file},
-      read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "owner"),
-      loss_approval_([this, approval = approval](const std::string& reason, const auto& can_read) mutable {
-        if (approval.is_granted || (can_read && min_cut_lsn_)) return true;
-        min_cut_lsn_ = approval.wait_for_grant(reason, can_read);
-        approval.is_granted = !can_read && min_cut_lsn_;
-        return min_cut_lsn_.has_value();
-      }),
-      on_damaged_log_(approval.on_damaged_log) {
+      read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "owner") {
   wait_for_readable_owner_files(path_);
   get_or_throw(check_data_owner(env::get_posix_file_system(), path_, node_name_));
   volumes_.prepare_volumes();
@@ -58,16 +51,13 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
   const bool is_copy = !is_original && std::filesystem::exists(path_ / "state");
   const std::string suspect_reason = is_copy ? "its data directory is a copy" : "";
   load_corruption();
-  if (const auto reset =
-          approval.is_granted ? make_corruption_reset() : try_open(config, suspect_reason, verified_lsn)) {
-    if (!reset->is_forced) loss_approval_(reset->reason, /*can_read=*/{});
+  if (const auto reset = try_open(config, suspect_reason, verified_lsn)) {
     quarantine_data(reset->reason);
     if (const auto second_reset = try_open(config, suspect_reason, Lsn{}))
       throw std::runtime_error(
           fmt::format("cannot start with an empty log and store: {}", second_reset->reason));
   }
   if (!is_original) write_identity(identity_path);
-  approval.on_open();
 }
 
 void DataDirectory::load_corruption() {
@@ -81,17 +71,6 @@ void DataDirectory::load_corruption() {
   corruption_description_ = make_printable(description.value_or("").value_or(""));
   is_store_corrupt_ = true;
   spdlog::error("{} marks the store as corrupt: {}", corruption_path.native(), get_corruption_description());
-}
-
-// Another block can have become unreadable during the wait for the grant.
-Result<> DataDirectory::check_cut(const log::OpenReport& report) {
-  if (report.has_lost_data() && !min_cut_lsn_) on_damaged_log_();
-  const Lsn cut_lsn = report.end_position.lsn;
-  const Lsn min_cut_lsn = min_cut_lsn_.value_or(Lsn{});
-  if (cut_lsn >= min_cut_lsn) return {};
-  min_cut_lsn_.reset();
-  is_grant_revoked_ = true;
-  return make_error("a cut of the log at lsn={} is below the approved lsn={}", cut_lsn, min_cut_lsn);
 }
 
 NodeStorage::NeedsReset DataDirectory::make_corruption_reset() const {
@@ -128,15 +107,9 @@ std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::Sto
   options.node_name = node_name_;
   options.log.can_repair = true;
   options.log.probe_name = "owner";
-  options.log.loss_approval = &loss_approval_;
-  options.log.check_cut = &check_cut_;
   options.suspect_reason = suspect_reason;
   options.verified_lsn = verified_lsn;
   auto opened = NodeStorage::open(env::get_posix_file_system(), *store_, options);
-  while (std::exchange(is_grant_revoked_, false)) {
-    spdlog::warn("reading the log again: {}", opened.error().message);
-    opened = NodeStorage::open(env::get_posix_file_system(), *store_, options);
-  }
   auto result = get_or_throw(std::move(opened));
   if (const auto* reset = std::get_if<NodeStorage::NeedsReset>(&result)) {
     store_.reset();

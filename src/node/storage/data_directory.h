@@ -21,19 +21,7 @@ namespace sitelog::node {
 // A node's data directory, locked against other processes and open. The constructor throws on failure.
 class DataDirectory {
  public:
-  // A reset moves the log and the store aside, which needs the approval of a ResetGuard.
-  struct ResetApproval {
-    bool is_granted = false;  // To the incarnation that has just ended.
-    // Called if the data cannot be opened. `can_read` is empty unless the cause is a read error.
-    // Returns the LSN from which the log may be given up, or nullopt once `can_read` has returned true.
-    std::function<std::optional<Lsn>(const std::string& reason, const std::function<bool()>& can_read)>
-        wait_for_grant;
-    std::function<void()> on_open = [] {};         // Called once the data is open.
-    std::function<void()> on_damaged_log = [] {};  // Called before a cut at damage, which needs no grant.
-  };
-
-  DataDirectory(const config::StorageConfig& config, std::filesystem::path path, std::string node_name,
-                const ResetApproval& approval);
+  DataDirectory(const config::StorageConfig& config, std::filesystem::path path, std::string node_name);
 
   const std::filesystem::path& get_path() const { return path_; }
   // For the directories of a rebuild.
@@ -54,7 +42,6 @@ class DataDirectory {
 
  private:
   void load_corruption();
-  Result<> check_cut(const log::OpenReport& report);
   std::optional<NodeStorage::NeedsReset> try_open(const config::StorageConfig& config,
                                                   const std::string& suspect_reason, Lsn verified_lsn);
   NodeStorage::NeedsReset make_corruption_reset() const;
@@ -66,14 +53,6 @@ class DataDirectory {
   VolumeFileSystem volumes_;
   const replication::CopyDisk copy_disk_;
   ReadErrorTracker read_errors_;
-  // Until the constructor returns, a grant holds for all cuts of the log from `min_cut_lsn_` on. That of a
-  // reset holds for all data.
-  std::optional<Lsn> min_cut_lsn_;
-  log::LossApproval loss_approval_;
-  bool is_grant_revoked_ = false;
-  const std::function<void()> on_damaged_log_;
-  const std::function<Result<>(const log::OpenReport&)> check_cut_ =
-      std::bind_front(&DataDirectory::check_cut, this);
   mutable std::mutex corruption_mutex_;
   std::string corruption_description_;
   std::atomic<bool> is_store_corrupt_ = false;

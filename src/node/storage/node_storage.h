@@ -70,6 +70,12 @@ class NodeStorage final : public consensus::ReplicaStorage {
   bool is_tail_full() const override { return database_->is_tail_full(); }
   bool is_disk_full() const override { return is_disk_full_; }
 
+  bool has_store() const override { return true; }
+  Lsn get_verified_lsn() const override { return get_flushed_lsn(); }
+  Lsn get_max_end_lsn() const override { return get_end_lsn(); }
+  void raise_max_end_lsn(Lsn /*lsn*/) override {}
+  Result<> limit_max_end_lsn(Lsn /*lsn*/) override { return {}; }
+  bool is_repair_pending() const override { return false; }
   void append_frame(log::Frame frame) override;
   std::vector<SharedBytes> read_cached_range(Lsn lsn, std::size_t max_bytes) const override {
     return log_->read_cached_range(lsn, max_bytes);

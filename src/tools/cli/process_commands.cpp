@@ -19,9 +19,7 @@
 #include "http/node_routes.h"
 #include "monitor/monitor_process.h"
 #include "node/node.h"
-#include "node/reset_waiter.h"
 #include "node/storage/storage_options.h"
-#include "node/unopened_endpoint.h"
 #include "tools/cli/commands.h"
 
 namespace sitelog::cli {
@@ -36,45 +34,18 @@ struct ProcessOptions {
   std::string name;
 };
 
-// Opening the store and the log writes to the disk, so this waits while the disk is full. Destroys `endpoint`
-// once the data is open.
-std::unique_ptr<node::Node> open_node(const config::Config& config, const config::NodeConfig& node_config,
-                                      std::unique_ptr<node::UnopenedEndpoint>& endpoint, bool should_reset) {
-  std::jthread full_disk_reporter;  // It also runs during the attempts.
+// A new or rebuilt data directory needs some disk space to open, so this waits while the disk is full.
+std::unique_ptr<node::Node> open_node(const config::Config& config, const config::NodeConfig& node_config) {
   std::optional<http::Server> full_disk_http_server;
-  const auto wait_for_grant = [&](const std::string& reason, const std::function<bool()>& can_read) {
-    full_disk_reporter = {};
-    full_disk_http_server.reset();
-    const http::Server http_server(
-        config, node_config,
-        http::make_unopened_node_routes(config, node_config, reason, http::UnopenedCause::kCorruption));
-    return node::wait_for_reset_approval(config, node_config, *endpoint, reason, can_read);
-  };
-  const auto release_port = [&] {
-    full_disk_reporter = {};
-    endpoint.reset();
-  };
-  const auto fetch_damaged_frames = [&] {
-    full_disk_reporter = {};
-    node::fetch_damaged_frames(config, node_config, *endpoint);
-  };
   while (true) {
     try {
-      // The approval of a reset does not outlast the wait.
-      return std::make_unique<node::Node>(
-          config, node_config,
-          node::DataDirectory::ResetApproval{std::exchange(should_reset, false), wait_for_grant, release_port,
-                                             fetch_damaged_frames});
+      return std::make_unique<node::Node>(config, node_config);
     } catch (const std::runtime_error& exception) {
       if (convert_exception(exception).code != ErrorCode::kNoSpace) throw;
       spdlog::error("waiting for disk space to start: {}", exception.what());
-      if (!endpoint) endpoint = std::make_unique<node::UnopenedEndpoint>(config, node_config);
-      if (!full_disk_reporter.joinable())
-        full_disk_reporter = node::start_unopened_reporter(config, node_config, *endpoint, exception.what());
       if (!full_disk_http_server) {
         full_disk_http_server.emplace(config, node_config,
-                                      http::make_unopened_node_routes(config, node_config, exception.what(),
-                                                                      http::UnopenedCause::kDiskFull));
+                                      http::make_full_disk_routes(config, node_config, exception.what()));
       }
     }
     std::this_thread::sleep_for(kOpenRetryDelay);
@@ -83,15 +54,10 @@ std::unique_ptr<node::Node> open_node(const config::Config& config, const config
 
 void run_until_stopped(const config::Config& config, const config::NodeConfig& node_config) try {
   request_short_time_slice();
-  auto endpoint = std::make_unique<node::UnopenedEndpoint>(config, node_config);
   for (auto exit = node::Node::Exit::kRestart; exit != node::Node::Exit::kStop;) {
-    const std::unique_ptr<node::Node> node =
-        open_node(config, node_config, endpoint, exit == node::Node::Exit::kReset);
+    const std::unique_ptr<node::Node> node = open_node(config, node_config);
     const http::Server http_server(config, node_config, http::make_node_routes(*node, config, node_config));
     exit = node->run();
-    // The destructor of `node` closes the port first, and then the store, which can take long.
-    if (exit != node::Node::Exit::kStop)
-      endpoint = std::make_unique<node::UnopenedEndpoint>(config, node_config);
   }
 } catch (const std::bad_alloc&) {
   throw std::runtime_error(

@@ -2,12 +2,16 @@ find_package(GTest CONFIG REQUIRED)
 find_package(rapidcheck CONFIG REQUIRED)
 find_package(benchmark CONFIG REQUIRED)
 
+add_precompiled_headers(test ${base_headers} <gmock/gmock.h> <gtest/gtest.h>)
+target_link_libraries(test_headers PRIVATE GTest::gmock)
+
 # Test doubles that the unit tests and the simulator share.
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
 add_library(test_support STATIC ${support_sources})
 target_include_directories(test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(test_support PUBLIC sitelog_ledger)
 target_compile_definitions(test_support INTERFACE SITELOG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+use_precompiled_headers(test_support base)
 
 add_library(unit_main STATIC unit_main.cpp)
 target_link_libraries(unit_main PUBLIC GTest::gmock)
@@ -39,6 +43,7 @@ foreach(directory ${unit_directories})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
   add_executable(${module}_test ${sources})
   target_link_libraries(${module}_test PRIVATE sitelog_${module} test_support unit_main rapidcheck)
+  use_precompiled_headers(${module}_test test)
   add_sharded_test(${module}_test ${module}_test RC_PARAMS=seed=1)
 endforeach()
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "consensus/quorum/view.h"
 #include "consensus/record/cluster_settings.h"
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/history.h"
@@ -79,6 +80,23 @@ Observations rebuild_observations(const ClusterRecord& record, const std::vector
 }
 
 }  // namespace
+
+Result<> upgrade_record(ClusterRecord& record) {
+  if (record.version() == 0 || record.format_version() == kRecordFormatVersion) return {};
+  if (record.format_version() != 1) {
+    return make_error(ErrorCode::kUnsupportedVersion, "the cluster record has format version {}; expected {}",
+                      record.format_version(), kRecordFormatVersion);
+  }
+  const Result<Membership> membership = Membership::parse(record.configuration());
+  SITELOG_RETURN_IF_ERROR(membership);
+  record.set_format_version(kRecordFormatVersion);
+  record.DiscardUnknownFields();  // The voters and start counts.
+  if (const auto primary_index = membership->find_index(record.primary())) {
+    *record.mutable_view() =
+        make_upgrade_view(membership->get_rule().get_members(), Epoch{record.epoch()}, *primary_index);
+  }
+  return {};
+}
 
 // A write carries the old and the new record.
 std::uint64_t get_max_record_bytes(const config::EtcdConfig& etcd) {

@@ -15,7 +15,11 @@
 
 namespace sitelog::consensus {
 
-inline constexpr std::uint32_t kRecordFormatVersion = 1;
+inline constexpr std::uint32_t kRecordFormatVersion = 2;
+
+// Converts a record that release 0.3.0 or earlier wrote, and keeps its version. Its epoch gets the fallback
+// view. Leaves an empty or current record unchanged, and fails for an unknown format.
+Result<> upgrade_record(ClusterRecord& record);
 
 // The record grows with each epoch. No recovery can finish once it is a little larger than this.
 std::uint64_t get_max_record_bytes(const config::EtcdConfig& etcd);

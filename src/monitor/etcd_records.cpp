@@ -1,7 +1,9 @@
 #include "monitor/etcd_records.h"
 
 #include <thread>
+#include <tuple>
 
+#include "consensus/record/record.h"
 #include "net/tls/tls.h"
 
 namespace sitelog::monitor {
@@ -45,6 +47,8 @@ Result<consensus::EtcdSnapshot> EtcdRecords::read_snapshot(consensus::ReadOrder 
   if (snapshot.record_revision != 0 && !snapshot.record.emplace().ParseFromString(record_.expected.value)) {
     return make_error("etcd key {} is not a cluster record", record_.key);
   }
+  // The monitor reports an unknown format itself, as a fault that no retry ends.
+  if (snapshot.record) std::ignore = consensus::upgrade_record(*snapshot.record);
   if (!snapshot.observations.ParseFromString(observations_.expected.value)) {
     return make_error("etcd key {} is malformed", observations_.key);
   }
@@ -69,10 +73,8 @@ EtcdRecords::WriteResult EtcdRecords::write_observations(const consensus::Observ
   return write_entry(observations_, observations.SerializeAsString(), expected_revision);
 }
 
-EtcdRecords::WriteResult EtcdRecords::write_both(const consensus::ClusterRecord& record,
-                                                 const consensus::Observations& observations) {
-  return client_.compare_and_put(record_, {{record_.key, record.SerializeAsString()},
-                                           {observations_.key, observations.SerializeAsString()}});
+EtcdRecords::WriteResult EtcdRecords::replace_contents(const consensus::ClusterRecord& record) {
+  return client_.compare_and_put(record_, {{record_.key, record.SerializeAsString()}, {observations_.key, ""}});
 }
 
 // The random cluster id tells whether an attempt with an unknown outcome created the record.
@@ -81,7 +83,7 @@ Result<bool> EtcdRecords::create_record(const consensus::ClusterRecord& record) 
     const auto snapshot = read_snapshot();
     if (!snapshot) return tl::unexpected(snapshot.error());
     if (snapshot->record) return snapshot->record->cluster_id() == record.cluster_id();
-    const WriteResult result = write_both(record, {});
+    const WriteResult result = replace_contents(record);
     if (result && *result) return true;
     if (!result && attempt_count >= kMaxCreateAttemptCount) return tl::unexpected(result.error());
   }
@@ -94,8 +96,7 @@ Result<consensus::ClusterRecord> EtcdRecords::begin_overwrite() {
   return record;
 }
 
-Result<> EtcdRecords::overwrite_contents(const consensus::ClusterRecord& record,
-                                         const consensus::Observations& observations) {
+Result<> EtcdRecords::overwrite_contents(const consensus::ClusterRecord& record) {
   if (consensus::ClusterRecord stored;
       record_.expected.revision != 0 && stored.ParseFromString(record_.expected.value)) {
     if (stored.cluster_id() != record.cluster_id()) {
@@ -109,7 +110,7 @@ Result<> EtcdRecords::overwrite_contents(const consensus::ClusterRecord& record,
                         record_.key, stored.format_version(), record.format_version());
     }
   }
-  const WriteResult result = write_both(record, observations);
+  const WriteResult result = replace_contents(record);
   if (!result) return make_error("the record may or may not have been written: {}", result.error().message);
   if (!*result) return make_error("etcd key {} changed meanwhile, so nothing was written", record_.key);
   return {};

@@ -35,13 +35,12 @@ class EtcdRecords {
   // stored record, or an empty one if that is absent or malformed. overwrite_contents fails if the record has
   // changed since, or is that of another cluster.
   Result<consensus::ClusterRecord> begin_overwrite();
-  Result<> overwrite_contents(const consensus::ClusterRecord& record,
-                              const consensus::Observations& observations);
+  Result<> overwrite_contents(const consensus::ClusterRecord& record);
 
  private:
   Result<> read_entries(consensus::ReadOrder order, EtcdClient::AbsenceProof proof);
   WriteResult write_entry(EtcdCondition& entry, std::string value, std::int64_t expected_revision);
-  WriteResult write_both(const consensus::ClusterRecord& record, const consensus::Observations& observations);
+  WriteResult replace_contents(const consensus::ClusterRecord& record);  // Also clears the observations.
 
   EtcdClient client_;
   Duration retry_duration_{};

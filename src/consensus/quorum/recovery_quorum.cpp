@@ -168,7 +168,8 @@ class QuorumEvaluator {
   // Such a node can take the frames up to the end from another reporter, and may then verify its own beyond.
   NodeSet find_repairing_nodes() const {
     return select_reporters(input_, [&](const QuorumReport& report, const auto&) {
-      return report.verified_lsn < end_lsn_ && report.max_end_lsn > end_lsn_;
+      const bool is_verifying = report.is_repair_pending && !is_mutated("ignore_pending_repair");
+      return report.max_end_lsn > end_lsn_ && (report.verified_lsn < end_lsn_ || is_verifying);
     });
   }
 
@@ -335,7 +336,7 @@ std::string describe_recovery_wait(const RecoveryWait& wait) {
                          describe_nodes(wait.awaited_nodes(), "; it may be on ", ""),
                          describe_nodes(wait.damaged_nodes(), "; the log of ", " is damaged"));
     case RecoveryWait::PENDING_REPAIR:
-      return fmt::format("the damaged log of {} may extend beyond LSN {}, and is not repaired up to it yet",
+      return fmt::format("the damaged log of {} may extend beyond LSN {}, and its repair has not finished",
                          fmt::join(wait.damaged_nodes(), ", "), wait.verified_lsn());
     case RecoveryWait::PENDING_REPORT:
       return fmt::format("{} must answer the fence again", fmt::join(wait.awaited_nodes(), ", "));

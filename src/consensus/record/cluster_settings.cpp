@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/mutation.h"
 #include "base/timing.h"
 #include "consensus/record/record.h"
 
@@ -48,6 +49,7 @@ void store_cluster_settings(const config::Settings& settings, Configuration& con
 
 void apply_cluster_settings(const Configuration& configuration, config::Config& config) {
   config.storage.payload_retention.reset();
+  if (is_mutated("keep_file_settings")) return;
   if (const Result<> result = config::set_cluster_settings(get_cluster_settings(configuration), config);
       !result)
     spdlog::error("ignoring a setting of the cluster record: {}", result.error().message);
@@ -101,7 +103,9 @@ std::optional<ClusterRecord> migrate_cluster_settings(
 
 std::string find_site_conflict(const Configuration& configuration, const FileSettings& file) {
   const auto member = std::ranges::find(configuration.members(), file.member().name(), &Member::name);
-  if (member == configuration.members().end() || member->site() == file.member().site()) return "";
+  if (member == configuration.members().end() || member->site() == file.member().site() ||
+      is_mutated("ignore_site_conflict"))
+    return "";
   return fmt::format(
       R"(its file has site = "{0}", but the cluster record has "{1}"; correct the file and restart it, or, if )"
       "it has moved: sitelog member set {2} --site {0}",

@@ -7,7 +7,6 @@
 #include "consensus/record/cluster_settings.h"
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/history.h"
-#include "consensus/record/membership.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -20,19 +19,6 @@ constexpr std::uint64_t kRandomEpochGapRange = 2'000'000;
 // For the rest of a request, and for the automatic recoveries that follow the first refusal.
 constexpr std::uint64_t kRecordMarginBytes = 18 * kKiB;
 
-// Only the primary is certain to know every voter that it has counted. Any superset is safe for recovery.
-NameList choose_rebuilt_voters(const ClusterRecord& record, const std::vector<NodeState>& nodes) {
-  const auto primary = std::ranges::find(nodes, record.primary(), &NodeState::name);
-  NameList voters;
-  const bool is_primary_current = primary != nodes.end() && primary->record.version() == record.version() &&
-                                  primary->status.incarnation() == record.primary_incarnation();
-  if (is_primary_current) return record.voters();
-  for (const Member& member : record.configuration().members()) {
-    if (member.name() != record.primary()) *voters.Add() = member.name();
-  }
-  return voters;
-}
-
 // An earlier rebuild from the same record can have started a history of which no trace is left. A cluster
 // uses less than one epoch per millisecond, so the time is above all epochs of that history, and its
 // positions are void. If the clock is behind `fence_epoch`, a random gap still keeps the epochs distinct.
@@ -43,40 +29,49 @@ std::uint64_t choose_rebuilt_fence_epoch(std::uint64_t fence_epoch, std::int64_t
   return std::max(min_epoch, static_cast<std::uint64_t>(unix_time_ms));
 }
 
+// No process serves the epoch that `restore` writes, and the other members start empty.
+bool is_restored(const ClusterRecord& record) {
+  return record.epoch() != 0 && record.primary_incarnation() == 0;
+}
+
+bool knows_of_loss(const NodeState& node) { return node.record.version() == 0 || node.status.has_loss(); }
+
 // Returns the members that may have held records or log that no node in `nodes` has.
 NameList list_missing_nodes(const ClusterRecord& record, const std::vector<NodeState>& nodes) {
-  // No process serves the epoch that `restore` writes, and the other members start empty.
-  const bool is_restored = record.epoch() != 0 && record.primary_incarnation() == 0;
   NameList names;
   for (const Member& member : record.configuration().members()) {
     const auto node = std::ranges::find(nodes, member.name(), &NodeState::name);
-    if (node == nodes.end() ||
-        (!is_restored && (node->record.version() == 0 || node->status.is_suspect_in_epoch()))) {
-      *names.Add() = member.name();
-    }
+    if (node == nodes.end() || (!is_restored(record) && knows_of_loss(*node))) *names.Add() = member.name();
   }
   return names;
 }
 
-// A node's own report cannot reveal a rollback of its disk, but the start count in `record` can.
-Observations rebuild_observations(const ClusterRecord& record, const std::vector<NodeState>& nodes) {
-  Observations observations;
-  for (int index = 0; index < record.start_counts_size(); ++index) {
-    (*observations.mutable_nodes())[record.configuration().members().at(index).name()].set_start_count(
-        record.start_counts(index));
-  }
+// The lost etcd can have closed any view without a standby saving the next, so no reported view is usable.
+void replace_view(const std::vector<NodeState>& nodes, RebuiltRecords& records) {
+  ClusterRecord& record = records.record;
+  const Membership membership = Membership::load(record);
+  const auto primary_index = membership.find_index(record.primary());
+  if (!primary_index) return;
+  View newest_view = record.view();
   for (const NodeState& node : nodes) {
-    if (node.record.version() == 0) continue;
-    Observation& observation = (*observations.mutable_nodes())[node.name];
-    if (node.status.start_count() == observation.start_count())
-      observation.set_incarnation(node.status.incarnation());
-    if (!node.status.is_registered()) continue;
-    observation.set_start_count(node.status.start_count());
-    observation.set_incarnation(node.status.incarnation());
-    observation.set_epoch(node.status.epoch());
-    observation.set_durable_commit_lsn(std::min(node.status.commit_lsn(), node.status.flushed_lsn()));
+    const View& view = node.status.view();
+    if (view.epoch() == record.epoch() && view.sequence() > newest_view.sequence()) newest_view = view;
   }
-  return observations;
+  std::vector<NodeIdentity> identities(membership.size());
+  rule::NodeSet destroyed_nodes = membership.get_all_nodes();
+  for (const NodeState& node : nodes) {
+    const auto index = membership.find_index(node.name);
+    if (!index) continue;
+    destroyed_nodes &= ~rule::make_node_set(*index);
+    if (knows_of_loss(node)) continue;
+    identities[*index].set_token(node.status.token());
+    identities[*index].set_directory_id(node.status.directory_id());
+    if (!is_restored(record) && !lists_token(newest_view, node.name, node.status.token()))
+      *records.unproven_nodes.Add() = node.name;
+  }
+  *record.mutable_view() = make_fallback_view(membership.get_rule().get_members(), Epoch{record.epoch()},
+                                              *primary_index, destroyed_nodes, identities);
+  record.mutable_view()->set_commit_lsn(newest_view.commit_lsn());
 }
 
 }  // namespace
@@ -96,6 +91,18 @@ Result<> upgrade_record(ClusterRecord& record) {
         make_upgrade_view(membership->get_rule().get_members(), Epoch{record.epoch()}, *primary_index);
   }
   return {};
+}
+
+Result<> check_record(const ClusterRecord& record) {
+  const Result<Membership> membership = Membership::parse(record.configuration());
+  SITELOG_RETURN_IF_ERROR(membership);
+  const View& view = record.view();
+  if (view.epoch() != record.epoch() || view.primary() != record.primary()) {
+    return make_error("the cluster record has epoch={} and primary={}, but the view ({})", record.epoch(),
+                      record.primary(), format_view(view));
+  }
+  if (record.epoch() == 0) return {};
+  return parse_view_roles(view, membership->get_rule().get_members()).map([](const ViewRoles&) {});
 }
 
 // A write carries the old and the new record.
@@ -238,8 +245,7 @@ Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
                         newest->name);
     }
   }
-  records.observations = rebuild_observations(record, nodes);
-  *record.mutable_voters() = choose_rebuilt_voters(record, nodes);
+  replace_view(nodes, records);
   record.set_fence_epoch(choose_rebuilt_fence_epoch(
       std::max(record.fence_epoch(), stored_record.fence_epoch()), unix_time_ms, claim_id));
   // A node of a discarded history with a higher version would stop the monitors, as if etcd went backwards.

@@ -12,6 +12,7 @@
 #include "base/types.h"
 #include "config/config.h"
 #include "consensus/messages.pb.h"
+#include "consensus/record/membership.h"
 
 namespace sitelog::consensus {
 
@@ -20,6 +21,9 @@ inline constexpr std::uint32_t kRecordFormatVersion = 2;
 // Converts a record that release 0.3.0 or earlier wrote, and keeps its version. Its epoch gets the fallback
 // view. Leaves an empty or current record unchanged, and fails for an unknown format.
 Result<> upgrade_record(ClusterRecord& record);
+
+// Fails unless the configuration is valid, and the view is a valid one of the record's epoch and primary.
+Result<> check_record(const ClusterRecord& record);
 
 // The record grows with each epoch. No recovery can finish once it is a little larger than this.
 std::uint64_t get_max_record_bytes(const config::EtcdConfig& etcd);
@@ -81,11 +85,12 @@ std::vector<std::string> list_silent_nodes(const Items& expected_nodes, GetName 
 
 struct RebuiltRecords {
   ClusterRecord record;
-  Observations observations;
+  // The survivors that cannot prove that their disks were not rolled back. An operator must acknowledge them.
+  NameList unproven_nodes;
 };
 
 // Recreates etcd's contents from the nodes. Every member must be in `nodes` or in `destroyed_nodes`.
-// The result carries an abandoned claim, so the monitors run a recovery before anything else changes. It also
+// The result has the fallback view and an abandoned claim, so the monitors first run a recovery. It also
 // supersedes `stored_record`, which is in etcd and which a node may adopt after it has reported its state.
 Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
                                        const ClusterRecord& stored_record,

@@ -39,18 +39,9 @@ std::string find_view_limit(const RecoveryContext& context) {
   return context.has_better_monitor ? "another monitor reaches nodes that this one does not" : "";
 }
 
-void explain_missing_standbys(const RecoveryContext& context, const std::string& monitor_problem,
-                              ClusterView& view) {
+void explain_missing_standbys(const RecoveryContext& context, ClusterView& view) {
   const Membership& membership = context.membership;
   const rule::NodeSet running_nodes = membership.find_nodes(context.peers.get_reachable_nodes());
-  const rule::NodeSet unregistered_nodes = running_nodes & membership.select_nodes([&](std::size_t index) {
-    return context.find_registered_node(membership[index].name) == nullptr;
-  });
-  if (unregistered_nodes != 0 && !monitor_problem.empty()) {
-    view.mutable_reason()->append(fmt::format(
-        "; {} restarted, and can join only through an active monitor or a commit set of other nodes",
-        fmt::join(membership.get_names(unregistered_nodes), ", ")));
-  }
   if (membership.get_rule().is_satisfied(membership.find_index(context.record.primary()).value(),
                                          running_nodes)) {
     view.set_next_command("sitelog doctor");
@@ -78,7 +69,13 @@ void explain_missing_primary(const RecoveryContext& context, const std::string& 
     return;
   }
   view.set_reason(fmt::format("{}, and no node can be promoted: {}", state, plan.error().message));
-  if (const std::string limit = find_view_limit(context); !limit.empty()) {
+  const RecoveryDecision decision = decide_recovery(make_quorum_input(context, predict_fence_reports(context)));
+  if (!decision) *view.mutable_recovery_wait() = decision.error();
+  if (!decision && decision.error().remedy() == RecoveryWait::ATTESTATION) {
+    view.set_next_command("start the missing nodes, or, if no disk was restored or cloned: sitelog attest");
+  } else if (!decision && decision.error().remedy() == RecoveryWait::NONE_NEEDED) {
+    view.set_next_command("sitelog status --watch");
+  } else if (const std::string limit = find_view_limit(context); !limit.empty()) {
     view.mutable_reason()->append("; " + limit);
     view.set_next_command("sitelog doctor");
   } else {
@@ -118,9 +115,13 @@ void explain_cluster(const RecoveryContext& context, const std::string& monitor_
   } else if (primary->is_awaiting_catch_up()) {
     view.set_reason(primary->write_refusal());
     view.set_next_command("wait for the standbys to catch up: sitelog status --watch");
+  } else if (primary->is_awaiting_etcd()) {
+    view.set_reason(primary->write_refusal());
+    view.set_next_command(monitor_problem.empty() ? "sitelog status --watch"
+                                                  : "start a monitor and etcd, and run sitelog doctor");
   } else {
     view.set_reason(primary->write_refusal());
-    explain_missing_standbys(context, monitor_problem, view);
+    explain_missing_standbys(context, view);
   }
   view.mutable_reason()->append(find_log_conflict(context));
   if (const auto size = check_record_size(context.record, context.config.etcd); !size)

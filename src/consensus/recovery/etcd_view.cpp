@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "consensus/record/cluster_identity.h"
 #include "consensus/record/record.h"
 
@@ -30,6 +31,10 @@ void EtcdView::start_read(ReadOrder order) {
 
 void EtcdView::start_record_write(ClusterRecord record) {
   call_ = Call::kWriteRecord;
+  SITELOG_CHECK(record.version() == record_.version() + 1 && record.fence_epoch() >= record.epoch() &&
+                    record.view().epoch() == record.epoch() && is_successor(record_, record),
+                "version={} fence_epoch={} epoch={} view.epoch={} old_version={}", record.version(),
+                record.fence_epoch(), record.epoch(), record.view().epoch(), record_.version());
   written_record_ = std::move(record);
   host_.write_record(written_record_, record_revision_);
 }
@@ -55,10 +60,6 @@ std::string EtcdView::check_snapshot(const EtcdSnapshot& snapshot) const {
                        seen_before_read_.begin()->second.observer);
   }
   const ClusterRecord& record = *snapshot.record;
-  if (record.format_version() != kRecordFormatVersion) {
-    return fmt::format("the cluster record has format version {}; expected {}", record.format_version(),
-                       kRecordFormatVersion);
-  }
   if (const std::uint64_t id = snapshot.observations.cluster_id(); id != 0 && id != record.cluster_id()) {
     return fmt::format("etcd holds the observations of cluster {:016x} with the record of cluster {:016x}",
                        id, record.cluster_id());
@@ -88,7 +89,13 @@ void EtcdView::complete_read(std::optional<EtcdSnapshot> snapshot) {
 
   const Result<> identity = check_identity(*snapshot);
   has_foreign_record_ = !identity;
-  std::string fault = identity ? check_snapshot(*snapshot) : identity.error().message;
+  const Result<> format = identity.and_then([&]() -> Result<> {
+    if (!snapshot->record || (membership_ && snapshot->record_revision == record_revision_ &&
+                              snapshot->record->version() == record_.version()))
+      return {};  // An unchanged record is not parsed again.
+    return upgrade_record(*snapshot->record).and_then([&] { return check_record(*snapshot->record); });
+  });
+  std::string fault = format ? check_snapshot(*snapshot) : format.error().message;
   if (!fault.empty() && fault != fault_) spdlog::error("this monitor has stopped acting: {}", fault);
   fault_ = std::move(fault);
   if (!fault_.empty()) return;

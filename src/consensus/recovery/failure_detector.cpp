@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <string>
 
+#include "base/mutation.h"
 #include "consensus/recovery/operation_check.h"
-#include "consensus/recovery/recovery_quorum.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -63,17 +63,13 @@ std::string find_primary_failure(const RecoveryContext& context, Duration silenc
   const config::TimeoutConfig& timeouts = context.config.timeouts;
   const NodeStatus* status = context.peers.find_node(record.primary());
   if (status != nullptr) {
-    if (status->incarnation() != record.primary_incarnation())
-      return fmt::format("primary {} restarted", record.primary());
-    const PrimaryStatus* primary = context.find_primary_status();
-    return primary != nullptr && primary->needs_new_epoch() ? "the rule can be met again" : "";
+    const bool has_restarted = status->incarnation() != record.primary_incarnation();
+    return has_restarted ? fmt::format("primary {} restarted", record.primary()) : "";
   }
-  // A process that is still opening its data accepts connections. Its report may have been delayed, so the
-  // standbys must confirm it like a refusal.
-  const bool is_refusing = context.peers.is_refusing(record.primary());
-  if ((is_refusing || context.peers.find_unopened_data_end(record.primary())) &&
+  // A firewall refuses connections too, so the standbys must confirm the crash.
+  if (context.peers.is_refusing(record.primary()) &&
       get_hearing_standbys(context, timeouts.heartbeat_interval * kCrashConfirmationHeartbeatCount) == 0) {
-    return fmt::format("primary {} {}", record.primary(), is_refusing ? "crashed" : "restarted");
+    return fmt::format("primary {} crashed", record.primary());
   }
   if (context.peers.get_silence(record.primary()) < silence_timeout ||
       (context.has_better_monitor &&
@@ -81,19 +77,19 @@ std::string find_primary_failure(const RecoveryContext& context, Duration silenc
     return "";
 
   // A voter that this monitor cannot reach may still be acknowledging, unless the primary is frozen.
-  const NodeReports reports = predict_fence_reports(context);
   const Membership& membership = context.membership;
   const rule::NodeSet unknown_nodes = membership.select_nodes([&](std::size_t index) {
     return context.peers.find_node(membership[index].name) == nullptr &&
            !context.peers.is_refusing(membership[index].name);
   });
-  const rule::NodeSet acknowledging_voters = find_possible_voters(context, reports) &
-                                             (unknown_nodes | get_hearing_standbys(context, silence_timeout));
-  const bool is_frozen =
-      get_hearing_standbys(context, silence_timeout) == 0 && find_frozen_commit_lsn(reports);
-  if (!is_frozen && membership.get_rule().is_satisfied(membership.find_index(record.primary()).value(),
-                                                       acknowledging_voters))
-    return "";
+  const rule::NodeSet hearing_nodes = get_hearing_standbys(context, silence_timeout);
+  const ViewQuorum quorum = make_newest_view_quorum(context);
+  const bool may_commit =
+      quorum.is_freeze()
+          ? hearing_nodes != 0 &&
+                membership.get_rule().is_satisfied(quorum.get_roles().primary_index, unknown_nodes | hearing_nodes)
+          : quorum.is_commit_set(unknown_nodes | hearing_nodes);
+  if (may_commit) return "";
   return fmt::format("primary {} was silent for {} ms", record.primary(), to_milliseconds(silence_timeout));
 }
 
@@ -119,7 +115,7 @@ std::optional<Operation> find_rule_restoration(const RecoveryContext& context) {
   const rule::NodeSet awaiting_nodes = membership.select_nodes([&](std::size_t index) {
     const auto report = reports.find(membership[index].name);
     return report != reports.end() &&
-           is_awaiting_data(*report->second.status, report->second.end_lsn, context.known_commit_lsn);
+           is_awaiting_data(*report->second.status, report->second.verified_lsn, context.known_commit_lsn);
   });
   const rule::NodeSet current_nodes =
       (membership.find_nodes(context.find_primary_status()->healthy_voters()) & ~awaiting_nodes) |
@@ -159,6 +155,7 @@ const WriteRefusal* find_relayed_refusal(const RecoveryContext& context) {
   for (const std::string& name : context.membership.get_names(standbys)) {
     const NodeStatus& status = *context.find_registered_node(name);
     if (status.epoch() == context.record.epoch() && status.has_primary_write_refusal() &&
+        !is_mutated("ignore_relayed_refusal") &&
         std::chrono::milliseconds(status.primary_write_refusal().duration_ms()) >=
             get_failure_timeout(context) - kImprovementDelay)
       return &status.primary_write_refusal();
@@ -185,7 +182,7 @@ std::optional<Operation> find_improvement(const RecoveryContext& context) {
   const std::string& primary = context.record.primary();
   const bool is_hidden = context.peers.find_node(primary) == nullptr;
   const WriteRefusal* refusal = is_hidden ? find_relayed_refusal(context) : nullptr;
-  const bool is_frozen = is_hidden && find_frozen_commit_lsn(predict_fence_reports(context));
+  const bool is_frozen = is_hidden && make_newest_view_quorum(context).is_freeze();
   if (is_hidden && refusal == nullptr && !is_frozen) return std::nullopt;
   const bool is_hidden_and_intact = refusal != nullptr && !refusal->has_disk_fault();
   const RecoveryContext probe_context = make_probe_context(context);
@@ -211,8 +208,10 @@ std::optional<Operation> find_intact_replacement(const RecoveryContext& context,
                                                  Duration corruption_duration) {
   const std::string& primary = context.record.primary();
   Operation operation = make_operation(fmt::format("primary {} had a corrupt store", primary));
+  operation.set_trigger(RECOVERY_TRIGGER_CORRUPT_STORE);
   const auto& history = context.record.history();
-  const bool is_retry = !history.empty() && history.rbegin()->cause() == operation.cause();
+  const bool is_retry = history.size() >= 2 && history.rbegin()->trigger() == operation.trigger() &&
+                        history.rbegin()[1].primary() == primary;
   if (corruption_duration < (is_retry ? kCorruptPrimaryBackoff : kCorruptPrimaryDelay)) return std::nullopt;
   operation.set_replaced_primary(primary);
   const auto plan = probe_recovery(context, operation);
@@ -254,12 +253,14 @@ void FailureDetector::update_timers(const RecoveryContext& context) {
   }
   suspend_improvement_timer();
   // A stall that hides every candidate does not refute the improvement, and may recur.
-  if (timers_.earlier_improvement_duration != Duration{} && (!is_due || is_primary_best_candidate(context)))
+  if (timers_.earlier_improvement_duration != Duration{} &&
+      (!is_due || (is_primary_best_candidate(context) && !is_mutated("keep_refuted_improvement"))))
     timers_.earlier_improvement_duration = {};
 }
 
 void FailureDetector::suspend_improvement_timer() {
-  timers_.earlier_improvement_duration += timers_.improvement.get_duration();
+  if (!is_mutated("restart_improvement_timer"))
+    timers_.earlier_improvement_duration += timers_.improvement.get_duration();
   timers_.improvement.reset();
 }
 

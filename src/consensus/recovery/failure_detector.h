@@ -8,7 +8,7 @@
 
 namespace sitelog::consensus {
 
-// Decides when a recovery should start without an operator (step 1). Every monitor keeps its timers
+// Decides when a recovery should start without an operator. Every monitor keeps its timers
 // running, so that one that becomes active need not start them again.
 class FailureDetector {
  public:

@@ -4,8 +4,6 @@
 #include <tuple>
 #include <utility>
 
-#include "consensus/recovery/recovery_quorum.h"
-
 namespace sitelog::consensus {
 namespace {
 
@@ -76,10 +74,12 @@ void LeasePolicy::update(const RecoveryContext& context, bool is_holder) {
         silence = std::max<Duration>(silence, std::chrono::milliseconds(entry.duration_ms()));
     }
     // Half the timeout, because kResignationDelay follows.
-    if (silence < peers_.get_reachability_timeout() / 2)
-      reports[name] = {status, Lsn{status->received_lsn()}, status->is_suspect_in_epoch()};
+    if (silence >= peers_.get_reachability_timeout() / 2 || !context.membership.find_index(name)) continue;
+    // An epoch that has just started, or a stalled disk, is no reason to move the lease.
+    reports.emplace(name, make_current_report(context.record, name, *status));
   }
-  own_entry_.set_reaches_quorum(check_recovery_quorum(context, reports).has_value());
+  const RecoveryDecision decision = decide_recovery(make_quorum_input(context, reports));
+  own_entry_.set_reaches_quorum(decision || decision.error().reason() != RecoveryWait::MISSING_PROOF);
   const auto rank = rank_monitor(own_entry_);
   if (rank != old_rank) next_entry_time_ = std::min(next_entry_time_, peers_.get_time() + kEntryInterval / 5);
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "consensus/recovery/recovery_plan.h"
+#include "consensus/recovery/recovery_context.h"
 
 namespace sitelog::consensus {
 

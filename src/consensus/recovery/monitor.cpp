@@ -1,10 +1,10 @@
 #include "consensus/recovery/monitor.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
 
+#include "base/mutation.h"
 #include "consensus/record/record.h"
 #include "consensus/recovery/cluster_view.h"
 #include "consensus/recovery/operation_check.h"
@@ -24,15 +24,14 @@ Monitor::Monitor(const config::Config& config, std::string name, MonitorHost& ho
       name_(std::move(name)),
       host_(host),
       peers_(config_.timeouts, now),
-      etcd_(config_, host),
-      registrar_(host, peers_, etcd_) {}
+      etcd_(config_, host) {}
 
 RecoveryContext Monitor::make_context() const {
   return {config_,
           *etcd_.get_record(),
           etcd_.get_membership(),
           peers_,
-          registrar_.get_known_commit_lsn(),
+          commit_evidence_.get_known_commit_lsn(*etcd_.get_record()),
           commits_.get_commit_lsn(replication::kMaxCurrentDelay),
           lease_policy_.has_better_monitor()};
 }
@@ -43,7 +42,7 @@ bool Monitor::is_active() const {
 }
 
 void Monitor::advance_time(TimePoint now) {
-  const Duration pause = peers_.advance_time(now, etcd_.get_record());
+  const Duration pause = peers_.advance_time(now);
   if (pause == Duration{}) return;
   failure_detector_.skip_pause(pause);
   lease_policy_.handle_pause(config_.timeouts);
@@ -76,24 +75,12 @@ void Monitor::handle_recorded_messages(TimePoint now) {
 
 bool Monitor::record_message(TimePoint now, const std::string& peer, const PeerMessage& message) {
   advance_time(now);
-  if (message.has_store_report()) {
-    peers_.update_unopened_node(peer, message.store_report());
-    return false;
-  }
-  if (message.has_record_query()) {  // From a node that cannot open its data, and reaches no member.
-    const ClusterRecord* record = etcd_.get_record();
-    if (record == nullptr || record->epoch() < message.record_query().epoch()) return false;
-    PeerMessage reply;
-    *reply.mutable_record() = *record;
-    host_.send_message(peer, reply);
-    return false;
-  }
   peers_.record_message(peer);
-  if (message.has_monitor_status()) {
-    if (config_.find_monitor(peer)) peers_.update_monitor(peer, message.monitor_status());
-  } else if (message.has_node_status() &&
-             !registrar_.reject_superseded_process(peer, message.node_status()) &&
-             peers_.update_node(peer, message.node_status())) {
+  if (message.has_monitor_status() && config_.find_monitor(peer)) {
+    peers_.update_monitor(peer, message.monitor_status());
+    if (const ClusterRecord* record = etcd_.get_record())
+      commit_evidence_.observe_position(*record, message.monitor_status().commit_position());
+  } else if (message.has_node_status() && peers_.update_node(peer, message.node_status())) {
     handle_node_status(peer, message.node_status());
     return true;
   }
@@ -102,18 +89,16 @@ bool Monitor::record_message(TimePoint now, const std::string& peer, const PeerM
 
 void Monitor::handle_node_status(const std::string& name, const NodeStatus& status) {
   etcd_.observe_node(name, status);
-  registrar_.observe_node(name, status);
   if (etcd_.get_record() == nullptr) return;
-  if (status.cluster_id() == etcd_.get_record()->cluster_id())
-    peers_.record_commit_observation(*etcd_.get_record(), name);
+  const ClusterRecord& record = *etcd_.get_record();
+  commit_evidence_.observe_node(record, status);
   // A restarted node that holds every confirmed write keeps its site, even while it copies the adopted log.
-  if (status.is_registered() &&
-      !is_awaiting_data(status, Lsn{status.received_lsn()}, registrar_.get_confirmed_lsn()))
+  if (status.is_registered() && !is_mutated("weaken_for_current_standby") &&
+      !is_awaiting_data(status, Lsn{status.received_lsn()}, commit_evidence_.get_confirmed_lsn(record)))
     peers_.record_data_contact(name, peers_.get_time());
   send_record(name);
-  if (is_active()) registrar_.send_registration(name);
-  if (status.primary().barrier_sequence() != 0 && status.cluster_id() == etcd_.get_record()->cluster_id() &&
-      status.epoch() >= etcd_.get_record()->fence_epoch()) {
+  if (status.primary().barrier_sequence() != 0 && status.cluster_id() == record.cluster_id() &&
+      status.epoch() >= record.fence_epoch()) {
     waiting_barrier_.emplace().primary = name;
     waiting_barrier_->grant.set_epoch(status.epoch());
     waiting_barrier_->grant.set_barrier_sequence(status.primary().barrier_sequence());
@@ -124,7 +109,6 @@ void Monitor::handle_peer_state(TimePoint now, const std::string& peer, PeerStat
   advance_time(now);
   peers_.update_connection(peer, state);
   record_limiter_.reset_peer(peer);
-  registrar_.handle_peer_state(peer);
   start_due_work();
 }
 
@@ -145,9 +129,12 @@ void Monitor::handle_etcd_read(TimePoint now, std::optional<EtcdSnapshot> snapsh
   const auto barrier = std::exchange(reading_barrier_, std::nullopt);
   if (etcd_.is_current()) {
     if (std::exchange(is_lease_new_, false)) failure_detector_.handle_lease_acquired(*etcd_.get_record());
-    registrar_.handle_read_succeeded();
+    for (const auto& [name, position] : etcd_.get_observations().commits())
+      commit_evidence_.observe_position(*etcd_.get_record(), position);
     lease_policy_.handle_read(etcd_.get_observations());
-    if (barrier && etcd_.get_record()->fence_epoch() == barrier->grant.epoch()) {
+    // Otherwise: a new primary confirms a write, and the deposed one then answers a read without it.
+    if (barrier && (etcd_.get_record()->fence_epoch() == barrier->grant.epoch() ||
+                    is_mutated("unchecked_barrier_grant"))) {
       PeerMessage message;
       *message.mutable_barrier_grant() = barrier->grant;
       host_.send_message(barrier->primary, message);
@@ -196,25 +183,28 @@ void Monitor::handle_operation(TimePoint now, std::uint64_t operation_id, const 
   host_.complete_operation(operation_id, result);
 }
 
+// An unregistered node takes the record as current, and an empty one joins its cluster.
 void Monitor::send_record(const std::string& name) {
   const ClusterRecord& record = *etcd_.get_record();
   const NodeStatus* status = peers_.find_node(name);
-  if (status == nullptr || !status->is_registered() || status->cluster_id() != record.cluster_id() ||
-      status->record_version() >= record.version() ||
-      !record_limiter_.acquire_send(name, {.incarnation = status->incarnation()}, record,
-                                    peers_.get_time())) {
+  if (status == nullptr) return;
+  const bool is_same_cluster = status->cluster_id() == record.cluster_id();
+  const bool needs_record = status->is_registered()
+                                ? is_same_cluster && status->record_version() < record.version()
+                                : (is_same_cluster || status->cluster_id() == 0) && etcd_.is_current() &&
+                                      !etcd_.needs_read() && etcd_.get_membership().find_index(name);
+  if (!needs_record) return;
+  // Copies of a large record would queue on a slow link ahead of its next version.
+  if (!record_limiter_.acquire_send(name, {.incarnation = status->incarnation()}, record, peers_.get_time()) &&
+      !is_mutated("repeat_large_record"))
     return;
-  }
   PeerMessage message;
   *message.mutable_record() = record;
   host_.send_message(name, message);
 }
 
 void Monitor::answer_nodes() {
-  for (const std::string& name : peers_.get_reachable_nodes()) {
-    send_record(name);
-    if (is_active()) registrar_.send_registration(name);
-  }
+  for (const std::string& name : peers_.get_reachable_nodes()) send_record(name);
 }
 
 MonitorStatus Monitor::make_status() const {
@@ -224,6 +214,8 @@ MonitorStatus Monitor::make_status() const {
   status.set_is_pausing(lease_policy_.is_pausing());
   status.set_is_etcd_reachable(etcd_.is_reachable() && etcd_.get_fault().empty() && etcd_alarm_.empty());
   *status.mutable_confirmation() = freshness_.make_confirmation();
+  if (const ClusterRecord* record = etcd_.get_record(); record != nullptr && etcd_.get_fault().empty())
+    *status.mutable_commit_position() = commit_evidence_.make_position(*record);
   *status.mutable_reachable_nodes() = peers_.get_reachable_nodes();
   *status.mutable_file_settings() = file_settings_;
   return status;
@@ -245,7 +237,7 @@ void Monitor::start_due_work() {
       record != nullptr && std::exchange(settings_version_, record->version()) != record->version())
     apply_cluster_settings(record->configuration(), config_);
   if (etcd_.get_record() != nullptr)
-    commits_.record_commit(registrar_.get_known_commit_lsn(), peers_.get_time());
+    commits_.record_commit(commit_evidence_.get_known_commit_lsn(*etcd_.get_record()), peers_.get_time());
   if (etcd_.get_record() != nullptr) {
     failure_detector_.update_timers(make_context());
     update_recovery();
@@ -261,8 +253,8 @@ void Monitor::update_recovery() {
   const Recovery::Phase phase = recovery_->update_phase(context);
   if (phase == Recovery::Phase::kActivated) {
     const EpochEntry& entry = *context.record.history().rbegin();
-    spdlog::info("activated epoch={} primary={} start_lsn={} voters={}", entry.epoch(), entry.primary(),
-                 entry.start_lsn(), fmt::join(context.record.voters(), ","));
+    spdlog::info("activated epoch={} primary={} start_lsn={} view=({})", entry.epoch(), entry.primary(),
+                 entry.start_lsn(), format_view(context.record.view()));
     if (const auto size = check_record_size(context.record, config_.etcd, kRecordWarningPercent); !size)
       spdlog::warn("{}", size.error().message);
     if (operation_) {
@@ -338,21 +330,30 @@ void Monitor::start_recovery() {
   recovery_.emplace(host_, std::move(*operation), context);
 }
 
-std::optional<ClusterRecord> Monitor::find_voter_change() const {
-  const RecoveryContext context = make_context();
-  const PrimaryStatus* primary = context.find_primary_status();
-  if (primary == nullptr || primary->voter_request().base_version() != context.record.version())
+// Writing a view closes all older ones.
+std::optional<ClusterRecord> Monitor::find_view_change() const {
+  const ClusterRecord& record = *etcd_.get_record();
+  const NodeStatus* status = peers_.find_node(record.primary());
+  if (status == nullptr || status->incarnation() != record.primary_incarnation() ||
+      status->primary().open_views().empty())
     return std::nullopt;
-  ClusterRecord record = context.record;
-  record.set_version(record.version() + 1);
-  *record.mutable_voters() = primary->voter_request().voters();
-  record.set_amendment_sequence(primary->voter_request().amendment_sequence());
-  return record;
+  const View& view = *status->primary().open_views().rbegin();
+  if (view.epoch() != record.epoch() || view.sequence() == record.view().sequence()) return std::nullopt;
+  // Otherwise: a delayed status restores a closed view, and a recovery uses it.
+  if (view.sequence() < record.view().sequence() && !is_mutated("record_older_view")) return std::nullopt;
+  // Otherwise: a recovery has a quorum of the old view, and the primary commits under the new one without
+  // those reporters.
+  if (record.fence_epoch() != record.epoch() && !is_mutated("record_during_claim")) return std::nullopt;
+  if (!parse_view_roles(view, etcd_.get_membership().get_rule().get_members())) return std::nullopt;
+  ClusterRecord next_record = record;
+  next_record.set_version(record.version() + 1);
+  *next_record.mutable_view() = view;
+  return next_record;
 }
 
 // The changes that need no recovery.
 std::optional<ClusterRecord> Monitor::find_record_change() const {
-  if (auto record = find_voter_change()) return record;
+  if (auto record = find_view_change()) return record;
   const RecoveryContext context = make_context();
   return migrate_cluster_settings(context.record, file_settings_, [&](const std::string& name) {
     const NodeStatus* status = context.find_registered_node(name);
@@ -363,10 +364,12 @@ std::optional<ClusterRecord> Monitor::find_record_change() const {
 std::optional<Observations> Monitor::make_due_observations() {
   const TimePoint now = peers_.get_time();
   // A write delays the next step of a recovery, but a recovery that is stalled may need a better monitor.
-  const bool is_periodic_write_due =
-      lease_policy_.is_entry_due() && (!recovery_ || recovery_->is_waiting(now));
-  if (!is_periodic_write_due && !(is_active() && registrar_.needs_write())) return std::nullopt;
-  Observations observations = is_active() ? registrar_.make_observations() : etcd_.get_observations();
+  if (!lease_policy_.is_entry_due() || (recovery_ && !recovery_->is_waiting(now))) return std::nullopt;
+  Observations observations = etcd_.get_observations();
+  observations.set_cluster_id(etcd_.get_record()->cluster_id());
+  // This position includes the stored ones.
+  observations.clear_commits();
+  (*observations.mutable_commits())[name_] = commit_evidence_.make_position(*etcd_.get_record());
   lease_policy_.add_entry(observations);
   return observations;
 }
@@ -376,7 +379,6 @@ void Monitor::start_etcd_call() {
   const bool can_write = etcd_.is_current() && !etcd_.needs_read() && etcd_alarm_.empty();
   if (can_write && is_active()) {
     if (auto record = recovery_ ? recovery_->run_next_step(make_context()) : find_record_change()) {
-      registrar_.set_start_counts(*record);
       etcd_.start_record_write(std::move(*record));
       return;
     }
@@ -385,14 +387,11 @@ void Monitor::start_etcd_call() {
     etcd_.start_observations_write(std::move(*observations));
     return;
   }
-  const bool is_read_awaited =
-      etcd_.is_current() && (waiting_barrier_ || (is_active() && registrar_.needs_read()));
+  const bool is_read_awaited = etcd_.is_current() && waiting_barrier_;
   if (now < next_read_time_ && !etcd_.needs_read() && !is_read_awaited) return;
   reading_barrier_ = std::exchange(waiting_barrier_, std::nullopt);
-  registrar_.handle_read_started();
   freshness_.handle_read_started();
-  const bool is_evidence = reading_barrier_ || registrar_.is_reading();
-  etcd_.start_read(is_evidence ? ReadOrder::kLogged : ReadOrder::kMayBeStale);
+  etcd_.start_read(reading_barrier_ ? ReadOrder::kLogged : ReadOrder::kMayBeStale);
 }
 
 std::string Monitor::get_serving_primary() const {
@@ -422,9 +421,6 @@ ClusterView Monitor::get_view() const {
     node.set_is_refusing(peers_.is_refusing(name));
     node.set_silence_ms(to_milliseconds(peers_.get_silence(name)));
     if (const NodeStatus* status = peers_.find_last_status(name)) *node.mutable_status() = *status;
-    const Position unopened_end = peers_.find_unopened_data_end(name).value_or(Position{});
-    node.set_unopened_end_epoch(get_number(unopened_end.epoch));
-    node.set_unopened_end_lsn(unopened_end.lsn.get_offset());
   };
   for (const config::ProcessConfig& monitor : config_.monitors) {
     MonitorView& entry = *view.add_monitors();

@@ -8,6 +8,7 @@
 #include "config/config.h"
 #include "consensus/record/cluster_settings.h"
 #include "consensus/record/record_send_limiter.h"
+#include "consensus/recovery/commit_evidence.h"
 #include "consensus/recovery/etcd_view.h"
 #include "consensus/recovery/failure_detector.h"
 #include "consensus/recovery/lease_policy.h"
@@ -15,7 +16,6 @@
 #include "consensus/recovery/monitor_host.h"
 #include "consensus/recovery/peer_table.h"
 #include "consensus/recovery/recovery.h"
-#include "consensus/recovery/registrar.h"
 #include "replication/commit_timeline.h"
 
 namespace sitelog::consensus {
@@ -23,7 +23,7 @@ namespace sitelog::consensus {
 // The state machine of `sitelog monitor`. Performs no I/O and is not thread-safe.
 //
 // Every monitor tracks the nodes, relays the record and confirms read barriers. Only the lease holder
-// registers nodes and writes the record, but two monitors that both believe they hold it are safe.
+// writes the record, but two monitors that both believe they hold it are safe.
 class Monitor {
  public:
   // `host` must outlive the monitor. The host connects to the other monitors, to the nodes of
@@ -86,7 +86,7 @@ class Monitor {
   void finish_operation(const std::string& error);
   void start_etcd_call();
   std::optional<Observations> make_due_observations();
-  std::optional<ClusterRecord> find_voter_change() const;
+  std::optional<ClusterRecord> find_view_change() const;
   std::optional<ClusterRecord> find_record_change() const;
 
   config::Config config_;  // The file, overridden by the record's cluster settings.
@@ -96,7 +96,7 @@ class Monitor {
   MonitorHost& host_;
   PeerTable peers_;
   EtcdView etcd_;
-  Registrar registrar_;
+  CommitEvidence commit_evidence_;
   RecordSendLimiter record_limiter_;
   replication::CommitTimeline commits_;
   FailureDetector failure_detector_;

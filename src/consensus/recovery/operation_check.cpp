@@ -6,10 +6,9 @@
 #include <utility>
 
 #include "consensus/health/ack_forecast.h"
-#include "consensus/record/history.h"
 #include "consensus/record/record.h"
 #include "consensus/recovery/commit_sets.h"
-#include "consensus/recovery/recovery_quorum.h"
+#include "consensus/recovery/forced_promotion.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -103,9 +102,8 @@ std::uint64_t get_max_replay_backlog(const RecoveryContext& context, const std::
 Result<> check_target(const RecoveryContext& context, const std::string& name) {
   const NodeStatus* status = context.find_registered_node(name);
   if (status == nullptr) return {};  // The plan names the problem.
-  if (!status->suspect_reason().empty()) {
-    return make_error("node {} is suspect until it has caught up: {}", name, status->suspect_reason());
-  }
+  if (status->has_loss() && context.record.epoch() != 0)
+    return make_error("node {} is suspect until it has caught up: {}", name, status->loss().detail());
   if (const std::string& corruption = status->log_health().store_corruption(); !corruption.empty())
     return make_error("the store of node {} is corrupt; wait until it is rebuilt: {}", name, corruption);
   if (status->is_replay_paused())
@@ -129,19 +127,13 @@ rule::Rule get_rule_after_site_loss(const Membership& membership) {
   return Membership::parse(configuration).value_or(membership).get_rule();
 }
 
-// Whether node `name` is down, and not merely paused or briefly unreachable.
-bool has_node_failed(const RecoveryContext& context, const std::string& name) {
-  return context.peers.is_stopped(name) ||
-         context.peers.get_common_silence(name) >= context.config.timeouts.failure_timeout;
-}
-
 // Returns the members that `plan` adds, if failed nodes block the old rule. No monitor hears a node before it
 // is a member, so the operator's host verifies that it runs and can connect.
 rule::NodeSet find_replacement_nodes(const RecoveryContext& context, const RecoveryPlan& plan,
                                      std::size_t old_primary_index) {
   const Membership& old_membership = context.membership;
   const rule::NodeSet surviving_nodes = old_membership.select_nodes(
-      [&](std::size_t index) { return !has_node_failed(context, old_membership[index].name); });
+      [&](std::size_t index) { return !context.has_node_failed(old_membership[index].name); });
   if (old_membership.get_rule().is_satisfied(old_primary_index, surviving_nodes)) return 0;
   return plan.membership.select_nodes(
       [&](std::size_t index) { return !old_membership.find_index(plan.membership[index].name); });
@@ -274,117 +266,6 @@ Result<> check_availability(const RecoveryContext& context, const RecoveryPlan& 
              : Result<>{};
 }
 
-const NodeStatus* find_observed_status(const Operation& operation, const std::string& name) {
-  const auto node = std::ranges::find(operation.observed_nodes(), name, &NodeView::name);
-  return node == operation.observed_nodes().end() ? nullptr : &node->status();
-}
-
-// Whether node `name` answers neither this monitor nor the operator's host, but a node or a monitor beyond a
-// partition has heard it within `failure_timeout`. This monitor's refused connection outweighs that only if
-// the observer has lost its connection too.
-bool is_heard_by_observed_node(const RecoveryContext& context, const Operation& operation,
-                               const std::string& name) {
-  if (find_observed_status(operation, name) != nullptr) return false;
-  const bool is_stopped = context.peers.is_stopped(name);
-  const auto timeout_ms = to_milliseconds(context.config.timeouts.failure_timeout);
-  const bool is_heard_by_monitor =
-      std::ranges::any_of(operation.unreachable_nodes(), [&](const NodeView& node) {
-        return node.name() == name && node.has_status() && node.silence_ms() < timeout_ms &&
-               !(is_stopped && node.is_refusing());
-      });
-  return is_heard_by_monitor || std::ranges::any_of(operation.observed_nodes(), [&](const NodeView& node) {
-           const auto& silences = node.status().member_silences();
-           const auto silence = std::ranges::find(silences, name, &Silence::node);
-           return silence != silences.end() && silence->duration_ms() < timeout_ms &&
-                  (!is_stopped || contains_name(node.status().connected_peers(), name));
-         });
-}
-
-// Returns the end of the data that the running node `name` cannot open, as any monitor or the command knows
-// it.
-Position find_unopened_end(const RecoveryContext& context, const Operation& operation,
-                           const std::string& name) {
-  // A node that has stopped reporting may only be paused.
-  const Duration grace_period =
-      context.peers.is_stopped(name) ? Duration{} : context.config.timeouts.failure_timeout;
-  Position end_position = context.peers.find_unopened_data_end(name, grace_period).value_or(Position{});
-  for (const NodeView& node : operation.unreachable_nodes()) {
-    if (node.name() != name) continue;
-    end_position =
-        std::max(end_position, Position{Epoch{node.unopened_end_epoch()}, Lsn{node.unopened_end_lsn()}});
-  }
-  return end_position;
-}
-
-// Whether the old primary runs in `site`, of which no node has been heard for `site_loss_timeout`. A forced
-// promotion then abandons that side of the partition as a whole, unless the rule in force lets that site
-// confirm writes alone: the cut would then lose them although no node has failed.
-bool is_partitioned_primary_site(const RecoveryContext& context, const Operation& operation,
-                                 const std::string& site) {
-  const Membership& membership = context.membership;
-  const rule::NodeSet site_nodes = membership.get_site_nodes(site);
-  const auto primary_index = membership.find_index(context.record.primary());
-  return primary_index && rule::contains(site_nodes, *primary_index) &&
-         find_observed_status(operation, context.record.primary()) != nullptr &&
-         !membership.get_rule().is_satisfied(*primary_index, site_nodes) &&
-         std::ranges::all_of(membership.get_names(site_nodes), [&](const std::string& name) {
-           return context.peers.find_node(name) == nullptr &&
-                  context.peers.get_common_silence(name) >= context.config.timeouts.site_loss_timeout;
-         });
-}
-
-// A forced promotion may give up only the log of nodes that are not running, or of the primary's partitioned
-// site.
-Result<> check_forced_promotion(const RecoveryContext& context, const NodeReports& reports,
-                                const RecoveryPlan& plan, ApprovedOperation& approval) {
-  if (context.has_better_monitor)
-    return make_error("another monitor reaches nodes that this one does not; run the command again");
-  const History history(context.record);
-  const bool has_quorum = check_recovery_quorum(context, reports).has_value();
-  // A quorum holds what its epoch has confirmed, but can lack the log before that epoch.
-  const bool is_lossless = has_quorum && plan.end_lsn >= context.known_commit_lsn;
-  for (const Member& member : context.record.configuration().members()) {
-    const NodeStatus* status = context.peers.find_node(member.name());
-    const bool is_awaited = status == nullptr && !is_lossless;
-    if (is_awaited && (!has_node_failed(context, member.name()) ||
-                       is_heard_by_observed_node(context, approval.operation, member.name()))) {
-      return make_error(
-          "node {} may hold more log, and may be running: it does not answer this monitor, but has not been "
-          "silent everywhere for failure_timeout; wait, or stop it",
-          member.name());
-    }
-    const auto check_held_log = [&](Position end_position, const std::string& reason) -> Result<> {
-      const Lsn held_lsn = std::min(end_position.lsn, history.get_cut_lsn(end_position.epoch));
-      if (held_lsn <= plan.end_lsn) return {};
-      return make_error(
-          "node {0} is running with the log up to LSN {1}, but cannot report it: {2}; wait or repair it, or "
-          "stop {0} to give up the log beyond LSN {3}",
-          member.name(), held_lsn, reason, plan.end_lsn);
-    };
-    if (is_awaited && !is_partitioned_primary_site(context, approval.operation, member.site())) {
-      const Position unopened_end = find_unopened_end(context, approval.operation, member.name());
-      if (unopened_end.lsn == Lsn::max()) {
-        return make_error(
-            "node {0} is running and may hold more log, but it is still starting, or its log directory is "
-            "empty or unreadable; wait, mount or repair it, or stop {0} to give up the log beyond LSN {1}",
-            member.name(), plan.end_lsn);
-      }
-      SITELOG_RETURN_IF_ERROR(check_held_log(unopened_end, "it cannot open its data"));
-      status = find_observed_status(approval.operation, member.name());
-    }
-    if (status == nullptr || status->cluster_id() != context.record.cluster_id() ||
-        !status->log_conflict().empty()) {
-      continue;
-    }
-    std::string reason = is_awaited ? "the active monitor does not reach it" : status->disk_fault();
-    if (reason.empty()) reason = "it has not joined the current epoch";
-    SITELOG_RETURN_IF_ERROR(check_held_log({Epoch{status->epoch()}, Lsn{status->flushed_lsn()}}, reason));
-  }
-  approval.operation.set_min_start_lsn(plan.end_lsn.get_offset());
-  approval.operation.set_needs_recovery_quorum(has_quorum);
-  return {};
-}
-
 }  // namespace
 
 Result<ApprovedOperation> check_operation(const RecoveryContext& context, const Operation& operation) {
@@ -393,16 +274,19 @@ Result<ApprovedOperation> check_operation(const RecoveryContext& context, const 
       check_base_epoch(context.record, operation)
           .and_then([&] { return check_unverified_nodes(context, operation); })
           .and_then([&] {
-            return operation.accept_data_loss() ? Result<>{} : check_target(context, operation.primary());
+            return operation.accept_data_loss() ? check_destroyed_nodes(context, operation)
+                                                : check_target(context, operation.primary());
           })
           .and_then([&] { return probe_recovery(context, operation); });
   SITELOG_RETURN_IF_ERROR(plan);
   SITELOG_RETURN_IF_ERROR(check_silent_removals(context, reports, *plan));
   ApprovedOperation approval{operation, make_operation_result(context, reports, *plan)};
   approval.expected_result.set_epoch(context.record.fence_epoch() + 1);
-  SITELOG_RETURN_IF_ERROR(operation.accept_data_loss()
-                              ? check_forced_promotion(context, reports, *plan, approval)
-                              : check_availability(context, *plan, approval));
+  if (operation.accept_data_loss()) {
+    approval.operation.set_min_start_lsn(plan->end_lsn.get_offset());
+  } else {
+    SITELOG_RETURN_IF_ERROR(check_availability(context, *plan, approval));
+  }
   return approval;
 }
 
@@ -419,7 +303,9 @@ OperationResult make_operation_result(const RecoveryContext& context, const Node
   OperationResult result;
   result.set_primary(plan.get_primary());
   result.set_start_lsn(plan.end_lsn.get_offset());
-  result.set_known_commit_lsn(context.known_commit_lsn.get_offset());
+  result.set_known_commit_lsn(
+      std::max(context.known_commit_lsn, plan.permitted_ends.committed_lsn).get_offset());
+  result.set_is_lossless(plan.permitted_ends.proof != RecoveryProof::kForced);
   for (const Member& member : context.record.configuration().members()) {
     if (!reports.contains(member.name())) result.add_unreported_nodes(member.name());
   }

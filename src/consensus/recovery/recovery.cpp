@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+#include "base/mutation.h"
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/record.h"
 #include "consensus/recovery/operation_check.h"
@@ -36,11 +38,52 @@ bool may_avoid_site_loss_rule(const RecoveryContext& context, const RecoveryPlan
                              });
 }
 
-// A flush_us of 0 means that the node has not flushed recently.
-bool has_fast_disk(const NodeStatus* status) {
-  constexpr std::uint64_t kMaxFastFlushUs = 100'000;
-  return status != nullptr && status->health().flush_us() != 0 &&
-         status->health().flush_us() < kMaxFastFlushUs;
+// Whether a member other than `ignored_node` runs and has no fault, but has not saved the fence yet.
+bool has_pending_report(const RecoveryContext& context, const NodeReports& reports,
+                        const std::string& ignored_node = {}) {
+  return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
+    const NodeStatus* status = context.peers.find_node(member.name());
+    return status != nullptr && status->disk_fault().empty() && status->site_conflict().empty() &&
+           status->log_conflict().empty() && !reports.contains(member.name()) && member.name() != ignored_node;
+  });
+}
+
+// A node that is not eligible costs a write to etcd before it can vote. One that is eligible is awaited by the
+// proof that needs every report.
+rule::NodeSet choose_eligible_nodes(const RecoveryContext& context, const RecoveryPlan& plan,
+                                    const NodeReports& reports, const Operation& operation) {
+  const NameList lost_nodes = context.membership.get_names(context.peers.find_lost_sites(context.membership));
+  NameList formerly_eligible_nodes;
+  for (const ViewNode& node : context.record.view().nodes()) {
+    if (node.is_eligible()) *formerly_eligible_nodes.Add() = node.name();
+  }
+  const Membership& membership = plan.membership;
+  return MemberReports(membership, reports).get_reporters() |
+         (membership.find_nodes(formerly_eligible_nodes) & ~membership.find_nodes(lost_nodes) &
+          ~membership.find_nodes(operation.destroyed_nodes()));
+}
+
+View make_first_view(const RecoveryContext& context, const RecoveryPlan& plan, const NodeReports& reports,
+                     const Operation& operation) {
+  const RecoveryEnd& ends = plan.permitted_ends;
+  SITELOG_CHECK(ends.min_end_lsn <= plan.end_lsn && plan.end_lsn <= ends.end_lsn &&
+                    (ends.proof != RecoveryProof::kForced || operation.accept_data_loss()),
+                "end_lsn={} min_end_lsn={} max_end_lsn={} proof={}", plan.end_lsn, ends.min_end_lsn,
+                ends.end_lsn, static_cast<int>(ends.proof));
+  SITELOG_CHECK(rule::contains(plan.holders, plan.primary_index), "primary={} holders={:#x}",
+                plan.get_primary(), plan.holders);
+  std::vector<NodeIdentity> identities(plan.membership.size());
+  for (std::size_t index = 0; index < identities.size(); ++index) {
+    if (!rule::contains(plan.holders, index)) continue;
+    const NodeReport& report = reports.at(plan.membership[index].name);
+    SITELOG_CHECK(report.verified_lsn >= plan.end_lsn, "holder={} verified_lsn={} end_lsn={}",
+                  plan.membership[index].name, report.verified_lsn, plan.end_lsn);
+    identities[index].set_token(report.token);
+    identities[index].set_directory_id(report.directory_id);
+  }
+  return make_activation_view(plan.membership.get_rule().get_members(), Epoch{context.record.fence_epoch()},
+                              plan.end_lsn, plan.primary_index, plan.holders,
+                              choose_eligible_nodes(context, plan, reports, operation), identities);
 }
 
 }  // namespace
@@ -48,9 +91,9 @@ bool has_fast_disk(const NodeStatus* status) {
 Recovery::Recovery(MonitorHost& host, Operation operation, const RecoveryContext& context)
     : host_(host),
       operation_(std::move(operation)),
-      initially_reachable_nodes_(context.peers.get_reachable_nodes()),
       claim_id_(host.make_random_id()),
       base_version_(context.record.version()),
+      requests_{{.view_sequence = context.record.view().sequence(), .has_first_reports = false}},
       progress_time_(context.peers.get_time()),
       router_(context.config.replication) {
   if (const auto plan = probe_recovery(context, operation_)) expected_primary_ = plan->get_primary();
@@ -64,6 +107,8 @@ Recovery::Phase Recovery::update_phase(const RecoveryContext& context) {
   if (is_activated) {
     phase_ = Phase::kActivated;
   } else if (record.claim_id() == claim_id_) {
+    SITELOG_CHECK(record.fence_epoch() > record.epoch(), "fence_epoch={} epoch={}", record.fence_epoch(),
+                  record.epoch());
     if (phase_ == Phase::kClaiming) progress_time_ = context.peers.get_time();
     phase_ = Phase::kClaimed;
   } else if (record.version() != base_version_) {
@@ -74,9 +119,12 @@ Recovery::Phase Recovery::update_phase(const RecoveryContext& context) {
 
 std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& context) {
   if (phase_ == Phase::kClaiming) return make_claim(context.record);
+  SITELOG_CHECK(phase_ == Phase::kClaimed && context.record.claim_id() == claim_id_,
+                "phase={} claim_id={:016x} record.claim_id={:016x}", static_cast<int>(phase_), claim_id_,
+                context.record.claim_id());
 
   const TimePoint now = context.peers.get_time();
-  const NodeReports reports = collect_fence_reports(context);
+  const NodeReports reports = collect_fence_reports(context, requests_);
   track_progress(reports, now);
   // No byte count says how long a copy takes, so the first choice gets kCommitSetWait to make it.
   RecoveryContext plan_context = context;
@@ -86,6 +134,7 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
   plan_timer_.update(plan.has_value(), now);
   if (!plan) {
     blocker_ = plan.error().message;
+    request_reports(context, reports);
     return std::nullopt;
   }
   if (!first_plan_time_) first_plan_time_ = now;
@@ -106,7 +155,7 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
   if (!plan_timer_.has_held_for(kCommitSetWait) && may_avoid_site_loss_rule(context, *plan, reports))
     return std::nullopt;
   result_ = make_operation_result(context, reports, *plan);
-  return make_activation(context.record, *plan, reports);
+  return make_activation(context, *plan, reports);
 }
 
 // Dropping the request ends the outage only if the default choices have a plan. A forced promotion is
@@ -114,16 +163,21 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
 bool Recovery::is_operation_stalled(const RecoveryContext& context) const {
   const TimePoint now = context.peers.get_time();
   if (!is_stalled(now)) return false;
+  const NodeReports reports = collect_fence_reports(context, requests_);
+  // The requested primary, or a standby that it needs, may have a slow disk.
+  if (now - progress_time_ < kStateSaveTimeout && has_pending_report(context, reports) &&
+      !is_mutated("drop_operation_during_save"))
+    return false;
   // The holder of a forced promotion's log may need seconds to save the fence.
   const Duration report_timeout = operation_.accept_data_loss() ? kLinkStallTimeout : kStallTimeout;
   return (first_plan_time_ ? now - std::max(progress_time_, rebuild_progress_time_) >= kCopyStallTimeout
                            : now - progress_time_ >= report_timeout) ||
-         plan_recovery(context, collect_fence_reports(context), {}).has_value();
+         plan_recovery(context, reports, {}).has_value();
 }
 
 bool Recovery::is_operation_delaying_writes(const RecoveryContext& context) const {
   if (!first_plan_time_ || context.peers.get_time() - *first_plan_time_ < kMaxOperationCopyTime) return false;
-  const auto plan = plan_recovery(context, collect_fence_reports(context), {});
+  const auto plan = plan_recovery(context, collect_fence_reports(context, requests_), {});
   return plan && plan->can_meet_rule;
 }
 
@@ -151,16 +205,15 @@ ClusterRecord Recovery::make_claim(const ClusterRecord& record) const {
   return claim;
 }
 
-ClusterRecord Recovery::make_activation(const ClusterRecord& record, const RecoveryPlan& plan,
+ClusterRecord Recovery::make_activation(const RecoveryContext& context, const RecoveryPlan& plan,
                                         const NodeReports& reports) const {
+  const ClusterRecord& record = context.record;
   ClusterRecord activation = record;
   activation.set_version(record.version() + 1);
   activation.set_epoch(record.fence_epoch());
   activation.set_primary(plan.get_primary());
   activation.set_primary_incarnation(reports.at(plan.get_primary()).status->incarnation());
-  *activation.mutable_voters() =
-      plan.membership.get_names(plan.holders & ~rule::make_node_set(plan.primary_index));
-  activation.clear_amendment_sequence();
+  *activation.mutable_view() = make_first_view(context, plan, reports, operation_);
   *activation.mutable_configuration() = plan.membership.get_configuration();
 
   EpochEntry& entry = *activation.add_history();
@@ -170,6 +223,7 @@ ClusterRecord Recovery::make_activation(const ClusterRecord& record, const Recov
   entry.set_primary(plan.get_primary());
   entry.set_unix_time_ms(host_.get_unix_time_ms());
   entry.set_cause(operation_.cause());
+  entry.set_trigger(operation_.trigger());
   entry.set_is_forced(operation_.accept_data_loss());
   if (record.epoch() == 0 || !google::protobuf::util::MessageDifferencer::Equals(
                                  record.configuration(), activation.configuration())) {
@@ -179,10 +233,35 @@ ClusterRecord Recovery::make_activation(const ClusterRecord& record, const Recov
   return activation;
 }
 
+// A proof without tokens counts only the reports that were requested after the monitor had learned of the
+// view, or of the primary's report.
+void Recovery::request_reports(const RecoveryContext& context, const NodeReports& reports) {
+  RequestKnowledge knowledge = get_request_knowledge(make_quorum_input(context, reports));
+  knowledge.view_sequence = std::max(knowledge.view_sequence, requests_.back().view_sequence);
+  knowledge.has_first_reports |= requests_.back().has_first_reports;
+  const TimePoint now = context.peers.get_time();
+  if (knowledge != requests_.back()) {
+    requests_.push_back(knowledge);
+  } else if (now < next_request_time_) {
+    return;
+  }
+  next_request_time_ = now + context.config.timeouts.heartbeat_interval;
+  PeerMessage message;
+  FenceRequest& request = *message.mutable_fence_request();
+  request.set_fence_epoch(context.record.fence_epoch());
+  request.set_claim_id(claim_id_);
+  request.set_request_number(requests_.size() - 1);
+  for (const Member& member : context.record.configuration().members()) {
+    const NodeStatus* status = context.find_registered_node(member.name());
+    if (status != nullptr && status->fence_report().request_number() != request.request_number())
+      host_.send_message(member.name(), message);
+  }
+}
+
 void Recovery::track_progress(const NodeReports& reports, TimePoint now) {
   std::uint64_t progress_sum = reports.size();
   for (const auto& [name, report] : reports) {
-    progress_sum += report.end_lsn.get_offset();
+    progress_sum += report.verified_lsn.get_offset();
     if (report.status->catch_up().is_rebuilding() && report.status->catch_up().bytes_per_second() != 0)
       rebuild_progress_time_ = now;
   }
@@ -210,39 +289,19 @@ Duration Recovery::get_report_timeout(const RecoveryPlan& plan) const {
   // What a forced promotion leaves out is lost, so it waits longer.
   if (operation_.accept_data_loss()) return kCommitSetWait;
   // The primary that is to be replaced may report long before its standbys have saved the fence. The longer
-  // timeout applies only if its activation would not resume writes.
+  // timeout applies only if its activation would not resume writes; the fence may follow another save.
   if (plan.get_primary() == operation_.replaced_primary())
-    return plan.can_meet_rule ? kStallTimeout : kStateSaveTimeout;
+    return plan.can_meet_rule || is_mutated("ignore_saving_nodes") ? kStallTimeout : 2 * kStateSaveTimeout;
   // Once the expected primary can meet the rule, a missing report costs only a voter, which is added later.
   return plan.can_meet_rule && plan.get_primary() == expected_primary_ ? kVoterWait : kReportWait;
 }
 
 bool Recovery::is_awaiting_reports(const RecoveryContext& context, const RecoveryPlan& plan,
                                    const NodeReports& reports) const {
-  const bool keeps_replaced_primary = plan.get_primary() == operation_.replaced_primary();
-  // Slow reports arrive one by one, and the other statuses show a reporter as silent until it is heard again.
-  if (keeps_replaced_primary && !plan_timer_.has_held_for(kStateSaveTimeout) &&
-      context.peers.get_time() - progress_time_ < context.peers.get_reachability_timeout() / 2)
-    return true;
-  if (plan_timer_.has_held_for(get_report_timeout(plan))) return false;
-  // A disk can have become slow since its last flush, so a repeated attempt does not trust that time.
-  const auto& history = context.record.history();
-  const bool is_repeated = !history.empty() && history.rbegin()->cause() == operation_.cause();
-  return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
-    // The save of the fence can take longer than the reachability timeout.
-    const bool may_be_saving =
-        keeps_replaced_primary &&
-        (is_repeated || !has_fast_disk(context.peers.find_last_status(member.name()))) &&
-        contains_name(initially_reachable_nodes_, member.name()) && !context.peers.is_refusing(member.name());
-    const NodeStatus* status = may_be_saving ? context.peers.find_last_status(member.name())
-                                             : context.peers.find_node(member.name());
-    return status != nullptr && status->disk_fault().empty() && status->site_conflict().empty() &&
-           !reports.contains(member.name()) &&
-           !(plan.can_meet_rule && member.name() == operation_.replaced_primary());
-  });
+  return !plan_timer_.has_held_for(get_report_timeout(plan)) &&
+         has_pending_report(context, reports, plan.can_meet_rule ? operation_.replaced_primary() : "");
 }
 
-// Step 6.
 bool Recovery::can_activate(const RecoveryPlan& plan, TimePoint now) {
   if (!plan.leaving_holder.empty()) return false;
   const bool is_primary_holder = rule::contains(plan.holders, plan.primary_index);

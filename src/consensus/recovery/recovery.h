@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/timing.h"
 #include "consensus/recovery/monitor_host.h"
@@ -12,8 +13,11 @@
 
 namespace sitelog::consensus {
 
-// One claim of an epoch, from step 2 to step 6. The plan is recomputed from the current reports at every
-// event, so the loss of a candidate or a log source needs no new claim.
+// One claim of an epoch, up to its activation. The plan is recomputed from the current reports at every event,
+// so the loss of a candidate or a log source needs no new claim.
+//
+// Invariants: the claim keeps etcd's view. An activation starts at a permitted end, which its primary and
+// voters have flushed under the tokens that its view lists.
 class Recovery {
  public:
   enum class Phase : std::uint8_t { kClaiming, kClaimed, kActivated, kSuperseded };
@@ -23,7 +27,7 @@ class Recovery {
   // Follows the record, which may show the result of a write whose outcome was unknown.
   Phase update_phase(const RecoveryContext& context);
 
-  // Sends fetch orders, and returns the record to write by compare-and-swap if the next step is due.
+  // Sends requests and orders, and returns the record to write by compare-and-swap if the next step is due.
   std::optional<ClusterRecord> run_next_step(const RecoveryContext& context);
 
   // Whether the operator's request has made no progress for so long that it should be dropped.
@@ -44,8 +48,9 @@ class Recovery {
  private:
   bool is_stalled(TimePoint now) const { return now - progress_time_ >= kStallTimeout; }
   ClusterRecord make_claim(const ClusterRecord& record) const;
-  ClusterRecord make_activation(const ClusterRecord& record, const RecoveryPlan& plan,
+  ClusterRecord make_activation(const RecoveryContext& context, const RecoveryPlan& plan,
                                 const NodeReports& reports) const;
+  void request_reports(const RecoveryContext& context, const NodeReports& reports);
   void track_progress(const NodeReports& reports, TimePoint now);
   void send_fetch_orders(const RecoveryContext& context, const RecoveryPlan& plan,
                          const NodeReports& reports);
@@ -62,10 +67,11 @@ class Recovery {
   MonitorHost& host_;
   Operation operation_;
   std::string expected_primary_;  // The probe's choice, if it had one.
-  NameList initially_reachable_nodes_;
   std::uint64_t claim_id_;
   std::uint64_t base_version_;  // The claim has the next version, and the activation the one after it.
   Phase phase_ = Phase::kClaiming;
+  std::vector<RequestKnowledge> requests_;  // By request number. The fence is request 0.
+  TimePoint next_request_time_;
   std::string blocker_;
   OperationResult result_;
   std::optional<TimePoint> first_plan_time_;

@@ -14,12 +14,12 @@ replication::ProgressSnapshot make_snapshot(const RecoveryContext& context, cons
     const NodeStatus& status = *report.status;
     replication::ProgressSnapshot::Member& member = snapshot.members[index];
     member = {.start_lsn = Lsn{status.log_start_lsn()},
-              .end_lsn = report.end_lsn,
+              .end_lsn = report.verified_lsn,
               .reachable_nodes = context.membership.find_nodes(status.connected_peers()),
               .is_disk_stalled = status.is_disk_stalled(),
               .has_disk_fault = !status.disk_fault().empty()};
     if (status.catch_up().is_rebuilding()) member.checkpoint_bytes = status.catch_up().remaining_bytes();
-    if (report.end_lsn >= plan.end_lsn) {
+    if (report.verified_lsn >= plan.end_lsn) {
       snapshot.holders |= rule::make_node_set(index);
     } else if (plan.membership.find_index(name)) {
       snapshot.receivers |= rule::make_node_set(index);

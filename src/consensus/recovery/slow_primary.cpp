@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/mutation.h"
 #include "consensus/health/node_health.h"
 #include "consensus/health/stall_history.h"
 #include "consensus/recovery/operation_check.h"
@@ -9,7 +10,6 @@
 namespace sitelog::consensus {
 namespace {
 
-constexpr std::string_view kCauseMarker = " was slow: ";
 // Slowness that begins with the role is found within this time.
 constexpr Duration kHealthyDuration = 4s;
 constexpr int kMaxImmediateReplacementCount = 4;
@@ -66,7 +66,7 @@ double convert_to_milliseconds(std::uint64_t microseconds) {
 }  // namespace
 
 bool replaces_slow_primary(const EpochEntry& entry) {
-  return entry.cause().find(kCauseMarker) != std::string::npos;
+  return entry.trigger() == RECOVERY_TRIGGER_SLOW_PRIMARY;
 }
 
 std::optional<SlowPrimaryDetector::Finding> SlowPrimaryDetector::find_slowness(
@@ -111,7 +111,8 @@ void SlowPrimaryDetector::update_timers(const RecoveryContext& context) {
   if (context.record.epoch() != epoch_) {
     const bool has_missed_epoch_start = epoch_ == 0;
     *this = {};
-    was_healthy_ = has_missed_epoch_start;  // A needless replacement costs less than the backoff.
+    // A needless replacement costs less than the backoff.
+    was_healthy_ = has_missed_epoch_start && !is_mutated("back_off_after_monitor_restart");
     epoch_ = context.record.epoch();
     epoch_start_time_ = now;
   }
@@ -152,8 +153,9 @@ Result<Operation> SlowPrimaryDetector::plan_replacement(const RecoveryContext& c
   Operation switchover = operation;
   switchover.set_primary(plan->get_primary());
   SITELOG_RETURN_IF_ERROR(check_operation(context, switchover));
-  operation.set_cause(fmt::format("primary {}{}{}; {} flushed in {:.1f} ms", context.record.primary(),
-                                  kCauseMarker, finding.description, plan->get_primary(),
+  operation.set_trigger(RECOVERY_TRIGGER_SLOW_PRIMARY);
+  operation.set_cause(fmt::format("primary {} was slow: {}; {} flushed in {:.1f} ms", context.record.primary(),
+                                  finding.description, plan->get_primary(),
                                   convert_to_milliseconds(health.flush_us())));
   return operation;
 }

@@ -74,7 +74,8 @@ EtcdRecords::WriteResult EtcdRecords::write_observations(const consensus::Observ
 }
 
 EtcdRecords::WriteResult EtcdRecords::replace_contents(const consensus::ClusterRecord& record) {
-  return client_.compare_and_put(record_, {{record_.key, record.SerializeAsString()}, {observations_.key, ""}});
+  return client_.compare_and_put(record_,
+                                 {{record_.key, record.SerializeAsString()}, {observations_.key, ""}});
 }
 
 // The random cluster id tells whether an attempt with an unknown outcome created the record.

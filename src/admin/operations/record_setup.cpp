@@ -147,7 +147,7 @@ Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::s
     return report;
   }
   if (!possible_loss.empty()) spdlog::warn("{}", possible_loss);
-  SITELOG_RETURN_IF_ERROR(etcd.overwrite_contents(record, contents->observations));
+  SITELOG_RETURN_IF_ERROR(etcd.overwrite_contents(record));
   report.text = fmt::format(
       "Rebuilt the record of epoch {} from the nodes. The monitors now run a recovery; follow it with "
       "`sitelog "

@@ -100,7 +100,8 @@ class QuorumEvaluator {
       wait.set_remedy(RecoveryWait::FORCED_PROMOTION);
     }
     // Any member can have a copy of committed log, but only an eligible one can be in a commit set.
-    const NodeSet useful_nodes = end_lsn_ < committed_lsn_ ? input_.rules.get_all_nodes() : get_eligible_nodes();
+    const NodeSet useful_nodes =
+        end_lsn_ < committed_lsn_ ? input_.rules.get_all_nodes() : get_eligible_nodes();
     *wait.mutable_awaited_nodes() = get_names(useful_nodes & ~get_reporters(input_));
     return wait;
   }
@@ -280,10 +281,11 @@ class QuorumEvaluator {
     wait.set_verified_lsn(end_lsn_.get_offset());
     wait.set_committed_lsn(committed_lsn_.get_offset());
     const View& view = get_newest_view();
-    const NodeSet unproven_nodes = select_reporters(input_, [&](const QuorumReport& report, const auto& name) {
-      return !lists_token(view, name, report.token) &&
-             !(report.is_attested && lists_directory_id(view, name, report.directory_id));
-    });
+    const NodeSet unproven_nodes =
+        select_reporters(input_, [&](const QuorumReport& report, const auto& name) {
+          return !lists_token(view, name, report.token) &&
+                 !(report.is_attested && lists_directory_id(view, name, report.directory_id));
+        });
     const NodeSet listed_nodes = select_reporters(input_, [&](const QuorumReport& report, const auto& name) {
       return lists_directory_id(view, name, report.directory_id);
     });

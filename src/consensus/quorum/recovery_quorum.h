@@ -36,16 +36,16 @@ struct QuorumReport {
   Lsn verified_lsn;                  // The log is intact and flushed below it.
   Lsn max_end_lsn;                   // The node acknowledged nothing beyond it. Lsn::max() without a bound.
   std::optional<Lsn> primary_commit_lsn;  // Only from the process that was the epoch's primary.
-  bool is_repair_pending = false;  // It has not verified its own frames beyond `verified_lsn` yet.
+  bool is_repair_pending = false;         // It has not verified its own frames beyond `verified_lsn` yet.
   bool is_attested = false;
   bool can_be_attested = true;  // False for a directory of release 0.1.0 without a node name.
   RequestKnowledge request;
 };
 
 struct QuorumInput {
-  const QuorumRules& rules;  // Of the ending epoch.
-  const View& etcd_view;     // Empty at epoch 0, which has committed nothing.
-  Lsn known_commit_lsn;      // The highest that a node, a monitor or etcd knows.
+  const QuorumRules& rules;                          // Of the ending epoch.
+  const View& etcd_view;                             // Empty at epoch 0, which has committed nothing.
+  Lsn known_commit_lsn;                              // The highest that a node, a monitor or etcd knows.
   std::vector<std::optional<QuorumReport>> reports;  // By member index.
 };
 

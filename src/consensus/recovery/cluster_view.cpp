@@ -69,7 +69,8 @@ void explain_missing_primary(const RecoveryContext& context, const std::string& 
     return;
   }
   view.set_reason(fmt::format("{}, and no node can be promoted: {}", state, plan.error().message));
-  const RecoveryDecision decision = decide_recovery(make_quorum_input(context, predict_fence_reports(context)));
+  const RecoveryDecision decision =
+      decide_recovery(make_quorum_input(context, predict_fence_reports(context)));
   if (!decision) *view.mutable_recovery_wait() = decision.error();
   if (!decision && decision.error().remedy() == RecoveryWait::ATTESTATION) {
     view.set_next_command("start the missing nodes, or, if no disk was restored or cloned: sitelog attest");

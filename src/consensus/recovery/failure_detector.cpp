@@ -84,11 +84,10 @@ std::string find_primary_failure(const RecoveryContext& context, Duration silenc
   });
   const rule::NodeSet hearing_nodes = get_hearing_standbys(context, silence_timeout);
   const ViewQuorum quorum = make_newest_view_quorum(context);
-  const bool may_commit =
-      quorum.is_freeze()
-          ? hearing_nodes != 0 &&
-                membership.get_rule().is_satisfied(quorum.get_roles().primary_index, unknown_nodes | hearing_nodes)
-          : quorum.is_commit_set(unknown_nodes | hearing_nodes);
+  const bool may_commit = quorum.is_freeze() ? hearing_nodes != 0 && membership.get_rule().is_satisfied(
+                                                                         quorum.get_roles().primary_index,
+                                                                         unknown_nodes | hearing_nodes)
+                                             : quorum.is_commit_set(unknown_nodes | hearing_nodes);
   if (may_commit) return "";
   return fmt::format("primary {} was silent for {} ms", record.primary(), to_milliseconds(silence_timeout));
 }

@@ -32,9 +32,9 @@ Result<> check_primary_is_stopped(const RecoveryContext& context) {
   }
   for (const std::string& name : context.peers.get_reachable_nodes()) {
     const NodeStatus* status = context.find_registered_node(name);
-    if (status != nullptr &&
-        rule::contains(find_connected_nodes(context.membership, *status, context.peers.get_reachability_timeout()),
-                 *primary_index)) {
+    if (status != nullptr && rule::contains(find_connected_nodes(context.membership, *status,
+                                                                 context.peers.get_reachability_timeout()),
+                                            *primary_index)) {
       return make_refusal(name);
     }
   }
@@ -103,7 +103,8 @@ Result<RecoveryEnd> choose_forced_end(const RecoveryContext& context, const Node
   });
   const RecoveryDecision end = decide_forced_recovery(make_quorum_input(context, reports), abandoned_nodes);
   if (end) return *end;
-  return make_error("{}{}", describe_recovery_wait(end.error()), describe_running_nodes(context, end.error()));
+  return make_error("{}{}", describe_recovery_wait(end.error()),
+                    describe_running_nodes(context, end.error()));
 }
 
 }  // namespace sitelog::consensus

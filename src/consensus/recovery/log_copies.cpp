@@ -116,7 +116,8 @@ Result<> LogCopies::check_leaving_holders(std::size_t primary_index) const {
 }
 
 NodeSet LogCopies::find_corrupt_nodes() const {
-  return members_.select_reporters([](const NodeReport& report) { return has_corrupt_store(*report.status); });
+  return members_.select_reporters(
+      [](const NodeReport& report) { return has_corrupt_store(*report.status); });
 }
 
 NodeSet LogCopies::find_damaged_nodes() const {

@@ -270,14 +270,13 @@ Result<> check_availability(const RecoveryContext& context, const RecoveryPlan& 
 
 Result<ApprovedOperation> check_operation(const RecoveryContext& context, const Operation& operation) {
   const NodeReports reports = predict_fence_reports(context);
-  const auto plan =
-      check_base_epoch(context.record, operation)
-          .and_then([&] { return check_unverified_nodes(context, operation); })
-          .and_then([&] {
-            return operation.accept_data_loss() ? check_destroyed_nodes(context, operation)
-                                                : check_target(context, operation.primary());
-          })
-          .and_then([&] { return probe_recovery(context, operation); });
+  const auto plan = check_base_epoch(context.record, operation)
+                        .and_then([&] { return check_unverified_nodes(context, operation); })
+                        .and_then([&] {
+                          return operation.accept_data_loss() ? check_destroyed_nodes(context, operation)
+                                                              : check_target(context, operation.primary());
+                        })
+                        .and_then([&] { return probe_recovery(context, operation); });
   SITELOG_RETURN_IF_ERROR(plan);
   SITELOG_RETURN_IF_ERROR(check_silent_removals(context, reports, *plan));
   ApprovedOperation approval{operation, make_operation_result(context, reports, *plan)};

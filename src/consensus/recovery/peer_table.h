@@ -23,8 +23,8 @@ inline bool is_awaiting_data(const NodeStatus& status, Lsn end_lsn, Lsn commit_l
   return status.has_lost_all_data() || (status.is_behind_since_start() && end_lsn < commit_lsn);
 }
 
-// What one monitor has heard from the nodes and the other monitors, and when. Its times decide when a recovery
-// starts and which rule it activates. None of them is evidence in the recovery quorum.
+// What one monitor has heard from the nodes and the other monitors, and when. Its times decide when a
+// recovery starts and which rule it activates. None of them is evidence in the recovery quorum.
 class PeerTable {
  public:
   PeerTable(const config::TimeoutConfig& timeouts, TimePoint now);

@@ -44,12 +44,13 @@ bool has_pending_report(const RecoveryContext& context, const NodeReports& repor
   return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
     const NodeStatus* status = context.peers.find_node(member.name());
     return status != nullptr && status->disk_fault().empty() && status->site_conflict().empty() &&
-           status->log_conflict().empty() && !reports.contains(member.name()) && member.name() != ignored_node;
+           status->log_conflict().empty() && !reports.contains(member.name()) &&
+           member.name() != ignored_node;
   });
 }
 
-// A node that is not eligible costs a write to etcd before it can vote. One that is eligible is awaited by the
-// proof that needs every report.
+// A node that is not eligible costs a write to etcd before it can vote. One that is eligible is awaited by
+// the proof that needs every report.
 rule::NodeSet choose_eligible_nodes(const RecoveryContext& context, const RecoveryPlan& plan,
                                     const NodeReports& reports, const Operation& operation) {
   const NameList lost_nodes = context.membership.get_names(context.peers.find_lost_sites(context.membership));

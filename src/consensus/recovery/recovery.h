@@ -13,8 +13,8 @@
 
 namespace sitelog::consensus {
 
-// One claim of an epoch, up to its activation. The plan is recomputed from the current reports at every event,
-// so the loss of a candidate or a log source needs no new claim.
+// One claim of an epoch, up to its activation. The plan is recomputed from the current reports at every
+// event, so the loss of a candidate or a log source needs no new claim.
 //
 // Invariants: the claim keeps etcd's view. An activation starts at a permitted end, which its primary and
 // voters have flushed under the tokens that its view lists.

@@ -19,7 +19,6 @@ NodeReport make_report(const NodeStatus& status, const Source& source) {
            .saved_view = &source.view(),
            .verified_lsn = Lsn{source.verified_lsn()},
            .max_end_lsn = Lsn{std::max(source.verified_lsn(), source.max_end_lsn())},
-           .is_repair_pending = status.log_health().is_repair_pending(),
            .is_attested = source.is_attested(),
            .can_be_attested = !status.is_unnamed()},
           &status};

@@ -54,7 +54,8 @@ NodeReports collect_fence_reports(const RecoveryContext& context, std::span<cons
 
 // Returns what node `name` would probably answer to a fence. For probes and reports only. The result points
 // into `status`.
-NodeReport make_current_report(const ClusterRecord& record, const std::string& name, const NodeStatus& status);
+NodeReport make_current_report(const ClusterRecord& record, const std::string& name,
+                               const NodeStatus& status);
 // The same, unless the node would not answer.
 std::optional<NodeReport> predict_fence_report(const ClusterRecord& record, const std::string& name,
                                                const NodeStatus& status);

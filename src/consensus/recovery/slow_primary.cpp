@@ -154,8 +154,8 @@ Result<Operation> SlowPrimaryDetector::plan_replacement(const RecoveryContext& c
   switchover.set_primary(plan->get_primary());
   SITELOG_RETURN_IF_ERROR(check_operation(context, switchover));
   operation.set_trigger(RECOVERY_TRIGGER_SLOW_PRIMARY);
-  operation.set_cause(fmt::format("primary {} was slow: {}; {} flushed in {:.1f} ms", context.record.primary(),
-                                  finding.description, plan->get_primary(),
+  operation.set_cause(fmt::format("primary {} was slow: {}; {} flushed in {:.1f} ms",
+                                  context.record.primary(), finding.description, plan->get_primary(),
                                   convert_to_milliseconds(health.flush_us())));
   return operation;
 }

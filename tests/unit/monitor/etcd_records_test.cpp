@@ -95,7 +95,7 @@ TEST_F(EtcdRecordsTest, StaleWriteFailsAlthoughRebuiltEtcdReusesItsRevision) {
   restart_empty_etcd();
   EtcdRecords rebuilder(config_);
   get_or_throw(rebuilder.begin_overwrite());
-  get_or_throw(rebuilder.overwrite_contents(make_record(7, 50), {}));
+  get_or_throw(rebuilder.overwrite_contents(make_record(7, 50)));
   ASSERT_EQ(get_or_throw(rebuilder.read_snapshot()).record_revision, revision);
 
   EXPECT_FALSE(get_or_throw(stale.write_record(make_record(7, 2), revision)));
@@ -107,7 +107,7 @@ TEST_F(EtcdRecordsTest, NeverOverwritesRecordOfAnotherCluster) {
   EtcdRecords store(config_);
   create_cluster(store, 7);
   EXPECT_EQ(get_or_throw(store.begin_overwrite()).cluster_id(), 7U);
-  const Result<> result = store.overwrite_contents(make_record(8, 50), {});
+  const Result<> result = store.overwrite_contents(make_record(8, 50));
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message,
               testing::AllOf(HasSubstr("0000000000000007"), HasSubstr("0000000000000008")));
@@ -119,11 +119,11 @@ TEST_F(EtcdRecordsTest, OverwritesMalformedRecordUnlessItChanged) {
   EtcdRecords store(config_);
   get_or_throw(store.begin_overwrite());
   get_or_throw(make_client().compare_and_put({"/sitelog/record"}, {{"/sitelog/record", "\xff"}}));
-  EXPECT_THAT(store.overwrite_contents(make_record(7, 1), {}).error().message,
+  EXPECT_THAT(store.overwrite_contents(make_record(7, 1)).error().message,
               HasSubstr("changed meanwhile"));
   EXPECT_THAT(store.read_snapshot().error().message, HasSubstr("not a cluster record"));
   get_or_throw(store.begin_overwrite());
-  get_or_throw(store.overwrite_contents(make_record(7, 2), {}));
+  get_or_throw(store.overwrite_contents(make_record(7, 2)));
   EXPECT_EQ(read_version(), 2U);
 }
 

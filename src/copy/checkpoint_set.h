@@ -17,6 +17,9 @@ struct CopyOrigin {
   std::function<store::StorageState()> get_applied_state;
   std::function<Result<store::StorageState>(const std::filesystem::path& directory)> create_checkpoint;
   std::function<void(const std::string& description)> report_store_corruption;
+  std::function<std::string()> get_store_corruption = [] {
+    return std::string();
+  };                                // Empty if none is known.
   std::uint64_t min_log_bytes = 0;  // This much log before a rebuild's checkpoint accompanies it.
   // A rebuild's checkpoint survives low disk space unless removing it would free more than this.
   std::uint64_t negligible_bytes = 0;

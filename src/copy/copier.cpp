@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/timing.h"
+#include "copy/checkpoint_set.h"
 #include "copy/damaged_frames.h"
 
 namespace sitelog::replication {
@@ -62,7 +63,7 @@ std::string Copier::get_source_name() {
 }
 
 void Copier::limit_log(std::uint64_t max_log_bytes) {
-  needs_new_checkpoint_ |= copy_ && copy_->progress.has_manifest() && !end_lsn_ &&
+  needs_new_checkpoint_ |= copy_ && copy_->progress.has_manifest() && !end_lsn_ && !keeps_log() &&
                            missing_log_.front().begin - Lsn{copy_->get_manifest().lsn()} > max_log_bytes;
 }
 
@@ -98,7 +99,9 @@ void Copier::replace_directory(DirectoryJob job) {
 void Copier::run_directory_job() {
   if (job_count_ != 0 || !fetcher_.is_idle() || get_time() < directory_retry_time_) return;
   if (!directory_job_)
-    directory_job_ = [this] { return load_copy(disk_, options_.directory, options_.history_id); };
+    directory_job_ = [this] {
+      return load_copy(disk_, options_.directory, options_.history_id, keeps_log());
+    };
   ++job_count_;
   client_.get_host().run_job(std::exchange(directory_job_, nullptr), [this](Result<CopyDirectory> copy) {
     --job_count_;
@@ -111,6 +114,7 @@ void Copier::run_directory_job() {
     missing_log_ = merge_ranges(subtract_ranges(
         copy_->progress.has_manifest() ? parse_ranges(manifest.log_ranges()).value_or(whole_log) : whole_log,
         copy_->segments));
+    missing_log_ = subtract_ranges(missing_log_, list_kept_log());
     // An older checkpoint might lack log that this node has acknowledged.
     needs_new_checkpoint_ |= !copy_->progress.has_manifest() || Lsn{manifest.lsn()} < options_.min_lsn;
     total_file_bytes_ = missing_file_bytes_ = 0;
@@ -125,6 +129,15 @@ void Copier::run_directory_job() {
     std::ranges::stable_sort(file_order_, {},
                              [&](int index) { return manifest.files(index).modification_time_ns(); });
   });
+}
+
+// The node itself fetches the log from its end on.
+LsnRanges Copier::list_kept_log() const {
+  if (!keeps_log()) return {};
+  const Lsn start_lsn = options_.kept_log->get_start_lsn();
+  LsnRanges ranges = list_segments(*options_.kept_log, start_lsn);
+  ranges.push_back({start_lsn, Lsn::max()});
+  return ranges;
 }
 
 // Whether required log is missing that the checkpoint's source has passed, and that no holder offers.
@@ -402,7 +415,7 @@ void Copier::handle_download(const ByteRange& range, const FileWriter::Outcome& 
 void Copier::finish_if_complete() {
   if (needs_new_checkpoint_ || !copy_.value().missing_files.empty() || is_finishing_) return;
   const Lsn checkpoint_lsn{copy_->get_manifest().lsn()};
-  if (options_.is_for_backup) {
+  if (options_.is_for_backup || keeps_log()) {
     end_lsn_ = checkpoint_lsn;
   } else if (const Lsn offered_lsn = find_offered_lsn(); offered_lsn >= checkpoint_lsn) {
     // The end moves back if the only holder that had it is lost.

@@ -28,6 +28,9 @@ class Copier {
     // Once the store is complete and at most this much log is missing, the copy stops following new log.
     std::uint64_t final_log_bytes = 0;
     const log::Log* old_log = nullptr;  // The one that a rebuild replaces. It must outlive the copier.
+    // Set instead of `old_log` to replace only the store. The copy then takes only the segments that this log
+    // lacks below its start LSN. It must outlive the copier, and should not be trimmed meanwhile.
+    const log::Log* kept_log = nullptr;
   };
 
   // The references must outlive the copier. It may be destroyed only when is_stopped(), or with its host.
@@ -48,8 +51,10 @@ class Copier {
   bool is_stopped();
 
   const Options& get_options() const { return options_; }
+  bool keeps_log() const { return options_.kept_log != nullptr; }
   // Whether the directory durably holds a copy that has passed check_copy.
   bool is_complete() const { return is_complete_ && !is_stopping_; }
+  bool is_copying_store() const { return has_adopted_checkpoint_ && !needs_new_checkpoint_; }
   // Null while the directory is being changed.
   const CopyDirectory* find_directory() const { return copy_ ? &*copy_ : nullptr; }
   // The holder that supplies the checkpoint, or is asked for one.
@@ -79,6 +84,7 @@ class Copier {
   void handle_download(const ByteRange& range, const FileWriter::Outcome& outcome);
   void finish_if_complete();
   void update_remaining_bytes();
+  LsnRanges list_kept_log() const;
   bool is_log_unavailable();
   bool has_old_log();
   Lsn find_offered_lsn();

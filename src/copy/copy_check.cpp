@@ -1,6 +1,5 @@
 #include "copy/copy_check.h"
 
-#include "copy/lsn_ranges.h"
 #include "log/segment_file.h"
 
 namespace sitelog::replication {
@@ -38,6 +37,19 @@ Result<> check_copy(const CopyDisk& disk, const std::filesystem::path& directory
                       expected_position.lsn, end_lsn);
   }
   return {};
+}
+
+Result<LsnRanges> list_named_ranges(env::FileSystem& file_system,
+                                    const std::filesystem::path& log_directory) {
+  const auto names = log::list_segment_names(file_system, log_directory);
+  SITELOG_RETURN_IF_ERROR(names);
+  LsnRanges segments;
+  for (auto name = names->begin(); name != names->end(); ++name) {
+    const bool is_last = std::next(name) == names->end();
+    segments.push_back(
+        {name->start_lsn, is_last ? Lsn::max() : name->end_lsn.value_or(std::next(name)->start_lsn)});
+  }
+  return segments;
 }
 
 Error make_missing_payload_error(store::LsnRange gap) {

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "copy/copy_host.h"
+#include "copy/lsn_ranges.h"
 
 namespace sitelog::replication {
 
@@ -16,6 +17,9 @@ Result<store::StorageState> check_store_copy(const CopyDisk& disk,
 // The same for `<directory>/store`. `<directory>/log` must have its payloads, and be contiguous from its
 // position.
 Result<> check_copy(const CopyDisk& disk, const std::filesystem::path& directory, Position expected_position);
+
+// Returns the ranges of the segments in `log_directory` by their names, so the last one has no end.
+Result<LsnRanges> list_named_ranges(env::FileSystem& file_system, const std::filesystem::path& log_directory);
 
 Error make_missing_payload_error(store::LsnRange gap);
 

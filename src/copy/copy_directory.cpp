@@ -66,18 +66,19 @@ Result<> write_progress(env::FileSystem& file_system, const std::filesystem::pat
 }
 
 Result<CopyDirectory> load_copy(const CopyDisk& disk, const std::filesystem::path& path,
-                                const HistoryId& history_id) {
+                                const HistoryId& history_id, bool keeps_log) {
   env::FileSystem& file_system = disk.file_system;
   const Result<CopyProgress> progress = read_progress(file_system, path);
   if (!progress && progress.error().code == ErrorCode::kIo) return tl::unexpected(progress.error());
   CopyDirectory copy{path};
-  if (progress && progress->history_id() == history_id) {
+  if (progress && progress->history_id() == history_id && progress->keeps_log() == keeps_log) {
     copy.progress = *progress;
   } else {
     for (const char* name : {"store", "log"})
       SITELOG_RETURN_IF_ERROR(
           remove_files(file_system, path / name, [](const std::string&) { return false; }));
     *copy.progress.mutable_history_id() = history_id;
+    copy.progress.set_keeps_log(keeps_log);
     SITELOG_RETURN_IF_ERROR(write_progress(file_system, path, copy.progress));
   }
   SITELOG_RETURN_IF_ERROR(load_segments(file_system, copy));
@@ -120,7 +121,7 @@ Result<CopyDirectory> change_checkpoint(const CopyDisk& disk, const CopyDirector
       remove_files(disk.file_system, old_copy.path / "store",
                    [&](const std::string& name) { return kept_paths.contains("store/" + name); }));
   SITELOG_RETURN_IF_ERROR(write_progress(disk.file_system, old_copy.path, progress));
-  return load_copy(disk, old_copy.path, progress.history_id());
+  return load_copy(disk, old_copy.path, progress.history_id(), progress.keeps_log());
 }
 
 Result<> finish_copy(const CopyDisk& disk, const CopyDirectory& copy, Lsn end_lsn) {
@@ -130,15 +131,18 @@ Result<> finish_copy(const CopyDisk& disk, const CopyDirectory& copy, Lsn end_ls
   SITELOG_RETURN_IF_ERROR(load_segments(file_system, listing));
   // If the log just below `end_lsn` is trimmed or damaged, only an empty segment can state the end.
   const LsnRanges damaged_log = list_damaged_frames(copy.get_manifest());
-  if (copy.segments.empty() || copy.segments.back().end < end_lsn ||
-      (!damaged_log.empty() && damaged_log.back().end == end_lsn)) {
+  const bool keeps_log = copy.progress.keeps_log();
+  if (!keeps_log && (copy.segments.empty() || copy.segments.back().end < end_lsn ||
+                     (!damaged_log.empty() && damaged_log.back().end == end_lsn))) {
     const auto file = file_system.open_file(copy.path / "log" / log::format_segment_name({end_lsn}),
                                             env::OpenMode::kCreate, env::Caching::kDirect);
     SITELOG_RETURN_IF_ERROR(file);
     (*file)->sync();
     SITELOG_RETURN_IF_ERROR(file_system.sync_directory(copy.path / "log"));
   }
-  Result<> checked = check_copy(disk, copy.path, get_position(copy.get_manifest()));
+  const Position position = get_position(copy.get_manifest());
+  Result<> checked = keeps_log ? check_store_copy(disk, copy.path / "store", position).map([](const auto&) {})
+                               : check_copy(disk, copy.path, position);
   if (!checked && checked.error().code == ErrorCode::kCorruption) {
     CopyProgress progress = copy.progress;
     progress.clear_manifest();

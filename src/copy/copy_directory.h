@@ -23,16 +23,17 @@ Result<CopyProgress> read_progress(env::FileSystem& file_system, const std::file
 Result<> write_progress(env::FileSystem& file_system, const std::filesystem::path& path,
                         const CopyProgress& progress);
 
-// Finds what an earlier copy of the same history completed, and removes everything else.
+// Finds what an earlier copy of the same history and kind completed, and removes everything else.
 Result<CopyDirectory> load_copy(const CopyDisk& disk, const std::filesystem::path& path,
-                                const HistoryId& history_id);
+                                const HistoryId& history_id, bool keeps_log = false);
 
 // Turns `old_copy` into a copy of the checkpoint in `progress`, and keeps the files that belong to both.
 Result<CopyDirectory> change_checkpoint(const CopyDisk& disk, const CopyDirectory& old_copy,
                                         const CopyProgress& progress);
 
 // Makes `copy` a log and a store that open, with the log ending at `end_lsn`, and calls check_copy. If that
-// finds damage, removes the checkpoint, so that another one is copied.
+// finds damage, removes the checkpoint, so that another one is copied. A copy that keeps the node's log has
+// no end.
 Result<> finish_copy(const CopyDisk& disk, const CopyDirectory& copy, Lsn end_lsn);
 
 }  // namespace sitelog::replication

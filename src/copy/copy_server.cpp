@@ -40,6 +40,7 @@ void CopyServer::handle_request(const std::string& caller, const CopyRequest& re
 }
 
 std::string CopyServer::find_refusal(const OpenCheckpoint& request) const {
+  if (!state_.is_store_intact) return "its store is corrupt or not open";
   // A suspect node may lack log, but what it has applied is committed. After a loss it can be the only
   // source.
   if (!state_.is_trusted && request.is_for_backup()) return "it is unregistered or suspect";

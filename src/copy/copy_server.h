@@ -18,6 +18,7 @@ class CopyServer final : public ByteSource {
     // It has compared its log with the current record, and found no conflict. Otherwise it serves nothing.
     bool is_on_history = false;
     bool is_trusted = false;  // Not suspect.
+    bool is_store_intact = true;
     bool is_lagging = false;
     bool is_space_low = false;
     const Copier* rebuild = nullptr;

@@ -20,9 +20,9 @@ bool discard_rebuild(env::FileSystem& file_system, const std::filesystem::path& 
 // open.
 void remove_discarded_data(env::FileSystem& file_system, const std::filesystem::path& data_directory);
 
-// Moves a committed rebuild into place, unless it fails check_copy. Call it before opening the storage; it
-// resumes after a crash. Returns a frame boundary below which the installed log was verified on arrival, or
-// 0.
+// Moves a committed rebuild into place, unless it fails check_copy. One that keeps the log adds its segments.
+// Call it before opening the storage; it resumes after a crash. Returns a frame boundary below which the
+// installed log was verified on arrival, or 0.
 Result<Lsn> install_rebuilt_data(const CopyDisk& disk, const std::filesystem::path& data_directory);
 
 }  // namespace sitelog::replication

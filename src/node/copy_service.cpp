@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/mutation.h"
+#include "base/text.h"
 #include "consensus/record/record.h"
 #include "copy/damaged_frames.h"
 #include "copy/rebuild_directory.h"
@@ -75,36 +77,45 @@ void CopyService::handle_request(const std::string& caller, const replication::C
   if (request.poll().has_open()) {
     const consensus::NodeStatus status = replica_.make_status();
     state_.is_trusted = status.suspect_reason().empty();
+    state_.is_store_intact = storage_.has_store() && origin_.get_store_corruption().empty();
     state_.is_lagging = status.has_catch_up();
   }
   server_.handle_request(caller, request, respond);
 }
 
 // The standbys beside the source share its work. The primary and the other sites are reserves.
-void CopyService::request_rebuild(const std::string& source, std::uint64_t rate_limit) {
+replication::CopySources CopyService::list_sources(const consensus::Member& source,
+                                                   std::uint64_t rate_limit) const {
   const consensus::ClusterRecord& record = replica_.get_record();
-  const auto& members = record.configuration().members();
-  const auto assigned = std::ranges::find(members, source, &consensus::Member::name);
-  if (assigned == members.end()) return;
   const auto is_initial = [&](const replication::CopyPeer& peer) {
-    return peer.name() == source || (peer.site() == assigned->site() && peer.name() != record.primary());
+    return peer.name() == source.name() || (peer.site() == source.site() && peer.name() != record.primary());
   };
   replication::CopySources sources{
       .own_site = node_.site,
       .is_awaited = rate_limit == 0,
       .expected_rate = rate_limit != 0 ? rate_limit : config_.replication.catch_up_rate};
-  for (const consensus::Member& member : members) {
+  for (const consensus::Member& member : record.configuration().members()) {
     if (member.name() == node_.name) continue;
     replication::CopyPeer& peer = sources.peers.emplace_back();
     peer.set_name(member.name());
     peer.set_site(member.site());
   }
   std::ranges::stable_sort(sources.peers, std::greater(), [&](const replication::CopyPeer& peer) {
-    return std::tuple(peer.name() == source, is_initial(peer), peer.site() == assigned->site(),
+    return std::tuple(peer.name() == source.name(), is_initial(peer), peer.site() == source.site(),
                       peer.name() != record.primary());
   });
   sources.initial_count = static_cast<std::size_t>(std::ranges::count_if(sources.peers, is_initial));
-  if (rebuild_) return rebuild_->set_sources(std::move(sources));
+  return sources;
+}
+
+void CopyService::request_rebuild(const std::string& source, std::uint64_t rate_limit) {
+  const auto& members = replica_.get_record().configuration().members();
+  const auto assigned = std::ranges::find(members, source, &consensus::Member::name);
+  if (assigned == members.end()) return;
+  replication::CopySources sources = list_sources(*assigned, rate_limit);
+  trimmed_lsn_ = storage_.get_end_lsn();
+  if (rebuild_)
+    return rebuild_->keeps_log() ? rebuild_->request_stop() : rebuild_->set_sources(std::move(sources));
 
   update_state();
   rebuild_base_lsn_ = storage_.get_end_lsn();
@@ -120,6 +131,53 @@ void CopyService::request_rebuild(const std::string& source, std::uint64_t rate_
       std::move(sources));
 }
 
+std::string CopyService::get_store_corruption() const {
+  const std::optional<Error>& error = storage_.get_store_error();
+  return error && error->code == ErrorCode::kCorruption ? make_printable(error->message)
+                                                        : origin_.get_store_corruption();
+}
+
+// It needs no approval, because the node gives up nothing that it has acknowledged: the log is kept. The
+// Copier turns to the other members if the first cannot deliver.
+void CopyService::start_replacement() {
+  const consensus::ClusterRecord& record = replica_.get_record();
+  const consensus::NodeStatus status = replica_.make_status();
+  const auto& members = record.configuration().members();
+  const auto source = std::ranges::max_element(members, {}, [&](const consensus::Member& member) {
+    return std::tuple(std::ranges::count(status.connected_peers(), member.name()),
+                      member.site() == node_.site, member.name() != record.primary());
+  });
+  if (source == members.end() || std::ranges::count(status.connected_peers(), source->name()) == 0) return;
+  rebuild_base_lsn_ = storage_.get_end_lsn();
+  rebuild_.emplace(client_, replica_.get_engine(), disk_,
+                   replication::Copier::Options{.directory = origin_.directory / replication::kRebuildName,
+                                                .history_id = state_.history_id,
+                                                .min_lsn = storage_.get_start_lsn(),
+                                                .kept_log = &storage_.get_log()},
+                   list_sources(*source, config_.replication.catch_up_rate));
+}
+
+// The source can be ahead, even by an epoch that voids this node's last frames. The new store would then
+// continue with void log, or the log would have a gap.
+bool CopyService::does_log_cover_replacement() const {
+  const consensus::LocalState& state = replica_.get_local_state();
+  const Position position = get_position(rebuild_.value().find_directory()->get_manifest());
+  return is_mutated("install_store_beyond_log") ||
+         (state.is_durable() && storage_.get_flushed_lsn() >= position.lsn &&
+          state.get_history().check_position(position) == consensus::History::Validity::kValid);
+}
+
+std::string CopyService::describe_replacement() const {
+  if (!state_.is_on_history) return "it is not registered";
+  if (!rebuild_) return "it reaches no other member";
+  if (rebuild_->is_complete()) return "its log has not reached the position of the new store";
+  if (rebuild_->is_copying_store())
+    return fmt::format("{} of its replacement remain to be copied",
+                       format_rounded_byte_count(rebuild_->get_remaining_bytes()));
+  const std::string& error = rebuild_->get_last_error();
+  return fmt::format("no member has supplied an intact store yet{}", error.empty() ? "" : " (" + error + ")");
+}
+
 bool CopyService::handle_tick(bool is_space_low) {
   update_state();
   state_.is_space_low = is_space_low;
@@ -132,9 +190,10 @@ bool CopyService::handle_tick(bool is_space_low) {
                                                           : std::optional(unrepairable_lsns.back()));
   server_.get_checkpoints().set_unrepairable_lsns(std::move(unrepairable_lsns));
   if (supervise_rebuild()) return true;
+  is_log_pinned_ = rebuild_ && rebuild_->keeps_log() && !is_space_low;
 
   std::optional<consensus::CatchUpStatus> status;
-  if (rebuild_) {
+  if (rebuild_ && !rebuild_->keeps_log()) {
     status.emplace().set_is_rebuilding(true);
     status->set_log_source(rebuild_->get_source_name());
     status->set_remaining_bytes(rebuild_->get_remaining_bytes());
@@ -148,11 +207,16 @@ bool CopyService::supervise_rebuild() {
   // If the log has grown, another node had it after all, and the checkpoint might lack what is acknowledged.
   const bool is_obsolete = rebuild_base_lsn_ && storage_.get_end_lsn() > *rebuild_base_lsn_;
   if (!rebuild_) {
-    if (is_obsolete && replication::discard_rebuild(disk_.file_system, origin_.directory))
+    if (!get_store_corruption().empty()) {
+      if (state_.is_on_history && record_version_ == replica_.get_record().version() &&
+          trimmed_lsn_ != storage_.get_end_lsn())
+        start_replacement();
+    } else if (is_obsolete && replication::discard_rebuild(disk_.file_system, origin_.directory)) {
       rebuild_base_lsn_.reset();
+    }
     return false;
   }
-  if (is_obsolete || rebuild_->get_options().history_id != state_.history_id ||
+  if ((is_obsolete && !rebuild_->keeps_log()) || rebuild_->get_options().history_id != state_.history_id ||
       record_version_ != replica_.get_record().version() || !state_.is_on_history)
     rebuild_->request_stop();
   if (state_.is_space_low) rebuild_->limit_log(config_.storage.max_log_bytes);
@@ -165,6 +229,8 @@ bool CopyService::supervise_rebuild() {
     return false;
   }
   if (!rebuild_->is_complete()) return false;
+  if (rebuild_->keeps_log())
+    return does_log_cover_replacement() && replication::commit_rebuild(disk_.file_system, origin_.directory);
   if (handover_ == Handover::kDone) return replication::commit_rebuild(disk_.file_system, origin_.directory);
 
   handover_ = Handover::kRunning;  // After an error, the followers take another checkpoint.
@@ -186,6 +252,10 @@ consensus::LogHealth CopyService::get_log_health(std::int64_t scrub_time_ms) con
     health.set_first_damaged_lsn(damages.begin()->second.lsn.get_offset());
     health.set_repair_error(damages.begin()->second.repair_error);
   }
+  health.set_store_corruption(get_store_corruption());
+  if (!health.store_corruption().empty()) health.set_reset_blocker(make_printable(describe_replacement()));
+  if (!storage_.has_store())
+    health.set_store_error(make_printable(storage_.get_store_error().value().message));
   return health;
 }
 

@@ -12,8 +12,8 @@ namespace sitelog::node {
 // Takes time linear in the number of epochs.
 replication::HistoryId make_history_id(const consensus::ClusterRecord& record);
 
-// Connects the rebuild, the repair and the server of copy/ to a node's Replica. Starts no threads,
-// so the simulator runs it too.
+// Connects the rebuild, the replacement of a corrupt store, the repair and the server of copy/ to a node's
+// Replica. Starts no threads, so the simulator runs it too.
 class CopyService {
  public:
   // The references must outlive the service. `seed` is random.
@@ -25,12 +25,13 @@ class CopyService {
   void request_rebuild(const std::string& source, std::uint64_t rate_limit);
   void handle_request(const std::string& caller, const replication::CopyRequest& request,
                       const replication::ReplyHandler& respond);
-  // Returns true if a rebuild is committed. The node must then restart before it handles another event.
+  // Returns true if the node must restart before it handles another event, as for a committed rebuild.
   [[nodiscard]] bool handle_tick(bool is_space_low);
 
   replication::CopyClient& get_client() { return client_; }
   replication::CopyServer& get_server() { return server_; }
-  Lsn get_pinned_lsn() { return server_.get_checkpoints().get_pinned_lsn(); }  // Any thread.
+  // Any thread. The log from here on must not be trimmed.
+  Lsn get_pinned_lsn() { return is_log_pinned_ ? Lsn{} : server_.get_checkpoints().get_pinned_lsn(); }
   consensus::LogHealth get_log_health(std::int64_t scrub_time_ms) const;
 
  private:
@@ -38,6 +39,11 @@ class CopyService {
 
   void report_copied_damage() const;  // Blocks.
   void update_state();
+  std::string get_store_corruption() const;  // Empty unless the store must be replaced.
+  std::string describe_replacement() const;
+  replication::CopySources list_sources(const consensus::Member& source, std::uint64_t rate_limit) const;
+  void start_replacement();
+  bool does_log_cover_replacement() const;
   bool supervise_rebuild();
 
   const config::Config& config_;
@@ -52,7 +58,10 @@ class CopyService {
   replication::CopyClient client_;
   replication::CopyServer server_;
   replication::LogRepairer repairer_;
-  std::optional<replication::Copier> rebuild_;
+  std::optional<replication::Copier> rebuild_;  // Of everything, or only of the store.
+  std::atomic<bool> is_log_pinned_ = false;
+  // The end of the log when no member had the next frame. Until it grows, a new store would not suffice.
+  std::optional<Lsn> trimmed_lsn_;
   Handover handover_ =
       Handover::kDue;  // Of a complete rebuild's files to the nodes that copy them from here.
   // A copy, also one that an earlier incarnation left, is obsolete once the log grows beyond this.

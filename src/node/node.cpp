@@ -32,7 +32,7 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
       network_(io_context_, config, node_config, storage_.get_initial_state().owner().cluster_id(), *this,
                replica_.get_engine()),
       clients_(config, node_config, io_context_, storage_.get_database(), storage_.get_log(), *this),
-      database_driver_(storage_.get_database(), make_driver_callbacks()),
+      database_driver_(storage_.get_database(), make_driver_callbacks(), replica_.is_replay_paused()),
       copy_host_(io_context_, std::bind_front(&PeerNetwork::send_copy_request, &network_)),
       copies_(config, node_config, copy_host_, directory_.get_copy_disk(), make_copy_origin(), storage_,
               replica_, make_random_id()),
@@ -70,7 +70,7 @@ AdminService::Callbacks Node::make_admin_callbacks() {
       .set_replay_paused =
           [this](bool is_paused) {
             replica_.set_replay_paused(is_paused);
-            database_driver_.set_replay_paused(is_paused);
+            database_driver_.set_replay_paused(replica_.is_replay_paused());
           },
       .find_expiry_lsn =
           [this](Duration retention) { return maintenance_.get_payload_clock().find_expiry_lsn(retention); },
@@ -88,11 +88,9 @@ replication::CopyOrigin Node::make_copy_origin() {
           .log = storage_.get_log(),
           .store_id = store_id,
           .get_applied_state = std::bind_front(&store::Storage::get_applied_state, &directory_.get_store()),
-          .create_checkpoint = [this](const std::filesystem::path& path) -> Result<store::StorageState> {
-            if (directory_.is_store_corrupt()) return make_error("its store is corrupt");
-            return directory_.get_store().create_checkpoint(path);
-          },
+          .create_checkpoint = std::bind_front(&store::Storage::create_checkpoint, &directory_.get_store()),
           .report_store_corruption = std::bind_front(&DataDirectory::report_store_corruption, &directory_),
+          .get_store_corruption = std::bind_front(&DataDirectory::get_corruption_description, &directory_),
           .min_log_bytes = config_.storage.min_log_bytes,
           .negligible_bytes = config_.storage.min_free_bytes / 4};
 }
@@ -145,9 +143,7 @@ void Node::supervise_store() {
 }
 
 void Node::publish_log_health() {
-  consensus::LogHealth health = copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms());
-  if (directory_.is_store_corrupt()) health.set_store_corruption(directory_.get_corruption_description());
-  replica_.set_log_health(std::move(health));
+  replica_.set_log_health(copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms()));
 }
 
 // A frame's header is the evidence for the commits before it, so the last writes before a pause get an

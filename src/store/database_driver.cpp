@@ -22,9 +22,10 @@ Duration draw_apply_delay() { return milliseconds(750 + make_random_id() % 500);
 
 }  // namespace
 
-DatabaseDriver::DatabaseDriver(Database& database, Callbacks callbacks)
+DatabaseDriver::DatabaseDriver(Database& database, Callbacks callbacks, bool is_replay_paused)
     : database_(database),
       callbacks_(std::move(callbacks)),
+      is_replay_paused_(is_replay_paused),
       replay_thread_([this] { run_replay(); }),
       apply_thread_([this] { run_apply(); }) {}
 

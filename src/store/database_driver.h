@@ -25,7 +25,7 @@ class DatabaseDriver {
     std::function<void(const Error&)> on_error;
   };
 
-  DatabaseDriver(Database& database, Callbacks callbacks);
+  DatabaseDriver(Database& database, Callbacks callbacks, bool is_replay_paused = false);
   ~DatabaseDriver();
 
   // Call it after a standby appends to the log. It replays a few new frames itself, while they are in this
@@ -49,7 +49,7 @@ class DatabaseDriver {
   std::condition_variable stop_condition_;
   bool has_replay_work_ = true;            // Guarded by mutex_.
   std::atomic<bool> is_stopping_ = false;  // Written under mutex_.
-  std::atomic<bool> is_replay_paused_ = false;
+  std::atomic<bool> is_replay_paused_;
   std::thread replay_thread_;
   std::thread apply_thread_;
 };

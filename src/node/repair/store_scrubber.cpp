@@ -14,7 +14,7 @@ namespace sitelog::node {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::seconds(1);
-// A file that cannot be opened, as with wrong permissions, may be intact: it causes no reset, and must not
+// A file that cannot be opened, as with wrong permissions, may be intact: it is no corruption, and must not
 // keep the later files from being verified.
 constexpr int kMaxOpenAttemptCount = 3;
 // ReadErrorTracker needs a failed read to be repeated.
@@ -26,7 +26,7 @@ constexpr std::uint64_t kManifestPosition = 0;  // Every other position is a fil
 
 StoreScrubber::StoreScrubber(const config::StorageConfig& config, DataDirectory& directory)
     : config_(config), directory_(directory) {
-  if (config.scrub_rate != 0)
+  if (config.scrub_rate != 0 && directory.get_storage().has_store())
     thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
 }
 

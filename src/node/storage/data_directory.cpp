@@ -19,11 +19,14 @@ namespace {
 constexpr std::string_view kCorruptionFileName = "store-corrupt";
 constexpr std::string_view kReadErrorFileName = "store-read-error";
 constexpr std::uint32_t kCorruptionFormatVersion = 1;
+constexpr Duration kReadErrorConfirmationDelay =
+    std::chrono::milliseconds(ReadErrorTracker::kConfirmationDelayMs);
+constexpr Duration kFullDiskRetryDelay = std::chrono::seconds(1);
 constexpr Duration kOwnerRetryInterval = std::chrono::milliseconds(100);
 
 // An unreadable owner file makes the node suspect, and a suspect last holder is never promoted.
 void wait_for_readable_owner_files(const std::filesystem::path& directory) {
-  const TimePoint deadline = get_time() + std::chrono::milliseconds(ReadErrorTracker::kConfirmationDelayMs);
+  const TimePoint deadline = get_time() + kReadErrorConfirmationDelay;
   while (get_time() < deadline && has_unreadable_owner_file(env::get_posix_file_system(), directory))
     std::this_thread::sleep_for(kOwnerRetryInterval);
 }
@@ -52,7 +55,7 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
   const std::string suspect_reason = is_copy ? "its data directory is a copy" : "";
   load_corruption();
   if (const auto reset = try_open(config, suspect_reason, verified_lsn)) {
-    quarantine_data(reset->reason);
+    move_data_aside(reset->reason);
     if (const auto second_reset = try_open(config, suspect_reason, Lsn{}))
       throw std::runtime_error(
           fmt::format("cannot start with an empty log and store: {}", second_reset->reason));
@@ -73,18 +76,15 @@ void DataDirectory::load_corruption() {
   spdlog::error("{} marks the store as corrupt: {}", corruption_path.native(), get_corruption_description());
 }
 
-NodeStorage::NeedsReset DataDirectory::make_corruption_reset() const {
-  return {"its store was corrupt: " + get_corruption_description()};
-}
-
 std::string DataDirectory::get_corruption_description() const {
+  if (!is_store_corrupt_) return "";
   const std::lock_guard lock(corruption_mutex_);
   return corruption_description_.empty() ? "the cause is not recorded" : corruption_description_;
 }
 
-std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::StorageConfig& config,
-                                                               const std::string& suspect_reason,
-                                                               Lsn verified_lsn) {
+bool DataDirectory::has_store_failed() const { return has_store_failed_ && get_time() >= reopen_time_; }
+
+NodeStorage::StoreResult DataDirectory::open_store(const config::StorageConfig& config) {
   store::RocksDbOptions store_options = make_store_options(config, path_);
   store_options.on_corruption = [this](const std::string& text) { report_store_corruption(text); };
   store_options.on_read_error = [this](const store::FileRange& range) { report_store_read_error(range); };
@@ -97,25 +97,36 @@ std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::Sto
   auto store = store::open_rocksdb_storage(store_options);
   // This verdict is not saved, because the log's volume may only be unmounted. Each start repeats the check.
   if (!deletion_check && deletion_check.error().code == ErrorCode::kCorruption)
-    return NodeStorage::NeedsReset{"its store did not fit its log: " + deletion_check.error().message};
-  if (!store && store.error().code == ErrorCode::kCorruption) report_store_corruption(store.error().message);
-  if (!store && store.error().code != ErrorCode::kNoSpace && is_store_corrupt_)
-    return make_corruption_reset();
-  store_ = get_or_throw(std::move(store));
+    return wrap_error(deletion_check.error(), "its store did not fit its log");
+  if (store) return std::ref(*(store_ = std::move(*store)));
 
+  const Error& error = store.error();
+  if (error.code == ErrorCode::kCorruption) report_store_corruption(error.message);
+  if (is_store_corrupt_) return make_error(ErrorCode::kCorruption, "{}", get_corruption_description());
+  if (error.code != ErrorCode::kNoSpace && error.code != ErrorCode::kIo) throw ErrorException(error);
+  // The cause may end. If it is a bad sector, the next attempt confirms it as corruption.
+  has_store_failed_ = true;
+  reopen_time_ =
+      get_time() + (error.code == ErrorCode::kIo ? kReadErrorConfirmationDelay : kFullDiskRetryDelay);
+  return tl::unexpected(error);
+}
+
+std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::StorageConfig& config,
+                                                               const std::string& suspect_reason,
+                                                               Lsn verified_lsn) {
   NodeStorage::Options options = make_storage_options(config, path_);
   options.node_name = node_name_;
-  options.log.can_repair = true;
-  options.log.probe_name = "owner";
   options.suspect_reason = suspect_reason;
   options.verified_lsn = verified_lsn;
-  auto opened = NodeStorage::open(env::get_posix_file_system(), *store_, options);
-  auto result = get_or_throw(std::move(opened));
+  auto result = get_or_throw(NodeStorage::open(env::get_posix_file_system(), open_store(config), options));
   if (const auto* reset = std::get_if<NodeStorage::NeedsReset>(&result)) {
     store_.reset();
     return *reset;
   }
   storage_ = std::move(std::get<std::unique_ptr<NodeStorage>>(result));
+  if (storage_->has_store()) return std::nullopt;
+  store_.reset();
+  spdlog::error("running without the store: {}", storage_->get_store_error().value().message);
   return std::nullopt;
 }
 
@@ -138,14 +149,14 @@ void DataDirectory::report_store_read_error(const store::FileRange& range) {
 Result<> DataDirectory::verify_store(const std::stop_token& stop_token,
                                      const std::function<void()>& on_progress) {
   Result<> result = store::verify_open_store(
-      *store_, std::bind_front(&DataDirectory::report_store_read_error, this), stop_token, on_progress);
+      get_store(), std::bind_front(&DataDirectory::report_store_read_error, this), stop_token, on_progress);
   if (!result && result.error().code == ErrorCode::kCorruption)
     report_store_corruption(result.error().message);
   return result;
 }
 
 // After a crash between the renames, the next open moves the remaining half, or replays a complete log.
-void DataDirectory::quarantine_data(const std::string& reason) {
+void DataDirectory::move_data_aside(const std::string& reason) {
   env::FileSystem& file_system = env::get_posix_file_system();
   get_or_throw(NodeStorage::save_suspect_reason(file_system, path_, reason));
   const std::filesystem::path aside_path = path_ / fmt::format("aside-{}", get_unix_time_ms());

@@ -26,26 +26,26 @@ class DataDirectory {
   const std::filesystem::path& get_path() const { return path_; }
   // For the directories of a rebuild.
   const replication::CopyDisk& get_copy_disk() const { return copy_disk_; }
-  store::Storage& get_store() { return *store_; }
+  store::Storage& get_store() { return storage_->get_store(); }
   NodeStorage& get_storage() { return *storage_; }
 
-  // Any thread. Records it durably. The store stays in use until a reset or a rebuild replaces it.
+  // Any thread. Records it durably. The store stays in use until its replacement is verified.
   void report_store_corruption(const std::string& description);
   // Any thread. An error that persists while the rest of the disk works counts as corruption.
   void report_store_read_error(const store::FileRange& range);
   // Any thread. Blocks. Verifies the store's files on the disk, and reports their damage.
   Result<> verify_store(const std::stop_token& stop_token, const std::function<void()>& on_progress);
   bool is_store_corrupt() const { return is_store_corrupt_; }
-  std::string get_corruption_description() const;  // Printable.
-  // Whether the store refuses writes until it is opened again.
-  bool has_store_failed() const { return has_store_failed_; }
+  std::string get_corruption_description() const;  // Printable. Empty unless the store is corrupt.
+  // Whether the store refuses writes or did not open, and it is time to open it again.
+  bool has_store_failed() const;
 
  private:
   void load_corruption();
   std::optional<NodeStorage::NeedsReset> try_open(const config::StorageConfig& config,
                                                   const std::string& suspect_reason, Lsn verified_lsn);
-  NodeStorage::NeedsReset make_corruption_reset() const;
-  void quarantine_data(const std::string& reason);
+  NodeStorage::StoreResult open_store(const config::StorageConfig& config);
+  void move_data_aside(const std::string& reason);
 
   std::filesystem::path path_;
   std::string node_name_;
@@ -57,7 +57,8 @@ class DataDirectory {
   std::string corruption_description_;
   std::atomic<bool> is_store_corrupt_ = false;
   std::atomic<bool> has_store_failed_ = false;
-  std::unique_ptr<store::Storage> store_;
+  TimePoint reopen_time_;
+  std::unique_ptr<store::Storage> store_;  // Null unless `storage_` uses it.
   std::unique_ptr<NodeStorage> storage_;
 };
 

@@ -87,7 +87,9 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     }
     // Trimming visits every segment, and with payloads in the log there are tens of thousands.
     if (is_new_second || is_space_low) {
-      replication::remove_discarded_data(directory_.get_copy_disk().file_system, directory_.get_path());
+      // The data that a copy has replaced is kept until that copy opens.
+      if (directory_.get_storage().has_store())
+        replication::remove_discarded_data(directory_.get_copy_disk().file_system, directory_.get_path());
       if (const auto freed = free_log_space(is_space_low); !freed && is_new_second)
         spdlog::warn("cannot trim the log: {}", freed.error().message);
     }

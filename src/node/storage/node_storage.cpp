@@ -7,31 +7,19 @@
 
 #include "base/check.h"
 #include "consensus/record/history.h"
-#include "consensus/record/membership.h"
 #include "consensus/record/record.h"
 #include "consensus/replica/local_state.h"
 #include "node/storage/payload_coverage.h"
 #include "node/storage/state_file.h"
+#include "node/storage/store_deletion_check.h"
 #include "node/storage/void_log.h"
 
 namespace sitelog::node {
-namespace {
-
-// Only an acknowledgement at the level `received` can exceed the flushed LSN.
-std::optional<log::AckEntry> find_own_ack_entry(const consensus::ClusterRecord& record,
-                                                const std::string& node_name) {
-  const auto membership = consensus::Membership::parse(record.configuration());
-  const auto index = membership ? membership->find_index(node_name) : std::nullopt;
-  if (!index || (*membership)[*index].ack_level == AckLevel::kReceived) return std::nullopt;
-  return log::AckEntry{Epoch{record.epoch()}, *index};
-}
-
-}  // namespace
 
 NodeStorage::NodeStorage(env::FileSystem& file_system, std::filesystem::path directory)
     : file_system_(file_system), directory_(std::move(directory)) {}
 
-Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, store::Storage& storage,
+Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, const StoreResult& store,
                                                   const Options& options) {
   const Result<consensus::DataOwner> owner =
       check_data_owner(file_system, options.directory, options.node_name);
@@ -40,44 +28,24 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   const auto has_state_file = node->load_state();
   SITELOG_RETURN_IF_ERROR(has_state_file);
   *node->initial_state_.mutable_owner() = *owner;
-  const store::StorageState applied_state = storage.get_applied_state();
-  const Position applied_position = applied_state.position;
-  // A store whose volume is only unmounted may have applied a damaged frame, and needs the log after it.
-  const bool is_store_missing = applied_position.lsn == Lsn{} &&
-                                file_system.has_file(options.directory / "log" / "owner") == true &&
-                                file_system.has_file(options.directory / "store" / "owner") == false;
-  log::LogOptions log_options = options.log;
-  log_options.can_cut_at_damage = !is_store_missing;
-  log_options.own_ack_entry = find_own_ack_entry(node->initial_state_.record(), options.node_name);
-  auto log = log::Log::open(file_system, options.directory / "log", log_options,
-                            std::max(applied_position.lsn, options.verified_lsn));
-  if (!log && is_store_missing && log.error().code == ErrorCode::kCorruption) {
-    return NeedsReset{fmt::format("its store directory was empty, as if its volume were not mounted, and {}",
-                                  log.error().message)};
+  SITELOG_RETURN_IF_ERROR(node->choose_store(store));
+  SITELOG_RETURN_IF_ERROR(node->open_log(options));
+  const Position applied_position = node->store_->get_applied_state().position;
+  if (std::string reason = node->find_reset_reason(applied_position); !reason.empty())
+    return NeedsReset{std::move(reason)};
+  SITELOG_RETURN_IF_ERROR(node->check_payloads());
+  if (!*has_state_file) {
+    SITELOG_RETURN_IF_ERROR(node->mark_suspect(node->get_end_lsn() == Lsn{} ? "its data directory was empty"
+                                                                            : "its state file was missing"));
   }
-  SITELOG_RETURN_IF_ERROR(log);
-  node->log_ = std::move(*log);
-  const log::OpenReport& report = node->log_->get_open_report();
-  node->end_position_ =
-      report.end_position.lsn == applied_position.lsn ? applied_position : report.end_position;
-
-  std::string reason = node->find_reset_reason(*has_state_file, applied_state);
-  if (reason.empty()) {
-    const Result<> scheduled = schedule_payload_repair(storage, *node->log_);
-    if (!scheduled && scheduled.error().code != ErrorCode::kCorruption)
-      return tl::unexpected(scheduled.error());
-    if (!scheduled) reason = scheduled.error().message;
-  }
-  // The next open finds the same reason in the same files: the log keeps its record of a loss until below.
-  if (!reason.empty()) return NeedsReset{std::move(reason), node->has_applied_void_log(applied_position)};
-  if (!*has_state_file) SITELOG_RETURN_IF_ERROR(node->mark_suspect("its data directory was empty"));
   if (!options.suspect_reason.empty()) SITELOG_RETURN_IF_ERROR(node->mark_suspect(options.suspect_reason));
+  const log::OpenReport& report = node->log_->get_open_report();
   if (report.has_lost_data()) {
     SITELOG_RETURN_IF_ERROR(node->mark_suspect(fmt::format("its log was damaged: {}", report.detail)));
     SITELOG_RETURN_IF_ERROR(node->log_->acknowledge_data_loss());
   }
 
-  node->database_ = std::make_unique<store::Database>(options.database, storage, *node->log_);
+  node->database_ = std::make_unique<store::Database>(options.database, *node->store_, *node->log_);
   node->commit_lsn_ = applied_position.lsn;
   SITELOG_RETURN_IF_ERROR(node->write_missing_owner_files(*owner));
   const consensus::DurableState& state = node->initial_state_;
@@ -90,6 +58,49 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   node->update_flushed_lsn();
   node->set_commit_lsn(std::min(commit_lsn, node->get_end_lsn()));
   return node;
+}
+
+Result<> NodeStorage::choose_store(const StoreResult& store) {
+  if (!store) {
+    store_error_ = store.error();
+    return {};
+  }
+  const Lsn applied_lsn = store->get().get_applied_state().position.lsn;
+  SITELOG_RETURN_IF_ERROR(file_system_.create_directory(directory_ / "log"));
+  const auto gaps = find_log_gaps(file_system_, directory_ / "log", applied_lsn, {});
+  SITELOG_RETURN_IF_ERROR(gaps);
+  // A log without segments restarts at the store's position. With a gap, the log holds what was acknowledged.
+  if (gaps->empty() || gaps->back().end == Lsn::max()) {
+    store_ = &store->get();
+  } else {
+    store_error_ = {fmt::format("its store ends at LSN {}, but its log continues only at LSN {}", applied_lsn,
+                                gaps->back().end),
+                    ErrorCode::kCorruption};
+  }
+  return {};
+}
+
+Result<> NodeStorage::open_log(const Options& options) {
+  const Position applied_position = store_->get_applied_state().position;
+  const auto scan_from_lsn =
+      has_store() ? std::optional(std::max(applied_position.lsn, options.verified_lsn)) : std::nullopt;
+  auto log = log::Log::open(file_system_, directory_ / "log", options.log, scan_from_lsn);
+  SITELOG_RETURN_IF_ERROR(log);
+  log_ = std::move(*log);
+  end_position_ = log_->get_open_report().end_position;
+  if (end_position_.lsn == applied_position.lsn) {
+    end_position_ = applied_position;
+  } else if (end_position_.epoch == Epoch{}) {  // The first frame of the scan is damaged.
+    end_position_ = consensus::History(initial_state_.record()).get_position(end_position_.lsn);
+  }
+  return {};
+}
+
+Result<> NodeStorage::check_payloads() {
+  Result<> scheduled = schedule_payload_repair(*store_, *log_);
+  if (scheduled || scheduled.error().code != ErrorCode::kCorruption) return scheduled;
+  store_error_ = scheduled.error();  // The replacement of a store brings the segments that it refers to.
+  return {};
 }
 
 Result<> NodeStorage::save_suspect_reason(env::FileSystem& file_system,
@@ -131,29 +142,17 @@ bool NodeStorage::is_log_directory_missing() const {
          file_system_.has_file(directory_ / "log" / "owner") == false;
 }
 
-std::string NodeStorage::find_reset_reason(bool has_state_file,
-                                           const store::StorageState& applied_state) const {
-  const Position applied_position = applied_state.position;
-  const log::OpenReport& report = log_->get_open_report();
-  if (!has_state_file && end_position_.lsn != Lsn{}) return "its state file was missing";
-  if (initial_state_.owner().cluster_id() == 0 && end_position_.lsn != Lsn{})
-    return "nothing showed which cluster its log belongs to";
-  if (report.condition == log::LogCondition::kEndsBelowScanStart ||
-      log_->get_start_lsn() > applied_position.lsn || log_->get_end_lsn() < applied_position.lsn) {
-    return fmt::format("its log did not cover LSN {}, which its store had applied. {}", applied_position.lsn,
-                       report.detail);
-  }
-  if (is_log_directory_missing()) return "its log directory was empty, as if its volume were not mounted";
-  if (has_applied_void_log(applied_position)) {
+std::string NodeStorage::find_reset_reason(Position applied_position) const {
+  if (end_position_.lsn == Lsn{}) return "";
+  if (initial_state_.owner().cluster_id() == 0) return "nothing showed which cluster its log belongs to";
+  if (end_position_.epoch == Epoch{}) return "nothing showed which epoch its log belongs to";
+  const consensus::ClusterRecord& record = initial_state_.record();
+  if (consensus::is_cut_by_force(record, end_position_) &&
+      consensus::History(record).get_cut_lsn(end_position_.epoch) < applied_position.lsn) {
     return fmt::format("a forced promotion voided log that its store had applied, up to {}",
                        format_position(applied_position));
   }
   return "";
-}
-
-bool NodeStorage::has_applied_void_log(Position applied_position) const {
-  return consensus::is_cut_by_force(initial_state_.record(), end_position_) &&
-         consensus::History(initial_state_.record()).get_cut_lsn(end_position_.epoch) < applied_position.lsn;
 }
 
 Result<> NodeStorage::mark_suspect(const std::string& reason) {

@@ -8,6 +8,7 @@
 
 #include "consensus/replica/replica_host.h"
 #include "log/log.h"
+#include "node/storage/absent_store.h"
 #include "store/database.h"
 
 namespace sitelog::node {
@@ -27,19 +28,19 @@ class NodeStorage final : public consensus::ReplicaStorage {
     Lsn verified_lsn;
   };
 
-  // The log and the store cannot be used. The node is not suspect yet, because a volume may only be
-  // unmounted. To reset it, call save_suspect_reason, move both aside and open again.
+  // The data is not of this cluster's history, so nothing of it can be used. To go on, call
+  // save_suspect_reason, move the log and the store aside, and open again.
   struct NeedsReset {
     std::string reason;
-    bool is_forced =
-        false;  // A forced promotion voided the store, so no other member needs to hold its data.
   };
+  // The store, or why it does not open. ErrorCode::kCorruption means that it must be replaced.
+  using StoreResult = Result<std::reference_wrapper<store::Storage>>;
   using OpenResult = std::variant<std::unique_ptr<NodeStorage>, NeedsReset>;
 
-  // Recovers the log, decides whether the node is suspect, and truncates to the saved record's history.
-  // Fails, and changes nothing, if the directory belongs to another node.
-  // `file_system` and `storage` must outlive the result.
-  static Result<OpenResult> open(env::FileSystem& file_system, store::Storage& storage,
+  // Opens the log in any state, records a possible loss, and truncates to the saved record's history. The
+  // node has no store if `store` is an error, or if the log starts beyond its position. Fails, and changes
+  // nothing, if the directory belongs to another node. `file_system` and `store` must outlive the result.
+  static Result<OpenResult> open(env::FileSystem& file_system, const StoreResult& store,
                                  const Options& options);
 
   // Makes the node of a `directory` that is not open durably suspect.
@@ -55,6 +56,9 @@ class NodeStorage final : public consensus::ReplicaStorage {
   const consensus::DurableState& get_initial_state() const { return initial_state_; }
   Position get_end_position() const override { return end_position_; }
   log::Log& get_log() { return *log_; }
+  store::Storage& get_store() { return *store_; }  // get_absent_store() unless has_store().
+  // What the open found wrong with the store. With ErrorCode::kCorruption, the store must be replaced.
+  const std::optional<Error>& get_store_error() const { return store_error_; }
   store::Database& get_database() { return *database_; }
 
   // Call it on the core thread after a flush, before Replica::handle_storage_progress.
@@ -70,7 +74,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   bool is_tail_full() const override { return database_->is_tail_full(); }
   bool is_disk_full() const override { return is_disk_full_; }
 
-  bool has_store() const override { return true; }
+  bool has_store() const override { return store_ != &get_absent_store(); }
   Lsn get_verified_lsn() const override { return get_flushed_lsn(); }
   Lsn get_max_end_lsn() const override { return get_end_lsn(); }
   void raise_max_end_lsn(Lsn /*lsn*/) override {}
@@ -93,16 +97,20 @@ class NodeStorage final : public consensus::ReplicaStorage {
   // Returns whether the directory had a state file.
   Result<bool> load_state();
   Result<> write_missing_owner_files(const consensus::DataOwner& owner);
-  bool has_applied_void_log(Position applied_position) const;
   Result<> drop_void_log(const consensus::ClusterRecord& record);
   Result<> mark_suspect(const std::string& reason);
+  Result<> choose_store(const StoreResult& store);
+  Result<> open_log(const Options& options);
+  Result<> check_payloads();
   bool is_log_directory_missing() const;
-  std::string find_reset_reason(bool has_state_file, const store::StorageState& applied_state) const;
+  std::string find_reset_reason(Position applied_position) const;
 
   env::FileSystem& file_system_;
   std::filesystem::path directory_;
   bool has_owner_files_ = false;
   consensus::DurableState initial_state_;
+  store::Storage* store_ = &get_absent_store();
+  std::optional<Error> store_error_;
   std::unique_ptr<log::Log> log_;
   std::unique_ptr<store::Database> database_;
   Position end_position_;

@@ -7,8 +7,8 @@
 
 namespace sitelog::node {
 
-// Tells a bad sector in the store, which needs a reset, from an outage of the whole disk, which may end and
-// may affect all replicas at once. Thread-safe.
+// Tells a bad sector in the store, which needs its replacement, from an outage of the whole disk, which may
+// end and may affect all replicas at once. Thread-safe.
 class ReadErrorTracker {
  public:
   static constexpr std::int64_t kConfirmationDelayMs = 10'000;

@@ -1,22 +1,16 @@
 #include "node/storage/store_deletion_check.h"
 
-#include "log/segment_file.h"
+#include "copy/copy_check.h"
 
 namespace sitelog::node {
 
 Result<replication::LsnRanges> find_log_gaps(env::FileSystem& file_system,
                                              const std::filesystem::path& log_directory, Lsn applied_lsn,
                                              replication::LsnRanges payload_ranges) {
-  const auto names = log::list_segment_names(file_system, log_directory);
-  SITELOG_RETURN_IF_ERROR(names);
-  replication::LsnRanges segments;
-  for (auto name = names->begin(); name != names->end(); ++name) {
-    const bool is_last = std::next(name) == names->end();
-    segments.push_back(
-        {name->start_lsn, is_last ? Lsn::max() : name->end_lsn.value_or(std::next(name)->start_lsn)});
-  }
+  const auto segments = replication::list_named_ranges(file_system, log_directory);
+  SITELOG_RETURN_IF_ERROR(segments);
   payload_ranges.push_back({applied_lsn, Lsn::max()});
-  return replication::subtract_ranges(payload_ranges, segments);
+  return replication::subtract_ranges(payload_ranges, *segments);
 }
 
 Result<> check_store_deletion(env::FileSystem& file_system, const std::filesystem::path& log_directory,

@@ -8,7 +8,7 @@ lint:
 	nice scripts/lint
 
 mutations:
-	nice cmake --build build --target check_mutations
+	nice scripts/check_mutations.py
 
 address thread:
 	scripts/sanitize $@

@@ -7,11 +7,18 @@ target_link_libraries(test_headers PRIVATE GTest::gmock)
 
 # Test doubles that the unit tests and the simulator share.
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
+list(FILTER support_sources EXCLUDE REGEX "/mutation_selector\\.cpp$")
 add_library(test_support STATIC ${support_sources})
 target_include_directories(test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(test_support PUBLIC sitelog_ledger)
 target_compile_definitions(test_support INTERFACE SITELOG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 use_precompiled_headers(test_support base)
+
+# The product's reference to the selector is weak, so a linker would not take it from an archive.
+add_library(mutation_selector OBJECT support/mutation_selector.cpp)
+target_include_directories(mutation_selector PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(test_support INTERFACE $<TARGET_OBJECTS:mutation_selector>)
+add_dependencies(test_support mutation_selector)
 
 add_library(unit_main STATIC unit_main.cpp)
 target_link_libraries(unit_main PUBLIC GTest::gmock)

@@ -2,8 +2,8 @@
 //
 //   if (report.token != listed_token && !is_mutated("ignore_token")) return false;
 //
-// The name is a string literal in snake_case, on the same line as `is_mutated`. scripts/check-mutations finds
-// the points in the source, and fails for each one that no test catches; docs/testing.md describes it.
+// The name is a string literal in snake_case, on the same line as `is_mutated`. scripts/check_mutations.py
+// finds the points in the source, and fails for each one that no test catches; docs/testing.md describes it.
 #pragma once
 
 namespace sitelog {

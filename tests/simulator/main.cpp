@@ -12,9 +12,11 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/mutation.h"
 #include "simulator/simulation.h"
 #include "simulator/trace.h"
 #include "simulator/violation.h"
+#include "support/mutation_selector.h"
 
 namespace sitelog::simulator {
 namespace {
@@ -26,8 +28,7 @@ struct Options {
   unsigned max_failure_count = 1;
   bool is_verbose = false;
   bool should_repeat = false;
-  bool expects_violation = false;
-  bool reuses_quarantined_log = false;
+  std::string mutation_name;
 };
 
 struct Counter {
@@ -57,9 +58,8 @@ constexpr std::array kCounters{
     Counter{"runs rightly blocked by data loss", &Statistics::rightly_blocked_count}};
 
 [[noreturn]] void run_child(const Options& options, std::uint64_t seed, Statistics& totals) {
-  const auto run_seed = [&] {
-    return run_simulation(seed, !options.expects_violation, options.reuses_quarantined_log);
-  };
+  SITELOG_CHECK(!is_mutated("crash_control"), "this mutation only crashes");
+  const auto run_seed = [&] { return run_simulation(seed, /*checks_progress=*/options.mutation_name.empty()); };
   const Statistics statistics = run_seed();
   SITELOG_CHECK(!options.should_repeat || run_seed() == statistics, "seed {} did not replay exactly", seed);
   for (const Counter& counter : kCounters)
@@ -71,6 +71,7 @@ constexpr std::array kCounters{
 int run_seeds(const Options& options) {
   auto& totals = *static_cast<Statistics*>(
       mmap(nullptr, sizeof(Statistics), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  const bool expects_violation = !options.mutation_name.empty();
   std::map<pid_t, std::uint64_t> running_seeds;
   std::uint64_t started_count = 0;
   unsigned failure_count = 0;
@@ -88,15 +89,14 @@ int run_seeds(const Options& options) {
     int status = 0;
     const std::uint64_t seed = running_seeds.extract(wait(&status)).mapped();
     if (status == 0) continue;
-    if (options.expects_violation && (!WIFEXITED(status) || WEXITSTATUS(status) != kViolationExitStatus)) {
+    if (expects_violation && (!WIFEXITED(status) || WEXITSTATUS(status) != kViolationExitStatus)) {
       fmt::print("seed {} crashed, which is no violation\n", seed);
       continue;
     }
     ++failure_count;
-    fmt::print("seed {0} failed; replay it with --first-seed {0}{1} --verbose\n", seed,
-               options.reuses_quarantined_log ? " --reuse-quarantined-log" : "");
+    fmt::print("seed {0} failed; replay it with --first-seed {0} --verbose\n", seed);
   }
-  if (options.expects_violation) {
+  if (expects_violation) {
     fmt::print("the mutation was {} within {} seeds\n", failure_count == 0 ? "NOT caught" : "caught",
                started_count);
     return failure_count == 0 ? 1 : 0;
@@ -119,14 +119,13 @@ int main(int argument_count, char** arguments) try {
                          "Start no seed after this many have failed");
   application.add_flag("--verbose", options.is_verbose, "Print every fault and log line");
   application.add_flag("--repeat", options.should_repeat, "Run each seed twice and compare the runs");
-  application.add_flag("--expect-violation", options.expects_violation,
-                       "Succeed only if an oracle reports a violation of safety");
-  application.add_flag("--reuse-quarantined-log", options.reuses_quarantined_log,
-                       "Damage logs more often, and let nodes append the frames that a cut has quarantined");
+  application.add_option("--mutation", options.mutation_name,
+                         "Enable this mutation point, and succeed only if an oracle reports a violation");
   CLI11_PARSE(application, argument_count, arguments);
 
   const rlimit no_core_dumps{};
   setrlimit(RLIMIT_CORE, &no_core_dumps);
+  if (!options.mutation_name.empty()) sitelog::test_support::select_mutation(options.mutation_name);
   sitelog::simulator::start_tracing(options.is_verbose);
   return sitelog::simulator::run_seeds(options);
 } catch (const std::exception& exception) {

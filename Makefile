@@ -11,9 +11,10 @@ TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+PYTEST = SITELOG_BINARY=$(abspath $(BUILD_DIRECTORY))/sitelog /usr/bin/python3 -m pytest --numprocesses $(TEST_WORKER_COUNT)
 NODE_MODULES = examples/javascript/node_modules
 
-.PHONY: all demo build-tests test unit-test cluster-test lint package clean
+.PHONY: all demo build-tests test unit-test cluster-test check lint package clean
 .NOTPARALLEL:
 
 all:
@@ -39,8 +40,14 @@ $(NODE_MODULES)/.package-lock.json: examples/javascript/package-lock.json
 	npm ci --prefix examples/javascript --ignore-scripts --no-audit --no-fund
 
 cluster-test: build-tests $(NODE_MODULES)/.package-lock.json
-	SITELOG_BINARY=$(abspath $(BUILD_DIRECTORY))/sitelog /usr/bin/python3 -m pytest \
-	  --numprocesses $(TEST_WORKER_COUNT) tests/integration tests/blackbox
+	$(PYTEST) tests/integration tests/blackbox
+
+# Run this before each merge. It lints the files that differ from BASE.
+BASE ?= main
+check: unit-test
+	@scripts/install-packages lint
+	$(PYTEST) $$(cat tests/integration/smoke_tests.txt) tests/integration/tools/test_documentation.py
+	git diff --name-only --diff-filter=d --merge-base $(BASE) | BUILD_DIRECTORY=$(BUILD_DIRECTORY) xargs -r scripts/lint
 
 # clang-tidy needs the compilation database and the generated headers.
 lint: build-tests

@@ -1,4 +1,4 @@
-# The checks that .ci/run starts in parallel after the ordinary build.
+# The checks that .ci/run starts in parallel after the ordinary tests.
 .PHONY: all lint mutations address thread
 unexport MAKEFLAGS
 

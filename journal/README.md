@@ -3,7 +3,7 @@
 One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. Figures belong to the code of their
 time; [the manual](../docs/performance.md) has the current ones.
 
-Each `bug-NAME.md` describes one bug: who found it, how it showed, its cause, the fix, its cost and its test. The [README](../README.md#known-issues) lists the open ones, and [leads](audits/leads.md) the suspected ones.
+Each file in [`bugs/`](bugs/) describes one bug: who found it, how it showed, its cause, the fix, its cost and its test. The [README](../README.md#known-issues) lists the open ones, and [leads](audits/leads.md) the suspected ones.
 
 | Subject | Entries |
 |---|---|

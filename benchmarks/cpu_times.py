@@ -8,13 +8,17 @@ from pathlib import Path
 MIN_REPORTED_CORES = 0.03
 
 
+def get_thread_kind(pid: int, task: Path) -> str:
+    """Returns the thread's name without its number. The main one is "core"."""
+    return "core" if task.name == str(pid) else (task / "comm").read_text().rstrip("0123456789_-\n")
+
+
 def read_thread_nanoseconds(pid: int) -> Counter[str]:
-    """Returns the CPU time of the live threads by their name without its number. The main one is "core"."""
+    """Returns the CPU time of the live threads by their kind."""
     nanoseconds: Counter[str] = Counter()
     for task in Path(f"/proc/{pid}/task").iterdir():
         with suppress(OSError):  # The thread may have ended.
-            name = "core" if task.name == str(pid) else (task / "comm").read_text().rstrip("0123456789_-\n")
-            nanoseconds[name] += int((task / "schedstat").read_text().split()[0])
+            nanoseconds[get_thread_kind(pid, task)] += int((task / "schedstat").read_text().split()[0])
     return nanoseconds
 
 

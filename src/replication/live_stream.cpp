@@ -24,6 +24,7 @@ LiveStream::LiveStream(Engine& engine, const rule::Rule& rule, std::size_t prima
                        SendIntervalFunction get_send_interval)
     : engine_(engine),
       rule_(rule),
+      primary_index_(primary_index),
       standbys_(standbys),
       object_(make_log_object(start.epoch)),
       window_bytes_(window_bytes),
@@ -33,12 +34,15 @@ LiveStream::LiveStream(Engine& engine, const rule::Rule& rule, std::size_t prima
       pull_lsns_(member_paths_.size(), start.lsn) {
   for (const std::string& name : rule::get_site_names(rule.get_members())) {
     const NodeSet nodes = rule::get_site_nodes(name, rule.get_members());
-    const bool is_local = contains(nodes, primary_index);
-    sites_.insert(is_local ? sites_.end() : sites_.begin(),
-                  {.nodes = nodes,
-                   .is_awaited = !is_local || rule.is_satisfied(primary_index, nodes),
-                   .sent_lsn = start.lsn});
+    sites_.insert(contains(nodes, primary_index) ? sites_.end() : sites_.begin(),
+                  {.nodes = nodes, .sent_lsn = start.lsn});
   }
+  set_local_site_needed(false);
+}
+
+void LiveStream::set_local_site_needed(bool is_needed) {
+  is_local_site_needed_ = is_needed;
+  sites_.back().is_awaited = is_needed || rule_.is_satisfied(primary_index_, sites_.back().nodes);
 }
 
 NodeSet LiveStream::update_live_nodes(TimePoint now) {
@@ -97,6 +101,7 @@ void LiveStream::update_topology(TimePoint now) {
     for (const std::size_t index : list_indexes(destinations))
       site.send_interval = std::min(site.send_interval, get_send_interval_(index));
   }
+  if (is_local_site_needed_) sites_.back().send_interval = {};
 }
 
 NodeSet LiveStream::send_frame(const log::Frame& frame, TimePoint now) {

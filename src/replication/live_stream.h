@@ -21,6 +21,10 @@ class LiveStream {
   LiveStream(Engine& engine, const rule::Rule& rule, std::size_t primary_index, const ProgressTable& standbys,
              Position start, std::uint64_t window_bytes, SendIntervalFunction get_send_interval);
 
+  // While every commit set has a standby in the primary's site, that site is served like the others, and its
+  // frames are not collected. It takes effect with the next tick.
+  void set_local_site_needed(bool is_needed);
+
   // Both return the standbys that should be told of their get_pull_lsn now.
   NodeSet send_frame(const log::Frame& frame, TimePoint now);
   NodeSet update_live_nodes(TimePoint now);
@@ -38,7 +42,7 @@ class LiveStream {
  private:
   struct Site {
     NodeSet nodes = 0;
-    bool is_awaited = true;
+    bool is_awaited = true;  // It gets the commit priority, and two copies.
     SiteTopology topology;
     Duration send_interval{};
     TimePoint next_send_time;
@@ -51,12 +55,14 @@ class LiveStream {
 
   Engine& engine_;
   const rule::Rule& rule_;
+  const std::size_t primary_index_;
   const ProgressTable& standbys_;
   const Object object_;
   const std::uint64_t window_bytes_;
   const SendIntervalFunction get_send_interval_;
   std::vector<Site> sites_;  // The primary's is last, because its acknowledgements arrive first.
   std::vector<MemberPaths> member_paths_;
+  bool is_local_site_needed_ = false;
   Lsn end_lsn_;
   RateMeter log_rate_;
   NodeSet live_nodes_ = 0;

@@ -32,19 +32,19 @@ ProgressTable::ProgressTable(const config::Config& config, std::span<const rule:
   update_health(start_lsn, start_lsn, now);
 }
 
-bool ProgressTable::record_ack(std::size_t index, const Ack& ack, TimePoint now) {
+void ProgressTable::record_ack(std::size_t index, const Ack& ack, TimePoint now) {
   Progress& standby = rows_[index];
   rule::AckedLsns& acked = acked_lsns_[index];
-  if (ack.incarnation() != standby.incarnation) {
-    if (ack.start_count() < standby.start_count) return false;
+  if (ack.incarnation() != standby.incarnation || ack.token() != standby.token) {
     // A restarted standby can hold less than it acknowledged before.
     standby = {.incarnation = ack.incarnation(),
-               .start_count = ack.start_count(),
-               .earlier_acked_lsn = get_max_acked_lsn(index),
+               .token = ack.token(),
                .state = std::min(standby.state, kStalled),
                .unhealthy_timer = standby.unhealthy_timer};
-    acked = {};
+    acked = acked_barriers_[index] = {};
   }
+  standby.directory_id = ack.directory_id();
+  standby.view_sequence = std::max(standby.view_sequence, ack.view_sequence());
   acked.received_lsn = std::max(acked.received_lsn, Lsn{ack.received_lsn()});
   acked.flushed_lsn = std::max(acked.flushed_lsn, Lsn{ack.flushed_lsn()});
   acked.replayed_lsn = std::max(acked.replayed_lsn, Lsn{ack.replayed_lsn()});
@@ -57,13 +57,13 @@ bool ProgressTable::record_ack(std::size_t index, const Ack& ack, TimePoint now)
     standby.path_delays.emplace_back(std::chrono::microseconds(delay_us));
   standby.has_disk_fault = ack.has_disk_fault();
   standby.is_replay_blocked = ack.is_replay_blocked();
+  standby.has_no_store = ack.has_no_store();
   standby.checkpoint_bytes =
       ack.has_checkpoint_bytes() ? std::optional(ack.checkpoint_bytes()) : std::nullopt;
   if (ack.arrived_bytes() != standby.arrived_bytes) standby.arrival_time = now;
   standby.arrived_bytes = ack.arrived_bytes();
   standby.ack_time = now;
   acknowledging_ |= make_node_set(index);
-  return true;
 }
 
 void ProgressTable::skip_pause(Duration duration) {
@@ -72,10 +72,6 @@ void ProgressTable::skip_pause(Duration duration) {
     if (standby.ack_time) *standby.ack_time += duration;
     standby.unhealthy_timer.skip_pause(duration);
   }
-}
-
-Lsn ProgressTable::get_max_acked_lsn(std::size_t index) const {
-  return std::max(rows_[index].earlier_acked_lsn, get_lsn_at_own_level(index));
 }
 
 Lsn ProgressTable::get_lsn_at_own_level(std::size_t index) const {
@@ -91,8 +87,6 @@ void ProgressTable::update_health(Lsn end_lsn, Lsn commit_lsn, TimePoint now) {
     if (index == primary_index_) continue;
     Progress& standby = rows_[index];
     const Lsn lsn = std::max(get_lsn_at_own_level(index), standby.assumed_lsn);
-    if (std::max(lsn, acked_lsns_[index].received_lsn) >= commits_.get_commit_lsn(kMaxCurrentDelay))
-      standby.is_behind_since_start = false;
     standby.backlog_bytes = end_lsn - lsn;
     standby.stall_detector.update(lsn, end_lsn, now - paused_duration_);
     standby.drain_rate.update(standby.backlog_bytes, now);
@@ -130,19 +124,11 @@ NodeSet ProgressTable::select_by_state(Progress::State min_state) const {
                       [&](std::size_t index) { return rows_[index].state >= min_state; });
 }
 
-NodeSet ProgressTable::get_usable() const {
-  return filter_nodes(get_reachable(), [&](std::size_t index) { return !rows_[index].has_disk_fault; });
-}
-
-NodeSet ProgressTable::get_behind_since_start() const {
-  return filter_nodes(get_reachable(), [&](std::size_t index) { return rows_[index].is_behind_since_start; });
-}
-
 NodeSet ProgressTable::get_receiving(TimePoint now) const {
-  return get_alive() | filter_nodes(get_usable(), [&](std::size_t index) {
+  return get_alive() | filter_nodes(get_reachable(), [&](std::size_t index) {
            const Progress& standby = rows_[index];
-           return standby.arrived_bytes != 0 && now - standby.arrival_time < kStallTimeout &&
-                  !standby.checkpoint_bytes &&
+           return !standby.has_disk_fault && standby.arrived_bytes != 0 &&
+                  now - standby.arrival_time < kStallTimeout && !standby.checkpoint_bytes &&
                   get_lsn_at_own_level(index) == acked_lsns_[index].received_lsn &&
                   !standby.stall_detector.is_stalled(kLinkStallTimeout);
          });
@@ -151,11 +137,6 @@ NodeSet ProgressTable::get_receiving(TimePoint now) const {
 NodeSet ProgressTable::get_alive_within(std::uint64_t max_backlog_bytes) const {
   return filter_nodes(get_alive(),
                       [&](std::size_t index) { return rows_[index].backlog_bytes <= max_backlog_bytes; });
-}
-
-NodeSet ProgressTable::get_unhealthy_for(Duration duration) const {
-  return filter_nodes(rule::make_full_node_set(rows_.size()),
-                      [&](std::size_t index) { return rows_[index].unhealthy_timer.has_held_for(duration); });
 }
 
 std::string ProgressTable::describe_standby(std::size_t index) const {

@@ -27,13 +27,15 @@ struct Progress {
 
   // From the last Ack.
   std::uint64_t incarnation = 0;
-  std::uint64_t start_count = 0;
-  Lsn earlier_acked_lsn;  // The highest of its earlier incarnations.
+  std::uint64_t token = 0;
+  std::uint64_t directory_id = 0;
+  std::uint64_t view_sequence = 0;  // The highest.
   Lsn log_start_lsn;
   Lsn limit_lsn;
   std::vector<Duration> path_delays;
   bool has_disk_fault = false;
   bool is_replay_blocked = false;
+  bool has_no_store = false;
   std::optional<std::uint64_t> checkpoint_bytes;  // Left to copy, while it is being rebuilt.
   std::uint64_t arrived_bytes = 0;
   TimePoint arrival_time;  // When `arrived_bytes` last changed.
@@ -43,8 +45,6 @@ struct Progress {
   // From the last update_health.
   State state = State::kUnreachable;
   Lsn assumed_lsn;  // Stands in for the acknowledged LSN until the first Ack.
-  // This process has never had the log that was committed kMaxCurrentDelay earlier.
-  bool is_behind_since_start = true;
   std::uint64_t backlog_bytes = 0;
   StallDetector stall_detector;
   ConditionTimer unhealthy_timer;
@@ -54,6 +54,8 @@ struct Progress {
 };
 
 // The Progress of each standby in one epoch, by member index. Every health predicate derives from it.
+//
+// Invariant: a standby's LSNs, barrier and view sequence were all acknowledged with the token in its row.
 class ProgressTable {
  public:
   // `initial_voters` count as caught up until they have had time to acknowledge. `config` and `members` must
@@ -61,9 +63,7 @@ class ProgressTable {
   ProgressTable(const config::Config& config, std::span<const rule::Member> members,
                 std::size_t primary_index, NodeSet initial_voters, Lsn start_lsn, TimePoint now);
 
-  // Returns false if `ack` comes from a process that a later start has replaced.
-  bool record_ack(std::size_t index, const Ack& ack, TimePoint now);
-  void set_min_start_count(std::size_t index, std::uint64_t count) { rows_.at(index).start_count = count; }
+  void record_ack(std::size_t index, const Ack& ack, TimePoint now);
   void set_refusing(std::size_t index, bool is_refusing) { rows_[index].is_refusing = is_refusing; }
   // The last `duration` counts towards no timeout, because this process was paused.
   void skip_pause(Duration duration);
@@ -75,8 +75,6 @@ class ProgressTable {
   std::span<const rule::AckedLsns> get_acked_barriers() const { return acked_barriers_; }
   const CommitTimeline& get_commits() const { return commits_; }
   Lsn get_lsn_at_own_level(std::size_t index) const;
-  // The highest LSN at its own level that any process of the standby has acknowledged in this epoch.
-  Lsn get_max_acked_lsn(std::size_t index) const;
 
   // Whether `lsn` trails the commit LSN by more than both `max_voter_lag` and kMaxCurrentDelay.
   bool is_lagging(Lsn lsn) const;
@@ -86,9 +84,6 @@ class ProgressTable {
   // Have acknowledged in this epoch.
   NodeSet get_acknowledging() const { return acknowledging_; }
   NodeSet get_reachable() const { return select_by_state(Progress::State::kStalled); }
-  // Are reachable and have no disk fault, so they could answer a fence.
-  NodeSet get_usable() const;
-  NodeSet get_behind_since_start() const;
   NodeSet get_alive() const { return select_by_state(Progress::State::kLagging); }
   NodeSet get_healthy() const { return select_by_state(Progress::State::kWithinLagLimit); }
   NodeSet get_caught_up() const { return select_by_state(Progress::State::kCaughtUp); }
@@ -96,7 +91,6 @@ class ProgressTable {
   NodeSet get_receiving(TimePoint now) const;
   // Are alive and at most `max_backlog_bytes` behind the end of the log, committed or not.
   NodeSet get_alive_within(std::uint64_t max_backlog_bytes) const;
-  NodeSet get_unhealthy_for(Duration duration) const;
 
   // Says why a standby is not healthy.
   std::string describe_standby(std::size_t index) const;

@@ -65,9 +65,7 @@ Lsn ViewQuorum::compute_commit_lsn(rule::NodeSet counted_nodes,
   rule::NodeSet non_holder_set = 0;
   for (rule::NodeSet nodes = roles_.successors; nodes != 0; nodes &= nodes - 1) {
     const std::size_t index = std::countr_zero(nodes);
-    const bool acks_on_receive = rules_.get_members()[index].ack_level == AckLevel::kReceived;
-    const Lsn acked_lsn = acks_on_receive ? acked_lsns[index].received_lsn : acked_lsns[index].flushed_lsn;
-    const Lsn lsn = rule::contains(counted_nodes, index) ? acked_lsn : Lsn{};
+    const Lsn lsn = rule::contains(counted_nodes, index) ? get_guard_lsn(index, acked_lsns[index]) : Lsn{};
     if (lsn >= rule_lsn) continue;
     non_holders[non_holder_count++] = {lsn, rule::make_node_set(index)};
     non_holder_set |= rule::make_node_set(index);

@@ -39,9 +39,13 @@ class ViewQuorum {
   // Whether the guard holds a commit back while the successors among `non_holders` lack it. Monotone.
   bool is_blocking(rule::NodeSet non_holders) const;
 
+  // What that member holds for the guard, which counts a `replayed` standby at `flushed`.
+  Lsn get_guard_lsn(std::size_t index, const rule::AckedLsns& lsns) const {
+    return rules_.get_members()[index].ack_level == AckLevel::kReceived ? lsns.received_lsn
+                                                                        : lsns.flushed_lsn;
+  }
   // Both return the highest LSN that `counted_nodes` hold, or 0 if they are too few. `acked_lsns` is indexed
-  // by member, and other nodes count as holding nothing. The guard counts a `replayed` standby at `flushed`.
-  // Neither allocates.
+  // by member, and other nodes count as holding nothing. Neither allocates.
   Lsn compute_rule_lsn(rule::NodeSet counted_nodes, std::span<const rule::AckedLsns> acked_lsns) const;
   Lsn compute_commit_lsn(rule::NodeSet counted_nodes, std::span<const rule::AckedLsns> acked_lsns) const;
 

@@ -37,7 +37,7 @@ std::uint64_t FlowControl::compute_remote_replay_lag(const replication::Progress
   const rule::NodeSet remote = receiving & ~membership_.get_site_nodes(membership_[primary_index_].site);
   std::optional<Lsn> best_lsn;
   for (std::size_t index = 0; index < membership_.size(); ++index) {
-    if (rule::contains(remote, index))
+    if (rule::contains(remote, index) && !standbys[index].has_no_store)
       best_lsn = std::max(best_lsn.value_or(Lsn{}), standbys.get_acked_lsns()[index].replayed_lsn);
   }
   return commit_lsn - best_lsn.value_or(commit_lsn);

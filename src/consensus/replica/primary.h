@@ -9,12 +9,13 @@
 #include "consensus/health/ack_delay_meter.h"
 #include "consensus/record/membership.h"
 #include "consensus/record/record_send_limiter.h"
-#include "consensus/replica/amendment_author.h"
 #include "consensus/replica/barrier_requests.h"
+#include "consensus/replica/boot_page.h"
 #include "consensus/replica/flow_control.h"
 #include "consensus/replica/flush_pacer.h"
+#include "consensus/replica/open_views.h"
 #include "consensus/replica/replica_host.h"
-#include "consensus/replica/voter_set.h"
+#include "consensus/replica/view_policy.h"
 #include "replication/catch_up_throttle.h"
 #include "replication/live_stream.h"
 #include "replication/log_routing.h"
@@ -22,22 +23,31 @@
 
 namespace sitelog::consensus {
 
-// The primary's role for one epoch: commits by the rule, and confirms read barriers.
+// The primary's role for one epoch: commits, confirms read barriers, and issues views.
 //
 // Invariant: the commit LSN never decreases, and passes the epoch's start LSN only when the primary has
-// flushed that log and counted voters have acknowledged it in this epoch under the rule.
+// flushed that log and a commit set of every open view has acknowledged it in this epoch. The boot page has
+// it before anything else does.
 class Primary {
  public:
-  // `membership` is that of `record` and must outlive this object. Barrier numbers follow `last_barrier`.
+  struct Conditions {
+    std::string disk_fault;  // Empty unless the primary cannot flush.
+    bool has_active_monitor = false;
+    std::optional<TimePoint> etcd_answer_time;  // The last time at which etcd is known to have answered one.
+  };
+
+  // `record` has activated this process, and `membership` is its own. The other references must outlive this
+  // object. Barrier numbers follow `last_barrier`.
   Primary(const config::Config& config, const Membership& membership, const ClusterRecord& record,
-          ReplicaHost& host, const ReplicaStorage& storage, replication::Engine& engine,
+          BootPage& page, ReplicaHost& host, const ReplicaStorage& storage, replication::Engine& engine,
           std::uint64_t last_barrier, TimePoint now);
 
   const CommitProgress& get_progress() const { return progress_; }
   const std::string& get_write_refusal() const { return write_refusal_; }
-  rule::NodeSet get_counted_voters() const { return voters_.get_counted(); }
+  rule::NodeSet get_counted_voters() const { return views_.get_counted_voters(); }
+  const View& get_newest_view() const { return views_.get_newest_view(); }
   Lsn get_retain_lsn() const;
-  Lsn get_quorum_lsn() const { return quorum_lsn_; }  // The rule over the standbys alone.
+  Lsn get_quorum_lsn() const { return quorum_lsn_; }  // What the standbys alone would commit.
   Duration get_flush_interval() const { return flush_pacer_.get_flush_interval(index_); }
   PrimaryStatus make_status() const;
   void describe_topology(replication::ReplicationStatus& status) const;
@@ -48,18 +58,20 @@ class Primary {
   bool handle_ack(const std::string& peer, const replication::Ack& ack, TimePoint now);
   bool update_commit(TimePoint now);
 
-  AmendmentAuthor& get_amendments() { return amendments_; }
   // Returns the read barrier that a monitor should confirm, or 0.
   std::uint64_t get_monitor_barrier() const;
   BarrierRequests& get_barrier_requests() { return barrier_requests_; }
   void handle_barrier_grant(const std::string& monitor, const BarrierGrant& grant);
   void handle_peer_state(const std::string& peer, PeerState state);
-  void adopt_record(const ClusterRecord& record) { voters_.adopt_record(record); }
+  // `record` is a newer one of this epoch. Call update_commit afterwards.
+  void adopt_record(const ClusterRecord& record) { views_.handle_etcd_view(record.view()); }
   // The last `duration` counts towards no timeout, because this process was paused.
   void skip_pause(Duration duration);
-  // Reassesses the standbys and sends what is due. A voter change starts only if `can_change_voters`.
-  void supervise_epoch(const ClusterRecord& record, const std::string& disk_fault, bool can_change_voters,
-                       TimePoint now);
+  // Reassesses the standbys, issues a view if one is due, and sends what is due. Call it on every tick.
+  void supervise_epoch(const ClusterRecord& record, const Conditions& conditions, TimePoint now);
+  // For a clean stop: sends the standbys a freeze, which the caller saves and reports. Any one node that has
+  // the committed log can then recover. This object must be destroyed next.
+  const View& issue_final_freeze();
 
   log::FrameHeader make_frame_header() const;
   void handle_append(const log::Frame& frame, TimePoint now);
@@ -78,20 +90,26 @@ class Primary {
   void send_pending_barrier(TimePoint now);
   void confirm_barrier(std::uint64_t sequence);
   void resume_blocked_writes(TimePoint now);
-  std::string find_write_refusal(const std::string& disk_fault, const AckForecast& forecast) const;
+  const View& issue_view(const ViewPolicy::Proposal& proposal);
+  void update_write_refusal(const Conditions& conditions, TimePoint now);
+  std::string find_write_refusal(const Conditions& conditions, const AckForecast& forecast) const;
+  std::string describe_unmet_rule(std::string unmet_clauses, rule::NodeSet usable_voters,
+                                  const AckForecast& forecast) const;
   std::string describe_unusable_standby(std::size_t index, const AckForecast& forecast) const;
 
   const config::Config& config_;
   const Membership& membership_;
+  BootPage& page_;
   ReplicaHost& host_;
   const ReplicaStorage& storage_;
   Epoch epoch_;
+  std::uint64_t claim_id_;
   Lsn start_lsn_;
   std::size_t index_;
   rule::NodeSet all_standbys_;
-  VoterSet voters_;
   replication::ProgressTable standbys_;
-  AmendmentAuthor amendments_{membership_, index_, epoch_, voters_, standbys_};
+  OpenViews views_;
+  ViewPolicy view_policy_;
   AckDelayMeter ack_delays_{config_.replication, membership_.size()};
   FlowControl flow_control_;
   replication::LogRouting routing_;
@@ -111,11 +129,12 @@ class Primary {
   Duration paused_duration_{};
   StallDetector commit_stall_detector_;  // Its times exclude `paused_duration_`.
   rule::NodeSet unjoined_nodes_ = 0;     // Connected, with no acknowledgement in that session.
-  bool has_active_monitor_ = false;
+  ConditionTimer view_blockage_timer_;   // The responsive standbys are no commit set of some open view.
   std::string write_refusal_;
   ConditionTimer write_refusal_timer_;
   bool has_disk_fault_ = false;
   bool is_awaiting_catch_up_ = false;
+  bool is_awaiting_etcd_ = false;
   bool are_writes_blocked_ = false;
   bool needs_status_ = false;
   TimePoint next_heartbeat_time_;

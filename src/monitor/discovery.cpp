@@ -25,7 +25,7 @@ std::string find_client_address(const config::Config& config, const consensus::C
 }
 
 bool can_serve_reads(const consensus::NodeView& node) {
-  return node.is_reachable() && node.status().is_registered() && node.status().suspect_reason().empty() &&
+  return node.is_reachable() && node.status().is_registered() && node.status().is_token_listed() &&
          node.status().stale_reason().empty();
 }
 

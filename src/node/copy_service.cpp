@@ -46,8 +46,7 @@ void CopyService::report_copied_damage() const {
 }
 
 void CopyService::update_state() {
-  const consensus::LocalState& local_state = replica_.get_local_state();
-  state_.is_on_history = local_state.is_registered() && local_state.get_log_conflict().empty();
+  state_.is_on_history = replica_.is_registered();
   if (const consensus::ClusterRecord& record = replica_.get_record(); record.version() != record_version_) {
     // The node restarts without the committed log that a forced promotion voids.
     if (consensus::is_cut_by_force(record, storage_.get_end_position())) return;
@@ -76,7 +75,7 @@ void CopyService::handle_request(const std::string& caller, const replication::C
   update_state();
   if (request.poll().has_open()) {
     const consensus::NodeStatus status = replica_.make_status();
-    state_.is_trusted = status.suspect_reason().empty();
+    state_.is_trusted = status.is_token_listed();
     state_.is_store_intact = storage_.has_store() && origin_.get_store_corruption().empty();
     state_.is_lagging = status.has_catch_up();
   }

@@ -11,8 +11,10 @@
 
 #include "base/system.h"
 #include "config/resource_share.h"
+#include "config/runtime_directory.h"
 #include "net/tls/tls.h"
 #include "node/admin/peer_probe.h"
+#include "node/storage/boot_page_file.h"
 
 namespace sitelog::node {
 namespace {
@@ -26,9 +28,10 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
       node_config_(node_config),
       directory_(config.storage, node_config.data_directory, node_config.name),
       storage_(directory_.get_storage()),
+      boot_page_(open_boot_page(config::get_runtime_directory(node_config))),
       cpu_usage_reader_(config::compute_resource_share(config, node_config).core_count),
       replica_(config, node_config.name, make_random_id(), storage_.get_initial_state(), *this, storage_,
-               get_time()),
+               *boot_page_, get_time()),
       network_(io_context_, config, node_config, storage_.get_initial_state().owner().cluster_id(), *this,
                replica_.get_engine()),
       clients_(config, node_config, io_context_, storage_.get_database(), storage_.get_log(), *this),
@@ -77,6 +80,7 @@ AdminService::Callbacks Node::make_admin_callbacks() {
       .start_barrier = [this] { return start_barrier(); },
       .verify_store =
           [this](const std::stop_token& stop_token) { return directory_.verify_store(stop_token, [] {}); },
+      .attest = [this] { return replica_.attest(); },
       .request_restart = [this] { request_restart(); },
       .probe_peer = std::bind_front(probe_peer, config_, node_config_)};
 }
@@ -189,9 +193,9 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
   }
   if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
   replica_.handle_message(get_time(), peer, message);
-  if (message.has_registration() && replica_.get_record().version() != 0)
-    network_.set_cluster_id(replica_.get_record().cluster_id());
-  if (message.has_record()) needs_replay_progress_ = replica_.needs_replay_progress();
+  if (!message.has_record()) return;
+  if (replica_.get_record().version() != 0) network_.set_cluster_id(replica_.get_record().cluster_id());
+  needs_replay_progress_ = replica_.needs_replay_progress();
 }
 
 void Node::notify_log_received() {
@@ -229,6 +233,13 @@ void Node::send_chunk(const std::string& peer, std::size_t flow_index, const rep
 void Node::start_log_read(Lsn lsn, std::size_t max_bytes, std::function<void(Result<SharedBytes>)> handler) {
   asio::post(read_pool_, [this, lsn, max_bytes, handler = std::move(handler)] {
     asio::post(io_context_, std::bind_front(handler, storage_.get_log().read_stored_range(lsn, max_bytes)));
+  });
+}
+
+void Node::start_state_job(std::function<void()> job, std::function<void()> on_done) {
+  asio::post(state_thread_, [this, job = std::move(job), on_done = std::move(on_done)] {
+    job();
+    asio::post(io_context_, on_done);
   });
 }
 

@@ -64,6 +64,7 @@ class Node final : private consensus::ReplicaHost,
                   std::span<const SharedBytes> parts) override;
   void start_log_read(Lsn lsn, std::size_t max_bytes,
                       std::function<void(Result<SharedBytes>)> handler) override;
+  void start_state_job(std::function<void()> job, std::function<void()> on_done) override;
   void notify_log_received() override;
   void publish_members(const consensus::Configuration& configuration) override;
   void publish_serving_state(std::shared_ptr<const consensus::ServingState> state) override;
@@ -97,6 +98,7 @@ class Node final : private consensus::ReplicaHost,
   const config::NodeConfig& node_config_;
   DataDirectory directory_;
   NodeStorage& storage_;
+  const std::unique_ptr<consensus::BootPageStorage> boot_page_;
   asio::io_context io_context_{1};
   Exit exit_ = Exit::kStop;
   bool is_primary_ = false;
@@ -124,6 +126,7 @@ class Node final : private consensus::ReplicaHost,
   InlineFlusher inline_flusher_{io_context_, storage_.get_log(), log_writer_,
                                 [this] { handle_storage_progress(); }};
   asio::thread_pool read_pool_;
+  asio::thread_pool state_thread_{1};
   asio::signal_set stop_signals_;
   asio::steady_timer engine_timer_{io_context_};
   net::PeriodicTimer tick_timer_;

@@ -74,6 +74,7 @@ NodeReports collect_fence_reports(const RecoveryContext& context,
     }
     NodeReport& report = reports[member.name()] = make_report(*status, answer);
     report.request = requests[answer.request_number()];
+    report.is_repair_pending = answer.is_repair_pending();
     if (answer.has_primary_commit_lsn()) report.primary_commit_lsn = Lsn{answer.primary_commit_lsn()};
   }
   return reports;

@@ -1,93 +1,90 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
 #include "consensus/durable_state.pb.h"
-#include "consensus/messages.pb.h"
 #include "consensus/record/history.h"
 #include "consensus/record/membership.h"
+#include "consensus/replica/boot_page.h"
 #include "consensus/replica/replica_host.h"
+#include "consensus/replica/state_writer.h"
 
 namespace sitelog::consensus {
 
-// Makes the node suspect in every epoch until it registers again. Returns whether `state` changed.
-bool record_suspicion(DurableState& state, const std::string& reason);
-
-// A node's own protocol state: its registration, its newest record and whether it is suspect.
-// Changes take effect in memory first; the node may act on them once is_durable() holds again.
+// What a node keeps in its state file and its boot page: its identity, its newest record and its saved view.
+//
+// A change takes effect in memory first. Invariants:
+// - The node acknowledges and reports nothing of a record or an identity until is_durable() holds again.
+// - It acknowledges only get_saved_view(), and has flushed the log below that view's commit LSN.
 class LocalState {
  public:
+  // Runs decide_identity. `incarnation` also serves as a new token or directory id.
   LocalState(std::string name, std::uint64_t incarnation, DurableState state, ReplicaHost& host,
-             ReplicaStorage& storage);
+             ReplicaStorage& storage, BootPageStorage& page_storage);
 
   const ClusterRecord& get_record() const { return state_.record(); }
   const History& get_history() const { return history_; }
   // Requires a record. The reference is valid until a record with another epoch is adopted.
   const Membership& get_membership() const { return membership_.value(); }
   std::optional<std::size_t> find_own_index() const;
-  bool is_registered() const { return is_registered_; }
   bool is_fenced() const { return get_record().fence_epoch() > get_record().epoch(); }
-  const std::string& get_suspect_reason() const { return state_.suspect_reason(); }
-  // Whether the node may have lost log that it acknowledged in the record's epoch.
-  bool is_suspect_in_epoch() const;
-  // As in NodeStatus. A disk that was rolled back cannot show this, so it is true after every start.
-  bool is_log_unverified() const { return get_record().epoch() < first_verified_epoch_; }
-  bool has_lost_all_data() const { return state_.has_lost_all_data(); }
-  bool is_only_unnamed() const { return state_.is_only_unnamed(); }
-  const std::string& get_log_conflict() const { return state_.log_conflict(); }
-  bool may_ack_unflushed() const { return state_.may_ack_unflushed(); }
-  // Returns 0 until the count of this start is durable.
-  std::uint64_t get_start_count() const { return saved_start_count_; }
+  // The claim that started the record's epoch.
+  std::uint64_t get_epoch_claim_id() const;
 
-  // Returns true if `record` voids log that is committed by this node's knowledge or by `observation`. The
-  // node then keeps its log and its record, and stays unregistered for the rest of this incarnation.
-  bool refuse_conflicting_record(const ClusterRecord& record, const Observation& observation);
+  // The fields of DurableState that have no accessor here.
+  const DurableState& get_fields() const { return state_; }
+  BootPage& get_boot_page() { return page_; }
+  bool is_token_listed() const { return page_.get_content().is_token_listed; }
+  // No process with this directory id has acknowledged log from here on. Lsn::max() if that is unknown.
+  Lsn get_max_end_lsn() const;
+  // `end_lsn` is the primary's, from a time after this process started. An error leaves a higher bound.
+  Result<> limit_max_end_lsn(Lsn end_lsn);
+
+  // Returns true, and saves the conflict, if `record` voids log that this node knows to be committed.
+  bool record_log_conflict(const ClusterRecord& record);
   // Whether `record` is newer than the stored one and continues its history.
   bool can_adopt(const ClusterRecord& record) const;
   void adopt_record(const ClusterRecord& record);
-  // Requires that the registration's record has been adopted, and that the log conforms to it.
-  void apply_registration(const Registration& registration);
-  // Whether the node is unregistered, its record and its directory name it, and it has no log conflict.
-  bool is_unregistered_member() const;
-  // Empty unless such a node is a standby of its record's epoch.
-  std::optional<Admission> make_admission_request() const;
-  // Lists this process in the state file. It may request an admission once that is durable.
-  void record_admission_request();
-  const auto& get_admission_incarnations() const { return state_.admission_incarnations(); }
-  // Registers the node for this epoch. Its disk has not been compared with etcd, so it becomes suspect.
-  // It stays evidence for a recovery of this epoch if its log reaches `acked_lsn`; see Admission.
-  void apply_admission(Lsn acked_lsn);
-  const Amendment& get_amendment() const { return state_.amendment(); }
-  void set_amendment(const Amendment& amendment);
-  void clear_suspect();  // The log has all that the node's earlier processes acknowledged.
+  // A monitor holds the node's record. Ends an earlier log conflict, and names an unnamed directory.
+  void accept_record_as_current();
   void set_may_ack_unflushed(bool may_ack_unflushed);
+  void record_catch_up();  // The log has reached the primary's.
+
+  // Null unless the node has saved a view of the record's epoch.
+  const View* get_saved_view() const;
+  // `view` is from the primary of the record's epoch. update_views saves it.
+  void offer_view(const View& view);
+  // Includes the last view of this node as the primary in the next make_durable.
+  void set_final_view(const View& view);
+  // Requires is_durable(). Takes the offered view once its log is flushed, and notices a view that lists the
+  // node's token, or a bound that the log has found for its damage.
+  void update_views();
+  // Saves the changes that no role waits for, off this thread, unless there are none or a save is running.
+  void start_background_save(const std::function<void(const Result<>&)>& handler);
 
   bool is_log_conforming() const { return !needs_truncation_; }  // To the record's history.
   bool is_durable() const { return !needs_save_ && is_log_conforming(); }
   void request_save() { needs_save_ = true; }  // Each save includes the commit LSN.
-  Result<> make_durable();
+  Result<> make_durable();                     // Blocks.
 
  private:
-  void assign_node_name();
-  void save_commit_lsn(Lsn commit_lsn);
-  void mark_suspect(const std::string& reason);
+  void update_commit_lsn();
+  bool is_listed_in(const View& view) const;
 
   std::string name_;
-  std::uint64_t incarnation_;
   DurableState state_;
   ReplicaHost& host_;
   ReplicaStorage& storage_;
+  bool needs_save_ = false;
+  BootPage page_;
+  StateWriter writer_{host_, storage_, page_};
   History history_;
   std::optional<Membership> membership_;
-  bool has_start_count_ = false;
-  std::uint64_t saved_start_count_ = 0;
-  std::uint64_t first_verified_epoch_ = UINT64_MAX;
-  bool is_registered_ = false;
-  bool is_admitted_ = false;
-  bool has_refused_record_ = false;
-  bool needs_save_ = false;
+  std::optional<View> offered_view_;
+  bool needs_background_save_ = false;
   bool needs_truncation_ = false;
 };
 

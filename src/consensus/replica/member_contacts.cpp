@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/mutation.h"
 #include "base/timing.h"
 #include "replication/commit_timeline.h"
 
@@ -39,7 +40,8 @@ void MemberContacts::record_message(const std::string& peer, const PeerMessage& 
 
 // Under load, every heartbeat can overtake the log of a current standby, so an earlier commit LSN is enough.
 void MemberContacts::record_commit_lsn(Lsn commit_lsn, Lsn end_lsn, TimePoint now) {
-  if (end_lsn >= std::min(commit_lsn, target_lsn_)) is_behind_since_start_ = false;
+  if (end_lsn >= std::min(commit_lsn, target_lsn_) && !is_mutated("weaken_for_slow_standby"))
+    is_behind_since_start_ = false;
   if (now < target_expiry_time_) return;
   target_lsn_ = commit_lsn;
   target_expiry_time_ = now + replication::kMaxCurrentDelay;

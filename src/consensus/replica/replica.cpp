@@ -7,26 +7,33 @@
 
 #include "base/check.h"
 #include "base/mutation.h"
-#include "consensus/record/cluster_identity.h"
 #include "consensus/record/record.h"
 #include "consensus/timeouts.h"
 
 namespace sitelog::consensus {
+namespace {
+
+// A monitor or the primary normally registers a node sooner, and each answer to a query is a whole record.
+constexpr Duration kRecordQueryDelay = 1s;
+
+}  // namespace
 
 Replica::Replica(const config::Config& config, std::string name, std::uint64_t incarnation,
-                 DurableState state, ReplicaHost& host, ReplicaStorage& storage, TimePoint now)
+                 DurableState state, ReplicaHost& host, ReplicaStorage& storage,
+                 BootPageStorage& page_storage, TimePoint now)
     : config_(config),
       name_(std::move(name)),
       incarnation_(incarnation),
       host_(host),
       storage_(storage),
       now_(now),
-      local_state_(name_, incarnation, std::move(state), host, storage),
+      local_state_(name_, incarnation, std::move(state), host, storage, page_storage),
       engine_(host, config.replication.window_bytes, incarnation),
       log_source_(host, storage),
       log_fetcher_(config_, local_state_, engine_, storage,
                    std::bind_front(&Replica::handle_received_frames, this)),
-      commit_lsn_(storage.get_commit_lsn()) {
+      commit_lsn_(storage.get_commit_lsn()),
+      next_query_time_(now + kRecordQueryDelay) {
   engine_.get_sender().set_source(replication::ObjectKind::kLog, &log_source_);
   apply_cluster_settings(get_record().configuration(), config_);
 }
@@ -47,6 +54,7 @@ void Replica::handle_tick(TimePoint now) {
   advance_time(now);
   update_health();
   storage_stalls_.update(storage_, now);
+  if (is_mutated("ignore_disk_probe")) record_disk_probe(now, std::nullopt);
   const auto checkpoint_bytes =
       rebuild_status_ ? std::optional(rebuild_status_->remaining_bytes()) : std::nullopt;
   rebuild_stall_detector_.update(checkpoint_bytes, now);
@@ -67,41 +75,22 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
   advance_time(now);
   contacts_.record_message(peer, message, now);
   const bool is_from_monitor = !message.has_ack() && !message.has_heartbeat() && config_.find_monitor(peer);
-  if (message.has_registration() && is_from_monitor) handle_registration(message.registration());
-  if (message.has_admission_grant() && peer == get_record().primary() && site_conflict_.empty()) {
-    amendments_.handle_admission_grant(message.admission_grant());
-    reconcile_role();
-  }
-  if (message.has_record_query() && is_from_monitor)  // For reports, so an unregistered node answers too.
-    return correct_outdated_peer(peer, message.record_query().epoch());
-  const bool is_needed_record = message.has_record() && amendments_.needs_record(message.record(), now);
-  if (!local_state_.is_registered() && !is_needed_record) return;
+  if (message.has_record()) return handle_record(message.record(), is_from_monitor);
+  if (!is_joined()) return;
 
   switch (message.body_case()) {
     case PeerMessage::kAck:
-      if (primary_ && primary_->handle_ack(peer, message.ack(), now))
-        raise_commit_lsn(primary_->get_progress().commit_lsn);
-      if (primary_ && message.ack().epoch() == get_record().epoch()) {
-        if (const auto index = local_state_.get_membership().find_index(peer)) freshness_.record_ack(*index);
-      }
-      update_health();
-      correct_outdated_peer(peer, message.ack().epoch());
+      handle_ack(peer, message.ack());
       break;
     case PeerMessage::kHeartbeat:
       handle_heartbeat(peer, message.heartbeat());
       break;
-    case PeerMessage::kRecord:
-      if (!refuse_conflicting_record(message.record(), {})) adopt_record(message.record());
-      reconcile_role();
-      break;
     case PeerMessage::kRecordQuery:
       if (!local_state_.is_fenced()) correct_outdated_peer(peer, message.record_query().epoch());
       break;
-    case PeerMessage::kAmendmentAck:
-      if (primary_) primary_->get_amendments().handle_ack(peer, message.amendment_ack());
-      break;
-    case PeerMessage::kAdmissionRequest:
-      handle_admission_request(peer, message.admission_request());
+    case PeerMessage::kFenceRequest:
+      if (is_from_monitor && fence_reporter_.handle_request(message.fence_request())) next_status_time_ = now;
+      reconcile_role();
       break;
     case PeerMessage::kKeepalive:
       health_.record_keepalive(peer, message.keepalive(), now);
@@ -115,9 +104,7 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
       send_status_if_due();
       break;
     case PeerMessage::kMonitorStatus:
-      if (message.monitor_status().is_active() && message.monitor_status().is_etcd_reachable())
-        active_monitor_time_ = now;
-      freshness_.handle_monitor_confirmation(message.monitor_status().confirmation(), now);
+      handle_monitor_status(message.monitor_status());
       break;
     case PeerMessage::kEpochConfirmation:
       freshness_.handle_primary_confirmation(message.epoch_confirmation(), now);
@@ -127,15 +114,31 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
   }
 }
 
+void Replica::handle_ack(const std::string& peer, const replication::Ack& ack) {
+  if (primary_ && primary_->handle_ack(peer, ack, now_))
+    raise_commit_lsn(primary_->get_progress().commit_lsn);
+  if (primary_ && ack.epoch() == get_record().epoch()) {
+    if (const auto index = local_state_.get_membership().find_index(peer)) freshness_.record_ack(*index);
+  }
+  update_health();
+  correct_outdated_peer(peer, ack.epoch());
+}
+
+void Replica::handle_monitor_status(const MonitorStatus& status) {
+  freshness_.handle_monitor_confirmation(status.confirmation(), now_);
+  if (!status.is_etcd_reachable()) return;
+  if (status.is_active()) active_monitor_time_ = now_;
+  etcd_answer_time_ = std::max(
+      etcd_answer_time_, std::optional(now_ - std::chrono::milliseconds(status.confirmation().age_ms())));
+}
+
 void Replica::handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat) {
   correct_outdated_peer(peer, heartbeat.epoch());
   if (heartbeat.epoch() <= get_record().epoch() && local_state_.is_log_conforming())
     contacts_.record_commit_lsn(Lsn{heartbeat.commit_lsn()}, storage_.get_end_lsn(), now_);
   if (!standby_ || !standby_->handle_heartbeat(peer, heartbeat, now_)) return;
-  // A save on a stalled disk would block this thread. A suspect needs the amendment before it is cleared.
-  const bool can_defer_amendment =
-      storage_stalls_.is_flush_stalled() && local_state_.get_suspect_reason().empty();
-  if (!can_defer_amendment && amendments_.handle_amendment(heartbeat.amendment())) reconcile_role();
+  if (standby_->is_known_to_primary()) record_filter_.handle_primary_contact();
+  update_views();
   raise_commit_lsn(Lsn{heartbeat.commit_lsn()});
   update_fetch_goal();
 }
@@ -148,90 +151,62 @@ void Replica::correct_outdated_peer(const std::string& peer, std::uint64_t peer_
   host_.send_message(peer, message);
 }
 
-void Replica::handle_registration(const Registration& registration) {
-  if (registration.incarnation() != incarnation_) return;
-  if (local_state_.is_registered()) {
-    if (registration.observation().start_count() <= local_state_.get_start_count()) return;
-    spdlog::error("another process has registered as node {}, so this one restarts; stop one of them", name_);
-    host_.request_restart();
-    return;
+void Replica::handle_record(const ClusterRecord& record, bool is_from_monitor) {
+  const RecordFilter::Verdict verdict = record_filter_.check_record(record, is_from_monitor);
+  if (verdict == RecordFilter::Verdict::kAdopt) adopt_record(record);
+  if (verdict == RecordFilter::Verdict::kLeave) {
+    end_role();
+    stop_serving();
   }
-  const ClusterRecord& record = registration.record();
-  // The directory and the monitor may both be from another cluster than the file describes.
-  if (count_shared_members(record, config_) == 0 || !check_site(record)) return;
-  if (refuse_conflicting_record(record, registration.observation())) return reconcile_role();
-  adopt_record(record);
-  // A record that was refused is from another cluster, or from an etcd that went backwards.
-  if (record.cluster_id() != get_record().cluster_id() || record.version() != get_record().version() ||
-      record.claim_id() != get_record().claim_id()) {
-    return;
+  if (is_from_monitor && !record_filter_.is_registered()) {
+    record_filter_.handle_monitor_record(record);
+    if (record_filter_.is_registered()) next_status_time_ = now_;
   }
-  // A void tail would pass for log that the node has lost, so it is dropped before the comparison.
-  update_local_state();
-  if (local_state_.is_log_conforming()) local_state_.apply_registration(registration);
-  if (local_state_.is_registered()) next_status_time_ = now_;
   reconcile_role();
 }
 
-// The rule counts a node by its site in the record, so a node that may be elsewhere stays unregistered.
-bool Replica::check_site(const ClusterRecord& record) {
-  const std::string conflict = find_site_conflict(record.configuration(), file_settings_);
-  if (std::exchange(site_conflict_, conflict) != conflict && !conflict.empty())
-    spdlog::error("node {} does not join the cluster: {}", name_, conflict);
-  if (!conflict.empty() && local_state_.is_registered()) host_.request_restart();
-  return conflict.empty();
-}
-
-bool Replica::refuse_conflicting_record(const ClusterRecord& record, const Observation& observation) {
-  if (!local_state_.refuse_conflicting_record(record, observation)) return false;
-  end_role();
-  publish_serving_state();
-  storage_.stop_executing();
-  return true;
-}
-
 void Replica::adopt_record(const ClusterRecord& record) {
-  if (!local_state_.can_adopt(record) || !check_site(record)) return;
   apply_cluster_settings(record.configuration(), config_);
   const Epoch old_epoch{get_record().epoch()};
-  const bool is_voter_change =
+  const bool keeps_role =
       record.fence_epoch() == get_record().fence_epoch() && Epoch{record.epoch()} == old_epoch;
-  if (!is_voter_change) end_role();
+  // An operator can change an address within an epoch, if no recovery can run without that node.
+  are_members_published_ &=
+      Epoch{record.epoch()} == old_epoch &&
+      std::ranges::equal(record.configuration().members(), get_record().configuration().members(), {},
+                         &Member::peer_address, &Member::peer_address);
+  if (!keeps_role) end_role();
   local_state_.adopt_record(record);
   if (primary_) primary_->adopt_record(record);
   commit_lsn_ =
       std::min(commit_lsn_, local_state_.get_history().get_cut_lsn(old_epoch));  // After a forced promotion.
   next_status_time_ = next_save_time_ = now_;
-  if (is_voter_change) return;
+  if (keeps_role) return;
   // The checkpoint that is being copied may be void now, and must not replace this node's valid log.
   if (rebuild_status_ && has_forced_epoch_after(record, old_epoch)) host_.request_restart();
   spdlog::info("adopted record version={} epoch={} fence_epoch={} primary={}", record.version(),
                record.epoch(), record.fence_epoch(), record.primary());
-  // Clients are told before the disk is touched, because the disk may be the reason for the fence.
+  stop_serving();
+}
+
+// Clients are told before the disk is touched, because the disk may be the reason for a fence.
+void Replica::stop_serving() {
   publish_serving_state();
   storage_.stop_executing();
 }
 
 void Replica::end_role() {
+  // A fence report states this LSN as the primary's last.
+  if (primary_) commit_lsn_ = std::max(commit_lsn_, primary_->get_progress().commit_lsn);
   primary_.reset();
   standby_.reset();
   is_executing_ = false;
   health_.restart_timing(/*is_primary=*/false);
   fetch_order_.reset();
-  fence_report_.reset();
+  fence_reporter_.reset();
   log_fetcher_.set_goal(std::nullopt, now_);
   log_source_.set_epoch(std::nullopt);
   engine_.leave_epoch();
-}
-
-void Replica::handle_admission_request(const std::string& peer, const Admission& request) {
-  if (!primary_ || request.cluster_id() != get_record().cluster_id() ||
-      request.claim_id() != get_record().claim_id() ||
-      !primary_->get_amendments().handle_admission_request(peer, request))
-    return;
-  PeerMessage message;
-  *message.mutable_admission_grant()->mutable_amendment() = primary_->get_amendments().get_amendment();
-  host_.send_message(peer, message);
 }
 
 void Replica::handle_fetch_order(const FetchOrder& order) {
@@ -286,7 +261,10 @@ void Replica::handle_peer_state(TimePoint now, const std::string& peer, PeerStat
 
 void Replica::handle_storage_progress(TimePoint now) {
   advance_time(now);
-  if (standby_) standby_->send_ack_if_due(now);
+  if (standby_) {
+    standby_->send_ack_if_due(now);
+    update_views();
+  }
   if (primary_ && primary_->update_commit(now)) raise_commit_lsn(primary_->get_progress().commit_lsn);
   log_fetcher_.extend_limit();
   update_health();
@@ -298,10 +276,15 @@ void Replica::handle_engine_timer(TimePoint now) {
 }
 
 Result<> Replica::prepare_shutdown() {
+  if (primary_) local_state_.set_final_view(primary_->issue_final_freeze());
   end_role();
   if (storage_.get_flushed_lsn() == storage_.get_end_lsn()) local_state_.set_may_ack_unflushed(false);
   local_state_.request_save();
   return local_state_.make_durable();
+}
+
+Result<> Replica::attest() {
+  return fence_reporter_.attest().map([this] { next_status_time_ = now_; });
 }
 
 void Replica::append_frame(TimePoint now, log::Frame frame) {
@@ -334,13 +317,11 @@ void Replica::reconcile_role() {
     if (!primary_ && !standby_) start_role();
     if (primary_) supervise_primary();
     if (standby_) standby_->send_ack_if_due(now_);
-    update_fence_report();
+    update_views();
   }
   update_fetch_goal();
   update_freshness();
-  if (local_state_.is_registered() ||
-      find_site_conflict(get_record().configuration(), file_settings_).empty())
-    amendments_.send_message_if_due(now_);
+  query_record();
   publish_serving_state();
   if (is_active())
     raise_commit_lsn(primary_ ? primary_->get_progress().commit_lsn
@@ -349,7 +330,7 @@ void Replica::reconcile_role() {
 }
 
 void Replica::update_local_state() {
-  if (local_state_.is_registered()) {
+  if (is_joined()) {
     const ClusterRecord& record = get_record();
     const auto index = local_state_.find_own_index();
     const bool is_following =
@@ -359,8 +340,7 @@ void Replica::update_local_state() {
     } else if (storage_.get_flushed_lsn() == storage_.get_end_lsn()) {
       local_state_.set_may_ack_unflushed(false);
     }
-    const bool is_activated = record.primary() == name_ && record.primary_incarnation() == incarnation_;
-    if (is_activated || (standby_ && standby_->has_caught_up())) local_state_.clear_suspect();
+    if (standby_ && standby_->has_caught_up()) local_state_.record_catch_up();
   }
   if (local_state_.is_durable() || now_ < next_save_time_) return;
 
@@ -375,38 +355,68 @@ void Replica::update_local_state() {
   }
 }
 
+// No commit waits for these saves, so their failure is no disk fault for the primary.
+void Replica::update_views() {
+  if (!local_state_.is_durable()) return;
+  local_state_.update_views();
+  if (now_ < next_background_save_time_) return;
+  local_state_.start_background_save([this](const Result<>& result) {
+    if (!result && background_save_error_.empty())
+      spdlog::error("cannot save the node's view: {}", result.error().message);
+    background_save_error_ = result ? "" : result.error().message;
+    advance_time(host_.read_clock());
+    if (!result) next_background_save_time_ = now_ + config_.timeouts.heartbeat_interval;
+    reconcile_role();
+  });
+}
+
+// Without a monitor, only a member can tell a restarted node of a primary that its record does not list.
+void Replica::query_record() {
+  if (!is_active() || record_filter_.is_registered() || now_ < next_query_time_) return;
+  next_query_time_ = now_ + kRecordQueryDelay;
+  PeerMessage message;
+  message.mutable_record_query()->set_epoch(get_record().epoch());
+  for (const Member& member : get_record().configuration().members()) {
+    if (member.name() != name_) host_.send_message(member.name(), message);
+  }
+}
+
 void Replica::start_role() {
   const ClusterRecord& record = get_record();
   const auto index = local_state_.find_own_index();
   if (!index || local_state_.is_fenced() || record.epoch() == 0) return;
   engine_.join_epoch(Epoch{record.epoch()}, local_state_.get_membership().get_rule().get_members(), *index);
   if (record.primary() != name_) {
-    standby_.emplace(config_, local_state_.get_membership(), record,
-                     Standby::Identity{*index, incarnation_, local_state_.get_start_count()}, host_, storage_,
-                     log_fetcher_, now_);
+    standby_.emplace(config_, incarnation_, local_state_, host_, storage_, log_fetcher_, now_);
     return;
   }
   // A restarted primary never resumes its epoch: standbys may hold frames that it never flushed.
-  if (record.primary_incarnation() != incarnation_) return;
+  if (record.primary_incarnation() != incarnation_ && !is_mutated("reuse_epoch")) return;
   const Lsn start_lsn = local_state_.get_history().get_last_start_lsn();
-  SITELOG_CHECK(storage_.get_end_lsn() == start_lsn, "end_lsn={} start_lsn={}", storage_.get_end_lsn(),
-                start_lsn);
+  SITELOG_CHECK(storage_.get_end_lsn() <= start_lsn || is_mutated("reuse_epoch"), "end_lsn={} start_lsn={}",
+                storage_.get_end_lsn(), start_lsn);
+  if (storage_.get_verified_lsn() < start_lsn || !storage_.has_store()) {
+    spdlog::error("restarting instead of leading epoch={} from lsn={}: verified_lsn={} has_store={}",
+                  record.epoch(), start_lsn, storage_.get_verified_lsn(), storage_.has_store());
+    return host_.request_restart();
+  }
+  record_filter_.handle_primary_contact();
   is_replay_paused_ = false;
   contacts_.record_primary_role();
   health_.restart_timing(/*is_primary=*/true);
-  primary_.emplace(config_, local_state_.get_membership(), record, host_, storage_, engine_, last_barrier_,
-                   now_);
+  primary_.emplace(config_, local_state_.get_membership(), record, local_state_.get_boot_page(), host_,
+                   storage_, engine_, last_barrier_, now_);
   for (const auto& [peer, state] : peer_states_) primary_->handle_peer_state(peer, state);
 }
 
 void Replica::supervise_primary() {
-  // Without a monitor, a removal would uncount a standby with no way to count it again.
-  const bool can_change_voters =
-      active_monitor_time_ &&
-      now_ - *active_monitor_time_ < config_.timeouts.heartbeat_interval * kMissedHeartbeatLimit;
-  primary_->supervise_epoch(get_record(),
-                            storage_stalls_.is_store_stalled() ? "its store is stalled" : find_disk_fault(),
-                            can_change_voters, now_);
+  const Duration monitor_timeout = config_.timeouts.heartbeat_interval * kMissedHeartbeatLimit;
+  primary_->supervise_epoch(
+      get_record(),
+      {.disk_fault = storage_stalls_.is_store_stalled() ? "its store is stalled" : find_disk_fault(),
+       .has_active_monitor = active_monitor_time_ && now_ - *active_monitor_time_ < monitor_timeout,
+       .etcd_answer_time = etcd_answer_time_},
+      now_);
   primary_->update_commit(now_);
   if (is_executing_ || storage_.get_replayed_lsn() < storage_.get_end_lsn()) return;
   storage_.set_commit_lsn(storage_.get_end_lsn());
@@ -438,21 +448,8 @@ void Replica::update_fetch_goal() {
     host_.request_rebuild(goal->sources.source(), goal->rate_limit);
 }
 
-// Step 3 of recovery. The report follows the flushed LSN while the node fetches the chosen log.
-void Replica::update_fence_report() {
-  const Lsn flushed_lsn = storage_.get_flushed_lsn();
-  if (!local_state_.is_fenced() || (!fence_report_ && flushed_lsn < storage_.get_end_lsn())) return;
-  if (fence_report_ && Lsn{fence_report_->end_lsn()} == flushed_lsn) return;
-  if (!fence_report_ && local_state_.may_ack_unflushed()) return;
-  if (flushed_lsn == storage_.get_end_lsn()) next_status_time_ = now_;
-  fence_report_.emplace().set_fence_epoch(get_record().fence_epoch());
-  fence_report_->set_claim_id(get_record().claim_id());
-  fence_report_->set_end_lsn(flushed_lsn.get_offset());
-  fence_report_->set_is_suspect(local_state_.is_suspect_in_epoch());
-}
-
 void Replica::update_freshness() {
-  if (!local_state_.is_registered() || get_record().epoch() == 0) return;
+  if (!record_filter_.is_registered() || get_record().epoch() == 0) return;
   const auto counted_voters = primary_ ? std::optional(primary_->get_counted_voters()) : std::nullopt;
   freshness_.update_verdict(get_record(), local_state_.get_membership(), counted_voters, peer_states_, now_);
   const auto message = primary_ ? freshness_.take_due_confirmation(now_) : std::nullopt;
@@ -463,13 +460,15 @@ void Replica::update_freshness() {
 }
 
 void Replica::update_contacts() {
-  if (!local_state_.is_registered()) return;
-  contacts_.set_members(get_record().configuration(), name_, local_state_.has_lost_all_data(), now_);
+  if (!is_joined()) return;
+  if (!std::exchange(are_members_published_, true)) host_.publish_members(get_record().configuration());
+  contacts_.set_members(get_record().configuration(), name_, local_state_.get_fields().has_lost_all_data(),
+                        now_);
   if (now_ < next_keepalive_time_) return;
   next_keepalive_time_ = now_ + config_.timeouts.heartbeat_interval;
   Keepalive keepalive = health_.make_keepalive(now_);
   outages_.fill_keepalive(keepalive, now_);
-  keepalive.set_has_lost_all_data(local_state_.has_lost_all_data());
+  keepalive.set_has_lost_all_data(local_state_.get_fields().has_lost_all_data());
   contacts_.send_keepalives(host_, keepalive);
 }
 

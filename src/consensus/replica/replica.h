@@ -10,15 +10,16 @@
 #include "consensus/health/health_meter.h"
 #include "consensus/health/outage_meter.h"
 #include "consensus/record/cluster_settings.h"
-#include "consensus/replica/amendment_follower.h"
+#include "consensus/replica/fence_reporter.h"
 #include "consensus/replica/local_state.h"
 #include "consensus/replica/log_fetcher.h"
 #include "consensus/replica/log_source.h"
 #include "consensus/replica/member_contacts.h"
 #include "consensus/replica/node_freshness.h"
 #include "consensus/replica/primary.h"
-#include "consensus/replica/read_bounds.h"
+#include "consensus/replica/record_filter.h"
 #include "consensus/replica/replica_host.h"
+#include "consensus/replica/serving_state_publisher.h"
 #include "consensus/replica/standby.h"
 #include "consensus/replica/storage_stall_detector.h"
 
@@ -27,14 +28,14 @@ namespace sitelog::consensus {
 // The state machine of one incarnation of `sitelog node`. Performs no I/O and is not thread-safe.
 //
 // The role follows from the record: primary if it names this incarnation, standby in any other activated
-// epoch, and neither while unregistered or fenced. A role starts only once that record is durable and the
+// epoch, and neither while fenced or not joined. A role starts only once that record is durable and the
 // log conforms to it, and ends before a newer epoch or fence is saved.
 class Replica {
  public:
-  // `incarnation` is random and nonzero. `storage` conforms to the history of `state`. `host` and
-  // `storage` must outlive the replica. The host connects to the monitors of `config`.
+  // `incarnation` is random and nonzero. `storage` is flushed, and conforms to the history of `state`. The
+  // last three references must outlive the replica. The host connects to the monitors of `config`.
   Replica(const config::Config& config, std::string name, std::uint64_t incarnation, DurableState state,
-          ReplicaHost& host, ReplicaStorage& storage, TimePoint now);
+          ReplicaHost& host, ReplicaStorage& storage, BootPageStorage& page_storage, TimePoint now);
   // Does not call the host, whose network may be gone.
   ~Replica() { engine_.get_scheduler().disconnect_paths(); }
 
@@ -59,8 +60,9 @@ class Replica {
   // function appends those that continue the log on its history, and returns whether any did.
   bool can_append_repaired_frames() const;
   bool append_repaired_frames(std::span<const log::Frame> frames);
-  // Call it last, after the whole log is flushed, so that the next start is not suspect.
+  // Call it last, after the whole log is flushed. It sends messages, which the host should still deliver.
   Result<> prepare_shutdown();
+  Result<> attest();  // See FenceReporter.
 
   // For the executor, while the published ServingState has `is_primary`. See node::PrimaryPort.
   log::FrameHeader make_frame_header() const { return primary_.value().make_frame_header(); }
@@ -70,6 +72,8 @@ class Replica {
   std::uint64_t start_barrier(TimePoint now);
 
   const LocalState& get_local_state() const { return local_state_; }
+  bool is_joined() const { return record_filter_.is_joined(); }
+  bool is_registered() const { return record_filter_.is_registered(); }
   const ClusterRecord& get_record() const { return local_state_.get_record(); }
   const config::Config& get_config() const { return config_; }
   NodeStatus make_status() const;
@@ -92,26 +96,27 @@ class Replica {
   void set_unrepairable_lsn(std::optional<Lsn> lsn) { log_source_.set_unrepairable_lsn(lsn); }
 
  private:
-  bool is_active() const { return local_state_.is_registered() && local_state_.is_durable(); }
+  bool is_active() const { return is_joined() && local_state_.is_durable(); }
   void advance_time(TimePoint now);
   void handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat);
-  void handle_registration(const Registration& registration);
-  void handle_admission_request(const std::string& peer, const Admission& request);
+  void handle_ack(const std::string& peer, const replication::Ack& ack);
+  void handle_monitor_status(const MonitorStatus& status);
+  void handle_record(const ClusterRecord& record, bool is_from_monitor);
   void handle_received_frames(Lsn commit_lsn);
   void handle_fetch_order(const FetchOrder& order);
-  bool check_site(const ClusterRecord& record);
-  bool refuse_conflicting_record(const ClusterRecord& record, const Observation& observation);
   void adopt_record(const ClusterRecord& record);
   void correct_outdated_peer(const std::string& peer, std::uint64_t peer_epoch);
 
   // Derives the role, the subscription and the published state from `local_state_`.
   void reconcile_role();
   void end_role();
+  void stop_serving();
   void update_local_state();
   void start_role();
   void supervise_primary();
   void update_fetch_goal();
-  void update_fence_report();
+  void update_views();
+  void query_record();
   void update_freshness();
   void update_contacts();
   void update_health();
@@ -126,18 +131,19 @@ class Replica {
   config::Config config_;  // The file, overridden by the record's cluster settings.
   std::string name_;
   FileSettings file_settings_ = make_file_settings(config_, name_);
-  std::string site_conflict_;
   std::uint64_t incarnation_;
   ReplicaHost& host_;
   ReplicaStorage& storage_;
   TimePoint now_;
 
   LocalState local_state_;
-  AmendmentFollower amendments_{config_, name_, incarnation_, local_state_, host_, now_};
+  RecordFilter record_filter_{config_, file_settings_, local_state_, storage_};
+  FenceReporter fence_reporter_{incarnation_, config_.storage.assume_no_rollback, local_state_, storage_};
   replication::Engine engine_;
   LogSource log_source_;
   LogFetcher log_fetcher_;
   NodeFreshness freshness_{config_, now_};
+  ServingStatePublisher serving_state_{local_state_, freshness_, storage_, host_};
   std::optional<Primary> primary_;
   std::optional<Standby> standby_;
   bool is_executing_ = false;
@@ -148,10 +154,12 @@ class Replica {
   // The highest known in the record's history. It can exceed this node's log.
   Lsn commit_lsn_;
   std::optional<FetchOrder> fetch_order_;
-  std::optional<FenceReport> fence_report_;
 
   std::map<std::string, PeerState> peer_states_;
+  bool are_members_published_ = false;
+  TimePoint next_query_time_;
   std::optional<TimePoint> active_monitor_time_;
+  std::optional<TimePoint> etcd_answer_time_;
   MemberContacts contacts_{config_, now_};
   HealthMeter health_;
   OutageMeter outages_;
@@ -160,11 +168,11 @@ class Replica {
   RebuildStallDetector rebuild_stall_detector_;
   std::string save_error_;
   TimePoint next_save_time_;
+  std::string background_save_error_;
+  TimePoint next_background_save_time_;
   std::optional<CatchUpStatus> rebuild_status_;
   WriteLoad write_load_;
   LogHealth log_health_;
-  ReadBounds read_bounds_;
-  std::shared_ptr<const ServingState> serving_state_;
   std::uint64_t status_sequence_ = 0;
   TimePoint next_status_time_;
 };

@@ -51,7 +51,7 @@ class ReplicaStorage {
   virtual void raise_max_end_lsn(Lsn lsn) = 0;
   // For an end LSN that the primary has read after this process started. Keeps the log below the end LSN.
   virtual Result<> limit_max_end_lsn(Lsn lsn) = 0;
-  // Whether the node's own disk or a connected member may still supply the frame at the verified LSN.
+  // Whether the node has yet to look for its own intact frames at the verified LSN.
   virtual bool is_repair_pending() const = 0;
 
   virtual void append_frame(log::Frame frame) = 0;
@@ -63,8 +63,8 @@ class ReplicaStorage {
   virtual void start_executing(Epoch epoch) = 0;
   virtual void stop_executing() = 0;
 
-  // Both are durable when they return, and may be repeated after an error. They run only when the epoch
-  // or the node's LocalState changes, never on the commit path.
+  // Both are durable when they return, and may be repeated after an error. Neither runs on the commit path.
+  // save_state also runs in ReplicaHost::start_state_job, but never twice at once.
   virtual Result<> save_state(const DurableState& state) = 0;
   virtual Result<Truncation> truncate_to_history(const ClusterRecord& record) = 0;
 };
@@ -75,6 +75,9 @@ class ReplicaHost : public replication::EngineHost {
   // Runs Log::read_stored_range elsewhere, and then `handler` on the replica's thread.
   virtual void start_log_read(Lsn lsn, std::size_t max_bytes,
                               std::function<void(Result<SharedBytes>)> handler) = 0;
+  // Runs `job` elsewhere, and then `on_done` on the replica's thread. The job may block on the state file's
+  // volume, so nothing else waits behind it. It has ended or is dropped before the Replica is destroyed.
+  virtual void start_state_job(std::function<void()> job, std::function<void()> on_done) = 0;
   // This node has appended log that another wrote.
   virtual void notify_log_received() = 0;
 

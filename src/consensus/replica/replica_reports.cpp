@@ -1,8 +1,7 @@
 // The members of Replica that report its state: ServingState to the host, and NodeStatus to the monitors.
 #include <algorithm>
-#include <tuple>
-#include <utility>
 
+#include "base/mutation.h"
 #include "consensus/replica/replica.h"
 
 namespace sitelog::consensus {
@@ -15,73 +14,45 @@ void describe_local_state(const LocalState& local_state, NodeStatus& status) {
   status.set_epoch(record.epoch());
   status.set_fence_epoch(record.fence_epoch());
   status.set_claim_id(record.claim_id());
-  status.set_start_count(local_state.get_start_count());
-  status.set_is_registered(local_state.is_registered());
-  status.set_suspect_reason(local_state.get_suspect_reason());
-  status.set_is_suspect_in_epoch(local_state.is_suspect_in_epoch());
-  status.set_is_log_unverified(local_state.is_log_unverified());
-  *status.mutable_admission_incarnations() = local_state.get_admission_incarnations();
-  status.set_is_only_unnamed(local_state.is_only_unnamed());
-  status.set_has_lost_all_data(local_state.has_lost_all_data());
-  status.set_log_conflict(local_state.get_log_conflict());
-  if (local_state.get_amendment().sequence() != 0) *status.mutable_amendment() = local_state.get_amendment();
+  const DurableState& fields = local_state.get_fields();
+  status.set_token(fields.token());
+  status.set_directory_id(fields.directory_id());
+  status.set_is_token_listed(local_state.is_token_listed());
+  if (const View* view = local_state.get_saved_view()) *status.mutable_view() = *view;
+  if (fields.has_loss()) *status.mutable_loss() = fields.loss();
+  status.set_is_unnamed(fields.is_unnamed());
+  status.set_has_lost_all_data(fields.has_lost_all_data());
+  status.set_log_conflict(fields.log_conflict());
 }
 
 void describe_log(const ReplicaStorage& storage, const LocalState& local_state, NodeStatus& status) {
   // A void tail that awaits its truncation is not log of the reported epoch.
-  const Lsn cut_lsn = local_state.is_log_conforming()
+  const Lsn cut_lsn = local_state.is_log_conforming() || is_mutated("report_void_tail")
                           ? Lsn::max()
                           : local_state.get_history().get_cut_lsn(storage.get_end_position().epoch);
   status.set_log_start_lsn(storage.get_start_lsn().get_offset());
   status.set_received_lsn(storage.get_end_lsn().get_offset());
   status.set_flushed_lsn(std::min(storage.get_flushed_lsn(), cut_lsn).get_offset());
+  status.set_verified_lsn(std::min(storage.get_verified_lsn(), cut_lsn).get_offset());
+  // Damage can hide frames of a later epoch than the last intact one, so `cut_lsn` does not apply.
+  status.set_max_end_lsn(local_state.get_max_end_lsn().get_offset());
+  status.set_has_no_store(!storage.has_store());
   status.set_replayed_lsn(storage.get_replayed_lsn().get_offset());
 }
 
 }  // namespace
 
 void Replica::publish_serving_state() {
-  const ClusterRecord& record = get_record();
-  const auto index = local_state_.find_own_index();
-  const bool is_trusted = local_state_.is_registered() && local_state_.get_suspect_reason().empty();
-  read_bounds_.update(storage_, is_trusted, commit_lsn_, now_);
-  ServingState state{
-      .is_primary = is_executing_,
-      .is_readable = is_trusted && index && storage_.has_store() && local_state_.is_log_conforming(),
-      .inherited_lsn = read_bounds_.get_inherited_lsn(),
-      .stale_reason = freshness_.get_stale_reason(),
-      .is_isolated = freshness_.is_isolated(),
-      .is_stalled = read_bounds_.is_stalled()};
-  if (index) {
-    const Membership& membership = local_state_.get_membership();
-    state.ack_level = membership.get_rule().has_clause_at(AckLevel::kReplayed) ? AckLevel::kReplayed
-                                                                               : membership[*index].ack_level;
-  }
-  // The record of an unregistered node may be another cluster's, or of a discarded history.
-  if (local_state_.is_registered() && record.epoch() != 0 && record.primary() != name_ &&
-      !state.is_isolated) {
-    const Membership& membership = local_state_.get_membership();
-    state.primary_client_address =
-        membership.get_member(membership.find_index(record.primary()).value()).client_address();
-  }
-  if (is_executing_) state.write_refusal = primary_.value().get_write_refusal();
-
-  const auto get_fields = [](const ServingState& fields) {
-    return std::tie(fields.is_primary, fields.is_readable, fields.ack_level, fields.primary_client_address,
-                    fields.write_refusal, fields.stale_reason, fields.is_isolated, fields.inherited_lsn,
-                    fields.is_stalled);
-  };
-  if (serving_state_ && serving_state_->history.get_last_epoch() == Epoch{record.epoch()} &&
-      get_fields(*serving_state_) == get_fields(state)) {
-    return;
-  }
-  state.history = local_state_.get_history();
-  serving_state_ = std::make_shared<const ServingState>(std::move(state));
-  host_.publish_serving_state(serving_state_);
+  serving_state_.publish_state(
+      {.is_registered = record_filter_.is_registered(),
+       .commit_lsn = commit_lsn_,
+       .write_refusal = is_executing_ ? std::optional(primary_.value().get_write_refusal()) : std::nullopt},
+      now_);
 }
 
 void Replica::send_status_if_due() {
-  const bool is_requested = primary_ && primary_->take_status_request();
+  const bool is_requested =
+      primary_ ? primary_->take_status_request() : is_active() && fence_reporter_.update();
   const bool is_broadcast_due = is_requested || now_ >= next_status_time_;
   if (is_broadcast_due) next_status_time_ = now_ + config_.timeouts.heartbeat_interval;
   const std::uint64_t barrier = primary_ ? primary_->get_monitor_barrier() : 0;
@@ -102,6 +73,8 @@ NodeStatus Replica::make_status() const {
   NodeStatus status;
   describe_local_state(local_state_, status);
   describe_log(storage_, local_state_, status);
+  status.set_is_registered(record_filter_.is_registered());
+  status.set_is_attested(fence_reporter_.is_attested());
   status.set_incarnation(incarnation_);
   status.set_sequence(status_sequence_);
   status.set_commit_lsn(commit_lsn_.get_offset());
@@ -112,8 +85,9 @@ NodeStatus Replica::make_status() const {
   const bool is_state_volume_stalled = storage_stalls_.is_state_volume_stalled();
   if (is_state_volume_stalled && status.disk_fault().empty())
     status.set_disk_fault("its state volume is stalled");
+  if (status.disk_fault().empty()) status.set_disk_fault(background_save_error_);
   status.set_is_disk_stalled(storage_stalls_.is_flush_stalled() || is_state_volume_stalled ||
-                             !save_error_.empty());
+                             !save_error_.empty() || !background_save_error_.empty());
   status.set_is_replay_stalled(storage_stalls_.is_replay_stalled() || storage_stalls_.is_store_stalled());
   for (const auto& [peer, state] : peer_states_) {
     if (state == PeerState::kConnected) status.add_connected_peers(peer);
@@ -135,8 +109,8 @@ NodeStatus Replica::make_status() const {
   *status.mutable_replication() = engine_.get_scheduler().make_status(now_);
   if (primary_) primary_->describe_topology(*status.mutable_replication());
   *status.mutable_file_settings() = file_settings_;
-  status.set_site_conflict(site_conflict_);
-  if (fence_report_) *status.mutable_fence_report() = *fence_report_;
+  status.set_site_conflict(record_filter_.get_site_conflict());
+  if (const auto report = fence_reporter_.make_report(commit_lsn_)) *status.mutable_fence_report() = *report;
   if (primary_) {
     *status.mutable_primary() = primary_->make_status();
     status.mutable_primary()->set_is_serving(is_executing_);

@@ -11,7 +11,7 @@ namespace sitelog::consensus {
 struct ServingState {
   // The node executes writes in `history.get_last_epoch()`; its tail holds the log up to the epoch's start.
   bool is_primary = false;
-  // The node is a registered member and not suspect, so its committed state may be read.
+  // The node is a registered member whose token a view has listed, so its committed state may be read.
   bool is_readable = false;
   History history;
   AckLevel ack_level = AckLevel::kFlushed;

@@ -5,30 +5,27 @@
 #include <string>
 
 #include "config/config.h"
-#include "consensus/record/membership.h"
+#include "consensus/replica/local_state.h"
 #include "consensus/replica/log_fetcher.h"
 #include "consensus/replica/replica_host.h"
 
 namespace sitelog::consensus {
 
 // A standby's role for one epoch: follows the primary's heartbeats and acknowledges the log.
-// It exists only while the node's durable promise is this epoch.
+//
+// Invariant: it exists only while the node's durable promise is this epoch, and the boot page covers every
+// Ack before it is sent.
 class Standby {
  public:
-  struct Identity {
-    std::size_t index = 0;
-    std::uint64_t incarnation = 0;
-    std::uint64_t start_count = 0;
-  };
-
-  // `membership` is that of `record` and must outlive this object.
-  Standby(const config::Config& config, const Membership& membership, const ClusterRecord& record,
-          Identity identity, ReplicaHost& host, const ReplicaStorage& storage, const LogFetcher& fetcher,
-          TimePoint now);
+  // The record of `state` has an activated epoch, and lists this node. The references must outlive this
+  // object.
+  Standby(const config::Config& config, std::uint64_t incarnation, LocalState& state, ReplicaHost& host,
+          const ReplicaStorage& storage, const LogFetcher& fetcher, TimePoint now);
 
   // Returns false unless `heartbeat` is from this epoch's primary.
   bool handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat, TimePoint now);
-  // Sends an Ack if the log advanced at a level that a commit can wait for, or if a heartbeat is due.
+  // Sends an Ack if the log advanced at a level that a commit can wait for, if a view was saved, or if a
+  // heartbeat is due.
   void send_ack_if_due(TimePoint now);
   void skip_pause(Duration duration) { primary_contact_time_ += duration; }
 
@@ -42,7 +39,6 @@ class Standby {
   const std::string& get_assigned_source() const { return goal_.sources.source(); }
 
   // Whether this node has flushed all log that the primary had at some time after this process started.
-  // That covers whatever an earlier process of this node acknowledged.
   bool has_caught_up() const { return catch_up_lsn_ && storage_.get_flushed_lsn() >= *catch_up_lsn_; }
   bool is_known_to_primary() const { return catch_up_lsn_.has_value(); }
   Duration get_primary_silence(TimePoint now) const { return now - primary_contact_time_; }
@@ -53,14 +49,14 @@ class Standby {
 
  private:
   const config::Config& config_;
+  LocalState& state_;
   const Membership& membership_;
-  Identity identity_;
   ReplicaHost& host_;
   const ReplicaStorage& storage_;
   const LogFetcher& fetcher_;
   Epoch epoch_;
   std::string primary_;
-  bool acks_on_receive_;
+  AckLevel ack_level_;
   bool acks_on_replay_;
 
   TimePoint primary_contact_time_;

@@ -66,6 +66,8 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
       return confirm_epoch(request.confirm_epoch().epoch(), send_result);
     case NodeRequest::kResign:
       return send_result(resign_as_primary(request.resign().incarnation()).map([&] { return response; }));
+    case NodeRequest::kAttest:
+      return send_result(callbacks_.attest().map([&] { return response; }));
     case NodeRequest::kProbePeer:
       return start_read(
           [this, peer = request.probe_peer()] {

@@ -25,7 +25,8 @@ class AdminService {
     std::function<Lsn(Duration retention)> find_expiry_lsn;
     std::function<std::uint64_t()> start_barrier;  // As PrimaryPort::start_barrier.
     StoreCheck verify_store;                       // Unlike the others, called on the verification's thread.
-    std::function<void()> request_restart;         // The core thread runs no further handler.
+    std::function<Result<>()> attest;
+    std::function<void()> request_restart;                        // The core thread runs no further handler.
     std::function<Result<>(const ProbePeerRequest&)> probe_peer;  // Blocks, so it runs on the read thread.
   };
 

@@ -24,7 +24,7 @@ constexpr Duration kReadErrorConfirmationDelay =
 constexpr Duration kFullDiskRetryDelay = std::chrono::seconds(1);
 constexpr Duration kOwnerRetryInterval = std::chrono::milliseconds(100);
 
-// An unreadable owner file makes the node suspect, and a suspect last holder is never promoted.
+// An unreadable owner file counts as a possible loss, after which the node proves nothing to a recovery.
 void wait_for_readable_owner_files(const std::filesystem::path& directory) {
   const TimePoint deadline = get_time() + kReadErrorConfirmationDelay;
   while (get_time() < deadline && has_unreadable_owner_file(env::get_posix_file_system(), directory))
@@ -52,11 +52,10 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
   const std::filesystem::path identity_path = path_ / "identity";
   const bool is_original = has_valid_identity(identity_path);
   const bool is_copy = !is_original && std::filesystem::exists(path_ / "state");
-  const std::string suspect_reason = is_copy ? "its data directory is a copy" : "";
   load_corruption();
-  if (const auto reset = try_open(config, suspect_reason, verified_lsn)) {
+  if (const auto reset = try_open(config, is_copy, verified_lsn)) {
     move_data_aside(reset->reason);
-    if (const auto second_reset = try_open(config, suspect_reason, Lsn{}))
+    if (const auto second_reset = try_open(config, is_copy, Lsn{}))
       throw std::runtime_error(
           fmt::format("cannot start with an empty log and store: {}", second_reset->reason));
   }
@@ -112,11 +111,10 @@ NodeStorage::StoreResult DataDirectory::open_store(const config::StorageConfig& 
 }
 
 std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::StorageConfig& config,
-                                                               const std::string& suspect_reason,
-                                                               Lsn verified_lsn) {
+                                                               bool is_copy, Lsn verified_lsn) {
   NodeStorage::Options options = make_storage_options(config, path_);
   options.node_name = node_name_;
-  options.suspect_reason = suspect_reason;
+  options.is_copy = is_copy;
   options.verified_lsn = verified_lsn;
   auto result = get_or_throw(NodeStorage::open(env::get_posix_file_system(), open_store(config), options));
   if (const auto* reset = std::get_if<NodeStorage::NeedsReset>(&result)) {
@@ -158,7 +156,7 @@ Result<> DataDirectory::verify_store(const std::stop_token& stop_token,
 // After a crash between the renames, the next open moves the remaining half, or replays a complete log.
 void DataDirectory::move_data_aside(const std::string& reason) {
   env::FileSystem& file_system = env::get_posix_file_system();
-  get_or_throw(NodeStorage::save_suspect_reason(file_system, path_, reason));
+  get_or_throw(NodeStorage::save_data_loss(file_system, path_, consensus::DataLoss::DISCARDED_LOG, reason));
   const std::filesystem::path aside_path = path_ / fmt::format("aside-{}", get_unix_time_ms());
   spdlog::error("moving the log and the store to {}, which an operator may delete: {}", aside_path.string(),
                 reason);

@@ -42,8 +42,8 @@ class DataDirectory {
 
  private:
   void load_corruption();
-  std::optional<NodeStorage::NeedsReset> try_open(const config::StorageConfig& config,
-                                                  const std::string& suspect_reason, Lsn verified_lsn);
+  std::optional<NodeStorage::NeedsReset> try_open(const config::StorageConfig& config, bool is_copy,
+                                                  Lsn verified_lsn);
   NodeStorage::StoreResult open_store(const config::StorageConfig& config);
   void move_data_aside(const std::string& reason);
 

@@ -8,13 +8,15 @@
 #include "base/check.h"
 #include "consensus/record/history.h"
 #include "consensus/record/record.h"
-#include "consensus/replica/local_state.h"
+#include "consensus/replica/data_loss.h"
 #include "node/storage/payload_coverage.h"
 #include "node/storage/state_file.h"
 #include "node/storage/store_deletion_check.h"
 #include "node/storage/void_log.h"
 
 namespace sitelog::node {
+
+using consensus::DataLoss;
 
 NodeStorage::NodeStorage(env::FileSystem& file_system, std::filesystem::path directory)
     : file_system_(file_system), directory_(std::move(directory)) {}
@@ -35,13 +37,16 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
     return NeedsReset{std::move(reason)};
   SITELOG_RETURN_IF_ERROR(node->check_payloads());
   if (!*has_state_file) {
-    SITELOG_RETURN_IF_ERROR(node->mark_suspect(node->get_end_lsn() == Lsn{} ? "its data directory was empty"
-                                                                            : "its state file was missing"));
+    SITELOG_RETURN_IF_ERROR(node->get_end_lsn() == Lsn{}
+                                ? node->save_loss(DataLoss::EMPTY_DIRECTORY, "its data directory was empty")
+                                : node->save_loss(DataLoss::DAMAGED_STATE, "its state file was missing"));
   }
-  if (!options.suspect_reason.empty()) SITELOG_RETURN_IF_ERROR(node->mark_suspect(options.suspect_reason));
+  if (options.is_copy)
+    SITELOG_RETURN_IF_ERROR(node->save_loss(DataLoss::COPIED_DIRECTORY, "its data directory is a copy"));
   const log::OpenReport& report = node->log_->get_open_report();
   if (report.has_lost_data()) {
-    SITELOG_RETURN_IF_ERROR(node->mark_suspect(fmt::format("its log was damaged: {}", report.detail)));
+    SITELOG_RETURN_IF_ERROR(
+        node->save_loss(DataLoss::DISCARDED_LOG, fmt::format("its log was damaged: {}", report.detail)));
     SITELOG_RETURN_IF_ERROR(node->log_->acknowledge_data_loss());
   }
 
@@ -52,7 +57,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   const Lsn commit_lsn =
       std::max({applied_position.lsn, report.max_commit_lsn,
                 Epoch{state.commit_epoch()} == node->end_position_.epoch ? Lsn{state.commit_lsn()} : Lsn{}});
-  // Release 0.1.0 saved a record before it found a conflict. The registration reports it.
+  // Release 0.1.0 saved a record before it found a conflict. RecordFilter reports it.
   if (!consensus::voids_committed_log(state.record(), node->end_position_, commit_lsn))
     SITELOG_RETURN_IF_ERROR(node->drop_void_log(state.record()));
   node->update_flushed_lsn();
@@ -103,12 +108,12 @@ Result<> NodeStorage::check_payloads() {
   return {};
 }
 
-Result<> NodeStorage::save_suspect_reason(env::FileSystem& file_system,
-                                          const std::filesystem::path& directory, const std::string& reason) {
+Result<> NodeStorage::save_data_loss(env::FileSystem& file_system, const std::filesystem::path& directory,
+                                     DataLoss::Cause cause, const std::string& detail) {
   NodeStorage node(file_system, directory);
-  // A node without a state file is suspect anyway.
+  // A node without a state file knows of a loss anyway.
   return node.load_state().and_then(
-      [&](bool has_state_file) { return has_state_file ? node.mark_suspect(reason) : Result<>{}; });
+      [&](bool has_state_file) { return has_state_file ? node.save_loss(cause, detail) : Result<>{}; });
 }
 
 Result<> NodeStorage::repair_owner_files(env::FileSystem& file_system, const std::filesystem::path& directory,
@@ -119,26 +124,25 @@ Result<> NodeStorage::repair_owner_files(env::FileSystem& file_system, const std
   if (!damage) return {};
   spdlog::warn("rewriting an owner file: {}", *damage);
   if (is_log_a_volume && is_log_owner_unknown(file_system, directory, *owner))
-    SITELOG_RETURN_IF_ERROR(save_suspect_reason(file_system, directory, *damage));
+    SITELOG_RETURN_IF_ERROR(save_data_loss(file_system, directory, DataLoss::DAMAGED_STATE, *damage));
   return NodeStorage(file_system, directory).write_missing_owner_files(*owner);
 }
 
 Result<bool> NodeStorage::load_state() {
   auto state = read_state_file(file_system_, directory_);
   if (!state && state.error().code == ErrorCode::kCorruption) {
-    // Registration restores the promise and the record, and the log's own epochs validate it.
-    return mark_suspect("its state file was damaged").map([] { return true; });
+    // A monitor restores the record, and the log's own epochs validate it.
+    return save_loss(DataLoss::DAMAGED_STATE, "its state file was damaged").map([] { return true; });
   }
   SITELOG_RETURN_IF_ERROR(state);
   if (*state) initial_state_ = std::move(**state);
   return state->has_value();
 }
 
-// A named node writes `log/owner` before it takes part in an epoch, and is suspect from its reset until then.
+// A named node writes `log/owner` before it takes part in an epoch, and knows of a loss from its reset on.
 bool NodeStorage::is_log_directory_missing() const {
-  return end_position_.lsn == Lsn{} && initial_state_.suspect_reason().empty() &&
-         initial_state_.start_count() != 0 && initial_state_.record().epoch() != 0 &&
-         !initial_state_.owner().node_name().empty() &&
+  return end_position_.lsn == Lsn{} && !initial_state_.has_loss() && initial_state_.directory_id() != 0 &&
+         initial_state_.record().epoch() != 0 && !initial_state_.owner().node_name().empty() &&
          file_system_.has_file(directory_ / "log" / "owner") == false;
 }
 
@@ -155,9 +159,9 @@ std::string NodeStorage::find_reset_reason(Position applied_position) const {
   return "";
 }
 
-Result<> NodeStorage::mark_suspect(const std::string& reason) {
-  spdlog::warn("this node is suspect: {}", reason);
-  return consensus::record_suspicion(initial_state_, reason) ? save_state(initial_state_) : Result<>{};
+Result<> NodeStorage::save_loss(DataLoss::Cause cause, const std::string& detail) {
+  record_data_loss(initial_state_, cause, detail);
+  return save_state(initial_state_);
 }
 
 void NodeStorage::append_frame(log::Frame frame) {

@@ -21,15 +21,14 @@ class NodeStorage final : public consensus::ReplicaStorage {
     std::string node_name;
     log::LogOptions log;
     store::DatabaseOptions database;
-    // Nonempty makes the node suspect, for a reason that the caller found, such as a copied directory.
-    std::string suspect_reason;
+    bool is_copy = false;  // The directory was copied file by file, so it may be older than the original.
     // A frame boundary below which a rebuild has just verified and synced the log. Scanning it again would
     // delay the start by a time that grows with the store, while the peers trim the log that follows it.
     Lsn verified_lsn;
   };
 
   // The data is not of this cluster's history, so nothing of it can be used. To go on, call
-  // save_suspect_reason, move the log and the store aside, and open again.
+  // save_data_loss, move the log and the store aside, and open again.
   struct NeedsReset {
     std::string reason;
   };
@@ -43,11 +42,11 @@ class NodeStorage final : public consensus::ReplicaStorage {
   static Result<OpenResult> open(env::FileSystem& file_system, const StoreResult& store,
                                  const Options& options);
 
-  // Makes the node of a `directory` that is not open durably suspect.
-  static Result<> save_suspect_reason(env::FileSystem& file_system, const std::filesystem::path& directory,
-                                      const std::string& reason);
+  // Durably runs record_data_loss on a `directory` that is not open.
+  static Result<> save_data_loss(env::FileSystem& file_system, const std::filesystem::path& directory,
+                                 consensus::DataLoss::Cause cause, const std::string& detail);
 
-  // Rewrites the damaged owner files of a `directory` that is not open. Its node becomes suspect if the log
+  // Rewrites the damaged owner files of a `directory` that is not open. That is a possible loss if the log
   // is a volume that may be another member's. Another member's store is harmless: it has only committed data.
   // Fails, and changes nothing, if `directory` is another node's.
   static Result<> repair_owner_files(env::FileSystem& file_system, const std::filesystem::path& directory,
@@ -98,7 +97,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   Result<bool> load_state();
   Result<> write_missing_owner_files(const consensus::DataOwner& owner);
   Result<> drop_void_log(const consensus::ClusterRecord& record);
-  Result<> mark_suspect(const std::string& reason);
+  Result<> save_loss(consensus::DataLoss::Cause cause, const std::string& detail);
   Result<> choose_store(const StoreResult& store);
   Result<> open_log(const Options& options);
   Result<> check_payloads();

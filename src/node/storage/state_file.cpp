@@ -6,8 +6,11 @@
 #include <numeric>
 #include <vector>
 
+#include "base/mutation.h"
 #include "base/text.h"
+#include "consensus/quorum/view.h"
 #include "consensus/record/record.h"
+#include "consensus/replica/data_loss.h"
 
 namespace sitelog::node {
 namespace {
@@ -16,19 +19,38 @@ using consensus::DataOwner;
 using consensus::DurableState;
 using std::filesystem::path;
 
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kOwnerFormatVersion = 1;
+constexpr std::uint32_t kLegacyStateFormatVersion = 1;  // Releases 0.1.0 to 0.3.0, which refuse any other.
+constexpr std::uint32_t kStateFormatVersion = 2;
 constexpr std::array kOwnedDirectoryNames{"log", "store"};
 constexpr const char* kSecondLogOwnerPath = "log/second-owner";
 
 template <class Message>
-Result<std::optional<Message>> read_message_file(env::FileSystem& file_system, const path& file_path) {
-  const auto content = env::read_checksummed_file(file_system, file_path, kFormatVersion);
+Result<std::optional<Message>> read_message_file(env::FileSystem& file_system, const path& file_path,
+                                                 std::uint32_t format_version) {
+  const auto content = env::read_checksummed_file(file_system, file_path, format_version);
   SITELOG_RETURN_IF_ERROR(content);
   if (!*content) return std::nullopt;
   Message message;
   if (message.ParseFromString(**content)) return message;
   return make_error(ErrorCode::kUnsupportedVersion, "{} has a valid checksum, but is no {}",
                     file_path.string(), message.GetTypeName());
+}
+
+// A directory takes the id that the upgraded record's view lists, unless it may have lost log of its epoch.
+Result<> upgrade_state(DurableState& state) {
+  consensus::LegacyState legacy;
+  if (!legacy.ParseFromString(state.SerializeAsString()))
+    return make_error(ErrorCode::kUnsupportedVersion, "its fields are not those of release 0.3.0");
+  state.DiscardUnknownFields();
+  state.set_directory_id(consensus::kUpgradeDirectoryId);
+  state.set_is_unnamed(state.record().version() != 0 &&
+                       (state.owner().node_name().empty() || legacy.is_only_unnamed()));
+  const bool is_intact_in_epoch =
+      legacy.first_intact_epoch() != 0 && legacy.first_intact_epoch() <= state.record().epoch();
+  if (!legacy.suspect_reason().empty() && !legacy.is_only_unnamed() && !is_intact_in_epoch)
+    record_data_loss(state, consensus::DataLoss::EARLIER_RELEASE, legacy.suspect_reason());
+  return {};
 }
 
 template <class Message>
@@ -56,7 +78,7 @@ bool has_bad_sector(env::FileSystem& file_system, const path& file_path) {
 // A bad sector counts as damage.
 Result<std::optional<DataOwner>> read_owner_file(env::FileSystem& file_system, const path& owned_directory) {
   const path file_path = owned_directory / "owner";
-  auto owner = read_message_file<DataOwner>(file_system, file_path);
+  auto owner = read_message_file<DataOwner>(file_system, file_path, kOwnerFormatVersion);
   if (!owner && owner.error().code == ErrorCode::kIo && has_bad_sector(file_system, file_path))
     owner.error().code = ErrorCode::kCorruption;
   return owner;
@@ -64,7 +86,8 @@ Result<std::optional<DataOwner>> read_owner_file(env::FileSystem& file_system, c
 
 bool has_second_log_owner(env::FileSystem& file_system, const path& directory, const DataOwner& owner) {
   const auto stored_owner =
-      read_message_file<DataOwner>(file_system, directory / kSecondLogOwnerPath).value_or(std::nullopt);
+      read_message_file<DataOwner>(file_system, directory / kSecondLogOwnerPath, kOwnerFormatVersion)
+          .value_or(std::nullopt);
   return stored_owner && stored_owner->cluster_id() == owner.cluster_id() &&
          stored_owner->node_name() == owner.node_name();
 }
@@ -72,16 +95,22 @@ bool has_second_log_owner(env::FileSystem& file_system, const path& directory, c
 }  // namespace
 
 Result<std::optional<DurableState>> read_state_file(env::FileSystem& file_system, const path& directory) {
-  auto state = read_message_file<DurableState>(file_system, directory / "state");
-  if (!state || !*state) return state;
-  const consensus::ClusterRecord& record = (*state)->record();
-  if (record.version() == 0 || record.format_version() == consensus::kRecordFormatVersion) return state;
-  return make_error(ErrorCode::kUnsupportedVersion, "the record in {} has format_version={}, expected {}",
-                    (directory / "state").string(), record.format_version(), consensus::kRecordFormatVersion);
+  const path file_path = directory / "state";
+  auto state = read_message_file<DurableState>(file_system, file_path, kStateFormatVersion);
+  if (!state && state.error().code == ErrorCode::kUnsupportedVersion) {
+    auto legacy_state = read_message_file<DurableState>(file_system, file_path, kLegacyStateFormatVersion);
+    if (!legacy_state && legacy_state.error().code == ErrorCode::kUnsupportedVersion) return state;
+    state = std::move(legacy_state);
+    if (state && *state) SITELOG_RETURN_IF_ERROR(upgrade_state(**state));
+  }
+  if (!state || !*state || !(*state)->has_record()) return state;
+  if (const Result<> upgraded = consensus::upgrade_record(*(*state)->mutable_record()); !upgraded)
+    return make_error(ErrorCode::kUnsupportedVersion, "{}: {}", file_path.string(), upgraded.error().message);
+  return state;
 }
 
 Result<> write_state_file(env::FileSystem& file_system, const path& directory, const DurableState& state) {
-  return env::write_checksummed_file(file_system, directory / "state", kFormatVersion,
+  return env::write_checksummed_file(file_system, directory / "state", kStateFormatVersion,
                                      state.SerializeAsString());
 }
 
@@ -120,10 +149,10 @@ Result<> write_owner_files(env::FileSystem& file_system, const path& directory, 
     if (*stored_owner) continue;
     SITELOG_RETURN_IF_ERROR(file_system.create_directory(directory / name));
     SITELOG_RETURN_IF_ERROR(
-        env::write_checksummed_file(file_system, owner_path, kFormatVersion, owner.SerializeAsString()));
+        env::write_checksummed_file(file_system, owner_path, kOwnerFormatVersion, owner.SerializeAsString()));
   }
   if (has_second_log_owner(file_system, directory, owner)) return {};
-  return env::write_checksummed_file(file_system, directory / kSecondLogOwnerPath, kFormatVersion,
+  return env::write_checksummed_file(file_system, directory / kSecondLogOwnerPath, kOwnerFormatVersion,
                                      owner.SerializeAsString());
 }
 
@@ -145,7 +174,7 @@ Result<DataOwner> check_data_owner(env::FileSystem& file_system, const path& dir
   DataOwner result;
   path cluster_id_path;
   for (const auto& [part_path, owner] : parts) {
-    if (!owner.node_name().empty() && owner.node_name() != node_name) {
+    if (!owner.node_name().empty() && owner.node_name() != node_name && !is_mutated("trust_any_directory")) {
       return make_error(ErrorCode::kIdentityMismatch,
                         "{} belongs to node {} of cluster {:016x}, not to node {}; nothing was changed",
                         part_path.string(), make_printable(owner.node_name()), owner.cluster_id(), node_name);

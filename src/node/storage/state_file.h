@@ -11,6 +11,7 @@
 
 namespace sitelog::node {
 
+// Upgrades the state of an earlier release in memory.
 // Returns nullopt if there is no file. Only damage has ErrorCode::kCorruption; after any other error the file
 // may be intact, and must not be replaced.
 Result<std::optional<consensus::DurableState>> read_state_file(env::FileSystem& file_system,

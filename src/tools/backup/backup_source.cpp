@@ -8,7 +8,7 @@ namespace sitelog::admin {
 namespace {
 
 bool is_eligible(const ClusterState& state, const consensus::NodeState& node) {
-  return node.status.is_registered() && node.status.suspect_reason().empty() &&
+  return node.status.is_registered() && node.status.is_token_listed() &&
          node.status.cluster_id() == state.view.record().cluster_id() &&
          node.status.epoch() >= state.view.record().epoch() && state.membership->find_index(node.name);
 }
@@ -44,9 +44,8 @@ std::vector<consensus::Member> rank_sources(const ClusterState& state,
   std::erase_if(nodes, [&](const consensus::NodeState& node) { return !is_eligible(state, node); });
   std::ranges::stable_sort(nodes, std::greater(), [&](const consensus::NodeState& node) {
     const consensus::NodeStatus& status = node.status;
-    const bool is_current =
-        status.has_primary() || (consensus::contains_name(node.record.voters(), node.name) &&
-                                 !status.is_replay_paused() && !status.is_replay_stalled());
+    const bool is_current = status.has_primary() || (!status.has_catch_up() && !status.is_replay_paused() &&
+                                                     !status.is_replay_stalled());
     return std::tuple(has_primary ? 0 : std::min(status.commit_lsn(), status.replayed_lsn()), is_current,
                       status.log_health().damaged_segment_count() == 0, !status.has_primary(),
                       node.name == previous_name);

@@ -190,8 +190,8 @@ config::Config make_config(const Layout& layout, const std::filesystem::path& di
   const std::vector<ProcessSpec> nodes = layout.select_kind(ProcessKind::kNode);
   int priority = static_cast<int>(nodes.size());
   for (const ProcessSpec& node : nodes)
-    config.nodes.push_back(
-        {make_process_config(layout, node), directory / node.name, AckLevel::kFlushed, priority--});
+    config.nodes.push_back({make_process_config(layout, node), directory / node.name,
+                            /*runtime_directory=*/{}, AckLevel::kFlushed, priority--});
   for (const ProcessSpec& monitor : layout.select_kind(ProcessKind::kMonitor))
     config.monitors.push_back(make_process_config(layout, monitor));
   for (const ProcessSpec& member : layout.select_kind(ProcessKind::kEtcd))

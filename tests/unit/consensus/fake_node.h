@@ -18,6 +18,12 @@ struct FakeNode : ReplicaHost, ReplicaStorage {
   Lsn get_applied_lsn() const override { return applied_lsn; }
   bool is_tail_full() const override { return true; }
   bool is_disk_full() const override { return false; }
+  bool has_store() const override { return true; }
+  Lsn get_verified_lsn() const override { return get_flushed_lsn(); }
+  Lsn get_max_end_lsn() const override { return end.lsn; }
+  void raise_max_end_lsn(Lsn) override {}
+  Result<> limit_max_end_lsn(Lsn) override { return {}; }
+  bool is_repair_pending() const override { return false; }
   void append_frame(log::Frame frame) override { end = {frame.get_epoch(), frame.get_end_lsn()}; }
   std::vector<SharedBytes> read_cached_range(Lsn, std::size_t) const override { return {}; }
   void report_log_damage(Lsn) override {}
@@ -39,6 +45,7 @@ struct FakeNode : ReplicaHost, ReplicaStorage {
     if (header.kind == replication::ChunkKind::kSubscribe) subscription = header;
   }
   void start_log_read(Lsn, std::size_t, std::function<void(Result<SharedBytes>)>) override {}
+  void start_state_job(std::function<void()>, std::function<void()>) override {}
   void notify_log_received() override {}
   void publish_members(const Configuration&) override {}
   void publish_serving_state(std::shared_ptr<const ServingState>) override {}

@@ -71,6 +71,7 @@ class QuorumEvaluator {
       committed_lsn_ = std::max(committed_lsn_, report->primary_commit_lsn.value_or(Lsn{}));
       if (const View* view = find_newer_view(input, *report)) add_view(*view);
     }
+    knowledge_ = compute_knowledge();
   }
 
   std::optional<RecoveryEnd> find_end(Assumptions assumptions = {}) const {
@@ -126,13 +127,7 @@ class QuorumEvaluator {
     return RecoveryEnd{end_lsn_, end_lsn_, committed_lsn_, RecoveryProof::kForced};
   }
 
-  RequestKnowledge get_knowledge() const {
-    if (views_.empty()) return {.view_sequence = 0};
-    const ViewRoles& roles = views_.front().quorum.get_roles();
-    const NodeSet first_reporters =
-        is_rebuilt_fallback(input_.etcd_view) ? roles.eligible : rule::make_node_set(roles.primary_index);
-    return {get_newest_view().sequence(), (first_reporters & ~get_reporters(input_)) == 0};
-  }
+  RequestKnowledge get_knowledge() const { return knowledge_; }
 
   const View& get_newest_view() const {
     if (views_.empty()) return input_.etcd_view;
@@ -156,6 +151,14 @@ class QuorumEvaluator {
     views_.push_back({&view, std::move(*quorum)});
   }
 
+  RequestKnowledge compute_knowledge() const {
+    if (views_.empty()) return {};
+    const ViewRoles& roles = views_.front().quorum.get_roles();
+    const NodeSet first_reporters =
+        is_rebuilt_fallback(input_.etcd_view) ? roles.eligible : rule::make_node_set(roles.primary_index);
+    return {get_newest_view().sequence(), (first_reporters & ~get_reporters(input_)) == 0};
+  }
+
   // Includes the primary.
   NodeSet get_eligible_nodes() const {
     if (views_.empty()) return 0;
@@ -175,23 +178,21 @@ class QuorumEvaluator {
   }
 
   NodeSet find_outdated_reporters() const {
-    const RequestKnowledge knowledge = get_knowledge();
     return select_reporters(input_, [&](const QuorumReport& report, const auto&) {
-      return report.request.view_sequence < knowledge.view_sequence ||
-             (knowledge.has_first_reports && !report.request.has_first_reports);
+      return get_request(report, {}) != get_request(report, {.are_reports_repeated = true});
     });
   }
 
-  bool follows_first_reports(const QuorumReport& report, Assumptions assumptions) const {
-    return report.request.has_first_reports || (assumptions.are_reports_repeated && has_first_reports());
+  RequestKnowledge get_request(const QuorumReport& report, Assumptions assumptions) const {
+    if (!report.request) return knowledge_;
+    return assumptions.are_reports_repeated ? merge_knowledge(*report.request, knowledge_) : *report.request;
   }
-  bool has_first_reports() const { return get_knowledge().has_first_reports; }
 
   bool have_all_reported(Assumptions assumptions) const {
     const NodeSet primary = rule::make_node_set(views_.front().quorum.get_roles().primary_index);
     const NodeSet late_reporters = select_reporters(input_, [&](const QuorumReport& report, const auto&) {
       // An earlier reporter can lose its disk, rejoin the primary and acknowledge more.
-      return follows_first_reports(report, assumptions) || is_mutated("accept_report_before_primary");
+      return get_request(report, assumptions).has_first_reports || is_mutated("accept_report_before_primary");
     });
     // Otherwise: one holder is rolled back, and the other cannot read its log, which still has the write.
     const NodeSet unbounded_nodes = select_reporters(input_, [](const QuorumReport& report, const auto&) {
@@ -208,7 +209,7 @@ class QuorumEvaluator {
                  Assumptions assumptions) const {
     // The primary may still run. Otherwise: a node reports, loses its disk, rejoins it and acknowledges more,
     // under a view that this recovery ignores.
-    if (is_rebuilt_fallback(view) && !follows_first_reports(report, assumptions) &&
+    if (is_rebuilt_fallback(view) && !get_request(report, assumptions).has_first_reports &&
         !is_mutated("accept_report_before_all_after_rebuild"))
       return false;
     if (lists_token(view, name, report.token)) return true;
@@ -219,7 +220,7 @@ class QuorumEvaluator {
       return false;
     // Otherwise: a node reports, is rolled back to before its promise, and joins the primary under a new
     // token. The view that lists that token has the same directory id.
-    if (report.request.view_sequence < view.sequence() && !assumptions.are_reports_repeated &&
+    if (get_request(report, assumptions).view_sequence < view.sequence() &&
         !is_mutated("attest_before_view"))
       return false;
     return proof != RecoveryProof::kAttestation || report.is_attested ||
@@ -300,6 +301,7 @@ class QuorumEvaluator {
   std::vector<UsableView> views_;  // etcd's comes first.
   Lsn end_lsn_;
   Lsn committed_lsn_;
+  RequestKnowledge knowledge_;
 };
 
 }  // namespace
@@ -319,6 +321,10 @@ RecoveryDecision decide_forced_recovery(const QuorumInput& input, NodeSet abando
   // The proof is only one request away, and may need fewer of the silent nodes.
   if (evaluator.find_end({.are_reports_repeated = true})) return tl::unexpected(evaluator.explain_wait());
   return evaluator.force_end(abandoned_nodes);
+}
+
+RequestKnowledge merge_knowledge(RequestKnowledge left, RequestKnowledge right) {
+  return {std::max(left.view_sequence, right.view_sequence), left.has_first_reports || right.has_first_reports};
 }
 
 RequestKnowledge get_request_knowledge(const QuorumInput& input) {

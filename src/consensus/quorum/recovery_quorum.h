@@ -7,7 +7,6 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <optional>
 #include <vector>
 
@@ -18,15 +17,16 @@
 
 namespace sitelog::consensus {
 
-// What the monitor knew when it requested a report. The default suits a prediction, which assumes that the
-// monitor repeats its request as often as necessary.
+// What the monitor knew when it requested a report.
 struct RequestKnowledge {
-  std::uint64_t view_sequence = std::numeric_limits<std::uint64_t>::max();  // Of the newest view.
+  std::uint64_t view_sequence = 0;  // Of the newest view.
   // The primary's node had reported. Under the fallback view of a rebuilt record, every eligible node had.
-  bool has_first_reports = true;
+  bool has_first_reports = false;
 
   bool operator==(const RequestKnowledge&) const = default;
 };
+
+RequestKnowledge merge_knowledge(RequestKnowledge left, RequestKnowledge right);
 
 // One node's answer to the fence. The recovery's history limits both LSNs.
 struct QuorumReport {
@@ -39,7 +39,8 @@ struct QuorumReport {
   bool is_repair_pending = false;         // It has not verified its own frames beyond `verified_lsn` yet.
   bool is_attested = false;
   bool can_be_attested = true;  // False for a directory of release 0.1.0 without a node name.
-  RequestKnowledge request;
+  // Unset in a prediction, which assumes that the monitor repeats its request as often as necessary.
+  std::optional<RequestKnowledge> request;
 };
 
 struct QuorumInput {

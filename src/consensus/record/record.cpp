@@ -49,9 +49,9 @@ NameList list_missing_nodes(const ClusterRecord& record, const std::vector<NodeS
 // The lost etcd can have closed any view without a standby saving the next, so no reported view is usable.
 void replace_view(const std::vector<NodeState>& nodes, RebuiltRecords& records) {
   ClusterRecord& record = records.record;
+  if (record.epoch() == 0) return;
   const Membership membership = Membership::load(record);
-  const auto primary_index = membership.find_index(record.primary());
-  if (!primary_index) return;
+  const std::size_t primary_index = membership.find_index(record.primary()).value();
   View newest_view = record.view();
   for (const NodeState& node : nodes) {
     const View& view = node.status.view();
@@ -70,7 +70,7 @@ void replace_view(const std::vector<NodeState>& nodes, RebuiltRecords& records) 
       *records.unproven_nodes.Add() = node.name;
   }
   *record.mutable_view() = make_fallback_view(membership.get_rule().get_members(), Epoch{record.epoch()},
-                                              *primary_index, destroyed_nodes, identities);
+                                              primary_index, destroyed_nodes, identities);
   record.mutable_view()->set_commit_lsn(newest_view.commit_lsn());
 }
 

@@ -214,6 +214,8 @@ MonitorStatus Monitor::make_status() const {
   status.set_reaches_quorum(lease_policy_.reaches_quorum());
   status.set_is_pausing(lease_policy_.is_pausing());
   status.set_is_etcd_reachable(etcd_.is_reachable() && etcd_.get_fault().empty() && etcd_alarm_.empty());
+  if (const auto answer_time = freshness_.get_etcd_answer_time(); answer_time && status.is_etcd_reachable())
+    status.set_etcd_answer_age_ms(to_milliseconds(peers_.get_time() - *answer_time));
   *status.mutable_confirmation() = freshness_.make_confirmation();
   if (const ClusterRecord* record = etcd_.get_record(); record != nullptr && etcd_.get_fault().empty())
     *status.mutable_commit_position() = commit_evidence_.make_position(*record);

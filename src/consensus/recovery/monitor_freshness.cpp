@@ -14,6 +14,7 @@ MonitorFreshness::MonitorFreshness(const config::Config& config, const PeerTable
     : config_(config), peers_(peers), evidence_(peers.get_time()) {}
 
 void MonitorFreshness::handle_read_succeeded(const ClusterRecord* record) {
+  if (record != nullptr) etcd_answer_time_ = read_start_time_;
   if (record == nullptr || record->fence_epoch() >= evidence_.get_fence_epoch())
     evidence_.confirm_at(read_start_time_);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "consensus/record/epoch_evidence.h"
@@ -22,6 +23,8 @@ class MonitorFreshness {
   // Call it every tick.
   void update_evidence(const ClusterRecord* record);
 
+  // The start of the last read that succeeded.
+  std::optional<TimePoint> get_etcd_answer_time() const { return etcd_answer_time_; }
   EpochConfirmation make_confirmation() const { return evidence_.make_confirmation(peers_.get_time()); }
   // Returns an empty string unless a reachable primary serves the newest known epoch, and can confirm it.
   std::string find_serving_primary(const ClusterRecord* record) const;
@@ -43,6 +46,7 @@ class MonitorFreshness {
   const PeerTable& peers_;
   EpochEvidence evidence_;
   TimePoint read_start_time_;
+  std::optional<TimePoint> etcd_answer_time_;
   ConditionTimer partial_view_timer_;
 };
 

@@ -237,9 +237,8 @@ ClusterRecord Recovery::make_activation(const RecoveryContext& context, const Re
 // A proof without tokens counts only the reports that were requested after the monitor had learned of the
 // view, or of the primary's report.
 void Recovery::request_reports(const RecoveryContext& context, const NodeReports& reports) {
-  RequestKnowledge knowledge = get_request_knowledge(make_quorum_input(context, reports));
-  knowledge.view_sequence = std::max(knowledge.view_sequence, requests_.back().view_sequence);
-  knowledge.has_first_reports |= requests_.back().has_first_reports;
+  const RequestKnowledge knowledge =
+      merge_knowledge(requests_.back(), get_request_knowledge(make_quorum_input(context, reports)));
   const TimePoint now = context.peers.get_time();
   if (knowledge != requests_.back()) {
     requests_.push_back(knowledge);

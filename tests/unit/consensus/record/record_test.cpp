@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "consensus/quorum/view.h"
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/history.h"
 
@@ -31,12 +32,15 @@ class RebuiltHistoryTest : public testing::Test {
  protected:
   RebuiltHistoryTest() {
     record_.set_cluster_id(7);
+    record_.set_primary("main1");
     record_.set_primary_incarnation(9);
     record_ = activate_epoch(record_, 0);
+    record_.mutable_configuration()->set_rule("ANY 1 OF standbys");
     for (const char* name : {"main1", "main2", "dr1"}) {
-      record_.mutable_configuration()->add_members()->set_name(name);
-      record_.add_start_counts(3);
-      nodes_.push_back({.name = name});
+      *record_.mutable_configuration()->add_members() = make_member({{name, "site"}});
+      NodeState& node = nodes_.emplace_back(NodeState{.name = name});
+      node.status.set_token(10 + nodes_.size());
+      node.status.set_directory_id(20 + nodes_.size());
     }
     for (NodeState& node : nodes_) node.record = record_;
   }
@@ -98,8 +102,45 @@ TEST_F(RebuiltHistoryTest, RecordsTheMembersWithoutData) {
   EXPECT_THAT(rebuild(kNowMs).record.rebuilds(0).missing_nodes(), ElementsAre("dr1"));
 }
 
-TEST_F(RebuiltHistoryTest, KeepsTheStartCountsOfRestartedNodes) {
-  EXPECT_EQ(rebuild(kNowMs).observations.nodes().at("dr1").start_count(), 3);
+TEST_F(RebuiltHistoryTest, FallbackViewListsOnlyTheSurvivorsWithoutAKnownLoss) {
+  nodes_[1].status.mutable_loss()->set_cause(DataLoss::COPIED_DIRECTORY);
+  nodes_.erase(nodes_.begin());
+  destroyed_nodes_ = {"main1"};
+  const View view = rebuild(kNowMs).record.view();
+  EXPECT_EQ(format_view(view),
+            "epoch=1 sequence=0 commit_lsn=0 primary=main1 voters=main2,dr1 successors= eligible=main2,dr1");
+  EXPECT_EQ(get_listed_identity(view, "main2").ByteSizeLong(), 0);
+  EXPECT_TRUE(lists_token(view, "dr1", 13) && lists_directory_id(view, "dr1", 23));
+}
+
+TEST_F(RebuiltHistoryTest, SurvivorIsUnprovenUnlessTheNewestViewListsItsToken) {
+  EXPECT_THAT(rebuild(kNowMs).unproven_nodes, ElementsAre("main1", "main2", "dr1"));
+  const View complete_view = rebuild(kNowMs).record.view();
+  View& older_view = *nodes_[0].status.mutable_view() = complete_view;
+  older_view.set_sequence(2);
+  EXPECT_THAT(rebuild(kNowMs).unproven_nodes, IsEmpty());
+
+  View& newer_view = *nodes_[1].status.mutable_view() = complete_view;
+  newer_view.set_sequence(3);
+  newer_view.set_commit_lsn(500);
+  newer_view.mutable_nodes(2)->mutable_identity()->set_token(99);
+  EXPECT_THAT(rebuild(kNowMs).unproven_nodes, ElementsAre("dr1"));
+  EXPECT_EQ(rebuild(kNowMs).record.view().commit_lsn(), 500);
+
+  nodes_[0].record.clear_primary_incarnation();  // As `restore` writes it.
+  EXPECT_THAT(rebuild(kNowMs).unproven_nodes, IsEmpty());
+}
+
+TEST_F(RebuiltHistoryTest, UpgradeKeepsTheVersionAndListsNoToken) {
+  record_.set_format_version(1);
+  get_or_throw(upgrade_record(record_));
+  get_or_throw(check_record(record_));
+  EXPECT_EQ(record_.format_version(), kRecordFormatVersion);
+  EXPECT_EQ(record_.version(), nodes_[0].record.version());
+  for (const NodeState& node : nodes_) {
+    EXPECT_EQ(get_listed_identity(record_.view(), node.name).token(), 0);
+    EXPECT_TRUE(lists_directory_id(record_.view(), node.name, kUpgradeDirectoryId));
+  }
 }
 
 // After etcd went backwards, two recoveries can activate the same number.

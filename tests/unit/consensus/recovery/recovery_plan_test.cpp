@@ -3,9 +3,9 @@
 
 #include <gmock/gmock.h>
 
-#include "consensus/record/record.h"
 #include "consensus/recovery/operation_check.h"
 #include "consensus/recovery/recovery_routing.h"
+#include "test_records.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -14,27 +14,26 @@ using testing::HasSubstr;
 
 class RecoveryPlanTest : public testing::Test {
  protected:
-  RecoveryPlanTest() {
-    for (const std::string name : {"main1", "main2", "main3", "main4", "dr1", "dr2"}) {
-      config::NodeConfig& node = config_.nodes.emplace_back();
-      node.name = name;
-      node.site = name.substr(0, name.size() - 1);
+  NodeStatus& add_report(const std::string& name, std::uint64_t end_lsn, bool knows_of_loss = false) {
+    NodeStatus& status = statuses_[name] = make_test_status(record_, name, end_lsn);
+    if (knows_of_loss) {
+      status.mutable_loss()->set_detail("its data directory was empty");
+      status.set_token(1000);
+      status.set_directory_id(1000);
     }
-    config_.preferred_site = "main";
-    record_ = get_or_throw(make_initial_record(config_, 1));
-    record_.set_primary("main1");
-    record_.set_primary_incarnation(kPrimaryIncarnation);
-    for (const char* name : {"main2", "main3", "main4", "dr1", "dr2"}) record_.add_voters(name);
+    send_status(name);
+    return status;
   }
 
-  NodeStatus& add_report(const std::string& name, std::uint64_t end_lsn, bool is_suspect = false) {
-    NodeStatus& status = statuses_[name];
-    for (const config::NodeConfig& node : config_.nodes) status.add_connected_peers(node.name);
-    status.set_replayed_lsn(end_lsn);
-    status.set_suspect_reason(is_suspect ? "its data directory was empty" : "");
-    reports_[name] = {&status, Lsn{end_lsn}, is_suspect};
-    peers_.update_node(name, status);
-    return status;
+  void send_status(const std::string& name) {
+    statuses_.at(name).set_sequence(++sequence_);
+    peers_.update_node(name, statuses_.at(name));
+  }
+
+  NodeReports make_reports() const {
+    NodeReports reports;
+    for (const auto& [name, status] : statuses_) reports[name] = make_current_report(record_, name, status);
+    return reports;
   }
 
   void disconnect_nodes(const std::string& first, const std::string& second) {
@@ -46,18 +45,17 @@ class RecoveryPlanTest : public testing::Test {
 
   Result<RecoveryPlan> make_plan(const Operation& operation = {}) const {
     const Membership membership = Membership::load(record_);
-    return plan_recovery({config_, record_, membership, peers_, kKnownCommitLsn}, reports_, operation);
+    return plan_recovery({config_, record_, membership, peers_, kKnownCommitLsn}, make_reports(), operation);
   }
 
-  static constexpr std::uint64_t kPrimaryIncarnation = 77;
   static constexpr Lsn kKnownCommitLsn{100};
   static constexpr TimePoint kStartTime{1000s};
 
-  config::Config config_;
-  ClusterRecord record_;
+  config::Config config_ = make_test_config();
+  ClusterRecord record_ = make_test_record(config_);
   PeerTable peers_{config_.timeouts, kStartTime};
   std::map<std::string, NodeStatus> statuses_;
-  NodeReports reports_;
+  std::uint64_t sequence_ = 0;
 };
 
 TEST_F(RecoveryPlanTest, PromotesInThePreferredSiteWithTheLongestLog) {
@@ -87,9 +85,6 @@ TEST_F(RecoveryPlanTest, SwitchoverDoesNotTakeOlderHeartbeatsForLag) {
     for (const config::NodeConfig& node : config_.nodes) {
       const std::uint64_t lsn = node.name == "main1" ? kEndLsn : 0;
       NodeStatus& status = add_report(node.name, lsn);
-      status.set_is_registered(true);
-      status.set_cluster_id(record_.cluster_id());
-      status.set_received_lsn(lsn);
       status.set_commit_lsn(lsn);
       if (node.name == "main1") {
         PrimaryStatus& primary = *status.mutable_primary() = {};
@@ -98,8 +93,7 @@ TEST_F(RecoveryPlanTest, SwitchoverDoesNotTakeOlderHeartbeatsForLag) {
         for (std::size_t count = 0; count < config_.nodes.size(); ++count)
           primary.add_acked_logs()->set_replayed_lsn(kEndLsn);
       }
-      status.set_sequence(status.sequence() + 1);
-      peers_.update_node(node.name, status);
+      send_status(node.name);
     }
     Operation operation;
     operation.set_primary("main2");
@@ -129,7 +123,7 @@ TEST_F(RecoveryPlanTest, VoterWithinTheLagLimitRemainsACandidate) {
   const Membership membership = Membership::load(record_);
   const auto choose_primary = [&](Lsn earlier_commit_lsn) {
     const RecoveryContext context{config_, record_, membership, peers_, kCommitLsn, earlier_commit_lsn};
-    return get_or_throw(plan_recovery(context, reports_, {})).get_primary();
+    return get_or_throw(plan_recovery(context, make_reports(), {})).get_primary();
   };
   EXPECT_EQ(choose_primary(Lsn{4 * kMiB}), "main2");
   EXPECT_EQ(choose_primary(Lsn{4 * kMiB + 1}), "dr1");
@@ -140,17 +134,14 @@ TEST_F(RecoveryPlanTest, ReplayBacklogOfASwitchoverIsLimitedByMaxReplayLag) {
   config_.replication.max_voter_lag_bytes = kMiB;
   const auto check_switchover = [&](std::uint64_t backlog_bytes, Lsn earlier_commit_lsn) {
     for (const config::NodeConfig& node : config_.nodes) {
-      NodeStatus& status = add_report(node.name, kCommitLsn.get_offset() - backlog_bytes);
-      status.set_is_registered(true);
-      status.set_cluster_id(record_.cluster_id());
-      status.set_received_lsn(kCommitLsn.get_offset());
+      NodeStatus& status = add_report(node.name, kCommitLsn.get_offset());
+      status.set_replayed_lsn(kCommitLsn.get_offset() - backlog_bytes);
       status.set_commit_lsn(kCommitLsn.get_offset());
       if (node.name == "main1") {
         status.mutable_primary()->set_is_serving(true);
-        *status.mutable_primary()->mutable_healthy_voters() = record_.voters();
+        *status.mutable_primary()->mutable_healthy_voters() = get_standby_names(record_);
       }
-      status.set_sequence(status.sequence() + 1);
-      peers_.update_node(node.name, status);
+      send_status(node.name);
     }
     Operation operation;
     operation.set_primary("dr2");
@@ -170,49 +161,53 @@ TEST_F(RecoveryPlanTest, WaitsForASilentRemoteVoterButNotForARemovedOne) {
   ASSERT_FALSE(make_plan());
   EXPECT_THAT(make_plan().error().message, HasSubstr("dr2"));
 
-  record_.mutable_voters()->RemoveLast();
+  *record_.mutable_view() = make_test_view(record_, {"dr2"});
   const RecoveryPlan plan = get_or_throw(make_plan());
   EXPECT_EQ(plan.get_primary(), "dr1");
   EXPECT_FALSE(plan.can_meet_rule);
 }
 
-TEST_F(RecoveryPlanTest, AdmissionVoidsTheReportsOfTheNodesEarlierProcesses) {
-  Amendment& amendment = *add_report("dr1", 200).mutable_amendment();
-  amendment.set_sequence(3);
-  Admission& admission = *amendment.add_admissions();
-  admission.set_node("dr2");
-  admission.set_sequence(3);
-  admission.set_incarnation(20);
-  admission.set_start_count(5);
-  NodeStatus& status = add_report("dr2", 200);
-  const auto is_evidence = [&](std::uint64_t incarnation, std::uint64_t start_count, bool has_amendment) {
-    status.set_incarnation(incarnation);
-    status.set_start_count(start_count);
-    *status.mutable_amendment() = has_amendment ? amendment : Amendment{};
-    return make_plan().has_value();
-  };
-  EXPECT_TRUE(is_evidence(20, 5, false));
-  EXPECT_TRUE(is_evidence(21, 6, true));
-  EXPECT_FALSE(is_evidence(19, 5, false));
-  EXPECT_FALSE(is_evidence(19, 5, true));   // A second process under the same name.
-  EXPECT_FALSE(is_evidence(19, 6, false));  // The admitted process started on an older disk than this one.
+TEST_F(RecoveryPlanTest, NodeWithoutAStoreIsEvidenceButNeverThePrimary) {
+  add_report("dr1", 200).set_has_no_store(true);
+  add_report("dr2", 100).set_has_no_store(true);
+  EXPECT_THAT(make_plan().error().message, HasSubstr("no reachable member has a store"));
+  add_report("dr2", 100);
+  const RecoveryPlan plan = get_or_throw(make_plan());
+  EXPECT_EQ(plan.get_primary(), "dr2");
+  EXPECT_EQ(plan.end_lsn, Lsn{200});
+
+  Operation operation;
+  operation.set_primary("dr1");
+  operation.set_accept_data_loss(true);
+  EXPECT_THAT(make_plan(operation).error().message, HasSubstr("the store of node dr1 does not open"));
 }
 
-TEST_F(RecoveryPlanTest, SuspectIsNoEvidenceAndNoCandidateButItsLogIsUsed) {
+TEST_F(RecoveryPlanTest, ViewThatIsAheadOfTheHeartbeatsIsNoFailoverBlocker) {
+  for (const config::NodeConfig& node : config_.nodes) add_report(node.name, 100);
+  record_.mutable_view()->set_commit_lsn(200);
+  const Membership membership = Membership::load(record_);
+  const RecoveryContext context{config_, record_, membership, peers_, Lsn{200}};
+  EXPECT_FALSE(probe_recovery(context, {}, "main1"));
+  statuses_.at("main1").mutable_primary()->set_is_serving(true);
+  send_status("main1");
+  EXPECT_TRUE(probe_recovery(context, {}, "main1"));
+}
+
+TEST_F(RecoveryPlanTest, NodeWithALossIsNoEvidenceAndNoCandidateButItsLogIsUsed) {
   add_report("dr1", 200);
-  add_report("dr2", 200, /*is_suspect=*/true);
+  add_report("dr2", 200, /*knows_of_loss=*/true);
   EXPECT_FALSE(make_plan());
 
   add_report("dr2", 200);
-  add_report("main2", 300, /*is_suspect=*/true);
+  add_report("main2", 300, /*knows_of_loss=*/true);
   const RecoveryPlan plan = get_or_throw(make_plan());
   EXPECT_EQ(plan.get_primary(), "dr1");
   EXPECT_EQ(plan.end_lsn, Lsn{300});
 }
 
-TEST_F(RecoveryPlanTest, PromotesASuspectIfOnlyItCanFormACommitSet) {
+TEST_F(RecoveryPlanTest, PromotesANodeWithALossIfOnlyItCanFormACommitSet) {
   record_.mutable_configuration()->set_rule("ANY 2 OF (main2, main3)");
-  add_report("main1", 100, /*is_suspect=*/true);
+  add_report("main1", 100, /*knows_of_loss=*/true);
   add_report("main2", 200);
   add_report("main3", 200);
   const RecoveryPlan plan = get_or_throw(make_plan());
@@ -232,6 +227,7 @@ TEST_F(RecoveryPlanTest, OnlyAForcedPromotionGivesUpCommittedLog) {
 
   Operation operation;
   operation.set_accept_data_loss(true);
+  for (const char* name : {"main1", "main2", "main3", "main4"}) operation.add_destroyed_nodes(name);
   EXPECT_EQ(get_or_throw(make_plan(operation)).end_lsn, Lsn{99});
 }
 
@@ -256,7 +252,7 @@ TEST_F(RecoveryPlanTest, LogThatNoNodeCanFetchIsNotChosen) {
   EXPECT_EQ(get_or_throw(make_plan()).end_lsn, Lsn{200});
   EXPECT_EQ(get_or_throw(make_plan()).get_primary(), "main2");
 
-  reports_.erase("dr2");  // Without main1's report there is no quorum, so its log may be confirmed.
+  statuses_.erase("dr2");  // Without main1's report there is no quorum, so its log may be confirmed.
   EXPECT_FALSE(make_plan());
 
   primary.set_incarnation(kPrimaryIncarnation);
@@ -282,16 +278,14 @@ TEST_F(RecoveryPlanTest, EmptySiteIsLostEvenIfTheWholeLogIsWithinTheLagLimit) {
   add_report("main1", 100).set_incarnation(kPrimaryIncarnation);
   add_report("main2", 100);
   for (const char* name : {"dr1", "dr2"})
-    add_report(name, 0, /*is_suspect=*/true).set_has_lost_all_data(true);
+    add_report(name, 0, /*knows_of_loss=*/true).set_has_lost_all_data(true);
   const Duration timeout = config_.timeouts.site_loss_timeout + config_.timeouts.heartbeat_interval;
   for (Duration elapsed{}; elapsed <= timeout; elapsed += kTickInterval) {
     ASSERT_FALSE(get_or_throw(make_plan()).membership.get_configuration().is_site_loss_rule_active());
     peers_.advance_time(kStartTime + elapsed);
     for (auto& [name, status] : statuses_) {
-      status.set_is_registered(true);
-      status.set_sequence(status.sequence() + 1);
       peers_.record_message(name);
-      peers_.update_node(name, status);
+      send_status(name);
     }
   }
   EXPECT_TRUE(get_or_throw(make_plan()).membership.get_configuration().is_site_loss_rule_active());
@@ -302,169 +296,116 @@ TEST_F(RecoveryPlanTest, PauseOfTheMonitorIsNotSiteLoss) {
   EXPECT_FALSE(peers_.is_required_site_lost(Membership::load(record_)));
 }
 
-// Only dr1 answers, and every other node has been silent for `failure_timeout`.
+// Only dr1 answers. Every other node has been silent for `failure_timeout`, and is named as destroyed.
 class ForcedPromotionTest : public RecoveryPlanTest {
  protected:
   ForcedPromotionTest() {
-    for (TimePoint time = kStartTime; time <= kStartTime + config_.timeouts.failure_timeout; time += 10ms)
-      peers_.advance_time(time);
-    NodeStatus status;
-    status.set_is_registered(true);
-    status.set_cluster_id(record_.cluster_id());
-    status.set_received_lsn(100);
-    peers_.update_node("dr1", status);
+    add_report("dr1", 100);
+    run_for(config_.timeouts.failure_timeout);
     operation_.set_primary("dr1");
     operation_.set_accept_data_loss(true);
+    for (const char* name : {"main1", "main2", "main3", "main4", "dr2"}) operation_.add_destroyed_nodes(name);
   }
 
+  Result<ApprovedOperation> approve_promotion(Lsn commit_lsn = kKnownCommitLsn) const {
+    return check_operation({config_, record_, Membership::load(record_), peers_, commit_lsn}, operation_);
+  }
   std::string check_promotion(Lsn commit_lsn = kKnownCommitLsn) const {
-    const auto result =
-        check_operation({config_, record_, Membership::load(record_), peers_, commit_lsn}, operation_);
+    const auto result = approve_promotion(commit_lsn);
     return result ? "accepted" : result.error().message;
   }
 
   // dr1 stays reachable.
   void run_for(Duration duration) {
-    NodeStatus status = *peers_.find_node("dr1");
     for (const TimePoint end_time = peers_.get_time() + duration; peers_.get_time() < end_time;)
       peers_.advance_time(peers_.get_time() + 10ms);
-    status.set_sequence(status.sequence() + 1);
-    peers_.update_node("dr1", status);
+    send_status("dr1");
   }
+
+  void remove_dr2_from_destroyed_nodes() { operation_.mutable_destroyed_nodes()->RemoveLast(); }
 
   Operation operation_;
 };
 
-TEST_F(ForcedPromotionTest, KeepsTheLongerLogOfANodeThatCannotOpenItsData) {
-  StoreReport report;
-  report.set_max_data_end_lsn(100);
-  peers_.update_unopened_node("dr2", report);
-  EXPECT_EQ(check_promotion(), "accepted");
-  report.set_max_data_end_lsn(101);
-  peers_.update_unopened_node("dr2", report);
-  EXPECT_THAT(check_promotion(), HasSubstr("node dr2 is running with the log up to LSN 101"));
+// Catches: force_past_unnamed_node
+TEST_F(ForcedPromotionTest, NeedsTheNameOfEverySilentMember) {
+  EXPECT_FALSE(get_or_throw(approve_promotion()).expected_result.is_lossless());
+  remove_dr2_from_destroyed_nodes();
+  EXPECT_THAT(check_promotion(), HasSubstr("name it: --destroyed dr2"));
+  run_for(2 * config_.timeouts.site_loss_timeout);
+  EXPECT_THAT(check_promotion(), HasSubstr("name it: --destroyed dr2"));
+  operation_.add_destroyed_nodes("dr3");
+  EXPECT_THAT(check_promotion(), HasSubstr(R"(no member named "dr3")"));
 }
 
-TEST_F(ForcedPromotionTest, KeepsAnUnopenedLogWhoseEndIsUnknown) {
-  StoreReport report;
-  report.set_max_data_end_epoch(UINT64_MAX);
-  report.set_max_data_end_lsn(UINT64_MAX);
-  peers_.update_unopened_node("dr2", report);
-  EXPECT_THAT(check_promotion(), HasSubstr("node dr2 is running and may hold more log"));
+TEST_F(ForcedPromotionTest, NeedsNoNameUnlessTheQuorumLacksCommittedLog) {
+  *record_.mutable_view() = make_test_view(record_, {"dr2"});
+  operation_.clear_destroyed_nodes();
+  EXPECT_TRUE(get_or_throw(approve_promotion()).expected_result.is_lossless());
+  EXPECT_THAT(check_promotion(Lsn{101}), HasSubstr("--destroyed main4 --destroyed dr2"));
 }
 
-TEST_F(ForcedPromotionTest, QuorumThatLacksCommittedLogDoesNotReplaceARunningHolder) {
-  record_.clear_voters();  // The epoch can have confirmed nothing, so any report is a quorum.
-  StoreReport report;
-  report.set_max_data_end_lsn(101);
-  peers_.update_unopened_node("dr2", report);
-  EXPECT_EQ(check_promotion(), "accepted");
-  EXPECT_THAT(check_promotion(Lsn{101}), HasSubstr("node dr2 is running"));
-}
-
-TEST_F(ForcedPromotionTest, KeepsTheUnopenedLogThatAnotherMonitorKnows) {
-  NodeView& node = *operation_.add_unreachable_nodes();
-  node.set_name("dr2");
-  node.set_unopened_end_lsn(101);
-  EXPECT_THAT(check_promotion(), HasSubstr("it cannot open its data"));
-}
-
-TEST_F(ForcedPromotionTest, WaitsUntilNoMonitorHasHeardThePrimaryWithinFailureTimeout) {
-  NodeView& node = *operation_.add_unreachable_nodes();
-  node.set_name("main1");
-  node.set_silence_ms(to_milliseconds(config_.timeouts.failure_timeout) - 1);
-  EXPECT_EQ(check_promotion(), "accepted");  // That monitor has just started, and has never heard main1.
-  node.mutable_status()->set_is_registered(true);
-  EXPECT_THAT(check_promotion(), HasSubstr("node main1 may hold more log"));
-  node.set_silence_ms(node.silence_ms() + 1);
+TEST_F(ForcedPromotionTest, IsRefusedUntilANamedNodeHasBeenSilentForFailureTimeout) {
+  add_report("dr2", 100);
+  peers_.record_message("dr2");
+  EXPECT_THAT(check_promotion(), HasSubstr("dr2 is named as destroyed, but answers"));
+  run_for(config_.timeouts.failure_timeout - 10ms);
+  EXPECT_THAT(check_promotion(), HasSubstr("dr2 is named as destroyed, but may be running"));
+  run_for(10ms);
   EXPECT_EQ(check_promotion(), "accepted");
 }
 
-TEST_F(ForcedPromotionTest, RefusedConnectionDoesNotOutweighAMonitorThatIsNotRefused) {
-  peers_.update_connection("main1", PeerState::kRefused);
-  NodeView& node = *operation_.add_unreachable_nodes();
-  node.set_name("main1");
-  node.mutable_status()->set_is_registered(true);
-  EXPECT_THAT(check_promotion(), HasSubstr("node main1 may hold more log"));
-  node.set_is_refusing(true);
-  EXPECT_EQ(check_promotion(), "accepted");
-}
-
-TEST_F(ForcedPromotionTest, RefusedConnectionDoesNotOutweighANodeThatIsStillConnected) {
-  peers_.update_connection("main1", PeerState::kRefused);
-  NodeView& node = *operation_.add_observed_nodes();
-  node.set_name("dr2");
-  node.mutable_status()->add_member_silences()->set_node("main1");
-  EXPECT_EQ(check_promotion(), "accepted");
-  node.mutable_status()->add_connected_peers("main1");
-  EXPECT_THAT(check_promotion(), HasSubstr("node main1 may hold more log"));
-}
-
-TEST_F(ForcedPromotionTest, KeepsTheUnopenedLogOfANodeThatIsSilentForLessThanFailureTimeout) {
-  StoreReport report;
-  report.set_max_data_end_lsn(101);
-  peers_.update_unopened_node("dr2", report);
-  run_for(3s);
-  EXPECT_THAT(check_promotion(), HasSubstr("it cannot open its data"));
+TEST_F(ForcedPromotionTest, RefusedConnectionDoesNotOutweighAProcessThatIsStillConnected) {
+  peers_.record_message("dr2");
   peers_.update_connection("dr2", PeerState::kRefused);
   EXPECT_EQ(check_promotion(), "accepted");
-  peers_.update_connection("dr2", PeerState::kDisconnected);
-  run_for(config_.timeouts.failure_timeout);
-  EXPECT_EQ(check_promotion(), "accepted");
+  run_for(2s);
+  MonitorStatus monitor;
+  monitor.add_node_silences()->set_node("dr2");
+  peers_.update_monitor("monitor2", monitor);
+  EXPECT_EQ(check_promotion(), "accepted");  // That monitor may have just started.
+  monitor.add_reachable_nodes("dr2");
+  peers_.update_monitor("monitor2", monitor);
+  EXPECT_THAT(check_promotion(), HasSubstr("dr2 is named as destroyed, but may be running"));
 }
 
-TEST_F(ForcedPromotionTest, RefusalOfAPrimaryThatOthersHearDoesNotKeepAnObservationAcrossAPause) {
-  record_.set_epoch(1);
-  NodeStatus status = *peers_.find_node("dr1");
-  status.set_epoch(1);
-  status.set_is_registered(true);
-  status.set_sequence(1);
-  peers_.update_node("dr1", status);
-  peers_.record_commit_observation(record_, "dr1");
-  peers_.update_connection("main1", PeerState::kRefused);
-  peers_.advance_time(peers_.get_time() + 2s, &record_);
-  EXPECT_TRUE(peers_.has_observed_commits(record_, "dr1"));
-
-  status.set_sequence(2);
-  status.add_member_silences()->set_node("main1");
-  peers_.update_node("dr1", status);
-  EXPECT_TRUE(peers_.is_stopped("main1"));  // dr1 may have just started.
-
-  status.set_sequence(3);
-  status.add_connected_peers("main1");
-  peers_.update_node("dr1", status);
-  peers_.advance_time(peers_.get_time() + 2s, &record_);
-  EXPECT_FALSE(peers_.has_observed_commits(record_, "dr1"));
+TEST_F(ForcedPromotionTest, KeepsTheLongerLogOfARunningNodeThatCannotReport) {
+  remove_dr2_from_destroyed_nodes();
+  const auto check_with_bound = [&](std::uint64_t max_end_lsn) {
+    NodeStatus& status = add_report("dr2", 100);
+    status.set_max_end_lsn(max_end_lsn);
+    status.set_is_disk_stalled(true);
+    status.set_disk_fault("its disk is stalled");
+    send_status("dr2");
+    return check_promotion();
+  };
+  EXPECT_EQ(check_with_bound(100), "accepted");
+  for (const std::uint64_t max_end_lsn : {std::uint64_t{101}, UINT64_MAX})
+    EXPECT_THAT(check_with_bound(max_end_lsn), HasSubstr("node dr2 is running, but its disk is stalled"));
 }
 
-// The command reaches main1, which holds more log than dr1.
-class PartitionedSiteTest : public ForcedPromotionTest {
- protected:
-  PartitionedSiteTest() {
-    NodeView& node = *operation_.add_observed_nodes();
-    node.set_name("main1");
-    node.mutable_status()->set_cluster_id(record_.cluster_id());
-    node.mutable_status()->set_flushed_lsn(101);
-  }
-};
-
-TEST_F(PartitionedSiteTest, IsNotGivenUpBeforeSiteLossTimeout) {
-  EXPECT_THAT(check_promotion(), HasSubstr("node main1 is running with the log up to LSN 101"));
-  run_for(config_.timeouts.site_loss_timeout);
-  EXPECT_EQ(check_promotion(), "accepted");
+TEST_F(ForcedPromotionTest, KeepsTheLongerLogOfANodeWithoutAStore) {
+  remove_dr2_from_destroyed_nodes();
+  add_report("dr2", 101, /*knows_of_loss=*/true).set_has_no_store(true);
+  send_status("dr2");
+  EXPECT_EQ(get_or_throw(approve_promotion()).operation.min_start_lsn(), 101);
 }
 
-TEST_F(PartitionedSiteTest, IsNotGivenUpIfItCanConfirmWritesAlone) {
-  record_.mutable_configuration()->set_site_loss_rule("ANY 1 OF standbys");
-  record_.mutable_configuration()->set_is_site_loss_rule_active(true);
-  run_for(config_.timeouts.site_loss_timeout);
-  EXPECT_THAT(check_promotion(), HasSubstr("node main1 is running with the log up to LSN 101"));
+// Catches: force_shorter_log
+TEST_F(ForcedPromotionTest, NeverKeepsLessThanItsApproval) {
+  operation_.set_min_start_lsn(101);
+  EXPECT_THAT(check_promotion(), HasSubstr("must keep the log up to LSN 101"));
 }
 
 class DamagedLogRemovalTest : public RecoveryPlanTest {
  protected:
   DamagedLogRemovalTest() {
     for (const config::NodeConfig& node : config_.nodes) add_report(node.name, 100);
+  }
+
+  void let_nodes_become_unreachable() {
+    for (Duration elapsed{}; elapsed <= peers_.get_reachability_timeout(); elapsed += kTickInterval)
+      peers_.advance_time(kStartTime + elapsed);
   }
 
   void set_damage(const std::string& name, std::uint64_t segment_count, const std::string& repair_error) {
@@ -497,7 +438,7 @@ TEST_F(DamagedLogRemovalTest, DamageThatNoMemberCanRepairPreventsNoRemoval) {
   const std::string repair_error = "no reachable member has an intact copy of it";
   for (const config::NodeConfig& node : config_.nodes) set_damage(node.name, 1, repair_error);
   EXPECT_EQ(check_removal("dr1"), "accepted");
-  reports_.erase("dr1");
+  statuses_.erase("dr1");
   EXPECT_EQ(check_removal("dr1"), "accepted");
   set_damage("dr2", 2, repair_error);
   EXPECT_THAT(check_removal("dr1"), HasSubstr("the log of dr2 is damaged"));
@@ -505,13 +446,10 @@ TEST_F(DamagedLogRemovalTest, DamageThatNoMemberCanRepairPreventsNoRemoval) {
 
 TEST_F(DamagedLogRemovalTest, SilentMemberStaysWhileEveryReachableLogIsDamaged) {
   const auto report_status = [&](const std::string& name) {
-    NodeStatus& status = statuses_.at(name);
-    status.set_is_registered(true);
-    status.set_cluster_id(record_.cluster_id());
-    status.set_received_lsn(name == "dr1" ? 0 : 100);
-    status.set_sequence(1);
-    peers_.update_node(name, status);
+    set_log_end(name == "dr1" ? 0 : 100, statuses_.at(name));
+    send_status(name);
   };
+  let_nodes_become_unreachable();
   for (const char* name : {"main1", "main2", "main3", "main4", "dr2"}) {
     set_damage(name, 1, "no reachable member has an intact copy of it");
     report_status(name);
@@ -542,7 +480,7 @@ TEST_F(RecoveryPlanTest, LogCrossesTheLinkOnceUnlessTheRelayFails) {
   RecoveryRouter router(config_.replication);
   const auto choose_source = [&](const std::string& name) {
     const RecoveryContext context{config_, record_, membership, peers_, kKnownCommitLsn};
-    return router.make_fetch_orders(context, plan, reports_).at(name).sources().source();
+    return router.make_fetch_orders(context, plan, make_reports()).at(name).sources().source();
   };
   EXPECT_EQ(choose_source("main3"), "main2");
   EXPECT_EQ(choose_source("dr1"), "main2");

@@ -1,29 +1,21 @@
 #include <gmock/gmock.h>
 
-#include "consensus/record/record.h"
 #include "consensus/recovery/operation_check.h"
+#include "test_records.h"
 
 namespace sitelog::consensus {
 namespace {
 
 TEST(SwitchoverTargetTest, RefusesOnlyTheStandbyWithACorruptStore) {
-  config::Config config;
+  config::Config config = make_test_config({"main1", "main2", "main3"});
   config.rule = "ANY 1 OF standbys";
-  config.preferred_site = "main";
-  config.nodes = {
-      {{"main1", "main", "main1:1"}}, {{"main2", "main", "main2:1"}}, {{"main3", "main", "main3:1"}}};
-  ClusterRecord record = get_or_throw(make_initial_record(config, 1));
-  record.set_primary("main1");
-  for (const char* name : {"main2", "main3"}) record.add_voters(name);
+  const ClusterRecord record = make_test_record(config);
   PeerTable peers(config.timeouts, TimePoint{1000s});
   for (const config::NodeConfig& node : config.nodes) {
-    NodeStatus status;
-    status.set_is_registered(true);
-    status.set_cluster_id(record.cluster_id());
-    for (const config::NodeConfig& peer : config.nodes) status.add_connected_peers(peer.name);
+    NodeStatus status = make_test_status(record, node.name);
     if (node.name == "main1") {
       status.mutable_primary()->set_is_serving(true);
-      *status.mutable_primary()->mutable_healthy_voters() = record.voters();
+      *status.mutable_primary()->mutable_healthy_voters() = get_standby_names(record);
     }
     if (node.name == "main3") status.mutable_log_health()->set_store_corruption("checksum mismatch");
     peers.update_node(node.name, status);

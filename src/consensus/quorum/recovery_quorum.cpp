@@ -220,8 +220,7 @@ class QuorumEvaluator {
       return false;
     // Otherwise: a node reports, is rolled back to before its promise, and joins the primary under a new
     // token. The view that lists that token has the same directory id.
-    if (get_request(report, assumptions).view_sequence < view.sequence() &&
-        !is_mutated("attest_before_view"))
+    if (get_request(report, assumptions).view_sequence < view.sequence() && !is_mutated("attest_before_view"))
       return false;
     return proof != RecoveryProof::kAttestation || report.is_attested ||
            (assumptions.are_nodes_attested && report.can_be_attested);
@@ -324,7 +323,8 @@ RecoveryDecision decide_forced_recovery(const QuorumInput& input, NodeSet abando
 }
 
 RequestKnowledge merge_knowledge(RequestKnowledge left, RequestKnowledge right) {
-  return {std::max(left.view_sequence, right.view_sequence), left.has_first_reports || right.has_first_reports};
+  return {std::max(left.view_sequence, right.view_sequence),
+          left.has_first_reports || right.has_first_reports};
 }
 
 RequestKnowledge get_request_knowledge(const QuorumInput& input) {

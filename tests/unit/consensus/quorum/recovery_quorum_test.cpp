@@ -19,9 +19,12 @@ constexpr NodeSet kMain = kMain1 | kMain2 | kMain3 | kMain4, kDr = kDr1 | kDr2, 
 constexpr Epoch kEpoch{3};
 
 QuorumRules make_rules() {
-  return QuorumRules(get_or_throw(rule::Rule::parse(
-      config::kDefaultRule,
-      {{"main1", "main"}, {"main2", "main"}, {"main3", "main"}, {"main4", "main"}, {"dr1", "dr"}, {"dr2", "dr"}})));
+  return QuorumRules(get_or_throw(rule::Rule::parse(config::kDefaultRule, {{"main1", "main"},
+                                                                           {"main2", "main"},
+                                                                           {"main3", "main"},
+                                                                           {"main4", "main"},
+                                                                           {"dr1", "dr"},
+                                                                           {"dr2", "dr"}})));
 }
 
 // main1 is the primary. etcd's view has sequence 5, and lists every standby as a successor.

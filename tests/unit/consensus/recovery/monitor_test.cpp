@@ -133,7 +133,8 @@ class MonitorTest : public testing::Test {
 TEST_F(MonitorTest, PlansOnlyAfterTheLastStatusOfABatch) {
   config_.nodes.clear();
   for (std::size_t index = 0; index < rule::kMaxMemberCount; ++index)
-    config_.nodes.push_back({{fmt::format("node{}", index), index < rule::kMaxMemberCount / 2 ? "main" : "dr"}});
+    config_.nodes.push_back(
+        {{fmt::format("node{}", index), index < rule::kMaxMemberCount / 2 ? "main" : "dr"}});
   record_ = make_test_record(config_);
   start_monitor();
   get_monitor().handle_peer_state(now_, record_.primary(), PeerState::kRefused);

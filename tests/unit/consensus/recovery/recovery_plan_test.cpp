@@ -21,6 +21,7 @@ class RecoveryPlanTest : public testing::Test {
       status.set_token(1000);
       status.set_directory_id(1000);
     }
+    if (is_primary_down_) status.mutable_connected_peers()->DeleteSubrange(0, 1);
     send_status(name);
     return status;
   }
@@ -56,6 +57,7 @@ class RecoveryPlanTest : public testing::Test {
   PeerTable peers_{config_.timeouts, kStartTime};
   std::map<std::string, NodeStatus> statuses_;
   std::uint64_t sequence_ = 0;
+  bool is_primary_down_ = false;  // Then no node that reports is connected to main1.
 };
 
 TEST_F(RecoveryPlanTest, PromotesInThePreferredSiteWithTheLongestLog) {
@@ -168,6 +170,7 @@ TEST_F(RecoveryPlanTest, WaitsForASilentRemoteVoterButNotForARemovedOne) {
 }
 
 TEST_F(RecoveryPlanTest, NodeWithoutAStoreIsEvidenceButNeverThePrimary) {
+  is_primary_down_ = true;
   add_report("dr1", 200).set_has_no_store(true);
   add_report("dr2", 100).set_has_no_store(true);
   EXPECT_THAT(make_plan().error().message, HasSubstr("no reachable member has a store"));
@@ -220,6 +223,7 @@ TEST_F(RecoveryPlanTest, PromotesANodeWithALossIfOnlyItCanFormACommitSet) {
 }
 
 TEST_F(RecoveryPlanTest, OnlyAForcedPromotionGivesUpCommittedLog) {
+  is_primary_down_ = true;
   add_report("dr1", 99);
   add_report("dr2", 99);
   ASSERT_FALSE(make_plan());
@@ -300,6 +304,7 @@ TEST_F(RecoveryPlanTest, PauseOfTheMonitorIsNotSiteLoss) {
 class ForcedPromotionTest : public RecoveryPlanTest {
  protected:
   ForcedPromotionTest() {
+    is_primary_down_ = true;
     add_report("dr1", 100);
     run_for(config_.timeouts.failure_timeout);
     operation_.set_primary("dr1");

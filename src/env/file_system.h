@@ -33,6 +33,9 @@ class File {
   virtual Result<> allocate(std::uint64_t byte_count) = 0;
   virtual Result<> truncate(std::uint64_t byte_count) = 0;
   virtual Result<std::uint64_t> get_size() = 0;
+  // Returns the end of the last range that was ever written, even with zeros: the rest was only allocated.
+  // It can be too high, up to the size if the file system does not report holes.
+  virtual Result<std::uint64_t> get_written_size() = 0;
   // Makes the content and size durable. Does not return on failure, because the kernel may have dropped
   // the data and a second call would succeed: the process ends, or a simulated file throws.
   virtual void sync() = 0;

@@ -80,6 +80,15 @@ class PosixFile final : public File {
     return static_cast<std::uint64_t>(status.st_size);
   }
 
+  Result<std::uint64_t> get_written_size() override {
+    for (off_t offset = 0;;) {
+      const off_t data_offset = ::lseek(descriptor_, offset, SEEK_DATA);
+      if (data_offset < 0 && errno == ENXIO) return static_cast<std::uint64_t>(offset);
+      offset = data_offset < 0 ? data_offset : ::lseek(descriptor_, data_offset, SEEK_HOLE);
+      if (offset <= data_offset) return get_size();
+    }
+  }
+
   void sync() override {
     const Result<> result = try_sync();
     SITELOG_CHECK(result.has_value(), "{}", result.error().message);

@@ -5,16 +5,21 @@
 
 #include "base/check.h"
 #include "base/encoding.h"
+#include "base/mutation.h"
 #include "base/vector_xxhash.h"
 #include "env/buffer_pool.h"
+#include "log/format/payload_table.h"
 
 namespace sitelog::log {
 namespace {
 
 constexpr std::uint16_t kFrameMagic = 0x4653;  // "SF"
-constexpr std::uint8_t kFrameVersion = 1;
+constexpr std::uint8_t kFrameVersion = 2;
+// Releases before 0.4.0 wrote it. It has no claim id and no payload tables.
+constexpr std::uint8_t kLegacyFrameVersion = 1;
 
-// The body follows: `member_count` acknowledged LSNs, then the records.
+// The same in every version, so that any release recognizes a frame that it cannot read. The body follows:
+// the claim id, `member_count` acknowledged LSNs, then the records.
 struct FramePrefix {
   std::uint16_t magic;
   std::uint8_t version;
@@ -28,36 +33,67 @@ struct FramePrefix {
   std::uint32_t record_count;
   std::uint32_t prefix_checksum;
 };
-static_assert(sizeof(FramePrefix) == kFramePrefixBytes);
+static_assert(sizeof(FramePrefix) + sizeof(FrameHeader::claim_id) == kFramePrefixBytes);
 
 std::uint32_t compute_prefix_checksum(const FramePrefix& prefix) {
   return static_cast<std::uint32_t>(
       compute_checksum(view_bytes(prefix).substr(0, offsetof(FramePrefix, prefix_checksum))));
 }
 
-std::uint64_t compute_body_checksum(std::string_view frame) {
-  return XXH3_64bits(frame.data() + kFramePrefixBytes, frame.size() - kFramePrefixBytes);
-}
-
-constexpr std::size_t get_header_bytes(std::size_t member_count) {
-  return kFramePrefixBytes + member_count * sizeof(std::uint64_t);
+constexpr std::size_t get_header_bytes(std::size_t member_count, std::uint8_t version = kFrameVersion) {
+  return (version == kLegacyFrameVersion ? sizeof(FramePrefix) : kFramePrefixBytes) +
+         member_count * sizeof(std::uint64_t);
 }
 
 FramePrefix load_prefix(const SharedBytes& bytes) { return load_value<FramePrefix>(bytes.data()); }
 
-bool has_exact_records(std::string_view records, std::uint32_t record_count) {
-  for (; record_count > 0; --record_count) {
-    if (records.size() < kRecordPrefixBytes) return false;
-    const std::size_t byte_count = kRecordPrefixBytes + load_value<std::uint32_t>(records.data());
-    if (records.size() < byte_count) return false;
+// Hashes the runs of bytes between the payloads, each seeded with the hash of the previous one. Calls
+// `visit_table` for each payload table. Returns nullopt unless the body has exactly the prefix's records.
+template <class Visitor>
+std::optional<std::uint64_t> compute_body_checksum(const FramePrefix& prefix, std::string_view frame,
+                                                   const Visitor& visit_table) {
+  std::uint64_t checksum = 0;
+  const char* run_start = frame.data() + sizeof(FramePrefix);
+  std::string_view records = frame.substr(get_header_bytes(prefix.member_count, prefix.version));
+  for (std::uint32_t index = 0; index < prefix.record_count; ++index) {
+    if (records.size() < kRecordPrefixBytes) return std::nullopt;
+    const auto record_prefix = load_value<std::uint32_t>(records.data());
+    const std::size_t byte_count = record_prefix & ~kPayloadTableFlag;
+    records.remove_prefix(kRecordPrefixBytes);
+    if (records.size() < byte_count) return std::nullopt;
+    if ((record_prefix & kPayloadTableFlag) != 0) {
+      const std::optional<PayloadTable> table = PayloadTable::parse(records.substr(0, byte_count));
+      if (!table || prefix.version == kLegacyFrameVersion) return std::nullopt;
+      const std::string_view payloads = table->get_remaining_bytes();
+      checksum = XXH3_64bits_withSeed(run_start, payloads.data() - run_start, checksum);
+      run_start = payloads.data() + payloads.size();
+      visit_table(*table);
+    }
     records.remove_prefix(byte_count);
   }
-  return records.empty();
+  if (!records.empty()) return std::nullopt;
+  return XXH3_64bits_withSeed(run_start, records.data() - run_start, checksum);
+}
+
+// Completes `prefix` with the checksums of `frame`, and writes it there.
+void store_prefix(FramePrefix prefix, std::span<char> frame) {
+  const auto checksum =
+      compute_body_checksum(prefix, {frame.data(), frame.size()}, [](const PayloadTable&) {});
+  SITELOG_CHECK(checksum.has_value(), "a record of the frame at lsn={} has an invalid payload table",
+                prefix.lsn);
+  prefix.body_checksum = *checksum;
+  prefix.prefix_checksum = compute_prefix_checksum(prefix);
+  std::memcpy(frame.data(), &prefix, sizeof prefix);
 }
 
 }  // namespace
 
 Epoch Frame::get_epoch() const { return Epoch{load_prefix(bytes_).epoch}; }
+
+std::uint64_t Frame::get_claim_id() const {
+  if (load_prefix(bytes_).version == kLegacyFrameVersion) return 0;
+  return load_value<std::uint64_t>(bytes_.data() + sizeof(FramePrefix));
+}
 
 Lsn Frame::get_commit_lsn() const { return Lsn{load_prefix(bytes_).commit_lsn}; }
 
@@ -67,29 +103,35 @@ FrameHeader Frame::get_header() const {
   const FramePrefix prefix = load_prefix(bytes_);
   FrameHeader header{Epoch{prefix.epoch}, lsn_, prefix.unix_time_us, Lsn{prefix.commit_lsn}};
   for (std::size_t index = 0; index < prefix.member_count; ++index) {
-    header.acked_lsns.emplace_back(load_value<std::uint64_t>(bytes_.data() + get_header_bytes(index)));
+    header.acked_lsns.emplace_back(
+        load_value<std::uint64_t>(bytes_.data() + get_header_bytes(index, prefix.version)));
   }
+  header.claim_id = get_claim_id();
   return header;
 }
 
 Frame::RecordIterator Frame::begin() const {
-  const std::size_t header_bytes = get_header_bytes(load_prefix(bytes_).member_count);
+  const FramePrefix prefix = load_prefix(bytes_);
+  const std::size_t header_bytes = get_header_bytes(prefix.member_count, prefix.version);
   return {bytes_.data() + header_bytes, lsn_ + header_bytes};
 }
 
 Result<FrameExtent> parse_frame_extent(std::string_view bytes) {
-  if (bytes.size() < kFramePrefixBytes) {
-    return make_error("frame header has {} of {} bytes", bytes.size(), kFramePrefixBytes);
+  if (bytes.size() < sizeof(FramePrefix)) {
+    return make_error("frame header has {} of {} bytes", bytes.size(), sizeof(FramePrefix));
   }
   const auto prefix = load_value<FramePrefix>(bytes.data());
   if (prefix.magic != kFrameMagic) return make_error("frame header has invalid magic={:#06x}", prefix.magic);
   if (prefix.prefix_checksum != compute_prefix_checksum(prefix)) {
     return make_error("frame header checksum mismatch");
   }
-  if (prefix.version != kFrameVersion) {
-    return make_error("frame has unsupported version={}, expected {}", prefix.version, kFrameVersion);
+  if (prefix.version != kFrameVersion && prefix.version != kLegacyFrameVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "frame has unsupported version={}, expected at most {}",
+                      prefix.version, kFrameVersion);
   }
-  if (prefix.member_count > kMaxMemberCount || prefix.frame_bytes < get_header_bytes(prefix.member_count) ||
+  if (prefix.member_count > kMaxMemberCount ||
+      prefix.frame_bytes <
+          std::max(kFramePrefixBytes, get_header_bytes(prefix.member_count, prefix.version)) ||
       prefix.frame_bytes > kMaxFrameBytes || Lsn::max() - Lsn{prefix.lsn} < prefix.frame_bytes) {
     return make_error("frame header is out of range: lsn={} frame_bytes={} member_count={}", prefix.lsn,
                       prefix.frame_bytes, prefix.member_count);
@@ -105,14 +147,37 @@ Result<Frame> parse_first_frame(const SharedBytes& bytes) {
   }
   const FramePrefix prefix = load_prefix(bytes);
   const std::string_view frame = bytes.get_view().substr(0, extent->byte_count);
-  if (prefix.body_checksum != compute_body_checksum(frame)) {
-    return make_error("frame at lsn={} has a body checksum mismatch", extent->lsn);
-  }
-  if (!has_exact_records(frame.substr(get_header_bytes(prefix.member_count)), prefix.record_count)) {
+  bool are_payloads_intact = true;
+  const auto checksum = compute_body_checksum(prefix, frame, [&](PayloadTable table) {
+    while (table.has_payload()) {
+      const RecordPayload payload = table.take_payload();
+      are_payloads_intact &= XXH3_64bits(payload.bytes.data(), payload.bytes.size()) == payload.checksum;
+    }
+  });
+  if (!checksum) {
     return make_error("frame at lsn={} does not hold exactly record_count={} records", extent->lsn,
                       prefix.record_count);
   }
+  if (checksum != prefix.body_checksum)
+    return make_error("frame at lsn={} has a body checksum mismatch", extent->lsn);
+  // The body checksum skips the payloads, so only this check finds a flipped bit in one.
+  if (!are_payloads_intact && !is_mutated("skip_payload_checksums"))
+    return make_error("frame at lsn={} has a payload checksum mismatch", extent->lsn);
   return Frame(bytes.make_slice(0, extent->byte_count), extent->lsn);
+}
+
+Frame cut_frame(const Frame& frame, Lsn end_lsn) {
+  FramePrefix prefix = load_prefix(frame.get_bytes());
+  prefix.frame_bytes = static_cast<std::uint32_t>(get_header_bytes(prefix.member_count, prefix.version));
+  prefix.record_count = 0;
+  for (const Record record : frame) {
+    if (record.end_lsn > end_lsn) break;
+    prefix.frame_bytes = static_cast<std::uint32_t>(record.end_lsn - frame.get_lsn());
+    ++prefix.record_count;
+  }
+  std::string bytes(frame.get_bytes().get_view().substr(0, prefix.frame_bytes));
+  store_prefix(prefix, bytes);
+  return {SharedBytes(std::move(bytes)), frame.get_lsn()};
 }
 
 FrameBuilder::FrameBuilder(std::size_t buffer_bytes)
@@ -139,14 +204,15 @@ void FrameBuilder::reserve(std::size_t frame_bytes) {
   free_space_ = {buffer_.get(), capacity};
 }
 
-FrameBuilder::RecordBuffer FrameBuilder::allocate_record(std::size_t byte_count) {
+FrameBuilder::RecordBuffer FrameBuilder::allocate_record(std::size_t byte_count, bool has_payload_table) {
   SITELOG_CHECK(is_open(), "no frame is open");
   const std::size_t record_offset = frame_bytes_ + kRecordPrefixBytes;
   SITELOG_CHECK(byte_count <= kMaxFrameBytes && record_offset + byte_count <= kMaxFrameBytes,
                 "frame_bytes={} byte_count={}", frame_bytes_, byte_count);
   reserve(record_offset + byte_count);
-  const auto length = static_cast<std::uint32_t>(byte_count);
-  std::memcpy(free_space_.data() + frame_bytes_, &length, sizeof length);
+  const std::uint32_t prefix =
+      static_cast<std::uint32_t>(byte_count) | (has_payload_table ? kPayloadTableFlag : 0);
+  std::memcpy(free_space_.data() + frame_bytes_, &prefix, sizeof prefix);
   frame_bytes_ = record_offset + byte_count;
   ++record_count_;
   return {free_space_.subspan(record_offset, byte_count), lsn_ + record_offset, get_end_lsn()};
@@ -167,18 +233,17 @@ Frame FrameBuilder::seal(const FrameHeader& header) {
     std::memcpy(free_space_.data() + get_header_bytes(index), &offset, sizeof offset);
   }
   const std::string_view bytes(free_space_.data(), frame_bytes_);
-  FramePrefix prefix{.magic = kFrameMagic,
-                     .version = kFrameVersion,
-                     .member_count = static_cast<std::uint8_t>(member_count_),
-                     .frame_bytes = static_cast<std::uint32_t>(frame_bytes_),
-                     .epoch = get_number(header.epoch),
-                     .lsn = lsn_.get_offset(),
-                     .unix_time_us = header.unix_time_us,
-                     .commit_lsn = header.commit_lsn.get_offset(),
-                     .body_checksum = compute_body_checksum(bytes),
-                     .record_count = record_count_};
-  prefix.prefix_checksum = compute_prefix_checksum(prefix);
-  std::memcpy(free_space_.data(), &prefix, sizeof prefix);
+  std::memcpy(free_space_.data() + sizeof(FramePrefix), &header.claim_id, sizeof header.claim_id);
+  const FramePrefix prefix{.magic = kFrameMagic,
+                           .version = kFrameVersion,
+                           .member_count = static_cast<std::uint8_t>(member_count_),
+                           .frame_bytes = static_cast<std::uint32_t>(frame_bytes_),
+                           .epoch = get_number(header.epoch),
+                           .lsn = lsn_.get_offset(),
+                           .unix_time_us = header.unix_time_us,
+                           .commit_lsn = header.commit_lsn.get_offset(),
+                           .record_count = record_count_};
+  store_prefix(prefix, free_space_.first(frame_bytes_));
   free_space_ = free_space_.subspan(frame_bytes_);
   frame_bytes_ = 0;
   return {SharedBytes(buffer_, bytes), lsn_};

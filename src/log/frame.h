@@ -20,8 +20,10 @@ namespace sitelog::log {
 
 inline constexpr std::size_t kMaxMemberCount = 64;
 inline constexpr std::size_t kMaxFrameBytes = 32 * kMiB;
-inline constexpr std::size_t kFramePrefixBytes = 56;  // The fixed part of the header.
+inline constexpr std::size_t kFramePrefixBytes = 64;  // The fixed part of the header. No frame is shorter.
 inline constexpr std::size_t kRecordPrefixBytes = sizeof(std::uint32_t);
+// Set in the prefix of a record that ends with a PayloadTable. The other bits are its length.
+inline constexpr std::uint32_t kPayloadTableFlag = 1U << 31;
 
 using AckedLsns = absl::InlinedVector<Lsn, 8>;
 
@@ -60,6 +62,7 @@ class Frame {
     Record operator*() const {
       std::uint32_t byte_count = 0;
       std::memcpy(&byte_count, prefix_, kRecordPrefixBytes);
+      byte_count &= ~kPayloadTableFlag;
       const Lsn lsn = prefix_lsn_ + kRecordPrefixBytes;
       return {{prefix_ + kRecordPrefixBytes, byte_count}, lsn, lsn + byte_count};
     }
@@ -91,6 +94,7 @@ class Frame {
  private:
   friend class FrameBuilder;
   friend Result<Frame> parse_first_frame(const SharedBytes& bytes);
+  friend Frame cut_frame(const Frame& frame, Lsn end_lsn);
   Frame(SharedBytes bytes, Lsn lsn) : bytes_(std::move(bytes)), lsn_(lsn) {}
 
   SharedBytes bytes_;
@@ -102,11 +106,14 @@ struct FrameExtent {
   std::size_t byte_count = 0;
 };
 
-// Verifies the first kFramePrefixBytes of `bytes`, which have their own checksum.
+// Verifies the start of a header, which has its own checksum and lies within kFramePrefixBytes.
 Result<FrameExtent> parse_frame_extent(std::string_view bytes);
 
 // Verifies the version, bounds and checksums of the frame at the start of `bytes`, and ignores the rest.
 Result<Frame> parse_first_frame(const SharedBytes& bytes);
+
+// Returns `frame` without its records that end beyond `end_lsn`. The others keep their addresses.
+Frame cut_frame(const Frame& frame, Lsn end_lsn);
 
 // Builds consecutive frames in place, in large buffers that are reused once their frames are destroyed.
 // Not thread-safe. Frames may outlive the builder and move to any thread.
@@ -133,8 +140,8 @@ class FrameBuilder {
   std::uint32_t get_record_count() const { return record_count_; }
 
   // Adds a record of exactly `byte_count` bytes, which the caller fills. The frame must stay within
-  // kMaxFrameBytes.
-  RecordBuffer allocate_record(std::size_t byte_count);
+  // kMaxFrameBytes. With `has_payload_table`, the record must end with a table whose checksums are right.
+  RecordBuffer allocate_record(std::size_t byte_count, bool has_payload_table = false);
   // Adds a copy of `bytes` and returns the record's end LSN.
   Lsn append_record(std::string_view bytes);
 

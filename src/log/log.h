@@ -13,6 +13,7 @@
 #include "env/file_system.h"
 #include "log/frame.h"
 #include "log/log_types.h"
+#include "log/segment_file.h"
 
 namespace sitelog::log {
 
@@ -35,8 +36,6 @@ class Log {
   // Returns true to keep the segment [start_lsn, end_lsn).
   using KeepPredicate = std::function<bool(Lsn start_lsn, Lsn end_lsn)>;
 
-  using FramePredicate = std::function<bool(const Frame& frame)>;
-
   // Creates or opens the log in `directory`, and changes no byte of a segment. Damage and unreadable blocks
   // are no errors: they end the verified log, and start the faulty range.
   //
@@ -52,16 +51,13 @@ class Log {
   ~Log();  // Does not flush.
 
   const OpenReport& get_open_report() const;
-  // Every later open reports a loss again, so that a crash cannot hide it, until this is called. Call it
-  // once the node is durably suspect.
-  Result<> acknowledge_data_loss();
 
   Lsn get_start_lsn() const;  // The log is contiguous from here to the end.
   Lsn get_end_lsn() const;
   Lsn get_flushed_lsn() const;
   // Equals the end LSN unless there is a faulty range. Lsn::max() if nothing bounds that range.
   Lsn get_max_end_lsn() const;
-  bool has_faulty_range() const { return get_max_end_lsn() > get_end_lsn(); }
+  bool has_faulty_range() const;
 
   // Neither waits for the disk. The next flush makes the change durable, even if it has no frames.
   //
@@ -78,9 +74,14 @@ class Log {
                                         const FramePredicate& is_in_history) const;
   // Blocks. Continues the verification: returns read_intact_frames at the end LSN. The owner appends those
   // that still start at the end LSN, which rewrites nothing that is intact on the disk. Call it after each
-  // frame from a peer, and from time to time, because a read error can end. If no frame follows and nothing
-  // was repaired, it reads the evidence again, which can lower the maximum end LSN after such an error.
+  // frame from a peer, and from time to time, because a read error can end. If no frame follows, it calls
+  // refresh_max_end_lsn.
   std::vector<Frame> verify_faulty_range(std::size_t max_bytes, const FramePredicate& is_in_history);
+  // Blocks. Reads the evidence for the maximum end LSN again, unless a repair has changed it. That lowers the
+  // bound if a read error or a misread has ended.
+  void refresh_max_end_lsn();
+  // Opens the files that read_intact_frames reads at `lsn`, for a thread that may outlive the log.
+  std::vector<SegmentFile> open_stored_copies(Lsn lsn) const;
 
   // Requires frame.get_lsn() == get_end_lsn(). Never waits for the disk. In the faulty range, the flush
   // preserves the bytes after the frame, even those of an unreadable block.
@@ -89,8 +90,10 @@ class Log {
   // nothing if `lsn` is at or beyond the maximum end LSN. Refuses an LSN that is below the start or inside an
   // intact frame. After a disk error, the truncation is not durable until a later truncate or flush succeeds.
   Result<> truncate(Lsn lsn);
+  std::uint64_t get_truncation_count() const;  // Of the truncations that discarded a verified frame.
 
-  // Writes and syncs everything that was appended before the call. An error, such as a full disk, loses
+  // Writes and syncs everything that was appended before the call. The first call also erases a torn write.
+  // An error, such as a full disk, loses
   // nothing: call again later. A failed sync is fatal (see File::sync).
   // `may_prewrite` permits LogOptions::prewrite_bytes, which spends bandwidth to speed up later flushes.
   Result<FlushCompletion> flush(bool may_prewrite = true);
@@ -120,7 +123,8 @@ class Log {
   // The same without waiting for the disk. Returns nothing unless a cached frame has all the bytes.
   std::optional<SharedBytes> read_cached_bytes(Lsn lsn, std::size_t byte_count) const;
   // Both return a prefix of a range that may start and end inside frames, and verify nothing. The first never
-  // waits for the disk, and returns nothing unless `lsn` is cached.
+  // waits for the disk, and returns nothing unless `lsn` is cached. The second also reads the faulty range,
+  // and ends before an unreadable block.
   std::vector<SharedBytes> read_cached_range(Lsn lsn, std::size_t max_bytes) const;
   Result<SharedBytes> read_stored_range(Lsn lsn, std::size_t max_bytes) const;
   // Blocks. Hashes the verified bytes in [from_lsn, to_lsn); segment boundaries do not affect the result.
@@ -136,9 +140,9 @@ class Log {
   // their end, or an error if the first is invalid or unreadable.
   Result<Lsn> verify_frames(Lsn from_lsn, std::size_t max_bytes) const;
   // Blocks. Durably overwrites flushed log within one segment with a peer's copy of the same contiguous
-  // frames. The caller ensures that they are the same, and that they will not be truncated. An unreadable
-  // block is left alone unless `frames` hold all of its log.
-  Result<> repair_frames(std::span<const Frame> frames);
+  // frames. The caller ensures that they are the same. Unless they are committed, it passes the truncation
+  // count at which it checked that. An unreadable block is left alone unless `frames` hold all of its log.
+  Result<> repair_frames(std::span<const Frame> frames, std::optional<std::uint64_t> truncation_count = {});
   // Makes the gap between two segments a damaged segment, whose file repair_frames creates. Returns false
   // unless one segment ends at `start_lsn` and the next starts at `end_lsn`. Call it before other threads use
   // the log.
@@ -163,5 +167,9 @@ class Log {
 
   std::unique_ptr<State> state_;
 };
+
+// Durably sets the maximum end LSN of the log in `directory`, which is not open. For a copy that replaces a
+// log with a faulty range. An open accepts no frame beyond both `lsn` and its `scan_from_lsn`.
+Result<> save_max_end_lsn(env::FileSystem& file_system, const std::filesystem::path& directory, Lsn lsn);
 
 }  // namespace sitelog::log

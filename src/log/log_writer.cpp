@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <tuple>
+
 #include "base/system.h"
 
 namespace sitelog::log {
@@ -11,7 +13,7 @@ namespace {
 constexpr std::chrono::milliseconds kRetryInterval{100};
 // With a flush interval of at least this, a faster flush gains nothing.
 constexpr std::chrono::microseconds kMinIdleInterval{500};
-// A flush this fast waits for no metadata, so writing zeros ahead would only slow it.
+// A flush this fast waits for no metadata, so prewriting would only slow it.
 constexpr std::chrono::microseconds kMinFlushDurationForPrewrite{100};
 
 }  // namespace
@@ -46,6 +48,8 @@ Result<FlushCompletion> LogWriter::flush_log() {
 
 void LogWriter::run_flush_loop(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "log-flush");
+  // This prepares the end of the log before a commit waits for it. The next flush reports an error.
+  std::ignore = log_.flush();
   bool was_failing = false;
   while (log_.wait_for_unflushed_frames(stop_token) && wait_until_resumed(stop_token)) {
     const TimePoint next_time = std::chrono::steady_clock::now() + get_flush_interval();

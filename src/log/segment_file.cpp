@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/encoding.h"
+
 namespace sitelog::log {
 namespace {
 
@@ -64,17 +66,72 @@ Result<std::vector<SegmentName>> list_segment_names(env::FileSystem& file_system
 }
 
 Result<FrameBatch> read_segment_frames(const SegmentFile& segment, Lsn from_lsn, std::size_t max_bytes) {
+  std::optional<Error> read_error;
   const auto read_bytes = [&](std::size_t byte_count) {
-    return segment.file->read(from_lsn - segment.start_lsn, std::min(byte_count, segment.end_lsn - from_lsn));
+    return read_readable_prefix(*segment.file, from_lsn - segment.start_lsn,
+                                std::min(byte_count, segment.end_lsn - from_lsn), read_error);
   };
-  auto bytes = read_bytes(std::max(max_bytes, kFramePrefixBytes));
-  SITELOG_RETURN_IF_ERROR(bytes);
-  if (const auto extent = parse_frame_extent(bytes->get_view());
-      extent && extent->byte_count > bytes->size()) {
-    bytes = read_bytes(extent->byte_count);
-    SITELOG_RETURN_IF_ERROR(bytes);
+  SharedBytes bytes = read_bytes(std::max(max_bytes, kFramePrefixBytes));
+  auto extent = parse_frame_extent(bytes.get_view());
+  if (!read_error && extent && extent->byte_count > bytes.size()) bytes = read_bytes(extent->byte_count);
+  FrameBatch batch = parse_valid_prefix(bytes, from_lsn);
+  if (read_error && batch.frames.empty()) return tl::unexpected(*read_error);
+  return batch;
+}
+
+std::vector<Frame> read_intact_frames(std::span<const SegmentFile> copies, Lsn from_lsn,
+                                      std::size_t max_bytes, const FramePredicate& is_in_history) {
+  for (const SegmentFile& copy : copies) {
+    std::vector<Frame> frames = read_segment_frames(copy, from_lsn, max_bytes).value_or(FrameBatch{}).frames;
+    frames.erase(std::ranges::find_if_not(frames, is_in_history), frames.end());
+    if (!frames.empty()) return frames;
   }
-  return parse_valid_prefix(*bytes, from_lsn);
+  return {};
+}
+
+Result<FrameExtent> read_frame_extent(env::File& file, std::uint64_t offset) {
+  return file.read(offset, kFramePrefixBytes).and_then([](const SharedBytes& bytes) {
+    return parse_frame_extent(bytes.get_view());
+  });
+}
+
+Result<FrameExtent> read_first_frame_extent(env::FileSystem& file_system, const std::filesystem::path& path) {
+  return file_system.open_file(path, env::OpenMode::kRead, env::Caching::kDirect)
+      .and_then([](const auto& file) { return read_frame_extent(*file, /*offset=*/0); });
+}
+
+SharedBytes read_readable_prefix(env::File& file, std::uint64_t offset, std::size_t byte_count,
+                                 std::optional<Error>& read_error) {
+  if (Result<SharedBytes> bytes = file.read(offset, byte_count)) return *bytes;
+  // Block by block, because each failed read of a real disk can take seconds.
+  std::string output;
+  while (output.size() < byte_count) {
+    const std::uint64_t block_offset = offset + output.size();
+    const std::size_t block_bytes =
+        std::min(byte_count - output.size(), env::kBlockBytes - block_offset % env::kBlockBytes);
+    const Result<SharedBytes> block = file.read(block_offset, block_bytes);
+    if (!block) read_error = block.error();
+    if (block) output += block->get_view();
+    if (!block || block->size() < block_bytes) break;
+  }
+  return SharedBytes(std::move(output));
+}
+
+SharedBytes read_around_bad_blocks(env::File& file, std::uint64_t offset, std::size_t byte_count,
+                                   std::size_t max_bad_block_count) {
+  std::string output;
+  for (std::size_t bad_block_count = 0; output.size() < byte_count;) {
+    std::optional<Error> read_error;
+    SharedBytes bytes =
+        read_readable_prefix(file, offset + output.size(), byte_count - output.size(), read_error);
+    if (!read_error && output.empty()) return bytes;
+    output += bytes.get_view();
+    if (!read_error) break;
+    const std::size_t block_end_index = align_up(offset + output.size() + 1, env::kBlockBytes) - offset;
+    output.resize(
+        ++bad_block_count < max_bad_block_count ? std::min(block_end_index, byte_count) : byte_count, '\xFF');
+  }
+  return SharedBytes(std::move(output));
 }
 
 Result<ScanResult> scan_segment(const SegmentFile& segment, Lsn from_lsn, std::size_t batch_bytes,

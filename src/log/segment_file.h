@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -37,9 +38,29 @@ struct FrameBatch {
   std::string failure;  // Why there is no valid frame at from_lsn, if `frames` is empty.
 };
 
-// Returns the valid frames within `max_bytes` of `from_lsn`; the first may be larger. An error is an I/O
-// error.
+// Returns the valid frames within `max_bytes` of `from_lsn` and before any unreadable block; the first may be
+// larger. An error is an I/O error in the first frame.
 Result<FrameBatch> read_segment_frames(const SegmentFile& segment, Lsn from_lsn, std::size_t max_bytes);
+
+using FramePredicate = std::function<bool(const Frame& frame)>;
+
+// The same from the first of `copies` that has an intact frame at `from_lsn` which `is_in_history` accepts.
+// The frames end before the first that it refuses.
+std::vector<Frame> read_intact_frames(std::span<const SegmentFile> copies, Lsn from_lsn,
+                                      std::size_t max_bytes, const FramePredicate& is_in_history);
+
+// Verifies the header of the frame at `offset` of a file.
+Result<FrameExtent> read_frame_extent(env::File& file, std::uint64_t offset);
+Result<FrameExtent> read_first_frame_extent(env::FileSystem& file_system, const std::filesystem::path& path);
+
+// As File::read, but an unreadable block ends the result, and sets `read_error`.
+SharedBytes read_readable_prefix(env::File& file, std::uint64_t offset, std::size_t byte_count,
+                                 std::optional<Error>& read_error);
+
+// As File::read, but each byte of an unreadable block is 0xFF. After `max_bad_block_count` of them, so is
+// each later byte.
+SharedBytes read_around_bad_blocks(env::File& file, std::uint64_t offset, std::size_t byte_count,
+                                   std::size_t max_bad_block_count = SIZE_MAX);
 
 struct ScanResult {
   Lsn end_lsn;  // The end of the last visited frame.

@@ -1,11 +1,17 @@
 #include "store/record.h"
 
+#include <algorithm>
+
+#include "base/prefetch.h"
+#include "log/format/payload_table.h"
 #include "store/model/coding.h"
 
 namespace sitelog::store {
 namespace {
 
-constexpr std::uint8_t kRecordVersion = 1;
+// Releases before 0.4.0 also wrote it for records with payloads, each of which followed its change.
+constexpr std::uint8_t kVersionWithoutTable = 1;
+constexpr std::uint8_t kVersionWithTable = 2;
 constexpr std::uint8_t kSpaceMask = 0x0F;
 constexpr std::uint8_t kValueFlag = 0x10;
 constexpr std::uint8_t kPayloadFlag = 0x20;
@@ -18,7 +24,11 @@ char* write_string(char* output, std::string_view bytes) {
   return write_bytes(write_varint(output, bytes.size()), bytes);
 }
 
-bool decode_change(ByteReader& reader, Change& change) {
+bool has_payload(const Change& change) { return !change.payload.bytes.empty(); }
+
+// Sets `encoding` for a payload from `table`.
+bool decode_change(ByteReader& reader, std::optional<log::PayloadTable>& table, Change& change,
+                   log::PayloadEncoding& encoding) {
   const std::uint8_t tag = reader.read_byte();
   const unsigned flags = tag & ~kSpaceMask;
   if ((tag & kSpaceMask) >= kKeySpaceCount) return false;
@@ -30,8 +40,14 @@ bool decode_change(ByteReader& reader, Change& change) {
     if (change.value->size() > kMaxValueBytes) return false;
   }
   if ((flags & kPayloadFlag) != 0) {
-    change.payload.checksum = reader.read_fixed64();
-    change.payload.bytes = reader.read_bytes(reader.read_varint());
+    if (!table) {
+      change.payload.checksum = reader.read_fixed64();
+      change.payload.bytes = reader.read_bytes(reader.read_varint());
+    } else if (table->has_payload()) {
+      const log::RecordPayload payload = table->take_payload();
+      change.payload = {payload.bytes, payload.checksum};
+      encoding = payload.encoding;
+    }
     if (change.payload.bytes.empty() || change.payload.bytes.size() > kMaxPayloadBytes) return false;
   }
   return !reader.has_failed() && change.key.name.size() <= kMaxKeyBytes;
@@ -40,44 +56,72 @@ bool decode_change(ByteReader& reader, Change& change) {
 }  // namespace
 
 std::size_t compute_record_size(std::span<const Change> changes) {
-  std::size_t byte_count = sizeof(kRecordVersion);
+  std::size_t byte_count = sizeof(kVersionWithTable);
+  std::size_t payload_bytes = 0;
   for (const Change& change : changes) {
     byte_count += 1 + compute_string_size(change.key.name);
     if (change.value) byte_count += compute_string_size(*change.value);
-    if (!change.payload.bytes.empty()) {
-      byte_count += sizeof(change.payload.checksum) + compute_string_size(change.payload.bytes);
-    }
+    if (has_payload(change)) payload_bytes += change.payload.bytes.size() + log::PayloadTable::kEntryBytes;
   }
-  return byte_count;
+  return byte_count + (payload_bytes == 0 ? 0 : payload_bytes + log::PayloadTable::kCountBytes);
 }
 
 void encode_record(std::span<Change> changes, char* output) {
-  *output++ = kRecordVersion;
-  for (Change& change : changes) {
-    const std::size_t payload_size = change.payload.bytes.size();
+  char& version = *output++;
+  std::uint32_t payload_count = 0;
+  for (const Change& change : changes) {
     *output++ = static_cast<char>(static_cast<std::uint8_t>(change.key.space) |
-                                  (change.value ? kValueFlag : 0) | (payload_size != 0 ? kPayloadFlag : 0));
+                                  (change.value ? kValueFlag : 0) | (has_payload(change) ? kPayloadFlag : 0));
     output = write_string(output, change.key.name);
     if (change.value) output = write_string(output, *change.value);
-    if (payload_size != 0) {
-      output = write_string(write_fixed64(output, change.payload.checksum), change.payload.bytes);
-      change.payload.bytes = {output - payload_size, payload_size};
-    }
+    payload_count += has_payload(change) ? 1 : 0;
   }
+  version = payload_count == 0 ? kVersionWithoutTable : kVersionWithTable;
+  if (payload_count == 0) return;
+  for (Change& change : changes) {
+    if (!has_payload(change)) continue;
+    const char* const copy = std::exchange(output, write_bytes(output, change.payload.bytes));
+    change.payload.bytes = {copy, change.payload.bytes.size()};
+  }
+  for (const Change& change : changes) {
+    if (has_payload(change))
+      output = log::PayloadTable::write_entry(output, {change.payload.bytes, change.payload.checksum});
+  }
+  log::PayloadTable::write_count(output, payload_count);
+}
+
+log::FrameBuilder::RecordBuffer append_record(std::span<Change> changes, log::FrameBuilder& frame) {
+  const log::FrameBuilder::RecordBuffer record =
+      frame.allocate_record(compute_record_size(changes), std::ranges::any_of(changes, has_payload));
+  prefetch_for_appending(record.bytes.data(), record.bytes.size());
+  encode_record(changes, record.bytes.data());
+  return record;
 }
 
 Result<> decode_record(std::string_view record, std::vector<Change>& changes) {
   changes.clear();
-  ByteReader reader(record);
-  if (const std::uint8_t version = reader.read_byte(); version != kRecordVersion) {
-    return make_error("record has format version {}; expected {}", version, kRecordVersion);
+  const std::uint8_t version = ByteReader(record).read_byte();
+  if (version != kVersionWithoutTable && version != kVersionWithTable) {
+    return make_error(ErrorCode::kUnsupportedVersion, "record has format version {}; expected at most {}",
+                      version, kVersionWithTable);
   }
-  while (!reader.get_remainder().empty()) {
-    const std::size_t offset = record.size() - reader.get_remainder().size();
-    if (!decode_change(reader, changes.emplace_back())) {
+  std::optional<log::PayloadTable> table;
+  std::string_view content = record.substr(sizeof version);
+  if (version == kVersionWithTable) {
+    table = log::PayloadTable::parse(content);
+    if (!table) return make_error("record of {} bytes has a malformed payload table", record.size());
+    content = table->get_content();
+  }
+  for (ByteReader reader(content); !reader.get_remainder().empty();) {
+    const std::size_t offset = reader.get_remainder().data() - record.data();
+    auto encoding = log::PayloadEncoding::kPlain;
+    if (!decode_change(reader, table, changes.emplace_back(), encoding))
       return make_error("record of {} bytes has a malformed change at offset {}", record.size(), offset);
-    }
+    if (encoding != log::PayloadEncoding::kPlain)
+      return make_encoding_error(static_cast<std::uint8_t>(encoding));
   }
+  if (table && table->has_payload())
+    return make_error("record of {} bytes has a payload that no change uses", record.size());
   return {};
 }
 

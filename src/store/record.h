@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "log/frame.h"
 #include "store/model/change.h"
 
 namespace sitelog::store {
@@ -14,6 +15,9 @@ std::size_t compute_record_size(std::span<const Change> changes);
 
 // Writes compute_record_size(changes) bytes to `output`, and points each payload at its copy there.
 void encode_record(std::span<Change> changes, char* output);
+
+// The same into a new record of the open frame.
+log::FrameBuilder::RecordBuffer append_record(std::span<Change> changes, log::FrameBuilder& frame);
 
 // Replaces the contents of `changes` with views into `record`. Accepts arbitrary bytes.
 Result<> decode_record(std::string_view record, std::vector<Change>& changes);

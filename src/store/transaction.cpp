@@ -210,9 +210,7 @@ std::size_t Transaction::find_write(Key key, std::uint64_t hash) const {
     abort();
     return tl::unexpected(std::move(error));
   }
-  const log::FrameBuilder::RecordBuffer record = frame.allocate_record(compute_record_size(changes_));
-  prefetch_for_appending(record.bytes.data(), record.bytes.size());
-  encode_record(changes_, record.bytes.data());
+  const log::FrameBuilder::RecordBuffer record = append_record(changes_, frame);
 
   const Position position{*epoch, record.end_lsn};
   for (std::size_t index = 0; index < changes_.size(); ++index) {

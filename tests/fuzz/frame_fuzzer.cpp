@@ -3,6 +3,7 @@
 #include "frame_repair.h"
 #include "fuzz_target.h"
 #include "replication/frame_assembler.h"
+#include "store/record.h"
 
 namespace sitelog::fuzz {
 namespace {
@@ -22,7 +23,6 @@ std::vector<log::Frame> assemble_frames(const std::string& bytes, std::size_t pa
 
 // Returns the number of valid frames.
 std::size_t check_frames(const std::string& bytes) {
-  static log::FrameBuilder builder;
   const std::size_t part_bytes = 1 + compute_checksum(bytes) % 100;
   const std::vector<log::Frame> frames = assemble_frames(bytes, part_bytes);
   SITELOG_CHECK(frames.size() == assemble_frames(bytes, bytes.size()).size(), "part_bytes={}", part_bytes);
@@ -30,11 +30,12 @@ std::size_t check_frames(const std::string& bytes) {
   for (const log::Frame& frame : frames) {
     const log::FrameHeader header = frame.get_header();
     SITELOG_CHECK(header.lsn == frames.front().get_lsn() + rebuilt_bytes.size(), "lsn={}", header.lsn);
-    builder.start_frame(header.lsn, header.acked_lsns.size());
     for (const log::Record record : frame) {
-      SITELOG_CHECK(builder.append_record(record.bytes) == record.end_lsn, "end_lsn={}", record.end_lsn);
+      const auto cut = log::parse_first_frame(log::cut_frame(frame, record.end_lsn).get_bytes());
+      SITELOG_CHECK(cut && cut->get_end_lsn() == record.end_lsn && cut->get_header() == header, "end_lsn={}",
+                    record.end_lsn);
     }
-    rebuilt_bytes += builder.seal(header).get_bytes().get_view();
+    rebuilt_bytes += log::cut_frame(frame, frame.get_end_lsn()).get_bytes().get_view();
   }
   SITELOG_CHECK(bytes.starts_with(rebuilt_bytes), "the first {} bytes differ", rebuilt_bytes.size());
   return frames.size();
@@ -54,6 +55,9 @@ std::vector<std::string> make_seed_inputs() {
   builder.start_frame(Lsn{7}, 2);
   builder.append_record("first");
   builder.append_record("");
+  std::array changes{
+      store::Change{{store::KeySpace::kTransfer, "id"}, "value", store::make_payload("payload")}};
+  store::append_record(changes, builder);
   const log::Frame first = builder.seal({.epoch = Epoch{1}, .lsn = Lsn{7}, .acked_lsns = {Lsn{1}, Lsn{2}}});
   builder.start_frame(first.get_end_lsn(), 0);
   const log::Frame second = builder.seal({.epoch = Epoch{2}, .lsn = first.get_end_lsn()});

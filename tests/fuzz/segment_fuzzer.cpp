@@ -1,5 +1,5 @@
-// The input is a list of edits to the files of a valid log. Recovery must then yield a prefix of that log,
-// must report a loss that reaches back before the last write, and must leave a log that accepts appends.
+// The input is a list of edits to the files of a valid log. Opening it must change no byte, must yield a
+// prefix of that log and a maximum end that covers all of it, and a repair must restore it.
 #include "fuzz_target.h"
 #include "log/log.h"
 #include "support/simulated_file_system.h"
@@ -9,7 +9,7 @@ namespace {
 
 using test_support::SimulatedFileSystem;
 
-constexpr log::LogOptions kOptions{.segment_bytes = 16 * kKiB, .max_write_bytes = 8 * kKiB};
+constexpr log::LogOptions kOptions{.segment_bytes = 16 * kKiB, .max_write_bytes = 8 * kKiB, .salt = 1};
 constexpr const char* kDirectory = "/log";
 constexpr std::size_t kFrameCount = 24;
 
@@ -76,27 +76,29 @@ std::string read_log(const log::Log& log) {
 void run_input(std::string_view input) {
   static const OriginalLog original;
   SimulatedFileSystem disk = original.disk;
-  // docs/log-format.md lists the losses at the end of the log that a node cannot detect by itself.
-  bool is_last_segment_edited = false;
-  for (ByteReader reader(input); !reader.get_remainder().empty();) {
-    const std::size_t index = reader.read_byte() % original.segments.size();
-    is_last_segment_edited |= index == original.segments.size() - 1;
-    apply_edit(disk, original.segments[index].path, reader);
-  }
+  for (ByteReader reader(input); !reader.get_remainder().empty();)
+    apply_edit(disk, original.segments[reader.read_byte() % original.segments.size()].path, reader);
+  // A log without its last segment equals an older state of the disk. docs/log-format.md has that limit.
+  if (disk.has_file(original.segments.back().path) == false) return;
 
+  const std::uint64_t written_bytes = disk.get_written_byte_count();
   auto log = open_log(disk);
-  const std::uint64_t start_offset = log->get_start_lsn().get_offset();
-  std::string bytes = read_log(*log);
-  SITELOG_CHECK(original.bytes.substr(start_offset).starts_with(bytes), "end_lsn={}", log->get_end_lsn());
-  SITELOG_CHECK(log->get_end_lsn() == Lsn{original.bytes.size()} || is_last_segment_edited ||
-                    log->get_open_report().has_lost_data(),
-                "the loss after end_lsn={} is not reported", log->get_end_lsn());
+  SITELOG_CHECK(disk.get_written_byte_count() == written_bytes, "the open wrote to the disk");
+  std::string bytes = original.bytes.substr(log->get_start_lsn().get_offset());
+  SITELOG_CHECK(bytes.starts_with(read_log(*log)), "end_lsn={}", log->get_end_lsn());
+  SITELOG_CHECK(log->get_max_end_lsn() >= Lsn{original.bytes.size()}, "max_end_lsn={}",
+                log->get_max_end_lsn());
 
-  get_or_throw(log->acknowledge_data_loss());
+  while (log->get_end_lsn() < Lsn{original.bytes.size()}) {
+    const SharedBytes rest(original.bytes.substr(log->get_end_lsn().get_offset()));
+    log->append(get_or_throw(log::parse_first_frame(rest)));
+    get_or_throw(log->flush());
+  }
+  log->lower_max_end_lsn(log->get_end_lsn());
   bytes += append_frame(*log, 100);
   log.reset();
   log = open_log(disk);
-  SITELOG_CHECK(read_log(*log) == bytes && !log->get_open_report().has_lost_data(), "after the repair: {}",
+  SITELOG_CHECK(read_log(*log) == bytes && !log->has_faulty_range(), "after the repair: {}",
                 log->get_open_report().detail);
 }
 

@@ -64,6 +64,8 @@ struct Inode {
   Content durable;
   std::vector<Change> unsynced_changes;
   std::set<std::uint64_t> unreadable_offsets;  // Of blocks.
+  std::uint64_t misread_offset = 0;
+  unsigned misread_count = 0;
 
   void add_change(Change change) {
     std::erase_if(unreadable_offsets, [&](std::uint64_t offset) {
@@ -215,6 +217,10 @@ class SimulatedFileSystem::SimulatedFile final : public env::File {
     std::string bytes(std::min(byte_count, content.size - std::min(offset, content.size)), '\0');
     if (offset < content.data.size()) content.data.copy(bytes.data(), bytes.size(), offset);
     disk_->read_byte_count += bytes.size();
+    if (inode_->misread_count > 0 && inode_->misread_offset - offset < bytes.size()) {
+      --inode_->misread_count;
+      bytes[inode_->misread_offset - offset] ^= 1;
+    }
     return SharedBytes(std::move(bytes));
   }
 
@@ -251,6 +257,11 @@ class SimulatedFileSystem::SimulatedFile final : public env::File {
   Result<std::uint64_t> get_size() override {
     const std::lock_guard lock(disk_->mutex);
     return inode_->visible.size;
+  }
+
+  Result<std::uint64_t> get_written_size() override {
+    const std::lock_guard lock(disk_->mutex);
+    return inode_->visible.data.size();
   }
 
   void sync() override {
@@ -346,6 +357,22 @@ void SimulatedFileSystem::make_block_unreadable(const path& file_path, std::uint
   const std::lock_guard lock(disk_->mutex);
   disk_->visible_names.at(file_path.native())
       ->unreadable_offsets.insert(offset / env::kBlockBytes * env::kBlockBytes);
+}
+
+void SimulatedFileSystem::end_read_errors() {
+  const std::lock_guard lock(disk_->mutex);
+  for (const auto& [name, inode] : disk_->visible_names) {
+    inode->unreadable_offsets.clear();
+    inode->misread_count = 0;
+  }
+}
+
+void SimulatedFileSystem::schedule_misreads(const path& file_path, std::uint64_t offset,
+                                            unsigned read_count) {
+  const std::lock_guard lock(disk_->mutex);
+  Inode& inode = *disk_->visible_names.at(file_path.native());
+  inode.misread_offset = offset;
+  inode.misread_count = read_count;
 }
 
 void SimulatedFileSystem::flip_bit(const path& file_path, std::uint64_t offset, unsigned bit_index) {

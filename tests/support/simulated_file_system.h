@@ -46,6 +46,10 @@ class SimulatedFileSystem final : public env::FileSystem {
   void flip_bit(const std::filesystem::path& path, std::uint64_t offset, unsigned bit_index = 0);
   // Reads of the block that holds the byte at `offset` fail, until a write covers that block.
   void make_block_unreadable(const std::filesystem::path& path, std::uint64_t offset);
+  // The next `read_count` reads of the byte at `offset` return it with one bit inverted.
+  void schedule_misreads(const std::filesystem::path& path, std::uint64_t offset, unsigned read_count);
+  // Ends all misreads, and makes every block readable with its old content.
+  void end_read_errors();
 
   std::uint64_t get_operation_count() const;  // Modifying operations so far.
   std::uint64_t get_read_byte_count() const;

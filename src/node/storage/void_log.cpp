@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "log/bad_block_reader.h"
+#include "log/segment_file.h"
 
 namespace sitelog::node {
 namespace {
@@ -12,11 +12,9 @@ Result<std::string> read_segment(env::FileSystem& file_system, const log::Segmen
   const auto file = file_system.open_file(segment.path, env::OpenMode::kRead, env::Caching::kDirect);
   SITELOG_RETURN_IF_ERROR(file);
   const Lsn void_lsn = std::max(cut_lsn, segment.start_lsn);
-  const auto kept_bytes = log::BadBlockReader(file_system, segment.path.parent_path() / "owner")
-                              .read_bytes(**file, 0, void_lsn - segment.start_lsn);
-  SITELOG_RETURN_IF_ERROR(kept_bytes);
+  const SharedBytes kept_bytes = log::read_around_bad_blocks(**file, 0, void_lsn - segment.start_lsn);
   return (*file)->read(void_lsn - segment.start_lsn, segment.end_lsn - void_lsn).map([&](const auto& bytes) {
-    return std::string(kept_bytes->get_view()).append(bytes.get_view());
+    return std::string(kept_bytes.get_view()).append(bytes.get_view());
   });
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/result.h"
 #include "base/types.h"
 
 namespace sitelog::store {
@@ -40,6 +41,9 @@ struct Payload {
 
 // Computes the checksum. Call it on an I/O thread, so that the core thread only copies the bytes.
 Payload make_payload(std::string_view bytes);
+
+// For a payload in the log or the store whose encoding is not 0, which means plain.
+tl::unexpected<Error> make_encoding_error(std::uint64_t encoding);
 
 // Identifies a payload on every replica, whichever representation holds it.
 struct PayloadReference {

@@ -9,7 +9,7 @@
 #include "base/system.h"
 #include "base/text.h"
 #include "consensus/record/history.h"
-#include "log/segment_set.h"
+#include "log/segments/segment_set.h"
 #include "node/copy_service.h"
 #include "node/storage/directory_lock.h"
 #include "tools/backup/backup_repair.h"

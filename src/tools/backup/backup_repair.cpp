@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "log/segment_set.h"
+#include "log/segments/segment_set.h"
 #include "tools/backup/file_inspection.h"
 
 namespace sitelog::admin {

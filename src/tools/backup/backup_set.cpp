@@ -14,7 +14,9 @@
 namespace sitelog::admin {
 namespace {
 
-constexpr std::uint32_t kManifestFormatVersion = 1;
+constexpr std::uint32_t kManifestFormatVersion = 2;
+// Releases before 0.4.0 wrote it, and cannot read the frames of a later backup.
+constexpr std::uint32_t kLegacyManifestFormatVersion = 1;
 constexpr std::string_view kNamePrefix = "backup-";
 
 bool is_valid_position(const consensus::ClusterRecord& record, Position position) {
@@ -134,12 +136,18 @@ std::optional<std::int64_t> parse_backup_time_ms(const std::filesystem::path& pa
 }
 
 Result<Backup> load_backup(const std::filesystem::path& path) {
-  const auto content =
-      env::read_checksummed_file(env::get_posix_file_system(), path / "manifest", kManifestFormatVersion);
+  const auto read_manifest = [&](std::uint32_t format_version) {
+    return env::read_checksummed_file(env::get_posix_file_system(), path / "manifest", format_version);
+  };
+  auto content = read_manifest(kManifestFormatVersion);
+  if (!content && content.error().code == ErrorCode::kUnsupportedVersion) {
+    if (auto legacy_content = read_manifest(kLegacyManifestFormatVersion))
+      content = std::move(legacy_content);
+  }
   SITELOG_RETURN_IF_ERROR(content);
   Backup backup{path};
-  if (*content && backup.manifest.ParseFromString(**content)) return backup;
-  return make_error("it has no valid manifest");
+  if (!*content || !backup.manifest.ParseFromString(**content)) return make_error("it has no valid manifest");
+  return consensus::upgrade_record(*backup.manifest.mutable_record()).map([&] { return std::move(backup); });
 }
 
 BackupSet load_backups(const std::filesystem::path& directory) {

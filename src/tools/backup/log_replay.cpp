@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "log/segment_set.h"
+#include "log/segments/segment_set.h"
 #include "tools/backup/damaged_file_error.h"
 #include "tools/backup/file_inspection.h"
 
@@ -11,18 +11,8 @@ namespace {
 
 constexpr std::size_t kBatchBytes = 4 * kMiB;
 
-// The header keeps its size, so the remaining records keep their positions and payload addresses.
 log::Frame cut_frame(const log::Frame& frame, Position target) {
-  log::Frame result = frame;
-  if (frame.get_end_lsn() > target.lsn) {
-    const log::FrameHeader header = frame.get_header();
-    log::FrameBuilder builder;
-    builder.start_frame(header.lsn, header.acked_lsns.size());
-    for (const log::Record record : frame) {
-      if (record.end_lsn <= target.lsn) builder.append_record(record.bytes);
-    }
-    result = builder.seal(header);
-  }
+  log::Frame result = log::cut_frame(frame, target.lsn);
   const bool has_lost_all_records = result.get_record_count() == 0 && frame.get_record_count() != 0;
   if (Position{result.get_epoch(), result.get_end_lsn()} != target || has_lost_all_records)
     throw std::runtime_error(fmt::format("no transaction ends at position {}", format_position(target)));

@@ -1,8 +1,9 @@
 // `sitelog log dump`: inspects segment files without modifying them.
 #include <nlohmann/json.hpp>
 
+#include "log/scan/tail_diagnosis.h"
 #include "log/segment_file.h"
-#include "log/tail_diagnosis.h"
+#include "log/segments/log_directory.h"
 #include "tools/backup/backup_set.h"
 #include "tools/cli/commands.h"
 
@@ -49,6 +50,7 @@ Json describe_frame(const log::Frame& frame) {
   const log::FrameHeader header = frame.get_header();
   Json entry = {{"type", "frame"},
                 {"epoch", get_number(header.epoch)},
+                {"claim_id", fmt::format("{:016x}", header.claim_id)},
                 {"lsn", header.lsn.get_offset()},
                 {"end_lsn", frame.get_end_lsn().get_offset()},
                 {"unix_time_us", header.unix_time_us},
@@ -61,8 +63,20 @@ Json describe_frame(const log::Frame& frame) {
   return entry;
 }
 
+// Only the last segment of a node's log has no known end.
+log::TailDiagnosis diagnose_segment(const DumpOptions& options, const log::SegmentFile& segment, Lsn lsn) {
+  const log::LogDirectory directory(env::get_posix_file_system(), options.directory);
+  // A repair in progress has saved the end, and may have overwritten the evidence for it.
+  const std::optional<Lsn> end_lsn =
+      segment.end_lsn != Lsn::max() ? segment.end_lsn : get_or_throw(directory.load_max_end_lsn());
+  if (!end_lsn)
+    return log::diagnose_tail(segment, lsn, directory.load_salt(), log::LogOptions{}.segment_bytes);
+  return {.max_end_lsn = *end_lsn,
+          .condition = lsn < *end_lsn ? log::LogCondition::kDamaged : log::LogCondition::kClean};
+}
+
 // Returns false if the segment is damaged.
-bool dump_segment(const DumpOptions& options, const log::SegmentName& name, Lsn end_lsn, bool is_last,
+bool dump_segment(const DumpOptions& options, const log::SegmentName& name, Lsn end_lsn,
                   ReportPrinter& printer) {
   const std::string file_name = log::format_segment_name(name);
   const log::SegmentFile segment{
@@ -81,12 +95,7 @@ bool dump_segment(const DumpOptions& options, const log::SegmentName& name, Lsn 
         }
         return true;
       }));
-  log::Diagnosis diagnosis =
-      get_or_throw(log::diagnose_segment_end(segment, scan, log::LogOptions{}.max_write_bytes));
-  if (is_last && end_lsn != Lsn::max() && diagnosis.condition == log::LogCondition::kDamaged) {
-    diagnosis.detail = fmt::format("the log is damaged at lsn={} ({}): it was complete up to lsn={}",
-                                   scan.end_lsn, scan.failure, end_lsn);
-  }
+  const log::TailDiagnosis diagnosis = diagnose_segment(options, segment, scan.end_lsn);
   Json entry = {{"type", "segment"},
                 {"file", file_name},
                 {"start_lsn", name.start_lsn.get_offset()},
@@ -94,7 +103,7 @@ bool dump_segment(const DumpOptions& options, const log::SegmentName& name, Lsn 
                 {"frame_count", frame_count},
                 {"record_count", record_count},
                 {"condition", log::format_log_condition(diagnosis.condition)}};
-  if (!diagnosis.detail.empty()) entry["detail"] = diagnosis.detail;
+  if (diagnosis.condition != log::LogCondition::kClean) entry["detail"] = log::describe_tail(scan, diagnosis);
   printer.print_entry(entry);
   return diagnosis.condition != log::LogCondition::kDamaged;
 }
@@ -140,8 +149,9 @@ void dump_log(DumpOptions options) {
   for (std::size_t index = 0; index < names.size() && names[index].start_lsn < Lsn{options.to_offset};
        ++index) {
     const bool is_last = index + 1 == names.size();
-    const Lsn end_lsn = names[index].end_lsn.value_or(is_last ? log_end_lsn : names[index + 1].start_lsn);
-    if (end_lsn > Lsn{options.from_offset} && !dump_segment(options, names[index], end_lsn, is_last, printer))
+    const Lsn end_lsn = std::min(names[index].end_lsn.value_or(Lsn::max()),
+                                 is_last ? log_end_lsn : names[index + 1].start_lsn);
+    if (end_lsn > Lsn{options.from_offset} && !dump_segment(options, names[index], end_lsn, printer))
       ++damaged_count;
   }
   if (backup) damaged_count += dump_missing_segments(options, *backup, printer);

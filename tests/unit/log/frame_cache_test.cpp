@@ -1,4 +1,4 @@
-#include "log/frame_cache.h"
+#include "log/reader/frame_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -7,6 +7,7 @@
 
 #include <random>
 
+#include "base/encoding.h"
 #include "log/log.h"
 #include "support/simulated_file_system.h"
 
@@ -17,8 +18,11 @@ using test_support::SimulatedFileSystem;
 using ::testing::HasSubstr;
 
 inline constexpr std::size_t kMinFrameBytes = kFramePrefixBytes + kRecordPrefixBytes;
-inline constexpr LogOptions kSmallOptions{
-    .segment_bytes = 32 * kKiB, .max_write_bytes = 8 * kKiB, .cache_bytes = 0, .max_open_segment_count = 4};
+inline constexpr LogOptions kSmallOptions{.segment_bytes = 32 * kKiB,
+                                          .max_write_bytes = 8 * kKiB,
+                                          .cache_bytes = 0,
+                                          .max_open_segment_count = 4,
+                                          .salt = 77};
 
 inline Frame make_frame_with_record(Lsn lsn, std::string_view record, Epoch epoch = Epoch{1}) {
   FrameBuilder builder(/*buffer_bytes=*/0);
@@ -49,6 +53,25 @@ inline std::string read_whole_log(const Log& log) {
   return bytes;
 }
 
+inline bool accept_any_frame(const Frame& /*frame*/) { return true; }
+
+// Appends the intact frames that follow the end on the log's own disk, as a node does.
+inline void append_local_frames(Log& log, const FramePredicate& is_in_history = accept_any_frame) {
+  for (std::vector<Frame> frames; !(frames = log.verify_faulty_range(10 * kKiB, is_in_history)).empty();) {
+    for (const Frame& frame : frames) log.append(frame);
+  }
+}
+
+// Returns `frame`, which has no payload table, as a release before 0.4.0 encoded it. The 8 bytes of its claim
+// id become an acknowledged LSN.
+inline Frame make_legacy_frame(const Frame& frame) {
+  std::string bytes(frame.get_bytes().get_view());
+  bytes[2] = 1;
+  ++bytes[3];
+  bytes.replace(52, 4, view_bytes(static_cast<std::uint32_t>(compute_checksum(bytes.substr(0, 52)))));
+  return get_or_throw(parse_first_frame(SharedBytes(std::move(bytes))));
+}
+
 template <class Value>
 std::string get_error_message(const Result<Value>& result) {
   return result ? "no error" : result.error().message;
@@ -61,6 +84,10 @@ class LogFixture : public ::testing::Test {
     // ThreadSanitizer cannot see spdlog's own synchronization if two threads race to initialize it.
     spdlog::default_logger();
     reopen_log();
+  }
+
+  static std::filesystem::path get_path(std::uint64_t start_offset = 0) {
+    return "log/" + format_segment_name({Lsn{start_offset}});
   }
 
   const OpenReport& reopen_log(Lsn scan_from_lsn = {}) {
@@ -93,6 +120,29 @@ class LogFixture : public ::testing::Test {
   std::shared_ptr<env::File> open_file(const std::filesystem::path& path,
                                        env::OpenMode mode = env::OpenMode::kReadWrite) {
     return get_or_throw(file_system_.open_file(path, mode, env::Caching::kBuffered));
+  }
+
+  void zero_range(std::uint64_t offset, std::size_t byte_count, std::uint64_t segment_offset = 0) {
+    const auto file = open_file(get_path(segment_offset));
+    get_or_throw(file->write(offset, std::string(byte_count, '\0')));
+    file->sync();
+  }
+
+  // Returns the frame that was appended at `lsn`, as a peer would.
+  Frame get_appended_frame(Lsn lsn) const {
+    return get_or_throw(parse_first_frame(SharedBytes(appended_bytes_.substr(lsn.get_offset()))));
+  }
+
+  // Repairs the faulty range, and returns how many frames a peer had to send.
+  unsigned repair_faulty_range() {
+    unsigned fetched_count = 0;
+    for (append_local_frames(*log_); log_->get_end_lsn() < Lsn{appended_bytes_.size()}; ++fetched_count) {
+      log_->append(get_appended_frame(log_->get_end_lsn()));
+      get_or_throw(log_->flush());
+      append_local_frames(*log_);
+    }
+    get_or_throw(log_->flush());
+    return fetched_count;
   }
 
   SimulatedFileSystem file_system_;

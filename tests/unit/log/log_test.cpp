@@ -66,6 +66,7 @@ TEST_F(LogTest, PrewritesZerosOnlyWhileWritesAreSmall) {
 TEST_F(LogTest, PrewritesNothingUnlessTheFlushPermitsIt) {
   options_ = {.segment_bytes = 16 * kMiB};
   reopen_log();
+  ASSERT_TRUE(log_->flush(/*may_prewrite=*/false));
   const std::uint64_t byte_count = file_system_.get_written_byte_count();
   FrameBuilder builder;
   builder.start_frame(Lsn{}, 0);
@@ -245,6 +246,7 @@ TEST_F(LogTest, ManySegmentsNeedFewDescriptorsAndLittleReadingAtOpen) {
 TEST_F(LogTest, BacklogFillsASmallSegmentWithOneWrite) {
   options_.max_write_bytes = 2 * options_.segment_bytes;
   reopen_log();
+  get_or_throw(log_->flush());
   for (int index = 0; index < 320; ++index) append_frame(1000);
   std::size_t write_count = 0;
   const std::function<void()> count_write = [&] {

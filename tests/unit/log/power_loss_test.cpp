@@ -34,7 +34,7 @@ class Schedule {
     file_system_.set_disk_full(false);
   }
 
-  // A flipped bit in a frame that a later write followed must be reported.
+  // A flipped bit in any flushed frame must be reported, with the exact end.
   void check_flipped_bit_is_damage() {
     open_and_check();
     if (::testing::Test::HasFailure()) return;
@@ -42,18 +42,17 @@ class Schedule {
     append_frame();
     get_or_throw(log_->flush());
     const Lsn damaged_lsn = lsn + draw_below(log_->get_end_lsn() - lsn);
-    append_frame();
-    get_or_throw(log_->flush());
+    const Lsn flushed_lsn = log_->get_flushed_lsn();
     const Lsn expected_end_lsn = get_or_throw(log_->find_frame(damaged_lsn)).get_lsn();
     const std::vector<SegmentInfo> segments = log_->list_segments();
     const SegmentInfo& segment = *std::ranges::upper_bound(segments, damaged_lsn, {}, &SegmentInfo::end_lsn);
     file_system_.flip_bit(segment.path, damaged_lsn - segment.start_lsn, draw_below(8));
     log_.reset();
     file_system_.lose_power();
-    const OpenReport report =
-        get_or_throw(Log::open(file_system_, "log", options_, scan_from_lsn_))->get_open_report();
-    EXPECT_EQ(report.condition, LogCondition::kDamaged);
-    EXPECT_EQ(report.end_position.lsn, expected_end_lsn);
+    log_ = get_or_throw(Log::open(file_system_, "log", options_, scan_from_lsn_));
+    EXPECT_EQ(log_->get_open_report().condition, LogCondition::kDamaged);
+    EXPECT_EQ(log_->get_end_lsn(), expected_end_lsn);
+    EXPECT_EQ(log_->get_max_end_lsn(), flushed_lsn);
   }
 
   unsigned get_crash_count() const { return crash_count_; }
@@ -67,10 +66,14 @@ class Schedule {
     const OpenReport& report = log_->get_open_report();
     const Lsn end_lsn = log_->get_end_lsn();
     torn_count_ += report.condition == LogCondition::kTornTail ? 1 : 0;
-    ASSERT_FALSE(report.has_lost_data()) << report.detail;
+    // A write into space without the pattern can tear like damage, but only within its own range.
+    ASSERT_LE(log_->get_max_end_lsn(), Lsn{model_.size()} + 2 * env::kBlockBytes + options_.prewrite_bytes)
+        << report.detail;
     ASSERT_GE(end_lsn, durable_lsn_) << "flushed frames were lost";
     ASSERT_LE(end_lsn.get_offset(), model_.size()) << "discarded frames reappeared";
     ASSERT_LE(log_->get_start_lsn(), scan_from_lsn_);
+    get_or_throw(log_->truncate(end_lsn));  // As a history does that ends there.
+    get_or_throw(log_->flush());
     discard_model_from(end_lsn);
     durable_lsn_ = end_lsn;
     ASSERT_TRUE(read_whole_log(*log_) == model_.substr(log_->get_start_lsn().get_offset()));
@@ -106,7 +109,7 @@ class Schedule {
 
   // Sizes repeat, so that a stale frame would often fit after a new one.
   void append_frame() {
-    constexpr std::array<std::size_t, 7> kSizes = {64, 512, 512, 1000, 4064, 4096, 20'000};
+    constexpr std::array<std::size_t, 7> kSizes = {kMinFrameBytes, 512, 512, 1000, 4064, 4096, 20'000};
     const std::size_t size =
         draw_below(4) == 0 ? kMinFrameBytes + draw_below(3000) : kSizes.at(draw_below(kSizes.size()));
     const Lsn lsn = log_->get_end_lsn();

@@ -3,8 +3,12 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include "store/model/stored_format.h"
+
 namespace sitelog::store {
 namespace {
+
+using namespace std::string_view_literals;
 
 std::string encode_changes(std::vector<Change> changes) {
   std::string record(compute_record_size(changes), '\0');
@@ -15,7 +19,33 @@ std::string encode_changes(std::vector<Change> changes) {
 TEST(RecordTest, MatchesTheDocumentedLayout) {
   const std::string record = encode_changes({{{KeySpace::kTransfer, "id"}, "v", {"pay", 0x0807060504030201}},
                                              {{KeySpace::kKeyValue, "k"}, std::nullopt, {}}});
-  EXPECT_EQ(record, "\x01\x32\x02id\x01v\x01\x02\x03\x04\x05\x06\x07\x08\x03pay\x03\x01k");
+  EXPECT_EQ(record,
+            "\x02\x32\x02id\x01v\x03\x01kpay\x01\x02\x03\x04\x05\x06\x07\x08\x03\0\0\0\0\x01\0\0\0"sv);
+  EXPECT_EQ(encode_changes({{{KeySpace::kKeyValue, "k"}, std::nullopt, {}}}), "\x01\x03\x01k");
+}
+
+TEST(RecordTest, DecodesThePayloadsOfEarlierReleases) {
+  std::vector<Change> changes;
+  ASSERT_TRUE(decode_record("\x01\x32\x02id\x01v\x01\x02\x03\x04\x05\x06\x07\x08\x03pay\x03\x01k", changes));
+  ASSERT_EQ(changes.size(), 2);
+  EXPECT_EQ(changes[0].payload.bytes, "pay");
+  EXPECT_EQ(changes[0].payload.checksum, 0x0807060504030201);
+  EXPECT_EQ(changes[1].key.name, "k");
+}
+
+TEST(RecordTest, RefusesAnUnknownPayloadEncodingInTheLogAndInTheStore) {
+  std::string record = encode_changes({{{KeySpace::kTransfer, "id"}, "v", make_payload("pay")}});
+  record[record.size() - 5] = 7;
+  std::vector<Change> changes;
+  std::string buffer;
+  const Version version{"v", {Epoch{1}, Lsn{100}}, {Lsn{50}, /*size=*/(7 << 24) + 3, /*checksum=*/1}};
+  for (const Result<>& result :
+       {decode_record(record, changes),
+        decode_version(encode_version(version, buffer)).map([](const Version&) {})}) {
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::kUnsupportedVersion);
+    EXPECT_NE(result.error().message.find("unknown encoding 7"), std::string::npos);
+  }
 }
 
 TEST(RecordTest, DecodesWhatItEncodes) {
@@ -43,7 +73,7 @@ TEST(RecordTest, RejectsTruncatedChangesUnknownTagsAndOtherVersions) {
   for (std::size_t size = 2; size < record.size(); ++size) {
     EXPECT_FALSE(decode_record(record.substr(0, size), changes)) << "size=" << size;
   }
-  for (const char* malformed : {"", "\x02", "\x01\x04\x01k", "\x01\x43\x01k", "\x01\x23\x01k",
+  for (const char* malformed : {"", "\x02", "\x03", "\x01\x04\x01k", "\x01\x43\x01k", "\x01\x23\x01k",
                                 "\x01\x03\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\x01"}) {
     EXPECT_FALSE(decode_record(malformed, changes));
   }

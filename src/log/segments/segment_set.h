@@ -5,9 +5,8 @@
 #include <map>
 #include <mutex>
 
-#include "log/bad_block_reader.h"
-#include "log/log_types.h"
 #include "log/segment_file.h"
+#include "log/segments/log_directory.h"
 
 namespace sitelog::log {
 
@@ -17,17 +16,15 @@ struct SegmentRange {
 };
 
 // The segment files of one log: their ranges, a bounded set of open descriptors, and their removal.
-// Thread-safe, except that the caller serializes add_segment and make_last_segment.
+// Thread-safe, except that the caller serializes add_segment, insert_segment and make_last_segment.
 class SegmentSet {
  public:
   SegmentSet(env::FileSystem& file_system, std::filesystem::path directory,
-             const std::vector<SegmentName>& names, std::size_t max_open_count,
-             std::filesystem::path probe_path = {}, const LossApproval* loss_approval = nullptr);
-
-  const BadBlockReader& get_bad_block_reader() const { return bad_block_reader_; }
+             const std::vector<SegmentName>& names, std::size_t max_open_count);
 
   // The start of the contiguous run of segments that ends with the last one.
   Lsn get_start_lsn() const { return start_lsn_; }
+  Lsn get_last_start_lsn() const;
   // The last segment ends at `flushed_lsn`. It is omitted if it is empty, unless the log before it was
   // trimmed, so that only its name says where the log ends.
   std::vector<SegmentRange> list_ranges(Lsn flushed_lsn) const;
@@ -36,19 +33,26 @@ class SegmentSet {
   std::filesystem::path get_path(const SegmentName& name) const {
     return directory_ / format_segment_name(name);
   }
+  std::filesystem::path find_path(Lsn lsn);  // A segment must hold `lsn`.
   // Opens the segment that holds `lsn`.
   Result<SegmentFile> open_segment(Lsn lsn);
   // Drops the cached descriptor of the segment that starts at `start_lsn`, if there is one.
   void close_segment(Lsn start_lsn);
-  // Opens a segment for writing. Recreates its file if something else removed it.
-  Result<std::shared_ptr<env::File>> open_for_repair(Lsn start_lsn);
+  // Opens the segment that holds `lsn` for writing. Recreates its file if something else removed it.
+  Result<SegmentFile> open_for_repair(Lsn lsn);
+
+  void set_side_files(std::vector<SideFile> files);
+  void add_side_file(SideFile file);
+  // Opens the segment that holds `lsn`, and the side files that may. Skips a file that does not open.
+  std::vector<SegmentFile> open_copies(Lsn lsn);
 
   // Renames the file at `path` to be the last segment. Does not sync the directory.
   Result<> add_segment(const std::filesystem::path& path, Lsn start_lsn);
+  // Durably renames the file at `path` to be the segment that starts at `start_lsn`. It replaces the rest of
+  // the segment that held that LSN.
+  Result<> insert_segment(const std::filesystem::path& path, Lsn start_lsn);
   // See Log::add_missing_segment.
   bool fill_gap(Lsn start_lsn, Lsn end_lsn);
-  // Keeps the log from `lsn` on, which the caller is about to cut off, in files that no scan reads.
-  Result<> quarantine_segments(Lsn lsn);
   // Durably removes the segments that start after `lsn`, and opens the last one for writing.
   Result<SegmentFile> make_last_segment(Lsn lsn);
   // Durably removes a segment that is not the last. Returns false, and does nothing, while pinned.
@@ -61,8 +65,6 @@ class SegmentSet {
     std::shared_ptr<env::File> file;  // Null unless open for reading.
   };
   using EntryMap = std::map<Lsn, Entry>;  // By start LSN.
-
-  Result<> replace_by_copy(const std::filesystem::path& path, const std::filesystem::path& kept_path);
 
   // These require mutex_.
   void update_start_lsn();
@@ -79,15 +81,15 @@ class SegmentSet {
   env::FileSystem& file_system_;
   const std::filesystem::path directory_;
   const std::size_t max_open_count_;
-  const BadBlockReader bad_block_reader_;
 
   // Locked in this order. Only mutex_ is taken by a flush, and it is never held during I/O.
   std::mutex removal_mutex_;  // Serializes renames, removals and pinning.
   std::mutex name_mutex_;     // Keeps a file's name stable while it is opened.
-  mutable std::mutex mutex_;  // Guards entries_ and open_order_.
+  mutable std::mutex mutex_;  // Guards entries_, open_order_ and side_files_.
 
   EntryMap entries_;
   std::deque<Lsn> open_order_;
+  std::vector<SideFile> side_files_;
   std::weak_ptr<const void> pin_;
   std::atomic<Lsn> start_lsn_;
 };

@@ -1,4 +1,4 @@
-#include "log/spare_segments.h"
+#include "log/segments/spare_segments.h"
 
 #include <utility>
 

@@ -1,16 +1,14 @@
-#include "log/segment_set.h"
+#include "log/segments/segment_set.h"
 
 #include <utility>
+
+#include "base/check.h"
 
 namespace sitelog::log {
 
 SegmentSet::SegmentSet(env::FileSystem& file_system, std::filesystem::path directory,
-                       const std::vector<SegmentName>& names, std::size_t max_open_count,
-                       std::filesystem::path probe_path, const LossApproval* loss_approval)
-    : file_system_(file_system),
-      directory_(std::move(directory)),
-      max_open_count_(max_open_count),
-      bad_block_reader_(file_system, std::move(probe_path), loss_approval) {
+                       const std::vector<SegmentName>& names, std::size_t max_open_count)
+    : file_system_(file_system), directory_(std::move(directory)), max_open_count_(max_open_count) {
   for (const SegmentName& name : names)
     entries_.emplace_hint(entries_.end(), name.start_lsn, Entry{name.end_lsn});
   if (!entries_.empty()) update_start_lsn();
@@ -20,6 +18,18 @@ void SegmentSet::update_start_lsn() {
   auto first = std::prev(entries_.end());
   while (first != entries_.begin() && get_end_lsn(std::prev(first)) == first->first) --first;
   start_lsn_ = first->first;
+}
+
+Lsn SegmentSet::get_last_start_lsn() const {
+  const std::lock_guard lock(mutex_);
+  return entries_.rbegin()->first;
+}
+
+std::filesystem::path SegmentSet::find_path(Lsn lsn) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = find_entry(lsn);
+  SITELOG_CHECK(entry.has_value(), "{}", entry.error().message);
+  return get_path(get_name(*entry));
 }
 
 std::vector<SegmentRange> SegmentSet::list_ranges(Lsn flushed_lsn) const {
@@ -42,20 +52,49 @@ std::optional<SegmentRange> SegmentSet::find_range_from(Lsn lsn, Lsn flushed_lsn
   return SegmentRange{get_name(entry), std::min(get_end_lsn(entry), flushed_lsn)};
 }
 
-Result<std::shared_ptr<env::File>> SegmentSet::open_for_repair(Lsn start_lsn) {
+Result<SegmentFile> SegmentSet::open_for_repair(Lsn lsn) {
   const std::lock_guard name_lock(name_mutex_);
   std::unique_lock lock(mutex_);
-  const auto entry = find_entry(start_lsn);
+  const auto entry = find_entry(lsn);
   SITELOG_RETURN_IF_ERROR(entry);
   const std::filesystem::path path = get_path(get_name(*entry));
   const std::shared_ptr<env::File> old_file = std::exchange((*entry)->second.file, nullptr);
+  const Lsn start_lsn = (*entry)->first;
+  const Lsn end_lsn = get_end_lsn(*entry);
   lock.unlock();
   const auto exists = file_system_.has_file(path);
   SITELOG_RETURN_IF_ERROR(exists);
-  auto file = file_system_.open_file(path, *exists ? env::OpenMode::kReadWrite : env::OpenMode::kCreate,
-                                     env::Caching::kDirect);
-  if (file && !*exists) SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
-  return file;
+  const auto file = file_system_.open_file(path, *exists ? env::OpenMode::kReadWrite : env::OpenMode::kCreate,
+                                           env::Caching::kDirect);
+  SITELOG_RETURN_IF_ERROR(file);
+  if (!*exists) SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  return SegmentFile{*file, start_lsn, end_lsn};
+}
+
+void SegmentSet::set_side_files(std::vector<SideFile> files) {
+  const std::lock_guard lock(mutex_);
+  side_files_ = std::move(files);
+}
+
+void SegmentSet::add_side_file(SideFile file) {
+  const std::lock_guard lock(mutex_);
+  side_files_.push_back(std::move(file));
+}
+
+// The segment comes first: a repair adds its old file to the side files before it replaces it.
+std::vector<SegmentFile> SegmentSet::open_copies(Lsn lsn) {
+  std::vector<SegmentFile> copies;
+  if (const auto segment = open_segment(lsn)) copies.push_back(*segment);
+  std::unique_lock lock(mutex_);
+  const std::vector<SideFile> side_files = side_files_;
+  lock.unlock();
+  for (const SideFile& side_file : side_files) {
+    const auto status = file_system_.get_file_status(side_file.path);
+    if (!status || lsn < side_file.start_lsn || lsn >= side_file.start_lsn + status->byte_count) continue;
+    if (const auto file = file_system_.open_file(side_file.path, env::OpenMode::kRead, env::Caching::kDirect))
+      copies.push_back({*file, side_file.start_lsn, Lsn::max()});
+  }
+  return copies;
 }
 
 // Readers use direct I/O too: readahead that races with a direct write can leave a stale cached page.
@@ -101,6 +140,21 @@ Result<> SegmentSet::add_segment(const std::filesystem::path& path, Lsn start_ls
   return {};
 }
 
+Result<> SegmentSet::insert_segment(const std::filesystem::path& path, Lsn start_lsn) {
+  const std::lock_guard removal_lock(removal_mutex_);
+  const std::lock_guard name_lock(name_mutex_);
+  std::unique_lock lock(mutex_);
+  const auto entry = entries_.find(start_lsn);
+  const SegmentName name = entry == entries_.end() ? SegmentName{start_lsn} : get_name(entry);
+  lock.unlock();
+  SITELOG_RETURN_IF_ERROR(file_system_.rename_file(path, get_path(name)));
+  lock.lock();
+  if (entries_.empty()) start_lsn_ = start_lsn;
+  const std::shared_ptr<env::File> old_file = std::exchange(entries_[start_lsn].file, nullptr);
+  lock.unlock();
+  return file_system_.sync_directory(directory_);
+}
+
 bool SegmentSet::fill_gap(Lsn start_lsn, Lsn end_lsn) {
   const std::lock_guard lock(mutex_);
   const auto next = entries_.find(end_lsn);
@@ -109,39 +163,6 @@ bool SegmentSet::fill_gap(Lsn start_lsn, Lsn end_lsn) {
   entries_.emplace(start_lsn, Entry{end_lsn});
   update_start_lsn();
   return true;
-}
-
-Result<> SegmentSet::quarantine_segments(Lsn lsn) {
-  for (const SegmentRange& segment : list_ranges(Lsn::max())) {
-    if (segment.end_lsn <= lsn) continue;
-    const std::filesystem::path path = get_path(segment.name);
-    const std::filesystem::path kept_path = fmt::format("{}.damaged-at-{}", path.native(), lsn);
-    if (segment.name.start_lsn > lsn) {
-      SITELOG_RETURN_IF_ERROR(file_system_.rename_file(path, kept_path));
-      continue;
-    }
-    SITELOG_RETURN_IF_ERROR(replace_by_copy(path, kept_path));
-    close_segment(segment.name.start_lsn);
-  }
-  return file_system_.sync_directory(directory_);
-}
-
-// The original is the one that is kept, because its unreadable blocks may become readable again.
-Result<> SegmentSet::replace_by_copy(const std::filesystem::path& path,
-                                     const std::filesystem::path& kept_path) {
-  const auto bytes = bad_block_reader_.read_whole_file(path);
-  SITELOG_RETURN_IF_ERROR(bytes);
-  const std::filesystem::path copy_path = directory_ / "quarantine-copy";
-  const auto copy = file_system_.open_file(copy_path, env::OpenMode::kCreate, env::Caching::kBuffered);
-  SITELOG_RETURN_IF_ERROR(copy);
-  SITELOG_RETURN_IF_ERROR((*copy)->write(0, bytes->get_view()));
-  (*copy)->sync();
-  if (Result<> removed = file_system_.remove_file(kept_path);
-      !removed && removed.error().code != ErrorCode::kNotFound)
-    return removed;
-  SITELOG_RETURN_IF_ERROR(file_system_.link_file(path, kept_path));
-  SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
-  return file_system_.rename_file(copy_path, path);
 }
 
 // Removes the newest first, with a sync after each, so that a crash leaves a prefix of the log.
@@ -172,7 +193,8 @@ Result<bool> SegmentSet::remove_segment(Lsn start_lsn) {
     const std::lock_guard lock(mutex_);
     const auto entry = entries_.find(start_lsn);
     if (entry == entries_.end() || std::next(entry) == entries_.end()) return true;
-    if (entry != entries_.begin() && !std::prev(entry)->second.named_end_lsn) {
+    if (entry != entries_.begin() &&
+        std::prev(entry)->second.named_end_lsn.value_or(Lsn::max()) > start_lsn) {
       predecessor_name = {std::prev(entry)->first, start_lsn};
     }
   }
@@ -192,7 +214,8 @@ std::shared_ptr<const void> SegmentSet::pin_segments() {
 
 Lsn SegmentSet::get_end_lsn(EntryMap::const_iterator entry) const {
   const auto next = std::next(entry);
-  return next == entries_.end() ? Lsn::max() : entry->second.named_end_lsn.value_or(next->first);
+  if (next == entries_.end()) return Lsn::max();
+  return std::min(entry->second.named_end_lsn.value_or(next->first), next->first);
 }
 
 Result<SegmentSet::EntryMap::iterator> SegmentSet::find_entry(Lsn lsn) {

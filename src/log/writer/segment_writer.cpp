@@ -1,11 +1,12 @@
-#include "log/segment_writer.h"
+#include "log/writer/segment_writer.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "base/encoding.h"
 #include "env/buffer_pool.h"
-#include "log/write_marker.h"
+#include "log/segments/segment_repair.h"
 
 namespace sitelog::log {
 namespace {
@@ -27,16 +28,17 @@ SegmentWriter::SegmentWriter(SegmentSet& segments, SpareSegments& spares, const 
       buffer_(env::allocate_aligned(options.max_write_bytes + 2 * env::kBlockBytes +
                                     get_max_prewrite_bytes(options))) {}
 
-Result<std::optional<Lsn>> SegmentWriter::reset_end(Lsn end_lsn, bool may_skip_block) {
+Result<std::optional<Lsn>> SegmentWriter::reset_end(Lsn end_lsn, Salt salt) {
   auto segment = segments_.make_last_segment(end_lsn);
   SITELOG_RETURN_IF_ERROR(segment);
   const std::size_t partial_bytes = (end_lsn - segment->start_lsn) % env::kBlockBytes;
   Result<SharedBytes> partial_block = SharedBytes{};
   if (partial_bytes != 0)
-    partial_block = segment->file->read(end_lsn - segment->start_lsn - partial_bytes, partial_bytes);
+    partial_block =
+        read_for_rewrite(*segment->file, end_lsn - segment->start_lsn - partial_bytes, partial_bytes);
   std::optional<Lsn> damaged_segment_lsn;
   // The error may end, and the block may hold the only copy of confirmed frames.
-  if (!partial_block && may_skip_block) {
+  if (!partial_block) {
     spdlog::warn("starting a log segment at lsn={}: {}", end_lsn, partial_block.error().message);
     damaged_segment_lsn = segment->start_lsn;
     segment->file->sync();
@@ -46,44 +48,76 @@ Result<std::optional<Lsn>> SegmentWriter::reset_end(Lsn end_lsn, bool may_skip_b
     SITELOG_RETURN_IF_ERROR(segment);
     partial_block = SharedBytes{};
   }
-  SITELOG_RETURN_IF_ERROR(partial_block);
-  SITELOG_RETURN_IF_ERROR(segment->file->truncate(end_lsn - segment->start_lsn));
-  segment->file->sync();
 
+  salt_ = salt;
   segment_ = *segment;
   synced_lsn_ = end_lsn;
   written_offset_ = 0;
-  has_incomplete_write_ = false;
+  has_incomplete_write_ = is_allocated_ = false;
   std::ranges::copy(partial_block->get_view(), buffer_.get());
-  // The log is correct without preallocation and a marker, so a full disk does not prevent recovery.
-  const auto result = segment_.file->allocate(options_.segment_bytes).and_then([&] {
-    return write_range({}, end_lsn, end_lsn);
-  });
-  if (!result) spdlog::warn("cannot preallocate the last log segment: {}", result.error().message);
-  return damaged_segment_lsn;
+  SITELOG_RETURN_IF_ERROR(erase_rest());
+  // A full disk prevents no truncation. The next write of frames tries again.
+  if (const Result<> allocated = allocate_segment(); !allocated)
+    spdlog::warn("cannot preallocate the last log segment: {}", allocated.error().message);
+  return write_range({}, end_lsn, end_lsn).map([&] { return damaged_segment_lsn; });
+}
+
+// Cutting the file first would remove all evidence of its end, and a crash would then leave no bound. So a
+// marker comes first. It changes one sector, and so cannot tear.
+Result<> SegmentWriter::erase_rest() {
+  const std::uint64_t end_offset = synced_lsn_ - segment_.start_lsn;
+  const std::uint64_t marker_end_offset = align_up(end_offset + WriteMarker::kBytes, env::kBlockBytes);
+  const Result<std::uint64_t> written_bytes = segment_.file->get_written_size();
+  SITELOG_RETURN_IF_ERROR(written_bytes);
+  if (*written_bytes <= end_offset) return {};
+
+  const std::uint64_t block_offset = marker_end_offset - env::kBlockBytes;
+  const std::shared_ptr<char> block = env::allocate_aligned(env::kBlockBytes);
+  std::fill_n(block.get(), env::kBlockBytes, 0);
+  if (const auto old_bytes = segment_.file->read(block_offset, env::kBlockBytes))
+    std::ranges::copy(old_bytes->get_view(), block.get());
+  if (block_offset < end_offset) std::copy_n(buffer_.get(), end_offset - block_offset, block.get());
+  const WriteMarker marker{.flushed_lsn = synced_lsn_, .end_lsn = synced_lsn_, .is_truncation = true};
+  marker.store(block.get() + env::kBlockBytes - WriteMarker::kBytes,
+               segment_.start_lsn + (marker_end_offset - WriteMarker::kBytes), salt_);
+  SITELOG_RETURN_IF_ERROR(segment_.file->write(block_offset, {block.get(), env::kBlockBytes}));
+  segment_.file->sync();
+  SITELOG_RETURN_IF_ERROR(segment_.file->truncate(marker_end_offset));
+  segment_.file->sync();
+  return {};
+}
+
+// The size is durable before any write, so that a torn write leaves unwritten space and not a short file.
+Result<> SegmentWriter::allocate_segment() {
+  if (is_allocated_) return {};
+  SITELOG_RETURN_IF_ERROR(segment_.file->allocate(align_up(options_.segment_bytes, env::kBlockBytes)));
+  segment_.file->sync();
+  is_allocated_ = true;
+  return {};
 }
 
 // A write that does not fit leaves the rest of the segment unused, so large ones shrink towards its end.
 std::uint64_t SegmentWriter::get_batch_bytes() const {
   const std::uint64_t free_bytes =
-      segment_.start_lsn + options_.segment_bytes - (synced_lsn_ + sizeof(WriteMarker));
+      segment_.start_lsn + options_.segment_bytes - (synced_lsn_ + WriteMarker::kBytes);
   const std::uint64_t min_bytes = options_.max_write_bytes / 4;
   // A batch of `min_bytes` would start the next segment, so it may as well fill that one.
   const std::uint64_t usable_bytes =
-      free_bytes < min_bytes ? options_.segment_bytes - sizeof(WriteMarker) : free_bytes;
+      free_bytes < min_bytes ? options_.segment_bytes - WriteMarker::kBytes : free_bytes;
   return std::clamp(usable_bytes, min_bytes, options_.max_write_bytes);
 }
 
 Result<> SegmentWriter::write_frames(std::span<const Frame> frames) {
   const Lsn end_lsn = frames.back().get_end_lsn();
   // Changing segments only between writes keeps every flush at one sync.
-  const bool is_full = end_lsn - segment_.start_lsn + sizeof(WriteMarker) > options_.segment_bytes;
+  const bool is_full = end_lsn - segment_.start_lsn + WriteMarker::kBytes > options_.segment_bytes;
   if (is_full && synced_lsn_ > segment_.start_lsn && !has_incomplete_write_) {
     SITELOG_RETURN_IF_ERROR(start_next_segment());
   }
+  SITELOG_RETURN_IF_ERROR(allocate_segment());
   has_incomplete_write_ = true;
   while (synced_lsn_ < end_lsn) {
-    // A cut inside a frame is at a block boundary, so that the next write finds zeros in all its sectors.
+    // A cut inside a frame is at a block boundary, so that the next write repeats nothing.
     const Lsn cut_lsn =
         segment_.start_lsn +
         align_down(synced_lsn_ - segment_.start_lsn + options_.max_write_bytes, env::kBlockBytes);
@@ -100,6 +134,7 @@ Result<> SegmentWriter::start_next_segment() {
   SITELOG_RETURN_IF_ERROR(spare);
   SITELOG_RETURN_IF_ERROR(segments_.add_segment(spare->path, synced_lsn_));
   segment_ = {spare->file, synced_lsn_, Lsn::max()};
+  is_allocated_ = true;
   written_offset_ = 0;
   return {};
 }
@@ -114,18 +149,15 @@ Result<> SegmentWriter::write_range(std::span<const Frame> frames, Lsn flushed_l
                 std::min(frame.get_end_lsn(), end_lsn) - from_lsn, buffer + (from_lsn - buffer_lsn));
   }
   const std::size_t data_bytes = end_lsn - buffer_lsn;
-  const std::size_t write_bytes = align_up(data_bytes + sizeof(WriteMarker), env::kBlockBytes);
-  const std::size_t marker_offset = write_bytes - sizeof(WriteMarker);
-  WriteMarker marker{.flushed_lsn = flushed_lsn, .end_lsn = end_lsn};
-  marker.checksum = marker.compute_checksum_at(buffer_lsn + marker_offset);
-  std::fill(buffer + data_bytes, buffer + marker_offset, 0);
-  std::ranges::copy(view_bytes(marker), buffer + marker_offset);
-  const std::size_t zero_bytes = choose_prewrite_bytes(file_offset + write_bytes);
-  std::fill_n(buffer + write_bytes, zero_bytes, 0);
+  const std::size_t write_bytes = align_up(data_bytes + WriteMarker::kBytes, env::kBlockBytes);
+  const std::size_t total_bytes = write_bytes + choose_prewrite_bytes(file_offset + write_bytes);
+  fill_pattern({buffer + data_bytes, buffer + total_bytes}, buffer_lsn + total_bytes, salt_);
+  const std::size_t marker_offset = write_bytes - WriteMarker::kBytes;
+  WriteMarker{flushed_lsn, end_lsn}.store(buffer + marker_offset, buffer_lsn + marker_offset, salt_);
 
-  SITELOG_RETURN_IF_ERROR(segment_.file->write(file_offset, {buffer, write_bytes + zero_bytes}));
+  SITELOG_RETURN_IF_ERROR(segment_.file->write(file_offset, {buffer, total_bytes}));
   segment_.file->sync();
-  written_offset_ = std::max(written_offset_, file_offset + write_bytes + zero_bytes);
+  written_offset_ = std::max(written_offset_, file_offset + total_bytes);
   average_write_bytes_ = (7 * average_write_bytes_ + write_bytes) / 8;
   std::memmove(buffer, buffer + align_down(data_bytes, env::kBlockBytes), data_bytes % env::kBlockBytes);
   synced_lsn_ = end_lsn;
@@ -134,7 +166,7 @@ Result<> SegmentWriter::write_range(std::span<const Frame> frames, Lsn flushed_l
 
 std::size_t SegmentWriter::choose_prewrite_bytes(std::uint64_t end_offset) const {
   const std::uint64_t allocated_bytes = align_down(options_.segment_bytes, env::kBlockBytes);
-  if (!may_prewrite_ || end_offset <= written_offset_ || end_offset >= allocated_bytes ||
+  if (!may_prewrite_ || !is_allocated_ || end_offset <= written_offset_ || end_offset >= allocated_bytes ||
       average_write_bytes_ > kMaxAverageBytesForPrewrite) {
     return 0;
   }

@@ -1,0 +1,117 @@
+#include "log/segments/log_directory.h"
+
+#include "base/encoding.h"
+#include "log/segment_file.h"
+
+namespace sitelog::log {
+namespace {
+
+using std::filesystem::path;
+
+constexpr std::uint32_t kNumberFileVersion = 1;
+constexpr std::string_view kSaltName = "salt";
+constexpr std::string_view kMaxEndName = "max-end-lsn";
+constexpr std::string_view kUnreadableInfix = ".unreadable-";
+// The names that releases before 0.4.0 used.
+constexpr std::string_view kLossRecordName = "data-loss";
+constexpr std::string_view kQuarantineInfix = ".damaged-at-";
+constexpr std::string_view kFetchedTailName = "fetched-tail";
+
+Result<std::uint64_t> read_number_file(env::FileSystem& file_system, const path& file_path) {
+  const auto content =
+      env::read_whole_file(file_system, file_path, env::Caching::kDirect).and_then([&](const auto& bytes) {
+        return env::parse_checksummed_file(bytes, file_path, kNumberFileVersion);
+      });
+  SITELOG_RETURN_IF_ERROR(content);
+  if (content->size() != sizeof(std::uint64_t))
+    return make_error(ErrorCode::kCorruption, "{} has {} bytes of content", file_path.native(),
+                      content->size());
+  return load_value<std::uint64_t>(content->data());
+}
+
+Result<> write_number_file(env::FileSystem& file_system, const path& file_path, std::uint64_t number) {
+  return env::write_checksummed_file(file_system, file_path, kNumberFileVersion, view_bytes(number));
+}
+
+std::optional<Lsn> find_side_file_start(env::FileSystem& file_system, const path& file_path) {
+  const std::string name = file_path.filename();
+  const std::size_t infix_index = std::min(name.find(kUnreadableInfix), name.find(kQuarantineInfix));
+  const std::string stem = name.substr(0, infix_index);
+  if (stem == kFetchedTailName) {
+    const auto extent = read_first_frame_extent(file_system, file_path);
+    return extent ? std::optional(extent->lsn) : std::nullopt;
+  }
+  const auto segment_name = infix_index == std::string::npos ? std::nullopt : parse_segment_name(stem);
+  return segment_name ? std::optional(segment_name->start_lsn) : std::nullopt;
+}
+
+}  // namespace
+
+Salt LogDirectory::load_salt() const {
+  return Salt{read_number_file(file_system_, path_ / kSaltName).value_or(0)};
+}
+
+Result<> LogDirectory::save_salt(Salt salt) const {
+  return write_number_file(file_system_, path_ / kSaltName, static_cast<std::uint64_t>(salt));
+}
+
+Result<std::optional<Lsn>> LogDirectory::load_max_end_lsn() const {
+  const Result<std::uint64_t> offset = read_number_file(file_system_, path_ / kMaxEndName);
+  if (offset) return Lsn{*offset};
+  if (offset.error().code == ErrorCode::kNotFound) return std::nullopt;
+  if (offset.error().code == ErrorCode::kUnsupportedVersion) return tl::unexpected(offset.error());
+  return Lsn::max();
+}
+
+Result<> LogDirectory::save_max_end_lsn(Lsn lsn) const {
+  return write_number_file(file_system_, path_ / kMaxEndName, lsn.get_offset());
+}
+
+bool LogDirectory::has_legacy_loss_record() const {
+  return file_system_.has_file(path_ / kLossRecordName) != false;
+}
+
+Result<std::vector<SideFile>> LogDirectory::list_side_files() const {
+  auto names = file_system_.list_directory(path_);
+  SITELOG_RETURN_IF_ERROR(names);
+  std::vector<SideFile> files;
+  for (const std::string& name : *names) {
+    if (const auto start_lsn = find_side_file_start(file_system_, path_ / name))
+      files.push_back({path_ / name, *start_lsn});
+  }
+  return files;
+}
+
+Result<SideFile> LogDirectory::add_side_file(const path& segment_path, Lsn start_lsn) const {
+  const auto side_path = find_unused_path(format_segment_name({start_lsn}).append(kUnreadableInfix));
+  SITELOG_RETURN_IF_ERROR(side_path);
+  SITELOG_RETURN_IF_ERROR(file_system_.link_file(segment_path, *side_path));
+  return file_system_.sync_directory(path_).map([&] { return SideFile{*side_path, start_lsn}; });
+}
+
+Result<path> LogDirectory::find_unused_path(std::string_view prefix) const {
+  for (std::uint64_t number = 0;; ++number) {
+    const path file_path = path_ / fmt::format("{}{}", prefix, number);
+    const Result<bool> exists = file_system_.has_file(file_path);
+    SITELOG_RETURN_IF_ERROR(exists);
+    if (!*exists) return file_path;
+  }
+}
+
+// An unidentified spare that outlived the saved bound would remove the bound at the next open.
+Result<> LogDirectory::remove_repair_files() const {
+  const auto names = file_system_.list_directory(path_);
+  SITELOG_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    if (name.find(kUnreadableInfix) != std::string::npos || name.starts_with(kUnidentifiedPrefix) ||
+        name == kLossRecordName) {
+      SITELOG_RETURN_IF_ERROR(file_system_.remove_file(path_ / name));
+    }
+  }
+  SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  if (std::ranges::find(*names, kMaxEndName) == names->end()) return {};
+  SITELOG_RETURN_IF_ERROR(file_system_.remove_file(path_ / kMaxEndName));
+  return file_system_.sync_directory(path_);
+}
+
+}  // namespace sitelog::log

@@ -47,7 +47,6 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   if (report.has_lost_data()) {
     SITELOG_RETURN_IF_ERROR(
         node->save_loss(DataLoss::DISCARDED_LOG, fmt::format("its log was damaged: {}", report.detail)));
-    SITELOG_RETURN_IF_ERROR(node->log_->acknowledge_data_loss());
   }
 
   node->database_ = std::make_unique<store::Database>(options.database, *node->store_, *node->log_);

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "consensus/record/cluster_identity.h"
+#include "consensus/record/history.h"
 
 namespace sitelog::admin {
 namespace {
@@ -74,17 +75,10 @@ std::vector<rule::AckedLsns> ClusterState::get_acked_lsns() const {
   return acked_lsns;
 }
 
-std::optional<consensus::AckForecast> ClusterState::make_ack_forecast() const {
-  if (!membership) return std::nullopt;
-  const auto primary_index = membership->find_index(view.serving_primary());
-  if (!primary_index) return std::nullopt;
-  std::vector<consensus::AckDelays> delays;
-  for (const rule::Member& member : membership->get_rule().get_members()) {
-    delays.push_back(consensus::read_ack_delays(consensus::get_acked_log(get_primary_status(), member.name)));
-    if (const consensus::NodeView& node = get_node(member.name); node.is_reachable())
-      delays.back().apply_faults(node.status());
-  }
-  return consensus::AckForecast(membership->get_rule(), *primary_index, std::move(delays));
+const consensus::MemberState& ClusterState::get_member(std::string_view name) const {
+  static const consensus::MemberState unknown_member;
+  const auto entry = members.find(name);
+  return entry == members.end() ? unknown_member : entry->second;
 }
 
 Result<std::size_t> ClusterState::find_member_index(std::string_view name) const {
@@ -99,26 +93,24 @@ rule::NodeSet ClusterState::get_reachable_nodes() const {
       [&](std::size_t index) { return get_node((*membership)[index].name).is_reachable(); });
 }
 
-rule::NodeSet ClusterState::get_healthy_voters() const {
-  return membership->find_nodes(get_primary_status().healthy_voters()) & get_reachable_nodes();
+rule::NodeSet ClusterState::select_members(consensus::MemberRole role) const {
+  return membership->select_nodes(
+      [&](std::size_t index) { return get_member((*membership)[index].name).role == role; });
 }
 
 rule::NodeSet ClusterState::find_corrupt_standbys() const {
   return membership->select_nodes([&](std::size_t index) {
-    const std::string& name = (*membership)[index].name;
-    return name != view.serving_primary() && !get_node(name).status().log_health().store_corruption().empty();
+    const consensus::MemberState& member = get_member((*membership)[index].name);
+    return member.role != consensus::MemberRole::kPrimary && member.condition.has_unusable_store();
   });
 }
 
-std::string find_health_problem(const consensus::NodeStatus& status) {
-  if (!status.site_conflict().empty()) return status.site_conflict();
-  if (!status.log_conflict().empty()) return "log conflict: " + status.log_conflict();
-  if (!status.suspect_reason().empty()) return "suspect: " + status.suspect_reason();
-  if (!status.is_registered()) return "not registered with a monitor";
-  if (!status.disk_fault().empty()) return "cannot flush: " + status.disk_fault();
-  if (status.catch_up().is_rebuilding()) return "rebuilding from " + status.catch_up().log_source();
-  if (!status.stale_reason().empty()) return "stale: " + status.stale_reason();
-  return "";
+Lsn limit_to_history(const consensus::ClusterRecord& record, const consensus::NodeStatus& status,
+                     std::uint64_t lsn) {
+  if (status.cluster_id() != record.cluster_id() ||
+      consensus::NodeCondition(status).has_fault(consensus::NodeFault::kLogConflict))
+    return {};
+  return std::min(Lsn{lsn}, consensus::History(record).get_cut_lsn(Epoch{status.epoch()}));
 }
 
 std::vector<NodeState> fetch_node_states(const ClusterClient& client) {
@@ -168,6 +160,15 @@ ClusterView make_view_from_nodes(const std::vector<NodeState>& nodes) {
 
 Result<ClusterState> make_cluster_state(ClusterView view, std::string monitor_name) {
   ClusterState state{std::move(view), std::move(monitor_name)};
+  const auto add_member = [&](const std::string& name) {
+    const consensus::NodeView& node = state.get_node(name);
+    if (state.members.contains(name)) return;
+    state.members[name] = consensus::assess_member(
+        {name, node.has_status() ? &node.status() : nullptr, node.is_reachable()}, state.view.record(),
+        state.view.serving_primary(), state.get_primary_status());
+  };
+  std::ranges::for_each(state.view.nodes(), add_member, &consensus::NodeView::name);
+  std::ranges::for_each(state.view.record().configuration().members(), add_member, &consensus::Member::name);
   if (state.view.record().version() == 0) return state;
   return consensus::Membership::parse(state.view.record().configuration())
       .map([&](consensus::Membership membership) {

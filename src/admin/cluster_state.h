@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "admin/cluster_client.h"
-#include "consensus/health/ack_forecast.h"
+#include "consensus/member_state.h"
 #include "consensus/record/membership.h"
 #include "consensus/record/record.h"
 
@@ -22,26 +22,28 @@ struct ClusterState {
   const consensus::PrimaryStatus& get_primary_status() const;
   // By member index. Empty unless a primary is in service in the epoch of `membership`.
   std::vector<rule::AckedLsns> get_acked_lsns() const;
-  // Unset unless a member is in service as the primary.
-  std::optional<consensus::AckForecast> make_ack_forecast() const;
+  // Any name without an entry in `view` is an unreachable member.
+  const consensus::MemberState& get_member(std::string_view name) const;
 
   // The following require `membership`.
   Result<std::size_t> find_member_index(std::string_view name) const;
   rule::NodeSet get_reachable_nodes() const;
-  // The reachable voters whose acknowledgements the primary is counting.
-  rule::NodeSet get_healthy_voters() const;
+  rule::NodeSet select_members(consensus::MemberRole role) const;
+  rule::NodeSet get_healthy_voters() const { return select_members(consensus::MemberRole::kHealthyVoter); }
   // A standby with a corrupt store still acknowledges, but can stop at any time, so it is no spare.
   rule::NodeSet find_corrupt_standbys() const;
 
   consensus::ClusterView view;
   std::string monitor_name;                         // The source of `view`; empty if no monitor answered.
   std::optional<consensus::Membership> membership;  // Of `view.record`; unset if nobody has a record.
-  std::map<std::string, std::string> node_errors;   // By node name; see fetch_node_errors.
+  std::map<std::string, consensus::MemberState, std::less<>> members;  // Derived from `view`.
+  std::map<std::string, std::string> node_errors;                      // By node name; see fetch_node_errors.
   std::string unknown_reason;  // Set if a primary that `view` lacks may be accepting writes.
 };
 
-// Returns an empty string if the node is healthy.
-std::string find_health_problem(const consensus::NodeStatus& status);
+// Returns the part of `lsn`, which `status` reports, that is on the history of `record`.
+Lsn limit_to_history(const consensus::ClusterRecord& record, const consensus::NodeStatus& status,
+                     std::uint64_t lsn);
 
 // Asks the configured nodes, and the members that their records add. Returns those that answered.
 std::vector<consensus::NodeState> fetch_node_states(const ClusterClient& client);

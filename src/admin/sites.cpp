@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "rule/analysis.h"
+#include "consensus/quorum/failure_analysis.h"
 
 namespace sitelog::admin {
 
@@ -31,10 +31,12 @@ std::string format_sites(const std::vector<rule::Member>& members) {
 }
 
 std::string find_site_loss_risk(const rule::Rule& rule, rule::NodeSet primaries) {
+  const consensus::QuorumRules rules(rule);
   for (std::size_t index = 0; index < rule.get_members().size(); ++index) {
+    if (!rule::contains(primaries, index)) continue;
     const rule::Member& primary = rule.get_members()[index];
-    if (rule::contains(primaries, index) && rule::predict_site_loss(rule, {}, index, primary.site) ==
-                                                rule::SiteLossOutcome::kConfirmedWritesAtRisk) {
+    const consensus::ViewQuorum quorum(rules, consensus::make_full_roles(rule.get_members().size(), index));
+    if (consensus::predict_site_loss(quorum, primary.site) == rule::SiteLossOutcome::kConfirmedWritesAtRisk) {
       return fmt::format(
           "with primary {}, the rule can be met inside site {}, so losing that site can lose confirmed "
           "writes",

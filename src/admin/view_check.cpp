@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/reports/recovery_wait.h"
 #include "monitor/etcd_records.h"
 
 namespace sitelog::admin {
@@ -160,8 +161,8 @@ void check_view(const std::vector<consensus::NodeState>& nodes,
   } else if (!hidden_names.empty() || nodes.empty()) {
     view.set_next_command(kDiagnosticCommand);
   } else if (view.last_resort() == consensus::LAST_RESORT_FORCE_PROMOTION) {
-    view.set_next_command(
-        "start those nodes; if they are destroyed: sitelog promote --to NODE --accept-data-loss --dry-run");
+    if (view.recovery_wait().remedy() == consensus::RecoveryWait::FORCED_PROMOTION)
+      view.set_next_command(advise_forced_promotion(view));
   } else if (view.last_resort() == consensus::LAST_RESORT_WEAKEN_RULE) {
     view.set_next_command(
         "start the missing standbys; if they are destroyed: sitelog member add NODE, or sitelog rule set "

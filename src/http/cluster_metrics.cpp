@@ -28,6 +28,8 @@ void add_member_metrics(const Json& node, MetricSet& metrics) {
   metrics.add_gauge("member_primary", "1 for the primary in service.", node.at("role") == "primary", labels);
   metrics.add_gauge("member_healthy_voter", "1 if the primary counts the member's acknowledgements.",
                     node.at("healthy_voter").get<bool>(), labels);
+  metrics.add_gauge("member_successor", "1 if commits keep the member able to take over.",
+                    node.at("successor").get<bool>(), labels);
   metrics.add_gauge("member_suspect", "1 if the member may have lost log that it acknowledged.",
                     node.at("suspect").get<bool>(), labels);
   metrics.add_gauge("member_identity_mismatch",
@@ -134,6 +136,13 @@ MetricSet make_cluster_metrics(const Json& status) {
                       "1 if two sites hold each confirmed write, and the rule in force keeps it so.",
                       status.at("survives_site_loss").get<bool>());
   }
+  const Json& wait = status.at("recovery_wait");
+  metrics.add_gauge("cluster_awaits_attestation",
+                    "1 while `sitelog attest` would end the wait of a recovery.",
+                    !wait.is_null() && wait.at("remedy") == "attestation");
+  metrics.add_gauge("cluster_guard_holding_commits",
+                    "1 if commits that the rule allows are waiting for a successor.",
+                    status.at("guard_holding_commits").get<bool>());
   add_setting_metrics(status.at("setting_differences"), metrics);
   metrics.add_gauge("cluster_flow_controlled", "1 while writes are limited to guaranteed_rate.",
                     status.at("flow_controlled").get<bool>());

@@ -3,9 +3,9 @@
 #include <limits>
 #include <tuple>
 
-#include "admin/cluster_state.h"
 #include "base/text.h"
 #include "config/free_space.h"
+#include "consensus/member_state.h"
 #include "http/core_query.h"
 #include "http/metric_set.h"
 #include "http/process_metrics.h"
@@ -13,7 +13,8 @@
 namespace sitelog::http {
 namespace {
 
-using admin::find_health_problem;
+using consensus::NodeCondition;
+using consensus::NodeFault;
 using consensus::NodeStatus;
 using node::ClientMetrics;
 
@@ -21,6 +22,12 @@ struct NodeSnapshot {
   NodeStatus status;
   bool is_rule_weakened = false;
 };
+
+std::string find_health_problem(const NodeStatus& status) {
+  const NodeCondition condition(status);
+  const NodeCondition::Fault* fault = condition.find_service_fault();
+  return fault == nullptr ? "" : fault->describe();
+}
 
 // A primary that is cut off cannot learn that it was replaced, but it does know that it cannot commit.
 std::string find_write_problem(const NodeStatus& status) {
@@ -81,25 +88,26 @@ void add_health_metrics(const NodeStatus& status, MetricSet& metrics) {
   metrics.add_gauge("node_healthy", "1 if /health succeeds.", find_health_problem(status).empty());
   metrics.add_gauge("node_writable", "1 if /primary succeeds.", find_write_problem(status).empty());
   metrics.add_gauge("node_store_corrupt", "1 if the store is corrupt and not replaced yet.",
-                    !status.log_health().store_corruption().empty());
+                    NodeCondition(status).has_unusable_store());
 }
 
 void add_status_metrics(const NodeStatus& status, MetricSet& metrics) {
   add_health_metrics(status, metrics);
+  const NodeCondition condition(status);
   metrics.add_gauge("node_primary", "1 if this node is the primary of its epoch.", status.has_primary());
   metrics.add_counter("writes_stopped_seconds_total",
                       "Time without writes that this node has counted as the primary. Sum it over the nodes.",
                       static_cast<double>(status.health().outage_ms()) / 1000);
   metrics.add_gauge("node_epoch", "The newest activated epoch that this node knows.", status.epoch());
   metrics.add_gauge("node_suspect", "1 if this node may have lost log that it acknowledged.",
-                    !status.suspect_reason().empty());
+                    condition.find_suspicion() != nullptr);
   metrics.add_gauge("node_log_conflict",
                     "1 if this node holds committed log that the cluster's history lacks.",
-                    !status.log_conflict().empty());
+                    condition.has_fault(NodeFault::kLogConflict));
   metrics.add_gauge("node_disk_fault", "1 if the disk is full, stalled or failing.",
-                    !status.disk_fault().empty());
+                    condition.has_fault(NodeFault::kDiskFault));
   metrics.add_gauge("node_replay_stalled", "1 if replay is paused or stalled.",
-                    status.is_replay_paused() || status.is_replay_stalled());
+                    condition.has_fault(NodeFault::kBlockedReplay));
   metrics.add_gauge("node_damaged_log_segments", "Log segments with damage that is not repaired yet.",
                     status.log_health().damaged_segment_count());
   metrics.add_gauge("node_repaired_log_segments", "Log segments repaired since the node opened its storage.",

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "admin/commit_outlook.h"
 #include "admin/doctor/doctor.h"
 #include "admin/operations/record_setup.h"
 #include "admin/reports/log_copies.h"
@@ -89,11 +90,12 @@ Findings check_cluster(const config::Config& config) {
                     make_finding("failover", view.failover_blocker(), "available"),
                     check_rule(rule, "in force", find_missing_site_copy(*state, rule.get_members())),
                     {Severity::kOk, "sites", format_sites(rule.get_members())}};
-  if (const auto forecast = state->make_ack_forecast()) {
-    const rule::NodeSet unready_voters = state->get_healthy_voters() & ~forecast->find_ready_nodes();
+  if (const auto outlook = CommitOutlook::create(*state)) {
+    const consensus::AckForecast& forecast = outlook->get_forecast();
+    const rule::NodeSet unready_voters = state->get_healthy_voters() & ~forecast.find_ready_nodes();
     for (std::size_t index = 0; index < rule.get_members().size(); ++index) {
       if (rule::contains(unready_voters, index))
-        findings.push_back({Severity::kWarning, "voters", forecast->describe_standby(index)});
+        findings.push_back({Severity::kWarning, "voters", forecast.describe_standby(index)});
     }
   }
   if (!view.slow_primary().empty()) findings.push_back({Severity::kWarning, "latency", view.slow_primary()});
@@ -101,19 +103,11 @@ Findings check_cluster(const config::Config& config) {
           consensus::check_record_size(view.record(), config.etcd, consensus::kRecordWarningPercent);
       !size)
     findings.push_back({Severity::kWarning, "record", size.error().message});
-  for (const consensus::NodeView& node : view.nodes()) {
-    if (const std::string problem = find_health_problem(node.status());
-        node.is_reachable() && !problem.empty())
-      findings.push_back({Severity::kFailure, node.name(), problem});
-    const consensus::LogHealth& health = node.status().log_health();
-    if (node.is_reachable() && !health.store_corruption().empty()) {
-      findings.push_back({Severity::kFailure, node.name(),
-                          fmt::format("its store is corrupt, and kept because {}: {}", health.reset_blocker(),
-                                      health.store_corruption())});
-    }
-    if (node.is_reachable() && health.damaged_segment_count() != 0) {
-      findings.push_back({Severity::kFailure, node.name(),
-                          fmt::format("its log is damaged at LSN {}", health.first_damaged_lsn())});
+  for (const auto& [name, member] : state->members) {
+    if (member.role == consensus::MemberRole::kUnreachable) continue;
+    for (const consensus::NodeCondition::Fault& fault : member.condition.get_faults()) {
+      const bool is_warning = fault.kind == consensus::NodeFault::kBlockedReplay;
+      findings.push_back({is_warning ? Severity::kWarning : Severity::kFailure, name, fault.describe()});
     }
   }
   for (const Json& difference : report_setting_differences(*state))

@@ -2,13 +2,15 @@
 
 #include <thread>
 
+#include "admin/commit_outlook.h"
 #include "admin/operations/address_change.h"
-#include "admin/operations/operation_preconditions.h"
+#include "admin/operations/address_checks.h"
+#include "admin/operations/forced_promotion.h"
 #include "admin/reports/log_copies.h"
 #include "admin/sites.h"
 #include "base/text.h"
+#include "consensus/record/cluster_settings.h"
 #include "consensus/record/epoch_list.h"
-#include "consensus/record/history.h"
 
 namespace sitelog::admin {
 namespace {
@@ -20,16 +22,6 @@ using consensus::Operation;
 // The standbys acknowledge a new epoch within a few heartbeats.
 constexpr Duration kEpochReportTimeout = 1s;
 constexpr Duration kEpochPollInterval = 20ms;
-
-Result<Operation> make_promotion(const ClusterState& state, const std::string& name,
-                                 std::string_view cause_prefix) {
-  return state.find_member_index(name).map([&](std::size_t) {
-    Operation operation;
-    operation.set_cause(fmt::format("{} {}", cause_prefix, name));
-    operation.set_primary(name);
-    return operation;
-  });
-}
 
 // The replacements for a lost site can be added after its old members were removed.
 bool has_had_site(const consensus::ClusterRecord& record, const std::string& site) {
@@ -62,10 +54,8 @@ Result<ClusterState> wait_for_epoch(const ClusterClient& client, std::uint64_t e
     const bool is_last_fetch = std::chrono::steady_clock::now() >= deadline;
     Result<ClusterState> state = fetch_initialized_state(client);
     if (!state || is_last_fetch) return state;
-    const rule::NodeSet voters =
-        state->membership->find_nodes(state->view.record().voters()) & state->get_reachable_nodes();
     if (state->view.record().epoch() >= epoch && !state->view.serving_primary().empty() &&
-        state->get_healthy_voters() == voters) {
+        state->select_members(consensus::MemberRole::kLaggingVoter) == 0) {
       return state;
     }
     std::this_thread::sleep_for(kEpochPollInterval);
@@ -79,46 +69,16 @@ void add_state_warnings(const ClusterClient& client, const ClusterState& old_sta
     if (const auto answer = client.fetch_node_state(member); !answer)
       warnings.push_back(fmt::format("the new member is not running: {}", answer.error().message));
   }
-  const auto forecast = state.make_ack_forecast();
-  if (!forecast) return;
-  const std::string unmet_clauses = forecast->describe_unmet_clauses(state.get_healthy_voters());
+  const auto outlook = CommitOutlook::create(state);
+  if (!outlook) return;
+  const std::string unmet_clauses =
+      outlook->get_forecast().describe_unmet_clauses(state.get_healthy_voters());
   if (unmet_clauses.empty() || state.view.is_writable()) return;
   warnings.push_back("no write can be confirmed yet: " + unmet_clauses);
   if (state.view.record().configuration().is_site_loss_rule_suspended()) {
     warnings.emplace_back(
         "site_loss_rule is suspended until this rule can be met, or until `rule set --site-loss-rule`");
   }
-}
-
-// The nodes of a partitioned site can know of commits that the monitor has not seen.
-Lsn find_observed_commit_lsn(const ClusterState& state, const Operation& operation) {
-  const consensus::ClusterRecord& record = state.view.record();
-  const consensus::History history(record);
-  Lsn commit_lsn;
-  auto nodes = operation.observed_nodes();
-  nodes.MergeFrom(operation.unreachable_nodes());
-  for (const consensus::NodeView& node : nodes) {
-    const consensus::NodeStatus& status = node.status();
-    if (status.cluster_id() != record.cluster_id() || !status.log_conflict().empty()) continue;
-    commit_lsn =
-        std::max(commit_lsn, std::min(Lsn{status.commit_lsn()}, history.get_cut_lsn(Epoch{status.epoch()})));
-  }
-  return commit_lsn;
-}
-
-void add_data_loss(const consensus::OperationResult& result, Report& report) {
-  const std::uint64_t lost_byte_count = Lsn{result.known_commit_lsn()} - Lsn{result.start_lsn()};
-  const std::vector<std::string> unreported_nodes(result.unreported_nodes().begin(),
-                                                  result.unreported_nodes().end());
-  report.json.update({{"known_commit_lsn", result.known_commit_lsn()},
-                      {"known_lost_bytes", lost_byte_count},
-                      {"unreported_nodes", unreported_nodes}});
-  report.text +=
-      format_table({{"Log that is kept:", fmt::format("up to LSN {}", result.start_lsn())},
-                    {"Known to be confirmed:", fmt::format("up to LSN {}", result.known_commit_lsn())},
-                    {"Confirmed log that is lost:", "at least " + format_rounded_byte_count(lost_byte_count)},
-                    {"Nodes that may hold more:",
-                     unreported_nodes.empty() ? "none" : fmt::to_string(fmt::join(unreported_nodes, ", "))}});
 }
 
 Report report_operation(const Operation& operation, const consensus::OperationResult& result,
@@ -248,18 +208,20 @@ Result<Operation> make_member_change(const ClusterState& state, const std::strin
 }
 
 Result<Operation> make_switchover(const ClusterState& state, const std::string& name) {
-  return make_promotion(state, name, "switchover to");
-}
-
-Result<Operation> make_forced_promotion(const ClusterState& state, const std::string& name) {
-  Result<Operation> operation = make_promotion(state, name, "promotion of");
-  if (operation) operation->set_accept_data_loss(true);
+  SITELOG_RETURN_IF_ERROR(state.find_member_index(name));
+  Operation operation;
+  operation.set_cause("switchover to " + name);
+  operation.set_primary(name);
   return operation;
 }
 
 Result<Report> run_operation(const ClusterClient& client, const ClusterState& state, Operation operation) {
+  std::vector<NodeObservation> observations;
   if (operation.accept_data_loss()) {
-    SITELOG_RETURN_IF_ERROR(depose_old_primary(client, state, operation));
+    config::Config config = client.get_config();
+    consensus::apply_cluster_settings(state.view.record().configuration(), config);
+    observations = observe_nodes(client, state);
+    SITELOG_RETURN_IF_ERROR(check_observations(observations, operation, config.timeouts.failure_timeout));
   } else if (state.view.is_writable()) {
     *operation.mutable_healthy_voters() = state.get_primary_status().healthy_voters();
   }
@@ -270,11 +232,19 @@ Result<Report> run_operation(const ClusterClient& client, const ClusterState& st
   Result<consensus::OperationResult> result = client.submit_operation(operation);
   if (!result && !address_warnings->empty())
     return make_error("{}\n  {}", result.error().message, fmt::join(*address_warnings, "\n  "));
+  if (const auto hidden_names = list_hidden_nodes(observations, state); !result && !hidden_names.empty()) {
+    return make_error("{}\n  this host reaches {}, but {} does not; reconnect or stop them first",
+                      result.error().message, fmt::join(hidden_names, ", "), state.monitor_name);
+  }
   SITELOG_RETURN_IF_ERROR(result);
-  result->set_known_commit_lsn(
-      std::max(result->known_commit_lsn(), find_observed_commit_lsn(state, operation).get_offset()));
+  result->set_known_commit_lsn(std::max(
+      result->known_commit_lsn(), find_observed_commit_lsn(observations, state.view.record()).get_offset()));
   std::vector<std::string> warnings = list_rule_warnings(state, operation, *result);
   warnings.insert(warnings.end(), address_warnings->begin(), address_warnings->end());
+  if (operation.accept_data_loss() &&
+      state.view.recovery_wait().remedy() == consensus::RecoveryWait::ATTESTATION && operation.is_dry_run())
+    warnings.emplace_back(
+        "if no disk was restored from a snapshot, `sitelog attest` ends this wait without a loss");
   if (!result->write_blocker().empty())
     warnings.push_back("no write could be confirmed afterwards: " + result->write_blocker());
   if (!operation.is_dry_run()) {

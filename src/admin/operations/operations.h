@@ -36,7 +36,6 @@ Result<consensus::Operation> make_member_removal(const ClusterState& state, cons
 Result<consensus::Operation> make_member_change(const ClusterState& state, const std::string& name,
                                                 const MemberChange& change);
 Result<consensus::Operation> make_switchover(const ClusterState& state, const std::string& name);
-Result<consensus::Operation> make_forced_promotion(const ClusterState& state, const std::string& name);
 
 // Returns once the monitors report the new epoch, so that a following `status` does not show the transition.
 Result<Report> run_operation(const ClusterClient& client, const ClusterState& state,

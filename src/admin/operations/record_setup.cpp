@@ -18,6 +18,8 @@ namespace {
 // For nodes that were started just before `init`.
 constexpr Duration kNodeStartTimeout = 5s;
 constexpr Duration kNodePollInterval = 100ms;
+constexpr std::string_view kUnprovenAdvice =
+    "If no disk was restored or cloned, first run `sitelog attest`; otherwise add --accept-data-loss";
 
 bool has_record(monitor::EtcdRecords& etcd) {
   const Result<consensus::EtcdSnapshot> snapshot = etcd.read_snapshot();
@@ -56,25 +58,35 @@ Result<> check_nodes_are_empty(const ClusterClient& client) {
   }
 }
 
-// Returns an empty string if every member has its data.
-std::string describe_possible_loss(const consensus::ClusterRecord& record,
-                                   const consensus::NameList& missing_names,
-                                   const std::vector<consensus::NodeState>& nodes) {
-  if (missing_names.empty()) return "";
-  std::uint64_t end_lsn = 0;
-  std::vector<std::string> restarted_names;
+std::vector<std::string> list_unattested_nodes(const consensus::NameList& names,
+                                               const std::vector<consensus::NodeState>& nodes) {
+  std::vector<std::string> unattested_names;
   for (const consensus::NodeState& node : nodes) {
-    end_lsn = std::max(end_lsn, node.status.received_lsn());
-    if (node.has_data() && !node.status.is_registered()) restarted_names.push_back(node.name);
+    if (consensus::contains_name(names, node.name) && !node.status.is_attested())
+      unattested_names.push_back(node.name);
   }
-  std::string text = fmt::format(
-      "POSSIBLE LOSS: the data of {} is missing. The other nodes have epoch {} and log up to LSN {}; any "
-      "write "
-      "that was confirmed later is lost.",
-      fmt::join(missing_names, ", "), record.epoch(), end_lsn);
-  if (restarted_names.empty()) return text;
-  return text + fmt::format(" {} restarted, and without etcd's data a rollback of a disk can go unnoticed.",
-                            fmt::join(restarted_names, ", "));
+  return unattested_names;
+}
+
+// Returns an empty string if every member has proven its data.
+std::string describe_possible_loss(const consensus::ClusterRecord& record,
+                                   const std::vector<std::string>& missing_names,
+                                   const std::vector<std::string>& unproven_names,
+                                   const std::vector<consensus::NodeState>& nodes) {
+  std::vector<std::string> causes;
+  if (!missing_names.empty())
+    causes.push_back(fmt::format("the data of {} is missing", fmt::join(missing_names, ", ")));
+  if (!unproven_names.empty()) {
+    causes.push_back(fmt::format("no token proves that the disk of {} was not rolled back, as after a reboot",
+                                 fmt::join(unproven_names, ", ")));
+  }
+  if (causes.empty()) return "";
+  std::uint64_t end_lsn = 0;
+  for (const consensus::NodeState& node : nodes) end_lsn = std::max(end_lsn, node.status.received_lsn());
+  return fmt::format(
+      "POSSIBLE LOSS: {}. The nodes have epoch {} and log up to LSN {}; any write that was confirmed later "
+      "is lost.",
+      fmt::join(causes, "; "), record.epoch(), end_lsn);
 }
 
 }  // namespace
@@ -115,8 +127,8 @@ Result<Report> initialize_cluster(const ClusterClient& client) {
           cluster_id, config.nodes.size())};
 }
 
-Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::string>& destroyed_nodes,
-                              bool is_dry_run) {
+Result<Report> rebuild_record(const ClusterClient& client, const RebuildRequest& request) {
+  const auto& [destroyed_nodes, accepts_unproven_nodes, is_dry_run] = request;
   monitor::EtcdRecords etcd(client.get_config());
   if (has_working_monitor(client.get_config()) && has_record(etcd)) {
     return make_error("etcd has the cluster record and a monitor is active, so there is nothing to rebuild");
@@ -124,28 +136,37 @@ Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::s
   const Result<consensus::ClusterRecord> stored_record = etcd.begin_overwrite();
   SITELOG_RETURN_IF_ERROR(stored_record);
   const std::vector<consensus::NodeState> nodes = fetch_node_states(client);
-  const auto contents = consensus::rebuild_records(nodes, *stored_record, destroyed_nodes, make_random_id(),
-                                                   get_unix_time_ms());
+  auto contents = consensus::rebuild_records(nodes, *stored_record, destroyed_nodes, make_random_id(),
+                                             get_unix_time_ms());
   SITELOG_RETURN_IF_ERROR(contents);
-  const consensus::ClusterRecord& record = contents->record;
+  consensus::ClusterRecord& record = contents->record;
   for (const std::string& name : destroyed_nodes) {
     if (std::ranges::count(record.configuration().members(), name, &consensus::Member::name) > 0) continue;
     return make_error(R"(--destroyed: the cluster has no member named "{}")", make_printable(name));
   }
   SITELOG_RETURN_IF_ERROR(consensus::check_record_matches_file(record, client.get_config(), "a node"));
-  const consensus::NameList& missing_names = record.rebuilds().rbegin()->missing_nodes();
-  const std::string possible_loss = describe_possible_loss(record, missing_names, nodes);
+  consensus::NameList& recorded_names = *record.mutable_rebuilds()->rbegin()->mutable_missing_nodes();
+  const std::vector<std::string> missing_names(recorded_names.begin(), recorded_names.end());
+  const std::vector<std::string> unproven_names = list_unattested_nodes(contents->unproven_nodes, nodes);
+  const std::string possible_loss = describe_possible_loss(record, missing_names, unproven_names, nodes);
   Report report{{{"epoch", record.epoch()},
                  {"fence_epoch", record.fence_epoch()},
                  {"destroyed_nodes", destroyed_nodes},
-                 {"missing_nodes", std::vector(missing_names.begin(), missing_names.end())},
+                 {"missing_nodes", missing_names},
+                 {"unproven_nodes", unproven_names},
                  {"possible_loss", make_optional_string(possible_loss)},
                  {"dry_run", is_dry_run}}};
   if (is_dry_run) {
     report.text = fmt::format("Would rebuild the record of epoch {} from the nodes.\n", record.epoch());
     if (!possible_loss.empty()) report.text += possible_loss + '\n';
+    if (!unproven_names.empty()) report.text += fmt::format("{}.\n", kUnprovenAdvice);
     return report;
   }
+  // The new record lists the current tokens, and so vouches for these nodes. Without this: a disk is rolled
+  // back, its host reboots and etcd is lost, and the recovery takes that disk's log for complete.
+  if (!unproven_names.empty() && !accepts_unproven_nodes)
+    return make_error("nothing was changed. {} {}", possible_loss, kUnprovenAdvice);
+  recorded_names.Add(unproven_names.begin(), unproven_names.end());
   if (!possible_loss.empty()) spdlog::warn("{}", possible_loss);
   SITELOG_RETURN_IF_ERROR(etcd.overwrite_contents(record));
   report.text = fmt::format(

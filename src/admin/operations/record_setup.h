@@ -16,8 +16,14 @@ Result<> check_first_primary(const config::Config& config);
 // Refuses unless etcd has no record, and every node of the file answers and is empty. Needs no monitor.
 Result<Report> initialize_cluster(const ClusterClient& client);
 
-// Refuses while the monitors work from an intact record. Logs a possible loss before it writes.
-Result<Report> rebuild_record(const ClusterClient& client, const std::set<std::string>& destroyed_nodes,
-                              bool is_dry_run);
+struct RebuildRequest {
+  std::set<std::string> destroyed_nodes;
+  bool accepts_unproven_nodes = false;
+  bool is_dry_run = false;
+};
+
+// Refuses while the monitors work from an intact record, and if a survivor has neither its listed token nor
+// an attestation, unless `request` accepts that. Logs a possible loss before it writes.
+Result<Report> rebuild_record(const ClusterClient& client, const RebuildRequest& request);
 
 }  // namespace sitelog::admin

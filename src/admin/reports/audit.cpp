@@ -19,6 +19,7 @@ constexpr std::string_view kUnconfirmedAbsenceMessage =
 
 using consensus::EpochView;
 using consensus::Membership;
+using consensus::NodeFault;
 
 // Succeeds if one process was the serving primary both in `state` and after its lookup. A monitor can still
 // name a primary that has restarted, and a restarted process may lack confirmed transfers.
@@ -85,8 +86,11 @@ void add_evidence(const ClusterState& state, std::span<const EpochView> epochs, 
     add_holders(membership, select_standbys([&](std::size_t index) {
                   // The log of a node in an older epoch is void at that LSN.
                   const consensus::NodeView& node = state.get_node(membership[index].name);
-                  const bool is_current = node.is_reachable() && node.status().epoch() == audit.epoch() &&
-                                          node.status().is_registered();
+                  const bool is_current =
+                      node.is_reachable() && node.status().epoch() == audit.epoch() &&
+                      !state.get_member(node.name())
+                           .condition.find_fault(
+                               {NodeFault::kSiteConflict, NodeFault::kLogConflict, NodeFault::kUnregistered});
                   return is_current ? node.status().flushed_lsn() : 0;
                 }),
                 "Now flushed on:", report.json, rows);
@@ -106,7 +110,8 @@ Result<node::AuditResponse> choose_audit(const ClusterState& state,
   for (std::size_t index = 0; index < audits.size(); ++index) {
     const std::string& name = (*state.membership)[index].name;
     const Result<node::AuditResponse>& audit = audits[index];
-    if (!audit || !audit->is_found() || !state.get_node(name).status().log_conflict().empty()) continue;
+    if (!audit || !audit->is_found() || state.get_member(name).condition.has_fault(NodeFault::kLogConflict))
+      continue;
     const auto validity = history.check_position({Epoch{audit->epoch()}, Lsn{audit->lsn()}});
     if (validity == consensus::History::Validity::kFuture) {
       return make_error("{} has the transfer in epoch {}, but the record has epoch {}; run the command again",

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "admin/commit_outlook.h"
+
 namespace sitelog::admin {
 namespace {
 
@@ -25,22 +27,21 @@ constexpr auto kCommitParts =
 Json report_clauses(const ClusterState& state) {
   Json clauses = Json::array();
   const std::vector<rule::AckedLsns> acked_lsns = state.get_acked_lsns();
-  if (acked_lsns.empty()) return clauses;
-  const auto primary_index = state.membership->find_index(state.view.serving_primary());
-  const auto forecast = state.make_ack_forecast();
-  if (!primary_index || !forecast) return clauses;
+  const auto outlook = CommitOutlook::create(state);
+  if (acked_lsns.empty() || !outlook) return clauses;
 
-  const rule::Rule rule = forecast->make_ready_rule();
+  const std::size_t primary_index = outlook->get_primary_index();
+  const rule::Rule rule = outlook->get_forecast().make_ready_rule();
   const consensus::NodeStatus& primary = state.get_node(state.view.serving_primary()).status();
   const rule::NodeSet voters = state.membership->find_nodes(primary.primary().healthy_voters());
   const Lsn end_lsn{primary.received_lsn()};
-  const Lsn quorum_lsn = rule.compute_quorum_lsn(*primary_index, voters, acked_lsns);
+  const Lsn quorum_lsn = rule.compute_quorum_lsn(primary_index, voters, acked_lsns);
   // Otherwise no commit is pending, or the pending ones wait for the primary's own flush.
-  const bool is_rule_holding_commits = !rule.is_satisfied(*primary_index, voters) ||
+  const bool is_rule_holding_commits = !rule.is_satisfied(primary_index, voters) ||
                                        (quorum_lsn < end_lsn && quorum_lsn <= Lsn{primary.flushed_lsn()});
   const auto intact_clauses =
-      rule.explain_quorum_lsn(*primary_index, voters & ~state.find_corrupt_standbys(), acked_lsns);
-  for (const rule::ClauseProgress& clause : rule.explain_quorum_lsn(*primary_index, voters, acked_lsns)) {
+      rule.explain_quorum_lsn(primary_index, voters & ~state.find_corrupt_standbys(), acked_lsns);
+  for (const rule::ClauseProgress& clause : rule.explain_quorum_lsn(primary_index, voters, acked_lsns)) {
     const bool can_be_met = clause.available_count >= clause.required_count;
     clauses.push_back({{"text", clause.text},
                        {"nodes", rule::get_node_names(clause.group, rule.get_members())},
@@ -50,6 +51,17 @@ Json report_clauses(const ClusterState& state) {
                        {"holding_commits", is_rule_holding_commits && clause.is_limiting}});
   }
   return clauses;
+}
+
+bool is_guard_holding_commits(const ClusterState& state) {
+  const std::vector<rule::AckedLsns> acked_lsns = state.get_acked_lsns();
+  const auto outlook = CommitOutlook::create(state);
+  if (acked_lsns.empty() || !outlook) return false;
+  const consensus::ViewQuorum& quorum = outlook->get_newest_quorum();
+  const rule::NodeSet voters = state.membership->find_nodes(state.get_primary_status().healthy_voters());
+  return quorum.compute_commit_lsn(voters, acked_lsns) <
+         std::min(quorum.compute_rule_lsn(voters, acked_lsns),
+                  Lsn{state.get_node(state.view.serving_primary()).status().flushed_lsn()});
 }
 
 Json report_write_load(const ClusterState& state) {

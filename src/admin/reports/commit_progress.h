@@ -9,6 +9,9 @@ namespace sitelog::admin {
 // An array with an entry for each clause of the effective rule; empty without a primary.
 Json report_clauses(const ClusterState& state);
 
+// Whether commits that the rule allows are waiting for a successor.
+bool is_guard_holding_commits(const ClusterState& state);
+
 // Null without a primary.
 Json report_write_load(const ClusterState& state);
 

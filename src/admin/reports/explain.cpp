@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "consensus/quorum/failure_analysis.h"
+
 namespace sitelog::admin {
 namespace {
 
@@ -44,12 +46,19 @@ Json report_patterns(const std::vector<NodePattern>& patterns, std::span<const r
   return json;
 }
 
-Result<Report> explain_primary(const Rule& rule, const std::optional<Rule>& site_loss_rule,
-                               NodeSet primaries) {
+struct PatternList {
+  const char* key;
+  std::string_view heading;
+  Result<consensus::NodePatterns> patterns;
+};
+
+Result<Report> explain_primary(const consensus::QuorumRules& rules, NodeSet primaries) {
+  const Rule& rule = rules.get_rule();
   const std::vector<rule::Member>& members = rule.get_members();
   const std::size_t index = std::countr_zero(primaries);
-  const NodeSet all_nodes = rule::make_full_node_set(members.size());
-  const bool is_satisfiable = rule.is_satisfied(index, all_nodes);
+  const NodeSet all_nodes = rules.get_all_nodes();
+  const consensus::ViewQuorum quorum(rules, consensus::make_full_roles(members.size(), index));
+  const bool is_satisfiable = !quorum.is_freeze();
   Report report{{{"primary", members[index].name},
                  {"site", members[index].site},
                  {"equivalent_primaries", rule::get_node_names(primaries, members)},
@@ -64,28 +73,39 @@ Result<Report> explain_primary(const Rule& rule, const std::optional<Rule>& site
     return report;
   }
 
-  const auto write_blockers = rule::find_write_blockers(rule, index, all_nodes);
-  const auto failover_blockers = rule::find_failover_blockers(rule, index, all_nodes);
-  if (!write_blockers || !failover_blockers)
-    return tl::unexpected((write_blockers ? failover_blockers : write_blockers).error());
+  const auto write_blockers = consensus::find_write_blockers(quorum, all_nodes);
+  SITELOG_RETURN_IF_ERROR(write_blockers);
   report.json["tolerated_standby_failures"] = rule::count_nodes(write_blockers->front()) - 1;
-  report.text += "\n  Writes stop if all nodes on one line fail:\n";
-  report.json["write_blockers"] = report_patterns(*write_blockers, members, report.text);
-  report.text += "  Failover waits if the primary and all nodes on one line fail:\n";
-  report.json["failover_blockers"] = report_patterns(*failover_blockers, members, report.text);
-  // It distinguishes more nodes than the other lists, so it can exceed the limit that they meet.
-  const auto restart_blockers = rule::find_restart_blockers(rule, index);
-  report.text +=
-      "  After a power loss on every machine, recovery waits if all nodes on one line stay down:\n";
-  if (restart_blockers) {
-    report.json["restart_blockers"] = report_patterns(*restart_blockers, members, report.text);
-  } else {
-    report.text += fmt::format("    not listed: {}\n", restart_blockers.error().message);
+  report.text += '\n';
+  const auto lists = std::to_array<PatternList>({
+      {"commit_sets", "A write is confirmed once the primary and all nodes on one line hold it",
+       consensus::find_commit_sets(quorum)},
+      {"write_blockers", "Writes stop if all nodes on one line fail", write_blockers},
+      {"guard_blockers", "Writes wait for a monitor and etcd if all nodes on one line fail at once",
+       consensus::find_guard_blockers(quorum, all_nodes)},
+      {"failover_blockers", "Failover waits if the primary and all nodes on one line fail",
+       consensus::find_failover_blockers(quorum, all_nodes)},
+      {"uncovered_takeover_sets",
+       "The nodes on one line could meet a rule alone, but may lack confirmed writes, so they do not take "
+       "over",
+       consensus::find_uncovered_takeover_sets(quorum)},
+      {"restart_blockers",
+       "After a power loss on every machine, recovery waits for every node or for `sitelog attest`.\n"
+       "  Attesting does not help if all nodes on one line stay down",
+       consensus::find_restart_blockers(quorum)},
+  });
+  for (const PatternList& list : lists) {
+    if (!list.patterns || !list.patterns->empty()) report.text += fmt::format("  {}:\n", list.heading);
+    if (list.patterns) {
+      report.json[list.key] = report_patterns(*list.patterns, members, report.text);
+    } else {
+      report.text += fmt::format("    not listed: {}\n", list.patterns.error().message);
+    }
   }
 
   for (const std::string& site : rule::get_site_names(members)) {
-    const OutcomeText& outcome = kOutcomeTexts.at(
-        static_cast<std::size_t>(rule::predict_site_loss(rule, site_loss_rule, index, site)));
+    const OutcomeText& outcome =
+        kOutcomeTexts.at(static_cast<std::size_t>(consensus::predict_site_loss(quorum, site)));
     report.json["site_loss"][site] = outcome.name;
     report.text += fmt::format("  If site {} is lost: {}\n", site, outcome.description);
   }
@@ -112,8 +132,9 @@ Result<Report> explain_rule(const Rule& rule, const std::optional<Rule>& site_lo
   }
   report.text = format_table(rows);
 
-  for (const NodeSet primaries : rule::find_node_classes(rule, rule::make_full_node_set(members.size()))) {
-    const Result<Report> section = explain_primary(rule, site_loss_rule, primaries);
+  const consensus::QuorumRules rules(rule, site_loss_rule);
+  for (const NodeSet primaries : rules.get_node_classes()) {
+    const Result<Report> section = explain_primary(rules, primaries);
     if (!section) return section;
     report.json["primaries"].push_back(section->json);
     report.text += section->text;

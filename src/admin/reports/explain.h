@@ -12,8 +12,8 @@ namespace sitelog::admin {
 // main1 to main4 in site "main", dr1 and dr2 in site "dr".
 std::vector<rule::Member> make_default_members();
 
-// For each class of primary: the minimal failures that stop writes or block failover, and the outcome of
-// losing each site. Both rules must have the same members.
+// For each class of primary, while every standby is healthy: the commit sets, the minimal failures that stop
+// writes or block a recovery, and the outcome of losing each site. Both rules must have the same members.
 Result<Report> explain_rule(const rule::Rule& rule, const std::optional<rule::Rule>& site_loss_rule);
 
 // Such as "main2 + any 1 of (dr1, dr2)".

@@ -27,7 +27,7 @@ MissingNodes find_missing_nodes(const consensus::ClusterRecord& record, Epoch pr
 std::string describe_rebuild(const MissingNodes& missing_nodes) {
   if (!missing_nodes) return "";
   if (missing_nodes->empty()) return "store rebuild; ";
-  return fmt::format("POSSIBLE LOSS: store rebuild without the data of {}; ",
+  return fmt::format("POSSIBLE LOSS: store rebuild without proven data of {}; ",
                      fmt::join(*missing_nodes, ", "));
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "admin/sites.h"
+#include "consensus/health/ack_forecast.h"
 #include "consensus/health/log_damage.h"
 #include "consensus/record/history.h"
 
@@ -13,12 +14,6 @@ namespace {
 
 using consensus::NodeStatus;
 using consensus::NodeView;
-
-// Returns the part of `lsn`, which `status` reports, that is on the cluster's history.
-Lsn limit_to_history(const consensus::ClusterRecord& record, const NodeStatus& status, std::uint64_t lsn) {
-  if (status.cluster_id() != record.cluster_id() || !status.log_conflict().empty()) return {};
-  return std::min(Lsn{lsn}, consensus::History(record).get_cut_lsn(Epoch{status.epoch()}));
-}
 
 // The nodes' heartbeats differ in age, so under load one shows a commit that another's does not hold yet. The
 // primary's heartbeat compares them at one instant. Returns it if it is recent, and otherwise null.
@@ -60,21 +55,23 @@ bool has_unreachable_member(const ClusterState& state) {
 Lsn find_held_lsn(const ClusterState& state, const NodeStatus* primary, const rule::Member& member) {
   const NodeView& node = state.get_node(member.name);
   const NodeStatus& status = node.status();
-  if (!status.log_health().store_corruption().empty()) return {};
+  const consensus::NodeCondition& condition = state.get_member(member.name).condition;
+  if (condition.has_unusable_store()) return {};
   if (consensus::has_repairable_log_damage(status, list_reachable_statuses(state))) return {};
   // An unreachable member may have the only intact copy.
-  if (status.log_health().damaged_segment_count() != 0 && has_unreachable_member(state)) return {};
+  if (condition.has_fault(consensus::NodeFault::kDamagedLog) && has_unreachable_member(state)) return {};
   const auto select_lsn = [&](const auto& log) {
     return member.ack_level == AckLevel::kReceived ? log.received_lsn() : log.flushed_lsn();
   };
   const Lsn reported_lsn =
       node.is_reachable() ? limit_to_history(state.view.record(), status, select_lsn(status)) : Lsn{};
   if (primary == nullptr) return reported_lsn;
-  // A process that has restarted can hold less than it acknowledged.
+  // A node with a new token can hold less than it acknowledged.
+  const consensus::AckedLog& acked_log = consensus::get_acked_log(primary->primary(), member.name);
   const bool is_ack_valid = node.is_reachable()
-                                ? status.is_registered() && status.suspect_reason().empty()
+                                ? status.token() == acked_log.token()
                                 : consensus::contains_name(primary->primary().healthy_voters(), member.name);
-  const Lsn acked_lsn{select_lsn(consensus::get_acked_log(primary->primary(), member.name))};
+  const Lsn acked_lsn{select_lsn(acked_log)};
   return is_ack_valid ? std::max(reported_lsn, acked_lsn) : reported_lsn;
 }
 

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "admin/commit_outlook.h"
 #include "base/text.h"
 
 namespace sitelog::admin {
 namespace {
 
+using consensus::MemberRole;
+using consensus::NodeFault;
 using consensus::NodeStatus;
 using std::chrono::milliseconds;
 
@@ -40,14 +43,6 @@ Json report_catch_up(const consensus::CatchUpStatus& catch_up, std::vector<std::
 
 Json report_log_health(const consensus::LogHealth& health, std::vector<std::string>& notes) {
   const bool is_damaged = health.damaged_segment_count() != 0;
-  if (is_damaged) {
-    notes.push_back(fmt::format("LOG DAMAGED at LSN {}: {}", health.first_damaged_lsn(),
-                                health.repair_error().empty() ? "repairing" : health.repair_error()));
-  }
-  if (!health.store_corruption().empty()) {
-    notes.push_back(
-        fmt::format("STORE CORRUPT, kept because {}: {}", health.reset_blocker(), health.store_corruption()));
-  }
   if (const std::uint64_t count = health.repaired_segment_count(); count != 0)
     notes.push_back(fmt::format("repaired {} log segment{}", count, count == 1 ? "" : "s"));
   return {
@@ -60,25 +55,22 @@ Json report_log_health(const consensus::LogHealth& health, std::vector<std::stri
       {"scrub_time", health.scrub_time_ms() == 0 ? Json() : Json(format_unix_time(health.scrub_time_ms()))}};
 }
 
-std::vector<std::string> list_node_notes(const consensus::NodeView& node) {
+std::vector<std::string> list_node_notes(const consensus::NodeView& node,
+                                         const consensus::NodeCondition& condition) {
   const NodeStatus& status = node.status();
   std::vector<std::string> notes;
   if (node.has_status() && (!node.is_reachable() || node.silence_ms() >= kNotableSilenceMs)) {
     notes.push_back("last heard " + format_rounded_duration(milliseconds(node.silence_ms())) + " ago");
   }
-  if (!status.site_conflict().empty()) {
-    notes.push_back("NOT COUNTED: " + status.site_conflict());
-  } else if (node.is_reachable() && !status.is_registered()) {
-    notes.emplace_back("not registered with a monitor");
-  }
   if (!node.identity_mismatch().empty()) notes.push_back("IDENTITY MISMATCH: " + node.identity_mismatch());
-  if (!status.log_conflict().empty()) notes.push_back("LOG CONFLICT: " + status.log_conflict());
-  if (!status.suspect_reason().empty()) notes.push_back("suspect: " + status.suspect_reason());
-  if (node.is_reachable() && !status.stale_reason().empty())
-    notes.push_back("refuses clients: " + status.stale_reason());
-  if (!status.disk_fault().empty()) notes.push_back("disk: " + status.disk_fault());
-  if (status.is_replay_paused() || status.is_replay_stalled())
-    notes.emplace_back("replay is paused or stalled");
+  for (const consensus::NodeCondition::Fault& fault : condition.get_faults()) {
+    const bool is_of_process = fault.kind == NodeFault::kUnregistered || fault.kind == NodeFault::kStale;
+    // The note on the catch-up describes a rebuild.
+    if (fault.kind != NodeFault::kRebuilding && (node.is_reachable() || !is_of_process))
+      notes.push_back(fault.describe());
+  }
+  if (node.is_reachable() && status.is_attested() && condition.has_fault(NodeFault::kUnlistedToken))
+    notes.emplace_back("attested");
   const auto& stalls = status.health().stalls();
   const auto recurring = std::ranges::find_if(stalls, &consensus::StallSummary::recurring_ms);
   if (node.is_reachable() && recurring != stalls.end()) {
@@ -118,14 +110,19 @@ Json report_node(const ClusterState& state, const consensus::Member& member, boo
                  std::vector<TableRow>& rows) {
   const consensus::NodeView& node = state.get_node(member.name());
   const NodeStatus& status = node.status();
-  const bool is_primary = member.name() == state.view.serving_primary();
+  const consensus::MemberState& member_state = state.get_member(member.name());
+  const consensus::NodeCondition& condition = member_state.condition;
+  const bool is_primary = member_state.role == MemberRole::kPrimary;
   const std::string role = is_primary ? "primary" : node.is_reachable() ? "standby" : "unreachable";
-  const bool is_voter = consensus::contains_name(state.view.record().voters(), member.name());
+  const bool is_voter = member_state.is_voter;
+  const consensus::NodeCondition::Fault* suspicion = condition.find_suspicion();
+  Json faults = Json::array();
+  for (const auto& fault : condition.get_faults()) faults.push_back(consensus::get_fault_name(fault.kind));
   const Lsn target_lsn = get_target_lsn(state);
   const rule::AckedLsns progress = get_progress(state, node);
   const std::uint64_t lag_bytes = target_lsn - progress.flushed_lsn;
   const std::uint64_t replay_lag_bytes = target_lsn - progress.replayed_lsn;
-  std::vector<std::string> notes = list_node_notes(node);
+  std::vector<std::string> notes = list_node_notes(node, condition);
   if (const auto error = state.node_errors.find(member.name()); error != state.node_errors.end())
     notes.push_back("NOT IN SERVICE: " + error->second);
   Json json{
@@ -139,13 +136,15 @@ Json report_node(const ClusterState& state, const consensus::Member& member, boo
       {"replayed_lsn", status.replayed_lsn()},
       {"commit_lsn", status.commit_lsn()},
       {"voter", is_voter},
-      {"healthy_voter",
-       node.is_reachable() &&
-           consensus::contains_name(state.get_primary_status().healthy_voters(), member.name())},
+      {"healthy_voter", member_state.role == MemberRole::kHealthyVoter},
+      {"successor", member_state.is_successor},
+      {"eligible", member_state.is_eligible},
       {"ready", is_ready},
-      {"suspect", !status.suspect_reason().empty()},
-      {"suspect_reason", status.suspect_reason()},
-      {"log_conflict", status.log_conflict()},
+      {"faults", faults},
+      {"suspect", suspicion != nullptr},
+      {"suspect_reason", suspicion != nullptr ? suspicion->detail : ""},
+      {"attested", node.is_reachable() && status.is_attested()},
+      {"log_conflict", condition.get_detail(NodeFault::kLogConflict)},
       {"identity_mismatch", node.identity_mismatch()},
       {"reachable", node.is_reachable()},
       {"epoch", status.epoch()},
@@ -153,7 +152,7 @@ Json report_node(const ClusterState& state, const consensus::Member& member, boo
       {"log_start_lsn", status.log_start_lsn()},
       {"lag_bytes", lag_bytes},
       {"replay_lag_bytes", replay_lag_bytes},
-      {"disk_fault", status.disk_fault()},
+      {"disk_fault", condition.get_detail(NodeFault::kDiskFault)},
       {"flush_ms", make_optional_milliseconds(status.health().flush_us())},
       {"log_health", report_log_health(status.log_health(), notes)},
       {"catch_up",
@@ -177,10 +176,10 @@ Json report_node(const ClusterState& state, const consensus::Member& member, boo
 void add_node_table(const ClusterState& state, const config::Config& config, Report& report) {
   std::vector<TableRow> rows{
       {"NODE", "SITE", "ROLE", "ACK", "VOTER", "FLUSHED LSN", "LAG", "REPLAY LAG", "CLIENT ADDRESS", ""}};
-  const auto forecast = state.make_ack_forecast();
-  const rule::NodeSet ready_nodes =
-      forecast ? forecast->find_ready_nodes() & state.get_healthy_voters() & ~state.find_corrupt_standbys()
-               : 0;
+  const auto outlook = CommitOutlook::create(state);
+  const rule::NodeSet ready_nodes = outlook ? outlook->get_forecast().find_ready_nodes() &
+                                                  state.get_healthy_voters() & ~state.find_corrupt_standbys()
+                                            : 0;
   for (std::size_t index = 0; const consensus::Member& member : state.list_members(config))
     report.json["nodes"].push_back(report_node(state, member, rule::contains(ready_nodes, index++), rows));
   report.text += '\n' + format_table(rows);

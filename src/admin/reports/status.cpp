@@ -4,10 +4,12 @@
 #include <regex>
 #include <tuple>
 
+#include "admin/commit_outlook.h"
 #include "admin/reports/commit_progress.h"
 #include "admin/reports/explain.h"
 #include "admin/reports/log_copies.h"
 #include "admin/reports/process_tables.h"
+#include "admin/reports/recovery_wait.h"
 #include "admin/reports/setting_differences.h"
 #include "admin/reports/topology.h"
 #include "base/text.h"
@@ -30,29 +32,29 @@ std::string add_config_option(const std::string& text, const std::filesystem::pa
 
 // The monitor replaces a corrupt primary only if the intact members can meet the rule. Otherwise the corrupt
 // nodes wait for a switchover, because one intact member is a recovery quorum only as the primary.
-std::string choose_next_command(const ClusterState& state) {
-  const consensus::ClusterView& view = state.view;
-  if (!view.next_command().empty() || !view.is_writable() || !state.membership ||
-      state.get_node(view.serving_primary()).status().log_health().store_corruption().empty())
-    return view.next_command();
+std::string advise_switchover(const ClusterState& state) {
   const consensus::Membership& membership = *state.membership;
   const rule::NodeSet intact_nodes = membership.select_nodes([&](std::size_t index) {
-    const consensus::NodeStatus& status = state.get_node(membership[index].name).status();
-    return status.log_health().store_corruption().empty() && find_health_problem(status).empty();
+    const consensus::NodeCondition& condition = state.get_member(membership[index].name).condition;
+    return !condition.has_unusable_store() && condition.find_service_fault() == nullptr;
   }) & state.get_healthy_voters();
-  const rule::NodeSet replacements = membership.select_nodes([&](std::size_t index) {
-    return membership.get_rule().is_satisfied(index, intact_nodes);
-  }) & intact_nodes;
-  if (intact_nodes == 0 || replacements != 0) return "";
+  if (intact_nodes == 0 || rule::find_writable_primaries(membership.get_rule(), intact_nodes) != 0) return "";
   // A switchover to a node whose replay is blocked is refused, so it is named only if no other is intact.
   const auto get_rank = [&](const std::string& name) {
-    const consensus::NodeStatus& status = state.get_node(name).status();
     const consensus::Member& member = membership.get_member(membership.find_index(name).value());
-    return std::tuple(!status.is_replay_paused() && !status.is_replay_stalled(),
+    return std::tuple(!state.get_member(name).condition.has_fault(consensus::NodeFault::kBlockedReplay),
                       member.site() == membership.get_configuration().preferred_site(), member.priority());
   };
   const auto names = membership.get_names(intact_nodes);
   return "sitelog switchover --to " + *std::ranges::max_element(names, {}, get_rank);
+}
+
+std::string choose_next_command(const ClusterState& state) {
+  const consensus::ClusterView& view = state.view;
+  const bool is_primary_corrupt = state.get_member(view.serving_primary()).condition.has_unusable_store();
+  return view.next_command().empty() && view.is_writable() && state.membership && is_primary_corrupt
+             ? advise_switchover(state)
+             : view.next_command();
 }
 
 void add_rules(const consensus::Membership& membership, Json& json, std::vector<TableRow>& rows) {
@@ -103,31 +105,43 @@ void add_warnings(const ClusterState& state, const config::Config& config, Json&
   for (const std::string& warning : warnings) rows.push_back({"Warning:", warning});
 }
 
+// Returns the size of the first of `patterns`, or null, and adds a row that names it.
+Json add_failure_count(const std::string& label, std::string_view adjective,
+                       const Result<consensus::NodePatterns>& patterns, const ClusterState& state,
+                       std::vector<TableRow>& rows) {
+  // The count is 0 in the first heartbeat of an epoch, which can precede the standbys' acknowledgements.
+  const std::size_t count = patterns && !patterns->empty() ? rule::count_nodes(patterns->front()) : 0;
+  if (count == 0) return nullptr;
+  rows.push_back(
+      {label, fmt::format("{} {} standby failure{}, such as {}", count, adjective, count == 1 ? "" : "s",
+                          format_pattern(patterns->front(), state.membership->get_rule().get_members()))});
+  return count;
+}
+
 void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& rows) {
-  const auto primary_index = state.membership->find_index(state.view.serving_primary());
-  const auto forecast = state.make_ack_forecast();
-  if (!state.view.is_writable() || !primary_index || !forecast) return;
-  const rule::Rule rule = forecast->make_ready_rule();
+  const auto outlook = CommitOutlook::create(state);
+  if (!state.view.is_writable()) return;
+  json["failures_until_writes_stop"] = nullptr;
+  if (!outlook) return;
+  const consensus::AckForecast& forecast = outlook->get_forecast();
+  const rule::Rule& rule = state.membership->get_rule();
   // If writes already depend on a corrupt standby, its failure is the one that stops them.
   const rule::NodeSet corrupt_nodes = state.find_corrupt_standbys();
   const rule::NodeSet counted_nodes =
-      forecast->can_commit(state.get_healthy_voters() & ~corrupt_nodes) ? ~corrupt_nodes : ~rule::NodeSet{0};
-  const auto blockers =
-      rule::find_write_blockers(rule, *primary_index, state.get_healthy_voters() & counted_nodes);
-  // The count is 0 in the first heartbeat of an epoch, which can precede the standbys' acknowledgements.
-  json["failures_until_writes_stop"] = nullptr;
-  if (const std::size_t count = blockers ? rule::count_nodes(blockers->front()) : 0; count > 0) {
-    json["failures_until_writes_stop"] = count;
-    rows.push_back({"Writes stop after:",
-                    fmt::format("{} more standby failure{}, such as {}", count, count == 1 ? "" : "s",
-                                format_pattern(blockers->front(), rule.get_members()))});
-  }
+      forecast.can_commit(state.get_healthy_voters() & ~corrupt_nodes) ? ~corrupt_nodes : ~rule::NodeSet{0};
+  const rule::NodeSet voters = state.get_healthy_voters() & counted_nodes;
+  json["failures_until_writes_stop"] =
+      add_failure_count("Writes stop after:", "more",
+                        consensus::find_write_blockers(outlook->make_ready_quorum(), voters), state, rows);
+  json["failures_until_writes_need_monitor"] =
+      add_failure_count("Writes need a monitor after:", "simultaneous",
+                        consensus::find_guard_blockers(outlook->get_newest_quorum(), voters), state, rows);
   Duration stall{};
   rule::NodeSet irreplaceable_nodes = 0;
   for (std::size_t index = 0; index < state.membership->size(); ++index) {
-    if (index == *primary_index) continue;
+    if (index == outlook->get_primary_index()) continue;
     const auto delay =
-        forecast->estimate_stall(state.get_reachable_nodes() & counted_nodes & ~rule::make_node_set(index));
+        forecast.estimate_stall(state.get_reachable_nodes() & counted_nodes & ~rule::make_node_set(index));
     stall = std::max(stall, delay.value_or(Duration{}));
     if (!delay) irreplaceable_nodes |= rule::make_node_set(index);
   }
@@ -168,13 +182,16 @@ Report report_status(const ClusterState& state, const config::Config& config,
                          {"record_bytes", view.record().ByteSizeLong()},
                          {"max_record_bytes", consensus::get_max_record_bytes(config.etcd)},
                          {"next_command", next_command},
+                         {"recovery_wait", report_recovery_wait(view)},
                          {"failover_blocker", view.failover_blocker()},
                          {"rule", config.rule},
                          {"failures_until_writes_stop", 0},
+                         {"failures_until_writes_need_monitor", nullptr},
                          {"expected_stall_ms", nullptr},
                          {"flow_controlled", state.get_primary_status().is_flow_controlled()},
                          {"granted_catch_up_rate", state.get_primary_status().catch_up_rate()},
                          {"clauses", report_clauses(state)},
+                         {"guard_holding_commits", is_guard_holding_commits(state)},
                          {"write_load", report_write_load(state)},
                          {"commit_breakdown", report_commit_breakdown(state)},
                          {"slow_primary", view.slow_primary()},
@@ -213,21 +230,21 @@ Result<Report> report_can_stop(const ClusterState& state, const std::vector<std:
     stopped_nodes |= rule::make_node_set(*index);
   }
   const auto primary_index = state.membership->find_index(state.view.serving_primary());
-  const auto forecast = state.make_ack_forecast();
+  const auto outlook = CommitOutlook::create(state);
   std::string reason;
   if (primary_index && !rule::contains(state.get_reachable_nodes(), *primary_index)) {
     reason = fmt::format("the primary {} does not answer", state.view.serving_primary());
-  } else if (!state.view.is_writable() || !primary_index || !forecast) {
+  } else if (!state.view.is_writable() || !primary_index) {
     reason = "writes are already stopped: " + state.view.reason();
+  } else if (!outlook) {
+    reason = "the primary is in another epoch than the record; run the command again";
   } else if (rule::contains(stopped_nodes, *primary_index)) {
     reason = state.view.serving_primary() + " is the primary; run `sitelog switchover` first";
   } else {
     const rule::NodeSet standbys = state.get_healthy_voters() & ~stopped_nodes;
     const rule::NodeSet corrupt_nodes = standbys & state.find_corrupt_standbys();
-    reason = forecast->describe_unmet_clauses(standbys);
-    if (!reason.empty()) {
-      reason = "writes would stop: " + reason;
-    } else if (!forecast->describe_unmet_clauses(standbys & ~corrupt_nodes).empty()) {
+    reason = outlook->find_commit_blocker(standbys);
+    if (reason.empty() && !outlook->find_commit_blocker(standbys & ~corrupt_nodes).empty()) {
       reason = "writes would depend on the corrupt store of " +
                rule::format_node_set(corrupt_nodes, state.membership->get_rule().get_members());
     }

@@ -50,6 +50,22 @@ Result<NodePatterns> find_failover_blockers(const ViewQuorum& quorum, rule::Node
   });
 }
 
+Result<NodePatterns> find_restart_blockers(const ViewQuorum& quorum) {
+  const QuorumRules& rules = quorum.get_rules();
+  const rule::NodeSet primary = rule::make_node_set(quorum.get_roles().primary_index);
+  rule::NodeSet durable_voters = 0;
+  for (std::size_t index = 0; index < rules.get_members().size(); ++index) {
+    if (rules.get_members()[index].ack_level != AckLevel::kReceived)
+      durable_voters |= rule::make_node_set(index) & quorum.get_roles().voters;
+  }
+  const std::array role_classes{primary, durable_voters, ~(primary | durable_voters)};
+  return rule::find_minimal_sets(
+      rule::split_node_classes(rules.get_node_classes(), role_classes), [&](rule::NodeSet absent_nodes) {
+        return absent_nodes != 0 &&
+               !quorum.intersects_every_commit_set((primary | durable_voters) & ~absent_nodes);
+      });
+}
+
 Result<NodePatterns> find_uncovered_takeover_sets(const ViewQuorum& quorum) {
   return find_minimal_subsets(
       quorum, quorum.get_roles().successors,

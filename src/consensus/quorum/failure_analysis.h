@@ -27,6 +27,11 @@ Result<NodePatterns> find_guard_blockers(const ViewQuorum& quorum, rule::NodeSet
 // The subsets of `running_voters` whose failure, together with the primary's, leaves no recovery quorum.
 Result<NodePatterns> find_failover_blockers(const ViewQuorum& quorum, rule::NodeSet running_voters);
 
+// The sets of members, which may include the primary, whose absence after a power loss on every machine
+// leaves no recovery quorum even with an attestation. A standby at `received` then knows of a loss, and
+// proves nothing.
+Result<NodePatterns> find_restart_blockers(const ViewQuorum& quorum);
+
 // The takeover sets of successors that no commit waits for, so that they cannot prove that they have every
 // confirmed write. An example is the remote site under `ANY 1 OF standbys`.
 Result<NodePatterns> find_uncovered_takeover_sets(const ViewQuorum& quorum);

@@ -109,7 +109,7 @@ function classifyNode(node) {
   if (node.role === "primary") return ["accent", "primary"];
   if (!node.reachable) return ["bad", "unreachable"];
   if (node.suspect) return ["warning", "suspect"];
-  if (!node.healthy_voter) return ["warning", "not counted"];
+  if (!node.healthy_voter) return ["warning", node.voter ? "lagging" : "not counted"];
   return node.ready ? ["good", "voter"] : ["warning", "not ready"];
 }
 

@@ -1,4 +1,6 @@
-// sitelog switchover, promote, member and replay: changes to the roles of nodes.
+// sitelog switchover, promote, attest, member and replay: changes to the roles of nodes.
+#include "admin/operations/attestation.h"
+#include "admin/operations/forced_promotion.h"
 #include "admin/operations/operations.h"
 #include "admin/reports/status.h"
 #include "tools/cli/report_options.h"
@@ -13,22 +15,28 @@ using config::Config;
 void add_promotion_commands(CLI::App& application) {
   const auto name = std::make_shared<std::string>();
   const auto is_accepted = std::make_shared<bool>(false);
+  const auto destroyed_nodes = std::make_shared<std::set<std::string>>();
   CLI::App& switchover = add_operation_command(
       application, "switchover", "Make another node the primary, losing nothing",
       [name](const Config&, const ClusterState& state) { return admin::make_switchover(state, *name); });
   CLI::App& promote = add_operation_command(
       application, "promote", "Promote a node without a recovery quorum, which can lose confirmed writes",
-      [name, is_accepted, &application](const Config&,
-                                        const ClusterState& state) -> Result<consensus::Operation> {
+      [name, is_accepted, destroyed_nodes, &application](
+          const Config&, const ClusterState& state) -> Result<consensus::Operation> {
         const bool is_dry_run = application.get_subcommand("promote")->get_option("--dry-run")->as<bool>();
         if (!*is_accepted && !is_dry_run)
           return make_error("expected --accept-data-loss, or --dry-run to see what may be lost");
-        return admin::make_forced_promotion(state, *name);
+        return admin::make_forced_promotion(state, *name, *destroyed_nodes);
       });
   for (CLI::App* command : {&switchover, &promote})
     command->add_option("--to", *name, "The new primary")->required()->type_name("NODE");
   promote.add_flag("--accept-data-loss", *is_accepted,
-                   "Confirm that writes which only unreachable nodes hold may be lost");
+                   "Confirm that writes which only the destroyed nodes hold may be lost");
+  add_destroyed_option(promote, *destroyed_nodes);
+  add_cluster_report_command(
+      application, "attest",
+      "State that no running node's disk was restored from a snapshot or cloned, to end a recovery's wait",
+      admin::attest_members);
 }
 
 void add_member_set_command(CLI::App& parent) {

@@ -56,4 +56,12 @@ CLI::App& add_operation_command(CLI::App& parent, const std::string& name, const
   return command;
 }
 
+void add_destroyed_option(CLI::App& command, std::set<std::string>& names) {
+  command
+      .add_option("--destroyed", names,
+                  "Members that will never return with their data; confirmed writes can be lost")
+      ->type_name("NODE")
+      ->delimiter(',');
+}
+
 }  // namespace sitelog::cli

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "admin/cluster_state.h"
@@ -38,5 +39,8 @@ CLI::App& add_cluster_report_command(CLI::App& parent, const std::string& name,
 // The same, with --dry-run, for a change that the active monitor performs.
 CLI::App& add_operation_command(CLI::App& parent, const std::string& name, const std::string& description,
                                 MakeOperation make_operation);
+
+// --destroyed, which is repeatable and takes comma-separated names.
+void add_destroyed_option(CLI::App& command, std::set<std::string>& names);
 
 }  // namespace sitelog::cli

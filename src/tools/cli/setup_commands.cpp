@@ -25,19 +25,16 @@ void add_setup_commands(CLI::App& application) {
 void add_store_commands(CLI::App& application) {
   CLI::App& parent =
       *application.add_subcommand("store", "Repair the cluster record in etcd")->require_subcommand(1);
-  const auto destroyed_nodes = std::make_shared<std::set<std::string>>();
-  const auto is_dry_run = std::make_shared<bool>(false);
-  CLI::App& command = add_report_command(
-      parent, "rebuild", "Recreate the record from the nodes after etcd lost it",
-      [destroyed_nodes, is_dry_run](const ReportOptions& options) {
-        return admin::rebuild_record(options.create_client(), *destroyed_nodes, *is_dry_run);
-      });
-  command
-      .add_option("--destroyed", *destroyed_nodes,
-                  "Members that will never return with their data; confirmed writes can be lost")
-      ->type_name("NODE")
-      ->delimiter(',');
-  command.add_flag("--dry-run", *is_dry_run, "Show what may be lost, but change nothing");
+  const auto request = std::make_shared<admin::RebuildRequest>();
+  CLI::App& command =
+      add_report_command(parent, "rebuild", "Recreate the record from the nodes after etcd lost it",
+                         [request](const ReportOptions& options) {
+                           return admin::rebuild_record(options.create_client(), *request);
+                         });
+  add_destroyed_option(command, request->destroyed_nodes);
+  command.add_flag("--accept-data-loss", request->accepts_unproven_nodes,
+                   "Go on although a rebooted node's disk may have been rolled back");
+  command.add_flag("--dry-run", request->is_dry_run, "Show what may be lost, but change nothing");
 }
 
 }  // namespace sitelog::cli

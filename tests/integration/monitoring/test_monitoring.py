@@ -62,7 +62,7 @@ def test_counter_includes_each_hang_of_a_primary_that_is_not_replaced(cluster):
         cluster.pause_processes("main1")
         time.sleep(3)
         cluster.resume_processes("main1")
-        wait_until(lambda: sum_stopped_seconds(cluster) - old_seconds >= 3 * hang_count, "the hang is counted")
+        wait_until(lambda: sum_stopped_seconds(cluster) - old_seconds >= 3 * hang_count, "it counts the hang")
     assert sum_stopped_seconds(cluster) - old_seconds <= time.monotonic() - start_time + 1
 
 

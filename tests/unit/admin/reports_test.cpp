@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "admin/operations/forced_promotion.h"
 #include "admin/operations/operations.h"
 #include "admin/operations/record_setup.h"
 #include "admin/reports/audit.h"
@@ -11,6 +12,8 @@
 #include "admin/reports/status.h"
 #include "admin/reports/verify.h"
 #include "admin/view_check.h"
+#include "consensus/health/ack_forecast.h"
+#include "consensus/quorum/view.h"
 
 namespace sitelog::admin {
 namespace {
@@ -37,10 +40,12 @@ class ReportTest : public testing::Test {
       status.set_epoch(1);
       status.set_received_lsn(kEndLsn);
       status.set_flushed_lsn(kEndLsn);
-      if (node.name != "main1") record.add_voters(node.name);
+      status.set_token(nodes.size());
+      status.set_is_token_listed(true);
+      if (node.name != "main1") get_primary_status().add_healthy_voters(node.name);
     }
+    open_view(consensus::make_full_roles(nodes.size(), 0));
     get_primary_status().set_is_serving(true);
-    *get_primary_status().mutable_healthy_voters() = record.voters();
     set_acked_lsns(std::vector(nodes.size(), kEndLsn));
   }
 
@@ -53,6 +58,17 @@ class ReportTest : public testing::Test {
     *entry.mutable_configuration() = record.configuration();
   }
 
+  // Lists each node with its current token.
+  void open_view(const consensus::ViewRoles& roles) {
+    std::vector<consensus::NodeIdentity> identities(nodes.size());
+    for (std::size_t index = 0; index < nodes.size(); ++index)
+      identities[index].set_token(nodes[index].status.token());
+    const consensus::View view =
+        consensus::make_view(make_default_members(), Epoch{1}, get_primary_status().open_views_size() + 1,
+                             Lsn{}, roles, identities);
+    *get_primary_status().add_open_views() = view;
+  }
+
   consensus::PrimaryStatus& get_primary_status() { return *nodes.front().status.mutable_primary(); }
 
   void set_acked_lsns(const std::vector<std::uint64_t>& lsns) {
@@ -61,13 +77,14 @@ class ReportTest : public testing::Test {
       consensus::AckedLog& log = *get_primary_status().add_acked_logs();
       log.set_node(config.nodes[index].name);
       log.set_flushed_lsn(lsns[index]);
+      log.set_token(nodes[index].status.token());
       consensus::write_ack_delays(consensus::kZeroAckDelays, log);
     }
   }
 
   ClusterState make_state() {
     nodes.back().record = record;
-    return {make_view_from_nodes(nodes), "", consensus::Membership::load(record)};
+    return get_or_throw(make_cluster_state(make_view_from_nodes(nodes), ""));
   }
 
   Report make_audit_report(const std::vector<std::uint64_t>& acked_lsns) {
@@ -201,7 +218,7 @@ TEST_F(ReportTest, StatusAdvisesASwitchoverIfTooFewStandbysOfACorruptPrimaryAreI
   nodes.at(1).status.set_is_replay_paused(false);
   nodes.at(1).status.set_is_replay_stalled(true);
   EXPECT_EQ(get_next_command({"main2", "main3"}), "sitelog switchover --config f --to main3");
-  nodes.at(2).status.set_suspect_reason("its log was lost");
+  nodes.at(2).status.mutable_loss()->set_detail("its log was lost");
   EXPECT_EQ(get_next_command({"main3"}), "");
 }
 
@@ -218,12 +235,85 @@ TEST_F(ReportTest, StatusAndHistoryShowAWeakenedRule) {
 }
 
 TEST_F(ReportTest, CanStopCountsOnlyHealthyVoters) {
-  EXPECT_TRUE(report_can_stop(make_state(), {"dr1", "main2", "main3"})->is_success);
+  EXPECT_TRUE(report_can_stop(make_state(), {"dr1", "main2"})->is_success);
+  EXPECT_TRUE(report_can_stop(make_state(), {"main2", "main3", "main4"})->is_success);
   EXPECT_FALSE(report_can_stop(make_state(), {"dr1", "dr2"})->is_success);
   EXPECT_FALSE(report_can_stop(make_state(), {"main1"})->is_success);
   EXPECT_FALSE(report_can_stop(make_state(), {"dr3"}));
   get_primary_status().mutable_healthy_voters()->RemoveLast();
   EXPECT_FALSE(report_can_stop(make_state(), {"dr1"})->is_success);
+}
+
+TEST_F(ReportTest, CanStopRefusesATakeoverSetOfSuccessors) {
+  EXPECT_THAT(
+      report_can_stop(make_state(), {"dr1", "main2", "main3"})->text,
+      HasSubstr("No: writes would wait for a monitor and etcd, because main2, main3, dr1 could take over"));
+  EXPECT_EQ(report_status(make_state(), config, "f").json["failures_until_writes_need_monitor"], 3);
+}
+
+TEST_F(ReportTest, CanStopNeedsACommitSetOfEveryOpenView) {
+  nodes[5].status.set_token(100);  // dr2 has rebooted, and only the second view lists its new token.
+  set_acked_lsns(std::vector(nodes.size(), kEndLsn));
+  open_view(consensus::make_full_roles(nodes.size(), 0));
+  EXPECT_FALSE(report_can_stop(make_state(), {"dr1"})->is_success);
+  EXPECT_EQ(report_status(make_state(), config, "f").json["nodes"][5]["voter"], false);
+  get_primary_status().mutable_open_views()->DeleteSubrange(0, 1);
+  EXPECT_TRUE(report_can_stop(make_state(), {"dr1"})->is_success);
+  EXPECT_EQ(report_status(make_state(), config, "f").json["nodes"][5]["voter"], true);
+
+  consensus::ViewRoles roles = consensus::make_full_roles(nodes.size(), 0);
+  roles.voters = roles.successors &= ~rule::make_node_set(5);
+  open_view(roles);
+  EXPECT_THAT(report_can_stop(make_state(), {"dr1"})->text,
+              HasSubstr("a change of the voters is in progress"));
+}
+
+TEST_F(ReportTest, StatusSaysWhenTheGuardHoldsCommits) {
+  const auto is_holding = [&] {
+    return report_status(make_state(), config, "f").json["guard_holding_commits"];
+  };
+  set_acked_lsns({0, kEndLsn, kEndLsn - 1, kEndLsn - 1, kEndLsn, kEndLsn - 1});
+  EXPECT_EQ(is_holding(), true);
+  set_acked_lsns({0, kEndLsn, kEndLsn, kEndLsn - 1, kEndLsn, kEndLsn - 1});
+  EXPECT_EQ(is_holding(), false);
+}
+
+TEST_F(ReportTest, RebootedNodeIsSuspectUntilAViewListsItsToken) {
+  nodes[4].status.set_token(100);
+  nodes[4].status.set_is_token_listed(false);
+  const Json node = report_status(make_state(), config, "f").json["nodes"][4];
+  EXPECT_EQ(node["faults"], Json::array({"unlisted_token"}));
+  for (const char* key : {"voter", "healthy_voter", "successor", "ready"}) EXPECT_EQ(node[key], false) << key;
+  for (const char* key : {"suspect", "eligible"}) EXPECT_EQ(node[key], true) << key;
+}
+
+TEST_F(ReportTest, ForcedPromotionRefusesANamedNodeThatAnythingHears) {
+  EXPECT_THAT(make_forced_promotion(make_state(), "dr1", {"dr9"}).error().message,
+              HasSubstr("--destroyed: "));
+  EXPECT_FALSE(make_forced_promotion(make_state(), "dr1", {"dr1"}));
+  const consensus::Operation operation = get_or_throw(make_forced_promotion(make_state(), "dr1", {"main2"}));
+  consensus::NodeView node;
+  const auto is_allowed = [&] { return check_observations({{"monitor1", node}}, operation, 2s).has_value(); };
+  node.set_name("main2");
+  EXPECT_TRUE(is_allowed());
+  node.mutable_status();
+  node.set_silence_ms(1999);
+  EXPECT_FALSE(is_allowed());
+  node.set_is_refusing(true);
+  EXPECT_TRUE(is_allowed());
+  node.set_is_reachable(true);
+  EXPECT_FALSE(is_allowed());
+
+  node.set_name("main3");
+  EXPECT_TRUE(is_allowed());
+  consensus::Silence& silence = *node.mutable_status()->add_member_silences();
+  silence.set_node("main2");
+  node.mutable_status()->add_connected_peers("main2");
+  EXPECT_FALSE(is_allowed());
+  silence.set_duration_ms(2000);
+  EXPECT_TRUE(is_allowed());
+  node.mutable_status()->mutable_primary()->set_is_serving(true);
+  EXPECT_FALSE(is_allowed());
 }
 
 TEST_F(ReportTest, StatusAndCanStopJudgeEachStandbyAtTheLevelOfItsClauses) {
@@ -250,7 +340,7 @@ TEST_F(ReportTest, SiteLossNeedsTheConfirmedLogInTwoSites) {
   nodes.front().status.set_commit_lsn(kEndLsn);
   for (const std::size_t index : {4, 5}) nodes[index].status.set_flushed_lsn(kEndLsn - 1);
   EXPECT_EQ(get_risk(), "");  // Their heartbeats are older than their acknowledgements.
-  for (const std::size_t index : {4, 5}) nodes[index].status.set_suspect_reason("its disk was a copy");
+  for (const std::size_t index : {4, 5}) nodes[index].status.set_token(100 + index);
   EXPECT_THAT(get_risk(), HasSubstr("outside site main"));
 
   nodes[4].status.set_flushed_lsn(kEndLsn);
@@ -320,13 +410,14 @@ TEST_F(ReportTest, LastResortNeedsAViewThatThisHostConfirms) {
     consensus::ClusterView view = make_state().view;
     view.mutable_nodes(0)->set_is_reachable(false);
     view.set_last_resort(last_resort);
+    view.mutable_recovery_wait()->set_remedy(consensus::RecoveryWait::FORCED_PROMOTION);
     check_view(
         direct_nodes, [&] { return snapshot; }, view);
     return view.next_command();
   };
   const std::vector standbys(nodes.begin() + 1, nodes.end());
   for (const auto& [last_resort, command] :
-       {std::pair{consensus::LAST_RESORT_FORCE_PROMOTION, "--accept-data-loss"},
+       {std::pair{consensus::LAST_RESORT_FORCE_PROMOTION, "--accept-data-loss --dry-run --destroyed main1"},
         {consensus::LAST_RESORT_WEAKEN_RULE, "rule set"}}) {
     EXPECT_THAT(get_advice(last_resort, standbys), HasSubstr(command));
     EXPECT_EQ(get_advice(last_resort, nodes), "sitelog doctor");

@@ -7,7 +7,7 @@ import threading
 
 import pytest
 
-from .support.cluster import NODES
+from ..support.cluster import NODES
 
 HELLO_REPLY_KIND = 1
 # As release 0.2.0 sends it.
@@ -47,11 +47,11 @@ def test_status_is_unknown_if_the_nodes_run_another_release(cluster, are_monitor
             stack.enter_context(serve_other_release(cluster.get_address(name, "peer")))
         if are_monitors_upgraded:
             cluster.start_processes("monitors")
-            cluster.find_active_monitor()
+            cluster.wait_for_status(lambda status: status["cluster_id"], "a monitor has read the record")
         result = cluster.run_admin_command("status", check=False)
         assert result.returncode == 1 and "STOPPED" not in result.stdout
         assert "UNKNOWN" in result.stdout and "different releases" in result.stdout
         status = cluster.get_status()
         assert (status["state"], status["writable"]) == ("unknown", False)
     if are_monitors_upgraded:
-        cluster.wait_for_status(lambda status: status["state"] == "stopped", "the closed ports show stopped nodes")
+        cluster.wait_for_status(lambda status: status["state"] == "stopped", "the nodes are stopped")

@@ -1,0 +1,53 @@
+#include "admin/reports/recovery_wait.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "consensus/record/membership.h"
+
+namespace sitelog::admin {
+namespace {
+
+using consensus::RecoveryWait;
+
+std::string convert_to_lowercase(std::string text) {
+  std::ranges::transform(text, text.begin(),
+                         [](unsigned char character) { return static_cast<char>(std::tolower(character)); });
+  return text;
+}
+
+std::vector<std::string> copy_names(const consensus::NameList& names) { return {names.begin(), names.end()}; }
+
+}  // namespace
+
+Json report_recovery_wait(const consensus::ClusterView& view) {
+  if (!view.has_recovery_wait()) return nullptr;
+  const RecoveryWait& wait = view.recovery_wait();
+  return {{"reason", convert_to_lowercase(RecoveryWait::Reason_Name(wait.reason()))},
+          {"remedy", convert_to_lowercase(RecoveryWait::Remedy_Name(wait.remedy()))},
+          {"awaited_nodes", copy_names(wait.awaited_nodes())},
+          {"rebooted_nodes", copy_names(wait.rebooted_nodes())},
+          {"unlisted_nodes", copy_names(wait.unlisted_nodes())},
+          {"damaged_nodes", copy_names(wait.damaged_nodes())}};
+}
+
+std::string advise_forced_promotion(const consensus::ClusterView& view) {
+  std::vector<std::string> silent_names;
+  const consensus::NodeView* target = nullptr;
+  for (const consensus::NodeView& node : view.nodes()) {
+    if (!node.is_reachable()) {
+      silent_names.push_back(node.name());
+    } else if (!node.status().has_no_store() &&
+               (target == nullptr || node.status().verified_lsn() > target->status().verified_lsn())) {
+      target = &node;
+    }
+  }
+  const std::string command = fmt::format("sitelog promote --to {} --accept-data-loss --dry-run",
+                                          target == nullptr ? "NODE" : target->name());
+  if (silent_names.empty()) return "no member can prove that it has every confirmed write: " + command;
+  return fmt::format("start {}; if they are destroyed: {} --destroyed {}", fmt::join(silent_names, ", "),
+                     command, fmt::join(silent_names, ","));
+}
+
+}  // namespace sitelog::admin

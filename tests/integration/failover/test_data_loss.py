@@ -13,8 +13,8 @@ OBSERVATION_SECONDS = 8
 
 
 def cut_power(cluster, names, targets):
-    """Kills `targets`, and drops the writes of the nodes `names` that had not been synced."""
-    cluster.kill_processes(*targets)
+    """Cuts the power of `targets`, and drops the writes of the nodes `names` that had not been synced."""
+    cluster.cut_power(*targets)
     cluster.disks.clear_all_faults()
     assert sum(cluster.disks.drop_unsynced_writes(name) for name in names) > 0
 
@@ -45,8 +45,13 @@ def stop_with_rolled_back_disk(cluster, load, name):
     copy_directory = copy_data(cluster, load, name)
     cluster.kill_processes(name)
     (cluster.directory / name / "identity").rename(copy_directory / "identity")
-    cluster.wipe_processes(name)
+    shutil.rmtree(cluster.directory / name)
     copy_directory.rename(cluster.directory / name)
+
+
+def stop_with_rolled_back_host(cluster, load, name):
+    stop_with_rolled_back_disk(cluster, load, name)
+    cluster.cut_power(name)
 
 
 def stop_with_flipped_bit(cluster, load, name):
@@ -62,8 +67,9 @@ def stop_with_flipped_bit(cluster, load, name):
 
 each_damage = pytest.mark.parametrize(
     "stop_with_damage",
-    [stop_with_empty_disk, stop_with_old_copy, stop_with_rolled_back_disk, stop_with_flipped_bit],
-    ids=["empty", "old_copy", "rollback", "flipped_bit"])
+    [stop_with_empty_disk, stop_with_old_copy, stop_with_rolled_back_disk, stop_with_rolled_back_host,
+     stop_with_flipped_bit],
+    ids=["empty", "old_copy", "rollback", "rollback_and_reboot", "flipped_bit"])
 
 
 @pytest.mark.parametrize("name", ["main2", "dr1"])

@@ -1,6 +1,7 @@
 """Misplaces data directories, and prepares a write that a misplaced one could lose."""
 
 import hashlib
+import shutil
 
 from .cluster import NODES
 
@@ -11,6 +12,14 @@ def swap_paths(first, second):
     temporary = first.rename(first.with_name("swapping"))
     second.rename(first)
     temporary.rename(second)
+
+
+def restore_files_in_place(snapshot_directory, directory):
+    """Keeps the inode of each file that is in `snapshot_directory`, as a block-level rollback does."""
+    for path in list(directory.rglob("*")):
+        if path.is_file() and not (snapshot_directory / path.relative_to(directory)).exists():
+            path.unlink()
+    shutil.copytree(snapshot_directory, directory, dirs_exist_ok=True)
 
 
 def hash_files(directory):

@@ -128,8 +128,9 @@ void Replica::handle_monitor_status(const MonitorStatus& status) {
   freshness_.handle_monitor_confirmation(status.confirmation(), now_);
   if (!status.is_etcd_reachable()) return;
   if (status.is_active()) active_monitor_time_ = now_;
-  etcd_answer_time_ = std::max(
-      etcd_answer_time_, std::optional(now_ - std::chrono::milliseconds(status.confirmation().age_ms())));
+  if (!status.has_etcd_answer_age_ms()) return;
+  const TimePoint answer_time = now_ - std::chrono::milliseconds(status.etcd_answer_age_ms());
+  etcd_answer_time_ = std::max(etcd_answer_time_.value_or(answer_time), answer_time);
 }
 
 void Replica::handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat) {

@@ -33,26 +33,10 @@ SimulatedNode& Cluster::get_node(const std::string& name) const {
   return **std::ranges::find_if(nodes_, [&](const auto& node) { return node->get_name() == name; });
 }
 
-void Cluster::tick_log_feeders() {
-  if (!world_.scenario.reuses_quarantined_log) return;
-  for (const auto& node : nodes_) {
-    if (!node->is_open() || node->is_paused()) continue;
-    // The feeder modifies the replica only in steps of the node's process.
-    auto& replica = const_cast<consensus::Replica&>(node->get_replica());
-    const auto entry = log_feeders_
-                           .try_emplace({node->get_name(), node->get_generation()}, world_, *node,
-                                        node->get_disk(), node->get_storage().get_log(), replica)
-                           .first;
-    entry->second.handle_tick();
-  }
-}
-
 void Cluster::schedule_requests() {
-  tick_log_feeders();
   world_.scheduler.schedule(world_.random.draw_duration(0ms, 2 * world_.scenario.mean_request_interval),
                             [this] {
-                              if (!is_loaded_) return;
-                              send_requests();
+                              if (is_loaded_) send_requests();
                               schedule_requests();
                             });
 }
@@ -84,6 +68,12 @@ void Cluster::send_requests() {
       node->submit_writes(std::move(writes));
     }
     if (random.draw_percent(is_primary ? 25 : 5)) node->submit_read();
+  }
+}
+
+void Cluster::attest_nodes() {
+  for (const auto& node : nodes_) {
+    if (node->is_open() && !node->is_rolled_back()) node->attest();
   }
 }
 

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <vector>
 
-#include "simulator/simulated_log_feeder.h"
 #include "simulator/simulated_monitor.h"
 #include "simulator/simulated_node.h"
 
@@ -29,13 +27,15 @@ class Cluster {
 
   // Sends new writes, retries and reads to every node that believes itself the primary, and reads elsewhere.
   void send_requests();
+  void start_load() { is_loaded_ = true; }
   void stop_load() { is_loaded_ = false; }
   void submit_operation(const consensus::Operation& operation);
+  // As a truthful `sitelog attest`: it leaves out each node whose directory has ever been rolled back.
+  void attest_nodes();
   void restore_normal_rule();  // As `sitelog rule set` with the configured rule.
 
  private:
   void schedule_requests();
-  void tick_log_feeders();
   Write make_write();
 
   World& world_;
@@ -43,8 +43,6 @@ class Cluster {
   std::vector<std::unique_ptr<SimulatedMonitor>> monitors_;
   std::vector<Process*> processes_;
   std::vector<Write> writes_;  // By id.
-  // By the node's name and the generation of its process.
-  std::map<std::pair<std::string, std::uint64_t>, SimulatedLogFeeder> log_feeders_;
   bool is_loaded_ = true;
 };
 

@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "consensus/record/record.h"
-#include "simulator/misplaced_disk.h"
 #include "simulator/trace.h"
 
 namespace sitelog::simulator {
@@ -14,6 +12,8 @@ namespace sitelog::simulator {
 FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {
   std::vector<NamedFault> faults{{"kill", &FaultInjector::kill_processes},
                                  {"shut down", &FaultInjector::shut_down_nodes},
+                                 {"reboot", &FaultInjector::reboot_hosts},
+                                 {"attestation", &FaultInjector::attest_nodes},
                                  {"power loss", &FaultInjector::cut_power},
                                  {"crash in a disk call", &FaultInjector::schedule_disk_crash},
                                  {"pause", &FaultInjector::pause_processes},
@@ -36,8 +36,14 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
                                  {"configuration change", &FaultInjector::change_configuration}};
   if (world.scenario.hazard == Scenario::Hazard::kDiskLoss) {
     faults.insert(faults.end(), {{"wipe", &FaultInjector::wipe_disks},
-                                 {"old disk", &FaultInjector::restore_old_disks},
-                                 {"flipped bit", &FaultInjector::flip_log_bits}});
+                                 {"snapshot", &FaultInjector::take_snapshots},
+                                 {"rollback", &FaultInjector::restore_snapshots},
+                                 {"rollback", &FaultInjector::restore_snapshots},
+                                 {"damaged log", &FaultInjector::damage_logs}});
+  }
+  if (world.scenario.hazard == Scenario::Hazard::kDamage) {
+    faults.insert(faults.end(), 4, {"damaged log", &FaultInjector::damage_logs});
+    faults.push_back({"damaged store", &FaultInjector::damage_stores});
   }
   if (world.scenario.hazard == Scenario::Hazard::kNone && world.scenario.retained_log_bytes >= kGiB)
     faults.push_back({"damaged segment", &FaultInjector::damage_applied_log});
@@ -52,8 +58,6 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
   weighted_faults_.push_back(faults.front());
   if (!world.scenario.config.site_loss_rule.empty())
     weighted_faults_.insert(weighted_faults_.end(), 6, {"site loss", &FaultInjector::isolate_site});
-  if (world.scenario.reuses_quarantined_log)
-    weighted_faults_.insert(weighted_faults_.end(), 20, {"flipped bit", &FaultInjector::flip_log_bits});
   for (const NamedFault& fault : faults) {
     weighted_faults_.insert(weighted_faults_.end(), (1U << world.random.draw_index(4)) / 2, fault);
   }
@@ -161,9 +165,14 @@ void FaultInjector::shut_down_nodes(const Targets& targets) {
   });
 }
 
+void FaultInjector::reboot_hosts(const Targets& targets) {
+  shut_down_nodes(targets);
+  for_each_node(targets, &SimulatedNode::cut_power);
+}
+
 void FaultInjector::cut_power(const Targets& targets) {
   kill_processes(targets);
-  for_each_node(targets, [](SimulatedNode& node) { node.get_disk().file_system.lose_power(); });
+  for_each_node(targets, &SimulatedNode::cut_power);
 }
 
 void FaultInjector::schedule_disk_crash(const Targets& targets) {
@@ -298,7 +307,7 @@ void FaultInjector::pause_replay(const Targets& targets) {
   });
 }
 
-// Leaves the nodes to themselves for long enough that the primary needs amendments.
+// Leaves the nodes to themselves for long enough that the primary must change its views without etcd.
 void FaultInjector::stop_monitors(const Targets& /*targets*/) {
   constexpr Duration kDuration = 4s;
   if (!reserve_long_cut(kDuration)) return;
@@ -349,153 +358,6 @@ void FaultInjector::stop_etcd(const Targets& /*targets*/) {
   SimulatedMonitor& monitor = *world_.random.pick(cluster_.get_monitors());
   monitor.add_etcd_cut(1);
   schedule_undo([&monitor] { monitor.add_etcd_cut(-1); });
-}
-
-void FaultInjector::switch_over(const Targets& /*targets*/) {
-  consensus::Operation operation;
-  operation.set_cause("switchover");
-  operation.set_primary(world_.random.pick(cluster_.get_nodes())->get_name());
-  cluster_.submit_operation(operation);
-}
-
-void FaultInjector::restore_normal_rule(const Targets& /*targets*/) { cluster_.restore_normal_rule(); }
-
-void FaultInjector::change_configuration(const Targets& /*targets*/) {
-  Random& random = world_.random;
-  consensus::Operation operation;
-  operation.set_cause("configuration change");
-  operation.set_base_epoch(world_.log_oracle.get_record().epoch());
-  consensus::Configuration& configuration = *operation.mutable_configuration() =
-      world_.log_oracle.get_record().configuration();
-  auto& members = *configuration.mutable_members();
-  const config::NodeConfig& node = random.pick(world_.scenario.config.nodes);
-  const auto member = std::find_if(members.begin(), members.end(),
-                                   [&](const auto& entry) { return entry.name() == node.name; });
-  if (member == members.end()) {
-    *members.Add() = consensus::make_member(node);
-  } else if (random.draw_percent(25) && members.size() > 2) {
-    members.erase(member);
-  } else if (random.draw_percent(40)) {
-    member->set_ack_level(std::string(format_ack_level(make_random_ack_level(random))));
-  } else {
-    configuration.set_rule(make_random_rule(
-        random, consensus::Membership::load(world_.log_oracle.get_record()).get_rule().get_members()));
-  }
-  cluster_.submit_operation(operation);
-}
-
-void FaultInjector::wipe_disks(const Targets& targets) {
-  for_each_node(targets.size() > 3 ? Targets{targets.front()} : targets, [this](SimulatedNode& node) {
-    has_destroyed_data_ = true;
-    node.replace_disk(std::make_unique<SimulatedDisk>(world_.random));
-    restart_later(node);
-  });
-}
-
-// The promises exclude a block-level rollback to a state that is as new as all that etcd has recorded.
-bool FaultInjector::is_rollback_detectable(const std::string& name, const Backup& backup) const {
-  const auto& observations = world_.etcd.contents.observations.nodes();
-  const auto entry = observations.find(name);
-  if (entry == observations.end()) return false;
-  const consensus::Observation& observation = entry->second;
-  return backup.start_count < observation.start_count() ||
-         backup.end_lsn < Lsn{observation.durable_commit_lsn()};
-}
-
-void FaultInjector::restore_old_disks(const Targets& targets) {
-  for_each_node(targets, [this](SimulatedNode& node) {
-    if (auto entry = backups_.extract(node.get_name())) {
-      Backup& backup = entry.mapped();
-      has_destroyed_data_ = true;
-      backup.disk->is_file_copy |=
-          !is_rollback_detectable(node.get_name(), backup) || world_.random.draw_percent(20);
-      node.replace_disk(std::move(backup.disk));
-      restart_later(node);
-    } else if (node.is_open() && node.get_replica().make_status().is_registered()) {
-      backups_[node.get_name()] = {node.get_disk().make_copy(world_.random), node.get_storage().get_end_lsn(),
-                                   node.get_replica().make_status().start_count()};
-    }
-  });
-}
-
-void FaultInjector::misplace_disks(const Targets& targets) {
-  for_each_node(targets,
-                [this](SimulatedNode& node) { schedule_undo(mount_misplaced_disk(world_, cluster_, node)); });
-}
-
-// Damage to the last write looks like a torn write, which the promises also exclude.
-void FaultInjector::flip_log_bits(const Targets& targets) {
-  for_each_node({targets.front()}, [this](SimulatedNode& node) {
-    if (!node.is_open()) return;
-    const Lsn start_lsn = node.get_storage().get_database().get_durable_position().lsn;
-    const std::uint64_t byte_count =
-        node.get_storage().get_flushed_lsn() - (start_lsn + world_.scenario.storage.log.max_write_bytes);
-    if (byte_count == 0) return;
-    has_destroyed_data_ = true;
-    node.get_disk().flip_log_bit(node.get_storage().get_log(),
-                                 start_lsn + world_.random.draw_index(byte_count));
-    kill_processes({&node});
-  });
-}
-
-// Once in a run, so that a peer has an intact copy. No start reads the segment, so only repair removes the
-// damage.
-void FaultInjector::damage_applied_log(const Targets& targets) {
-  for_each_node({targets.front()}, [this](SimulatedNode& node) {
-    if (!node.is_open() || world_.statistics.damaged_segment_count != 0) return;
-    const Lsn durable_lsn = node.get_storage().get_database().get_durable_position().lsn;
-    const Lsn lsn{world_.random.draw_index(durable_lsn.get_offset() + 1)};
-    const auto segment = node.get_storage().get_log().find_segment(lsn);
-    if (!segment || segment->end_lsn >= durable_lsn) return;
-    ++world_.statistics.damaged_segment_count;
-    node.get_disk().flip_log_bit(node.get_storage().get_log(), lsn);
-    node.get_disk().damaged_lsn = lsn;
-  });
-}
-
-void FaultInjector::submit_forced_promotion(const SimulatedNode& target) {
-  consensus::Operation operation;
-  operation.set_cause("forced promotion");
-  operation.set_primary(target.get_name());
-  operation.set_accept_data_loss(true);
-  cluster_.submit_operation(operation);
-}
-
-// No node is stopped first, so the old primary may be running, paused or cut off.
-void FaultInjector::force_unprepared_promotion(const Targets& /*targets*/) {
-  has_destroyed_data_ = true;
-  submit_forced_promotion(*world_.random.pick(cluster_.get_nodes()));
-}
-
-// As in the runbook, the old primary and other nodes are stopped first. The new primary lags, and the holders
-// of the longest log may go silent after the check.
-void FaultInjector::force_promotion(const Targets& /*targets*/) {
-  constexpr Duration kLagDuration = 200ms;
-  constexpr Duration kDetectionDelay = 300ms;
-  has_destroyed_data_ = true;
-  SimulatedNode* target = world_.random.pick(cluster_.get_nodes()).get();
-  target->kill();
-  world_.scheduler.schedule(kLagDuration, [this, target] {
-    target->start();
-    if (!world_.are_faults_enabled) return;
-    for (const auto& node : cluster_.get_nodes()) {
-      const bool is_primary = node->get_name() == world_.log_oracle.get_record().primary();
-      if (node.get() == target || (!is_primary && world_.random.draw_percent(50))) continue;
-      node->kill();
-      schedule_undo([process = node.get()] { process->start(); }, 2 * kStallTimeout);
-    }
-  });
-  world_.scheduler.schedule(kLagDuration + kDetectionDelay, [this, target] {
-    if (!world_.are_faults_enabled) return;
-    submit_forced_promotion(*target);
-    if (!target->is_open() || world_.random.draw_percent(50)) return;
-    for (const auto& node : cluster_.get_nodes()) {
-      if (!node->is_open() || node->get_storage().get_end_lsn() <= target->get_storage().get_end_lsn())
-        continue;
-      node->pause();
-      schedule_undo([holder = node.get()] { holder->resume(); }, kStallTimeout);
-    }
-  });
 }
 
 void FaultInjector::wipe_etcd(const Targets& /*targets*/) {

@@ -19,7 +19,7 @@ class FaultInjector {
   // Undoes every fault that is in force, and injects no more.
   void stop_faults();
 
-  // Whether a fault has given some node a reason to be suspect, or has destroyed log.
+  // Whether a fault has destroyed log, or has given some node a reason to doubt its disk.
   bool has_destroyed_data() const { return has_destroyed_data_; }
 
  private:
@@ -30,11 +30,6 @@ class FaultInjector {
     std::string_view name;
     Fault inject;
   };
-  struct Backup {
-    std::unique_ptr<SimulatedDisk> disk;
-    Lsn end_lsn;
-    std::uint64_t start_count = 0;
-  };
 
   void schedule_next_fault();
   void inject_fault(const Targets& targets);
@@ -44,11 +39,10 @@ class FaultInjector {
   void cut_links(const Links& links, Duration min_duration = {});
   void for_each_node(const Targets& targets, const std::function<void(SimulatedNode&)>& action);
   void restart_later(Process& process);
-  void submit_forced_promotion(const SimulatedNode& target);
-  bool is_rollback_detectable(const std::string& name, const Backup& backup) const;
 
   void kill_processes(const Targets& targets);
   void shut_down_nodes(const Targets& targets);
+  void reboot_hosts(const Targets& targets);
   void cut_power(const Targets& targets);
   void schedule_disk_crash(const Targets& targets);
   void pause_processes(const Targets& targets);
@@ -66,17 +60,25 @@ class FaultInjector {
   void consume_disk_space(const Targets& targets);
   void stop_monitors(const Targets& targets);
   void stop_etcd(const Targets& targets);
+  void wipe_etcd(const Targets& targets);
+
+  // disk_faults.cpp
+  void wipe_disks(const Targets& targets);
+  void take_snapshots(const Targets& targets);
+  void restore_snapshots(const Targets& targets);
+  void misplace_disks(const Targets& targets);
+  void damage_logs(const Targets& targets);
+  void damage_applied_log(const Targets& targets);
+  void damage_stores(const Targets& targets);
+
+  // operator_actions.cpp
   void switch_over(const Targets& targets);
   void restore_normal_rule(const Targets& targets);
   void change_configuration(const Targets& targets);
-  void wipe_disks(const Targets& targets);
-  void restore_old_disks(const Targets& targets);
-  void misplace_disks(const Targets& targets);
-  void flip_log_bits(const Targets& targets);
-  void damage_applied_log(const Targets& targets);
+  void attest_nodes(const Targets& targets);
+  void submit_forced_promotion(const SimulatedNode& target);
   void force_promotion(const Targets& targets);
   void force_unprepared_promotion(const Targets& targets);
-  void wipe_etcd(const Targets& targets);
 
   World& world_;
   Cluster& cluster_;
@@ -84,7 +86,7 @@ class FaultInjector {
   std::map<std::uint64_t, std::function<void()>> pending_undos_;
   std::uint64_t last_undo_id_ = 0;
   TimePoint next_long_cut_time_;
-  std::map<std::string, Backup> backups_;
+  std::map<std::string, std::vector<std::unique_ptr<SimulatedDisk>>> snapshots_;  // By node, oldest first.
   bool has_destroyed_data_ = false;
 };
 

@@ -1,120 +1,103 @@
 #include "simulator/log_oracle.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "simulator/violation.h"
 
 namespace sitelog::simulator {
-namespace {
-
-void raise_lsns(rule::AckedLsns& lsns, const rule::AckedLsns& new_lsns) {
-  lsns.received_lsn = std::max(lsns.received_lsn, new_lsns.received_lsn);
-  lsns.flushed_lsn = std::max(lsns.flushed_lsn, new_lsns.flushed_lsn);
-  lsns.replayed_lsn = std::max(lsns.replayed_lsn, std::min(new_lsns.replayed_lsn, new_lsns.flushed_lsn));
-}
-
-}  // namespace
 
 void LogOracle::observe_record(const consensus::ClusterRecord& record) {
   CHECK_INVARIANT(record.fence_epoch() >= record_.fence_epoch(), "etcd's fence_epoch fell from {} to {}",
                   record_.fence_epoch(), record.fence_epoch());
   const Epoch epoch{record.epoch()};
-  if (epoch != Epoch{} && !epochs_.contains(epoch)) check_activation(record);
+  const bool is_fallback = record.view().sequence() == 0;
+  if (epoch != Epoch{} && !epochs_.contains(epoch)) {
+    check_activation(record);
+    epochs_.try_emplace(epoch, record);
+    is_primary_running_ = false;
+  } else if (record_.fence_epoch() > record_.epoch() && !is_fallback) {
+    CHECK_INVARIANT(record.view().sequence() == record_.view().sequence(),
+                    "etcd accepted view {} of epoch {} after epoch {} was claimed", record.view().sequence(),
+                    epoch, record_.fence_epoch());
+  }
   record_ = record;
   history_ = consensus::History(record);
-  if (epoch == Epoch{}) return;
-  EpochFacts& facts = epochs_.at(epoch);
-  facts.amendments.observe_record(record);
-  facts.voters = facts.amendments.get_voters(facts.membership, facts.primary_index);
-  check_commit_set(epoch);
+  if (!is_fallback) epochs_.at(epoch).observe_etcd_view(record.view());
+}
+
+void LogOracle::observe_operation(const consensus::Operation& operation) {
+  destroyed_nodes_.insert(operation.destroyed_nodes().begin(), operation.destroyed_nodes().end());
 }
 
 void LogOracle::check_activation(const consensus::ClusterRecord& record) {
+  if (record_.epoch() == 0) return;
   const consensus::EpochEntry& entry = *record.history().rbegin();
-  const Lsn start_lsn{entry.start_lsn()};
+  const Reports& reports = reports_[entry.claim_id()];
+  last_proof_ = find_proof(get_views(), record_.view(), reports, Lsn{entry.start_lsn()});
   if (entry.is_forced()) {
+    check_forced_promotion(entry, reports);
     last_forced_epoch_ = Epoch{entry.epoch()};
-    final_lsn_ = std::min(final_lsn_, start_lsn);
+    final_lsn_ = std::min(final_lsn_, Lsn{entry.start_lsn()});
   } else {
-    const Lsn required_lsn = std::max({final_lsn_, history_.get_last_start_lsn(), find_confirmable_lsn()});
-    CHECK_INVARIANT(start_lsn >= required_lsn,
-                    "epoch {} starts at LSN {} and loses log that is or can be confirmed, up to LSN {}",
-                    entry.epoch(), start_lsn, required_lsn);
-    check_recovery_quorum(Epoch{entry.epoch()}, start_lsn);
+    check_no_write_is_lost(entry, reports);
   }
-  consensus::Membership membership = consensus::Membership::load(record);
-  check_removals(record, membership);
-  const std::size_t member_count = membership.size();
-  const std::size_t primary_index = membership.find_index(record.primary()).value();
-  epochs_.emplace(Epoch{entry.epoch()}, EpochFacts{std::move(membership), primary_index, 0,
-                                                   std::vector<rule::AckedLsns>(member_count),
-                                                   std::vector<rule::AckedLsns>(member_count)});
+  check_removals(record, reports);
+}
+
+void LogOracle::check_no_write_is_lost(const consensus::EpochEntry& entry, const Reports& reports) const {
+  const Lsn start_lsn{entry.start_lsn()};
+  CHECK_INVARIANT(last_proof_ != Proof::kNone, "epoch {} starts at LSN {}, but the reports prove no such end",
+                  entry.epoch(), start_lsn);
+  const Lsn required_lsn =
+      std::max({final_lsn_, history_.get_last_start_lsn(), get_views().get_confirmed_lsn()});
+  const bool has_rollback = std::ranges::any_of(reports, [&](const auto& node_reports) {
+    return is_rolled_back(node_reports.second.back().directory_id());
+  });
+  if (start_lsn < required_lsn && last_proof_ == Proof::kAllReported && has_rollback)
+    throw EveryCopyLost(fmt::format("every eligible node has lost the log after LSN {}", start_lsn));
+  CHECK_INVARIANT(start_lsn >= required_lsn,
+                  "epoch {} starts at LSN {} and loses confirmed log, up to LSN {}", entry.epoch(), start_lsn,
+                  required_lsn);
+  CHECK_INVARIANT(!is_primary_running_ || !get_views().can_commit_beyond(start_lsn),
+                  "epoch {} starts at LSN {}, but the old primary can still confirm more", entry.epoch(),
+                  start_lsn);
+}
+
+// It gives up only what the nodes that were named as destroyed hold.
+void LogOracle::check_forced_promotion(const consensus::EpochEntry& entry, const Reports& reports) const {
+  if (last_proof_ != Proof::kNone) return;
+  for (const consensus::Member& member : record_.configuration().members()) {
+    CHECK_INVARIANT(
+        destroyed_nodes_.contains(member.name()) ||
+            has_no_log_beyond(reports, member.name(), Lsn{entry.start_lsn()}),
+        "the forced epoch {} starts at LSN {}, but {} may hold more, and was not named as destroyed",
+        entry.epoch(), entry.start_lsn(), member.name());
+  }
 }
 
 // A member that did not answer the fence may hold its site's only copy. The new epoch's voters hold the log.
-void LogOracle::check_removals(const consensus::ClusterRecord& record,
-                               const consensus::Membership& membership) {
-  const std::size_t primary_index = membership.find_index(record.primary()).value();
-  const rule::NodeSet corrupt_nodes = membership.select_nodes(
-      [&](std::size_t index) { return promises_[membership[index].name].is_store_corrupt; });
+void LogOracle::check_removals(const consensus::ClusterRecord& record, const Reports& reports) {
+  const consensus::Membership membership = consensus::Membership::load(record);
+  const CommitCondition condition(membership, record.view());
+  const std::size_t primary_index = condition.get_primary_index();
+  const rule::NodeSet corrupt_nodes =
+      membership.select_nodes([&](std::size_t index) { return corrupt_stores_[membership[index].name]; });
   const rule::NodeSet holders =
-      (membership.find_nodes(record.voters()) | rule::make_node_set(primary_index)) & ~corrupt_nodes;
+      (condition.get_voters() | rule::make_node_set(primary_index)) & ~corrupt_nodes;
   if (record.history().rbegin()->start_lsn() == 0 ||
       membership.get_normal_rule().is_satisfied(primary_index, holders))
     return;
   for (const consensus::Member& member : record_.configuration().members()) {
+    if (membership.find_index(member.name())) continue;
     const rule::NodeSet site_nodes = membership.get_site_nodes(member.site());
+    CHECK_INVARIANT(site_nodes == 0 || (site_nodes & ~corrupt_nodes) != 0,
+                    "epoch {} removes {}, and leaves only corrupt stores in site {}", record.epoch(),
+                    member.name(), member.site());
     CHECK_INVARIANT(
-        membership.find_index(member.name()) || site_nodes == 0 || (site_nodes & ~corrupt_nodes) != 0,
-        "epoch {} removes {}, and leaves only corrupt stores in site {}", record.epoch(), member.name(),
-        member.site());
-    CHECK_INVARIANT(
-        membership.find_index(member.name()) ||
-            promises_[member.name()].fence_epoch >= Epoch{record.epoch()} || (holders & site_nodes) != 0,
+        reports.contains(member.name()) || (holders & site_nodes) != 0,
         "epoch {} removes the silent member {}, but neither a commit set nor site {} holds the log",
         record.epoch(), member.name(), member.site());
   }
-}
-
-// A report is evidence only if the new epoch keeps all the log that it showed.
-void LogOracle::check_recovery_quorum(Epoch fence_epoch, Lsn start_lsn) {
-  const auto epoch = epochs_.find(Epoch{record_.epoch()});
-  if (epoch == epochs_.end() || epoch->second.is_primary_fenced) return;
-  const EpochFacts& facts = epoch->second;
-  if (facts.amendments.find_frozen_lsn()) return;
-  const rule::NodeSet witnesses = facts.membership.select_nodes([&](std::size_t index) {
-    const std::map<Epoch, Lsn>& reported_lsns = promises_[facts.membership[index].name].reported_lsns;
-    return reported_lsns.contains(fence_epoch) && reported_lsns.at(fence_epoch) <= start_lsn;
-  });
-  CHECK_INVARIANT(
-      rule::contains(witnesses, facts.primary_index) ||
-          !facts.membership.get_rule().is_satisfied(facts.primary_index, facts.voters & ~witnesses),
-      "epoch {} starts at LSN {}, but no node of some commit set reported a log that short", fence_epoch,
-      start_lsn);
-}
-
-Lsn LogOracle::find_confirmable_lsn() const {
-  const auto epoch = epochs_.find(Epoch{record_.epoch()});
-  if (epoch == epochs_.end() || epoch->second.is_primary_fenced) return {};
-  const EpochFacts& facts = epoch->second;
-  if (const auto frozen_lsn = facts.amendments.find_frozen_lsn())
-    return std::max(*frozen_lsn, facts.confirmed_lsn.value_or(Lsn{}));
-  return std::min(
-      facts.held_lsns[facts.primary_index].flushed_lsn,
-      facts.membership.get_rule().compute_quorum_lsn(facts.primary_index, facts.voters, facts.acked_lsns));
-}
-
-void LogOracle::check_commit_set(Epoch epoch) const {
-  const EpochFacts& facts = epochs_.at(epoch);
-  if (!facts.confirmed_lsn) return;
-  const Lsn quorum_lsn =
-      facts.membership.get_rule().compute_quorum_lsn(facts.primary_index, facts.voters, facts.held_lsns);
-  const Lsn primary_lsn = facts.held_lsns[facts.primary_index].flushed_lsn;
-  CHECK_INVARIANT(
-      std::min(quorum_lsn, primary_lsn) >= *facts.confirmed_lsn,
-      "epoch {} confirmed LSN {}, but etcd's voters have held only LSN {} and the primary has flushed LSN {}",
-      epoch, *facts.confirmed_lsn, quorum_lsn, primary_lsn);
 }
 
 void LogOracle::observe_append(const std::string& node, Position previous_end, const log::Frame& frame) {
@@ -125,101 +108,55 @@ void LogOracle::observe_append(const std::string& node, Position previous_end, c
                   frame.get_epoch(), frame.get_lsn());
 }
 
-void LogOracle::observe_amendment_message(const std::string& node, const std::string& receiver,
-                                          const consensus::PeerMessage& message) {
-  if (const consensus::Amendment& amendment = message.heartbeat().amendment(); amendment.sequence() != 0)
-    epochs_.at(Epoch{amendment.epoch()}).amendments.observe_amendment(amendment);
-  if (message.has_amendment_ack()) {
-    EpochFacts& facts = epochs_.at(Epoch{message.amendment_ack().epoch()});
-    facts.amendments.observe_ack(node, message.amendment_ack());
-    facts.voters = facts.amendments.get_voters(facts.membership, facts.primary_index);
-  }
-  if (message.has_admission_grant()) {
-    const auto& admissions = message.admission_grant().amendment().admissions();
-    const auto entry = std::ranges::find(admissions, receiver, &consensus::Admission::node);
-    CHECK_INVARIANT(entry != admissions.end(), "{} sent {} a grant without its admission", node, receiver);
-    const consensus::Admission& grant = *entry;
-    const EpochFacts& facts = epochs_.at(Epoch{grant.epoch()});
-    CHECK_INVARIANT(facts.amendments.is_admitted(facts.membership, facts.primary_index, grant.incarnation()),
-                    "{} admitted a process before a commit set had stored that", node);
-    granted_admissions_.emplace(grant.incarnation(), Epoch{grant.epoch()});
-  }
-  // An admission releases the node from its earlier processes' promises, so their reports are no evidence.
-  const consensus::NodeStatus& status = message.node_status();
-  const auto admission =
-      granted_admissions_.find(status.is_registered() ? status.incarnation() : message.ack().incarnation());
-  if (admission != granted_admissions_.end() && admission->second != Epoch{}) {
-    const Epoch epoch = std::exchange(admission->second, Epoch{});
-    if (NodePromises& promises = promises_[node]; promises.reporting_incarnation != admission->first) {
-      promises = {.acked_lsns = promises.acked_lsns};
-      epochs_.at(epoch).amendments.forget_fence_reports(node);
-    }
-  }
+void LogOracle::observe_status(const std::string& node, const consensus::NodeStatus& status) {
+  for (const consensus::View& view : status.primary().open_views())
+    epochs_.at(Epoch{view.epoch()}).observe_view(view);
   if (!status.has_fence_report()) return;
-  promises_[node].reporting_incarnation = status.incarnation();
-  if (!status.fence_report().is_suspect() && !status.amendment().freezes().empty())
-    epochs_.at(Epoch{status.amendment().epoch()}).amendments.observe_fence_report(node, status.amendment());
+  const consensus::FenceReport& report = status.fence_report();
+  std::vector<consensus::FenceReport>& reports = reports_[report.claim_id()][node];
+  if (!reports.empty() && reports.back().SerializeAsString() == report.SerializeAsString()) return;
+  reports.push_back(report);
+  identities_.observe_report(node, report, Epoch{status.epoch()}, history_);
+  if (report.view().sequence() != 0) epochs_.at(Epoch{report.view().epoch()}).observe_view(report.view());
+  if (report.has_primary_commit_lsn()) {
+    const Lsn confirmed_lsn = epochs_.at(Epoch{status.epoch()}).get_confirmed_lsn();
+    CHECK_INVARIANT(Lsn{report.primary_commit_lsn()} >= confirmed_lsn,
+                    "{} reports primary_commit_lsn={}, but epoch {} confirmed LSN {}", node,
+                    report.primary_commit_lsn(), status.epoch(), confirmed_lsn);
+  }
+  if (report.fence_epoch() > record_.epoch()) observe_process_end(node);
 }
 
-void LogOracle::observe_message(const std::string& node, const std::string& receiver,
-                                const consensus::PeerMessage& message) {
-  observe_amendment_message(node, receiver, message);
-  if (message.node_status().has_fence_report()) {
-    const consensus::FenceReport& report = message.node_status().fence_report();
-    Epoch& fence_epoch = promises_[node].fence_epoch;
-    fence_epoch = std::max(fence_epoch, Epoch{report.fence_epoch()});
-    if (!report.is_suspect()) {
-      Lsn& reported_lsn =
-          promises_[node].reported_lsns.try_emplace(Epoch{report.fence_epoch()}, Lsn::max()).first->second;
-      reported_lsn = std::min(reported_lsn, Lsn{report.end_lsn()});
-    }
-    if (message.node_status().incarnation() == record_.primary_incarnation() &&
-        fence_epoch > Epoch{record_.epoch()}) {
-      epochs_.at(Epoch{record_.epoch()}).is_primary_fenced = true;
-    }
-  }
+void LogOracle::observe_message(const std::string& node, const consensus::PeerMessage& message) {
+  if (message.has_node_status()) observe_status(node, message.node_status());
+  if (const consensus::Heartbeat& heartbeat = message.heartbeat(); heartbeat.has_view())
+    epochs_.at(Epoch{heartbeat.epoch()}).observe_view(heartbeat.view());
   if (!message.has_ack()) return;
   const replication::Ack& ack = message.ack();
-  const Epoch epoch{ack.epoch()};
-  NodePromises& promises = promises_[node];
-  CHECK_INVARIANT(epoch >= promises.fence_epoch,
-                  "{} acknowledged epoch {} after it reported to the fence of epoch {}", node, epoch,
-                  promises.fence_epoch);
-  EpochFacts& facts = epochs_.at(epoch);
-  const std::size_t index = facts.membership.find_index(node).value();
-  raise_lsns(facts.acked_lsns[index],
-             {Lsn{ack.received_lsn()}, Lsn{ack.flushed_lsn()}, Lsn{ack.replayed_lsn()}});
-  const bool is_received = facts.membership[index].ack_level == AckLevel::kReceived;
-  Lsn& acked_lsn = promises.acked_lsns[epoch];
-  acked_lsn = std::max(acked_lsn, Lsn{is_received ? ack.received_lsn() : ack.flushed_lsn()});
+  ViewOracle& views = epochs_.at(Epoch{ack.epoch()});
+  views.observe_ack(node, ack);
+  const consensus::Membership& membership = views.get_membership();
+  const bool is_received = membership[membership.find_index(node).value()].ack_level == AckLevel::kReceived;
+  identities_.observe_ack(node, ack, Lsn{is_received ? ack.received_lsn() : ack.flushed_lsn()});
 }
 
-void LogOracle::observe_node(const std::string& node, const NodeFacts& facts,
-                             const consensus::History& history) {
-  if (const auto epoch = epochs_.find(facts.epoch); epoch != epochs_.end()) {
-    // What the primary's node fetches after a restart was never flushed by the epoch's primary.
-    const auto index = epoch->second.membership.find_index(node);
-    if (index && (facts.is_primary || index != epoch->second.primary_index)) {
-      raise_lsns(epoch->second.held_lsns[*index], facts.lsns);
-    }
-  }
-  if (!facts.is_trusted) return;
-  for (const auto& [epoch, acked_lsn] : promises_[node].acked_lsns) {
-    const Lsn owed_lsn = std::min(acked_lsn, history.get_cut_lsn(epoch));
-    CHECK_INVARIANT(facts.lsns.received_lsn >= owed_lsn,
-                    "{} is not suspect, but its log ends at LSN {} and it acknowledged LSN {} in epoch {}",
-                    node, facts.lsns.received_lsn, owed_lsn, epoch);
-  }
+void LogOracle::observe_node(const std::string& node, const NodeFacts& facts) {
+  const auto epoch = epochs_.find(facts.epoch);
+  if (epoch == epochs_.end()) return;
+  if (!facts.is_primary) return epoch->second.observe_standby_log(node, facts.token, facts.lsns);
+  epoch->second.observe_primary_log(facts.lsns.flushed_lsn);
+  is_primary_running_ |= facts.epoch == Epoch{record_.epoch()};
+}
+
+void LogOracle::observe_process_end(const std::string& node) {
+  if (node == record_.primary()) is_primary_running_ = false;
 }
 
 Lsn LogOracle::find_replayed_ack_lsn(const std::string& node) const {
   Lsn lsn;
-  for (const auto& [epoch, facts] : epochs_) {
-    const auto index = facts.membership.find_index(node);
-    if (!index || is_forfeited(epoch)) continue;
-    if (facts.membership[*index].ack_level == AckLevel::kReplayed ||
-        facts.membership.get_rule().has_clause_at(AckLevel::kReplayed))
-      lsn = std::max(lsn, std::min(facts.acked_lsns[*index].replayed_lsn, history_.get_cut_lsn(epoch)));
+  for (const auto& [epoch, views] : epochs_) {
+    if (!is_forfeited(epoch))
+      lsn = std::max(lsn, std::min(views.get_replayed_ack_lsn(node), history_.get_cut_lsn(epoch)));
   }
   return lsn;
 }
@@ -233,10 +170,10 @@ void LogOracle::observe_visible(const std::string& node, Position position) {
 }
 
 void LogOracle::observe_confirmation(Epoch epoch, Lsn lsn) {
-  EpochFacts& facts = epochs_.at(epoch);
-  facts.amendments.check_confirmation(lsn);
-  facts.confirmed_lsn = lsn;
-  check_commit_set(epoch);
+  ViewOracle& views = epochs_.at(epoch);
+  views.observe_confirmation(lsn);
+  const CommitCondition& condition = views.get_views().begin()->second.condition;
+  identities_.observe_commit(condition.get_identity(condition.get_primary_index()), {epoch, lsn});
   CHECK_INVARIANT(is_forfeited(epoch) || lsn <= history_.get_cut_lsn(epoch),
                   "the deposed primary of epoch {} confirmed LSN {}", epoch, lsn);
 }

@@ -41,9 +41,10 @@ constexpr std::array kCounters{
     Counter{"answered writes", &Statistics::answer_count},
     Counter{"reads", &Statistics::read_count},
     Counter{"activations", &Statistics::activation_count},
-    Counter{"voter changes", &Statistics::voter_change_count},
+    Counter{"activations by attestation", &Statistics::attested_count},
+    Counter{"activations by the reports of all eligible nodes", &Statistics::all_reported_count},
+    Counter{"views written to etcd", &Statistics::recorded_view_count},
     Counter{"epochs under site_loss_rule", &Statistics::weak_epoch_count},
-    Counter{"admissions without a monitor", &Statistics::admission_count},
     Counter{"slow primaries replaced", &Statistics::slow_primary_count},
     Counter{"operator changes", &Statistics::operation_count},
     Counter{"chunks from a standby", &Statistics::standby_chunk_count},
@@ -52,14 +53,22 @@ constexpr std::array kCounters{
     Counter{"log trims", &Statistics::trim_count},
     Counter{"payload expiries", &Statistics::expiry_count},
     Counter{"rebuilds", &Statistics::rebuild_count},
-    Counter{"damaged segments", &Statistics::damaged_segment_count},
-    Counter{"batches of quarantined frames", &Statistics::quarantined_batch_count},
+    Counter{"rollbacks", &Statistics::rollback_count},
+    Counter{"damaged log ranges", &Statistics::damage_count},
+    Counter{"starts with a faulty range", &Statistics::faulty_start_count},
+    Counter{"replaced stores", &Statistics::replaced_store_count},
     Counter{"forwarded chunks", &Statistics::forwarded_chunk_count},
-    Counter{"runs rightly blocked by data loss", &Statistics::rightly_blocked_count}};
+    Counter{"takeovers by a takeover set alone", &Statistics::takeover_count},
+    Counter{"waits that an attestation ended", &Statistics::attested_wait_count},
+    Counter{"waits that a forced promotion ended, after a loss", &Statistics::forced_wait_count},
+    Counter{"waits that a forced promotion ended, after torn writes", &Statistics::torn_write_wait_count},
+    Counter{"runs in which every copy of a write was lost", &Statistics::total_loss_count}};
 
 [[noreturn]] void run_child(const Options& options, std::uint64_t seed, Statistics& totals) {
   SITELOG_CHECK(!is_mutated("crash_control"), "this mutation only crashes");
-  const auto run_seed = [&] { return run_simulation(seed, /*checks_progress=*/options.mutation_name.empty()); };
+  const auto run_seed = [&] {
+    return run_simulation(seed, /*checks_progress=*/options.mutation_name.empty());
+  };
   const Statistics statistics = run_seed();
   SITELOG_CHECK(!options.should_repeat || run_seed() == statistics, "seed {} did not replay exactly", seed);
   for (const Counter& counter : kCounters)

@@ -7,10 +7,17 @@ namespace {
 
 void move_to_other_cluster(SimulatedDisk& disk, const std::filesystem::path& directory,
                            const std::string& name, std::uint64_t cluster_id) {
-  consensus::DurableState state = get_or_throw(node::read_state_file(disk.file_system, directory)).value();
+  consensus::DurableState state = disk.read_state();
   state.mutable_owner()->set_node_name(name);
   state.mutable_owner()->set_cluster_id(cluster_id);
-  if (state.has_record()) state.mutable_record()->set_cluster_id(cluster_id);
+  state.set_directory_id(state.directory_id() ^ cluster_id);
+  if (state.has_record()) {
+    consensus::ClusterRecord& record = *state.mutable_record();
+    record.set_cluster_id(cluster_id);
+    record.set_claim_id(record.claim_id() ^ cluster_id);
+    for (consensus::EpochEntry& entry : *record.mutable_history())
+      entry.set_claim_id(entry.claim_id() ^ cluster_id);
+  }
   get_or_throw(node::write_state_file(disk.file_system, directory, state));
   for (const std::filesystem::path& path : {directory / "log/owner", directory / "store/owner"}) {
     if (disk.file_system.remove_file(path)) get_or_throw(disk.file_system.sync_directory(path.parent_path()));

@@ -53,6 +53,7 @@ void Process::run_step(const Scheduler::Action& action) {
   } catch (const test_support::SimulatedCrash& crash) {
     spdlog::info("crashed: {}", crash.what());
     kill();
+    if (dynamic_cast<const test_support::SimulatedPowerLoss*>(&crash) != nullptr) handle_power_loss();
     scheduler_.schedule(kRestartDelay, [this] { start(); });
   }
 }

@@ -49,6 +49,7 @@ class Process {
   virtual void close() = 0;
   virtual void handle_tick() = 0;
   virtual void finish_step() {}
+  virtual void handle_power_loss() {}  // In the middle of a step, after the kill.
 
  private:
   void schedule_tick();

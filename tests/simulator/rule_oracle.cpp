@@ -118,7 +118,9 @@ void RuleOracle::observe_write(const std::string& monitor, const consensus::Clus
                   "epoch {} weakens a rule that an operator has restored", record.epoch());
 
   std::vector<std::string> receivers{monitor, record.primary()};
-  receivers.insert(receivers.end(), record.voters().begin(), record.voters().end());
+  for (const consensus::ViewNode& node : record.view().nodes()) {
+    if (node.is_voter()) receivers.push_back(node.name());
+  }
   const consensus::Membership membership = consensus::Membership::load(record);
   rule::NodeSet remaining_nodes = 0;
   for (const consensus::Member& member : record.configuration().members()) {

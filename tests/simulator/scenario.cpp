@@ -112,13 +112,16 @@ Scenario make_scenario(Random& random) {
   scenario.trigger_percent = 10 * static_cast<unsigned>(random.draw_index(5));
   scenario.has_competing_monitors = random.draw_percent(30);
   using enum Scenario::Hazard;
-  const std::array hazards{kNone,     kNone,     kNone,     kDiskLoss,        kDiskLoss,
+  const std::array hazards{kNone,     kNone,     kDamage,   kDamage,          kDiskLoss,
                            kDiskLoss, kDiskLoss, kDiskLoss, kForcedPromotion, kEtcdLoss};
   scenario.hazard = random.pick(hazards);
   scenario.wipes_reporters = scenario.hazard == kDiskLoss && random.draw_percent(25);
   if (random.draw_percent(30)) scenario.payload_retention_bytes = 8 * kKiB << random.draw_index(3);
   // A site is lost only while the other processes keep running.
   if (!config.site_loss_rule.empty() && random.draw_percent(40)) scenario.mean_fault_interval = 2500ms;
+  // Production prewrites only while the writes are small.
+  if (random.draw_percent(25)) scenario.storage.log.prewrite_bytes = 0;
+  config.storage.assume_no_rollback = scenario.hazard != kDiskLoss && random.draw_percent(15);
   return scenario;
 }
 

@@ -14,9 +14,8 @@ namespace sitelog::simulator {
 struct Scenario {
   config::Config config;  // Lists every node, including those that are not members at first.
   std::size_t initial_member_count = 0;
-  bool has_differing_files = false;     // The hosts read variations of `config`.
-  bool has_more_full_disks = false;     // Adds a kind of fault that always fills the disk completely.
-  bool reuses_quarantined_log = false;  // Nodes run SimulatedLogFeeder, and more faults flip bits.
+  bool has_differing_files = false;  // The hosts read variations of `config`.
+  bool has_more_full_disks = false;  // Adds a kind of fault that always fills the disk completely.
   node::NodeStorage::Options storage;
   std::uint64_t retained_log_bytes = 0;
   std::uint64_t payload_retention_bytes = 0;  // Payloads expire after this much log; 0 keeps them.
@@ -30,8 +29,14 @@ struct Scenario {
   bool has_competing_monitors = false;
   bool wipes_reporters = false;  // Nodes can lose their disk just after they answer a fence.
 
-  // Losing data, forcing a promotion and losing etcd each void an assumption that another relies on.
-  enum class Hazard : std::uint8_t { kNone, kDiskLoss, kForcedPromotion, kEtcdLoss } hazard = Hazard::kNone;
+  // Losing disks, forcing a promotion and losing etcd each void an assumption that another relies on.
+  enum class Hazard : std::uint8_t {
+    kNone,
+    kDamage,    // To logs and stores.
+    kDiskLoss,  // Wiped disks, rollbacks and damaged logs.
+    kForcedPromotion,
+    kEtcdLoss
+  } hazard = Hazard::kNone;
 };
 
 Scenario make_scenario(Random& random);

@@ -27,6 +27,7 @@ SimulatedClients::SimulatedClients(World& world, Process& process, node::NodeSto
                                    std::optional<consensus::Replica>& replica)
     : world_(world),
       process_(process),
+      storage_(storage),
       database_(storage.get_database()),
       log_(storage.get_log()),
       replica_(replica),
@@ -146,7 +147,7 @@ void SimulatedClients::expire_payloads() {
 void SimulatedClients::submit_read() {
   Random& random = world_.random;
   const Position answered_position = world_.ledger_oracle.get_answered_position();
-  if (random.draw_percent(25)) {
+  if (random.draw_percent(25) && storage_.has_store()) {
     Call& call = add_call(Request::Kind::kWrite, {"DEL", "missing"});
     call.required_position = answered_position;
     return submit_to_executor({&call.request});
@@ -200,7 +201,8 @@ void SimulatedClients::check_reply(const Call& call) {
     const bool is_trimmed = request.kind == Request::Kind::kLogRead &&
                             request.read->log_read->position.lsn < log_.get_start_lsn() &&
                             request.reply.starts_with("-TRIMMED");
-    CHECK_INVARIANT(request.outcome != Request::Outcome::kFailed || is_excused || is_trimmed,
+    const bool is_unreadable = request.kind == Request::Kind::kLogRead && world_.statistics.damage_count != 0;
+    CHECK_INVARIANT(request.outcome != Request::Outcome::kFailed || is_excused || is_trimmed || is_unreadable,
                     "{} failed with {}", call.arguments.front(), request.reply);
     return;
   }
@@ -233,7 +235,8 @@ void SimulatedClients::check_account_read(const Call& call, bool is_excused) {
   ++world_.statistics.read_count;
 }
 
-void SimulatedClients::check_write_is_stored(const Write& write, LedgerOracle::Answer answer) {
+void SimulatedClients::check_write_is_stored(const Write& write, LedgerOracle::Answer answer,
+                                             const std::function<bool(Lsn)>& may_be_unreadable) {
   if (write.is_account_creation()) return;
   const std::vector<std::string> arguments{"TRANSFER.GET", std::to_string(write.id)};
   const ledger::Command command = parse_request(arguments);
@@ -245,6 +248,7 @@ void SimulatedClients::check_write_is_stored(const Write& write, LedgerOracle::A
                   write.id, format_position(answer.position), format_position(reply.position));
   if (const auto reference = reply.get_missing_payload()) {
     const auto payload = database_.read_payload(*reference);
+    if (!payload && may_be_unreadable(reference->address)) return;
     if (payload && !*payload && reference->address < world_.max_expiry_lsn) return;
     CHECK_INVARIANT(payload && *payload == write.make_request().back(), "id {} has lost its payload: {}",
                     write.id, payload ? "other bytes" : payload.error().message);

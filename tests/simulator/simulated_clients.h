@@ -36,7 +36,9 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   void release_replies();
 
   // Checks that the committed state has `answer` for `write`, with its payload unless that has expired.
-  void check_write_is_stored(const Write& write, LedgerOracle::Answer answer);
+  // `may_be_unreadable` takes the address of a payload.
+  void check_write_is_stored(const Write& write, LedgerOracle::Answer answer,
+                             const std::function<bool(Lsn)>& may_be_unreadable);
 
  private:
   struct Call {
@@ -75,6 +77,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
 
   World& world_;
   Process& process_;
+  const node::NodeStorage& storage_;
   store::Database& database_;
   const log::Log& log_;
   std::optional<consensus::Replica>& replica_;

@@ -22,6 +22,7 @@ Result<std::string> read_store_file(env::FileSystem& file_system, const path& fi
 }  // namespace
 
 Result<store::StorageState> SimulatedCopyHost::create_checkpoint(SimulatedDisk& disk, const path& directory) {
+  if (disk.store_damage != StoreDamage::kNone) return make_error("injected damage of the store");
   if (fails_checkpoints_) return make_error("injected failure of the checkpoint");
   SITELOG_RETURN_IF_ERROR(disk.store.flush());
   SITELOG_RETURN_IF_ERROR(disk.file_system.create_directory(directory));
@@ -72,6 +73,8 @@ void SimulatedCopyHost::open_disk(SimulatedDisk& disk) {
   if (get_or_throw(file_system.has_file(directory / "store/CURRENT"))) {
     disk.store.copy_from(get_or_throw(find_snapshot(file_system, directory / "store"))->store);
     disk.store_id = world_.random.draw_id();
+    if (std::exchange(disk.store_damage, StoreDamage::kNone) != StoreDamage::kNone)
+      ++world_.statistics.replaced_store_count;
     get_or_throw(file_system.remove_directory(directory / "store"));
     ++world_.statistics.rebuild_count;
   }
@@ -89,11 +92,13 @@ void SimulatedCopyHost::start_service(SimulatedDisk& disk, node::NodeStorage& st
           .directory = scenario.storage.directory,
           .log = storage.get_log(),
           .store_id = std::to_string(disk.store_id),
-          .get_applied_state = [&disk] { return disk.store.get_applied_state(); },
+          .get_applied_state = [&storage] { return storage.get_store().get_applied_state(); },
           .create_checkpoint = [this,
                                 &disk](const path& directory) { return create_checkpoint(disk, directory); },
           .report_store_corruption =
               [](const std::string& text) { SITELOG_CHECK(false, "no store is damaged, but {}", text); },
+          .get_store_corruption =
+              [&disk] { return disk.store_damage == StoreDamage::kNone ? "" : "injected damage"; },
           .min_log_bytes = scenario.retained_log_bytes / 4},
       storage, replica, world_.random.draw_id());
   for (const auto kind : {replication::ObjectKind::kCommittedLog, replication::ObjectKind::kCheckpoint})

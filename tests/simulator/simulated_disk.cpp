@@ -1,6 +1,7 @@
 #include "simulator/simulated_disk.h"
 
 #include "node/storage/node_storage.h"
+#include "node/storage/state_file.h"
 
 namespace sitelog::simulator {
 namespace {
@@ -17,6 +18,17 @@ void copy_file(env::FileSystem& source, env::FileSystem& target, const std::file
   get_or_throw(target.sync_directory(path.parent_path()));
 }
 
+// Changes neither the size of the file nor the extent of what was written.
+void zero_range(test_support::SimulatedFileSystem& file_system, const std::filesystem::path& path,
+                std::uint64_t offset, std::uint64_t max_bytes) {
+  file_system.cancel_scheduled_faults();
+  const auto file = get_or_throw(file_system.open_file(path, env::OpenMode::kReadWrite, env::Caching::kBuffered));
+  const Result<SharedBytes> bytes = file->read(offset, max_bytes);
+  if (!bytes) return;
+  get_or_throw(file->write(offset, std::string(bytes->get_view().find_last_not_of('\0') + 1, '\0')));
+  file->sync();
+}
+
 }  // namespace
 
 std::unique_ptr<SimulatedDisk> SimulatedDisk::make_copy(Random& random) const {
@@ -26,7 +38,9 @@ std::unique_ptr<SimulatedDisk> SimulatedDisk::make_copy(Random& random) const {
   copy->file_system.set_disk_full(false);
   copy->store.copy_from(store);
   copy->store_id = store_id;
-  copy->damaged_lsn = damaged_lsn;
+  copy->damaged_lsns = damaged_lsns;
+  copy->has_had_log_damage = has_had_log_damage;
+  copy->store_damage = store_damage;
   copy->is_file_copy = is_file_copy;
   return copy;
 }
@@ -36,22 +50,45 @@ std::unique_ptr<SimulatedDisk> SimulatedDisk::make_reset_copy(Random& random) {
   copy->is_misplaced = is_misplaced;
   if (get_or_throw(file_system.has_file("/data/state")))
     copy_file(file_system, copy->file_system, "/data/state", kMiB);
-  get_or_throw(node::NodeStorage::save_suspect_reason(copy->file_system, "/data", "it was reset"));
+  get_or_throw(node::NodeStorage::save_data_loss(copy->file_system, "/data", consensus::DataLoss::DISCARDED_LOG, "it was reset"));
   return copy;
 }
 
-void SimulatedDisk::scrub_log(const log::Log& log) {
-  if (!damaged_lsn) return;
-  const log::SegmentInfo segment = log.find_segment(*damaged_lsn).value();
-  if (log.verify_frames(segment.start_lsn, kMiB) == segment.end_lsn) return damaged_lsn.reset();
-  log.report_damage(*damaged_lsn);
+consensus::DurableState SimulatedDisk::read_state() {
+  return get_or_throw(node::read_state_file(file_system, "/data")).value_or(consensus::DurableState{});
 }
 
-void SimulatedDisk::flip_log_bit(const log::Log& log, Lsn lsn) {
-  for (const log::SegmentInfo& segment : log.list_segments()) {
-    if (segment.start_lsn <= lsn && lsn < segment.end_lsn)
-      file_system.flip_bit(segment.path, lsn - segment.start_lsn);
+void SimulatedDisk::damage_log(const log::Log& log, Lsn lsn, LogDamage damage) {
+  const auto segment = log.find_segment(lsn);
+  if (!segment || !get_or_throw(file_system.has_file(segment->path))) return;
+  has_had_log_damage = true;
+  const std::uint64_t offset = lsn - segment->start_lsn;
+  if (damage == LogDamage::kFlippedBit) return file_system.flip_bit(segment->path, offset);
+  if (damage == LogDamage::kUnreadableBlock) return file_system.make_block_unreadable(segment->path, offset);
+  if (damage == LogDamage::kMisread)
+    return file_system.schedule_misreads(segment->path, offset, 1 + offset % 4);
+  zero_range(file_system, segment->path, offset / env::kSectorBytes * env::kSectorBytes,
+             damage == LogDamage::kZeroedSector ? env::kSectorBytes : kMiB);
+}
+
+void SimulatedDisk::scrub_log(const log::Log& log, Lsn commit_lsn) {
+  std::erase_if(damaged_lsns, [&](Lsn lsn) {
+    if (lsn >= std::min(commit_lsn, log.get_flushed_lsn())) return false;
+    const std::optional<Lsn> frame_lsn = find_damaged_frame(log, lsn);
+    if (frame_lsn) log.report_damage(*frame_lsn);
+    return !frame_lsn;
+  });
+}
+
+std::optional<Lsn> find_damaged_frame(const log::Log& log, Lsn lsn) {
+  const auto segment = log.find_segment(lsn);
+  if (!segment) return std::nullopt;
+  for (Lsn frame_lsn = segment->start_lsn; frame_lsn < segment->end_lsn;) {
+    const Result<Lsn> end_lsn = log.verify_frames(frame_lsn, segment->end_lsn - frame_lsn);
+    if (!end_lsn || *end_lsn == frame_lsn) return frame_lsn;
+    frame_lsn = *end_lsn;
   }
+  return std::nullopt;
 }
 
 }  // namespace sitelog::simulator

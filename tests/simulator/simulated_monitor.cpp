@@ -1,8 +1,9 @@
 #include "simulator/simulated_monitor.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "base/mutation.h"
+#include "consensus/quorum/view.h"
 #include "simulator/host_configs.h"
 #include "simulator/violation.h"
 
@@ -35,6 +36,7 @@ void SimulatedMonitor::renew_lease() {
 }
 
 void SimulatedMonitor::submit_operation(const consensus::Operation& operation) {
+  world_.log_oracle.observe_operation(operation);
   run_step([this, operation] {
     consensus::Operation dry_run = operation;
     dry_run.set_is_dry_run(true);
@@ -117,20 +119,26 @@ void SimulatedMonitor::write_record(const consensus::ClusterRecord& record, std:
     world_.rule_oracle.observe_write(get_name(), *old_record, record);
   start_write([this, record, expected_revision] {
     consensus::EtcdSnapshot& contents = world_.etcd.contents;
-    if (contents.record_revision != expected_revision) return false;
-    spdlog::info("etcd: version={} fence_epoch={} epoch={} primary={} voters={}", record.version(),
-                 record.fence_epoch(), record.epoch(), record.primary(), fmt::join(record.voters(), ","));
-    if (record.epoch() != contents.record.value().epoch()) {
+    const bool skips_comparison =
+        is_mutated("activate_without_cas") && contents.record && record.epoch() > contents.record->epoch();
+    if (contents.record_revision != expected_revision && !skips_comparison) return false;
+    spdlog::info("etcd: version={} fence_epoch={} epoch={} view={}", record.version(), record.fence_epoch(),
+                 record.epoch(), consensus::format_view(record.view()));
+    const bool is_activation = record.epoch() != contents.record.value().epoch();
+    if (is_activation) {
       ++world_.statistics.activation_count;
       if (consensus::replaces_slow_primary(*record.history().rbegin()))
         ++world_.statistics.slow_primary_count;
       if (record.configuration().is_site_loss_rule_active()) ++world_.statistics.weak_epoch_count;
     } else if (record.fence_epoch() == record.epoch()) {
-      ++world_.statistics.voter_change_count;
+      ++world_.statistics.recorded_view_count;
     }
     contents.record = record;
     contents.record_revision = ++world_.etcd.revision;
     world_.log_oracle.observe_record(record);
+    const Proof proof = is_activation ? world_.log_oracle.get_last_proof() : Proof::kNone;
+    if (proof == Proof::kAttestation) ++world_.statistics.attested_count;
+    if (proof == Proof::kAllReported) ++world_.statistics.all_reported_count;
     world_.on_protocol_step(*this);
     return true;
   });

@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "base/encoding.h"
-#include "node/repair/reset_guard.h"
 #include "node/storage/log_retention.h"
 #include "simulator/host_configs.h"
 #include "simulator/violation.h"
@@ -14,12 +13,15 @@
 namespace sitelog::simulator {
 
 void SimulatedNode::open() {
-  if (is_start_stalled_) return;
   node::NodeStorage::Options options = world_.scenario.storage;
   options.node_name = get_name();
-  if (disk_->is_file_copy) options.suspect_reason = "its data directory is a copy";
+  options.log.salt = world_.random.draw_id();
+  options.is_copy = disk_->is_file_copy;
   copies_.open_disk(*disk_);
-  auto result = node::NodeStorage::open(disk_->file_system, disk_->store, options);
+  node::NodeStorage::StoreResult store = std::ref<store::Storage>(disk_->store);
+  if (disk_->store_damage == StoreDamage::kPreventsOpen)
+    store = make_error(ErrorCode::kCorruption, "injected damage prevents the open");
+  auto result = node::NodeStorage::open(disk_->file_system, store, options);
   if (!result) {
     SITELOG_CHECK(full_disk_count_ != 0 || disk_->is_misplaced, "cannot open the storage: {}",
                   result.error().message);
@@ -35,18 +37,22 @@ void SimulatedNode::open() {
   if (storage_->get_end_lsn() == Lsn{}) world_.rule_oracle.observe_empty_start(get_name());
   clients_.emplace(world_, *this, *storage_, replica_);
   replica_.emplace(make_host_config(world_, get_name()), get_name(), world_.random.draw_id(),
-                   storage_->get_initial_state(), static_cast<ReplicaHost&>(*this), *storage_, get_time());
+                   storage_->get_initial_state(), static_cast<ReplicaHost&>(*this), *storage_, boot_page_,
+                   get_time());
   copies_.start_service(*disk_, *storage_, *replica_);
-  spdlog::info("started with the log ending at {}", format_position(storage_->get_end_position()));
+  publish_store_health();
+  if (storage_->get_log().has_faulty_range()) ++world_.statistics.faulty_start_count;
+  spdlog::info("started with the log ending at {} and max_end_lsn={}",
+               format_position(storage_->get_end_position()), storage_->get_max_end_lsn());
 }
 
 void SimulatedNode::close() {
-  is_start_stalled_ = false;
   copies_.stop_service();
   replica_.reset();
   clients_.reset();
   storage_.reset();
   disk_->store.crash();
+  world_.log_oracle.observe_process_end(get_name());
 }
 
 void SimulatedNode::shut_down() {
@@ -57,26 +63,30 @@ void SimulatedNode::shut_down() {
   });
 }
 
-void SimulatedNode::start_unopened() {
-  SITELOG_CHECK(!is_running(), "{} is already running", get_name());
-  is_start_stalled_ = true;
-  start();
+void SimulatedNode::cut_power() {
+  reboot();
+  disk_->file_system.lose_power();
 }
 
-// As node::UnopenedEndpoint before the node has read its files.
-consensus::PeerMessage SimulatedNode::make_unopened_report() {
-  consensus::PeerMessage message;
-  consensus::StoreReport& report = *message.mutable_store_report();
-  report.set_condition(consensus::StoreReport::CORRUPT);
-  report.set_max_data_end_epoch(get_number(node::ResetGuard::kMaxPosition.epoch));
-  report.set_max_data_end_lsn(node::ResetGuard::kMaxPosition.lsn.get_offset());
-  report.set_log_loss(consensus::StoreReport::TOTAL_LOSS);
-  return message;
+void SimulatedNode::reboot() {
+  kill();
+  boot_page_.erase();
+}
+
+void SimulatedNode::attest() {
+  run_step([this] { get_or_throw(replica_.value().attest()); });
+}
+
+void SimulatedNode::restore_snapshot(const SimulatedDisk& snapshot) {
+  replace_disk(snapshot.make_copy(world_.random));
+  world_.log_oracle.observe_rollback(disk_->read_state().directory_id());
+  ++world_.statistics.rollback_count;
 }
 
 void SimulatedNode::replace_disk(std::unique_ptr<SimulatedDisk> disk) {
   kill();
   disk_ = std::move(disk);
+  add_full_disk(0);
 }
 
 void SimulatedNode::add_full_disk(int count) {
@@ -94,11 +104,6 @@ void SimulatedNode::submit_read() {
 }
 
 void SimulatedNode::handle_tick() {
-  if (is_start_stalled_) {
-    for (const config::ProcessConfig& monitor : world_.scenario.config.monitors)
-      world_.network.send_message(*this, monitor.name, make_unopened_report());
-    return;
-  }
   if (get_or_throw(replica_.value().get_config().find_node(get_name()))->site != get_site() &&
       (!world_.are_faults_enabled || world_.random.draw_percent(1)))
     throw test_support::SimulatedCrash("the operator corrected its site");
@@ -108,7 +113,15 @@ void SimulatedNode::handle_tick() {
   replica_.value().handle_tick(get_time());
   clients_.value().handle_tick();
   copies_.handle_tick(storage_->is_disk_full());
+  publish_store_health();
   if (world_.random.draw_percent(20)) maintain_store();
+}
+
+void SimulatedNode::publish_store_health() {
+  consensus::LogHealth health = copies_.get_service().get_log_health(/*scrub_time_ms=*/0);
+  if (reports_corrupt_store_) health.set_store_corruption("a checksum mismatch");
+  replica_.value().set_store_loading(is_store_loading_ || disk_->store_damage != StoreDamage::kNone);
+  replica_.value().set_log_health(std::move(health));
 }
 
 // As node::DiskProbe, whose calls take no time unless the disk is stalled.
@@ -118,7 +131,8 @@ std::optional<std::uint64_t> SimulatedNode::update_disk_probe() {
 }
 
 void SimulatedNode::maintain_store() {
-  disk_->scrub_log(storage_->get_log());
+  disk_->scrub_log(storage_->get_log(), storage_->get_commit_lsn());
+  if (!storage_->has_store()) return;
   std::ignore = storage_->get_database().apply_step(/*force=*/world_.random.draw_percent(20));
   if (!world_.random.draw_percent(15) || !disk_->store.flush()) return;
   const std::uint64_t retained_bytes = world_.scenario.retained_log_bytes;
@@ -131,7 +145,6 @@ void SimulatedNode::maintain_store() {
 }
 
 void SimulatedNode::handle_message(const std::string& peer, const consensus::PeerMessage& message) {
-  if (is_start_stalled_) return;
   world_.rule_oracle.observe_delivery(peer, get_name(), message);
   if (message.has_copy_request() || message.has_copy_response())
     return copies_.handle_message(find_node(peer), message);
@@ -139,18 +152,15 @@ void SimulatedNode::handle_message(const std::string& peer, const consensus::Pee
 }
 
 void SimulatedNode::handle_chunk(const std::string& peer, std::size_t flow_index, const SharedBytes& bytes) {
-  if (is_start_stalled_) return;
   replica_.value().get_engine().handle_chunk(peer, flow_index, bytes);
 }
 
 void SimulatedNode::handle_peer_state(const std::string& peer, PeerState state) {
-  if (is_start_stalled_) return;
   copies_.get_service().get_client().handle_peer_state(peer, state);
   replica_.value().handle_peer_state(get_time(), peer, state);
 }
 
 void SimulatedNode::finish_step() {
-  if (is_start_stalled_) return;
   report_to_oracle();
   clients_.value().release_replies();
   schedule_disk_work();
@@ -160,9 +170,8 @@ void SimulatedNode::finish_step() {
 void SimulatedNode::pause_if_state_saved() {
   if (!is_open() || !get_replica().get_local_state().is_durable()) return;
   const consensus::LocalState& state = get_replica().get_local_state();
-  const std::tuple version(state.get_record().fence_epoch(), state.get_record().epoch(),
-                           state.get_amendment().sequence());
-  if (std::exchange(saved_version_, version) == version || save_delay_ == Duration{}) return;
+  const std::pair epochs(state.get_record().fence_epoch(), state.get_record().epoch());
+  if (std::exchange(saved_epochs_, epochs) == epochs || save_delay_ == Duration{}) return;
   pause();
   world_.scheduler.schedule(save_delay_, [this, generation = get_generation()] {
     if (generation == get_generation()) resume();
@@ -181,18 +190,17 @@ void SimulatedNode::report_appended_frames() {
 }
 
 void SimulatedNode::report_to_oracle() {
+  if (disk_->is_misplaced) return;
   report_appended_frames();
   const consensus::ServingState& state = clients_.value().get_serving_state();
   const bool is_conforming =
       state.history.check_position(storage_->get_end_position()) == consensus::History::Validity::kValid;
-  if (is_conforming) {
-    world_.log_oracle.observe_node(
-        get_name(),
-        {.epoch = state.history.get_last_epoch(),
-         .lsns = {storage_->get_end_lsn(), storage_->get_flushed_lsn(), storage_->get_replayed_lsn()},
-         .is_primary = state.is_primary,
-         .is_trusted = state.is_readable},
-        state.history);
+  if (const auto page = boot_page_.read_page(); page && is_conforming) {
+    world_.log_oracle.observe_node(get_name(), {.epoch = state.history.get_last_epoch(),
+                                                .token = page->token,
+                                                .lsns = {storage_->get_end_lsn(), storage_->get_flushed_lsn(),
+                                                         storage_->get_replayed_lsn()},
+                                                .is_primary = state.is_primary});
   }
   if (state.is_readable) world_.rule_oracle.observe_readable_node(get_name());
   if (const auto confirmed = std::exchange(progress_.confirmed_position, std::nullopt)) {
@@ -202,8 +210,7 @@ void SimulatedNode::report_to_oracle() {
 }
 
 void SimulatedNode::schedule_disk_work() {
-  if (!progress_.is_flushing && flush_stall_count_ == 0 &&
-      storage_->get_flushed_lsn() < storage_->get_end_lsn()) {
+  if (!progress_.is_flushing && flush_stall_count_ == 0 && storage_->get_flushed_lsn() < storage_->get_end_lsn()) {
     progress_.is_flushing = true;
     schedule_step(flush_delay_ + 200us + world_.random.draw_skewed_duration(30ms), [this] {
       std::ignore = storage_->get_log().flush();
@@ -220,21 +227,24 @@ void SimulatedNode::schedule_disk_work() {
     progress_.is_replaying = true;
     schedule_step(100us + world_.random.draw_skewed_duration(30ms), [this] {
       progress_.is_replaying = false;
-      get_or_throw(storage_->get_database().replay_step());
+      const Result<bool> result = storage_->get_database().replay_step();
+      SITELOG_CHECK(result || disk_->has_had_log_damage, "cannot replay: {}", result.error().message);
       if (replica_.value().needs_replay_progress()) replica_.value().handle_storage_progress(get_time());
     });
   }
 }
 
 void SimulatedNode::send_message(const std::string& peer, const consensus::PeerMessage& message) {
-  world_.log_oracle.observe_message(get_name(), peer, message);
+  if (!disk_->is_misplaced) {
+    world_.log_oracle.observe_message(get_name(), message);
+    check_state_file(message);
+  }
   pause_if_state_saved();
   if (is_paused()) {
     run_step([this, peer, message] { world_.network.send_message(*this, peer, message); });
   } else {
     world_.network.send_message(*this, peer, message);
   }
-  if (message.has_admission_grant()) ++world_.statistics.admission_count;
   const consensus::NodeStatus& status = message.node_status();
   check_host_config(world_, replica_.value(), status);
   CHECK_INVARIANT(!disk_->is_misplaced || !status.is_registered(),
@@ -245,9 +255,35 @@ void SimulatedNode::send_message(const std::string& peer, const consensus::PeerM
     progress_.reported_fence_epoch = fence_epoch;
     world_.on_fence_report(*this);
   }
-  const bool is_protocol_step =
-      status.has_fence_report() || status.primary().has_voter_request() || message.has_admission_request();
+  const bool is_protocol_step = status.has_fence_report() || status.primary().open_views_size() > 1;
   if (is_protocol_step && world_.random.draw_percent(3)) world_.on_protocol_step(*this);
+}
+
+// A node publishes a promise or a view only after its state file has it.
+void SimulatedNode::check_state_file(const consensus::PeerMessage& message) {
+  const std::uint64_t fence_epoch = message.node_status().fence_report().fence_epoch();
+  if (Epoch{fence_epoch} > progress_.reported_fence_epoch) {
+    CHECK_INVARIANT(disk_->read_state().record().fence_epoch() >= fence_epoch,
+                    "{} answered the fence of epoch {} before it saved the promise", get_name(), fence_epoch);
+  }
+  const std::pair view(message.ack().epoch(), message.ack().view_sequence());
+  if (view.second == 0 || std::exchange(progress_.acked_view, view) == view) return;
+  const consensus::View saved_view = disk_->read_state().view();
+  CHECK_INVARIANT(std::pair(saved_view.epoch(), saved_view.sequence()) >= view,
+                  "{} acknowledged view {} of epoch {} before it saved it", get_name(), view.second,
+                  view.first);
+  CHECK_INVARIANT(disk_->has_had_log_damage || storage_->get_flushed_lsn() >= Lsn{saved_view.commit_lsn()},
+                  "{} saved view {} of epoch {} before it flushed LSN {}", get_name(), saved_view.sequence(),
+                  saved_view.epoch(), saved_view.commit_lsn());
+}
+
+void SimulatedNode::start_state_job(std::function<void()> job, std::function<void()> on_done) {
+  const Duration delay = save_delay_ + flush_delay_ + 200us + world_.random.draw_skewed_duration(30ms);
+  schedule_step(delay, [this, job = std::move(job), on_done = std::move(on_done)] {
+    if (flush_stall_count_ != 0) return start_state_job(job, on_done);
+    job();
+    schedule_step(world_.random.draw_skewed_duration(2ms), on_done);
+  });
 }
 
 void SimulatedNode::set_engine_timer(TimePoint time) {

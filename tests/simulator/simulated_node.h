@@ -2,7 +2,7 @@
 
 #include <memory>
 #include <optional>
-#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "simulator/process.h"
@@ -28,28 +28,27 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void submit_writes(std::vector<Write> writes);
   void submit_read();
   void shut_down();
-  // Starts a process whose reads hang until it is killed. It accepts connections, and only sends
-  // make_unopened_report() to the monitors.
-  void start_unopened();
-  static consensus::PeerMessage make_unopened_report();
+  // Kills the process, and loses the boot page and a random part of the unsynced writes. A kill alone keeps
+  // both.
+  void cut_power();
+  // Kills the process, and loses only the boot page.
+  void reboot();
+  void attest();  // As `sitelog attest`, whether or not that is true.
   void set_replay_paused(bool is_paused) {
     schedule_step(0ms, [this, is_paused] { replica_.value().set_replay_paused(is_paused); });
   }
 
-  // Only sets the node's status, as while it waits for the approval of its reset.
-  void set_store_corrupt(bool is_corrupt) {
-    consensus::LogHealth health;
-    health.set_store_corruption(is_corrupt ? "a checksum mismatch" : "");
-    schedule_step(0ms, [this, health] { replica_.value().set_log_health(health); });
-  }
+  // Only sets the node's status. See SimulatedDisk::store_damage for a store that the node replaces.
+  void set_store_corrupt(bool is_corrupt) { reports_corrupt_store_ = is_corrupt; }
 
-  void set_store_loading(bool is_loading) {
-    schedule_step(0ms, [this, is_loading] { replica_.value().set_store_loading(is_loading); });
-  }
+  void set_store_loading(bool is_loading) { is_store_loading_ = is_loading; }
 
   SimulatedCopyHost& get_copies() { return copies_; }
   SimulatedDisk& get_disk() { return *disk_; }
   void replace_disk(std::unique_ptr<SimulatedDisk> disk);  // Kills the process.
+  std::unique_ptr<SimulatedDisk> take_snapshot() { return disk_->make_copy(world_.random); }
+  // Kills the process, and tells the oracle of the rollback. The boot page stays.
+  void restore_snapshot(const SimulatedDisk& snapshot);
   // Overlapping faults are counted.
   void add_flush_stall(int count) {
     flush_stall_count_ += count;
@@ -58,7 +57,8 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void add_copy_stall(int count) { copy_stall_count_ += count; }  // As if only the volume of the store hung.
   void add_replay_stall(int count) { replay_stall_count_ += count; }
   void add_flush_delay(Duration delay) { flush_delay_ += delay; }
-  // The save of a fence, an epoch or an amendment blocks the process for `delay`.
+  // The save of a fence or an epoch blocks the process for `delay`. The save of a view takes as long, but
+  // does not block.
   void set_save_delay(Duration delay) { save_delay_ = delay; }
   void add_full_disk(int count);
   void add_low_space(int count) {
@@ -72,6 +72,9 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   // These require is_open().
   bool is_open() const { return replica_.has_value(); }
   const consensus::Replica& get_replica() const { return replica_.value(); }
+  bool is_rolled_back() const {
+    return world_.log_oracle.is_rolled_back(get_replica().get_local_state().get_fields().directory_id());
+  }
   node::NodeStorage& get_storage() { return *storage_; }
   SimulatedClients& get_clients() { return clients_.value(); }
 
@@ -84,6 +87,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void close() override;
   void handle_tick() override;
   void finish_step() override;
+  void handle_power_loss() override { boot_page_.erase(); }
 
   void send_message(const std::string& peer, const consensus::PeerMessage& message) override;
   TimePoint read_clock() const override { return world_.scheduler.get_time(); }
@@ -92,6 +96,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
                   std::span<const SharedBytes> parts) override;
   void start_log_read(Lsn lsn, std::size_t max_bytes,
                       std::function<void(Result<SharedBytes>)> handler) override;
+  void start_state_job(std::function<void()> job, std::function<void()> on_done) override;
   void notify_log_received() override {}
   void publish_members(const consensus::Configuration& /*configuration*/) override {}
   void publish_serving_state(std::shared_ptr<const consensus::ServingState> state) override;
@@ -104,6 +109,8 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
 
   SimulatedNode& find_node(const std::string& name) const;
   void pause_if_state_saved();
+  void check_state_file(const consensus::PeerMessage& message);
+  void publish_store_health();
   void report_to_oracle();
   void report_appended_frames();
   void schedule_disk_work();
@@ -113,7 +120,9 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   World& world_;
   const NodeList& nodes_;
   std::unique_ptr<SimulatedDisk> disk_;
-  bool is_start_stalled_ = false;
+  consensus::MemoryBootPageStorage boot_page_;
+  bool reports_corrupt_store_ = false;
+  bool is_store_loading_ = false;
   int flush_stall_count_ = 0;
   int copy_stall_count_ = 0;
   int replay_stall_count_ = 0;
@@ -122,8 +131,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   SimulatedCpu cpu_;
   Duration flush_delay_{};
   Duration save_delay_{};
-  // The fence epoch, the epoch and the amendment sequence of the last save.
-  std::tuple<std::uint64_t, std::uint64_t, std::uint64_t> saved_version_;
+  std::pair<std::uint64_t, std::uint64_t> saved_epochs_;  // The fence epoch and the epoch of the last save.
 
   std::unique_ptr<node::NodeStorage> storage_;
   std::optional<SimulatedClients> clients_;
@@ -135,6 +143,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
     TimePoint probe_time;
     Position reported_end;
     Epoch reported_fence_epoch{};
+    std::pair<std::uint64_t, std::uint64_t> acked_view;  // Its epoch and sequence.
     std::optional<Position> confirmed_position;
   } progress_;
 };

@@ -29,6 +29,7 @@ class StandardClusterTest : public testing::TestWithParam<std::uint64_t> {
     config_.preferred_site = "main";
     config_.timeouts = {};
     config_.replication = {};
+    config_.storage.assume_no_rollback = false;
     world_.scenario.retained_log_bytes = kGiB;
     world_.scenario.mean_request_interval = 10ms;
     world_.scenario.has_competing_monitors = false;
@@ -74,8 +75,28 @@ class StandardClusterTest : public testing::TestWithParam<std::uint64_t> {
     });
     return processes;
   }
+  std::vector<SimulatedNode*> find_nodes(const std::string& target) {
+    std::vector<SimulatedNode*> nodes;
+    for (Process* process : find_processes(target)) {
+      if (auto* node = dynamic_cast<SimulatedNode*>(process)) nodes.push_back(node);
+    }
+    return nodes;
+  }
+  // The hosts keep their boot pages, and so the nodes their tokens.
   void kill_processes(const std::string& target) {
     std::ranges::for_each(find_processes(target), &Process::kill);
+  }
+  // Both kill the processes and erase the boot pages. The second also loses unsynced writes.
+  void reboot_hosts(const std::string& target) {
+    kill_processes(target);
+    std::ranges::for_each(find_nodes(target), &SimulatedNode::reboot);
+  }
+  void cut_power(const std::string& target) {
+    kill_processes(target);
+    std::ranges::for_each(find_nodes(target), &SimulatedNode::cut_power);
+  }
+  void attest(const std::string& target) {
+    std::ranges::for_each(find_nodes(target), &SimulatedNode::attest);
   }
   void start_processes(const std::string& target) {
     std::ranges::for_each(find_processes(target), &Process::start);

@@ -22,9 +22,10 @@ struct Statistics {
   std::uint64_t answer_count = 0;
   std::uint64_t read_count = 0;
   std::uint64_t activation_count = 0;
-  std::uint64_t voter_change_count = 0;
+  std::uint64_t attested_count = 0;      // Activations that needed an attestation.
+  std::uint64_t all_reported_count = 0;  // Those that needed the reports of all eligible nodes.
+  std::uint64_t recorded_view_count = 0;
   std::uint64_t weak_epoch_count = 0;  // Activations under `site_loss_rule`.
-  std::uint64_t admission_count = 0;
   std::uint64_t slow_primary_count = 0;
   std::uint64_t operation_count = 0;
   std::uint64_t standby_chunk_count = 0;  // Log that one standby sent to another.
@@ -33,12 +34,18 @@ struct Statistics {
   std::uint64_t trim_count = 0;
   std::uint64_t expiry_count = 0;
   std::uint64_t rebuild_count = 0;
-  std::uint64_t damaged_segment_count = 0;
-  std::uint64_t quarantined_batch_count = 0;  // Reads of quarantined frames that extended a log.
-  std::uint64_t forwarded_chunk_count = 0;    // Sent by a node that was being rebuilt itself.
+  std::uint64_t rollback_count = 0;
+  std::uint64_t damage_count = 0;
+  std::uint64_t faulty_start_count = 0;  // Starts with a faulty range.
+  std::uint64_t replaced_store_count = 0;
+  std::uint64_t forwarded_chunk_count = 0;  // Sent by a node that was being rebuilt itself.
   std::uint64_t cross_site_frame_bytes = 0;
   std::uint64_t cross_site_copy_bytes = 0;
-  std::uint64_t rightly_blocked_count = 0;  // Runs in which the faults destroyed a whole commit set.
+  std::uint64_t takeover_count = 0;         // Runs in which a takeover set alone resumed writes.
+  std::uint64_t attested_wait_count = 0;    // Runs in which only an attestation could end a wait.
+  std::uint64_t forced_wait_count = 0;      // Runs in which only a forced promotion could, after a loss.
+  std::uint64_t torn_write_wait_count = 0;  // The same, although no fault destroyed flushed log.
+  std::uint64_t total_loss_count = 0;       // Runs that ended with EveryCopyLost.
   bool operator==(const Statistics&) const = default;
 };
 
@@ -59,12 +66,8 @@ struct Etcd {
 
 // What the simulated processes share.
 struct World {
-  explicit World(std::uint64_t seed, bool reuses_quarantined_log = false)
-      : random(seed), scenario(make_scenario(random)) {
+  explicit World(std::uint64_t seed) : random(seed), scenario(make_scenario(random)) {
     scenario.has_more_full_disks = seed % 4 >= 2;
-    // Without `can_repair`, a cut at damage quarantines nothing.
-    scenario.reuses_quarantined_log = scenario.storage.log.can_repair = reuses_quarantined_log;
-    if (reuses_quarantined_log) scenario.hazard = Scenario::Hazard::kDiskLoss;
   }
 
   Random random;
@@ -79,7 +82,7 @@ struct World {
   Statistics statistics;
   Lsn max_expiry_lsn;  // No primary has expired a payload at or above this.
   bool are_faults_enabled = true;
-  // Called at the steps of a recovery or voter change, so that faults can aim at them.
+  // Called at the steps of a recovery or a view change, so that faults can aim at them.
   std::function<void(Process& process)> on_protocol_step = [](Process&) {};
   std::function<void(Process& node)> on_fence_report = [](Process&) {};
 };

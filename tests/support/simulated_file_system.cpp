@@ -155,8 +155,9 @@ struct DiskState {
   void begin_operation() {
     if (crash_operation_index != operation_count++) return;
     crash_operation_index.reset();
-    if (crash_loses_power) lose_power();
-    throw SimulatedCrash(crash_loses_power ? "simulated power loss" : "simulated process crash");
+    if (!crash_loses_power) throw SimulatedCrash("simulated process crash");
+    lose_power();
+    throw SimulatedPowerLoss();
   }
 
   // An empty `new_prefix` removes the directory.

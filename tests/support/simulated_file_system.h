@@ -15,6 +15,10 @@ struct SimulatedCrash : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+struct SimulatedPowerLoss : SimulatedCrash {
+  SimulatedPowerLoss() : SimulatedCrash("simulated power loss") {}
+};
+
 // An in-memory disk whose faults depend only on the seed. Thread-safe. To simulate a killed process,
 // destroy its objects without calling lose_power: unsynced writes then stay visible, and unsynced.
 class SimulatedFileSystem final : public env::FileSystem {

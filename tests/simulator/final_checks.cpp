@@ -1,0 +1,133 @@
+#include "simulator/final_checks.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/check.h"
+#include "ledger/money_totals.h"
+#include "simulator/trace.h"
+
+namespace sitelog::simulator {
+namespace {
+
+std::vector<SimulatedNode*> get_members(const World& world, const Cluster& cluster) {
+  std::vector<SimulatedNode*> members;
+  for (const consensus::Member& member : world.log_oracle.get_record().configuration().members())
+    members.push_back(&cluster.get_node(member.name()));
+  return members;
+}
+
+// Whether some member can supply the frame of the current history at `lsn`.
+bool has_intact_copy(const World& world, const Cluster& cluster, Lsn lsn) {
+  const auto is_in_history = [&](const log::Frame& frame) {
+    return frame.get_epoch() == world.log_oracle.get_history().get_epoch_at(frame.get_lsn());
+  };
+  return std::ranges::any_of(get_members(world, cluster), [&](SimulatedNode* node) {
+    if (!node->is_open()) return false;
+    const log::Log& log = node->get_storage().get_log();
+    return (lsn >= log.get_flushed_lsn() || log.verify_frames(lsn, 1)) &&
+           !log.read_intact_frames(lsn, 1, is_in_history).empty();
+  });
+}
+
+bool has_repairable_damage(const World& world, const Cluster& cluster, SimulatedNode& node) {
+  return std::ranges::any_of(node.get_disk().damaged_lsns, [&](Lsn lsn) {
+    const std::optional<Lsn> frame_lsn = find_damaged_frame(node.get_storage().get_log(), lsn);
+    return frame_lsn && has_intact_copy(world, cluster, *frame_lsn);
+  });
+}
+
+}  // namespace
+
+NecessaryRemedy find_necessary_remedy(const World& world, const Cluster& cluster) {
+  const LogOracle& oracle = world.log_oracle;
+  if (oracle.get_record().epoch() == 0) return NecessaryRemedy::kNone;
+  Reports reports;
+  Lsn end_lsn;
+  Lsn committed_lsn = std::max(oracle.get_final_lsn(), oracle.get_views().get_confirmed_lsn());
+  bool has_unbounded_log = false;
+  for (SimulatedNode* node : get_members(world, cluster)) {
+    if (!node->is_open()) return NecessaryRemedy::kNone;
+    const consensus::NodeStatus status = node->get_replica().make_status();
+    consensus::FenceReport& report = reports[node->get_name()].emplace_back(status.fence_report());
+    report.set_token(status.token());
+    report.set_directory_id(status.directory_id());
+    *report.mutable_view() = status.view();
+    report.set_verified_lsn(status.verified_lsn());
+    report.set_max_end_lsn(status.max_end_lsn());
+    end_lsn = std::max(end_lsn, Lsn{status.verified_lsn()});
+    committed_lsn = std::max(committed_lsn, Lsn{status.commit_lsn()});
+    has_unbounded_log |= Lsn{status.max_end_lsn()} == Lsn::max();
+  }
+  if (has_intact_copy(world, cluster, end_lsn)) return NecessaryRemedy::kNone;
+  if (end_lsn < committed_lsn) return NecessaryRemedy::kForcedPromotion;
+
+  const auto find_current_proof = [&] {
+    return find_proof(oracle.get_views(), oracle.get_record().view(), reports, end_lsn);
+  };
+  // A log without a bound may hide what the others have lost, so their reports do not suffice.
+  const Proof proof = find_current_proof();
+  if (proof > Proof::kAllReported || (proof == Proof::kAllReported && !has_unbounded_log))
+    return NecessaryRemedy::kNone;
+  for (auto& [name, node_reports] : reports)
+    node_reports.back().set_is_attested(!oracle.is_rolled_back(node_reports.back().directory_id()));
+  return find_current_proof() == Proof::kAttestation ? NecessaryRemedy::kAttestation
+                                                     : NecessaryRemedy::kForcedPromotion;
+}
+
+bool have_replicas_converged(const World& world, const Cluster& cluster) {
+  const consensus::ClusterRecord& record = world.log_oracle.get_record();
+  if (record.epoch() == 0 || record.fence_epoch() != record.epoch() ||
+      record.configuration().settings().empty() || record.configuration().is_site_loss_rule_active())
+    return false;
+  const ViewOracle& views = world.log_oracle.get_views();
+  const auto& [sequence, newest_view] = *views.get_views().rbegin();
+  const CommitCondition& condition = newest_view.condition;
+  if (sequence != record.view().sequence() ||
+      (condition.get_successors() | rule::make_node_set(condition.get_primary_index())) !=
+          views.get_membership().get_all_nodes())
+    return false;
+  std::set<Lsn> lsns;
+  for (SimulatedNode* node : get_members(world, cluster)) {
+    if (!node->is_open()) return false;
+    const consensus::ServingState& state = node->get_clients().get_serving_state();
+    if (!state.is_readable || !state.stale_reason.empty()) return false;
+    if (node->get_replica().get_record().version() != record.version()) return false;
+    if (node->get_disk().store_damage != StoreDamage::kNone || has_repairable_damage(world, cluster, *node))
+      return false;
+    node::NodeStorage& storage = node->get_storage();
+    lsns.insert({storage.get_end_lsn(), storage.get_flushed_lsn(), storage.get_database().get_visible_lsn(),
+                 Lsn{node->get_replica().make_status().max_end_lsn()}});
+  }
+  return lsns.size() == 1;
+}
+
+void check_replicas(const World& world, const Cluster& cluster) {
+  std::set<std::string> hashes;
+  for (SimulatedNode* node : get_members(world, cluster)) {
+    set_trace_context(world.scheduler.get_time(), node->get_name());
+    ledger::MoneyTotals totals;
+    const auto add_row = [&](const store::Row& row) {
+      totals.add_row(row);
+      return true;
+    };
+    hashes.insert(
+        get_or_throw(store::compute_digest(*node->get_storage().get_database().create_snapshot(), add_row))
+            .hash);
+    SITELOG_CHECK(totals.is_conserved(), "money is not conserved on {}", node->get_name());
+    // A payload may be unreadable only in a segment whose damage no member can repair.
+    const log::Log& log = node->get_storage().get_log();
+    const auto may_be_unreadable = [&](Lsn address) {
+      const std::optional<Lsn> frame_lsn = find_damaged_frame(log, address);
+      return frame_lsn && !has_intact_copy(world, cluster, *frame_lsn);
+    };
+    for (const auto& [id, answer] : world.ledger_oracle.get_answers()) {
+      if (world.ledger_oracle.is_on_history(answer.position) ||
+          !world.log_oracle.is_forfeited(answer.position.epoch))
+        node->get_clients().check_write_is_stored(cluster.get_write(id), answer, may_be_unreadable);
+    }
+  }
+  SITELOG_CHECK(hashes.size() == 1, "the replicas have {} different states", hashes.size());
+}
+
+}  // namespace sitelog::simulator

@@ -25,6 +25,9 @@ class CopyHost {
   // Runs `job`, which may block, beside the other jobs. Then runs its result on the state machines' thread.
   virtual void post_job(std::function<Callback()> job) = 0;
 
+  // The same for a job that shares no state with the state machines. The host need not wait for it to stop.
+  virtual void post_detached_job(std::function<Callback()> job) { post_job(std::move(job)); }
+
   template <class Job, class ResultHandler>
   void run_job(Job job, ResultHandler handle_result) {
     post_job([job = std::move(job), handle_result = std::move(handle_result)]() -> Callback {
@@ -60,11 +63,13 @@ inline bool operator==(const HistoryId& left, const HistoryId& right) {
   return left.cluster_id() == right.cluster_id() && left.forced_epoch() == right.forced_epoch();
 }
 
+inline Object make_log_object(ObjectKind kind, const HistoryId& history_id) {
+  return {kind, history_id.claim_tag(), history_id.cluster_id() + history_id.forced_epoch()};
+}
+
 // Without a `range`, returns the committed log.
 inline Object make_object(const HistoryId& history_id, const ByteRange& range = {}) {
-  if (range.checkpoint_id() == 0)
-    return {ObjectKind::kCommittedLog, history_id.claim_tag(),
-            history_id.cluster_id() + history_id.forced_epoch()};
+  if (range.checkpoint_id() == 0) return make_log_object(ObjectKind::kCommittedLog, history_id);
   return {ObjectKind::kCheckpoint, static_cast<std::uint32_t>(range.file_index()), range.checkpoint_id()};
 }
 

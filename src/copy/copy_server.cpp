@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/mutation.h"
 #include "base/timing.h"
+#include "log/segment_file.h"
 
 namespace sitelog::replication {
 namespace {
@@ -18,6 +20,26 @@ void describe_log(const LsnRanges& segments, const CopyPoll& poll, CopyOffer& of
   const auto count = static_cast<std::ptrdiff_t>(std::min(missing.size(), kMaxOfferedSegmentCount));
   const auto first = poll.is_newest_first() ? missing.end() - count : missing.begin();
   *offer.mutable_segments() = encode_ranges({first, first + count});
+}
+
+// Blocks. Returns a readable prefix of the range, unverified.
+Result<SharedBytes> read_raw_log(const log::Log& log, Lsn lsn, std::size_t byte_count) {
+  const std::vector<log::SegmentFile> copies = log.open_stored_copies(lsn);
+  if (copies.size() > 1) {  // Release 0.3.0 has cut this log, and kept the rest in other files.
+    std::string bytes;
+    for (const log::Frame& frame : log::read_intact_frames(copies, lsn, byte_count, [](const auto&) { return true; }))
+      bytes += frame.get_bytes().get_view();
+    if (!bytes.empty()) return SharedBytes(std::move(bytes)).make_slice(0, byte_count);
+  }
+  for (const log::SegmentFile& copy : copies) {
+    std::optional<Error> read_error;
+    SharedBytes bytes = log::read_readable_prefix(*copy.file, lsn - copy.start_lsn,
+                                                  std::min<std::uint64_t>(byte_count, copy.end_lsn - lsn), read_error);
+    if (read_error) log.report_damage(lsn + bytes.size());
+    const bool has_data = bytes.get_view().find_first_not_of('\0') != std::string_view::npos;
+    if (has_data || (!bytes.empty() && &copy == &copies.back())) return bytes;
+  }
+  return make_error("the log has no readable bytes at lsn={}", lsn);
 }
 
 }  // namespace
@@ -103,6 +125,11 @@ std::set<std::string> CopyServer::list_followers() const {
   return names;
 }
 
+// A frame of an earlier release has no claim id, so only this check shows that it is of the caller's history.
+bool CopyServer::has_log_object(const Object& object) const {
+  return state_.is_on_history && object.id == make_object(state_.history_id).id && state_.has_claim(object.index);
+}
+
 std::optional<CopyServer::Extent> CopyServer::find_extent(const Object& object, std::uint64_t offset) const {
   if (!state_.is_on_history) return std::nullopt;
   const CopyDirectory* copy = find_forwarded_copy();
@@ -115,7 +142,7 @@ std::optional<CopyServer::Extent> CopyServer::find_extent(const Object& object, 
     }
     return path ? std::optional(Extent{*path, offset, UINT64_MAX - offset}) : std::nullopt;
   }
-  if (object.id != make_object(state_.history_id).id || !state_.has_claim(object.index)) return std::nullopt;
+  if (!has_log_object(object)) return std::nullopt;
   const Lsn lsn{offset};
   std::optional<log::SegmentInfo> segment = origin_.log.find_segment(lsn);
   if (segment) segment->end_lsn = std::min(segment->end_lsn, state_.committed_lsn);
@@ -130,6 +157,16 @@ std::optional<CopyServer::Extent> CopyServer::find_extent(const Object& object, 
 
 ByteSource::Availability CopyServer::get_availability(const std::string& /*peer*/, const Object& object,
                                                       std::uint64_t offset) {
+  if (object.kind == ObjectKind::kRawLog) {
+    // The last intact copy of a frame can lie beyond a hole that this node cannot repair.
+    const log::Log& log = origin_.log;
+    const bool serves_faulty_range = log.has_faulty_range() && !is_mutated("serve_only_verified_log");
+    const Lsn end_lsn = serves_faulty_range ? log.get_max_end_lsn() : log.get_flushed_lsn();
+    const Lsn lsn{offset};
+    const bool is_stored = lsn < end_lsn && (lsn >= log.get_start_lsn() || log.find_segment(lsn));
+    if (!has_log_object(object) || !is_stored) return {Availability::State::kUnavailable};
+    return {Availability::State::kServed, end_lsn.get_offset()};
+  }
   const std::optional<Extent> extent = find_extent(object, offset);
   if (!extent) return {Availability::State::kUnavailable};
   return {Availability::State::kServed, offset + extent->byte_count};
@@ -137,6 +174,8 @@ ByteSource::Availability CopyServer::get_availability(const std::string& /*peer*
 
 void CopyServer::start_read(const Object& object, std::uint64_t offset, std::uint64_t byte_count,
                             ReadHandler handler) {
+  if (object.kind == ObjectKind::kRawLog)
+    return host_.run_job([=, this] { return read_raw_log(origin_.log, Lsn{offset}, byte_count); }, handler);
   std::optional<Extent> found = find_extent(object, offset);
   if (!found) return host_.set_timer({}, [handler] { handler(make_error("it does not have those bytes")); });
   found->byte_count = std::min({found->byte_count, byte_count, kMaxSubscriptionBytes});

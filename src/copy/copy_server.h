@@ -7,7 +7,7 @@
 
 namespace sitelog::replication {
 
-// Answers polls and subscriptions from a node's committed log and its checkpoints. A node that is being
+// Answers polls and subscriptions from a node's log and its checkpoints. A node that is being
 // rebuilt forwards the complete files of that copy instead, so the rest of its site need not wait for it.
 class CopyServer final : public ByteSource {
  public:
@@ -48,6 +48,7 @@ class CopyServer final : public ByteSource {
   };
 
   void handle_poll(const std::string& caller, const CopyPoll& poll, const ReplyHandler& respond);
+  bool has_log_object(const Object& object) const;
   void describe_rebuild(const std::string& caller, const CopyPoll& poll, CopyOffer& offer);
   std::string find_refusal(const OpenCheckpoint& request) const;
   // Returns the bytes of `object` from `offset` to the end of their file.

@@ -20,7 +20,7 @@ constexpr Duration kRetryDelay = 1s;
 
 }  // namespace
 
-LogRepairer::LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const Context& context,
+LogRepairer::LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const RepairContext& context,
                          env::FileSystem& file_system, std::filesystem::path marker_directory)
     : host_(host),
       engine_(engine),
@@ -40,12 +40,13 @@ LogRepairer::LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const Co
 }
 
 std::optional<LogRepairer::Damage> LogRepairer::find_damage(Lsn from_lsn) const {
+  const std::uint64_t truncation_count = log_.get_truncation_count();
   const Lsn end_lsn = log_.find_segment(from_lsn).value_or(log::SegmentInfo{}).end_lsn;
   for (Lsn lsn = from_lsn; lsn < end_lsn;) {
     const Result<Lsn> verified_lsn = log_.verify_frames(lsn, kReadBytes);
     if (!verified_lsn) {
       if (!log_.find_segment(lsn)) break;
-      return Damage{lsn, verified_lsn.error().message};
+      return Damage{lsn, verified_lsn.error().message, truncation_count};
     }
     lsn = *verified_lsn;
   }
@@ -60,8 +61,20 @@ std::vector<Lsn> LogRepairer::list_unrepairable_lsns(Lsn end_lsn) const {
   return lsns;
 }
 
+std::optional<Lsn> LogRepairer::find_damaged_lsn(Lsn min_lsn) const {
+  for (const auto& [start_lsn, damage] : damages_) {
+    if (damage.lsn >= min_lsn && damage.truncation_count == log_.get_truncation_count()) return damage.lsn;
+  }
+  return std::nullopt;
+}
+
 void LogRepairer::handle_tick() {
   if (!is_saving_) {
+    // A truncation may have replaced the damaged frame by intact ones.
+    for (const auto& [start_lsn, damage] : damages_) {
+      if (damage.truncation_count != log_.get_truncation_count() && !verifying_lsns_.contains(start_lsn))
+        reported_lsns_.insert(start_lsn);
+    }
     for (const Lsn start_lsn : log_.take_damage_reports()) {
       if (!damages_.contains(start_lsn)) reported_lsns_.insert(start_lsn);
     }
@@ -102,20 +115,19 @@ void LogRepairer::start_repair() {
     return reported_lsns_.contains(entry.first) ? TimePoint::max() : entry.second.retry_time;
   };
   const auto next = std::ranges::min_element(damages_, {}, get_repair_time);
-  is_busy_ = next != damages_.end() && get_repair_time(*next) <= host_.get_time();
+  is_busy_ = context_.is_on_history && next != damages_.end() && get_repair_time(*next) <= host_.get_time();
   if (!is_busy_) return;
   const Lsn lsn = next->second.lsn;
-  const Lsn end_lsn =
-      std::min(log_.find_segment(lsn).value_or(log::SegmentInfo{}).end_lsn, context_.commit_lsn);
-  if (lsn >= end_lsn) return handle_failure(next->first, "it is not known to be committed");
+  const Lsn end_lsn = log_.find_segment(lsn).value_or(log::SegmentInfo{}).end_lsn;
+  if (lsn >= end_lsn || next->second.truncation_count != log_.get_truncation_count())
+    return handle_failure(next->first, "the log was trimmed or truncated");
   fetch_ = Fetch{.start_lsn = next->first,
                  .target_lsn = std::min(end_lsn, lsn + kReadBytes + env::kBlockBytes),
                  .max_lsn = end_lsn,
-                 .receiver = std::make_unique<Receiver>(engine_, make_object(context_.history_id),
-                                                        lsn.get_offset(), [this] { receive_frames(); }),
-                 .assembler = FrameAssembler(lsn),
+                 .truncation_count = log_.get_truncation_count(),
+                 .fetcher = std::make_unique<FrameFetcher>(engine_, context_, lsn, Priority::kBackground,
+                                                           [this] { receive_frames(); }),
                  .deadline = host_.get_time() + kFetchTimeout};
-  fetch_->receiver->set_sources(context_.sources);
   receive_frames();
 }
 
@@ -141,43 +153,35 @@ void LogRepairer::confirm_reports() {
 }
 
 void LogRepairer::receive_frames() {
-  auto& [start_lsn, target_lsn, max_lsn, receiver, assembler, frames, deadline] = fetch_.value();
-  for (SharedBytes bytes = receiver->take_bytes(); !bytes.empty(); bytes = receiver->take_bytes())
-    assembler.append_bytes(bytes);
-  while (assembler.get_lsn() < target_lsn) {
-    const Lsn lsn = assembler.get_lsn();
-    const Result<std::optional<log::Frame>> frame = assembler.take_frame();
-    if (frame && !*frame) break;
-    // An epoch and an LSN identify a frame, because one process wrote all the log of an epoch.
-    if (frame && (*frame)->get_epoch() == context_.get_epoch_at(lsn)) {
-      // The failed read covered kReadBytes or the first frame, and an unreadable block is only replaced
-      // whole.
-      if (frames.empty())
-        target_lsn = std::clamp((*frame)->get_end_lsn() + env::kBlockBytes, target_lsn, max_lsn);
-      frames.push_back(**frame);
-    } else {
-      assembler = FrameAssembler(lsn);
-      receiver->report_damage(lsn.get_offset());
-    }
+  Fetch& fetch = fetch_.value();
+  const bool had_frames = !fetch.frames.empty();
+  std::ranges::move(fetch.fetcher->take_frames(fetch.target_lsn), std::back_inserter(fetch.frames));
+  if (!had_frames && !fetch.frames.empty()) {
+    // The failed read covered kReadBytes or the first frame, and an unreadable block is only replaced whole.
+    fetch.target_lsn =
+        std::clamp(fetch.frames.front().get_end_lsn() + env::kBlockBytes, fetch.target_lsn, fetch.max_lsn);
+    return receive_frames();
   }
-  if (assembler.get_lsn() < target_lsn && !receiver->have_all_holders_failed() &&
-      host_.get_time() < deadline) {
-    const std::uint64_t end_offset = std::max(target_lsn, assembler.get_required_lsn()).get_offset();
-    return receiver->set_limits(end_offset, end_offset);
-  }
-  if (frames.empty()) {
-    handle_failure(start_lsn, "no reachable member has an intact copy of it");
+  if (fetch.fetcher->get_lsn() < fetch.target_lsn && !fetch.fetcher->have_all_sources_failed() &&
+      host_.get_time() < fetch.deadline)
+    return;
+  if (fetch.frames.empty()) {
+    handle_failure(fetch.start_lsn, std::string(kNoIntactCopyReason));
   } else {
-    write_frames(start_lsn, frames);
+    write_frames(fetch);
   }
   fetch_.reset();
 }
 
-void LogRepairer::write_frames(Lsn start_lsn, const std::vector<log::Frame>& frames) {
-  const Lsn lsn = frames.front().get_lsn();
+void LogRepairer::write_frames(const Fetch& fetch) {
+  const Lsn lsn = fetch.frames.front().get_lsn();
   host_.run_job(
-      [this, frames, lsn] { return log_.repair_frames(frames).map([&] { return find_damage(lsn); }); },
-      [=, this, end_lsn = frames.back().get_end_lsn()](Result<std::optional<Damage>> remainder) {
+      [this, lsn, frames = fetch.frames, truncation_count = fetch.truncation_count] {
+        // The frames may be uncommitted. After a truncation they would overwrite those of a later epoch.
+        return log_.repair_frames(frames, truncation_count).map([&] { return find_damage(lsn); });
+      },
+      [=, this, start_lsn = fetch.start_lsn,
+       end_lsn = fetch.frames.back().get_end_lsn()](Result<std::optional<Damage>> remainder) {
         if (!remainder) return handle_failure(start_lsn, remainder.error().message);
         if (*remainder && (*remainder)->lsn == lsn)
           return handle_failure(start_lsn, "the disk did not keep the repair");
@@ -207,7 +211,7 @@ void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason) {
     if (!current) return;
     if (damage.repair_error != reason)
       spdlog::error("cannot repair the log at lsn={} yet: {}", current->lsn, reason);
-    damages_[start_lsn] = {current->lsn, current->description, reason, damage.failure_count + 1,
+    damages_[start_lsn] = {current->lsn, current->description, current->truncation_count, reason, damage.failure_count + 1,
                            host_.get_time() + kRetryDelay};
   });
 }

@@ -6,26 +6,19 @@
 #include <string>
 #include <vector>
 
-#include "copy/copy_host.h"
+#include "copy/frame_fetcher.h"
 #include "log/log.h"
-#include "replication/frame_assembler.h"
-#include "replication/receiver.h"
 
 namespace sitelog::replication {
 
+// Repairs the damage below the end of the log. FaultyRangeRepairer continues from there.
 class LogRepairer {
  public:
-  // What the node knows now. The local log below `commit_lsn` conforms to `get_epoch_at`.
-  struct Context {
-    HistoryId history_id;
-    std::function<Epoch(Lsn)> get_epoch_at;
-    Lsn commit_lsn;
-    Sources sources;
-  };
-
   struct Damage {
     Lsn lsn;  // The first frame of the segment that cannot be read.
     std::string description;
+    // Of the log, before the read that failed. The damage is unconfirmed unless this is the current count.
+    std::optional<std::uint64_t> truncation_count;
     std::string repair_error;
     std::uint64_t failure_count = 0;
     TimePoint retry_time;
@@ -34,7 +27,7 @@ class LogRepairer {
 
   // The references must outlive the repairer. The owner keeps `context` current. Blocks to list the damage
   // markers in `marker_directory`, and throws if that fails. Their segments count as damaged until verified.
-  LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const Context& context,
+  LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const RepairContext& context,
               env::FileSystem& file_system, std::filesystem::path marker_directory);
 
   // Verifies each newly reported segment, and repairs as much of the known damage as the peers allow.
@@ -44,6 +37,8 @@ class LogRepairer {
   // Returns each segment's first damaged frame, if that is below `end_lsn` and its repair has failed
   // repeatedly. Ascending.
   std::vector<Lsn> list_unrepairable_lsns(Lsn end_lsn) const;
+  // Returns the first confirmed damage at or above `min_lsn`.
+  std::optional<Lsn> find_damaged_lsn(Lsn min_lsn) const;
   std::uint64_t get_repaired_segment_count() const { return repaired_segment_count_; }
 
  private:
@@ -54,24 +49,25 @@ class LogRepairer {
   void confirm_reports();
   void start_repair();
   void receive_frames();
-  void write_frames(Lsn start_lsn, const std::vector<log::Frame>& frames);
   void handle_failure(Lsn start_lsn, const std::string& reason);
 
   // Replaces the frames from a Damage's `lsn` to about `target_lsn`.
   struct Fetch {
     Lsn start_lsn;  // Of the segment.
     Lsn target_lsn;
-    Lsn max_lsn;  // The end of the committed frames of the segment.
-    std::unique_ptr<Receiver> receiver;
-    FrameAssembler assembler;
+    Lsn max_lsn;  // The end of the segment.
+    std::uint64_t truncation_count = 0;
+    std::unique_ptr<FrameFetcher> fetcher;
     std::vector<log::Frame> frames;
     TimePoint deadline;
   };
 
+  void write_frames(const Fetch& fetch);
+
   CopyHost& host_;
   Engine& engine_;
   log::Log& log_;
-  const Context& context_;
+  const RepairContext& context_;
   env::FileSystem& file_system_;
   const std::filesystem::path marker_directory_;
   DamageMap damages_;

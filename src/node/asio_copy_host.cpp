@@ -5,6 +5,8 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 
+#include <thread>
+
 #include "base/scheduling.h"
 #include "base/system.h"
 
@@ -13,6 +15,8 @@ namespace sitelog::node {
 void AsioCopyHost::stop_jobs() {
   pool_.stop();
   pool_.join();
+  const std::lock_guard lock(stop_state_->mutex);
+  stop_state_->is_stopped = true;
 }
 
 TimePoint AsioCopyHost::get_time() const { return sitelog::get_time(); }
@@ -31,6 +35,15 @@ void AsioCopyHost::post_job(std::function<Callback()> job) {
     }
     asio::post(io_context_, job());
   });
+}
+
+void AsioCopyHost::post_detached_job(std::function<Callback()> job) {
+  std::thread([&io_context = io_context_, state = stop_state_, job = std::move(job)] {
+    pthread_setname_np(pthread_self(), "log-retry");
+    Callback callback = job();
+    const std::lock_guard lock(state->mutex);
+    if (!state->is_stopped) asio::post(io_context, std::move(callback));
+  }).detach();
 }
 
 }  // namespace sitelog::node

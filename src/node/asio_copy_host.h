@@ -2,6 +2,8 @@
 
 #include <asio/io_context.hpp>
 #include <asio/thread_pool.hpp>
+#include <memory>
+#include <mutex>
 
 #include "copy/copy_host.h"
 
@@ -15,7 +17,7 @@ class AsioCopyHost final : public replication::CopyHost {
   AsioCopyHost(asio::io_context& io_context, RequestSender send_request)
       : io_context_(io_context), send_request_(std::move(send_request)) {}
 
-  // Waits for the running jobs, and drops the others. Call it before destroying the state machines.
+  // Waits for the running jobs that are not detached, and drops the others. Call it before destroying the state machines.
   void stop_jobs();
 
   TimePoint get_time() const override;
@@ -24,11 +26,19 @@ class AsioCopyHost final : public replication::CopyHost {
     send_request_(peer, request);
   }
   void post_job(std::function<Callback()> job) override;
+  void post_detached_job(std::function<Callback()> job) override;
 
  private:
   // One for each download of a Copier, and some for serving others. They mostly wait for the disk.
   static constexpr std::size_t kThreadCount = 12;
 
+  // Shared with the detached threads, which may use `io_context_` only while `is_stopped` is false.
+  struct StopState {
+    std::mutex mutex;
+    bool is_stopped = false;
+  };
+
+  const std::shared_ptr<StopState> stop_state_ = std::make_shared<StopState>();
   asio::io_context& io_context_;
   const RequestSender send_request_;
   asio::thread_pool pool_{kThreadCount};

@@ -50,7 +50,7 @@ Duration estimate_delay(const Engine::Holder& holder, std::uint64_t byte_count, 
 
 Receiver::Receiver(Engine& engine, const Object& object, std::uint64_t offset, std::function<void()> on_bytes)
     : engine_(engine),
-      key_(object.kind != ObjectKind::kCommittedLog, ++engine.last_id_),
+      key_(object.kind != ObjectKind::kCommittedLog && object.kind != ObjectKind::kRawLog, ++engine.last_id_),
       object_(object),
       on_bytes_(std::move(on_bytes)),
       buffer_(offset),

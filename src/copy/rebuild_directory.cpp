@@ -102,6 +102,7 @@ Result<Lsn> install_rebuilt_data(const CopyDisk& disk, const path& data_director
   }
   SITELOG_RETURN_IF_ERROR(file_system.remove_directory(committed_path));
   SITELOG_RETURN_IF_ERROR(file_system.sync_directory(data_directory));
+  spdlog::info("replaced the {} by a verified copy", keeps_log ? "store" : "log and the store");
   const auto names = log::list_segment_names(file_system, data_directory / "log");
   return !keeps_log && names && !names->empty() ? names->back().start_lsn : Lsn{};
 }

@@ -3,6 +3,7 @@
 import json
 import pathlib
 
+from ..support.damage import count_data_losses, has_replaced_store, list_nodes_with_replaced_store
 from ..support.polling import wait_until
 from ..support.rebuild import LAYOUT, LOG_PAYLOADS, RECEIVER, SOURCE, prepare_rebuild, write_beyond_retention
 from ..support.storage import assert_payloads, find_segment, flip_bit, get_lsn, write_transfers
@@ -47,22 +48,22 @@ def test_deleted_segment_of_a_rebuilt_node_is_repaired_and_not_inherited(make_cl
     cluster.verify_replicas()
     for name in (RECEIVER, SOURCE):
         assert_payloads(cluster.open_connection(name), positions)
-    assert not list(cluster.directory.glob("*/aside-*"))
+    assert not list_nodes_with_replaced_store(cluster)
 
 
 def test_source_with_a_damaged_manifest_is_repaired_and_the_copy_moves(make_cluster):
     cluster, positions = prepare_rebuild(make_cluster, LOG_PAYLOADS, 2, "100MiB")
     damage_manifest(cluster.directory / SOURCE / "store")
     cluster.start_processes(RECEIVER)
-    wait_until(lambda: list(cluster.directory.glob(f"{SOURCE}/aside-*")), f"{SOURCE} has reset")
+    wait_until(lambda: has_replaced_store(cluster, SOURCE), f"{SOURCE} has replaced its store")
     cluster.verify_replicas()
     assert_payloads(cluster.open_connection(RECEIVER), positions)
-    assert not list(cluster.directory.glob(f"{RECEIVER}/aside-*"))
+    assert not has_replaced_store(cluster, RECEIVER)
 
     create_backup(cluster, "--node", "dr1")
     damage_manifest(cluster.directory / "dr1/store")
     report = create_backup(cluster)
-    wait_until(lambda: list(cluster.directory.glob("dr1/aside-*")), "dr1 has reset")
+    wait_until(lambda: has_replaced_store(cluster, "dr1"), "dr1 has replaced its store")
     cluster.verify_replicas()
     assert f"Restored position {report['position']}" in run_restore(cluster).stdout
 
@@ -78,12 +79,12 @@ def test_old_data_is_kept_if_the_committed_copy_does_not_open(make_cluster):
         cluster.run_cluster_command("start", RECEIVER, check=False)
         wait_until(lambda: RECEIVER not in cluster.list_running("node"), f"{RECEIVER} has crashed")
     damage_manifest(cluster.directory / RECEIVER / "rebuilt/store")
-    suspicion_count = cluster.read_log(RECEIVER).count("is suspect")
+    loss_count = count_data_losses(cluster, RECEIVER)
     cluster.disks.clear_fault(RECEIVER)
     cluster.start_processes(RECEIVER)
     cluster.verify_replicas()
-    assert cluster.read_log(RECEIVER).count("is suspect") == suspicion_count
-    assert not list(cluster.directory.glob("*/aside-*"))
+    assert count_data_losses(cluster, RECEIVER) == loss_count
+    assert not list_nodes_with_replaced_store(cluster)
     assert_payloads(cluster.open_connection(RECEIVER), positions)
     wait_until(lambda: not (cluster.directory / RECEIVER / "replaced").exists(), "the old data is removed")
 

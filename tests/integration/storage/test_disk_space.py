@@ -1,11 +1,11 @@
 """Log retention, payload expiry and full disks."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from ..support.cluster import NODES
+from ..support.damage import assert_node_payloads, list_nodes_with_replaced_store
 from ..support.http import fetch_metrics
 from ..support.polling import wait_until
 from ..support.resp import get_error_code, parse_map
@@ -128,7 +128,7 @@ def test_full_disks_refuse_writes_until_space_returns(make_cluster, start_load, 
     cluster.disks.clear_all_faults()
     load.finish_and_verify()
     assert cluster.connect_primary().run_command("GET", "refused") is None
-    assert not list(cluster.directory.glob("*/aside-*"))
+    assert not list_nodes_with_replaced_store(cluster)
 
 
 def test_node_is_full_if_only_the_file_system_of_its_state_is(make_cluster):
@@ -172,27 +172,23 @@ def test_store_resumes_after_a_failed_flush(make_cluster, start_load, fault, nam
     wait_until(lambda: cluster.run_admin_command(*backup_command, check=False).returncode == 0,
                f"{name} flushes its store", interval=0.5)
     load.finish_and_verify()
-    assert not list(cluster.directory.glob("*/aside-*"))
+    assert not list_nodes_with_replaced_store(cluster)
 
 
-def test_node_waits_for_space_to_open_its_store(make_cluster):
+def test_node_joins_without_its_store_until_it_has_space_to_open_it(make_cluster):
     cluster = make_cluster(settings=SMALL_SEGMENTS, has_disk_faults=True)
     positions = write_transfers(cluster.connect_primary(), "old", mebibytes=2)
     cluster.kill_processes("dr1")
     cluster.disks.set_fault("full", "dr1")
-    with ThreadPoolExecutor() as executor:
-        started = executor.submit(cluster.start_processes, "dr1")
-        wait_until(lambda: cluster.read_log("dr1").count("waiting for disk space") >= 2, "dr1 has retried")
-        try:
-            metrics = fetch_metrics(cluster, "dr1")
-        finally:
-            cluster.disks.clear_all_faults()
-        started.result()
+    cluster.start_processes("dr1")
+    wait_until(lambda: cluster.get_node_status("dr1").get("disk_fault"), "dr1 reports its full disk")
+    metrics = fetch_metrics(cluster, "dr1")
+    cluster.disks.clear_all_faults()
     assert metrics["node_healthy"] == metrics["node_store_corrupt"] == 0
     assert metrics['node_disk_size_bytes{directory="store"}'] > 0
+    assert_node_payloads(cluster, "dr1", positions)
     cluster.verify_replicas()
-    assert_payloads(cluster.open_connection("dr1"), positions)
-    assert not list(cluster.directory.glob("*/aside-*"))
+    assert not list_nodes_with_replaced_store(cluster)
 
 
 def test_node_survives_a_failure_to_measure_free_space(make_cluster):

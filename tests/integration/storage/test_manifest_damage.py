@@ -2,20 +2,13 @@
 
 import pytest
 
+from ..support.damage import (assert_node_payloads, damage_manifest, find_manifest, get_log_health,
+                              has_replaced_store)
 from ..support.polling import wait_until
 from ..support.rebuild import BLOB_PAYLOADS, LAYOUT, write_beyond_retention
-from ..support.storage import assert_payloads, flip_bit, write_transfers
+from ..support.storage import write_transfers
 
 RECORD_HEADER_BYTES = 7
-
-
-def find_manifest(cluster, name):
-    store_directory = cluster.directory / name / "store"
-    return store_directory / (store_directory / "CURRENT").read_text().strip()
-
-
-def has_reset(cluster, name):
-    return list((cluster.directory / name).glob("aside-*/store-corrupt"))
 
 
 def prepare_flushed_store(make_cluster, **options):
@@ -27,24 +20,19 @@ def prepare_flushed_store(make_cluster, **options):
 
 def test_scrubber_verifies_the_manifest_of_an_idle_store(make_cluster):
     cluster = prepare_flushed_store(make_cluster, settings={"storage.scrub_interval": "1s"})
-    flip_bit(find_manifest(cluster, "dr1"), 20)
-    wait_until(lambda: has_reset(cluster, "dr1"), "dr1 has reset")
+    damage_manifest(cluster, "dr1")
+    wait_until(lambda: has_replaced_store(cluster, "dr1"), "dr1 has replaced its store")
     cluster.verify_replicas()
 
 
 @pytest.mark.parametrize("file_name", ["MANIFEST", "IDENTITY"])
-def test_node_with_an_unreadable_manifest_resets(make_cluster, file_name):
+def test_node_with_an_unreadable_manifest_replaces_its_store(make_cluster, file_name):
     cluster = prepare_flushed_store(make_cluster, has_disk_faults=True)
     cluster.kill_processes("dr1")
     path_name = find_manifest(cluster, "dr1").name if file_name == "MANIFEST" else file_name
     cluster.disks.set_fault("fail_read", "dr1", path_prefix=f"store/{path_name}")
-
-    def restart_node():
-        if not (cluster.directory / "dr1/store-corrupt").exists() and not has_reset(cluster, "dr1"):
-            cluster.run_cluster_command("start", "dr1", check=False)
-        return has_reset(cluster, "dr1")
-
-    wait_until(restart_node, "dr1 has reset", interval=0.5)
+    cluster.start_processes("dr1")
+    wait_until(lambda: has_replaced_store(cluster, "dr1"), "dr1 has replaced its store")
     cluster.disks.clear_fault("dr1")  # The new store's file can have the same name.
     cluster.kill_processes("dr1")
     cluster.start_processes("dr1")
@@ -52,7 +40,7 @@ def test_node_with_an_unreadable_manifest_resets(make_cluster, file_name):
 
 
 def test_start_keeps_the_files_that_a_shortened_manifest_lacks(make_cluster):
-    cluster = make_cluster(*LAYOUT, settings=BLOB_PAYLOADS)
+    cluster = make_cluster(*LAYOUT, settings=BLOB_PAYLOADS, has_disk_faults=True)
     manifest_path = find_manifest(cluster, "dr1")
     positions = write_beyond_retention(cluster, absent_name=None, mebibytes=1)
     cluster.kill_processes("dr1")
@@ -62,9 +50,12 @@ def test_start_keeps_the_files_that_a_shortened_manifest_lacks(make_cluster):
     while offset <= content.index(b"payload"):  # The record that creates the last column family.
         offset += RECORD_HEADER_BYTES + int.from_bytes(content[offset + 4:offset + 6], "little")
     manifest_path.write_bytes(content[:offset])
+    cluster.disks.set_fault("stall", "dr1", path_prefix="rebuild/store")
     cluster.start_processes("dr1")
-    wait_until(lambda: list(cluster.directory.glob("dr1/aside-*/log")), "dr1 has reset")
-    assert names and names <= {path.name for path in cluster.directory.glob("dr1/aside-*/store/*")}
+    wait_until(lambda: get_log_health(cluster, "dr1").get("store_corruption"), "dr1 has joined")
+    assert names and names <= {path.name for path in manifest_path.parent.iterdir()}
+    cluster.disks.clear_fault("dr1")
+    wait_until(lambda: has_replaced_store(cluster, "dr1"), "dr1 has replaced its store")
     assert "but the log has no data at LSN 0" in cluster.read_log("dr1")
     cluster.verify_replicas()
-    assert_payloads(cluster.open_connection("dr1"), positions)
+    assert_node_payloads(cluster, "dr1", positions)

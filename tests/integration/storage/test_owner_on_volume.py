@@ -1,7 +1,7 @@
 """The owner file of a log that is a volume of its own is destroyed, although the log is intact."""
 
+from ..support.damage import TWO_NODE_NAMES, TWO_NODES
 from ..support.storage import write_transfers
-from .test_unopened_node import TWO_NODE_NAMES, TWO_NODES
 
 
 def test_recovery_counts_a_log_volume_whose_owner_file_is_destroyed(make_cluster):
@@ -15,10 +15,4 @@ def test_recovery_counts_a_log_volume_whose_owner_file_is_destroyed(make_cluster
         log_path.symlink_to(log_path.rename(cluster.directory / f"{name}-log-volume"))
         (log_path / "owner").write_bytes(b"damaged" * 8)
     cluster.start_processes(*TWO_NODE_NAMES)
-
-    def is_decided(status):
-        is_waiting = all(f"{name} runs, but" in status["reason"] for name in TWO_NODE_NAMES)
-        return status["epoch"] > epoch or is_waiting
-
-    status = cluster.wait_for_status(is_decided, "the recovery has ended or waits for both nodes")
-    assert status["epoch"] > epoch
+    cluster.wait_for_new_epoch(epoch)

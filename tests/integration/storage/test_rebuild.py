@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from ..support.damage import has_replaced_store
 from ..support.polling import wait_until
 from ..support.rebuild import (BLOB_PAYLOADS, LOG_PAYLOADS, finish_rebuild, wait_for_copy,
                                write_beyond_retention)
@@ -154,11 +155,11 @@ def test_rebuild_does_not_copy_the_damage_of_its_source(make_cluster, settings, 
     expected_message = damage_source(cluster, positions)
     cluster.start_processes("dr2")
     wait_until(lambda: expected_message in cluster.read_log("dr1"), "dr1 has noticed its damage")
-    if damage_source is not damage_segment:  # The rule needs dr1 until dr2 has caught up.
-        wait_until(lambda: list(cluster.directory.glob("dr1/aside-*")), "dr1 has reset")
+    if damage_source is not damage_segment:
+        wait_until(lambda: has_replaced_store(cluster, "dr1"), "dr1 has replaced its store")
     cluster.verify_replicas()
     assert_payloads(cluster.open_connection("dr2"), positions)
-    assert "damaged at lsn" not in cluster.read_log("dr2") and not list(cluster.directory.glob("dr2/aside-*"))
+    assert "damaged at lsn" not in cluster.read_log("dr2") and not has_replaced_store(cluster, "dr2")
 
 
 def test_obsolete_copy_is_removed(cluster):

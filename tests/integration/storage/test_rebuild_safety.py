@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from ..support.damage import has_replaced_store
 from ..support.polling import wait_until
 from ..support.rebuild import (BLOB_PAYLOADS, LARGE_BLOB_FILES, LAYOUT, LOG_PAYLOADS, RECEIVER, SOURCE,
                                finish_rebuild, list_checkpoint_sources, prepare_rebuild,
@@ -57,7 +58,7 @@ def test_receiver_loses_power_after_every_step(make_cluster, settings):
     cluster.verify_replicas()
     assert_payloads(cluster.open_connection(RECEIVER), positions)
     cluster.verify_log_files(RECEIVER)
-    assert not list(cluster.directory.glob(f"{RECEIVER}/aside-*"))
+    assert not has_replaced_store(cluster, RECEIVER)
 
 
 def test_source_crashes_while_it_creates_the_checkpoint(make_cluster, start_load):

@@ -7,6 +7,8 @@ import time
 import pytest
 
 from ..support.cluster import NODES
+from ..support.damage import (assert_node_payloads, count_data_losses, has_replaced_store,
+                              list_nodes_with_replaced_store)
 from ..support.polling import wait_until
 from ..support.resp import get_error_code, parse_map
 from ..support.storage import (SMALL_SEGMENTS, assert_payloads, damage_payload, find_segment, flip_bit,
@@ -48,7 +50,7 @@ def wait_for_repair(cluster, name, segment_count=1):
 
     wait_until(is_repaired, f"{name} has repaired its log", interval=0.1)
     assert "the log is damaged at lsn=" in cluster.read_log(name)
-    assert not list((cluster.directory / name).glob("aside-*"))
+    assert "replaced the" not in cluster.read_log(name)
 
 
 def read_payload(cluster, name, positions):
@@ -166,13 +168,13 @@ def test_missing_segment_is_restored_over_tls(make_cluster):
     cluster.verify_replicas()
 
 
-def test_missing_first_payload_segment_resets_the_node(make_cluster):
+def test_missing_first_payload_segment_is_copied_with_a_new_store(make_cluster):
     cluster = make_cluster(settings=NO_SCRUBBER)
     positions = fill_cluster(cluster)
     stop_with_applied_log(cluster)
     find_segment(cluster, "dr1", get_lsn(positions["old-0"]) - 1)[0].unlink()
     restart_cluster(cluster)
-    assert_payloads(cluster.open_connection("dr1"), positions)
+    assert_node_payloads(cluster, "dr1", positions)
 
 
 def test_damage_is_reported_until_a_peer_has_an_intact_copy(make_cluster):
@@ -203,22 +205,23 @@ def test_applied_damage_in_the_last_segment_keeps_the_node(make_cluster, transfe
     positions = write_transfers(cluster.connect_primary(), "old", mebibytes=1)
     stop_with_applied_log(cluster)
     damage_payload(cluster, "main1", transfer_id, positions[transfer_id])
-    suspicion_count = cluster.read_log("main1").count("is suspect")
+    loss_count = count_data_losses(cluster, "main1")
     restart_cluster(cluster)
     positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=1)
     wait_for_repair(cluster, "main1")
-    assert cluster.read_log("main1").count("is suspect") == suspicion_count
+    assert count_data_losses(cluster, "main1") == loss_count
     assert_payloads(cluster.open_connection("main1"), positions)
     cluster.stop_cluster()
     cluster.verify_log_files("main1")
 
 
 def assert_store_is_replaced(cluster, name, positions):
-    wait_until(lambda: list((cluster.directory / name).glob("aside-*/store-corrupt")), f"{name} has reset")
+    wait_until(lambda: has_replaced_store(cluster, name), f"{name} has replaced its store")
     cluster.verify_replicas()
-    assert "this node is suspect: its store was corrupt" in cluster.read_log(name)
+    assert "the store is corrupt" in cluster.read_log(name)
     assert_payloads(cluster.open_connection(name), positions)
-    assert len(list((cluster.directory / name).glob("aside-*"))) == 1
+    assert cluster.read_log(name).count("replaced the") == 1
+    assert count_data_losses(cluster, name) == 1
 
 
 def test_store_that_is_corrupt_at_start_is_replaced(make_cluster):
@@ -298,7 +301,7 @@ def test_scrubber_finds_damage_in_a_store_file_that_nothing_reads(make_cluster, 
     restart_cluster(cluster)
     assert_store_is_replaced(cluster, "dr1", positions)
     assert "the store is corrupt: RocksDB verification failed" in cluster.read_log("dr1")
-    assert not list(cluster.directory.glob("main*/aside-*"))
+    assert list_nodes_with_replaced_store(cluster) == ["dr1"]
 
 
 def test_scrubber_skips_a_store_file_that_it_cannot_open_and_finds_a_missing_one(make_cluster):
@@ -335,17 +338,17 @@ def test_store_is_replaced_for_an_unreadable_file_but_not_for_an_unreadable_disk
     cluster.disks.set_fault("fail_read", "dr2", path_prefix="store")
     cluster.disks.set_fault("fail_read", "dr1", path_prefix=f"store/{path.name}")
 
-    def has_reset():
+    def has_found_corruption():
         if settings is NO_SCRUBBER:
             for name in ("dr2", "dr1"):
                 with contextlib.suppress(OSError):
                     read_transfer(cluster.open_connection(name), "old-0", positions["old-0"])
         return "remain unreadable" in cluster.read_log("dr1")
 
-    wait_until(has_reset, "dr1 has given up its store", interval=0.2)
+    wait_until(has_found_corruption, "dr1 has found its store corrupt", interval=0.2)
     cluster.disks.clear_fault("dr1")
     time.sleep(2)  # Both faults began together, so dr2 would have followed by now.
-    has_reset()
+    has_found_corruption()
     cluster.disks.clear_fault("dr2")
     assert_store_is_replaced(cluster, "dr1", positions)
     assert "corrupt" not in cluster.read_log("dr2")

@@ -3,6 +3,7 @@
 Symbolic links stand for mount points, which need privileges.
 """
 
+from ..support.damage import has_replaced_store
 from ..support.polling import wait_until
 from ..support.rebuild import LAYOUT, LOG_PAYLOADS, RECEIVER, write_beyond_retention
 from ..support.storage import assert_payloads
@@ -37,10 +38,10 @@ def test_rebuild_backup_and_reset_use_the_volumes(make_cluster):
     cluster.kill_processes(RECEIVER)
     (directory / "store/CURRENT").write_text("damaged")
     cluster.start_processes(RECEIVER)
+    wait_until(lambda: has_replaced_store(cluster, RECEIVER), "the store is replaced")
     verify_node()
-    [aside_path] = directory.glob("aside-*")
-    assert (aside_path / "store/CURRENT").read_text() == "damaged" and list(aside_path.glob("log/*.log"))
-    assert all(aside_path.name in list_subdirectories(directory / name) for name in VOLUME_NAMES)
+    wait_until(lambda: [list_subdirectories(directory / name) for name in VOLUME_NAMES]
+               == [set(), {"checkpoints"}], "the old store and the copy's directories are removed")
 
 
 def test_free_space_of_each_volume_counts(make_cluster):

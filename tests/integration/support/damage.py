@@ -115,3 +115,8 @@ def assert_node_payloads(cluster, name, positions):
             return True
 
     wait_until(try_reads, f"{name} serves the transfers")
+
+
+def count_data_losses(cluster, name):
+    """Returns how often the node has found that it may have lost data, its first empty start included."""
+    return cluster.read_log(name).count("may have lost data")

@@ -4,7 +4,6 @@
 
 #include "base/mutation.h"
 #include "base/timing.h"
-#include "log/segment_file.h"
 
 namespace sitelog::replication {
 namespace {
@@ -20,26 +19,6 @@ void describe_log(const LsnRanges& segments, const CopyPoll& poll, CopyOffer& of
   const auto count = static_cast<std::ptrdiff_t>(std::min(missing.size(), kMaxOfferedSegmentCount));
   const auto first = poll.is_newest_first() ? missing.end() - count : missing.begin();
   *offer.mutable_segments() = encode_ranges({first, first + count});
-}
-
-// Blocks. Returns a readable prefix of the range, unverified.
-Result<SharedBytes> read_raw_log(const log::Log& log, Lsn lsn, std::size_t byte_count) {
-  const std::vector<log::SegmentFile> copies = log.open_stored_copies(lsn);
-  if (copies.size() > 1) {  // Release 0.3.0 has cut this log, and kept the rest in other files.
-    std::string bytes;
-    for (const log::Frame& frame : log::read_intact_frames(copies, lsn, byte_count, [](const auto&) { return true; }))
-      bytes += frame.get_bytes().get_view();
-    if (!bytes.empty()) return SharedBytes(std::move(bytes)).make_slice(0, byte_count);
-  }
-  for (const log::SegmentFile& copy : copies) {
-    std::optional<Error> read_error;
-    SharedBytes bytes = log::read_readable_prefix(*copy.file, lsn - copy.start_lsn,
-                                                  std::min<std::uint64_t>(byte_count, copy.end_lsn - lsn), read_error);
-    if (read_error) log.report_damage(lsn + bytes.size());
-    const bool has_data = bytes.get_view().find_first_not_of('\0') != std::string_view::npos;
-    if (has_data || (!bytes.empty() && &copy == &copies.back())) return bytes;
-  }
-  return make_error("the log has no readable bytes at lsn={}", lsn);
 }
 
 }  // namespace
@@ -175,7 +154,7 @@ ByteSource::Availability CopyServer::get_availability(const std::string& /*peer*
 void CopyServer::start_read(const Object& object, std::uint64_t offset, std::uint64_t byte_count,
                             ReadHandler handler) {
   if (object.kind == ObjectKind::kRawLog)
-    return host_.run_job([=, this] { return read_raw_log(origin_.log, Lsn{offset}, byte_count); }, handler);
+    return host_.run_job([=, this] { return origin_.log.read_stored_range(Lsn{offset}, byte_count); }, handler);
   std::optional<Extent> found = find_extent(object, offset);
   if (!found) return host_.set_timer({}, [handler] { handler(make_error("it does not have those bytes")); });
   found->byte_count = std::min({found->byte_count, byte_count, kMaxSubscriptionBytes});

@@ -1,0 +1,57 @@
+# A node always joins, and repairs its data in place
+
+## The problem
+
+In 0.3.0, opening a damaged log cut it, and a corrupt store moved the log aside as well. Both gave up acknowledged data, so a second protocol had to
+approve or undo each step: the reset guard, the store attestor, log tails, the fetched tail, the quarantine feeder, and a second node implementation
+for the time before the open. A model-labelled review assigned 62 of the 383 bug files to those mechanisms, seven of them open. The simulator ran almost none of that code.
+
+## The decision
+
+Nothing is given up before its replacement is on the disk, so nothing needs an approval.
+
+| Damage | What the node does | Code |
+|---|---|---|
+| Below the end of the log | Fetches the frames and overwrites them | `LogRepairer` |
+| At the end of the verified log | Appends its own later frames, or fetches the damaged one | `FaultyRangeRepairer` |
+| A corrupt store | Copies a checkpoint, and keeps its log | `CopyService`, `Copier` with `kept_log` |
+| A store that does not open | The same, and runs on `get_absent_store()` meanwhile | `NodeStorage` |
+
+Both repairers use one `FrameFetcher` and one kind of request, for a member's raw stored bytes. `CopyService` starts no thread, so the simulator runs all of it.
+
+## Options
+
+**Who fetches the frame at a hole.** The ordinary catch-up could, with every member as a holder. But a subscription to the log waits at the holder's end instead of
+being refused, so the node could not tell that nobody has the frame, and a holder serves nothing beyond its own hole. A separate object kind for raw bytes solves both.
+The catch-up still runs beside it, and whichever delivers first wins.
+
+**Requests by frame, or by byte.** Serving only verified frames would need requests that start at a frame boundary, and so a second transfer protocol for frames of up to 32 MiB.
+Raw bytes reuse the engine. The receiver has to check every frame anyway, because the sender's history may be older.
+
+**A corrupt store: a full rebuild, or only the store.** A full rebuild already kept the old data until the copy was verified. But it cannot acknowledge meanwhile,
+and under `payload_storage = "log"` it copies the payloads again, which are most of the bytes. Subtracting the node's own segments from the copy took about 60 lines.
+
+**A node without a store.** Making the `Database` optional would have touched every reader. A `Storage` that fails every call keeps one code path, and cannot pass for an empty ledger.
+
+**A corrupt primary.** It does not restart itself: its store might not open again, and only the monitors know whether another store is intact. They already replace it after 10 s.
+
+**Which damage lowers `verified_lsn`.** The first draft counted all confirmed damage above the applied LSN. A sector that fails again after each repair then pinned `verified_lsn`
+below frames that only this node held, although the damaged frame itself had other copies, and the recovery would have waited for ever. Now only damage that no member supplies counts.
+
+**An unbounded log after a reboot.** The design changed the directory id for damage without a bound. One start with an unmounted volume would then have left every node unprovable for good.
+An infinite `max_end_lsn` already makes the report useless as evidence, so the id stays.
+
+**The retry of the node's own read** runs on a detached thread that shares ownership of the `Log`. [An earlier attempt](../bugs/ended-error-at-cut-is-not-reused.md) failed because a restart joined that read.
+
+## What remains
+
+- `LogRepairer` records only the first damaged frame of a segment. If that one is old and has no intact copy, later damage in the same segment lowers `verified_lsn` only at the next start.
+- A frame whose copies are each damaged in another sector is not pieced together.
+- A node that replaces its store forwards nothing, so two such nodes in one site each copy across the link.
+
+## Bugs in the unreleased code
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A new store could be installed over a log whose end a later epoch had voided | Reading | The checkpoint's position must be on the saved history, and flushed |
+| A new boot page took the verified end as its position, so a second start gave up the log behind a read error | Reading | The page of an unbounded log counts as absent |

@@ -106,7 +106,8 @@ std::set<std::string> CopyServer::list_followers() const {
 
 // A frame of an earlier release has no claim id, so only this check shows that it is of the caller's history.
 bool CopyServer::has_log_object(const Object& object) const {
-  return state_.is_on_history && object.id == make_object(state_.history_id).id && state_.has_claim(object.index);
+  return state_.is_on_history && object.id == make_object(state_.history_id).id &&
+         state_.has_claim(object.index);
 }
 
 std::optional<CopyServer::Extent> CopyServer::find_extent(const Object& object, std::uint64_t offset) const {
@@ -154,7 +155,8 @@ ByteSource::Availability CopyServer::get_availability(const std::string& /*peer*
 void CopyServer::start_read(const Object& object, std::uint64_t offset, std::uint64_t byte_count,
                             ReadHandler handler) {
   if (object.kind == ObjectKind::kRawLog)
-    return host_.run_job([=, this] { return origin_.log.read_stored_range(Lsn{offset}, byte_count); }, handler);
+    return host_.run_job([=, this] { return origin_.log.read_stored_range(Lsn{offset}, byte_count); },
+                         handler);
   std::optional<Extent> found = find_extent(object, offset);
   if (!found) return host_.set_timer({}, [handler] { handler(make_error("it does not have those bytes")); });
   found->byte_count = std::min({found->byte_count, byte_count, kMaxSubscriptionBytes});

@@ -53,11 +53,12 @@ void FaultyRangeRepairer::read_own_frames() {
   is_reading_ = true;
   ++pending_read_count_;
   // The job uses only its own copies, so that no restart has to wait for a failing sector.
-  host_.post_detached_job([this, lsn, log = log_, is_on_history = context_.is_on_history]() -> CopyHost::Callback {
-    return [this, lsn, frames = log->verify_faulty_range(kBatchBytes, is_on_history)] {
-      handle_own_frames(lsn, frames);
-    };
-  });
+  host_.post_detached_job(
+      [this, lsn, log = log_, is_on_history = context_.is_on_history]() -> CopyHost::Callback {
+        return [this, lsn, frames = log->verify_faulty_range(kBatchBytes, is_on_history)] {
+          handle_own_frames(lsn, frames);
+        };
+      });
 }
 
 void FaultyRangeRepairer::handle_own_frames(Lsn lsn, const std::vector<log::Frame>& frames) {

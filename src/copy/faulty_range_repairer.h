@@ -24,7 +24,11 @@ class FaultyRangeRepairer {
   // The references must outlive the repairer. A read can keep `log` for longer.
   FaultyRangeRepairer(CopyHost& host, Engine& engine, std::shared_ptr<log::Log> log,
                       const RepairContext& context, Callbacks callbacks)
-      : host_(host), engine_(engine), log_(std::move(log)), context_(context), callbacks_(std::move(callbacks)) {}
+      : host_(host),
+        engine_(engine),
+        log_(std::move(log)),
+        context_(context),
+        callbacks_(std::move(callbacks)) {}
 
   void handle_tick();
 

@@ -61,9 +61,11 @@ std::vector<Lsn> LogRepairer::list_unrepairable_lsns(Lsn end_lsn) const {
   return lsns;
 }
 
-std::optional<Lsn> LogRepairer::find_damaged_lsn(Lsn min_lsn) const {
+std::optional<Lsn> LogRepairer::find_damaged_lsn(Lsn min_lsn, bool must_lack_copy) const {
   for (const auto& [start_lsn, damage] : damages_) {
-    if (damage.lsn >= min_lsn && damage.truncation_count == log_.get_truncation_count()) return damage.lsn;
+    if (damage.lsn >= min_lsn && (damage.lacks_copy || !must_lack_copy) &&
+        damage.truncation_count == log_.get_truncation_count())
+      return damage.lsn;
   }
   return std::nullopt;
 }
@@ -166,7 +168,7 @@ void LogRepairer::receive_frames() {
       host_.get_time() < fetch.deadline)
     return;
   if (fetch.frames.empty()) {
-    handle_failure(fetch.start_lsn, std::string(kNoIntactCopyReason));
+    handle_failure(fetch.start_lsn, std::string(kNoIntactCopyReason), /*lacks_copy=*/true);
   } else {
     write_frames(fetch);
   }
@@ -198,7 +200,7 @@ void LogRepairer::write_frames(const Fetch& fetch) {
 }
 
 // Trimming, or a truncation of uncommitted log, can have removed the damaged frame.
-void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason) {
+void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason, bool lacks_copy) {
   const Damage damage = damages_.at(start_lsn);
   const auto verify_again = [this, start_lsn, damage] {
     const bool is_due =
@@ -211,8 +213,9 @@ void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason) {
     if (!current) return;
     if (damage.repair_error != reason)
       spdlog::error("cannot repair the log at lsn={} yet: {}", current->lsn, reason);
-    damages_[start_lsn] = {current->lsn, current->description, current->truncation_count, reason, damage.failure_count + 1,
-                           host_.get_time() + kRetryDelay};
+    damages_[start_lsn] = {current->lsn, current->description,     current->truncation_count,
+                           reason,       damage.failure_count + 1, host_.get_time() + kRetryDelay,
+                           lacks_copy};
   });
 }
 

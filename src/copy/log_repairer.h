@@ -22,6 +22,7 @@ class LogRepairer {
     std::string repair_error;
     std::uint64_t failure_count = 0;
     TimePoint retry_time;
+    bool lacks_copy = false;
   };
   using DamageMap = std::map<Lsn, Damage>;  // By the start LSN of the segment.
 
@@ -37,8 +38,9 @@ class LogRepairer {
   // Returns each segment's first damaged frame, if that is below `end_lsn` and its repair has failed
   // repeatedly. Ascending.
   std::vector<Lsn> list_unrepairable_lsns(Lsn end_lsn) const;
-  // Returns the first confirmed damage at or above `min_lsn`.
-  std::optional<Lsn> find_damaged_lsn(Lsn min_lsn) const;
+  // Returns the first confirmed damage at or above `min_lsn`. With `must_lack_copy`, only damage that no
+  // member supplied at the last attempt counts.
+  std::optional<Lsn> find_damaged_lsn(Lsn min_lsn, bool must_lack_copy = false) const;
   std::uint64_t get_repaired_segment_count() const { return repaired_segment_count_; }
 
  private:
@@ -49,7 +51,7 @@ class LogRepairer {
   void confirm_reports();
   void start_repair();
   void receive_frames();
-  void handle_failure(Lsn start_lsn, const std::string& reason);
+  void handle_failure(Lsn start_lsn, const std::string& reason, bool lacks_copy = false);
 
   // Replaces the frames from a Damage's `lsn` to about `target_lsn`.
   struct Fetch {

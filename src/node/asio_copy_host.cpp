@@ -4,7 +4,6 @@
 
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
-
 #include <thread>
 
 #include "base/scheduling.h"

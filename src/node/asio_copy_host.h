@@ -17,7 +17,8 @@ class AsioCopyHost final : public replication::CopyHost {
   AsioCopyHost(asio::io_context& io_context, RequestSender send_request)
       : io_context_(io_context), send_request_(std::move(send_request)) {}
 
-  // Waits for the running jobs that are not detached, and drops the others. Call it before destroying the state machines.
+  // Waits for the running jobs that are not detached, and drops the others. Call it before destroying the
+  // state machines.
   void stop_jobs();
 
   TimePoint get_time() const override;

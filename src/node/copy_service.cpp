@@ -32,8 +32,12 @@ CopyService::CopyService(const config::Config& config, const config::ProcessConf
       client_(host, seed),
       server_(host, disk, origin_, state_),
       repairer_(host, replica.get_engine(), storage.get_log(), repair_context_, disk.file_system,
-                origin_.directory) {
-  for (const auto kind : {replication::ObjectKind::kCommittedLog, replication::ObjectKind::kCheckpoint})
+                origin_.directory),
+      range_repairer_(host, replica.get_engine(), storage.share_log(), repair_context_,
+                      {std::bind_front(&consensus::Replica::can_append_repaired_frames, &replica),
+                       std::bind_front(&consensus::Replica::append_repaired_frames, &replica)}) {
+  for (const auto kind : {replication::ObjectKind::kCommittedLog, replication::ObjectKind::kCheckpoint,
+                          replication::ObjectKind::kRawLog})
     replica.get_engine().get_sender().set_source(kind, &server_);
   report_copied_damage();
 }
@@ -58,7 +62,8 @@ void CopyService::update_state() {
       state_.claim_tags.insert(state_.history_id.claim_tag());
     }
     repair_context_ = {state_.history_id,
-                       std::bind_front(&consensus::History::get_epoch_at, consensus::History(record))};
+                       [history = std::make_shared<const consensus::History>(record)](
+                           const log::Frame& frame) { return consensus::is_on_history(frame, *history); }};
     replication::Sources& sources = repair_context_.sources;
     for (const consensus::Member& member : record.configuration().members()) {
       if (member.name() != node_.name)
@@ -66,8 +71,7 @@ void CopyService::update_state() {
     }
     sources.min_rate = config_.replication.catch_up_rate / replication::kSlowRateDivisor;
   }
-  state_.committed_lsn = repair_context_.commit_lsn =
-      std::min(storage_.get_commit_lsn(), storage_.get_flushed_lsn());
+  state_.committed_lsn = std::min(storage_.get_commit_lsn(), storage_.get_flushed_lsn());
 }
 
 void CopyService::handle_request(const std::string& caller, const replication::CopyRequest& request,
@@ -182,13 +186,7 @@ bool CopyService::handle_tick(bool is_space_low) {
   state_.is_space_low = is_space_low;
   client_.handle_tick();
   server_.get_checkpoints().handle_tick(is_space_low, replica_.get_retain_lsn());
-  repairer_.handle_tick();
-  // A checkpoint replaces a damaged frame only if the store has applied it.
-  std::vector<Lsn> unrepairable_lsns = repairer_.list_unrepairable_lsns(storage_.get_applied_lsn());
-  replica_.set_unrepairable_lsn(unrepairable_lsns.empty() ? std::nullopt
-                                                          : std::optional(unrepairable_lsns.back()));
-  server_.get_checkpoints().set_unrepairable_lsns(std::move(unrepairable_lsns));
-  if (supervise_rebuild()) return true;
+  if (supervise_repairs() || supervise_rebuild()) return true;
   is_log_pinned_ = rebuild_ && rebuild_->keeps_log() && !is_space_low;
 
   std::optional<consensus::CatchUpStatus> status;
@@ -200,6 +198,28 @@ bool CopyService::handle_tick(bool is_space_low) {
   }
   replica_.set_rebuild_status(std::move(status));
   return false;
+}
+
+bool CopyService::supervise_repairs() {
+  repairer_.handle_tick();
+  range_repairer_.handle_tick();
+  storage_.set_damage(
+      repairer_.find_damaged_lsn(storage_.get_verification_start_lsn(), /*must_lack_copy=*/true),
+      range_repairer_.get_damaged_lsn());
+  // A checkpoint replaces a damaged frame only if the store has applied it.
+  std::vector<Lsn> unrepairable_lsns = repairer_.list_unrepairable_lsns(storage_.get_applied_lsn());
+  replica_.set_unrepairable_lsn(unrepairable_lsns.empty() ? std::nullopt
+                                                          : std::optional(unrepairable_lsns.back()));
+  server_.get_checkpoints().set_unrepairable_lsns(std::move(unrepairable_lsns));
+
+  // Otherwise: the primary counts its own damaged copy for the commit of that frame, or no standby can
+  // obtain the frame and commits wait for ever.
+  const std::optional<Lsn> uncommitted_lsn = repairer_.find_damaged_lsn(storage_.get_commit_lsn());
+  if (!uncommitted_lsn || !replica_.make_status().has_primary() || is_mutated("keep_damaged_primary"))
+    return false;
+  spdlog::error("restarting, because the primary's log is damaged at lsn={}, which is not committed",
+                *uncommitted_lsn);
+  return true;
 }
 
 bool CopyService::supervise_rebuild() {
@@ -232,13 +252,26 @@ bool CopyService::supervise_rebuild() {
     return does_log_cover_replacement() && replication::commit_rebuild(disk_.file_system, origin_.directory);
   if (handover_ == Handover::kDone) return replication::commit_rebuild(disk_.file_system, origin_.directory);
 
-  handover_ = Handover::kRunning;  // After an error, the followers take another checkpoint.
+  handover_ = Handover::kRunning;
   client_.get_host().run_job(
-      [this, copy = *rebuild_->find_directory(), followers = server_.list_followers()] {
-        return server_.get_checkpoints().save_forwarded_checkpoint(copy, followers);
-      },
-      [this](const Result<>&) { handover_ = Handover::kDone; });
+      std::bind_front(&CopyService::hand_over_copy, this, *rebuild_->find_directory(),
+                      server_.list_followers(), storage_.get_max_end_lsn()),
+      [this](const Result<>& result) { handover_ = result ? Handover::kDone : Handover::kDue; });
   return false;
+}
+
+// Blocks. Prepares a complete rebuild for the restart.
+Result<> CopyService::hand_over_copy(const replication::CopyDirectory& copy,
+                                     const std::set<std::string>& followers, Lsn max_end_lsn) {
+  // Otherwise: the old log's faulty range held an acknowledged frame that is not committed on the source yet,
+  // and the rebuilt node proves that it does not exist.
+  const Lsn end_lsn =
+      std::max(Lsn{copy.get_manifest().lsn()}, copy.segments.empty() ? Lsn{} : copy.segments.back().end);
+  if (max_end_lsn > end_lsn)
+    SITELOG_RETURN_IF_ERROR(log::save_max_end_lsn(disk_.file_system, copy.path / "log", max_end_lsn));
+  // After an error, the followers take another checkpoint.
+  std::ignore = server_.get_checkpoints().save_forwarded_checkpoint(copy, followers);
+  return {};
 }
 
 consensus::LogHealth CopyService::get_log_health(std::int64_t scrub_time_ms) const {
@@ -250,6 +283,12 @@ consensus::LogHealth CopyService::get_log_health(std::int64_t scrub_time_ms) con
   if (!damages.empty()) {
     health.set_first_damaged_lsn(damages.begin()->second.lsn.get_offset());
     health.set_repair_error(damages.begin()->second.repair_error);
+  }
+  // The faulty range comes last, but it is what stops the node.
+  if (range_repairer_.is_blocked()) {
+    health.set_damaged_segment_count(damages.size() + 1);
+    health.set_first_damaged_lsn(storage_.get_end_lsn().get_offset());
+    health.set_repair_error(std::string(replication::kNoIntactCopyReason));
   }
   health.set_store_corruption(get_store_corruption());
   if (!health.store_corruption().empty()) health.set_reset_blocker(make_printable(describe_replacement()));

@@ -4,6 +4,7 @@
 
 #include "consensus/replica/replica.h"
 #include "copy/copy_server.h"
+#include "copy/faulty_range_repairer.h"
 #include "copy/log_repairer.h"
 #include "node/storage/node_storage.h"
 
@@ -44,7 +45,11 @@ class CopyService {
   replication::CopySources list_sources(const consensus::Member& source, std::uint64_t rate_limit) const;
   void start_replacement();
   bool does_log_cover_replacement() const;
+  // Both return true if the node must restart.
+  bool supervise_repairs();
   bool supervise_rebuild();
+  Result<> hand_over_copy(const replication::CopyDirectory& copy, const std::set<std::string>& followers,
+                          Lsn max_end_lsn);
 
   const config::Config& config_;
   const config::ProcessConfig& node_;
@@ -54,10 +59,11 @@ class CopyService {
   consensus::Replica& replica_;
   std::uint64_t record_version_ = 0;  // Of the next two members.
   replication::CopyServer::NodeState state_;
-  replication::LogRepairer::Context repair_context_;
+  replication::RepairContext repair_context_;
   replication::CopyClient client_;
   replication::CopyServer server_;
   replication::LogRepairer repairer_;
+  replication::FaultyRangeRepairer range_repairer_;
   std::optional<replication::Copier> rebuild_;  // Of everything, or only of the store.
   std::atomic<bool> is_log_pinned_ = false;
   // The end of the log when no member had the next frame. Until it grows, a new store would not suffice.

@@ -7,13 +7,21 @@
 namespace sitelog::consensus {
 
 History::History(const ClusterRecord& record) {
-  for (const EpochView& view : list_epochs(record)) entries_.push_back({view.epoch, view.start_lsn});
+  for (const EpochView& view : list_epochs(record)) {
+    entries_.push_back({view.epoch, view.start_lsn});
+    claim_ids_.push_back(view.claim_id.value_or(0));
+  }
 }
 
-Epoch History::get_epoch_at(Lsn lsn) const {
-  return std::find_if(entries_.rbegin(), entries_.rend(), [&](Position start) { return start.lsn <= lsn; })
-      ->epoch;
+std::size_t History::find_index_at(Lsn lsn) const {
+  std::size_t index = entries_.size() - 1;
+  while (entries_[index].lsn > lsn) --index;
+  return index;
 }
+
+Epoch History::get_epoch_at(Lsn lsn) const { return entries_[find_index_at(lsn)].epoch; }
+
+std::uint64_t History::get_claim_id_at(Lsn lsn) const { return claim_ids_[find_index_at(lsn)]; }
 
 Position History::get_position(Lsn end_lsn) const {
   if (end_lsn == Lsn{}) return {};

@@ -28,6 +28,8 @@ class History {
   // Returns the epoch of the frame that contains the byte at `lsn`.
   Epoch get_epoch_at(Lsn lsn) const;
 
+  // The same for the claim id of that epoch. Returns 0 if the record has archived the epoch.
+  std::uint64_t get_claim_id_at(Lsn lsn) const;
   // Returns the position of the log prefix that ends at `end_lsn`.
   Position get_position(Lsn end_lsn) const;
 
@@ -39,7 +41,10 @@ class History {
   Validity check_position(Position position) const;
 
  private:
+  std::size_t find_index_at(Lsn lsn) const;
+
   std::vector<Position> entries_{Position{}};  // Each epoch with its start LSN, beginning with epoch 0.
+  std::vector<std::uint64_t> claim_ids_{0};    // Of `entries_`.
 };
 
 }  // namespace sitelog::consensus

@@ -5,10 +5,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/mutation.h"
+
 namespace sitelog::consensus {
 
 bool is_on_history(const log::Frame& frame, const History& history) {
-  return frame.get_epoch() == history.get_epoch_at(frame.get_lsn());
+  // The epoch alone is not enough: an etcd that went backwards repeats its number. Earlier releases wrote no
+  // claim id.
+  const std::uint64_t claim_id = history.get_claim_id_at(frame.get_lsn());
+  const bool has_other_claim = claim_id != 0 && frame.get_claim_id() != 0 && frame.get_claim_id() != claim_id;
+  return frame.get_epoch() == history.get_epoch_at(frame.get_lsn()) &&
+         (!has_other_claim || is_mutated("ignore_frame_claim"));
 }
 
 LogFetcher::LogFetcher(const config::Config& config, const LocalState& state, replication::Engine& engine,

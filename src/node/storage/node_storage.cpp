@@ -6,9 +6,11 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/mutation.h"
 #include "consensus/record/history.h"
 #include "consensus/record/record.h"
 #include "consensus/replica/data_loss.h"
+#include "log/segment_file.h"
 #include "node/storage/payload_coverage.h"
 #include "node/storage/state_file.h"
 #include "node/storage/store_deletion_check.h"
@@ -30,6 +32,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   const auto has_state_file = node->load_state();
   SITELOG_RETURN_IF_ERROR(has_state_file);
   *node->initial_state_.mutable_owner() = *owner;
+  SITELOG_RETURN_IF_ERROR(file_system.create_directory(options.directory / "log"));
   SITELOG_RETURN_IF_ERROR(node->choose_store(store));
   SITELOG_RETURN_IF_ERROR(node->open_log(options));
   const Position applied_position = node->store_->get_applied_state().position;
@@ -44,9 +47,11 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   if (options.is_copy)
     SITELOG_RETURN_IF_ERROR(node->save_loss(DataLoss::COPIED_DIRECTORY, "its data directory is a copy"));
   const log::OpenReport& report = node->log_->get_open_report();
-  if (report.has_lost_data()) {
-    SITELOG_RETURN_IF_ERROR(
-        node->save_loss(DataLoss::DISCARDED_LOG, fmt::format("its log was damaged: {}", report.detail)));
+  if (node->log_->has_faulty_range()) {
+    spdlog::warn(
+        "the log is intact up to lsn={}, and may have reached {}: {}", node->get_end_lsn(),
+        node->get_max_end_lsn() == Lsn::max() ? "any LSN" : fmt::format("lsn={}", node->get_max_end_lsn()),
+        report.detail);
   }
 
   node->database_ = std::make_unique<store::Database>(options.database, *node->store_, *node->log_);
@@ -59,6 +64,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   // Release 0.1.0 saved a record before it found a conflict. RecordFilter reports it.
   if (!consensus::voids_committed_log(state.record(), node->end_position_, commit_lsn))
     SITELOG_RETURN_IF_ERROR(node->drop_void_log(state.record()));
+  node->history_epoch_ = Epoch{state.record().epoch()};
   node->update_flushed_lsn();
   node->set_commit_lsn(std::min(commit_lsn, node->get_end_lsn()));
   return node;
@@ -70,7 +76,6 @@ Result<> NodeStorage::choose_store(const StoreResult& store) {
     return {};
   }
   const Lsn applied_lsn = store->get().get_applied_state().position.lsn;
-  SITELOG_RETURN_IF_ERROR(file_system_.create_directory(directory_ / "log"));
   const auto gaps = find_log_gaps(file_system_, directory_ / "log", applied_lsn, {});
   SITELOG_RETURN_IF_ERROR(gaps);
   // A log without segments restarts at the store's position. With a gap, the log holds what was acknowledged.
@@ -86,6 +91,9 @@ Result<> NodeStorage::choose_store(const StoreResult& store) {
 
 Result<> NodeStorage::open_log(const Options& options) {
   const Position applied_position = store_->get_applied_state().position;
+  // Otherwise: its volume is only unmounted, and the node reports that it has acknowledged nothing.
+  if (is_log_directory_missing() && !is_mutated("trust_missing_log"))
+    SITELOG_RETURN_IF_ERROR(log::save_max_end_lsn(file_system_, directory_ / "log", Lsn::max()));
   const auto scan_from_lsn =
       has_store() ? std::optional(std::max(applied_position.lsn, options.verified_lsn)) : std::nullopt;
   auto log = log::Log::open(file_system_, directory_ / "log", options.log, scan_from_lsn);
@@ -140,7 +148,8 @@ Result<bool> NodeStorage::load_state() {
 
 // A named node writes `log/owner` before it takes part in an epoch, and knows of a loss from its reset on.
 bool NodeStorage::is_log_directory_missing() const {
-  return end_position_.lsn == Lsn{} && !initial_state_.has_loss() && initial_state_.directory_id() != 0 &&
+  const auto names = log::list_segment_names(file_system_, directory_ / "log");
+  return names && names->empty() && !initial_state_.has_loss() && initial_state_.directory_id() != 0 &&
          initial_state_.record().epoch() != 0 && !initial_state_.owner().node_name().empty() &&
          file_system_.has_file(directory_ / "log" / "owner") == false;
 }
@@ -161,6 +170,21 @@ std::string NodeStorage::find_reset_reason(Position applied_position) const {
 Result<> NodeStorage::save_loss(DataLoss::Cause cause, const std::string& detail) {
   record_data_loss(initial_state_, cause, detail);
   return save_state(initial_state_);
+}
+
+void NodeStorage::raise_max_end_lsn(Lsn lsn) {
+  get_max_end_lsn() == Lsn::max() ? log_->lower_max_end_lsn(lsn) : log_->raise_max_end_lsn(lsn);
+}
+
+Result<> NodeStorage::limit_max_end_lsn(Lsn lsn) {
+  log_->lower_max_end_lsn(lsn);
+  return {};
+}
+
+// Otherwise: a member supplies the damaged frame, the node reports that LSN, and a recovery voids the intact
+// frames that follow on this disk.
+bool NodeStorage::is_repair_pending() const {
+  return get_flushed_lsn() < get_end_lsn() || (log_->has_faulty_range() && hole_lsn_ != get_end_lsn());
 }
 
 void NodeStorage::append_frame(log::Frame frame) {
@@ -187,7 +211,25 @@ Result<> NodeStorage::write_missing_owner_files(const consensus::DataOwner& owne
 
 Result<NodeStorage::Truncation> NodeStorage::truncate_to_history(const consensus::ClusterRecord& record) {
   if (consensus::is_cut_by_force(record, end_position_)) return Truncation::kNeedsRestart;
-  return drop_void_log(record).map([] { return Truncation::kDone; });
+  SITELOG_RETURN_IF_ERROR(drop_void_log(record));
+  SITELOG_RETURN_IF_ERROR(drop_void_faulty_range(record));
+  history_epoch_ = Epoch{record.epoch()};
+  return Truncation::kDone;
+}
+
+Result<> NodeStorage::drop_void_faulty_range(const consensus::ClusterRecord& record) {
+  if (!log_->has_faulty_range() || history_epoch_ == Epoch{}) return {};
+  // With the epoch of the last intact frame: the hole hides the start of a later epoch, whose confirmed
+  // frames would pass for void ones.
+  const Epoch epoch = is_mutated("bound_by_last_intact_epoch") ? end_position_.epoch : history_epoch_;
+  const Lsn cut_lsn = std::max(consensus::History(record).get_cut_lsn(epoch), get_end_lsn());
+  if (cut_lsn >= get_max_end_lsn()) return {};
+  if (consensus::is_cut_by_force(record, {epoch, get_max_end_lsn()})) {
+    SITELOG_RETURN_IF_ERROR(save_void_log(file_system_, *log_, directory_ / "log", cut_lsn,
+                                          directory_ / fmt::format("void-log-{}", epoch)));
+  }
+  spdlog::info("dropping the void part of the faulty range, from lsn={}", cut_lsn);
+  return log_->truncate(cut_lsn);
 }
 
 Result<> NodeStorage::drop_void_log(const consensus::ClusterRecord& record) {
@@ -198,13 +240,14 @@ Result<> NodeStorage::drop_void_log(const consensus::ClusterRecord& record) {
   SITELOG_CHECK(cut_lsn >= commit_lsn_, "epoch={} voids committed log: cut_lsn={} commit_lsn={}",
                 record.epoch(), cut_lsn, commit_lsn_);
   if (consensus::is_cut_by_force(record, end_position_)) {
-    SITELOG_RETURN_IF_ERROR(save_void_log(file_system_, *log_, cut_lsn,
+    SITELOG_RETURN_IF_ERROR(save_void_log(file_system_, *log_, directory_ / "log", cut_lsn,
                                           directory_ / fmt::format("void-log-{}", end_position_.epoch)));
   }
   spdlog::info("dropping the void log from lsn={} to lsn={}", cut_lsn, end_position_.lsn);
   SITELOG_RETURN_IF_ERROR(log_->truncate(cut_lsn));
   SITELOG_RETURN_IF_ERROR(database_->truncate(cut_lsn));
   end_position_ = history.get_position(cut_lsn);
+  if (unrepairable_lsn_ >= cut_lsn) unrepairable_lsn_ = Lsn::max();
   return {};
 }
 

@@ -55,13 +55,22 @@ class NodeStorage final : public consensus::ReplicaStorage {
   const consensus::DurableState& get_initial_state() const { return initial_state_; }
   Position get_end_position() const override { return end_position_; }
   log::Log& get_log() { return *log_; }
-  store::Storage& get_store() { return *store_; }  // get_absent_store() unless has_store().
+  const std::shared_ptr<log::Log>& share_log() { return log_; }  // For a read that may outlive this object.
+  store::Storage& get_store() { return *store_; }                // get_absent_store() unless has_store().
   // What the open found wrong with the store. With ErrorCode::kCorruption, the store must be replaced.
   const std::optional<Error>& get_store_error() const { return store_error_; }
   store::Database& get_database() { return *database_; }
 
   // Call it on the core thread after a flush, before Replica::handle_storage_progress.
   void update_flushed_lsn() { database_->set_flushed_lsn(log_->get_flushed_lsn()); }
+  // Damage below this LSN needs only a repair. Damage from here on also lowers the verified LSN.
+  Lsn get_verification_start_lsn() const { return has_store() ? get_applied_lsn() : commit_lsn_; }
+  // `unrepairable_lsn` is the first such damage that no member supplies. `hole_lsn` is as in
+  // FaultyRangeRepairer::get_damaged_lsn.
+  void set_damage(std::optional<Lsn> unrepairable_lsn, std::optional<Lsn> hole_lsn) {
+    unrepairable_lsn_ = unrepairable_lsn.value_or(Lsn::max());
+    hole_lsn_ = hole_lsn;
+  }
   void set_disk_full(bool is_full) { is_disk_full_ = is_full; }  // Any thread.
 
   Lsn get_start_lsn() const override { return log_->get_start_lsn(); }
@@ -74,11 +83,11 @@ class NodeStorage final : public consensus::ReplicaStorage {
   bool is_disk_full() const override { return is_disk_full_; }
 
   bool has_store() const override { return store_ != &get_absent_store(); }
-  Lsn get_verified_lsn() const override { return get_flushed_lsn(); }
-  Lsn get_max_end_lsn() const override { return get_end_lsn(); }
-  void raise_max_end_lsn(Lsn /*lsn*/) override {}
-  Result<> limit_max_end_lsn(Lsn /*lsn*/) override { return {}; }
-  bool is_repair_pending() const override { return false; }
+  Lsn get_verified_lsn() const override { return std::min(get_flushed_lsn(), unrepairable_lsn_); }
+  Lsn get_max_end_lsn() const override { return log_->get_max_end_lsn(); }
+  void raise_max_end_lsn(Lsn lsn) override;
+  Result<> limit_max_end_lsn(Lsn lsn) override;
+  bool is_repair_pending() const override;
   void append_frame(log::Frame frame) override;
   std::vector<SharedBytes> read_cached_range(Lsn lsn, std::size_t max_bytes) const override {
     return log_->read_cached_range(lsn, max_bytes);
@@ -96,6 +105,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   // Returns whether the directory had a state file.
   Result<bool> load_state();
   Result<> write_missing_owner_files(const consensus::DataOwner& owner);
+  Result<> drop_void_faulty_range(const consensus::ClusterRecord& record);
   Result<> drop_void_log(const consensus::ClusterRecord& record);
   Result<> save_loss(consensus::DataLoss::Cause cause, const std::string& detail);
   Result<> choose_store(const StoreResult& store);
@@ -110,9 +120,12 @@ class NodeStorage final : public consensus::ReplicaStorage {
   consensus::DurableState initial_state_;
   store::Storage* store_ = &get_absent_store();
   std::optional<Error> store_error_;
-  std::unique_ptr<log::Log> log_;
+  std::shared_ptr<log::Log> log_;
   std::unique_ptr<store::Database> database_;
   Position end_position_;
+  Epoch history_epoch_{};  // Of the last record that the log conformed to; 0 if that is unknown.
+  Lsn unrepairable_lsn_ = Lsn::max();
+  std::optional<Lsn> hole_lsn_;
   Lsn commit_lsn_;
   std::atomic<bool> is_disk_full_ = false;
 };

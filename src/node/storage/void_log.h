@@ -8,9 +8,11 @@
 
 namespace sitelog::node {
 
-// Durably copies each segment of `log` that ends above `cut_lsn` to `output_directory`. Keeps the copies of
-// an interrupted call, since a truncation may have shortened their originals.
-Result<> save_void_log(env::FileSystem& file_system, const log::Log& log, Lsn cut_lsn,
+// Durably copies each segment of `log` that ends above `cut_lsn`, its faulty range included, to
+// `output_directory`. Keeps the copies of an interrupted call, since a truncation may have shortened their
+// originals.
+Result<> save_void_log(env::FileSystem& file_system, const log::Log& log,
+                       const std::filesystem::path& log_directory, Lsn cut_lsn,
                        const std::filesystem::path& output_directory);
 
 }  // namespace sitelog::node

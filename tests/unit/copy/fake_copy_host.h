@@ -19,12 +19,13 @@ struct FakeCopyHost final : CopyHost {
     steps.emplace_back([job = std::move(job)] { job()(); });
   }
 
+  void run_step() {
+    const Callback step = std::move(steps.at(0));
+    steps.pop_front();
+    step();
+  }
   void run_steps() {
-    while (!steps.empty()) {
-      const Callback step = std::move(steps.front());
-      steps.pop_front();
-      step();
-    }
+    while (!steps.empty()) run_step();
   }
 
   TimePoint time{1000s};

@@ -3,6 +3,7 @@
 #include "base/encoding.h"
 #include "copy/damage_markers.h"
 #include "copy/damaged_frames.h"
+#include "copy/faulty_range_repairer.h"
 #include "copy/log_repairer.h"
 #include "node/repair/log_scrubber.h"
 #include "unit/copy/fake_copy_host.h"
@@ -42,6 +43,7 @@ class LogRepairTest : public log::LogFixture, public replication::EngineHost {
                   std::span<const SharedBytes> /*parts*/) override {
     using enum replication::ChunkKind;
     if (header.kind != kSubscribe || peer == "silent") return;
+    subscribed_bytes_ += header.get_byte_count();
     std::string bytes;
     for (Lsn lsn; lsn < Lsn{kLogBytes}; lsn = lsn + kFrameBytes)
       bytes += log::make_frame(lsn, kFrameBytes, Epoch{peer == "void" ? 2U : 1U}).get_bytes().get_view();
@@ -67,7 +69,6 @@ class LogRepairTest : public log::LogFixture, public replication::EngineHost {
     host_.steps.clear();
     log_.reset();
     file_system_.lose_power();
-    options_.can_repair = true;
     reopen_log(Lsn{kLogBytes});
     ASSERT_THAT(log_->take_damage_reports(), IsEmpty());
     create_repairer();
@@ -86,9 +87,11 @@ class LogRepairTest : public log::LogFixture, public replication::EngineHost {
     return repairer_->get_repaired_segment_count();
   }
 
+  std::uint64_t subscribed_bytes_ = 0;
   replication::FakeCopyHost host_;
   replication::Engine engine_{*this, kMiB, /*seed=*/0};
-  replication::LogRepairer::Context context_{{}, [](Lsn) { return Epoch{1}; }, Lsn{kLogBytes}, {{"intact"}}};
+  replication::RepairContext context_{
+      {}, [](const Frame& frame) { return frame.get_epoch() == Epoch{1}; }, {{"intact"}}};
   std::optional<replication::LogRepairer> repairer_;
 };
 
@@ -246,19 +249,20 @@ TEST_F(LogRepairTest, RepairsAnyUnreadableBlock) {
   expect_log_range(0, kLogBytes);
 }
 
-TEST_F(LogRepairTest, TakesOnlyCommittedFramesOfTheHistory) {
+// Catches: repair_with_void_frames
+TEST_F(LogRepairTest, TakesOnlyFramesOfTheHistory) {
   flip_bit(40'500);
   log_->report_damage(Lsn{40'500});
   const std::uint64_t written_bytes = file_system_.get_written_byte_count();
-  context_.commit_lsn = Lsn{40'000};
-  repair_log();
-  EXPECT_THAT(continue_repair().begin()->second.repair_error, HasSubstr("not known to be committed"));
-  context_.commit_lsn = Lsn{kLogBytes};
   context_.sources.holders = {"down", "void"};
+  repair_log();
+  ASSERT_EQ(continue_repair().size(), 1U);
   EXPECT_THAT(continue_repair().begin()->second.repair_error,
               HasSubstr("no reachable member has an intact copy"));
   EXPECT_EQ(continue_repair().begin()->second.lsn, Lsn{40'000});
   EXPECT_EQ(file_system_.get_written_byte_count(), written_bytes);
+  EXPECT_EQ(repairer_->find_damaged_lsn(Lsn{40'000}, /*must_lack_copy=*/true), Lsn{40'000});
+  EXPECT_EQ(repairer_->find_damaged_lsn(Lsn{40'001}), std::nullopt);
 
   context_.sources.holders.emplace_back("intact");
   EXPECT_THAT(continue_repair(), IsEmpty());
@@ -272,9 +276,22 @@ TEST_F(LogRepairTest, ForgetsDamageThatWasTruncated) {
   repair_log();
   ASSERT_EQ(continue_repair().size(), 1U);
   get_or_throw(log_->truncate(Lsn{98'000}));
+  EXPECT_EQ(repairer_->find_damaged_lsn(Lsn{}), std::nullopt) << "before the next tick";
   write_frames(3, 700, Epoch{2});
   for (int retry_count = 0; retry_count < 30; ++retry_count) continue_repair();
   EXPECT_THAT(continue_repair(), IsEmpty());
+}
+
+TEST_F(LogRepairTest, FramesThatWereFetchedBeforeATruncationAreNotWritten) {
+  flip_bit(99'500);
+  log_->report_damage(Lsn{99'500});
+  create_repairer();
+  repairer_->handle_tick();
+  while (subscribed_bytes_ == 0) host_.run_step();
+  get_or_throw(log_->truncate(Lsn{99'000}));
+  write_frames(1, kFrameBytes, Epoch{2});
+  host_.run_steps();
+  expect_log_range(0, kLogBytes);
 }
 
 // The repaired frame shares its last block with frames that are replaced meanwhile.
@@ -295,7 +312,6 @@ TEST_F(LogRepairTest, RepairNeverRestoresTruncatedFrames) {
 }
 
 TEST_F(LogRepairTest, PowerLossDuringARepairLosesNothing) {
-  options_.can_repair = true;
   for (std::uint64_t operation_count = 0; operation_count < 40; ++operation_count) {
     const std::uint64_t lsn = operation_count % 2 == 0 ? 40'500 : 99'500;
     flip_bit(lsn);
@@ -315,7 +331,6 @@ TEST_F(LogRepairTest, PowerLossDuringARepairLosesNothing) {
 }
 
 TEST_F(LogRepairTest, OpenKeepsTheLogAfterAppliedDamage) {
-  options_.can_repair = true;
   for (const std::uint64_t applied_lsn : {std::uint64_t{99'000}, kLogBytes}) {
     flip_bit(applied_lsn - 10);
     EXPECT_EQ(reopen_log(Lsn{applied_lsn}).condition, log::LogCondition::kClean);
@@ -327,17 +342,111 @@ TEST_F(LogRepairTest, OpenKeepsTheLogAfterAppliedDamage) {
 }
 
 TEST_F(LogRepairTest, OpenStillReportsALogThatIsTooShort) {
-  options_.can_repair = true;
   EXPECT_EQ(reopen_log(Lsn{kLogBytes + kFrameBytes}).condition, log::LogCondition::kEndsBelowScanStart);
 }
 
-TEST_F(LogRepairTest, OpenStillCutsDamageThatWasNotApplied) {
-  options_.can_repair = true;
+TEST_F(LogRepairTest, DamageThatWasNotAppliedEndsTheVerifiedLog) {
   flip_bit(40'500);
   flip_bit(45'500);
   const log::OpenReport& report = reopen_log(Lsn{42'000});
   EXPECT_EQ(report.condition, log::LogCondition::kDamaged);
   EXPECT_EQ(report.end_position.lsn, Lsn{45'000});
+}
+
+class FaultyRangeRepairTest : public LogRepairTest {
+ protected:
+  void start_repairer() {
+    range_repairer_.reset();
+    reopen_log();
+    ASSERT_TRUE(log_->has_faulty_range());
+    range_repairer_.emplace(
+        host_, engine_, std::shared_ptr<log::Log>(log_.get(), [](log::Log*) {}), context_,
+        replication::FaultyRangeRepairer::Callbacks{
+            [] { return true; }, std::bind_front(&FaultyRangeRepairTest::append_frames, this)});
+  }
+
+  bool append_frames(std::span<const Frame> frames) {
+    const Lsn old_end_lsn = log_->get_end_lsn();
+    for (const Frame& frame : frames) {
+      if (frame.get_lsn() == log_->get_end_lsn()) log_->append(frame);
+    }
+    get_or_throw(log_->flush());
+    return log_->get_end_lsn() > old_end_lsn;
+  }
+
+  void run_ticks(int tick_count = 10) {
+    for (int count = 0; count < tick_count; ++count) {
+      host_.time += 1s;
+      range_repairer_.value().handle_tick();
+      host_.run_steps();
+    }
+  }
+
+  void expect_whole_log() {
+    EXPECT_FALSE(log_->has_faulty_range());
+    range_repairer_.reset();
+    EXPECT_FALSE(reopen_log().has_lost_data());
+    expect_log_range(0, kLogBytes);
+  }
+
+  std::optional<replication::FaultyRangeRepairer> range_repairer_;
+};
+
+TEST_F(FaultyRangeRepairTest, RepairsAnyByteAndAnyUnreadableBlock) {
+  for (std::uint64_t lsn = 3; lsn < kLogBytes; lsn += 1499) {
+    const log::SegmentInfo segment = log_->find_segment(Lsn{lsn}).value();
+    lsn % 2 == 0 ? flip_bit(lsn)
+                 : file_system_.make_block_unreadable(segment.path, Lsn{lsn} - segment.start_lsn);
+    ASSERT_NO_FATAL_FAILURE(start_repairer()) << lsn;
+    run_ticks();
+    ASSERT_EQ(log_->get_end_lsn(), Lsn{kLogBytes}) << lsn;
+    range_repairer_.reset();
+    get_or_throw(log_->truncate(Lsn{kLogBytes}));  // An unreadable last block hides the end.
+    log_->report_damage(Lsn{lsn});
+    repair_log();  // For the frames before the hole that share its block.
+    repairer_.reset();
+    expect_whole_log();
+  }
+}
+
+// Catches: never_retry_own_read
+TEST_F(FaultyRangeRepairTest, MisreadThatEndsNeedsNoMember) {
+  context_.sources.holders = {"down"};
+  flip_bit(40'500);
+  const log::SegmentInfo segment = log_->find_segment(Lsn{40'500}).value();
+  start_repairer();
+  run_ticks();
+  EXPECT_EQ(log_->get_end_lsn(), Lsn{40'000});
+  EXPECT_EQ(log_->get_max_end_lsn(), Lsn{kLogBytes});
+  EXPECT_TRUE(range_repairer_->is_blocked());
+
+  file_system_.flip_bit(segment.path, Lsn{40'500} - segment.start_lsn);
+  run_ticks();
+  ASSERT_EQ(log_->get_end_lsn(), Lsn{kLogBytes});
+  EXPECT_FALSE(range_repairer_->is_blocked());
+  expect_whole_log();
+}
+
+TEST_F(FaultyRangeRepairTest, WaitsForAMemberWithTheFrameOfItsHistory) {
+  context_.sources.holders = {"down", "void", "late"};
+  flip_bit(40'500);
+  start_repairer();
+  run_ticks();
+  EXPECT_EQ(log_->get_end_lsn(), Lsn{40'000});
+  EXPECT_EQ(range_repairer_->get_damaged_lsn(), Lsn{40'000});
+  engine_.handle_peer_state("late", PeerState::kConnected);
+  run_ticks();
+  expect_whole_log();
+}
+
+TEST_F(FaultyRangeRepairTest, ReadThatHangsDelaysNoRepair) {
+  flip_bit(40'500);
+  start_repairer();
+  range_repairer_->handle_tick();
+  ASSERT_EQ(host_.steps.size(), 1U);
+  host_.steps.clear();
+  run_ticks();
+  expect_whole_log();
 }
 
 TEST_F(LogRepairTest, ScrubberKeepsItsRateResumesAndThenIdles) {

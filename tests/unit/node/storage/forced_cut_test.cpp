@@ -13,7 +13,7 @@ namespace {
 class ForcedCutTest : public testing::Test {
  protected:
   ForcedCutTest() : storage_(std::get<0>(open_storage())), state_(storage_->get_initial_state()) {
-    state_.clear_suspect_reason();
+    state_.clear_loss();
     state_.mutable_owner()->set_cluster_id(7);
     state_.mutable_record()->set_format_version(consensus::kRecordFormatVersion);
     state_.mutable_record()->set_cluster_id(7);
@@ -79,7 +79,7 @@ TEST_F(ForcedCutTest, TruncatesUnappliedTailAndKeepsStoreAndCopyOfTail) {
   EXPECT_EQ(storage.get_end_lsn(), first_frame_end_lsn_);
   EXPECT_EQ(storage.get_commit_lsn(), first_frame_end_lsn_);
   EXPECT_EQ(storage.get_applied_lsn(), first_frame_end_lsn_);
-  EXPECT_EQ(storage.get_initial_state().suspect_reason(), "");
+  EXPECT_FALSE(storage.get_initial_state().has_loss());
   const auto void_log =
       get_or_throw(log::Log::open(file_system_, "/data/void-log-1", {.segment_bytes = 64 * kKiB}, Lsn{}));
   EXPECT_EQ(void_log->get_end_lsn(), end_lsn_);

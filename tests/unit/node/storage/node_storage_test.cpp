@@ -13,31 +13,52 @@ namespace {
 
 using testing::HasSubstr;
 
+const std::string kSegmentPath = "/data/log/" + log::format_segment_name({});
+
 // The directory of node main1 in cluster 7, with one frame of epoch 1.
 class NodeStorageTest : public testing::Test {
  protected:
   NodeStorageTest() {
     const auto storage = open_storage();
     state_ = storage->get_initial_state();
-    state_.clear_suspect_reason();
+    state_.clear_loss();
+    state_.set_directory_id(5);
     state_.mutable_owner()->set_cluster_id(7);
     state_.mutable_record()->set_format_version(consensus::kRecordFormatVersion);
     state_.mutable_record()->set_cluster_id(7);
     add_epoch();
     get_or_throw(storage->save_state(state_));
-    log::FrameBuilder builder;
-    builder.start_frame(Lsn{}, 0);
-    storage->append_frame(builder.seal({.epoch = Epoch{1}}));
+    storage->append_frame(make_first_frame());
     get_or_throw(storage->get_log().flush());
     end_lsn_ = storage->get_end_lsn();
   }
 
-  // The epoch starts at LSN 0.
-  void add_epoch() {
+  static log::Frame make_first_frame() {
+    log::FrameBuilder builder;
+    builder.start_frame(Lsn{}, 0);
+    return builder.seal({.epoch = Epoch{1}});
+  }
+
+  // Flushes each frame, and returns the new end LSN.
+  Lsn append_frames(Epoch epoch, int frame_count) {
+    const auto storage = open_storage();
+    for (int count = 0; count < frame_count; ++count) {
+      log::FrameBuilder builder;
+      builder.start_frame(storage->get_end_lsn(), 0);
+      builder.append_record(std::string(1200, 'x'));
+      storage->append_frame(builder.seal({.epoch = epoch, .lsn = storage->get_end_lsn()}));
+      get_or_throw(storage->get_log().flush());
+    }
+    return storage->get_end_lsn();
+  }
+
+  void add_epoch(Lsn start_lsn = {}) {
     consensus::ClusterRecord& record = *state_.mutable_record();
     record.set_version(record.version() + 1);
     record.set_epoch(record.epoch() + 1);
-    record.add_history()->set_epoch(record.epoch());
+    consensus::EpochEntry& entry = *record.add_history();
+    entry.set_epoch(record.epoch());
+    entry.set_start_lsn(start_lsn.get_offset());
   }
 
   Result<NodeStorage::OpenResult> try_open(const std::string& name = "main1") {
@@ -59,41 +80,83 @@ class NodeStorageTest : public testing::Test {
   Lsn end_lsn_;
 };
 
-TEST_F(NodeStorageTest, ZerosBelowItsAcknowledgedLsnAreDamageExceptAtLevelReceived) {
-  {
-    const auto storage = open_storage();
-    for (int count = 0; count < 3; ++count) {
-      const Lsn lsn = storage->get_end_lsn();
-      log::FrameBuilder builder;
-      builder.start_frame(lsn, /*member_count=*/2);
-      builder.append_record(std::string(1200, 'x'));
-      storage->append_frame(builder.seal({.epoch = Epoch{1}, .lsn = lsn, .acked_lsns = {Lsn{}, lsn}}));
-      get_or_throw(storage->get_log().flush());
-    }
-  }
-  const auto file = get_or_throw(file_system_.open_file("/data/log/" + log::format_segment_name({}),
-                                                        env::OpenMode::kReadWrite, env::Caching::kBuffered));
+TEST_F(NodeStorageTest, ZeroedBlockAndMarkerAreAFaultyRangeAndNoLoss) {
+  const Lsn flushed_lsn = append_frames(Epoch{1}, 3);
+  const auto file =
+      get_or_throw(file_system_.open_file(kSegmentPath, env::OpenMode::kReadWrite, env::Caching::kBuffered));
   for (const std::uint64_t offset : {env::kSectorBytes, env::kBlockBytes - env::kSectorBytes})
     get_or_throw(file->write(offset, std::string(env::kSectorBytes, '\0')));
-  const test_support::SimulatedFileSystem damaged_disk = file_system_;
-  config::Config config;
-  for (const char* name : {"dr1", "main1", "main2"}) {
-    config::NodeConfig& node = config.nodes.emplace_back();
-    node.name = name;
-    node.site = node.name.substr(0, node.name.size() - 1);
-  }
-  config.preferred_site = "main";
-  consensus::Configuration& configuration = *state_.mutable_record()->mutable_configuration();
-  configuration = get_or_throw(consensus::make_initial_record(config, 7)).configuration();
-  const auto find_suspect_reason = [&](const char* ack_level) {
-    file_system_ = damaged_disk;
-    configuration.mutable_members(1)->set_ack_level(ack_level);
-    get_or_throw(write_state_file(file_system_, "/data", state_));
-    return open_storage()->get_initial_state().suspect_reason();
-  };
-  EXPECT_THAT(find_suspect_reason("flushed"), HasSubstr("this node acknowledged it"));
-  EXPECT_THAT(find_suspect_reason("replayed"), HasSubstr("this node acknowledged it"));
-  EXPECT_EQ(find_suspect_reason("received"), "");
+  const auto storage = open_storage();
+  EXPECT_EQ(storage->get_verified_lsn(), end_lsn_);
+  EXPECT_GE(storage->get_max_end_lsn(), flushed_lsn);
+  EXPECT_EQ(storage->get_initial_state().directory_id(), state_.directory_id());
+}
+
+TEST_F(NodeStorageTest, RepairIsPendingUntilTheOwnDiskHasFailedAtTheEnd) {
+  append_frames(Epoch{1}, 3);
+  file_system_.flip_bit(kSegmentPath, 20);
+  const auto storage = open_storage();
+  EXPECT_TRUE(storage->is_repair_pending());
+  storage->set_damage(std::nullopt, /*hole_lsn=*/Lsn{});
+  EXPECT_FALSE(storage->is_repair_pending());
+  storage->append_frame(make_first_frame());
+  get_or_throw(storage->get_log().flush());
+  EXPECT_TRUE(storage->is_repair_pending());
+}
+
+// Catches: bound_by_last_intact_epoch
+TEST_F(NodeStorageTest, NewEpochLowersTheBoundOnlyToItsOwnStart) {
+  add_epoch(end_lsn_);
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  const Lsn cut_lsn = append_frames(Epoch{2}, 2);
+  append_frames(Epoch{2}, 1);
+  file_system_.flip_bit(kSegmentPath, end_lsn_.get_offset() + 20);  // It hides all of epoch 2.
+  const auto storage = open_storage();
+  add_epoch(cut_lsn);
+  get_or_throw(storage->truncate_to_history(state_.record()));
+  EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
+  EXPECT_EQ(storage->get_max_end_lsn(), cut_lsn);
+}
+
+TEST_F(NodeStorageTest, ForcedEpochKeepsACopyOfTheFaultyRange) {
+  const Lsn flushed_lsn = append_frames(Epoch{1}, 3);
+  file_system_.flip_bit(kSegmentPath, end_lsn_.get_offset() + 20);
+  const auto storage = open_storage();
+  add_epoch(end_lsn_);
+  state_.mutable_record()->mutable_history()->rbegin()->set_is_forced(true);
+  get_or_throw(storage->truncate_to_history(state_.record()));
+  EXPECT_EQ(storage->get_max_end_lsn(), end_lsn_);
+  file_system_.flip_bit("/data/void-log-1/" + log::format_segment_name({}), end_lsn_.get_offset() + 20);
+  EXPECT_EQ(get_or_throw(log::Log::open(file_system_, "/data/void-log-1", {}, Lsn{}))->get_end_lsn(),
+            flushed_lsn);
+}
+
+TEST_F(NodeStorageTest, StoreThatDoesNotOpenLeavesTheLogUsable) {
+  const auto storage = std::get<0>(
+      get_or_throw(NodeStorage::open(file_system_, make_error(ErrorCode::kCorruption, "bad MANIFEST"),
+                                     {.directory = "/data", .node_name = "main1"})));
+  EXPECT_FALSE(storage->has_store());
+  EXPECT_EQ(storage->get_store_error().value().message, "bad MANIFEST");
+  EXPECT_EQ(storage->get_verified_lsn(), end_lsn_);
+  EXPECT_EQ(storage->get_max_end_lsn(), end_lsn_);
+  EXPECT_FALSE(storage->get_initial_state().has_loss());
+  EXPECT_FALSE(storage->get_store().create_snapshot()->scan({}, [](const store::Row&) { return true; }));
+}
+
+TEST_F(NodeStorageTest, StoreThatIsOlderThanTheLogIsNotUsed) {
+  const Lsn flushed_lsn = append_frames(Epoch{1}, 100);
+  get_or_throw(open_storage()->get_log().trim(flushed_lsn));
+  const auto storage = open_storage();
+  EXPECT_FALSE(storage->has_store());
+  EXPECT_EQ(storage->get_store_error().value().code, ErrorCode::kCorruption);
+  EXPECT_EQ(storage->get_end_position(), (Position{Epoch{1}, flushed_lsn}));
+}
+
+TEST_F(NodeStorageTest, MissingStateFileKeepsTheLogAndCountsAsALoss) {
+  get_or_throw(file_system_.remove_file("/data/state"));
+  const auto storage = open_storage();
+  EXPECT_TRUE(storage->get_initial_state().has_loss());
+  EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
 }
 
 TEST_F(NodeStorageTest, RefusesOtherName) {
@@ -108,7 +171,7 @@ TEST_F(NodeStorageTest, RefusesLogOfOtherCluster) {
 }
 
 TEST_F(NodeStorageTest, KeepsStateFileOfNewerFormat) {
-  get_or_throw(env::write_checksummed_file(file_system_, "/data/state", 2, state_.SerializeAsString()));
+  get_or_throw(env::write_checksummed_file(file_system_, "/data/state", 99, state_.SerializeAsString()));
   EXPECT_EQ(expect_refusal().code, ErrorCode::kUnsupportedVersion);
 }
 
@@ -116,7 +179,7 @@ TEST_F(NodeStorageTest, DamagedStateFileKeepsOwnerAndLog) {
   file_system_.flip_bit("/data/state", 20);
   const auto storage = open_storage();
   EXPECT_EQ(storage->get_initial_state().owner().cluster_id(), 7U);
-  EXPECT_THAT(storage->get_initial_state().suspect_reason(), HasSubstr("damaged"));
+  EXPECT_THAT(storage->get_initial_state().loss().detail(), HasSubstr("damaged"));
   EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
 }
 
@@ -126,76 +189,76 @@ TEST_F(NodeStorageTest, LogOfUnknownClusterIsNotUsed) {
   EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(get_or_throw(try_open())));
 }
 
-TEST_F(NodeStorageTest, UnmountedLogVolumeNeedsAResetButLeavesNoSuspicion) {
-  state_.set_start_count(1);
-  get_or_throw(write_state_file(file_system_, "/data", state_));
+// Catches: trust_missing_log
+TEST_F(NodeStorageTest, UnmountedLogVolumeHasNoBoundAndLeavesNoLoss) {
   for (const Position applied_position : {Position{}, Position{Epoch{1}, end_lsn_}}) {
     get_or_throw(store_.write({.state = {.position = applied_position}}));
     get_or_throw(file_system_.rename_directory("/data/log", "/volume"));
     for (int start_count = 0; start_count < 2; ++start_count)
-      EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(get_or_throw(try_open())));
+      EXPECT_EQ(open_storage()->get_max_end_lsn(), Lsn::max());
     get_or_throw(file_system_.remove_directory("/data/log"));
     get_or_throw(file_system_.rename_directory("/volume", "/data/log"));
     const auto storage = open_storage();
-    EXPECT_EQ(storage->get_initial_state().suspect_reason(), "");
+    EXPECT_EQ(storage->get_initial_state().loss().detail(), "");
     EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
+    EXPECT_EQ(storage->get_max_end_lsn(), end_lsn_);
   }
 }
 
 TEST_F(NodeStorageTest, DamagedLogIsNotCutWhileTheStoreVolumeIsUnmounted) {
-  const std::string segment_path = "/data/log/" + log::format_segment_name({});
   get_or_throw(file_system_.rename_directory("/data/store", "/volume"));
-  file_system_.flip_bit(segment_path, 20);
-  const std::uint64_t written_byte_count = file_system_.get_written_byte_count();
-  for (int start_count = 0; start_count < 2; ++start_count)
-    EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(get_or_throw(try_open())));
-  EXPECT_EQ(file_system_.get_written_byte_count(), written_byte_count);
+  file_system_.flip_bit(kSegmentPath, 20);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    const auto storage = open_storage();
+    get_or_throw(storage->get_log().flush());
+    EXPECT_EQ(storage->get_max_end_lsn(), end_lsn_);
+  }
 
-  file_system_.flip_bit(segment_path, 20);  // An intact log opens without a store, and is replayed.
+  file_system_.flip_bit(kSegmentPath, 20);
   const auto storage = open_storage();
-  EXPECT_EQ(storage->get_initial_state().suspect_reason(), "");
+  EXPECT_EQ(storage->get_initial_state().loss().detail(), "");
   EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
 }
 
-TEST_F(NodeStorageTest, UnreadableOwnerFileIsRewrittenAndMakesTheNodeSuspect) {
+TEST_F(NodeStorageTest, UnreadableOwnerFileIsRewrittenAndCountsAsALoss) {
   file_system_.make_block_unreadable("/data/log/owner", 0);
   file_system_.make_block_unreadable("/data/log/second-owner", 0);
   EXPECT_FALSE(NodeStorage::repair_owner_files(file_system_, "/data", "dr1", /*is_log_a_volume=*/true));
   get_or_throw(NodeStorage::repair_owner_files(file_system_, "/data", "main1", /*is_log_a_volume=*/true));
   EXPECT_EQ(find_owner_file_damage(file_system_, "/data"), std::nullopt);
   const auto storage = open_storage();
-  EXPECT_THAT(storage->get_initial_state().suspect_reason(), HasSubstr("Input/output error"));
+  EXPECT_THAT(storage->get_initial_state().loss().detail(), HasSubstr("Input/output error"));
   EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
 }
 
-TEST_F(NodeStorageTest, DamagedOwnerFileLeavesNoSuspicionUnlessTheLogMayBeAnotherNodes) {
-  const auto repair_and_get_suspicion = [&](bool is_log_a_volume) {
+TEST_F(NodeStorageTest, DamagedOwnerFileIsNoLossUnlessTheLogMayBeAnotherNodes) {
+  const auto repair_and_get_loss = [&](bool is_log_a_volume) {
     EXPECT_NE(find_owner_file_damage(file_system_, "/data"), std::nullopt);
     get_or_throw(NodeStorage::repair_owner_files(file_system_, "/data", "main1", is_log_a_volume));
     EXPECT_EQ(find_owner_file_damage(file_system_, "/data"), std::nullopt);
-    return open_storage()->get_initial_state().suspect_reason();
+    return open_storage()->get_initial_state().loss().detail();
   };
   file_system_.flip_bit("/data/log/owner", 20);
-  EXPECT_EQ(repair_and_get_suspicion(true), "");
+  EXPECT_EQ(repair_and_get_loss(true), "");
   for (const std::uint64_t offset : {20U, 21U}) file_system_.flip_bit("/data/store/owner", offset);
-  EXPECT_EQ(repair_and_get_suspicion(true), "");
+  EXPECT_EQ(repair_and_get_loss(true), "");
   for (const std::uint64_t offset : {20U, 21U}) file_system_.flip_bit("/data/log/owner", offset);
-  EXPECT_EQ(repair_and_get_suspicion(true), "");
+  EXPECT_EQ(repair_and_get_loss(true), "");
 
   // Each repair restores `second-owner`, which earlier releases did not write.
   get_or_throw(file_system_.remove_file("/data/log/second-owner"));
   file_system_.flip_bit("/data/log/owner", 20);
-  EXPECT_EQ(repair_and_get_suspicion(true), "");
+  EXPECT_EQ(repair_and_get_loss(true), "");
   get_or_throw(file_system_.remove_file("/data/log/second-owner"));
   for (const std::uint64_t offset : {20U, 21U}) file_system_.flip_bit("/data/log/owner", offset);
-  EXPECT_EQ(repair_and_get_suspicion(false), "");
+  EXPECT_EQ(repair_and_get_loss(false), "");
 
   consensus::DataOwner other_owner = state_.owner();
   other_owner.set_node_name("main3");
   for (const char* path : {"/data/log/owner", "/data/log/second-owner"})
     get_or_throw(env::write_checksummed_file(file_system_, path, 1, other_owner.SerializeAsString()));
   file_system_.flip_bit("/data/log/owner", 20);
-  EXPECT_THAT(repair_and_get_suspicion(true), HasSubstr("damaged"));
+  EXPECT_THAT(repair_and_get_loss(true), HasSubstr("damaged"));
 }
 
 TEST_F(NodeStorageTest, OutageOfTheLogVolumeChangesNothing) {

@@ -83,7 +83,13 @@ Result<consensus::Operation> make_forced_promotion(const ClusterState& state, co
 
 std::vector<NodeObservation> observe_nodes(const ClusterClient& client, const ClusterState& state) {
   std::vector<Query> queries;
-  for (const consensus::Member& member : state.view.record().configuration().members())
+  std::vector<consensus::Member> members = state.list_members(client.get_config());
+  for (const config::NodeConfig& node : client.get_config().nodes) {
+    const auto index = state.membership->find_index(node.name);
+    // A member that has moved runs at the file's address before the record has it.
+    if (index && members[*index].peer_address() != node.peer_address) members.push_back(consensus::make_member(node));
+  }
+  for (const consensus::Member& member : members)
     queries.push_back({std::string(kOwnName), [&] { return probe_member(client, member); }});
   for (const config::ProcessConfig& monitor : client.get_config().monitors) {
     queries.push_back({monitor.name, [&] {

@@ -11,7 +11,7 @@ from ..support.polling import wait_until
 from ..support.resp import is_position, parse_position
 
 NODE_KEYS = {"name", "site", "role", "ack", "client_address", "received_lsn", "flushed_lsn", "replayed_lsn",
-             "commit_lsn", "voter", "suspect"}
+             "commit_lsn", "voter", "successor", "eligible", "suspect", "attested", "faults"}
 
 
 def run_refused_command(cluster, *arguments):
@@ -93,6 +93,9 @@ def test_status_watch_repeats(shared_cluster):
     (["rule", "set", "ANY 6 OF standbys"], "cannot satisfy"),
     (["switchover", "--to", "dr3"], 'no member named "dr3"'),
     (["promote", "--to", "dr1"], "expected --accept-data-loss"),
+    (["promote", "--to", "dr1", "--accept-data-loss"], "use `sitelog switchover`"),
+    (["promote", "--to", "dr1", "--dry-run", "--destroyed", "dr9"], 'no member named "dr9"'),
+    (["promote", "--to", "dr1", "--dry-run", "--destroyed", "dr1"], "the node to promote"),
     (["member", "add", "dr1"], "already a member"),
     (["member", "remove", "main1"], "is the primary"),
     (["member", "set", "dr1"], "expected --ack"),
@@ -278,11 +281,15 @@ def test_forced_promotion_reports_and_records_the_loss(cluster):
                             and status["nodes"][5]["role"] == "standby", "status suggests a promotion")
     run_refused_command(cluster, "switchover", "--to", "dr2")
 
-    preview = cluster.run_json_command("promote", "--to", "dr2", "--dry-run")
+    promotion = ("promote", "--to", "dr2", "--destroyed", *MAIN_NODES)
+    wait_until(lambda: "--destroyed dr1" in run_refused_command(cluster, *promotion, "--accept-data-loss"),
+               "the refusal names dr1")
+    promotion += ("--destroyed", "dr1")
+    preview = cluster.run_json_command(*promotion, "--dry-run")
     assert preview["known_lost_bytes"] > 0 and preview["start_lsn"] < lost_lsn
     assert preview["unreported_nodes"] == [*MAIN_NODES, "dr1"]
     assert cluster.get_status()["primary"] is None
-    cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss")
+    cluster.run_admin_command(*promotion, "--accept-data-loss")
     assert cluster.run_json_command("history")["epochs"][-1]["forced"]
     assert cluster.run_json_command("audit", "kept")["found"]
     assert not cluster.run_json_command("audit", "lost", check=False)["found"]

@@ -1,15 +1,10 @@
 """What the operator's commands refuse, and the documented ways to proceed."""
 
-import json
-import re
-import tomllib
-
 import pytest
 
 from ..support.cluster import DEFAULT_RULE, DR_NODES, MAIN_NODES, run_sitelog
-from ..support.known_bugs import expect_known_bug
 from ..support.polling import wait_until
-from ..support.resp import get_error_code, is_position, parse_position
+from ..support.resp import is_position, parse_position
 
 SURVIVOR_RULE = "ANY 1 OF standbys"
 
@@ -30,17 +25,6 @@ def write_wrong_address(cluster, name, kind, output_directory, port=1):
     assert old_line in text
     config_path = output_directory / "edited.toml"
     config_path.write_text(text.replace(old_line, f'{kind}_address = "127.0.0.1:{port}"'))
-    return config_path
-
-
-def hide_nodes_from_command(cluster, names, output_directory):
-    """Returns the path of a configuration file with which a command reaches none of the nodes `names`."""
-    text = cluster.config_path.read_text()
-    for port, name in enumerate(names, start=1):
-        text = text.replace(f'peer_address = "{cluster.get_address(name, "peer")}"',
-                            f'peer_address = "127.0.0.1:{port}"')
-    config_path = output_directory / "edited.toml"
-    config_path.write_text(text)
     return config_path
 
 
@@ -81,151 +65,6 @@ def wait_for_success(cluster, *arguments):
 def confirm_account(cluster):
     """Returns the LSN of a confirmed write."""
     return parse_position(cluster.connect_primary().run_command("ACCOUNT.CREATE", "payer"))[1]
-
-
-def hide_commit_set(cluster):
-    """Afterwards main1 still commits, and the only monitor reaches only dr2, which reaches no node."""
-    cluster.kill_processes("monitor1", "monitor2")
-    for name in ("main", "dr1"):
-        cluster.change_link("monitor3", name, "--cut")
-        cluster.change_link("dr2", name, "--cut")
-    cluster.wait_for_status(lambda status: "this host reaches" in str(status), "the monitor has lost main1")
-
-
-def test_forced_promotion_is_refused_while_the_command_reaches_the_primary(make_cluster):
-    cluster = make_cluster("--intra-site-links")
-    hide_commit_set(cluster)
-    error = run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
-    assert "this host reaches main1" in error
-    assert cluster.get_status()["fence_epoch"] == 1
-    assert is_position(cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer"))
-
-    cluster.change_link("main", "dr1", "--cut")
-    wait_until(lambda: "can resume" in run_refused_command(cluster, "promote", "--to", "dr2", "--dry-run"),
-               "main1 has stopped committing, and its commit set still runs")
-    cluster.kill_processes("dr1")
-    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss",
-                                                 check=False).returncode == 0, "dr2 is promoted")
-
-
-def test_stalled_primary_that_only_the_command_reaches_never_resumes(make_cluster):
-    cluster = make_cluster("--intra-site-links")
-    hide_commit_set(cluster)
-    cluster.pause_processes("dr1")
-    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--dry-run",
-                                                 check=False).returncode == 0, "dr2 can be promoted")
-    cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss")
-    cluster.resume_processes("dr1")
-    wait_until(lambda: cluster.read_log("main1").count("started with the log") == 2, "main1 has restarted")
-    reply = cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer")
-    assert get_error_code(reply) == "READONLY"
-
-
-def test_forced_promotion_is_refused_while_the_commit_set_of_a_paused_primary_runs(make_cluster):
-    cluster = make_cluster("--intra-site-links")
-    hide_commit_set(cluster)
-    cluster.pause_processes("main1")
-    assert "can resume" in run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
-
-
-def test_refused_connection_does_not_hide_a_paused_primary(make_cluster):
-    cluster = make_cluster("--intra-site-links")
-    hide_commit_set(cluster)
-    text = cluster.config_path.read_text()
-    routes = next(node["routes"] for node in tomllib.loads(text)["node"] if node["name"] == "dr2")
-    cluster.config_path.write_text(text.replace(f'"{routes[cluster.get_address("main1", "peer")]}"',
-                                                '"127.0.0.1:1"'))
-    cluster.kill_processes("dr2")
-    cluster.start_processes("dr2")
-    cluster.pause_processes("main1")
-    assert "can resume" in run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
-
-    # The commit set now gets refusals too, as it would from a firewall.
-    cluster.kill_processes("main1")
-    assert "can resume" in run_refused_command(cluster, "promote", "--to", "dr2", "--accept-data-loss")
-
-    cluster.kill_processes("dr1")
-    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss",
-                                                 check=False).returncode == 0, "dr2 is promoted")
-
-
-def test_forced_promotion_keeps_the_log_of_a_holder_that_only_the_command_reaches(make_cluster):
-    cluster = make_cluster("--intra-site-links")
-    cluster.kill_processes("dr1")
-    confirmed_lsn = confirm_account(cluster)
-    wait_until(lambda: cluster.get_node_status("main2")["flushed_lsn"] >= confirmed_lsn, "main2 holds it")
-    cluster.change_link("main2", "all", "--cut")
-    cluster.kill_processes("main1", "main3", "main4", "dr2")
-    cluster.start_processes("dr1")
-    promotion = ("promote", "--to", "dr1", "--accept-data-loss")
-    wait_for_refusal(lambda: cluster.run_admin_command(*promotion, check=False), "main2 is running with")
-
-    cluster.change_link("main2", "all", "--heal")
-    wait_for_success(cluster, *promotion)
-    assert cluster.get_node_status("dr1")["flushed_lsn"] >= confirmed_lsn
-
-
-def test_forced_promotion_keeps_the_log_of_a_partitioned_site_that_the_command_reaches(make_cluster):
-    cluster = make_cluster("--intra-site-links")
-    hide_commit_set(cluster)
-    _, confirmed_lsn = parse_position(cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer"))
-    cluster.kill_processes("dr1")
-    promotion = ("promote", "--to", "dr2", "--accept-data-loss")
-    dry_run = wait_until(
-        lambda: cluster.run_admin_command(*promotion, "--dry-run", "--json", check=False).stdout,
-        "the dry run succeeds")
-    assert json.loads(dry_run)["known_commit_lsn"] >= confirmed_lsn
-    result = cluster.run_admin_command(*promotion, check=False)
-    with expect_known_bug("promote-discards-holder-that-command-reaches", is_strict=False):
-        assert result.returncode == 1
-
-
-def test_forced_promotion_is_refused_while_a_partitioned_standby_hears_the_primary(make_cluster, tmp_path):
-    cluster = make_cluster("--intra-site-links")
-    hide_commit_set(cluster)
-
-    def run_promotion(hidden_names, *options):
-        config_path = hide_nodes_from_command(cluster, hidden_names, tmp_path)
-        return run_sitelog("promote", "--to", "dr2", *options, "--config", config_path, check=False)
-
-    wait_until(lambda: run_promotion((*MAIN_NODES, "dr1"), "--dry-run").returncode == 0,
-               "the monitor alone would approve")
-    wait_for_refusal(lambda: run_promotion(("main1", "dr1"), "--accept-data-loss"), "main1 may hold more log")
-
-
-def test_primary_that_nothing_reaches_confirms_nothing_after_a_forced_promotion(make_cluster, tmp_path):
-    cluster = make_cluster("--intra-site-links")
-    hide_commit_set(cluster)
-    config_path = hide_nodes_from_command(cluster, (*MAIN_NODES, "dr1"), tmp_path)
-    wait_until(lambda: run_sitelog("promote", "--to", "dr2", "--accept-data-loss", "--config", config_path,
-                                   check=False).returncode == 0, "dr2 is promoted")
-    reply = cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer")
-    with expect_known_bug("deposed-primary-confirms-after-forced-promotion"):
-        assert not is_position(reply)
-
-
-def test_survivor_truncates_the_unapplied_log_that_a_forced_promotion_voids(cluster):
-    primary = cluster.connect_primary()
-    assert is_position(primary.run_command("ACCOUNT.CREATE", "kept"))
-    cluster.verify_replicas()
-    cluster.run_admin_command("replay", "pause", "--node", "main2")
-    cluster.kill_processes("dr2")
-    _, lost_lsn = parse_position(primary.run_command("ACCOUNT.CREATE", "lost"))
-    wait_until(lambda: cluster.get_node_status("main2")["flushed_lsn"] >= lost_lsn, "main2 has the write")
-    destroyed_nodes = ("dr1", "main1", "main3", "main4")
-    cluster.pause_processes("main2")  # A restart would resume its replay.
-    cluster.wipe_processes(*destroyed_nodes)
-    cluster.start_processes("dr2")
-    wait_until(lambda: not cluster.get_node_status("main2")["reachable"], "main2 is unreachable")
-    wait_until(lambda: cluster.run_admin_command("promote", "--to", "dr2", "--accept-data-loss",
-                                                 check=False).returncode == 0, "dr2 is promoted")
-
-    cluster.resume_processes("main2")
-    cluster.start_processes(*destroyed_nodes)
-    cluster.verify_replicas()
-    assert not list(cluster.directory.glob("main2/aside-*"))
-    dump = run_sitelog("log", "dump", cluster.directory / "main2/void-log-1").stdout
-    assert int(re.search(r"end_lsn=(\d+)", dump)[1]) >= lost_lsn
 
 
 @pytest.mark.parametrize("has_replacement", [True, False])

@@ -6,18 +6,20 @@ import shutil
 from ..support.cluster import DR_NODES, MAIN_NODES, NODES
 from ..support.http import fetch_metrics, fetch_path
 from ..support.polling import wait_until
-from ..support.storage import write_transfers
-from ..storage.test_unopened_node import flush_store, start_with_damaged_manifests
+from ..support.storage import flip_bit, write_transfers
 
 
-def test_reports_name_a_store_that_does_not_open(make_cluster, start_program):
-    cluster = make_cluster()
+def test_reports_name_a_store_that_does_not_open(make_cluster):
+    cluster = make_cluster("--intra-site-links")
     write_transfers(cluster.connect_primary(), "old", mebibytes=1)
-    flush_store(cluster, "dr1")
-    cluster.kill_processes(*DR_NODES)  # dr1 then has the only remote copy, and keeps it.
-    start_with_damaged_manifests(cluster, start_program, "dr1")
-    cause = "cannot open its data"
-    wait_until(lambda: cause in cluster.read_log("dr1"), "dr1 waits")
+    cluster.run_admin_command("backup", "--to", cluster.directory / "backups", "--node", "dr1")
+    cluster.kill_processes(*DR_NODES)
+    for name in MAIN_NODES:  # No peer can then supply a store.
+        cluster.change_link("dr1", name, "--cut")
+    flip_bit(max(cluster.directory.glob("dr1/store/**/MANIFEST-*")), 20)
+    cluster.start_processes("dr1")
+    cause = "cannot open its store"
+    wait_until(lambda: "no_store" in cluster.get_node_status("dr1")["faults"], "dr1 reports its store")
 
     metrics = fetch_metrics(cluster, "dr1")
     assert (metrics["node_store_corrupt"], metrics["node_healthy"]) == (1, 0)
@@ -28,6 +30,8 @@ def test_reports_name_a_store_that_does_not_open(make_cluster, start_program):
         (finding["result"], finding["subject"]) == ("failure", "dr1") and cause in finding["message"]
         for finding in cluster.run_json_command("doctor", check=False)["findings"]), "doctor names the cause")
 
+    for name in MAIN_NODES:
+        cluster.change_link("dr1", name, "--heal")
     cluster.start_processes("dr2")
     cluster.wait_until_healthy()
     wait_until(lambda: fetch_path(cluster, "dr1", "/health")[0] == 200, "dr1 is healthy")

@@ -4,9 +4,10 @@ import contextlib
 import pathlib
 import shutil
 
+import pytest
+
 from ..support.cluster import DR_NODES, MAIN_NODES, NODES
 from ..support.http import fetch_metrics, fetch_path
-from ..support.known_bugs import expect_known_bug
 from ..support.polling import wait_until
 from ..support.resp import get_error_code, is_position, parse_position
 
@@ -97,9 +98,10 @@ def test_second_rebuild_from_one_record_starts_another_history(make_cluster, tmp
         cluster.run_admin_command("backup", "--to", tmp_path / name)
 
     cluster.kill_processes("nodes", "monitors")
+    cluster.cut_power("main1")  # Its boot page would reveal the rollback.
     roll_back_directory(tmp_path / "main1", cluster.directory / "main1")
     restart_with_empty_etcd(cluster, *kept_nodes)
-    rebuild_record(cluster, "--destroyed", ",".join(discarded_nodes))
+    rebuild_record(cluster, "--destroyed", ",".join(discarded_nodes), "--accept-data-loss")
 
     confirm_transfers(cluster, "short", 1)  # The discarded log is still the longer one.
     kept_position = cluster.run_json_command("backup", "--to", tmp_path / "restored")["position"]
@@ -122,7 +124,8 @@ def test_second_rebuild_from_one_record_starts_another_history(make_cluster, tmp
     assert not cluster.run_json_command("audit", "discarded0", check=False)["found"]
 
 
-def test_rebuild_states_and_records_a_possible_loss(cluster, tmp_path):
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_rollback_together_with_the_loss_of_etcd_loses_nothing_unnoticed(cluster, tmp_path, has_rebooted):
     cluster.kill_processes("dr2")
     confirm_transfers(cluster, "kept", 1)
     cluster.pause_processes("dr1")
@@ -131,23 +134,48 @@ def test_rebuild_states_and_records_a_possible_loss(cluster, tmp_path):
     confirm_transfers(cluster, "lost", 1)
     cluster.kill_processes("monitors")
     cluster.kill_processes("nodes")
+    if has_rebooted:
+        cluster.cut_power("dr1")
     roll_back_directory(tmp_path / "dr1", cluster.directory / "dr1")
     restart_with_empty_etcd(cluster, *DR_NODES)
 
+    # Every copy of the last transfer is now destroyed or rolled back.
     arguments = ("--destroyed", ",".join(MAIN_NODES))
-    statement = "POSSIBLE LOSS: the data of main1, main2, main3, main4 is missing"
+    statement = "POSSIBLE LOSS: the data of main1, main2, main3, main4"
     wait_until(lambda: statement in cluster.run_admin_command("store", "rebuild", "--dry-run", *arguments,
                                                               check=False).stdout, "the dry run states it")
+    report = cluster.run_json_command("store", "rebuild", "--dry-run", *arguments)
+    if not has_rebooted:  # The boot page reveals the rollback, so the recovery does not count dr1.
+        assert (report["missing_nodes"], report["unproven_nodes"]) == ([*MAIN_NODES, "dr1"], [])
+        assert statement in write_rebuilt_record(cluster, *arguments).stderr
+        cluster.run_admin_command("attest")
+        status = cluster.wait_for_status(lambda status: "promote" in status["next_command"], "the recovery waits")
+        assert status["primary"] is None
+        return
+
+    assert (report["missing_nodes"], report["unproven_nodes"]) == (list(MAIN_NODES), ["dr1"])
+    refusal = cluster.run_admin_command("store", "rebuild", *arguments, check=False)
+    assert refusal.returncode == 1 and "disk of dr1" in refusal.stderr and "--accept-data-loss" in refusal.stderr
     cluster.wait_for_status(lambda status: "store rebuild" in status["next_command"], "etcd is still empty")
-    warning = rebuild_record(cluster, *arguments).stderr
-    assert statement in warning and "dr1, dr2 restarted" in warning
+    assert statement in rebuild_record(cluster, *arguments, "--accept-data-loss").stderr
     first_epoch, rebuilt_epoch = cluster.run_json_command("history")["epochs"][:2]
     assert not first_epoch["rebuilt"]
-    assert rebuilt_epoch["rebuilt"] and rebuilt_epoch["missing_nodes"] == list(MAIN_NODES)
+    assert rebuilt_epoch["rebuilt"] and rebuilt_epoch["missing_nodes"] == ["dr1", *MAIN_NODES]
     assert "POSSIBLE LOSS" in cluster.run_admin_command("history").stdout
+    assert cluster.run_json_command("audit", "kept0")["found"]
 
-    with expect_known_bug("rollback-with-etcd-loss-loses-silently"):
-        assert cluster.run_json_command("audit", "lost0", check=False)["found"]
+
+def test_rebuild_after_a_power_loss_needs_an_attestation(cluster):
+    confirm_transfers(cluster, "kept", 1)
+    cluster.kill_processes("monitors")
+    cluster.cut_power("nodes")
+    restart_with_empty_etcd(cluster, "nodes")
+    wait_until(lambda: "sitelog attest" in cluster.run_admin_command("store", "rebuild", check=False).stderr,
+               "the refusal advises attest")
+    cluster.run_admin_command("attest")
+    assert "POSSIBLE LOSS" not in rebuild_record(cluster).stderr
+    assert "POSSIBLE LOSS" not in cluster.run_admin_command("history").stdout
+    assert cluster.run_json_command("audit", "kept0")["found"]
 
 
 def test_reports_follow_the_primary_after_etcd_went_backwards(cluster, tmp_path):
@@ -197,7 +225,8 @@ def test_monitor_exports_a_conflict_of_histories(cluster):
     move_primary("switchover", "main2")
     restart_with_empty_etcd(cluster, *second_nodes)
     write_rebuilt_record(cluster, "--destroyed", ",".join(first_nodes))
-    move_primary("promote", "main3", "--accept-data-loss")  # second_nodes are no recovery quorum.
+    # second_nodes are no recovery quorum.
+    move_primary("promote", "main3", "--accept-data-loss", "--destroyed", *first_nodes)
     wait_until(lambda: has_conflict_flag(0), "monitor1 exports no conflict")
 
     restart_with_empty_etcd(cluster, "nodes")

@@ -158,8 +158,10 @@ def test_primary_endpoint_follows_a_primary_that_is_cut_off(cluster):
         200, cluster.get_address("main3") + "\n"), "monitor2 names main3")
 
 
-def test_health_fails_on_a_node_that_cannot_register(cluster):
+def test_health_fails_on_a_node_that_cannot_register(make_cluster):
+    cluster = make_cluster("--intra-site-links")
     cluster.kill_processes("monitors", "main4")
+    cluster.change_link("main1", "main4", "--cut")  # The primary's heartbeat would register it.
     cluster.start_processes("main4")
 
     def fetch_health():
@@ -169,7 +171,7 @@ def test_health_fails_on_a_node_that_cannot_register(cluster):
             return None
 
     assert wait_until(fetch_health, "main4 listens") == (503, "not registered with a monitor\n")
-    cluster.start_processes("monitors")
+    cluster.change_link("main1", "main4", "--heal")
     wait_until(lambda: fetch_health() == (200, "ok\n"), "main4 is healthy")
 
 

@@ -236,7 +236,6 @@ TEST_F(ReportTest, StatusAndHistoryShowAWeakenedRule) {
 
 TEST_F(ReportTest, CanStopCountsOnlyHealthyVoters) {
   EXPECT_TRUE(report_can_stop(make_state(), {"dr1", "main2"})->is_success);
-  EXPECT_TRUE(report_can_stop(make_state(), {"main2", "main3", "main4"})->is_success);
   EXPECT_FALSE(report_can_stop(make_state(), {"dr1", "dr2"})->is_success);
   EXPECT_FALSE(report_can_stop(make_state(), {"main1"})->is_success);
   EXPECT_FALSE(report_can_stop(make_state(), {"dr3"}));
@@ -245,6 +244,9 @@ TEST_F(ReportTest, CanStopCountsOnlyHealthyVoters) {
 }
 
 TEST_F(ReportTest, CanStopRefusesATakeoverSetOfSuccessors) {
+  EXPECT_FALSE(report_can_stop(make_state(), {"main2", "main3"})->is_success);  // They meet site_loss_rule.
+  record.mutable_configuration()->clear_site_loss_rule();
+  EXPECT_TRUE(report_can_stop(make_state(), {"main2", "main3", "main4"})->is_success);
   EXPECT_THAT(
       report_can_stop(make_state(), {"dr1", "main2", "main3"})->text,
       HasSubstr("No: writes would wait for a monitor and etcd, because main2, main3, dr1 could take over"));

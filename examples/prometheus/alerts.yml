@@ -121,7 +121,7 @@ groups:
         expr: sitelog_node_store_corrupt > 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "This node's store is corrupt, and no intact member has allowed its replacement yet."}
+        annotations: {summary: "This node's store is corrupt, and no member has supplied a replacement yet."}
 
       - alert: SitelogCommitLatencyHigh
         expr: histogram_quantile(0.99, sum by (job, le) (rate(sitelog_commit_latency_seconds_bucket[2m]))) > 0.03

@@ -27,7 +27,8 @@ destroyed, are stopped.
 
 **Cost.** `promote` takes up to 2 s longer if hosts are silent. It no longer replaces a primary that commits; `switchover` does.
 
-**Tests.** `test_forced_promotion_is_refused_while_the_command_reaches_the_primary` and `OperationTest.ForcedPromotionIsRefusedWhileAnyProcessReachesThePrimary`.
-`test_primary_that_nothing_reaches_confirms_nothing_after_a_forced_promotion` shows execution B, and is expected to fail.
+**Outcome in 0.4.0.** The operator must name each such node in `--destroyed`, so execution B needs a false statement, and is an assumption of the guarantees.
+
+**Tests.** `test_promotion_is_refused_while_the_command_reaches_the_primary`, and `test_nodes_that_were_wrongly_named_as_destroyed_are_deposed_once_they_are_reached` for the end of execution B.
 
 **Review.** A model-labelled review, by reading, agrees only for this design. A lease of the primary, which `promote` waits out, would fix it, but commits would then need etcd.

@@ -25,5 +25,7 @@ Any remedy for the rest either fails the plain command or keeps the transfers, a
 
 **Cost.** The operator must stop or reconnect an isolated node with a longer log, even if the excess was never confirmed. A cut-off site is given up after 10 s instead of 5 s. `Operation` has a new field.
 
-**Tests.** `test_forced_promotion_keeps_the_log_of_a_holder_that_only_the_command_reaches`, `OperationTest.ForcedPromotionIsRefusedIfOnlyTheCommandReachesTheHolder`, `PartitionedSiteTest`.
-`test_forced_promotion_keeps_the_log_of_a_partitioned_site_that_the_command_reaches` is expected to fail.
+**Closed in 0.4.0.** That reproduction was withdrawn, and [the operator now names the destroyed nodes](../decisions/operator-statements.md). A running node cannot be named, and a silent one that
+is not named blocks the promotion. `observed_nodes` and the exception for a partitioned site are deleted.
+
+**Tests.** `test_promotion_keeps_the_log_of_a_partitioned_site_that_the_command_reaches` and `test_promotion_keeps_the_log_of_a_holder_that_only_the_command_reaches`.

@@ -49,8 +49,10 @@ the run without a rollback leaves the same bytes. A refusal in both ends only wh
 
 **Cost.** A field in the record, of about 10 bytes and the names for each rebuild.
 
-**Tests.** `test_rebuild_states_and_records_a_possible_loss` in `tests/integration/failover/test_etcd_loss.py` checks the statement and the record; its
-last assertion, that the transfer is present, is an expected failure. `RebuiltHistoryTest.RecordsTheMembersWithoutData` and
-`KeepsTheStartCountsOfRestartedNodes`.
+**Outcome in 0.4.0.** The reproductions that forbade an acknowledgement were withdrawn. If the host has not rebooted, its boot page reveals the rollback, the node proves nothing, and only a forced promotion
+continues. After a reboot, `store rebuild` stops until the operator attests or passes `--accept-data-loss`. The transfers are still on no disk, by the argument above, so that case is now an assumption of
+the guarantees: some copy of a confirmed write is neither destroyed nor rolled back.
+
+**Test.** `test_rollback_together_with_the_loss_of_etcd_loses_nothing_unnoticed`, for both cases.
 
 **Review.** A model-labelled review, by reading, agrees that no fix is possible if the monitors have restarted too, as in the test.

@@ -87,7 +87,8 @@ std::vector<NodeObservation> observe_nodes(const ClusterClient& client, const Cl
   for (const config::NodeConfig& node : client.get_config().nodes) {
     const auto index = state.membership->find_index(node.name);
     // A member that has moved runs at the file's address before the record has it.
-    if (index && members[*index].peer_address() != node.peer_address) members.push_back(consensus::make_member(node));
+    if (index && members[*index].peer_address() != node.peer_address)
+      members.push_back(consensus::make_member(node));
   }
   for (const consensus::Member& member : members)
     queries.push_back({std::string(kOwnName), [&] { return probe_member(client, member); }});

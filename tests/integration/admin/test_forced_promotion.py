@@ -93,7 +93,7 @@ def test_promotion_keeps_the_log_of_a_holder_that_only_the_command_reaches(make_
     cluster.start_processes("dr1")
     promotion = make_promotion("dr1", *destroyed_names)
     wait_until_refused(cluster, promotion, "main2 may hold log")
-    wait_until_refused(cluster, make_promotion("dr1", "main2", *destroyed_names), "main2 is named as destroyed")
+    wait_until_refused(cluster, make_promotion("dr1", "main2", *destroyed_names), "main2 is named as")
 
     cluster.change_link("main2", "all", "--heal")
     wait_for_success(cluster, *promotion)
@@ -109,7 +109,8 @@ def test_nodes_that_were_wrongly_named_as_destroyed_are_deposed_once_they_are_re
         cluster.change_link("monitor3", name, "--heal")
         cluster.change_link("dr2", name, "--heal")
     assert cluster.wait_until_healthy()["primary"] == "dr2"
-    assert get_error_code(cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer")) == "READONLY"
+    reply = cluster.open_connection("main1").run_command("ACCOUNT.CREATE", "payer")
+    assert get_error_code(reply) == "READONLY"
     cluster.verify_replicas()
 
 

@@ -149,13 +149,14 @@ def test_rollback_together_with_the_loss_of_etcd_loses_nothing_unnoticed(cluster
         assert (report["missing_nodes"], report["unproven_nodes"]) == ([*MAIN_NODES, "dr1"], [])
         assert statement in write_rebuilt_record(cluster, *arguments).stderr
         cluster.run_admin_command("attest")
-        status = cluster.wait_for_status(lambda status: "promote" in status["next_command"], "the recovery waits")
+        status = cluster.wait_for_status(lambda status: "promote" in status["next_command"], "it waits")
         assert status["primary"] is None
         return
 
     assert (report["missing_nodes"], report["unproven_nodes"]) == (list(MAIN_NODES), ["dr1"])
     refusal = cluster.run_admin_command("store", "rebuild", *arguments, check=False)
-    assert refusal.returncode == 1 and "disk of dr1" in refusal.stderr and "--accept-data-loss" in refusal.stderr
+    assert refusal.returncode == 1
+    assert "disk of dr1" in refusal.stderr and "--accept-data-loss" in refusal.stderr
     cluster.wait_for_status(lambda status: "store rebuild" in status["next_command"], "etcd is still empty")
     assert statement in rebuild_record(cluster, *arguments, "--accept-data-loss").stderr
     first_epoch, rebuilt_epoch = cluster.run_json_command("history")["epochs"][:2]

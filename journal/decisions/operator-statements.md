@@ -2,7 +2,7 @@
 
 ## The problem
 
-Release 0.3.0 inferred which nodes a forced promotion may give up from silences, refused connections and bounds of unopened data. Six bugs named `promote-discards-*` each added a case, and
+Release 0.3.0 inferred which nodes a forced promotion may give up from silences, refused connections and bounds of unopened data. Ten bugs named `promote-discards-*` each added a case, and
 [one stayed open](../bugs/promote-discards-holder-that-command-reaches.md). Its reports read raw health flags in about 35 files and evaluated the rule themselves, which the guard would have made wrong.
 
 ## Forced promotion

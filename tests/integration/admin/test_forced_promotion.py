@@ -7,10 +7,11 @@ import tomllib
 import pytest
 
 from ..support.cluster import MAIN_NODES, run_sitelog
+from ..support.damage import damage_manifest, flush_store
 from ..support.http import fetch_path
 from ..support.polling import wait_until
 from ..support.resp import get_error_code, is_position, parse_position
-from ..support.storage import flip_bit, get_lsn, wait_until_flushed, write_transfers
+from ..support.storage import get_lsn, wait_until_flushed, write_transfers
 from .test_operation_checks import confirm_account, run_refused_command, wait_for_refusal, wait_for_success
 
 HIDDEN_NODES = (*MAIN_NODES, "dr1")
@@ -142,13 +143,13 @@ def test_survivor_truncates_the_unapplied_log_that_a_promotion_voids(cluster):
 def test_promotion_keeps_the_log_of_a_node_whose_store_does_not_open(make_cluster, is_cut_from_monitors):
     cluster = make_cluster("--intra-site-links")
     wait_until_flushed(cluster, write_last_position(cluster, "old"))
-    cluster.run_admin_command("backup", "--to", cluster.directory / "backups", "--node", "dr2")
+    flush_store(cluster, "dr2")
     cluster.kill_processes("dr1")
     confirmed_lsn = get_lsn(write_last_position(cluster, "new"))
     cluster.kill_processes(*MAIN_NODES, "dr2")
     if is_cut_from_monitors:
         cluster.change_link("dr2", "monitors", "--cut")
-    flip_bit(max(cluster.directory.glob("dr2/store/**/MANIFEST-*")), 20)
+    damage_manifest(cluster, "dr2")
     cluster.start_processes("dr2", "dr1")
     wait_until_refused(cluster, make_promotion("dr1", "dr2", *MAIN_NODES), "dr2 is named as destroyed")
     if is_cut_from_monitors:

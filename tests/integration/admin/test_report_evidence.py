@@ -4,19 +4,20 @@ import json
 import shutil
 
 from ..support.cluster import DR_NODES, MAIN_NODES, NODES
+from ..support.damage import damage_manifest, flush_store
 from ..support.http import fetch_metrics, fetch_path
 from ..support.polling import wait_until
-from ..support.storage import flip_bit, write_transfers
+from ..support.storage import write_transfers
 
 
 def test_reports_name_a_store_that_does_not_open(make_cluster):
     cluster = make_cluster("--intra-site-links")
     write_transfers(cluster.connect_primary(), "old", mebibytes=1)
-    cluster.run_admin_command("backup", "--to", cluster.directory / "backups", "--node", "dr1")
+    flush_store(cluster, "dr1")
     cluster.kill_processes(*DR_NODES)
     for name in MAIN_NODES:  # No peer can then supply a store.
         cluster.change_link("dr1", name, "--cut")
-    flip_bit(max(cluster.directory.glob("dr1/store/**/MANIFEST-*")), 20)
+    damage_manifest(cluster, "dr1")
     cluster.start_processes("dr1")
     cause = "cannot open its store"
     wait_until(lambda: "no_store" in cluster.get_node_status("dr1")["faults"], "dr1 reports its store")

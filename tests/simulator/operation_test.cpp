@@ -42,13 +42,12 @@ class OperationTest : public StandardClusterTest {
     return operation;
   }
 
-  // Adds the status that the operator's host would get from node `name`.
-  void observe_node(const std::string& name, Operation& operation) {
-    consensus::NodeView& node = *operation.add_observed_nodes();
-    node.set_name(name);
-    node.mutable_status()->set_cluster_id(get_record().cluster_id());
-    node.mutable_status()->set_epoch(get_record().epoch());
-    node.mutable_status()->set_flushed_lsn(get_node(name).get_storage().get_flushed_lsn().get_offset());
+  // After start_with_two_survivors.
+  static Operation make_forced_promotion(bool is_main2_destroyed = false) {
+    Operation operation = make_promotion("dr2", /*is_forced=*/true);
+    for (const char* name : {"main1", "main3", "main4", "dr1"}) operation.add_destroyed_nodes(name);
+    if (is_main2_destroyed) operation.add_destroyed_nodes("main2");
+    return operation;
   }
 
   void submit_operation(const Operation& operation) {
@@ -101,7 +100,7 @@ TEST_P(OperationTest, ForcedPromotionWaitsForAPausedHolder) {
   start_with_two_survivors();
   const Lsn held_lsn = get_node("main2").get_storage().get_flushed_lsn();
   pause_processes("main2");
-  submit_operation(make_promotion("dr2", /*is_forced=*/true));
+  submit_operation(make_forced_promotion());
   run_for(5s);
   resume_processes("main2");
   EXPECT_EQ(wait_for_result(), "");
@@ -112,26 +111,27 @@ TEST_P(OperationTest, ForcedPromotionIsRefusedIfTheHolderPausedBeforeTheCheck) {
   start_with_two_survivors();
   pause_processes("main2");
   run_for(3s);
-  EXPECT_THAT(run_operation(make_promotion("dr2", /*is_forced=*/true)), HasSubstr("main2 may hold more log"));
+  const Operation operation = make_forced_promotion(/*is_main2_destroyed=*/true);
+  EXPECT_THAT(run_operation(operation), HasSubstr("main2 is named as destroyed, but may be running"));
   run_for(3s);
-  EXPECT_EQ(run_operation(make_promotion("dr2", /*is_forced=*/true)), "");
+  EXPECT_THAT(run_operation(make_forced_promotion()), HasSubstr("name it: --destroyed main2"));
+  EXPECT_EQ(run_operation(operation), "");
 }
 
 TEST_P(OperationTest, ForcedPromotionIsRefusedIfOnlyTheTargetHearsTheHolder) {
   start_with_two_survivors();
   add_cut("main2", "monitors");
   run_for(8s);
-  EXPECT_THAT(run_operation(make_promotion("dr2", /*is_forced=*/true)), HasSubstr("main2 may hold more log"));
+  EXPECT_THAT(run_operation(make_forced_promotion()), HasSubstr("main2 may hold log"));
+  EXPECT_THAT(run_operation(make_forced_promotion(/*is_main2_destroyed=*/true)), HasSubstr("may be running"));
 }
 
-TEST_P(OperationTest, ForcedPromotionIsRefusedIfOnlyTheCommandReachesTheHolder) {
+TEST_P(OperationTest, ForcedPromotionDoesNotGiveUpAnIsolatedHolderThatIsNotNamed) {
   start_with_two_survivors();
   add_cut("main2", "monitors");
   add_cut("main2", "dr2");
-  run_for(8s);
-  Operation operation = make_promotion("dr2", /*is_forced=*/true);
-  observe_node("main2", operation);
-  EXPECT_THAT(run_operation(operation), HasSubstr("the active monitor does not reach it"));
+  run_for(15s);
+  EXPECT_THAT(run_operation(make_forced_promotion()), HasSubstr("name it: --destroyed main2"));
   EXPECT_EQ(get_record().fence_epoch(), 1U);
 }
 
@@ -146,7 +146,7 @@ TEST_P(OperationTest, ForcedPromotionFailsIfItsHolderDiesAndSucceedsOnRepetition
   start_with_two_survivors();
   const Lsn held_lsn = get_node("dr2").get_storage().get_flushed_lsn();
   get_node("dr2").add_flush_delay(200ms);
-  submit_operation(make_promotion("dr2", /*is_forced=*/true));
+  submit_operation(make_forced_promotion());
   ASSERT_TRUE(wait_until(5s, [&] { return get_node("dr2").get_storage().get_end_lsn() > held_lsn; }));
   kill_processes("main2");
   const Lsn received_lsn = get_node("dr2").get_storage().get_end_lsn();
@@ -154,7 +154,7 @@ TEST_P(OperationTest, ForcedPromotionFailsIfItsHolderDiesAndSucceedsOnRepetition
   if (const std::string error = wait_for_result(); !error.empty()) {
     EXPECT_THAT(error, HasSubstr("must keep the log up to LSN"));
     EXPECT_EQ(get_record().epoch(), 1U);
-    EXPECT_EQ(run_operation(make_promotion("dr2", /*is_forced=*/true)), "");
+    EXPECT_EQ(run_operation(make_forced_promotion(/*is_main2_destroyed=*/true)), "");
   }
   EXPECT_GE(get_start_lsn(), received_lsn);
   EXPECT_TRUE(get_node("dr2").get_clients().get_serving_state().is_primary);
@@ -163,8 +163,8 @@ TEST_P(OperationTest, ForcedPromotionFailsIfItsHolderDiesAndSucceedsOnRepetition
 TEST_P(OperationTest, ForcedPromotionKeepsTheLogOfARunningNodeWithAFullDisk) {
   start_with_two_survivors();
   get_node("main2").add_full_disk(1);
-  EXPECT_THAT(run_operation(make_promotion("dr2", /*is_forced=*/true)), HasSubstr("must keep the log"));
-  EXPECT_THAT(run_operation(make_promotion("dr2", /*is_forced=*/true)), HasSubstr("main2 is running"));
+  EXPECT_THAT(run_operation(make_forced_promotion()), HasSubstr("must keep the log"));
+  EXPECT_THAT(run_operation(make_forced_promotion()), HasSubstr("main2 is running"));
   EXPECT_EQ(get_record().epoch(), 1U);
 }
 
@@ -172,7 +172,7 @@ TEST_P(OperationTest, ForcedPromotionOfANodeThatCannotFetchIsRefusedBeforeTheFen
   start_with_two_survivors();
   add_cut("main2", "dr2");
   run_for(15s);
-  EXPECT_THAT(run_operation(make_promotion("dr2", /*is_forced=*/true)), HasSubstr("dr2 cannot fetch"));
+  EXPECT_THAT(run_operation(make_forced_promotion()), HasSubstr("dr2 cannot fetch"));
   EXPECT_EQ(get_record().fence_epoch(), 1U);
 }
 
@@ -180,7 +180,7 @@ TEST_P(OperationTest, ForcedPromotionOutlastsTheOperationTimeoutWhileItsCopyProg
   config_.replication.window_bytes = config_.replication.max_uncommitted_bytes = 2 * kKiB;
   start_with_two_survivors(/*lag=*/20s);
   slow_down_fetch("dr2");
-  submit_operation(make_promotion("dr2", /*is_forced=*/true));
+  submit_operation(make_forced_promotion());
   ASSERT_EQ(wait_for_result(21s), "no result");
   EXPECT_EQ(wait_for_result(600s), "");
 }

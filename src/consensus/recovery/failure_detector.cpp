@@ -209,8 +209,8 @@ std::optional<Operation> find_intact_replacement(const RecoveryContext& context,
   Operation operation = make_operation(fmt::format("primary {} had a corrupt store", primary));
   operation.set_trigger(RECOVERY_TRIGGER_CORRUPT_STORE);
   const auto& history = context.record.history();
-  const bool is_retry = history.size() >= 2 && history.rbegin()->trigger() == operation.trigger() &&
-                        history.rbegin()[1].primary() == primary;
+  const bool is_retry = !history.empty() && history.rbegin()->trigger() == operation.trigger() &&
+ history.rbegin()->replaced_primary() == primary;
   if (corruption_duration < (is_retry ? kCorruptPrimaryBackoff : kCorruptPrimaryDelay)) return std::nullopt;
   operation.set_replaced_primary(primary);
   const auto plan = probe_recovery(context, operation);

@@ -38,15 +38,11 @@ bool may_avoid_site_loss_rule(const RecoveryContext& context, const RecoveryPlan
                              });
 }
 
-// Whether a member other than `ignored_node` runs and has no fault, but has not saved the fence yet.
-bool has_pending_report(const RecoveryContext& context, const NodeReports& reports,
-                        const std::string& ignored_node = {}) {
-  return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
-    const NodeStatus* status = context.peers.find_node(member.name());
-    return status != nullptr && status->disk_fault().empty() && status->site_conflict().empty() &&
-           status->log_conflict().empty() && !reports.contains(member.name()) &&
-           member.name() != ignored_node;
-  });
+// A flush_us of 0 means that the node has not flushed recently.
+bool has_fast_disk(const NodeStatus* status) {
+  constexpr std::uint64_t kMaxFastFlushUs = 100'000;
+  return status != nullptr && status->health().flush_us() != 0 &&
+         status->health().flush_us() < kMaxFastFlushUs && !is_mutated("wait_for_fast_disks");
 }
 
 // A node that is not eligible costs a write to etcd before it can vote. One that is eligible is awaited by
@@ -92,6 +88,7 @@ View make_first_view(const RecoveryContext& context, const RecoveryPlan& plan, c
 Recovery::Recovery(MonitorHost& host, Operation operation, const RecoveryContext& context)
     : host_(host),
       operation_(std::move(operation)),
+      initially_reachable_nodes_(context.peers.get_reachable_nodes()),
       claim_id_(host.make_random_id()),
       base_version_(context.record.version()),
       requests_{{.view_sequence = context.record.view().sequence(), .has_first_reports = false}},
@@ -164,16 +161,11 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
 bool Recovery::is_operation_stalled(const RecoveryContext& context) const {
   const TimePoint now = context.peers.get_time();
   if (!is_stalled(now)) return false;
-  const NodeReports reports = collect_fence_reports(context, requests_);
-  // The requested primary, or a standby that it needs, may have a slow disk.
-  if (now - progress_time_ < kStateSaveTimeout && has_pending_report(context, reports) &&
-      !is_mutated("drop_operation_during_save"))
-    return false;
   // The holder of a forced promotion's log may need seconds to save the fence.
   const Duration report_timeout = operation_.accept_data_loss() ? kLinkStallTimeout : kStallTimeout;
   return (first_plan_time_ ? now - std::max(progress_time_, rebuild_progress_time_) >= kCopyStallTimeout
                            : now - progress_time_ >= report_timeout) ||
-         plan_recovery(context, reports, {}).has_value();
+         plan_recovery(context, collect_fence_reports(context, requests_), {}).has_value();
 }
 
 bool Recovery::is_operation_delaying_writes(const RecoveryContext& context) const {
@@ -225,6 +217,7 @@ ClusterRecord Recovery::make_activation(const RecoveryContext& context, const Re
   entry.set_unix_time_ms(host_.get_unix_time_ms());
   entry.set_cause(operation_.cause());
   entry.set_trigger(operation_.trigger());
+  entry.set_replaced_primary(operation_.replaced_primary());
   entry.set_is_forced(operation_.accept_data_loss());
   if (record.epoch() == 0 || !google::protobuf::util::MessageDifferencer::Equals(
                                  record.configuration(), activation.configuration())) {
@@ -289,17 +282,38 @@ Duration Recovery::get_report_timeout(const RecoveryPlan& plan) const {
   // What a forced promotion leaves out is lost, so it waits longer.
   if (operation_.accept_data_loss()) return kCommitSetWait;
   // The primary that is to be replaced may report long before its standbys have saved the fence. The longer
-  // timeout applies only if its activation would not resume writes; the fence may follow another save.
+  // timeout applies only if its activation would not resume writes.
   if (plan.get_primary() == operation_.replaced_primary())
-    return plan.can_meet_rule || is_mutated("ignore_saving_nodes") ? kStallTimeout : 2 * kStateSaveTimeout;
+    return plan.can_meet_rule ? kStallTimeout : kStateSaveTimeout;
   // Once the expected primary can meet the rule, a missing report costs only a voter, which is added later.
   return plan.can_meet_rule && plan.get_primary() == expected_primary_ ? kVoterWait : kReportWait;
 }
 
 bool Recovery::is_awaiting_reports(const RecoveryContext& context, const RecoveryPlan& plan,
                                    const NodeReports& reports) const {
-  return !plan_timer_.has_held_for(get_report_timeout(plan)) &&
-         has_pending_report(context, reports, plan.can_meet_rule ? operation_.replaced_primary() : "");
+  const bool keeps_replaced_primary = plan.get_primary() == operation_.replaced_primary();
+  // Slow reports arrive one by one, and the other statuses show a reporter as silent until it is heard again.
+  if (keeps_replaced_primary && !plan_timer_.has_held_for(kStateSaveTimeout) &&
+      context.peers.get_time() - progress_time_ < context.peers.get_reachability_timeout() / 2 &&
+ !is_mutated("activate_after_last_report"))
+    return true;
+  if (plan_timer_.has_held_for(get_report_timeout(plan))) return false;
+  // A disk can have become slow since its last flush, so a repeated attempt does not trust that time.
+  const auto& history = context.record.history();
+  const bool is_repeated = !history.empty() && history.rbegin()->replaced_primary() == plan.get_primary() &&
+ !is_mutated("trust_old_flush_time");
+  return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
+    // The save of the fence can take longer than the reachability timeout.
+    const bool may_be_saving =
+        keeps_replaced_primary && !is_mutated("ignore_saving_nodes") &&
+        (is_repeated || !has_fast_disk(context.peers.find_last_status(member.name()))) &&
+        contains_name(initially_reachable_nodes_, member.name()) && !context.peers.is_refusing(member.name());
+    const NodeStatus* status = may_be_saving ? context.peers.find_last_status(member.name())
+                                             : context.peers.find_node(member.name());
+    return status != nullptr && status->disk_fault().empty() && status->site_conflict().empty() &&
+           !reports.contains(member.name()) &&
+           !(plan.can_meet_rule && member.name() == operation_.replaced_primary());
+  });
 }
 
 bool Recovery::can_activate(const RecoveryPlan& plan, TimePoint now) {

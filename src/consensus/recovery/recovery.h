@@ -67,6 +67,7 @@ class Recovery {
   MonitorHost& host_;
   Operation operation_;
   std::string expected_primary_;  // The probe's choice, if it had one.
+  NameList initially_reachable_nodes_;
   std::uint64_t claim_id_;
   std::uint64_t base_version_;  // The claim has the next version, and the activation the one after it.
   Phase phase_ = Phase::kClaiming;

@@ -150,14 +150,16 @@ def test_standbys_return_and_restart_without_monitors_and_etcd(cluster, load):
     cluster.pause_processes("dr2")
     cluster.wait_for_voter_removal("dr2")
     cluster.kill_processes("monitors", "etcd")
+    all_voters = f"voters={','.join(STANDBYS)} successors={','.join(STANDBYS)} "
+    old_count = cluster.read_log("main1").count(all_voters)
     cluster.resume_processes("dr2")
-    wait_for_log_line(cluster, "main1", "counting dr2", 0)
+    wait_for_log_line(cluster, "main1", all_voters, old_count)
     for name in DR_NODES:
-        old_count = cluster.read_log(name).count("no longer suspect")
-        cluster.kill_processes(name)
+        old_count = cluster.read_log(name).count("lists the token")
+        cluster.cut_power(name)
         load.wait_for_confirmations()
         cluster.start_processes(name)
-        wait_for_log_line(cluster, name, "no longer suspect", old_count)
+        wait_for_log_line(cluster, name, "lists the token", old_count)
     cluster.start_processes("monitors", "etcd")
     cluster.find_active_monitor()
     cluster.kill_processes("main1")
@@ -169,7 +171,7 @@ def test_standbys_return_and_restart_without_monitors_and_etcd(cluster, load):
 def test_old_loss_of_dr_blocks_neither_failover_nor_rule_set(cluster, load):
     old_epoch = cluster.get_status()["epoch"]
     cluster.pause_processes("dr")
-    wait_for_log_line(cluster, "main1", "freezing", 0)
+    wait_for_log_line(cluster, "main1", "issued a freeze", 0)
     load.assert_writes_blocked(1)
     cluster.kill_processes("main1")
     load.assert_readable(cluster.wait_for_new_epoch(old_epoch)["primary"])

@@ -23,17 +23,16 @@ def test_monitors_fail_over_after_an_earlier_suspension(make_cluster, clock):
     assert cluster.wait_until_writable()["primary"] != status["primary"]
 
 
-def test_suspension_cancels_the_observation_of_commits(make_cluster, clock):
+def test_rebooted_standby_is_not_promoted_after_a_suspension(make_cluster, clock):
     cluster = make_cluster("--sites", "main=1,dr=1", "--rule", "ANY 1 OF remote")
     primary = clock.restart_processes(cluster, "monitors")["primary"]
     standby = "dr1" if primary == "main1" else "main1"
-    cluster.kill_processes(standby)
-    cluster.pause_processes(primary)
+    cluster.pause_processes(primary)  # First, because its freeze would be a proof.
+    cluster.cut_power(standby)
     clock.add_offset(SUSPENSION_SECONDS)  # Both nodes could have run and committed during it.
     cluster.start_processes(standby)
 
     status = cluster.wait_for_status(
-        lambda status: status["primary"] == standby
-        or f"{standby} restarted, and this monitor" in status["reason"],
+        lambda status: status["primary"] == standby or f"{standby} rebooted" in status["reason"],
         f"the recovery waits, or {standby} is the primary")
-    assert status["primary"] != standby, "the monitors trusted an observation from before the suspension"
+    assert status["primary"] != standby, "the monitors trusted a node without its token"

@@ -13,22 +13,16 @@ namespace sitelog::consensus {
 // Spaces the repeated copies of a large record, which would queue on a slow link ahead of its next version.
 class RecordSendLimiter {
  public:
-  // The process that a message is for. A message for another process or version is never delayed.
-  struct Recipient {
-    std::uint64_t incarnation = 0;
-    std::uint64_t start_count = 0;
-    bool operator==(const Recipient&) const = default;
-  };
-
-  // Returns whether `record` may be sent to `peer` at `now`, and if so counts it as sent.
-  bool acquire_send(const std::string& peer, Recipient recipient, const ClusterRecord& record,
+  // Returns whether `record` may be sent to `peer` at `now`, and if so counts it as sent. A message for another
+  // `incarnation` of the peer, or with another version, is never delayed.
+  bool acquire_send(const std::string& peer, std::uint64_t incarnation, const ClusterRecord& record,
                     TimePoint now) {
     LastSend& last_send = last_sends_[peer];
-    if (last_send.recipient == recipient && last_send.version == record.version() &&
+    if (last_send.incarnation == incarnation && last_send.version == record.version() &&
         now < last_send.resend_time)
       return false;
     const auto step_count = static_cast<int>(record.ByteSizeLong() / kBytesPerStep);
-    last_send = {recipient, record.version(), now + std::min(step_count * kIntervalPerStep, kMaxInterval)};
+    last_send = {incarnation, record.version(), now + std::min(step_count * kIntervalPerStep, kMaxInterval)};
     return true;
   }
 
@@ -42,7 +36,7 @@ class RecordSendLimiter {
   static constexpr Duration kMaxInterval = 4s;
 
   struct LastSend {
-    Recipient recipient;
+    std::uint64_t incarnation = 0;
     std::uint64_t version = 0;
     TimePoint resend_time;
   };

@@ -34,7 +34,7 @@ Result<std::size_t> CandidateRanking::choose_primary(const std::string& requeste
     const auto index = membership_.find_index(requested_primary);
     const NodeReport* report = index ? members_.find_report(*index) : nullptr;
     if (report == nullptr) return make_error("node {} is not a reachable member", requested_primary);
-    if (report->status->has_no_store())
+    if (report->condition.has_fault(NodeFault::kNoStore))
       return make_error("the store of node {} does not open; wait until it is replaced", requested_primary);
     return *index;
   }
@@ -42,7 +42,7 @@ Result<std::size_t> CandidateRanking::choose_primary(const std::string& requeste
   Rank best_rank;
   for (std::size_t index = 0; index < membership_.size(); ++index) {
     const NodeReport* report = members_.find_report(index);
-    if (report == nullptr || report->status->has_no_store()) continue;
+    if (report == nullptr || report->condition.has_fault(NodeFault::kNoStore)) continue;
     const Rank rank = rank_candidate(index);
     if (best_index && rank <= best_rank) continue;
     best_index = index;
@@ -58,7 +58,7 @@ NodeSet CandidateRanking::get_ready_nodes(std::size_t primary_index) const {
       connections_[primary_index].connected_nodes | rule::make_node_set(primary_index);
   return connected_nodes & current_nodes_ & membership_.select_nodes([&](std::size_t index) {
     const NodeReport* report = members_.find_report(index);
-    return report != nullptr && report->status->disk_fault().empty() &&
+    return report != nullptr && !report->condition.has_fault(NodeFault::kDiskFault) &&
            !contains(connections_[index].silent_nodes, primary_index);
   });
 }
@@ -104,7 +104,7 @@ CandidateRanking::Rank CandidateRanking::rank_candidate(std::size_t index) const
   const NodeSet ready_nodes = get_ready_nodes(index);
   const config::ReplicationConfig& replication = context_.config.replication;
   const std::uint64_t replay_backlog_bytes = end_lsn_ - Lsn{status.replayed_lsn()};
-  const bool is_ready = contains(ready_nodes, index) && !is_replay_blocked(status) &&
+  const bool is_ready = contains(ready_nodes, index) && !is_replay_blocked(report.condition) &&
                         replay_backlog_bytes <= 2 * replication.max_replay_lag_bytes;
   const bool can_serve = status.is_replay_paused() || !status.is_replay_stalled();
   // A change of the configuration that needs a blocked replay is refused, instead of moving the primary.
@@ -115,14 +115,14 @@ CandidateRanking::Rank CandidateRanking::rank_candidate(std::size_t index) const
   // The pauses of a first start say nothing about a host.
   const NodeSet fast_nodes = (context_.record.epoch() == 0 ? 0 : fast_nodes_) & ready_nodes;
   const bool is_primary_process = status.incarnation() == context_.record.primary_incarnation();
-  return {.has_no_known_loss = !status.has_loss() || context_.record.epoch() == 0,
+  return {.has_no_known_loss = !report.condition.has_fault(NodeFault::kDataLoss) || context_.record.epoch() == 0,
           .has_commit_set = has_commit_set,
           .has_commit_set_with_old_primary =
               has_commit_set || (is_ready && can_commit_with_old_primary(index, ready_nodes)),
           .is_ready = is_ready,
           .needs_no_copy =
               context_.prefers_holders && can_commit(index, ready_nodes & members_.get_holders(end_lsn_)),
-          .has_intact_store = is_primary_process || !has_corrupt_store(status),
+          .has_intact_store = is_primary_process || !report.condition.has_unusable_store(),
           .has_loaded_store = is_primary_process || !status.is_store_loading(),
           .is_old_primary = membership_[index].name == context_.record.primary(),
           .has_fast_commit_set =

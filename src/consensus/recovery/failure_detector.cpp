@@ -195,7 +195,7 @@ std::optional<Operation> find_improvement(const RecoveryContext& context) {
     return restores_rule ? std::optional(operation) : std::nullopt;
   }
   // A promotion would end the operator's pause, and cannot end a stall.
-  if (is_replay_blocked(*context.peers.find_node(plan->get_primary())) &&
+  if (is_replay_blocked(NodeCondition(*context.peers.find_node(plan->get_primary()))) &&
       ((is_hidden_and_intact && !is_frozen) || is_awaiting_only_replay(probe_context)))
     return std::nullopt;
   operation.set_replaced_primary(primary);
@@ -217,7 +217,7 @@ std::optional<Operation> find_intact_replacement(const RecoveryContext& context,
   if (!plan) return std::nullopt;
   const rule::NodeSet intact_nodes = plan->membership.select_nodes([&](std::size_t index) {
     return rule::contains(plan->ready_nodes, index) &&
-           !has_corrupt_store(*context.peers.find_node(plan->membership[index].name));
+           !NodeCondition(*context.peers.find_node(plan->membership[index].name)).has_unusable_store();
   });
   Operation switchover = operation;
   switchover.set_primary(plan->get_primary());
@@ -235,7 +235,7 @@ void FailureDetector::update_timers(const RecoveryContext& context) {
   if (record.fence_epoch() != timers_.fence_epoch) timers_ = {.fence_epoch = record.fence_epoch()};
   timers_.claim.update(record.fence_epoch() > record.epoch(), now);
   const NodeStatus* primary_status = context.find_last_primary_status();
-  timers_.corruption.update(primary_status != nullptr && has_corrupt_store(*primary_status), now);
+  timers_.corruption.update(primary_status != nullptr && NodeCondition(*primary_status).has_unusable_store(), now);
   if (is_committing(context)) {
     timers_.unwritable_time.reset();
   } else if (!timers_.unwritable_time) {

@@ -33,7 +33,7 @@ NodeSet LogCopies::find_future_holders(NodeSet fetching_nodes) const {
     const NodeSet receivers = membership_.select_nodes([&](std::size_t receiver_index) {
       const NodeReport* report = members_.find_report(receiver_index);
       return contains(fetching_nodes & ~holders, receiver_index) && report != nullptr &&
-             report->status->disk_fault().empty() &&
+             !report->condition.has_fault(NodeFault::kDiskFault) &&
              contains_name(report->status->connected_peers(), sources[index]);
     });
     sources.MergeFrom(membership_.get_names(receivers));
@@ -117,7 +117,7 @@ Result<> LogCopies::check_leaving_holders(std::size_t primary_index) const {
 
 NodeSet LogCopies::find_corrupt_nodes() const {
   return members_.select_reporters(
-      [](const NodeReport& report) { return has_corrupt_store(*report.status); });
+      [](const NodeReport& report) { return report.condition.has_unusable_store(); });
 }
 
 NodeSet LogCopies::find_damaged_nodes() const {

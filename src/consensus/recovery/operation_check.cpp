@@ -62,7 +62,7 @@ rule::NodeSet find_ready_nodes(const RecoveryContext& context, const RecoveryPla
     const NodeStatus* status = context.find_registered_node(name);
     if (status == nullptr || has_long_fetch(context, name, *status)) return false;
     return rule::contains(plan.ready_nodes, index) ||
-           (context.is_writable() && status->disk_fault().empty() &&
+           (context.is_writable() && !NodeCondition(*status).has_fault(NodeFault::kDiskFault) &&
             (index == plan.primary_index || contains_name(peers, name)) &&
             (name == context.record.primary() || is_healthy_voter(context, name)));
   });
@@ -102,17 +102,19 @@ std::uint64_t get_max_replay_backlog(const RecoveryContext& context, const std::
 Result<> check_target(const RecoveryContext& context, const std::string& name) {
   const NodeStatus* status = context.find_registered_node(name);
   if (status == nullptr) return {};  // The plan names the problem.
-  if (status->has_loss() && context.record.epoch() != 0)
-    return make_error("node {} is suspect until it has caught up: {}", name, status->loss().detail());
-  if (const std::string& corruption = status->log_health().store_corruption(); !corruption.empty())
-    return make_error("the store of node {} is corrupt; wait until it is rebuilt: {}", name, corruption);
+  const NodeCondition condition(*status);
+  if (condition.has_fault(NodeFault::kDataLoss) && context.record.epoch() != 0)
+    return make_error("node {} is suspect until it has caught up: {}", name, condition.get_detail(NodeFault::kDataLoss));
+  if (condition.has_fault(NodeFault::kCorruptStore)) {
+    return make_error("the store of node {} is corrupt; wait until it is rebuilt: {}", name, condition.get_detail(NodeFault::kCorruptStore));
+  }
   if (status->is_replay_paused())
     return make_error("the replay of node {0} is paused; run `sitelog replay resume --node {0}`", name);
   const std::uint64_t backlog_bytes =
       find_backlog(context, name, Lsn{status->replayed_lsn()}, &AckedLog::replayed_lsn);
   const bool is_lagging = backlog_bytes > get_max_replay_backlog(context, name) &&
                           !context.is_within_lag_limit(name, Lsn{status->replayed_lsn()});
-  if (status->is_replay_stalled() || is_lagging || has_long_fetch(context, name, *status)) {
+  if (condition.has_fault(NodeFault::kBlockedReplay) || is_lagging || has_long_fetch(context, name, *status)) {
     return make_error("node {} has {} bytes of log left to replay; wait until it has caught up", name,
                       backlog_bytes);
   }

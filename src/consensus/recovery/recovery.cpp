@@ -310,7 +310,7 @@ bool Recovery::is_awaiting_reports(const RecoveryContext& context, const Recover
         contains_name(initially_reachable_nodes_, member.name()) && !context.peers.is_refusing(member.name());
     const NodeStatus* status = may_be_saving ? context.peers.find_last_status(member.name())
                                              : context.peers.find_node(member.name());
-    return status != nullptr && status->disk_fault().empty() && status->site_conflict().empty() &&
+    return status != nullptr && NodeCondition(*status).find_fault({NodeFault::kDiskFault, NodeFault::kSiteConflict}) == nullptr &&
            !reports.contains(member.name()) &&
            !(plan.can_meet_rule && member.name() == operation_.replaced_primary());
   });

@@ -21,7 +21,7 @@ NodeReport make_report(const NodeStatus& status, const Source& source) {
            .max_end_lsn = Lsn{std::max(source.verified_lsn(), source.max_end_lsn())},
            .is_attested = source.is_attested(),
            .can_be_attested = !status.is_unnamed()},
-          &status};
+          &status, NodeCondition(status)};
 }
 
 }  // namespace
@@ -132,12 +132,8 @@ Lsn find_longest_log(const NodeReports& reports) {
   return longest_lsn;
 }
 
-bool is_replay_blocked(const NodeStatus& status) {
-  return status.is_replay_paused() || status.is_replay_stalled() || status.has_no_store();
-}
-
-bool has_corrupt_store(const NodeStatus& status) {
-  return status.has_no_store() || !status.log_health().store_corruption().empty();
+bool is_replay_blocked(const NodeCondition& condition) {
+  return condition.find_fault({NodeFault::kBlockedReplay, NodeFault::kNoStore}) != nullptr;
 }
 
 NodeSet find_silent_nodes(const Membership& membership, const NodeStatus& status, Duration timeout) {
@@ -156,14 +152,14 @@ NodeSet find_connected_nodes(const Membership& membership, const NodeStatus& sta
 bool can_acknowledge(const rule::Rule& rule, std::size_t primary_index, NodeSet standbys,
                      const NodeReports& reports) {
   if (std::ranges::none_of(reports,
-                           [](const auto& entry) { return is_replay_blocked(*entry.second.status); }))
+                           [](const auto& entry) { return is_replay_blocked(entry.second.condition); }))
     return rule.is_satisfied(primary_index, standbys);
   std::vector<AckDelays> delays;
   for (const rule::Member& member : rule.get_members()) {
     const auto report = reports.find(member.name);
     delays.emplace_back(kZeroAckDelays)
         .apply_faults(/*has_disk_fault=*/false,
-                      report != reports.end() && is_replay_blocked(*report->second.status));
+                      report != reports.end() && is_replay_blocked(report->second.condition));
   }
   return AckForecast(rule, primary_index, std::move(delays)).can_commit(standbys);
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "consensus/member_state.h"
 #include "consensus/messages.pb.h"
 #include "consensus/quorum/recovery_quorum.h"
 #include "consensus/quorum/view_quorum.h"
@@ -43,9 +44,10 @@ struct RecoveryContext {
   bool has_node_failed(const std::string& name) const;
 };
 
-// Only the base class is evidence. `status` serves to choose among the safe plans.
+// Only the base class is evidence. The rest serves to choose among the safe plans.
 struct NodeReport : QuorumReport {
   const NodeStatus* status = nullptr;
+  NodeCondition condition;
 };
 using NodeReports = std::map<std::string, NodeReport>;
 
@@ -68,8 +70,7 @@ QuorumInput make_quorum_input(const RecoveryContext& context, const NodeReports&
 ViewQuorum make_newest_view_quorum(const RecoveryContext& context);
 
 Lsn find_longest_log(const NodeReports& reports);
-bool is_replay_blocked(const NodeStatus& status);
-bool has_corrupt_store(const NodeStatus& status);
+bool is_replay_blocked(const NodeCondition& condition);
 // Returns the members that the node of `status` has not heard within `timeout`.
 rule::NodeSet find_silent_nodes(const Membership& membership, const NodeStatus& status, Duration timeout);
 // Returns the members that the node of `status` is connected to, and has heard within `timeout`.

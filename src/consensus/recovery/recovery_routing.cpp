@@ -17,7 +17,7 @@ replication::ProgressSnapshot make_snapshot(const RecoveryContext& context, cons
               .end_lsn = report.verified_lsn,
               .reachable_nodes = context.membership.find_nodes(status.connected_peers()),
               .is_disk_stalled = status.is_disk_stalled(),
-              .has_disk_fault = !status.disk_fault().empty()};
+              .has_disk_fault = report.condition.has_fault(NodeFault::kDiskFault)};
     if (status.catch_up().is_rebuilding()) member.checkpoint_bytes = status.catch_up().remaining_bytes();
     if (report.verified_lsn >= plan.end_lsn) {
       snapshot.holders |= rule::make_node_set(index);

@@ -13,8 +13,8 @@ namespace sitelog::consensus {
 // Spaces the repeated copies of a large record, which would queue on a slow link ahead of its next version.
 class RecordSendLimiter {
  public:
-  // Returns whether `record` may be sent to `peer` at `now`, and if so counts it as sent. A message for another
-  // `incarnation` of the peer, or with another version, is never delayed.
+  // Returns whether `record` may be sent to `peer` at `now`, and if so counts it as sent. A message for
+  // another `incarnation` of the peer, or with another version, is never delayed.
   bool acquire_send(const std::string& peer, std::uint64_t incarnation, const ClusterRecord& record,
                     TimePoint now) {
     LastSend& last_send = last_sends_[peer];

@@ -115,23 +115,24 @@ CandidateRanking::Rank CandidateRanking::rank_candidate(std::size_t index) const
   // The pauses of a first start say nothing about a host.
   const NodeSet fast_nodes = (context_.record.epoch() == 0 ? 0 : fast_nodes_) & ready_nodes;
   const bool is_primary_process = status.incarnation() == context_.record.primary_incarnation();
-  return {.has_no_known_loss = !report.condition.has_fault(NodeFault::kDataLoss) || context_.record.epoch() == 0,
-          .has_commit_set = has_commit_set,
-          .has_commit_set_with_old_primary =
-              has_commit_set || (is_ready && can_commit_with_old_primary(index, ready_nodes)),
-          .is_ready = is_ready,
-          .needs_no_copy =
-              context_.prefers_holders && can_commit(index, ready_nodes & members_.get_holders(end_lsn_)),
-          .has_intact_store = is_primary_process || !report.condition.has_unusable_store(),
-          .has_loaded_store = is_primary_process || !status.is_store_loading(),
-          .is_old_primary = membership_[index].name == context_.record.primary(),
-          .has_fast_commit_set =
-              contains(fast_nodes, index) && membership_.get_rule().is_satisfied(index, fast_nodes),
-          .is_in_preferred_site = membership_[index].site == membership_.get_configuration().preferred_site(),
-          .is_fast = contains(fast_nodes, index),
-          .has_short_replay = replay_backlog_bytes <= replication.window_bytes,
-          .priority = membership_.get_member(index).priority(),
-          .verified_lsn = report.verified_lsn};
+  return {
+      .has_no_known_loss = !report.condition.has_fault(NodeFault::kDataLoss) || context_.record.epoch() == 0,
+      .has_commit_set = has_commit_set,
+      .has_commit_set_with_old_primary =
+          has_commit_set || (is_ready && can_commit_with_old_primary(index, ready_nodes)),
+      .is_ready = is_ready,
+      .needs_no_copy =
+          context_.prefers_holders && can_commit(index, ready_nodes & members_.get_holders(end_lsn_)),
+      .has_intact_store = is_primary_process || !report.condition.has_unusable_store(),
+      .has_loaded_store = is_primary_process || !status.is_store_loading(),
+      .is_old_primary = membership_[index].name == context_.record.primary(),
+      .has_fast_commit_set =
+          contains(fast_nodes, index) && membership_.get_rule().is_satisfied(index, fast_nodes),
+      .is_in_preferred_site = membership_[index].site == membership_.get_configuration().preferred_site(),
+      .is_fast = contains(fast_nodes, index),
+      .has_short_replay = replay_backlog_bytes <= replication.window_bytes,
+      .priority = membership_.get_member(index).priority(),
+      .verified_lsn = report.verified_lsn};
 }
 
 }  // namespace sitelog::consensus

@@ -210,7 +210,7 @@ std::optional<Operation> find_intact_replacement(const RecoveryContext& context,
   operation.set_trigger(RECOVERY_TRIGGER_CORRUPT_STORE);
   const auto& history = context.record.history();
   const bool is_retry = !history.empty() && history.rbegin()->trigger() == operation.trigger() &&
- history.rbegin()->replaced_primary() == primary;
+                        history.rbegin()->replaced_primary() == primary;
   if (corruption_duration < (is_retry ? kCorruptPrimaryBackoff : kCorruptPrimaryDelay)) return std::nullopt;
   operation.set_replaced_primary(primary);
   const auto plan = probe_recovery(context, operation);
@@ -235,7 +235,8 @@ void FailureDetector::update_timers(const RecoveryContext& context) {
   if (record.fence_epoch() != timers_.fence_epoch) timers_ = {.fence_epoch = record.fence_epoch()};
   timers_.claim.update(record.fence_epoch() > record.epoch(), now);
   const NodeStatus* primary_status = context.find_last_primary_status();
-  timers_.corruption.update(primary_status != nullptr && NodeCondition(*primary_status).has_unusable_store(), now);
+  timers_.corruption.update(primary_status != nullptr && NodeCondition(*primary_status).has_unusable_store(),
+                            now);
   if (is_committing(context)) {
     timers_.unwritable_time.reset();
   } else if (!timers_.unwritable_time) {

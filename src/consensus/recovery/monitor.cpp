@@ -195,8 +195,7 @@ void Monitor::send_record(const std::string& name) {
                                       !etcd_.needs_read() && etcd_.get_membership().find_index(name);
   if (!needs_record) return;
   // Copies of a large record would queue on a slow link ahead of its next version.
-  if (!record_limiter_.acquire_send(name, status->incarnation(), record,
-                                    peers_.get_time()) &&
+  if (!record_limiter_.acquire_send(name, status->incarnation(), record, peers_.get_time()) &&
       !is_mutated("repeat_large_record"))
     return;
   PeerMessage message;

@@ -104,9 +104,11 @@ Result<> check_target(const RecoveryContext& context, const std::string& name) {
   if (status == nullptr) return {};  // The plan names the problem.
   const NodeCondition condition(*status);
   if (condition.has_fault(NodeFault::kDataLoss) && context.record.epoch() != 0)
-    return make_error("node {} is suspect until it has caught up: {}", name, condition.get_detail(NodeFault::kDataLoss));
+    return make_error("node {} is suspect until it has caught up: {}", name,
+                      condition.get_detail(NodeFault::kDataLoss));
   if (condition.has_fault(NodeFault::kCorruptStore)) {
-    return make_error("the store of node {} is corrupt; wait until it is rebuilt: {}", name, condition.get_detail(NodeFault::kCorruptStore));
+    return make_error("the store of node {} is corrupt; wait until it is rebuilt: {}", name,
+                      condition.get_detail(NodeFault::kCorruptStore));
   }
   if (status->is_replay_paused())
     return make_error("the replay of node {0} is paused; run `sitelog replay resume --node {0}`", name);
@@ -114,7 +116,8 @@ Result<> check_target(const RecoveryContext& context, const std::string& name) {
       find_backlog(context, name, Lsn{status->replayed_lsn()}, &AckedLog::replayed_lsn);
   const bool is_lagging = backlog_bytes > get_max_replay_backlog(context, name) &&
                           !context.is_within_lag_limit(name, Lsn{status->replayed_lsn()});
-  if (condition.has_fault(NodeFault::kBlockedReplay) || is_lagging || has_long_fetch(context, name, *status)) {
+  if (condition.has_fault(NodeFault::kBlockedReplay) || is_lagging ||
+      has_long_fetch(context, name, *status)) {
     return make_error("node {} has {} bytes of log left to replay; wait until it has caught up", name,
                       backlog_bytes);
   }

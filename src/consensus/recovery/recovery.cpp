@@ -295,13 +295,13 @@ bool Recovery::is_awaiting_reports(const RecoveryContext& context, const Recover
   // Slow reports arrive one by one, and the other statuses show a reporter as silent until it is heard again.
   if (keeps_replaced_primary && !plan_timer_.has_held_for(kStateSaveTimeout) &&
       context.peers.get_time() - progress_time_ < context.peers.get_reachability_timeout() / 2 &&
- !is_mutated("activate_after_last_report"))
+      !is_mutated("activate_after_last_report"))
     return true;
   if (plan_timer_.has_held_for(get_report_timeout(plan))) return false;
   // A disk can have become slow since its last flush, so a repeated attempt does not trust that time.
   const auto& history = context.record.history();
   const bool is_repeated = !history.empty() && history.rbegin()->replaced_primary() == plan.get_primary() &&
- !is_mutated("trust_old_flush_time");
+                           !is_mutated("trust_old_flush_time");
   return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
     // The save of the fence can take longer than the reachability timeout.
     const bool may_be_saving =
@@ -310,7 +310,8 @@ bool Recovery::is_awaiting_reports(const RecoveryContext& context, const Recover
         contains_name(initially_reachable_nodes_, member.name()) && !context.peers.is_refusing(member.name());
     const NodeStatus* status = may_be_saving ? context.peers.find_last_status(member.name())
                                              : context.peers.find_node(member.name());
-    return status != nullptr && NodeCondition(*status).find_fault({NodeFault::kDiskFault, NodeFault::kSiteConflict}) == nullptr &&
+    return status != nullptr &&
+           NodeCondition(*status).find_fault({NodeFault::kDiskFault, NodeFault::kSiteConflict}) == nullptr &&
            !reports.contains(member.name()) &&
            !(plan.can_meet_rule && member.name() == operation_.replaced_primary());
   });

@@ -21,7 +21,8 @@ NodeReport make_report(const NodeStatus& status, const Source& source) {
            .max_end_lsn = Lsn{std::max(source.verified_lsn(), source.max_end_lsn())},
            .is_attested = source.is_attested(),
            .can_be_attested = !status.is_unnamed()},
-          &status, NodeCondition(status)};
+          &status,
+          NodeCondition(status)};
 }
 
 }  // namespace

@@ -178,6 +178,7 @@ bool is_primary_best_candidate(const RecoveryContext& context) {
 // A live primary that cannot commit is replaced only if writes would resume. If this monitor does not reach
 // it, its freeze or its refusal of writes, as the standbys report them, shows that it cannot commit.
 std::optional<Operation> find_improvement(const RecoveryContext& context) {
+  if (context.record.epoch() == 0) return std::nullopt;
   const std::string& primary = context.record.primary();
   const bool is_hidden = context.peers.find_node(primary) == nullptr;
   const WriteRefusal* refusal = is_hidden ? find_relayed_refusal(context) : nullptr;

@@ -19,7 +19,7 @@ class LiveStreamTest : public EngineFixture {
     double copy_count = 0;  // That the primary sent.
   };
 
-  void start_cluster(const std::vector<std::size_t>& site_sizes = {4, 2}) {
+  void start_cluster(const std::vector<std::size_t>& site_sizes = {4, 2}, bool is_local_site_needed = false) {
     create_nodes(site_sizes);
     rule_ = get_or_throw(rule::Rule::parse(config::kDefaultRule, members_));
     for (Node& node : nodes_) node.engine.join_epoch(kEpoch, members_, node.index);
@@ -27,6 +27,9 @@ class LiveStreamTest : public EngineFixture {
     standbys_.emplace(config_, members_, 0, 0, Lsn{}, get_now());
     stream_.emplace(nodes_[0].engine, *rule_, 0, *standbys_, Position{kEpoch},
                     config_.replication.window_bytes, [](std::size_t) { return Duration{}; });
+    stream_->set_local_site_needed(is_local_site_needed);
+    if (is_local_site_needed)
+      rule_ = get_or_throw(rule::Rule::parse("ANY 2 OF local AND ANY 1 OF remote", members_));
     for (std::size_t index = 1; index < nodes_.size(); ++index) {
       receivers_
           .emplace_back(nodes_[index].engine, make_log_object(kEpoch), 0, [this, index] { send_ack(index); })
@@ -122,6 +125,27 @@ TEST_F(LiveStreamTest, UnlimitedNetworkUsesThreeCopiesAndOneFlow) {
   EXPECT_EQ(count_bytes([](const Flow& flow) { return flow.index != 0; }), 0);
   expect_current_standbys();
 }
+
+TEST_F(LiveStreamTest, LocalSiteThatEveryCommitSetNeedsGetsTwoCopies) {
+  start_cluster({4, 2}, /*is_local_site_needed=*/true);
+  const Outcome outcome = measure_load(500ms);
+  EXPECT_LT(outcome.p99_ms, 4.5);
+  EXPECT_NEAR(outcome.copy_count, 4, 0.02);
+}
+
+// The parameter is the standby that stalls. One local standby forwards to another, and commits need one of
+// them.
+class StalledStandbyTest : public LiveStreamTest, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(StalledStandbyTest, DelaysCommitsThatNeedTwoLocalStandbysOnceAndBriefly) {
+  start_cluster({4, 2}, /*is_local_site_needed=*/true);
+  measure_load(500ms);
+  nodes_[GetParam()].resume_time = get_now() + 1s;
+  EXPECT_LT(measure_load(100ms).max_gap_ms, 20);
+  EXPECT_LT(measure_load(2s).max_gap_ms, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Standbys, StalledStandbyTest, testing::Range<std::size_t>(1, 6));
 
 // The second pause begins before any sample is on time again, and is longer.
 TEST_F(LiveStreamTest, ConsecutivePausesOfAStandbyAreNoQueue) {

@@ -18,6 +18,8 @@ class CatchUpFreezeTest : public StandardClusterTest {
   void run_slow_catch_up() {
     run_for(3s);
     ASSERT_LT(get_node("dr1").get_storage().get_end_lsn(), get_node("main2").get_storage().get_commit_lsn());
+    for (const consensus::ViewNode& node : get_record().view().nodes())
+      EXPECT_FALSE(node.is_voter() && node.name().starts_with("dr")) << node.name();
   }
 
   void expect_failover() {
@@ -32,6 +34,7 @@ class CatchUpFreezeTest : public StandardClusterTest {
   test_support::BandwidthModel::Handle bottleneck_;
 };
 
+// Catches: unfreeze_for_empty_standby
 TEST_P(CatchUpFreezeTest, EmptyNodeDoesNotEndTheFreeze) {
   kill_processes("dr2");
   run_for(2s);

@@ -36,7 +36,9 @@ TEST_P(LongRouteTest, StandbysWithinTheLagLimitStayVoters) {
   }
   EXPECT_GT(world.statistics.answer_count, 100);
   EXPECT_EQ(world.statistics.voter_change_count, 0);
-  EXPECT_EQ(world.log_oracle.get_record().voters_size(), world.scenario.initial_member_count - 1);
+  EXPECT_EQ(
+      std::ranges::count_if(world.log_oracle.get_record().view().nodes(), &consensus::ViewNode::is_voter),
+      world.scenario.initial_member_count - 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LongRouteTest, testing::Range<std::uint64_t>(0, kSeedCount));

@@ -1,4 +1,4 @@
-// The primary's voters, freezes and admissions follow the nodes that a recovery can use. Each test checks
+// The primary's views follow the nodes that a recovery can use. Each test checks
 // progress while its fault lasts.
 #include "node/storage/state_file.h"
 #include "simulator/standard_cluster.h"
@@ -14,7 +14,9 @@ const std::vector<std::string> kRemoteNodes{"dr1", "dr2"};
 class VoterViewTest : public StandardClusterTest {
  protected:
   bool is_voter(const std::string& name) const {
-    return consensus::contains_name(get_record().voters(), name);
+    return std::ranges::any_of(get_record().view().nodes(), [&](const consensus::ViewNode& node) {
+      return node.name() == name && node.is_voter();
+    });
   }
   consensus::NodeStatus get_status(const std::string& name) {
     return get_node(name).get_replica().make_status();
@@ -57,8 +59,7 @@ TEST_P(VoterViewTest, HungRemoteDisksDoNotBlockAFailover) {
   start_cluster();
   for (const std::string& name : kRemoteNodes) get_node(name).add_flush_stall(1);
   run_for(4s);
-  // A save would block the core thread, and the node could no longer report its fault.
-  EXPECT_EQ(get_status("dr1").amendment().sequence(), 0);
+  EXPECT_FALSE(is_voter("dr1") || is_voter("dr2"));
   ASSERT_TRUE(wait_for_failover()) << get_view("monitor3").reason();
   for (const std::string& name : kRemoteNodes) get_node(name).add_flush_stall(-1);
   EXPECT_TRUE(wait_for_confirmation(5s));
@@ -100,7 +101,6 @@ TEST_P(VoterViewTest, StandbysBelowMinFreeBytesAcceptNoLogUntilSpaceReturns) {
   const Lsn end_lsn = get_end_lsn("dr1");
   EXPECT_FALSE(wait_for_confirmation(4s));
   EXPECT_EQ(get_end_lsn("dr1"), end_lsn);
-  kill_processes("monitors");
   get_node("dr1").add_low_space(-1);
   EXPECT_TRUE(wait_for_confirmation(2s));
 }
@@ -126,7 +126,7 @@ TEST_P(VoterViewTest, RebuildPausesBelowMinFreeBytes) {
   EXPECT_GT(world_.statistics.rebuild_count, 0);
 }
 
-TEST_P(VoterViewTest, StandbyThatReturnsDuringAFreezeBecomesAWitness) {
+TEST_P(VoterViewTest, StandbyThatReturnsDuringAFreezeCanBePromoted) {
   start_cluster();
   kill_and_wait("main4");
   kill_and_wait("dr");
@@ -136,14 +136,14 @@ TEST_P(VoterViewTest, StandbyThatReturnsDuringAFreezeBecomesAWitness) {
   EXPECT_THAT(get_record().primary(), AnyOf("main3", "main4"));
 }
 
-TEST_P(VoterViewTest, WitnessesThatFailedEarlierDoNotBlockAFailover) {
+TEST_P(VoterViewTest, StandbysThatFailDuringAFreezeDoNotBlockAFailover) {
   start_cluster();
   for (const char* target : {"dr", "main2", "main3"}) kill_and_wait(target);
   ASSERT_TRUE(wait_for_failover()) << get_view("monitor3").reason();
   EXPECT_EQ(get_record().primary(), "main4");
 }
 
-TEST_P(VoterViewTest, FailedWitnessStillCountsIfItReturnsAfterThePrimaryFails) {
+TEST_P(VoterViewTest, StandbyThatFailedDuringAFreezeCountsIfItReturnsAfterThePrimaryFails) {
   start_cluster();
   for (const char* target : {"dr", "main2"}) kill_and_wait(target);
   for (const char* name : {"main1", "main3"}) kill_processes(name);
@@ -151,64 +151,63 @@ TEST_P(VoterViewTest, FailedWitnessStillCountsIfItReturnsAfterThePrimaryFails) {
   EXPECT_TRUE(wait_for_new_epoch(5s)) << get_view("monitor3").reason();
 }
 
-TEST_P(VoterViewTest, CrashDuringAChangeOfWitnessesDoesNotBlockAFailover) {
+TEST_P(VoterViewTest, CrashBetweenTwoFreezesDoesNotBlockAFailover) {
   start_cluster();
   kill_and_wait("main4");
   kill_and_wait("dr");
   for (const char* name : {"main2", "main4"})
     world_.network.set_extra_delay(get_node("main1"), get_node(name), 200ms);
-  const std::uint64_t sequence = get_status("main3").amendment().sequence();
+  const std::uint64_t sequence = get_status("main3").view().sequence();
   start_processes("main4");
-  ASSERT_TRUE(wait_until(10s, [&] { return get_status("main3").amendment().sequence() > sequence; }));
+  ASSERT_TRUE(wait_until(10s, [&] { return get_status("main3").view().sequence() > sequence; }));
   add_cut("main1", "all");
   EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor3").reason();
 }
 
-TEST_P(VoterViewTest, ReplacedFreezeHoldsUntilItsOwnWitnessesStoreItsEnd) {
+TEST_P(VoterViewTest, FreezeHoldsUntilEtcdHasALaterView) {
   start_cluster();
   add_cut("dr", "all");
   run_for(3s);
-  // main2 and main3 keep the first freeze, while main4 becomes the only witness of a second one.
-  for (const char* name : {"main2", "main3"}) add_cut("main1", name);
-  run_for(2s);
   kill_processes("monitors");
-  add_cut("main1", "dr", -1);
+  add_cut("dr", "all", -1);
   EXPECT_FALSE(wait_for_confirmation(4s));
-  add_cut("main1", "main2", -1);
-  EXPECT_TRUE(wait_for_confirmation(2s));
+  EXPECT_TRUE(get_status("main1").primary().is_awaiting_etcd());
+  start_processes("monitors");
+  EXPECT_TRUE(wait_for_confirmation(8s));
+  EXPECT_EQ(get_record().epoch(), 1);
 }
 
-TEST_P(VoterViewTest, FormerWitnessesThatReceiveHeartbeatsKeepTheirFreeze) {
+TEST_P(VoterViewTest, StandbysThatOnlyReceiveHeartbeatsCanBePromotedDuringAFreeze) {
   start_cluster();
   kill_and_wait("dr");
   for (const char* name : {"main3", "main4"}) add_one_way_cut(name, "main1");
   run_for(4s);
-  ASSERT_THAT(get_status("main3").amendment().freezes().rbegin()->witnesses(), testing::ElementsAre("main2"));
+  ASSERT_FALSE(is_voter("main3") || is_voter("main4"));
   kill_processes("main2");
   ASSERT_TRUE(wait_for_failover()) << get_view("monitor3").reason();
   EXPECT_THAT(get_record().primary(), AnyOf("main3", "main4"));
 }
 
-TEST_P(VoterViewTest, FreezeWithFewerWitnessesEndsWhenTheOthersReturn) {
+TEST_P(VoterViewTest, SuccessiveFreezesEndWhenTheRemoteSiteReturns) {
   start_cluster();
   pause_processes("dr");
   run_for(4s);
   for (const int increment : {1, -1, 1, -1}) {
     for (const char* name : {"main3", "main4"}) add_one_way_cut(name, "main1", increment);
     run_for(4s);
-    EXPECT_EQ(get_status("main2").amendment().freezes_size(), increment == 1 ? 2 : 1);
+    EXPECT_EQ(is_voter("main3"), increment == -1);
+    EXPECT_EQ(get_status("main1").primary().open_views_size(), 1);
   }
-  for (const char* target : {"monitors", "main2"}) kill_and_wait(target);
+  kill_and_wait("main2");
   resume_processes("dr");
   EXPECT_TRUE(wait_for_confirmation(2s));
 }
 
-TEST_P(VoterViewTest, ReportsOfDifferentFreezesAreNoQuorum) {
+TEST_P(VoterViewTest, FreezeIsNoQuorumForANodeThatLacksItsCommitLsn) {
   start_cluster();
-  for (const char* target : {"main4", "dr", "main2"}) kill_and_wait(target);
-  start_and_wait("main4");
-  for (const char* name : {"main1", "main3"}) kill_processes(name);
-  start_processes("main2");
+  for (const char* target : {"main4", "dr"}) kill_and_wait(target);
+  kill_processes("main");
+  start_processes("main4");
   EXPECT_FALSE(wait_for_new_epoch(8s));
   start_processes("main3");
   EXPECT_TRUE(wait_for_new_epoch(5s));
@@ -224,16 +223,14 @@ TEST_P(VoterViewTest, WritesResumeWithoutMonitorsAfterTheOnlyReachableStandbyFai
   EXPECT_TRUE(wait_for_confirmation(2s));
 }
 
-TEST_P(VoterViewTest, FreezeEndsWithoutMonitorsAfterItsFirstWitnessFails) {
+TEST_P(VoterViewTest, FreezeEndsAfterItsOnlyVoterFails) {
   start_cluster();
   for (const char* target : {"main3", "main4", "dr"}) pause_processes(target);
   run_for(4s);
-  kill_processes("monitors");
-  for (const char* name : {"main3", "main4"}) resume_processes(name);
-  run_for(4s);
   kill_and_wait("main2");
-  resume_processes("dr");
+  for (const char* target : {"main3", "main4", "dr"}) resume_processes(target);
   EXPECT_TRUE(wait_for_confirmation(2s));
+  EXPECT_EQ(get_record().epoch(), 1);
 }
 
 TEST_P(VoterViewTest, StandbyThatMissedAnEpochReturnsWithoutMonitors) {
@@ -274,24 +271,27 @@ TEST_P(VoterViewTest, StandbyWithADiskOfAnEarlierEpochIsNoEvidence) {
   get_node("dr2").replace_disk(std::move(old_disk));
   get_node("dr2").add_low_space(1);  // It cannot catch up.
   start_and_wait("dr2");
-  ASSERT_TRUE(get_status("dr2").is_registered());
+  ASSERT_EQ(get_status("dr2").epoch(), get_record().epoch());
   kill_processes("main");
   start_processes("monitor3");
   EXPECT_FALSE(wait_for_new_epoch(8s));
-  EXPECT_TRUE(get_status("dr2").is_suspect_in_epoch());
+  EXPECT_TRUE(get_status("dr2").has_loss());
   EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("dr2"));
 }
 
-TEST_P(VoterViewTest, StandbyFromAnotherClaimOfTheSameEpochIsNotAdmitted) {
+TEST_P(VoterViewTest, StandbyFromAnotherClaimOfTheSameEpochDoesNotCount) {
   start_cluster();
   for (const char* target : {"monitors", "dr2"}) kill_processes(target);
   env::FileSystem& file_system = get_node("dr2").get_disk().file_system;
   const std::filesystem::path& directory = world_.scenario.storage.directory;
   consensus::DurableState state = get_or_throw(node::read_state_file(file_system, directory)).value();
   state.mutable_record()->set_claim_id(state.record().claim_id() + 1);
+  state.mutable_record()->mutable_history()->rbegin()->set_claim_id(state.record().claim_id());
   get_or_throw(node::write_state_file(file_system, directory, state));
   start_and_wait("dr2");
   EXPECT_FALSE(get_status("dr2").is_registered());
+  kill_and_wait("dr1");
+  EXPECT_FALSE(wait_for_confirmation(2s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, VoterViewTest, testing::Range<std::uint64_t>(0, 4));

@@ -202,6 +202,7 @@ void Primary::update_write_refusal(const Conditions& conditions, TimePoint now) 
   const bool is_blocked = !views_.has_commit_sets(ready_nodes);
   view_blockage_timer_.update(is_blocked, now);
   has_disk_fault_ = !conditions.disk_fault.empty();
+  has_active_monitor_ = conditions.has_active_monitor;
   const bool can_etcd_unblock =
       is_blocked && get_rule().is_satisfied(index_, ready_nodes & (voters | view_policy_.get_joinable()));
 
@@ -261,6 +262,11 @@ std::string Primary::describe_unusable_standby(std::size_t index, const AckForec
   const std::string& name = membership_[index].name;
   if (rule::contains(unjoined_nodes_, index))
     return fmt::format("{} is connected but has not joined epoch {}", name, epoch_);
+  // An empty node rejects every handshake until a monitor has given it a record, so it looks like a
+  // partition.
+  if (!has_active_monitor_ && !standbys_[index].is_refusing &&
+      !rule::contains(standbys_.get_reachable(), index))
+    return name + " is silent, or is empty and needs an active monitor";
   const replication::Route& route = routing_.get_route(index);
   if (rule::contains(routing_.get_progressing(), index)) {
     if (route.is_deferred)

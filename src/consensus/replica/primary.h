@@ -133,6 +133,7 @@ class Primary {
   std::string write_refusal_;
   ConditionTimer write_refusal_timer_;
   bool has_disk_fault_ = false;
+  bool has_active_monitor_ = false;
   bool is_awaiting_catch_up_ = false;
   bool is_awaiting_etcd_ = false;
   bool are_writes_blocked_ = false;

@@ -1,12 +1,13 @@
-// Standbys need longer than the reachability timeout to save an amendment, and send nothing meanwhile.
+// Standbys need longer than the reachability timeout to save a view, and must not look silent meanwhile.
+#include "consensus/quorum/view_quorum.h"
 #include "simulator/standard_cluster.h"
 
 namespace sitelog::simulator {
 namespace {
 
-class SlowAmendmentSaveTest : public StandardClusterTest {
+class SlowViewSaveTest : public StandardClusterTest {
  protected:
-  SlowAmendmentSaveTest() { world_.scenario.mean_request_interval = 50ms; }
+  SlowViewSaveTest() { world_.scenario.mean_request_interval = 50ms; }
 
   void SetUp() override { start_cluster(); }
 
@@ -14,10 +15,11 @@ class SlowAmendmentSaveTest : public StandardClusterTest {
     for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay(delay);
   }
 
-  const consensus::Amendment& get_saved_amendment() {
-    return get_node("main4").get_replica().get_local_state().get_amendment();
+  bool is_frozen() const {
+    const auto membership = consensus::Membership::load(get_record());
+    return get_or_throw(consensus::ViewQuorum::parse(membership.get_quorum_rules(), get_record().view()))
+        .is_freeze();
   }
-  bool is_frozen() { return !get_saved_amendment().freezes().empty(); }
 
   // Returns once the freeze that the pause causes has ended.
   void pause_remote_site() {
@@ -30,74 +32,75 @@ class SlowAmendmentSaveTest : public StandardClusterTest {
 
   void expect_steady_commits() {
     run_for(15s);
-    const std::uint64_t sequence = get_saved_amendment().sequence();
+    const std::uint64_t sequence = get_record().view().sequence();
     for (int index = 0; index < 8; ++index) {
       EXPECT_TRUE(wait_for_confirmation(1s));
       run_for(500ms);
     }
-    EXPECT_EQ(get_saved_amendment().sequence(), sequence);
+    EXPECT_EQ(get_record().view().sequence(), sequence);
   }
 };
 
-TEST_P(SlowAmendmentSaveTest, FreezesEndAfterAPause) {
+TEST_P(SlowViewSaveTest, FreezesEndAfterAPause) {
   set_remote_save_delay(1800ms);
   pause_remote_site();
   expect_steady_commits();
 }
 
-TEST_P(SlowAmendmentSaveTest, FreezesEndAfterAFailover) {
+TEST_P(SlowViewSaveTest, FreezesEndAfterAFailover) {
   set_remote_save_delay(1800ms);
   kill_processes("main1");
   ASSERT_TRUE(wait_for_new_epoch(5s));
   expect_steady_commits();
 }
 
-TEST_P(SlowAmendmentSaveTest, FreezesEndWithUnequalSaveDelays) {
+TEST_P(SlowViewSaveTest, FreezesEndWithUnequalSaveDelays) {
   get_node("dr1").set_save_delay(1500ms);
   get_node("dr2").set_save_delay(2800ms);
   pause_remote_site();
   expect_steady_commits();
 }
 
-TEST_P(SlowAmendmentSaveTest, SiteLossAfterTheSavesFreezesWithoutExtraDelay) {
+TEST_P(SlowViewSaveTest, SiteLossAfterTheSavesFreezesWithoutExtraDelay) {
   pause_remote_site();
   run_for(300ms);
   pause_processes("dr");
   EXPECT_TRUE(wait_until(1600ms, [&] { return is_frozen(); }));
 }
 
-TEST_P(SlowAmendmentSaveTest, SiteLossAtTheEndOfAFirstFreezeFreezesWithoutExtraDelay) {
+TEST_P(SlowViewSaveTest, SiteLossAtTheEndOfAFirstFreezeFreezesWithoutExtraDelay) {
   set_remote_save_delay(300ms);
   pause_remote_site();
   add_cut("dr", "all");
   EXPECT_TRUE(wait_until(1600ms, [&] { return is_frozen(); }));
 }
 
-TEST_P(SlowAmendmentSaveTest, SiteLossAtTheEndOfASecondFreezeFreezesWithoutExtraDelay) {
+TEST_P(SlowViewSaveTest, SiteLossAtTheEndOfASecondFreezeFreezesWithoutExtraDelay) {
   set_remote_save_delay(300ms);
   pause_remote_site();
   run_for(2s);
   pause_remote_site();
   add_cut("dr", "all");
-  if (!wait_until(1600ms, [&] { return is_frozen(); }))
-    GTEST_SKIP() << "known issue: the primary takes the silence of dr for slow saves";
+  EXPECT_TRUE(wait_until(1600ms, [&] { return is_frozen(); }));
+  kill_processes("main1");
+  EXPECT_TRUE(wait_for_new_epoch(5s)) << get_view("monitor3").reason();
 }
 
-TEST_P(SlowAmendmentSaveTest, CrashDuringTheSavesFreezesWithoutExtraDelay) {
+TEST_P(SlowViewSaveTest, CrashDuringTheSavesFreezesWithoutExtraDelay) {
   set_remote_save_delay(1800ms);
   pause_remote_site();
   kill_processes("dr");
   EXPECT_TRUE(wait_until(1s, [&] { return is_frozen(); }));
 }
 
-TEST_P(SlowAmendmentSaveTest, SiteLossDuringTheSavesFreezesAfterTheSaveTimeout) {
+TEST_P(SlowViewSaveTest, SiteLossDuringTheSavesFreezesWithoutExtraDelay) {
   set_remote_save_delay(1800ms);
   pause_remote_site();
   add_cut("dr", "all");
-  EXPECT_TRUE(wait_until(7s, [&] { return is_frozen(); }));
+  EXPECT_TRUE(wait_until(1600ms, [&] { return is_frozen(); }));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SlowAmendmentSaveTest, testing::Range<std::uint64_t>(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowViewSaveTest, testing::Range<std::uint64_t>(1, 3));
 
 }  // namespace
 }  // namespace sitelog::simulator

@@ -60,6 +60,7 @@ class PrimaryFixture : public testing::Test {
     const Membership& membership = membership_.emplace(Membership::load(record_));
     *record_.mutable_view() = make_activation_view(membership.get_rule().get_members(), Epoch{1}, Lsn{}, 0,
                                                    membership.get_all_nodes(), 0, identities);
+    page_.record_saved_state(/*promised_epoch=*/1, Epoch{1}, Lsn::max(), kActivationViewSequence);
     engine_.join_epoch(Epoch{1}, membership.get_rule().get_members(), 0);
     primary_.emplace(config_, membership, record_, page_, node_, node_, engine_, 0, now_);
   }

@@ -1,0 +1,67 @@
+# The guard, and views in place of voters and amendments
+
+## The problem
+
+Release 0.3.0 committed as soon as the rule held. `main1`, `main2` and `dr1` were then a commit set, so after they failed together the three
+survivors could meet the rule but [not prove that they had every write](../bugs/no-failover-three-survivors.md). The journal called that wait
+necessary. It is necessary only if a commit may not wait for more standbys than the rule names.
+
+The primary also changed its quorum in four ways: voter requests to etcd, added voters, admissions and freezes with witnesses
+([amendments](amendments.md)). Each had its own intersection argument, and their combinations caused most of the voter bugs of 0.3.0.
+
+## The guard
+
+| Option | Verdict |
+|---|---|
+| Wait for every in-sync voter, as Kafka does | Rejected on paper. One silent standby stops writes until etcd answers |
+| Raise the default rule to three standbys | Rejected on paper. It fixes one rule, and stops writes with two standbys left |
+| Commit only when no takeover set of healthy standbys lacks the write | Chosen. One failed standby is never a takeover set, so it delays nothing |
+
+`ViewQuorum::compute_commit_lsn` first asks whether the successors that lack the rule's LSN block. That is one cached lookup. Only if they do,
+it sorts them and searches for the shortest blocking prefix. A takeover set is tested with one primary from each class of interchangeable nodes.
+
+Time for one call with random LSNs, which defeats the cache of a large cluster. Each figure is the best of seven passes on a loaded machine.
+
+| Layout and rule | The rule alone, ns | With the guard, ns |
+|---|---|---|
+| 4 + 2, default | 64 | 116 |
+| 4 + 2, default, `site_loss_rule` | 64 | 121 |
+| 32 + 32, default, `site_loss_rule` | 3,002 | 6,134 |
+| 8 sites of 8, `ANY 4 SITES OF remote`, `site_loss_rule` | 167 | 2,729 |
+| 64 sites of 1, `MAJORITY OF standbys` | 1,705 | 2,810 |
+
+`site_loss_rule` applies within sites that cannot meet the normal rule. The maximal such sets of sites are exponential in number, so they are
+enumerated only for up to 8 sites. With more, every set that meets `site_loss_rule` counts as a takeover set. That makes commits wait for more
+nodes, and keeps the guard's three properties, because the coverage is tested separately.
+
+A cost that grows with the cluster: under the default rule, any three standbys in two sites are a takeover set. So with 64 members a commit waits
+for nearly all of them, and three simultaneous failures need etcd. A rule such as `MAJORITY OF standbys` avoids that.
+
+## Views
+
+`OpenViews` holds what is needed for safety, and has no clock. `ViewPolicy` holds every timer, and may propose any view.
+
+**One row for each standby, not one for each token.** The model keeps the acknowledgements of every token. The code keeps those of the last
+token, and counts the row in a view only if the view lists that token. Forgetting an acknowledgement is always safe, and the listed token of an
+older view cannot acknowledge again.
+
+**Views name their nodes.** Bit masks would be smaller. But `store rebuild` and `status` read views without the configuration of their epoch, and
+a heartbeat carries a view only until its standby has saved it.
+
+**Eligibility needs no list of past views.** "Eligible in etcd's view and in all later ones" is one number for each member: the sequence since which it has been eligible.
+
+The policy differs from the design in four points. None affects safety.
+
+| Design | Code | Why |
+|---|---|---|
+| A standby that lags by 0.3 s stops being a voter | It stops being a successor. It stays a voter up to `max_voter_lag` | A lagging standby still reports to a recovery, so it costs no failover. As a non-voter, it would need etcd to replace a failed `dr1` |
+| A standby is listed once it is within 0.15 s | A voter within 0.5 s, and a successor within 0.15 s | On a route that is 0.2 s longer than the commit's, a rebooted standby would never be listed, and never serve reads |
+| A view lists the identities of the voters | It keeps those of former voters too | The freeze of a clean stop has no voter, and `store rebuild` looks for each token in the newest view |
+| Silent for 0.3 s | Or for three heartbeats, if that is longer | An idle standby acknowledges once in each `heartbeat_interval` |
+
+A freeze now comes 0.6 s after a site falls silent, and came after 1.3 s. If the refusal of writes followed the view, a pause of 0.7 s would
+newly answer `NOQUORUM`. So writes are refused at once only if the healthy standbys cannot meet the rule, as before, and otherwise after the
+views have blocked them for a second.
+
+A pause of the primary under 0.5 s is not reported to it, and would make every standby look silent. `ViewPolicy` therefore counts at most
+0.1 s between two of its updates.

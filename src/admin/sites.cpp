@@ -36,7 +36,8 @@ std::string find_site_loss_risk(const rule::Rule& rule, rule::NodeSet primaries)
     if (!rule::contains(primaries, index)) continue;
     const rule::Member& primary = rule.get_members()[index];
     const consensus::ViewQuorum quorum(rules, consensus::make_full_roles(rule.get_members().size(), index));
-    if (consensus::predict_site_loss(quorum, primary.site) == rule::SiteLossOutcome::kConfirmedWritesAtRisk) {
+    if (consensus::predict_site_loss(quorum, primary.site) ==
+        consensus::SiteLossOutcome::kConfirmedWritesAtRisk) {
       return fmt::format(
           "with primary {}, the rule can be met inside site {}, so losing that site can lose confirmed "
           "writes",

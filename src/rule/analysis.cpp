@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <functional>
-#include <iterator>
 
 namespace sitelog::rule {
 namespace {
@@ -100,61 +99,12 @@ std::vector<NodeSet> find_node_classes(const Rule& rule, NodeSet nodes) {
   return classes;
 }
 
-Result<std::vector<NodePattern>> find_write_blockers(const Rule& rule, std::size_t primary_index,
-                                                     NodeSet standbys) {
-  return find_minimal_sets(
-      find_node_classes(rule, standbys & ~make_node_set(primary_index)),
-      [&](NodeSet failed) { return !rule.is_satisfied(primary_index, standbys & ~failed); });
-}
-
-Result<std::vector<NodePattern>> find_failover_blockers(const Rule& rule, std::size_t primary_index,
-                                                        NodeSet voters) {
-  const NodeSet standbys = voters & ~make_node_set(primary_index);
-  return find_minimal_sets(find_node_classes(rule, standbys), [&](NodeSet failed) {
-    return !rule.has_recovery_quorum(primary_index, standbys, standbys & ~failed);
-  });
-}
-
-Result<std::vector<NodePattern>> find_restart_blockers(const Rule& rule, std::size_t primary_index) {
-  const std::vector<Member>& members = rule.get_members();
-  const NodeSet all_nodes = make_full_node_set(members.size());
-  const NodeSet standbys = all_nodes & ~make_node_set(primary_index);
-  NodeSet suspects = 0;
-  for (std::size_t index = 0; index < members.size(); ++index) {
-    if (members[index].ack_level == AckLevel::kReceived) suspects |= standbys & make_node_set(index);
-  }
-  std::vector<NodeSet> classes{make_node_set(primary_index)};
-  for (const NodeSet nodes : {standbys & ~suspects, suspects})
-    std::ranges::copy(find_node_classes(rule, nodes), std::back_inserter(classes));
-  return find_minimal_sets(classes, [&](NodeSet failed) {
-    const NodeSet reporters = all_nodes & ~failed & ~suspects;
-    return failed != 0 && std::ranges::any_of(classes, [&](NodeSet node_class) {
-             const NodeSet rolled_back_node = std::bit_floor(node_class & reporters);
-             return !rule.has_recovery_quorum(primary_index, standbys, reporters & ~rolled_back_node);
-           });
-  });
-}
-
 NodeSet find_writable_primaries(const Rule& rule, NodeSet nodes) {
   NodeSet primaries = 0;
   for (std::size_t index = 0; index < rule.get_members().size(); ++index) {
     if (contains(nodes, index) && rule.is_satisfied(index, nodes)) primaries |= make_node_set(index);
   }
   return primaries;
-}
-
-SiteLossOutcome predict_site_loss(const Rule& rule, const std::optional<Rule>& site_loss_rule,
-                                  std::size_t primary_index, std::string_view site) {
-  const NodeSet all_nodes = make_full_node_set(rule.get_members().size());
-  const NodeSet survivors = all_nodes & ~get_site_nodes(site, rule.get_members());
-  if (!rule.has_recovery_quorum(primary_index, all_nodes, survivors))
-    return SiteLossOutcome::kConfirmedWritesAtRisk;
-  const NodeSet primaries = find_writable_primaries(rule, survivors);
-  if (contains(primaries, primary_index)) return SiteLossOutcome::kWritesContinue;
-  if (primaries != 0) return SiteLossOutcome::kFailsOver;
-  if (site_loss_rule && find_writable_primaries(*site_loss_rule, survivors) != 0)
-    return SiteLossOutcome::kNeedsSiteLossRule;
-  return SiteLossOutcome::kWritesStop;
 }
 
 }  // namespace sitelog::rule

@@ -215,11 +215,6 @@ bool Rule::is_satisfied(std::size_t primary_index, NodeSet standbys) const {
   return formula_->make_evaluator(primary_index, standbys).can_hold(formula_->tree.root);
 }
 
-// The rule is monotone, so a commit set without a reporter exists exactly if the largest such set is one.
-bool Rule::has_recovery_quorum(std::size_t primary_index, NodeSet voters, NodeSet reporters) const {
-  return contains(reporters, primary_index) || !is_satisfied(primary_index, voters & ~reporters);
-}
-
 std::string Rule::describe_unmet_clauses(std::size_t primary_index, NodeSet standbys) const {
   std::vector<std::string> descriptions;
   for (const std::size_t clause_index : formula_->find_unmet_clauses(primary_index, standbys)) {

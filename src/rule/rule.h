@@ -78,10 +78,6 @@ class Rule {
   // Whether the rule holds when exactly `standbys` have acknowledged at every level.
   bool is_satisfied(std::size_t primary_index, NodeSet standbys) const;
 
-  // Whether every commit set (the primary plus a subset of `voters` that satisfies the rule) contains one
-  // of `reporters`, the nodes that answered a fence and are not suspect.
-  bool has_recovery_quorum(std::size_t primary_index, NodeSet voters, NodeSet reporters) const;
-
   // Names the clauses that `standbys` leave unmet and the nodes that they lack. Empty if the rule holds.
   std::string describe_unmet_clauses(std::size_t primary_index, NodeSet standbys) const;
 

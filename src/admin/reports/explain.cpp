@@ -19,7 +19,7 @@ struct OutcomeText {
   std::string_view description;
 };
 
-// Indexed by rule::SiteLossOutcome.
+// Indexed by consensus::SiteLossOutcome.
 constexpr auto kOutcomeTexts = std::to_array<OutcomeText>({
     {"writes_continue", "writes continue"},
     {"fails_over", "no confirmed write is lost; writes resume on a new primary"},

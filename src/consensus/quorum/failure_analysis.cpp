@@ -73,8 +73,8 @@ Result<NodePatterns> find_uncovered_takeover_sets(const ViewQuorum& quorum) {
       [&](rule::NodeSet nodes) { return quorum.is_covered(nodes); });
 }
 
-rule::SiteLossOutcome predict_site_loss(const ViewQuorum& quorum, std::string_view site) {
-  using enum rule::SiteLossOutcome;
+SiteLossOutcome predict_site_loss(const ViewQuorum& quorum, std::string_view site) {
+  using enum SiteLossOutcome;
   const QuorumRules& rules = quorum.get_rules();
   const rule::NodeSet survivors = rules.get_all_nodes() & ~rule::get_site_nodes(site, rules.get_members());
   if (!quorum.intersects_every_commit_set(survivors)) return kConfirmedWritesAtRisk;

@@ -36,7 +36,15 @@ Result<NodePatterns> find_restart_blockers(const ViewQuorum& quorum);
 // confirmed write. An example is the remote site under `ANY 1 OF standbys`.
 Result<NodePatterns> find_uncovered_takeover_sets(const ViewQuorum& quorum);
 
+enum class SiteLossOutcome : std::uint8_t {
+  kWritesContinue,         // The primary survives and satisfies the rule.
+  kFailsOver,              // A survivor becomes primary and satisfies the rule.
+  kNeedsSiteLossRule,      // Only the site loss rule can be satisfied.
+  kWritesStop,             // Every confirmed write survives, but no rule can be satisfied.
+  kConfirmedWritesAtRisk,  // The site alone contains a commit set, so there is no recovery quorum.
+};
+
 // The outcome of losing every node in `site` while all other voters run.
-rule::SiteLossOutcome predict_site_loss(const ViewQuorum& quorum, std::string_view site);
+SiteLossOutcome predict_site_loss(const ViewQuorum& quorum, std::string_view site);
 
 }  // namespace sitelog::consensus

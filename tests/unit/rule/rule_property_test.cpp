@@ -45,44 +45,6 @@ TEST(RulePropertyTest, QuorumLsnIsTheHighestLsnAtWhichTheModelHolds) {
   });
 }
 
-TEST(RulePropertyTest, RecoveryQuorumIntersectsEveryCommitSet) {
-  check_random_clusters([](RandomCluster& cluster, const Rule& rule, std::size_t primary_index) {
-    std::vector<NodeSet> commit_sets;
-    for (NodeSet standbys = 0; standbys < cluster.get_subset_count(); ++standbys) {
-      if (cluster.is_commit_set(primary_index, standbys))
-        commit_sets.push_back(standbys | make_node_set(primary_index));
-    }
-    for (NodeSet voters = 0; voters < cluster.get_subset_count(); ++voters) {
-      if (contains(voters, primary_index)) continue;
-      for (NodeSet reporters = 0; reporters < cluster.get_subset_count(); ++reporters) {
-        const bool expected = std::ranges::all_of(commit_sets, [&](NodeSet nodes) {
-          const bool has_non_voter = (nodes & ~voters) != make_node_set(primary_index);
-          return has_non_voter || (nodes & reporters) != 0;
-        });
-        ASSERT_EQ(rule.has_recovery_quorum(primary_index, voters, reporters), expected)
-            << "voters=" << voters << " reporters=" << reporters;
-      }
-    }
-  });
-}
-
-TEST(RulePropertyTest, BlockersAreExactlyTheMinimalSubsets) {
-  check_random_clusters([](RandomCluster& cluster, const Rule& rule, std::size_t primary_index) {
-    const NodeSet subset_count = cluster.get_subset_count();
-    for (const NodeSet nodes : {subset_count - 1, cluster.draw_below(subset_count)}) {
-      const NodeSet standbys = nodes & ~make_node_set(primary_index);
-      EXPECT_EQ(expand_patterns(get_or_throw(find_write_blockers(rule, primary_index, nodes)), subset_count),
-                find_minimal_subsets(standbys, [&](NodeSet failed) {
-                  return !cluster.is_commit_set(primary_index, standbys & ~failed);
-                }));
-      EXPECT_EQ(
-          expand_patterns(get_or_throw(find_failover_blockers(rule, primary_index, nodes)), subset_count),
-          find_minimal_subsets(standbys,
-                               [&](NodeSet failed) { return cluster.is_commit_set(primary_index, failed); }));
-    }
-  });
-}
-
 TEST(RulePropertyTest, MutatedTextIsRejectedOrHasACanonicalForm) {
   check_random_clusters([](RandomCluster& cluster, const Rule& rule, std::size_t) {
     std::string text = rule.format();

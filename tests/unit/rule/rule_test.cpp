@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include "rule/analysis.h"
 #include "rule/syntax.h"
 
 namespace sitelog::rule {
@@ -117,33 +116,6 @@ TEST(RuleParserTest, NamesTheCause) {
   };
   for (const auto& [text, expected_message] : cases)
     EXPECT_THAT(get_parse_error(text), HasSubstr(expected_message)) << text;
-}
-
-TEST(RuleAnalysisTest, PredictsSiteLoss) {
-  const Rule rule = parse_rule(kDefaultRule);
-  EXPECT_EQ(predict_site_loss(rule, {}, kMain1Index, "main"), SiteLossOutcome::kWritesStop);
-  EXPECT_EQ(predict_site_loss(rule, {}, kMain1Index, "dr"), SiteLossOutcome::kWritesStop);
-  EXPECT_EQ(predict_site_loss(rule, parse_rule("ANY 1 OF standbys"), kMain1Index, "main"),
-            SiteLossOutcome::kNeedsSiteLossRule);
-  EXPECT_EQ(predict_site_loss(parse_rule("ANY 2 OF standbys"), {}, kMain1Index, "main"),
-            SiteLossOutcome::kConfirmedWritesAtRisk);
-  EXPECT_EQ(predict_site_loss(parse_rule("ANY 2 OF standbys"), {}, kMain1Index, "dr"),
-            SiteLossOutcome::kWritesContinue);
-  EXPECT_EQ(predict_site_loss(parse_rule("ANY 2 OF standbys"), {}, kDr1Index, "dr"),
-            SiteLossOutcome::kFailsOver);
-}
-
-TEST(RuleAnalysisTest, AnalyzesManyInterchangeableNodesAndRefusesManyDistinctOnes) {
-  const auto find_blockers = [](std::size_t site_count) {
-    std::vector<Member> members;
-    for (std::size_t index = 0; index < kMaxMemberCount; ++index)
-      members.push_back({fmt::format("n{}", index), fmt::format("s{}", index % site_count)});
-    return find_write_blockers(get_or_throw(Rule::parse("ANY 2 SITES OF remote", members)), 0, ~NodeSet{0});
-  };
-  const std::vector<NodePattern> blockers = get_or_throw(find_blockers(4));
-  ASSERT_EQ(blockers.size(), 3);
-  EXPECT_EQ(count_nodes(blockers.front()), 32);
-  EXPECT_FALSE(find_blockers(kMaxMemberCount));
 }
 
 }  // namespace

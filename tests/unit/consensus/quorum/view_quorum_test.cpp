@@ -74,7 +74,7 @@ TEST(ViewQuorumTest, RemoteSiteIsUncoveredIfTheRuleDoesNotNeedIt) {
 }
 
 TEST(ViewQuorumTest, PredictsSiteLoss) {
-  using enum rule::SiteLossOutcome;
+  using enum SiteLossOutcome;
   const std::string_view two_standbys = "ANY 2 OF standbys";
   EXPECT_EQ(predict_site_loss(make_quorum({4, 2}, 0), "s0"), kWritesStop);
   EXPECT_EQ(predict_site_loss(make_quorum({4, 2}, 0), "s1"), kWritesStop);

@@ -8,6 +8,11 @@
 
 namespace sitelog::store {
 
+// Returns 0 for a frame of release 0.3.0 or earlier. Nothing bounded its time, which may be years ahead.
+inline std::int64_t get_trusted_time_us(const log::Frame& frame) {
+  return frame.get_claim_id() == 0 ? 0 : frame.get_header().unix_time_us;
+}
+
 // Copies changes from the log to the tail, and hands the tail's writer role to and from the executor.
 // Database documents the functions. Thread-safe.
 class Replayer {

@@ -8,7 +8,9 @@
 namespace sitelog::consensus {
 namespace {
 
-constexpr std::int64_t count_microseconds(Duration duration) { return duration / std::chrono::microseconds(1); }
+constexpr std::int64_t count_microseconds(Duration duration) {
+  return duration / std::chrono::microseconds(1);
+}
 
 }  // namespace
 

@@ -67,6 +67,9 @@ bool Primary::handle_ack(const std::string& peer, const replication::Ack& ack, T
     return false;
   standbys_.record_ack(*index, ack, now);
   views_.handle_ack(*index);
+  const bool was_clock_ready = log_clock_.is_ready();
+  log_clock_.record_standby_clock(*index, ack.unix_time_us(), now);
+  if (!was_clock_ready) resume_blocked_writes(now);
   view_policy_.record_ack(*index);
   unjoined_nodes_ &= ~rule::make_node_set(*index);
   flush_pacer_.record_flush(*index, Lsn{ack.flushed_lsn()}, now);
@@ -123,6 +126,7 @@ void Primary::skip_pause(Duration duration) {
 
 void Primary::supervise_epoch(const ClusterRecord& record, const Conditions& conditions, TimePoint now) {
   standbys_.update_health(storage_.get_end_lsn(), progress_.commit_lsn, now);
+  log_clock_.update_median();
   ack_delays_.update(standbys_, now);
   barrier_stall_detector_.update(Lsn{confirmed_barrier_}, Lsn{sent_barrier_}, now);
   flow_control_.update(standbys_, progress_.commit_lsn, now);
@@ -202,6 +206,7 @@ void Primary::update_write_refusal(const Conditions& conditions, TimePoint now) 
   const bool is_blocked = !views_.has_commit_sets(ready_nodes);
   view_blockage_timer_.update(is_blocked, now);
   has_disk_fault_ = !conditions.disk_fault.empty();
+  has_active_monitor_ = conditions.has_active_monitor;
   const bool can_etcd_unblock =
       is_blocked && get_rule().is_satisfied(index_, ready_nodes & (voters | view_policy_.get_joinable()));
 
@@ -261,6 +266,11 @@ std::string Primary::describe_unusable_standby(std::size_t index, const AckForec
   const std::string& name = membership_[index].name;
   if (rule::contains(unjoined_nodes_, index))
     return fmt::format("{} is connected but has not joined epoch {}", name, epoch_);
+  // An empty node rejects every handshake until a monitor has given it a record, so it looks like a
+  // partition.
+  if (!has_active_monitor_ && !standbys_[index].is_refusing &&
+      !rule::contains(standbys_.get_reachable(), index))
+    return name + " is silent, or is empty and needs an active monitor";
   const replication::Route& route = routing_.get_route(index);
   if (rule::contains(routing_.get_progressing(), index)) {
     if (route.is_deferred)
@@ -358,8 +368,9 @@ void Primary::record_commit_evidence() {
   commit_evidence_[index_] = storage_.get_flushed_lsn();
 }
 
-log::FrameHeader Primary::make_frame_header() const {
-  log::FrameHeader header{epoch_, storage_.get_end_lsn(), host_.get_unix_time_us(), progress_.commit_lsn,
+log::FrameHeader Primary::make_frame_header() {
+  const std::int64_t log_time_us = log_clock_.advance_time(host_.get_unix_time_us(), host_.read_clock());
+  log::FrameHeader header{epoch_, storage_.get_end_lsn(), log_time_us, progress_.commit_lsn,
                           commit_evidence_};
   header.claim_id = claim_id_;
   return header;
@@ -375,8 +386,9 @@ void Primary::handle_append(const log::Frame& frame, TimePoint now) {
 
 std::uint64_t Primary::get_write_budget(TimePoint now) {
   const Lsn limit_lsn = progress_.commit_lsn + config_.replication.max_uncommitted_bytes;
-  const std::uint64_t budget =
-      std::min(limit_lsn - storage_.get_end_lsn(), flow_control_.get_write_budget(now));
+  const std::uint64_t budget = log_clock_.is_ready() ? std::min(limit_lsn - storage_.get_end_lsn(),
+                                                                flow_control_.get_write_budget(now))
+                                                     : 0;
   are_writes_blocked_ = budget == 0;
   return budget;
 }

@@ -13,6 +13,7 @@
 #include "consensus/replica/boot_page.h"
 #include "consensus/replica/flow_control.h"
 #include "consensus/replica/flush_pacer.h"
+#include "consensus/replica/log_clock.h"
 #include "consensus/replica/open_views.h"
 #include "consensus/replica/replica_host.h"
 #include "consensus/replica/view_policy.h"
@@ -73,7 +74,9 @@ class Primary {
   // the committed log can then recover. This object must be destroyed next.
   const View& issue_final_freeze();
 
-  log::FrameHeader make_frame_header() const;
+  // Call it once the whole log is replayed, before the first frame.
+  void resume_log_time() { log_clock_.raise_time(storage_.get_log_time_us()); }
+  log::FrameHeader make_frame_header();  // Requires that get_write_budget has returned more than 0.
   void handle_append(const log::Frame& frame, TimePoint now);
   void handle_timer(TimePoint now) { live_stream_.handle_timer(now); }
   std::uint64_t get_write_budget(TimePoint now);
@@ -123,6 +126,7 @@ class Primary {
   replication::LiveStream live_stream_;
   std::optional<std::size_t> limiting_index_;
 
+  LogClock log_clock_{membership_.size()};
   CommitProgress progress_;
   Lsn quorum_lsn_;
   log::AckedLsns commit_evidence_;  // What the counted voters held when the commit LSN last advanced.
@@ -133,6 +137,7 @@ class Primary {
   std::string write_refusal_;
   ConditionTimer write_refusal_timer_;
   bool has_disk_fault_ = false;
+  bool has_active_monitor_ = false;
   bool is_awaiting_catch_up_ = false;
   bool is_awaiting_etcd_ = false;
   bool are_writes_blocked_ = false;

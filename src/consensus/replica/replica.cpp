@@ -422,6 +422,7 @@ void Replica::supervise_primary() {
   if (is_executing_ || storage_.get_replayed_lsn() < storage_.get_end_lsn()) return;
   storage_.set_commit_lsn(storage_.get_end_lsn());
   storage_.start_executing(Epoch{get_record().epoch()});
+  if (!is_mutated("forget_log_time")) primary_->resume_log_time();
   is_executing_ = true;
   next_status_time_ = now_;
   spdlog::info("serving as the primary of epoch={} from lsn={}", get_record().epoch(),

@@ -65,7 +65,7 @@ class Replica {
   Result<> attest();  // See FenceReporter.
 
   // For the executor, while the published ServingState has `is_primary`. See node::PrimaryPort.
-  log::FrameHeader make_frame_header() const { return primary_.value().make_frame_header(); }
+  log::FrameHeader make_frame_header() { return primary_.value().make_frame_header(); }
   void append_frame(TimePoint now, log::Frame frame);
   std::uint64_t get_write_budget(TimePoint now);
   Duration get_frame_interval() const { return primary_.value().get_frame_interval(); }

@@ -35,7 +35,8 @@ class ReplicaStorage {
   virtual Position get_end_position() const = 0;  // With the epoch of the last frame.
   virtual Lsn get_commit_lsn() const = 0;
   virtual Lsn get_applied_lsn() const = 0;
-  virtual bool is_tail_full() const = 0;  // Neither replay nor the executor can proceed.
+  virtual std::int64_t get_log_time_us() const = 0;  // At least that of every replayed frame.
+  virtual bool is_tail_full() const = 0;             // Neither replay nor the executor can proceed.
   virtual bool is_disk_full() const = 0;
 
   // False while the store is unusable. The node then replays nothing, serves no read and cannot be the

@@ -97,6 +97,7 @@ void Standby::send_ack_if_due(TimePoint now) {
   if (!is_mutated("page_omits_ack"))
     state_.get_boot_page().record_lsn(Lsn{acks_on_receive ? received : flushed});
   next_ack_time_ = now + config_.timeouts.heartbeat_interval;
+  ack.set_unix_time_us(host_.get_unix_time_us());
   ack.set_view_sequence(view_sequence);
   ack.set_has_no_store(!storage_.has_store());
   ack.set_received_lsn(received);

@@ -79,6 +79,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   Lsn get_replayed_lsn() const override { return database_->get_replayed_lsn(); }
   Lsn get_commit_lsn() const override { return commit_lsn_; }
   Lsn get_applied_lsn() const override { return database_->get_applied_position().lsn; }
+  std::int64_t get_log_time_us() const override { return database_->get_log_time_us(); }
   bool is_tail_full() const override { return database_->is_tail_full(); }
   bool is_disk_full() const override { return is_disk_full_; }
 

@@ -16,6 +16,7 @@ struct FakeNode : ReplicaHost, ReplicaStorage {
   Lsn get_replayed_lsn() const override { return end.lsn; }
   Lsn get_commit_lsn() const override { return commit_lsn; }
   Lsn get_applied_lsn() const override { return applied_lsn; }
+  std::int64_t get_log_time_us() const override { return 0; }
   bool is_tail_full() const override { return true; }
   bool is_disk_full() const override { return false; }
   bool has_store() const override { return true; }

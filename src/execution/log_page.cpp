@@ -11,14 +11,22 @@ namespace {
 constexpr std::size_t kFullPageBytes = 4 * kMiB;
 constexpr std::size_t kReadChunkBytes = 256 * kKiB;
 
-tl::unexpected<Error> make_trimmed_error(const log::Log& log, Position start) {
-  return make_error("TRIMMED the log after position {} is gone; this node's log starts at LSN {}",
-                    format_position(start), log.get_start_lsn());
+// Segments with payloads are kept, so the log can have gaps below its start LSN.
+bool is_trimmed(const log::Log& log, Lsn lsn) { return lsn < log.get_start_lsn() && !log.find_segment(lsn); }
+
+tl::unexpected<Error> make_trimmed_error(const log::Log& log, Position start, Lsn gap_lsn) {
+  const std::optional<log::SegmentInfo> segment = log.find_segment_from(gap_lsn);
+  const Lsn next_lsn = segment ? segment->start_lsn : log.get_start_lsn();
+  const Result<log::Frame> frame = log.find_frame(next_lsn);
+  return make_error("TRIMMED the log after position {} is gone; this node's log continues at {}",
+                    format_position(start),
+                    frame ? "position " + format_position({frame->get_epoch(), next_lsn})
+                          : fmt::format("LSN {}", next_lsn));
 }
 
 // The segment may have been trimmed during the read.
-tl::unexpected<Error> make_read_error(const log::Log& log, Position start, const Error& cause) {
-  if (start.lsn < log.get_start_lsn()) return make_trimmed_error(log, start);
+tl::unexpected<Error> make_read_error(const log::Log& log, Position start, Lsn lsn, const Error& cause) {
+  if (is_trimmed(log, lsn)) return make_trimmed_error(log, start, lsn);
   return make_error("ERR cannot read the log: {}", cause.message);
 }
 
@@ -33,14 +41,14 @@ bool is_transaction_boundary(const log::Frame& frame, Lsn lsn) {
 Result<LogPage> read_log_page(const log::Log& log, Position start, Lsn commit_lsn, Lsn payload_expiry_lsn,
                               std::size_t max_record_count, resp::Version version) {
   LogPage page{.last_position = start};
-  if (start.lsn < log.get_start_lsn()) return make_trimmed_error(log, start);
+  if (is_trimmed(log, start.lsn)) return make_trimmed_error(log, start, start.lsn);
   if (start.lsn >= commit_lsn) return page;
 
   // A consumer that keeps up resumes at a cached frame.
   std::vector<log::Frame> frames = log.read_cached_frames(start.lsn, kReadChunkBytes);
   if (frames.empty()) {
     const Result<log::Frame> frame = log.find_frame(start.lsn);
-    if (!frame) return make_read_error(log, start, frame.error());
+    if (!frame) return make_read_error(log, start, start.lsn, frame.error());
     if (!is_transaction_boundary(*frame, start.lsn)) {
       return make_error("BADPOSITION no transaction ends at position {}", format_position(start));
     }
@@ -66,7 +74,10 @@ Result<LogPage> read_log_page(const log::Log& log, Position start, Lsn commit_ls
     const Lsn next_lsn = frames.back().get_end_lsn();
     auto next_frames =
         log.read_frames(next_lsn, std::min<std::size_t>(kReadChunkBytes, commit_lsn - next_lsn));
-    if (!next_frames) return make_read_error(log, start, next_frames.error());
+    // The page ends at a gap, and the next request reports it.
+    page.is_full = !next_frames && page.record_count > 0 && is_trimmed(log, next_lsn);
+    if (page.is_full) return page;
+    if (!next_frames) return make_read_error(log, start, next_lsn, next_frames.error());
     if (next_frames->empty()) return make_error("ERR the log ends at LSN {}, below {}", next_lsn, commit_lsn);
     frames = std::move(*next_frames);
   }

@@ -278,6 +278,31 @@ TEST_F(ReadPathTest, LogReadBoundsItsReplyAndReportsTrimmedLog) {
   EXPECT_EQ(client_.call("LOG.READ " + position), "[]");
 }
 
+TEST_F(ReadPathTest, LogReadServesKeptSegmentsAndNamesTheEndOfAGap) {
+  const std::string kept_position = write_key("kept");
+  for (int index = 0; index < 3; ++index) {
+    node_.apply_log();  // Each value gets its own segment.
+    client_.send_command({"SET", "large", std::string(kMiB, 'v')});
+    ASSERT_EQ(client_.receive_reply(), "OK");
+  }
+  node_.apply_log();
+  const std::string position = write_key("recent");
+  node_.apply_log();
+  wait_until(
+      [&] { return !node_.connect().call("LOG.READ " + position).ends_with("core thread is blocked"); });
+  get_or_throw(node_.get_log().trim(Lsn::max(), [](Lsn start_lsn, Lsn) { return start_lsn == Lsn{}; }));
+  const Lsn start_lsn = node_.get_log().get_start_lsn();
+  ASSERT_GT(start_lsn, Lsn{3 * kMiB});
+
+  EXPECT_THAT(client_.call("LOG.READ 0-0"),
+              testing::AllOf(testing::HasSubstr("kept"), testing::Not(testing::HasSubstr("recent"))));
+  const std::string next_position = format_position({parse_position(position)->epoch, start_lsn});
+  EXPECT_THAT(
+      client_.call("LOG.READ " + kept_position),
+      testing::AllOf(StartsWith("-TRIMMED"), testing::EndsWith("continues at position " + next_position)));
+  EXPECT_THAT(client_.call("LOG.READ " + next_position), testing::HasSubstr("recent"));
+}
+
 // Returns one read of each kind that can show `key`.
 std::vector<std::string> make_reads_of_key() {
   return {"GET key",          "AFTER 0-0 GET key", "SCAN 0",

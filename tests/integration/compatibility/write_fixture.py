@@ -1,6 +1,8 @@
 """Writes the archive that test_compatibility.py opens. Run it once, with the binary of a release:
 
     SITELOG_BINARY=PATH python3 -m tests.integration.compatibility.write_fixture NAME.tar.xz
+
+If NAME ends with `-damaged`, the logs are damaged too. That needs release 0.3.0.
 """
 
 import contextlib
@@ -13,10 +15,14 @@ import tempfile
 
 from ..support.cluster import Cluster
 from ..support.directories import confirm_unobserved_write
+from ..support.polling import wait_until
+from ..support.storage import flip_bit, list_segments, wait_until_flushed
 
 # The records hold the members' addresses, so the cluster opens only on these ports.
 BASE_PORT = 24400
 TRANSFER_IDS = [f"transfer-{index}" for index in range(60)]
+QUARANTINED_NODES = ("main2", "main3", "dr1")
+SHARED_VALUE = b"every node has flushed this"
 READS = [*(["TRANSFER.GET", name] for name in (*TRANSFER_IDS, "declined", "batch", "voided")),
          ["ACCOUNT.GET", "source"], ["ACCOUNT.GET", "target"], ["MGET", "kept", "deleted", "counter"]]
 
@@ -56,8 +62,29 @@ def fill_cluster(cluster):
     cluster.run_admin_command("backup", "--to", cluster.directory / "backups")
     expected = {"directory": str(cluster.directory), "contents": read_contents(cluster),
                 "history": cluster.run_json_command("history")}
+    connection = cluster.connect_primary()
+    connection.run_command("SET", "shared", SHARED_VALUE)
+    wait_until_flushed(cluster, connection.run_command("POSITION"))
     confirm_unobserved_write(cluster)
     return expected
+
+
+def damage_value(cluster, name, value):
+    path = next(path for path in list_segments(cluster, name) if value in path.read_bytes())
+    flip_bit(path, path.read_bytes().index(value))
+
+
+def damage_logs(cluster):
+    """Leaves intact copies of the write of `x` only in quarantined segments, after a damaged frame."""
+    for name in QUARANTINED_NODES:
+        damage_value(cluster, name, SHARED_VALUE)
+        cluster.start_processes(name)
+        log_directory = cluster.directory / name / "log"
+        wait_until(lambda: list(log_directory.glob("*.damaged-at-*")) and "suspect" in cluster.read_log(name)
+                   and not (log_directory / "data-loss").exists(), f"{name} has cut its log")
+        cluster.kill_processes(name)
+    for value in (SHARED_VALUE, b"confirmed"):
+        damage_value(cluster, "main1", value)
 
 
 def main(archive_path):
@@ -65,6 +92,8 @@ def main(archive_path):
         directory = pathlib.Path(name)
         with contextlib.closing(Cluster(directory, BASE_PORT)) as cluster:
             (directory / "expected.json").write_text(json.dumps(fill_cluster(cluster)))
+            if archive_path.endswith("-damaged.tar.xz"):
+                damage_logs(cluster)
         shutil.rmtree(directory / "logs")
         (directory / "logs").mkdir()
         for path in directory.glob("etcd*/**/*.tmp"):

@@ -132,7 +132,7 @@ TEST_P(DamagedLogTest, RecoveryCopiesACheckpointInstead) {
 TEST_P(DamagedLogTest, FrameThatAPeerHoldsCausesNoRebuild) {
   ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}));
   start_processes("dr2");
-  EXPECT_TRUE(wait_until(30s, [&] { return consensus::contains_name(get_record().voters(), "dr2"); }));
+  EXPECT_TRUE(wait_until(30s, [&] { return is_voter("dr2"); }));
   EXPECT_EQ(world_.statistics.rebuild_count, 0);
 }
 

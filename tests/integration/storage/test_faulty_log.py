@@ -64,7 +64,7 @@ def assert_confirmed_values(cluster):
 
 
 def leave_values_on_one_node(cluster, holder):
-    """a1 and c1 confirm VALUES. Then every node loses power, and the one that is not `holder` is rolled back."""
+    """a1 and c1 confirm VALUES. All nodes lose power, and the one that is not `holder` is rolled back."""
     [other] = {"a1", "c1"} - {holder}
     cluster.kill_processes("monitors")
     cluster.cut_power("b1")
@@ -276,7 +276,7 @@ def test_zeroed_block_and_marker_do_not_pass_for_a_torn_write(make_cluster, is_r
     zero_block(path, original_bytes.rindex(b"SLWM"))
     cluster.start_processes("monitors", *MAIN_NODES, *DR_NODES)
     wait_for_blocked_repair(cluster, "dr2")
-    cluster.run_admin_command("attest", "--yes", check=False)
+    cluster.run_admin_command("attest", check=False)
     status = cluster.wait_for_status(lambda status: "promote" in status["next_command"],
                                      "only a forced promotion could end the wait")
     assert not status["writable"]
@@ -337,7 +337,7 @@ def test_forced_promotion_is_refused_while_a_node_runs_without_its_log(make_clus
 
 @pytest.mark.parametrize("fault", ["sector", "segment", "volume"])
 def test_writes_resume_after_a_power_loss_although_a_standby_cannot_read_its_log(make_cluster, fault):
-    """A hidden end of the log looks as in test_hidden_log_with_the_only_copy_is_awaited, so it needs proof."""
+    """A hidden log looks as in test_hidden_log_with_the_only_copy_is_awaited, so it needs proof."""
     cluster = make_cluster(*THREE_SITES, has_disk_faults=True)
     positions, middle_lsn = write_old_transfers(cluster)
     cluster.kill_processes("monitors")
@@ -349,7 +349,7 @@ def test_writes_resume_after_a_power_loss_although_a_standby_cannot_read_its_log
     cluster.start_processes("monitors", "a1", "b1", "c1")
     if fault != "sector":
         wait_for_recovery_wait(cluster)
-        cluster.run_admin_command("attest", "--yes")
+        cluster.run_admin_command("attest")
     confirm_write(cluster, "later")
     cluster.disks.clear_fault("c1")
     for name in ("b1", "c1"):

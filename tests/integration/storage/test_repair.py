@@ -187,7 +187,7 @@ def test_damage_is_reported_until_a_peer_has_an_intact_copy(make_cluster):
     cluster.wait_for_status(
         lambda status: all(node["log_health"]["repair_error"] for node in status["nodes"]),
         "every node reports that it cannot repair its log")
-    assert "LOG DAMAGED at LSN" in cluster.run_admin_command("status").stdout
+    assert "LOG DAMAGED: at LSN" in cluster.run_admin_command("status").stdout
     assert cluster.connect_primary().run_command("TRANSFER.GET", OLD_ID).code == "TRYAGAIN"
     write_transfers(cluster.connect_primary(), "new", mebibytes=1)
 

@@ -1,0 +1,182 @@
+// Nodes restart with damage in log that their stores have not applied.
+#include <gmock/gmock.h>
+
+#include "simulator/standard_cluster.h"
+
+namespace sitelog::simulator {
+namespace {
+
+constexpr std::uint64_t kUnappliedBytes = 128 * kKiB;
+
+class FaultyRangeTest : public StandardClusterTest {
+ protected:
+  FaultyRangeTest() { config_.replication.catch_up_rate = config_.replication.guaranteed_rate = 16 * kKiB; }
+
+  // Stalls the replay of `name`, and returns the LSN of a frame that its store will not apply.
+  Lsn write_unapplied_log(const std::string& name) {
+    get_node(name).add_replay_stall(1);
+    run_for(100ms);
+    const Lsn lsn = get_end_lsn(name);
+    EXPECT_TRUE(wait_until(60s, [&] { return get_end_lsn(name) > lsn + kUnappliedBytes; }));
+    return lsn;
+  }
+
+  // Returns the end of the log before the damage.
+  Lsn kill_and_damage_node(const std::string& name, std::initializer_list<Lsn> lsns,
+                           LogDamage damage = LogDamage::kFlippedBit) {
+    SimulatedNode& node = get_node(name);
+    get_or_throw(node.get_storage().get_log().flush());
+    const Lsn end_lsn = get_end_lsn(name);
+    for (const Lsn lsn : lsns) node.get_disk().damage_log(node.get_storage().get_log(), lsn, damage);
+    node.kill();
+    node.add_replay_stall(-1);
+    return end_lsn;
+  }
+
+  void add_cuts_to_nodes(const std::string& name, int count = 1) {
+    for (const config::NodeConfig& node : config_.nodes) {
+      if (node.name != name) add_cut(name, node.name, count);
+    }
+  }
+
+  void expect_catch_up(const std::string& name) {
+    EXPECT_TRUE(wait_for_confirmation(30s)) << get_view("monitor3").reason();
+    const Lsn end_lsn = get_end_lsn(get_record().primary());
+    EXPECT_TRUE(wait_until(
+        60s, [&] { return get_node(name).get_storage().get_database().get_visible_lsn() >= end_lsn; }));
+    EXPECT_EQ(world_.statistics.rebuild_count, 0);
+  }
+
+  Lsn get_end_lsn(const std::string& name) { return get_node(name).get_storage().get_end_lsn(); }
+};
+
+TEST_P(FaultyRangeTest, StandbyNeedsOnlyTheDamagedFrameFromAMember) {
+  start_cluster();
+  const Lsn damaged_lsn = write_unapplied_log("dr1");
+  const Lsn old_end_lsn = kill_and_damage_node("dr1", {damaged_lsn});
+  start_processes("dr1");
+  ASSERT_EQ(get_end_lsn("dr1"), damaged_lsn);
+  ASSERT_TRUE(wait_until(30s, [&] { return get_end_lsn("dr1") > damaged_lsn; }));
+  add_cuts_to_nodes("dr1");
+  EXPECT_TRUE(wait_until(5s, [&] { return get_end_lsn("dr1") >= old_end_lsn; }));
+  add_cuts_to_nodes("dr1", -1);
+  expect_catch_up("dr1");
+}
+
+TEST_P(FaultyRangeTest, MisreadThatEndsLosesNothingWithoutAMember) {
+  start_cluster();
+  const Lsn damaged_lsn = write_unapplied_log("dr1");
+  const Lsn old_end_lsn = kill_and_damage_node("dr1", {damaged_lsn}, LogDamage::kUnreadableBlock);
+  add_cuts_to_nodes("dr1");
+  start_processes("dr1");
+  run_for(5s);
+  ASSERT_LE(get_end_lsn("dr1"), damaged_lsn);
+  get_node("dr1").get_disk().file_system.end_read_errors();
+  EXPECT_TRUE(wait_until(5s, [&] { return get_end_lsn("dr1") == old_end_lsn; }));
+  add_cuts_to_nodes("dr1", -1);
+  expect_catch_up("dr1");
+}
+
+TEST_P(FaultyRangeTest, StandbyAppendsNoVoidFrame) {
+  start_cluster();
+  const Lsn damaged_lsn = write_unapplied_log("main2");
+  // Only main2 receives the last frames of the epoch.
+  const Epoch old_epoch{get_record().epoch()};
+  for (const char* name : {"main3", "main4", "dr"}) {
+    add_cut("main1", name);
+    add_cut("main2", name);
+  }
+  run_for(200ms);
+  kill_processes("main1");
+  const Lsn old_end_lsn = kill_and_damage_node("main2", {damaged_lsn});
+  ASSERT_TRUE(wait_for_new_epoch(30s));
+  const Lsn cut_lsn = world_.log_oracle.get_history().get_cut_lsn(old_epoch);
+  ASSERT_LT(cut_lsn, old_end_lsn);
+
+  start_processes("main2");
+  run_for(2s);
+  SimulatedNode& node = get_node("main2");
+  EXPECT_EQ(node.get_storage().get_max_end_lsn(), cut_lsn);
+  for (const char* name : {"main3", "main4", "dr"}) add_cut("main2", name, -1);
+  expect_catch_up("main2");  // The oracle checks each frame that it appends.
+}
+
+TEST_P(FaultyRangeTest, StandbyWithoutAPrimaryFetchesItsDamagedFrameFromAMemberThatStartsLater) {
+  start_cluster();
+  const Lsn damaged_lsn = write_unapplied_log("dr1");
+  const Lsn peer_end_lsn = get_end_lsn("dr2");
+  kill_processes("dr2");
+  ASSERT_TRUE(wait_until(60s, [&] { return get_end_lsn("dr1") > peer_end_lsn + 16 * kKiB; }));
+  const Lsn old_end_lsn = kill_and_damage_node("dr1", {damaged_lsn});
+  add_cut("main", "dr");
+  start_processes("dr1");
+  run_for(8s);
+  ASSERT_EQ(get_end_lsn("dr1"), damaged_lsn);
+  start_processes("dr2");
+  EXPECT_TRUE(wait_until(30s, [&] { return get_end_lsn("dr1") == old_end_lsn; }));
+  add_cut("main", "dr", -1);
+  expect_catch_up("dr1");
+}
+
+// Catches: serve_only_verified_log
+TEST_P(FaultyRangeTest, MemberSuppliesAFrameFromBeyondAHoleThatItCannotRepair) {
+  start_cluster();
+  const Lsn first_lsn = write_unapplied_log("dr1");
+  ASSERT_TRUE(wait_until(
+      60s, [&] { return get_node("dr2").get_storage().get_database().get_durable_position().lsn > first_lsn; }));
+  const Lsn second_lsn = write_unapplied_log("dr2");
+  add_cut("main", "dr");
+  kill_and_damage_node("dr1", {first_lsn});
+  const Lsn old_end_lsn = kill_and_damage_node("dr2", {first_lsn, second_lsn});
+  start_processes("dr");
+  ASSERT_EQ(get_end_lsn("dr2"), second_lsn);
+  EXPECT_TRUE(wait_until(10s, [&] { return get_end_lsn("dr2") >= old_end_lsn; }));
+  EXPECT_EQ(get_end_lsn("dr1"), first_lsn);
+}
+
+// Both remote nodes are needed for the proof, and neither can give it before its repair.
+TEST_P(FaultyRangeTest, FencedNodesWithDifferentHolesRepairEachOther) {
+  config_.site_loss_rule = "ANY 1 OF standbys";
+  start_cluster();
+  const Lsn first_lsn = write_unapplied_log("dr1");
+  const Lsn second_lsn = write_unapplied_log("dr2");
+  add_cut("dr1", "dr2");
+  kill_processes("main");
+  const Lsn old_end_lsn =
+      std::max(kill_and_damage_node("dr1", {first_lsn}), kill_and_damage_node("dr2", {second_lsn}));
+  start_processes("dr");
+  ASSERT_FALSE(wait_for_new_epoch(20s));
+  add_cut("dr1", "dr2", -1);
+  ASSERT_TRUE(wait_for_new_epoch(30s)) << get_view("monitor3").reason();
+  EXPECT_EQ(world_.log_oracle.get_history().get_last_start_lsn(), old_end_lsn);
+  EXPECT_TRUE(wait_for_confirmation(10s));
+}
+
+// Catches: keep_damaged_primary
+TEST_P(FaultyRangeTest, PrimaryRestartsOnlyForDamageThatIsNotCommitted) {
+  start_cluster();
+  SimulatedNode& primary = get_node("main1");
+  const std::uint64_t generation = primary.get_generation();
+  const auto damage_frame = [&](Lsn lsn) {
+    primary.get_disk().flip_log_bit(primary.get_storage().get_log(), lsn);
+    primary.get_storage().get_log().report_damage(lsn);
+    run_for(1s);
+  };
+  const Lsn committed_lsn = primary.get_storage().get_commit_lsn();
+  run_for(500ms);
+  damage_frame(committed_lsn);
+  ASSERT_EQ(primary.get_generation(), generation);
+
+  add_cuts_to_nodes("main1");
+  run_for(200ms);
+  ASSERT_GT(primary.get_storage().get_flushed_lsn(), primary.get_storage().get_commit_lsn());
+  damage_frame(primary.get_storage().get_commit_lsn());
+  EXPECT_NE(primary.get_generation(), generation);
+  add_cuts_to_nodes("main1", -1);
+  EXPECT_TRUE(wait_for_confirmation(30s)) << get_view("monitor3").reason();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FaultyRangeTest, testing::Range<std::uint64_t>(0, 3));
+
+}  // namespace
+}  // namespace sitelog::simulator

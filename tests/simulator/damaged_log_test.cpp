@@ -132,7 +132,8 @@ TEST_P(DamagedLogTest, RecoveryCopiesACheckpointInstead) {
 TEST_P(DamagedLogTest, FrameThatAPeerHoldsCausesNoRebuild) {
   ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}));
   start_processes("dr2");
-  EXPECT_TRUE(wait_until(30s, [&] { return is_voter("dr2"); }));
+  const Lsn end_lsn = get_node("main1").get_storage().get_end_lsn();
+  EXPECT_TRUE(wait_until(30s, [&] { return get_node("dr2").get_storage().get_replayed_lsn() >= end_lsn; }));
   EXPECT_EQ(world_.statistics.rebuild_count, 0);
 }
 

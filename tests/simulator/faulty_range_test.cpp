@@ -122,8 +122,9 @@ TEST_P(FaultyRangeTest, StandbyWithoutAPrimaryFetchesItsDamagedFrameFromAMemberT
 TEST_P(FaultyRangeTest, MemberSuppliesAFrameFromBeyondAHoleThatItCannotRepair) {
   start_cluster();
   const Lsn first_lsn = write_unapplied_log("dr1");
-  ASSERT_TRUE(wait_until(
-      60s, [&] { return get_node("dr2").get_storage().get_database().get_durable_position().lsn > first_lsn; }));
+  ASSERT_TRUE(wait_until(60s, [&] {
+    return get_node("dr2").get_storage().get_database().get_durable_position().lsn > first_lsn;
+  }));
   const Lsn second_lsn = write_unapplied_log("dr2");
   add_cut("main", "dr");
   kill_and_damage_node("dr1", {first_lsn});

@@ -75,7 +75,8 @@ TEST_P(StoreReplacementTest, NewStoreWaitsUntilTheLogHasReachedIt) {
   node.get_disk().store_damage = StoreDamage::kFoundByScrubber;
   run_for(10s);
   ASSERT_EQ(world_.statistics.replaced_store_count, 0);
-  EXPECT_THAT(node.get_replica().make_status().log_health().reset_blocker(), testing::HasSubstr("has not reached"));
+  EXPECT_THAT(node.get_replica().make_status().log_health().reset_blocker(),
+              testing::HasSubstr("has not reached"));
   node.add_flush_stall(-1);
   expect_replacements({"dr1"});
 }
@@ -101,7 +102,8 @@ TEST_P(StoreReplacementTest, PowerLossesDuringTheReplacementKeepTheLog) {
     const Lsn flushed_lsn = node.get_storage().get_flushed_lsn();
     restart_without_store("dr1");
     const std::filesystem::path committed_path = world_.scenario.storage.directory / "rebuilt";
-    ASSERT_TRUE(wait_until(30s, [&] { return node.get_disk().file_system.has_file(committed_path) == true; }));
+    ASSERT_TRUE(
+        wait_until(30s, [&] { return node.get_disk().file_system.has_file(committed_path) == true; }));
     node.get_disk().file_system.schedule_power_loss(count);
     ASSERT_TRUE(wait_until(30s, [&] {
       if (!node.is_running()) node.start();

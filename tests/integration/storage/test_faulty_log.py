@@ -8,12 +8,12 @@ import signal
 import pytest
 
 from ..admin.test_operation_checks import wait_for_success
-from ..failover.test_unobserved_rollback import restore_files_in_place
 from ..support.cluster import DR_NODES, MAIN_NODES
 from ..support.damage import (BLOCK_BYTES, THREE_SITES, TWO_NODE_NAMES, TWO_NODES, assert_node_payloads,
                               clear_log_directory, confirm_write, damage_manifest, flush_store, get_end_lsn,
                               get_log_health, make_sector_unreadable, remove_store_files, start_in_background,
                               unmount_volumes, wait_for_flush, write_old_transfers)
+from ..support.directories import restore_files_in_place
 from ..support.polling import wait_until
 from ..support.storage import (MIB, SMALL_SEGMENTS, find_segment, flip_bit, list_segments,
                                write_transfers)

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "copy/copy_server.h"
-#include "engine_fixture.h"
+#include "unit/replication/engine_fixture.h"
 #include "unit/log/log_fixture.h"
 
 namespace sitelog::replication {
@@ -65,6 +65,7 @@ class CopyFixture : public EngineFixture {
     for (Node& node : nodes_) {
       CopyServer& server = hosts_.emplace_back(*this).server;
       node.engine.get_sender().set_source(ObjectKind::kCommittedLog, &server);
+      node.engine.get_sender().set_source(ObjectKind::kRawLog, &server);
       node.engine.get_sender().set_source(ObjectKind::kCheckpoint, &server);
     }
   }

@@ -57,10 +57,8 @@ TEST_F(SlowSourceTest, RepairReplacesIt) {
     host.file_system.flip_bit(segment.path, lsn - segment.start_lsn + 100);
     host.log->report_damage(lsn);
   }
-  const LogRepairer::Context context{{},
-                                     [](Lsn) { return Epoch{1}; },
-                                     Lsn{kLogBytes},
-                                     {{"node1"}, {"node2"}, kExpectedRate / kSlowRateDivisor}};
+  const RepairContext context{
+      {}, log::accept_any_frame, {{"node1"}, {"node2"}, kExpectedRate / kSlowRateDivisor}};
   LogRepairer repairer(host, nodes_[0].engine, *host.log, context, host.file_system, "log");
   repeat_action(kTickInterval, [&] { repairer.handle_tick(); });
   scheduler_.run_for(5s);

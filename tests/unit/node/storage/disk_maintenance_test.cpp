@@ -22,7 +22,7 @@ TEST(DiskMaintenanceTest, FailedFlushStopsCountingAsAFullDiskOnceItsFramesAreVoi
   config.memory_bytes = 256 * kMiB;
   config.segment_bytes = kMiB;
   config.min_free_bytes = 0;
-  DataDirectory directory(config, root.get_path() / "data", "main1", {});
+  DataDirectory directory(config, root.get_path() / "data", "main1");
   NodeStorage& storage = directory.get_storage();
   DiskMaintenance maintenance(config, directory, [] { return Lsn::max(); });
 

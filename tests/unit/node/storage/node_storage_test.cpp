@@ -263,9 +263,9 @@ TEST_F(NodeStorageTest, DamagedOwnerFileIsNoLossUnlessTheLogMayBeAnotherNodes) {
 
 TEST_F(NodeStorageTest, OutageOfTheLogVolumeChangesNothing) {
   get_or_throw(open_storage()->get_log().prepare_segment(1));  // Its zeros stay readable.
-  file_system_.make_block_unreadable("/data/log/owner", 0);
-  file_system_.make_block_unreadable("/data/log/second-owner", 0);
-  file_system_.make_block_unreadable("/data/log/" + log::format_segment_name({}), 0);
+  for (const std::string& name : get_or_throw(file_system_.list_directory("/data/log"))) {
+    if (!name.starts_with("spare-")) file_system_.make_block_unreadable("/data/log/" + name, 0);
+  }
   const std::uint64_t written_byte_count = file_system_.get_written_byte_count();
   EXPECT_FALSE(NodeStorage::repair_owner_files(file_system_, "/data", "main1", /*is_log_a_volume=*/true));
   EXPECT_EQ(file_system_.get_written_byte_count(), written_byte_count);

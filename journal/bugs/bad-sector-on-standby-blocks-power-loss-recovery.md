@@ -24,3 +24,10 @@ For a hidden marker, spare or frame the wait is necessary. The readable bytes ar
 `test_standby_whose_hidden_log_has_the_only_copy_is_awaited[segment]` runs that case, and finds the write once the error ends.
 
 `test_writes_resume_after_a_power_loss_although_a_standby_has_a_read_error`, in which the whole segment is unreadable, is expected to fail.
+
+## Outcome in 0.4.0
+
+A sector that leaves the end of the log readable causes no wait. A node whose log has no upper bound now joins and reports that. After a reboot of every host, the recovery still waits for it, because the other reports could come from a rolled-back disk;
+the two executions above remain indistinguishable. The wait is no longer a hang: `status` names it, and `sitelog attest` ends it without giving up the node's data.
+Tests: `test_writes_resume_after_a_power_loss_although_a_standby_cannot_read_its_log`, `test_hidden_log_with_the_only_copy_is_awaited`.
+The design is in [repair-in-place.md](../decisions/repair-in-place.md).

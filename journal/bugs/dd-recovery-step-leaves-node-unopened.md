@@ -7,7 +7,7 @@
 **Cause.** That block holds the write marker, the only evidence that the log reached the applied LSN. Recovery cut the log below it, which requires a reset that no member could approve.
 The zeros of `dd` could also pass for a torn write, and the step neither kept the original file nor named the forced promotion.
 
-**Fix.** [The procedure](../../docs/storage.md#an-unreadable-sector) changed, and the program did not: `dd` alone still ends in that state. An empty segment at the applied LSN is the missing evidence, so recovery skips the damage. An empty `data-loss` file makes the node suspect.
+**Fix.** [The procedure](../../docs/storage.md#damage-at-a-start) changed, and the program did not: `dd` alone still ends in that state. An empty segment at the applied LSN is the missing evidence, so recovery skips the damage. An empty `data-loss` file makes the node suspect.
 
 **Cost.** The operator may have to start the node twice. The frames in that sector stay damaged, and their payloads are lost.
 

@@ -11,3 +11,9 @@
 **Not tried.** A read on a thread of its own that no restart waits for.
 
 **Test.** `QuarantinedLogTest.RetryReadsTheFrameAtTheCutOnceItIsIntact` is skipped while it shows this.
+
+## Outcome in 0.4.0
+
+Fixed. The node reads the frame again every second, on a thread that no restart joins, and asks the members beside it.
+Tests: `test_last_holder_loses_nothing_to_a_misread_that_ends`, `test_no_restart_waits_for_a_retried_read`, `FaultyRangeRepairTest.MisreadThatEndsNeedsNoMember`.
+The design is in [repair-in-place.md](../decisions/repair-in-place.md).

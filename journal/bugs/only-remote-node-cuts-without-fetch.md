@@ -42,3 +42,10 @@ A node reuses nothing while a recovery or a promotion has fenced it, or during a
 A member that starts after the cut [supplies the frame](damaged-frame-is-not-fetched-from-remote-peer.md) only if the primary names it, or has never answered the node.
 
 `test_node_that_starts_during_a_link_outage_opens_with_its_whole_log` (the damaged frame) and `test_node_that_starts_during_a_link_outage_keeps_a_later_epoch` are expected to fail.
+
+## Outcome in 0.4.0
+
+Fixed. Opening a log no longer cuts it. The node fetches only the damaged frame, from any member and at any later time, and then continues with its own frames, whose claim ids identify their epochs.
+What is left is the destruction of that frame's last intact copy: later frames hold after-images that depend on it. A forced promotion then keeps them in `void-log-<epoch>/`.
+Tests: `test_sole_remote_member_needs_only_its_damaged_frame_from_the_other_site`, `FaultyRangeTest.StandbyNeedsOnlyTheDamagedFrameFromAMember`.
+The design is in [repair-in-place.md](../decisions/repair-in-place.md).

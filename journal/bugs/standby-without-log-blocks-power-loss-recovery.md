@@ -25,3 +25,10 @@ The store of `c1` gives only [a lower bound](../decisions/unopened-nodes.md), si
 **What to do.** Mount the volume. If the log is destroyed, empty the node's data directory, which ends the wait.
 
 **Test.** `test_writes_resume_after_a_power_loss_although_a_standby_has_no_log` is expected to fail, and passes on a build from before that fix.
+
+## Outcome in 0.4.0
+
+A node whose log has no upper bound now joins and reports that. After a reboot of every host, the recovery still waits for it, because the other reports could come from a rolled-back disk;
+the two executions above remain indistinguishable. The wait is no longer a hang: `status` names it, and `sitelog attest` ends it without giving up the node's data.
+Tests: `test_writes_resume_after_a_power_loss_although_a_standby_cannot_read_its_log[volume]`, `test_hidden_log_with_the_only_copy_is_awaited`.
+The design is in [repair-in-place.md](../decisions/repair-in-place.md).

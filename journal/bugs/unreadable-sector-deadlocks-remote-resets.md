@@ -22,3 +22,9 @@ Two nodes that each need a whole reset both keep their data if the longer log is
 Nothing is lost, but writes wait until an operator empties one data directory. A node that fetched log before a reset too would end that wait; it was not tried, because the missing log has no size limit.
 
 `test_one_of_two_corrupt_remote_nodes_resets_although_the_longer_log_is_damaged` is expected to fail.
+
+## Outcome in 0.4.0
+
+Fixed. No node gives up its log for a corrupt store, so neither waits for the other, and both acknowledge during their copies.
+Test: `test_both_remote_nodes_replace_their_stores_while_writes_continue[bit]`.
+The design is in [repair-in-place.md](../decisions/repair-in-place.md).

@@ -25,3 +25,9 @@ There is no evidence if no later frame records the flush: the damage is in the l
 The files are then byte for byte those that a power loss leaves if the same frames are one write, whose zeroed sectors do not reach the disk. No rule that reads them can separate the two.
 A second marker would only raise the number of sectors that must be zeroed. The node is not suspect, and erases the cut bytes: a copy of them [caused two other bugs](torn-tail-copy-fills-disk.md).
 `DataEndTest.OpenReportsALossIfNoFrameAfterTheZerosRecordsTheFlush` is skipped while it shows this.
+
+## Outcome in 0.4.0
+
+Fixed. Unwritten space holds a pattern, so zeros are damage. They start a faulty range, for which a recovery waits.
+Tests: `test_zeroed_block_and_marker_do_not_pass_for_a_torn_write`, `NodeStorageTest.ZeroedBlockAndMarkerAreAFaultyRangeAndNoLoss`.
+The design is in [repair-in-place.md](../decisions/repair-in-place.md).

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/mutation.h"
 #include "base/timing.h"
 #include "copy/checkpoint_set.h"
 #include "copy/damaged_frames.h"
@@ -201,7 +202,9 @@ void Copier::supervise_checkpoint() {
   needs_new_checkpoint_ |= (lacks_files || options_.is_for_backup) && !holders_.has_peer(progress.source());
   const std::uint64_t remaining_bytes = missing_file_bytes_ - fetcher_.count_written_bytes(Lsn{});
   // Only a source that answers can replace damaged log by a checkpoint.
-  const bool needs_source = lacks_files || lacks_log || failure_detector_.has_log_failure(get_time());
+  const bool needs_source =
+      lacks_files || lacks_log ||
+      (failure_detector_.has_log_failure(get_time()) && !is_mutated("keep_lost_source"));
   new_source_ =
       holders_.choose_new_source({progress, total_file_bytes_ - remaining_bytes, remaining_bytes,
                                   needs_source, fetcher_.is_waiting_for_store(), needs_new_checkpoint_});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/encoding.h"
+#include "base/mutation.h"
 #include "copy/file_writer.h"
 #include "log/segment_file.h"
 
@@ -136,7 +137,7 @@ Result<> check_damaged_frames(const CheckpointManifest& manifest, const log::Log
     const bool is_same_damage =
         old_log != nullptr && compute_range_checksum(*range, std::bind_front(&log::Log::read_stored_range,
                                                                              old_log)) == file.checksum();
-    if (!is_same_damage) {
+    if (!is_same_damage && !is_mutated("replace_own_damaged_frame")) {
       return make_error(
           ErrorCode::kCorruption,
           "its log is damaged from lsn={} to lsn={}, where this node's data differs and may have the "
@@ -164,7 +165,8 @@ Result<> import_damaged_frames(env::FileSystem& file_system, const CopyDirectory
     SITELOG_RETURN_IF_ERROR(file);
     const auto read_part = [&](Lsn lsn, std::size_t byte_count) {
       return (*file)->read(lsn - range.begin, byte_count).map([](const SharedBytes& bytes) {
-        return std::string(bytes.get_view());
+        return is_mutated("copy_zeros_for_damage") ? std::string(bytes.size(), '\0')
+                                                   : std::string(bytes.get_view());
       });
     };
     for (const store::LsnRange part : subtract_ranges({range}, copy.segments)) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/mutation.h"
 #include "base/timing.h"
 
 namespace sitelog::replication {
@@ -143,7 +144,8 @@ Holder* HolderSet::choose_new_source(const CheckpointState& state) {
   const bool is_usable = can_be_source(source) && source.offer.value().open_error().empty();
   const bool has_progress = std::exchange(last_complete_bytes_, state.complete_bytes) != state.complete_bytes;
   const bool needs_source = state.needs_source || state.is_lost;
-  const bool is_delivering = source.offer && (has_progress || !source.offer.value().is_forwarding());
+  const bool is_delivering = source.offer && (has_progress || !source.offer.value().is_forwarding() ||
+                                              is_mutated("wait_for_idle_relay"));
   if (!needs_source || is_delivering) {
     forwarding_stall_ = {};
   } else if (source.offer) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/mutation.h"
 #include "base/timing.h"
 #include "copy/damage_markers.h"
 
@@ -30,10 +31,10 @@ LogRepairer::LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const Re
       marker_directory_(std::move(marker_directory)),
       saved_lsns_(get_or_throw(list_damage_markers(file_system, marker_directory_, log.list_segments()))) {
   create_spare_damage_marker(file_system_, marker_directory_);
-  // A rebuild or a reset may have replaced the log, and so its segment boundaries.
+  // A rebuild may have replaced the log, and so its segment boundaries.
   for (const Lsn lsn : saved_lsns_) {
     const std::optional<log::SegmentInfo> segment = log_.find_segment(lsn);
-    if (!segment) continue;
+    if (!segment || is_mutated("forget_log_damage")) continue;
     damages_[segment->start_lsn] = {segment->start_lsn, "it was reported before the restart"};
     reported_lsns_.insert(segment->start_lsn);
   }

@@ -51,6 +51,7 @@ TEST_P(DamagedLogTest, StandbyCopiesACheckpointInstead) {
   EXPECT_EQ(world_.statistics.rebuild_count, 1);
 }
 
+// Catches: copy_zeros_for_damage
 TEST_P(DamagedLogTest, StandbyCopiesADamagedFrameBetweenPayloads) {
   config_.site_loss_rule = "ANY 1 OF standbys";
   ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}, /*has_payloads=*/true));
@@ -66,6 +67,7 @@ TEST_P(DamagedLogTest, StandbyCopiesADamagedFrameBetweenPayloads) {
 }
 
 // Each copy of the first frame can have payloads that are damaged in the other.
+// Catches: replace_own_damaged_frame
 TEST_P(DamagedLogTest, StandbyKeepsItsOwnCopyOfADamagedFrame) {
   config_.site_loss_rule = "ANY 1 OF standbys";
   ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}, /*has_payloads=*/true));
@@ -89,6 +91,7 @@ TEST_P(DamagedLogTest, StandbyWithTheSameDamageCatchesUp) {
   EXPECT_TRUE(wait_for_confirmation(60s)) << get_view("monitor3").reason();
 }
 
+// Catches: keep_lost_source
 TEST_P(DamagedLogTest, RebuildWhoseSourceIsLostCopiesADamagedFrame) {
   config_.site_loss_rule = "ANY 1 OF standbys";
   world_.scenario.retained_log_bytes = 16 * kKiB;
@@ -138,6 +141,7 @@ TEST_P(DamagedLogTest, FrameThatAPeerHoldsCausesNoRebuild) {
 }
 
 // Nothing reads the frame after the restart.
+// Catches: forget_log_damage
 TEST_P(DamagedLogTest, DamageThatWasFoundBeforeARestartIsRepaired) {
   ASSERT_NO_FATAL_FAILURE(damage_missed_frame({}, /*has_payloads=*/true));
   for (const char* name : {"main", "dr2"}) kill_processes(name);

@@ -58,6 +58,7 @@ class RebuildRelayTest : public StandardClusterTest {
 };
 
 // The first node to finish can return to an outdated order to copy from the other.
+// Catches: wait_for_idle_relay
 TEST_P(RebuildRelayTest, NodesThatCopyFromEachOtherFinishWithoutNewLog) {
   ASSERT_NO_FATAL_FAILURE(start_circular_copy());
   EXPECT_TRUE(wait_for_rebuilds());

@@ -3,12 +3,10 @@
 import shutil
 
 from ..support.cluster import BINARY
+from ..support.damage import damage_manifest
 from ..support.polling import wait_until
 from ..support.resp import Connection, get_error_code
-from ..support.storage import flip_bit
 from .test_identity import TWO_NODES, write_changed_config
-from ..storage.test_manifest_damage import find_manifest
-from ..storage.test_shared_damage import list_reset_nodes
 
 FIRST_UNUSED_PORT_OFFSET = 390
 
@@ -70,7 +68,7 @@ def test_moved_node_that_a_recovery_needs_can_have_its_address_updated(make_clus
         assert connection.run_command("GET", "x") == b"confirmed"
 
 
-def test_unopened_node_reaches_the_only_member_although_it_has_moved(make_cluster, start_program):
+def test_node_without_its_store_reaches_the_only_member_although_it_has_moved(make_cluster, start_program):
     cluster = make_cluster(*TWO_NODES)
     assert cluster.connect_primary().run_command("SET", "x", "confirmed") == b"OK"
     cluster.kill_processes("dr1")
@@ -78,9 +76,9 @@ def test_unopened_node_reaches_the_only_member_although_it_has_moved(make_cluste
     _, cluster.config_path = start_moved_node(cluster, start_program, "main1", {})
     wait_until(lambda: cluster.run_admin_command("member", "set", "main1", "--update-addresses",
                                                  check=False).returncode == 0, "the address is updated")
-    flip_bit(find_manifest(cluster, "dr1"), 20)
-    start_program(cluster, BINARY, "node", "--config", cluster.config_path, "--name", "dr1")
-    wait_until(lambda: list_reset_nodes(cluster), "dr1 has reset")
+    damage_manifest(cluster, "dr1")
+    node = start_program(cluster, BINARY, "node", "--config", cluster.config_path, "--name", "dr1")
+    wait_until(lambda: "replaced the store" in node.read_errors(), "dr1 has replaced its store")
     cluster.wait_until_writable()
 
 

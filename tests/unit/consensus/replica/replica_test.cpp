@@ -117,12 +117,12 @@ TEST_F(ReplicaTest, OrderToCopyFromARelayStartsARebuildOnlyIfLogIsMissing) {
 }
 
 // Returns consecutive frames of epoch 1 from LSN 0.
-std::vector<log::Frame> make_empty_frames(std::size_t frame_count) {
+std::vector<log::Frame> make_empty_frames(std::size_t frame_count, std::uint64_t claim_id = 0) {
   log::FrameBuilder builder(/*buffer_bytes=*/0);
   std::vector<log::Frame> frames;
   for (Lsn lsn; frames.size() < frame_count; lsn = frames.back().get_end_lsn()) {
     builder.start_frame(lsn, /*member_count=*/0);
-    frames.push_back(builder.seal({.epoch = Epoch{1}, .lsn = lsn}));
+    frames.push_back(builder.seal({.epoch = Epoch{1}, .lsn = lsn, .claim_id = claim_id}));
   }
   return frames;
 }
@@ -136,6 +136,14 @@ TEST_F(ReplicaTest, RepairedFramesFillNoGapAndReviveNoVoidLog) {
   EXPECT_FALSE(replica.append_repaired_frames(std::span(frames).subspan(2)));
   EXPECT_TRUE(replica.append_repaired_frames(frames));
   EXPECT_EQ(node_.end.lsn, frames[3].get_lsn());
+}
+
+// Catches: ignore_frame_claim
+TEST_F(ReplicaTest, RefusesTheFrameOfADiscardedEpochWithTheSameNumber) {
+  record_.mutable_history(0)->set_claim_id(7);
+  Replica& replica = start_replica("dr1");
+  EXPECT_FALSE(replica.append_repaired_frames(make_empty_frames(1, /*claim_id=*/8)));
+  EXPECT_TRUE(replica.append_repaired_frames(make_empty_frames(1, /*claim_id=*/7)));
 }
 
 TEST_F(ReplicaTest, FencedNodeReportsAgainAfterARepair) {

@@ -228,7 +228,12 @@ TEST_P(RestartedEvidenceTest, RecoveryWaitsAfterEveryNodeLosesPowerSilently) {
   run_for(3s);
   add_monitor_cut(-1);
   start_processes("dr1");
-  expect_wait_for_main();
+  expect_wait_for_proof();
+  start_processes("main");
+  expect_wait_for_proof();
+  EXPECT_THAT(get_wait().awaited_nodes(), ElementsAre("dr2"));
+  start_processes("dr2");
+  EXPECT_TRUE(wait_for_confirmation(5s));
 }
 
 TEST_P(RestartedEvidenceTest, RollbackOfANodeThatIsCutOffWithThePrimaryLosesNoWrite) {

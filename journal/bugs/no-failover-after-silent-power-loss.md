@@ -1,6 +1,10 @@
 # No failover if the primary and a needed standby lose power silently, and only the standby returns
 
-**Open, and narrowed.** It is the cost of the [fix for cut-off monitors](rollback-during-monitor-outage-loses-writes.md); 0.2.0 fails over.
+**Outcome in 0.4.0: a documented wait that `sitelog attest` ends without a loss.** It is no longer a forced promotion, and `status` names the command. With `storage.assume_no_rollback` there is no wait, and
+a crash of the processes alone causes none. The wait itself is necessary, as shown below. The tests are `AttestationEndsTheWaitAfterASilentPowerLossOfBothSites`,
+`AttestationEndsTheWaitAfterASilentRebootJustAfterTheLossOfASite` and `PermanentAttestationFailsOverAfterAPowerLossOfBothSites`. The rest of this entry describes 0.3.0.
+
+It is the cost of the [fix for cut-off monitors](rollback-during-monitor-outage-loses-writes.md); 0.2.0 fails over.
 
 **Found by** the author of that fix, and a model-labelled tester of it.
 

@@ -72,8 +72,8 @@ class Harness final : public MonitorHost {
     const ClusterRecord& old_record = get_record();
     SITELOG_CHECK(expected_revision == store_.record_revision && record.version() > old_record.version() &&
                       record.epoch() >= old_record.epoch() && record.fence_epoch() >= record.epoch() &&
-                      is_successor(old_record, record) && Membership::parse(record.configuration()) &&
-                      !contains_name(record.voters(), record.primary()),
+                      is_successor(old_record, record) &&
+                      check_record(record),
                   "record={} old_record={}", record.ShortDebugString(), old_record.ShortDebugString());
     store_.record = record;
     completion_ = [this] { monitor_.handle_etcd_write(now_, ++store_.record_revision); };

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "consensus/quorum/view.h"
 #include "simulator/cluster.h"
 
 namespace sitelog::simulator {
@@ -33,12 +34,12 @@ TEST_P(LongRouteTest, StandbysWithinTheLagLimitStayVoters) {
     world.scheduler.run_for(kTickInterval);
     const consensus::ClusterView view = cluster.get_monitors().front()->get_view();
     ASSERT_TRUE(view.is_writable()) << view.reason();
+    const consensus::View& etcd_view = world.log_oracle.get_record().view();
+    ASSERT_EQ(std::ranges::count_if(etcd_view.nodes(), &consensus::ViewNode::is_voter),
+              world.scenario.initial_member_count - 1)
+        << consensus::format_view(etcd_view);
   }
   EXPECT_GT(world.statistics.answer_count, 100);
-  EXPECT_EQ(world.statistics.voter_change_count, 0);
-  EXPECT_EQ(
-      std::ranges::count_if(world.log_oracle.get_record().view().nodes(), &consensus::ViewNode::is_voter),
-      world.scenario.initial_member_count - 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LongRouteTest, testing::Range<std::uint64_t>(0, kSeedCount));

@@ -16,6 +16,7 @@ the primary freezes only while etcd answers a monitor. Tests that changed only i
 | `ReportsOfDifferentFreezesAreNoQuorum` | Any node with a freeze's commit LSN is now a quorum | `FreezeIsNoQuorumForANodeThatLacksItsCommitLsn` |
 | `StandbyWithADiskOfAnEarlierEpochIsNoEvidence` | There are no suspects | It requires that the node knows of a loss |
 | `StandbyFromAnotherClaimOfTheSameEpochIsNotAdmitted` | There are no admissions | `...DoesNotCount` also requires that no write is confirmed with it |
+| `LongRouteTest` | The count of voter changes is gone, and a view may drop a successor | It checks the voters in etcd on every tick |
 | `SlowAmendmentSaveTest` | Renamed | `SlowViewSaveTest`. One skip is gone, and one limit fell from 7 s to 1.6 s |
 
 ## Unit tests
@@ -30,7 +31,7 @@ the primary freezes only while etcd answers a monitor. Tests that changed only i
 | Old test | Why it changed | Replacement |
 |---|---|---|
 | `test_failover_with_three_survivors`, `test_failover_after_primary_and_dr_crash_together` | Expected failures that are fixed | In `test_takeover_sets.py`. They also verify every transfer and replica |
-| `test_failover_after_primary_and_received_standbys_crash_together` | Fixed only if the standbys' disks have all that they acknowledged | In `test_takeover_sets.py`, without a load at the crash |
+| `test_failover_after_primary_and_received_standbys_crash_together` | Fixed only if the standbys' disks have all that they acknowledged | In `test_takeover_sets.py`, without a load at the crash. The expected failure `..._lose_power_together` keeps the load |
 | `test_restarted_witnesses_end_a_freeze_without_a_monitor` | Fixed; it waited for a log line about witnesses | `test_local_standbys_restart_during_a_remote_outage_without_a_monitor` |
 | `test_writes_resume_without_monitor[together]` | Fixed for restarts of processes | `test_remote_standbys_restart_together_without_a_monitor`, and the expected failure `[rebooted]` |
 | `test_writes_resume_without_monitor[few]` | Any freeze now needs etcd | The expected failure `[frozen]`. Every case now also requires that a monitor ends the wait |

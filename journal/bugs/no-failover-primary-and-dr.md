@@ -7,7 +7,7 @@ none was promoted.
 
 **Cause.** Both clauses of `ANY 2 OF standbys AND ANY 1 OF remote` are met by `dr1` and `dr2`, so with `main1` they are a commit set, and none of them can report.
 
-**Status: open, and the wait is necessary.** All six nodes hold the log up to LSN L, and all standbys are voters.
+**Status in 0.3.0: open, and the wait was held to be necessary.** All six nodes hold the log up to LSN L, and all standbys are voters.
 
 | | Execution A | Execution B |
 |---|---|---|
@@ -23,6 +23,9 @@ If `dr` fails earlier, the primary freezes its commit LSN on the local standbys,
 **Rejected.** Requiring a local standby for each commit excludes B, but waits for more than the rule names. An operator gets that with
 `ANY 1 OF local AND ANY 1 OF remote`. A mark that the primary is idle helps only an idle cluster.
 
-**Test.** `test_failover_after_primary_and_dr_crash_together` requires that `status` names the three nodes, and is expected to fail at its last assertion.
+**Test in 0.3.0.** `test_failover_after_primary_and_dr_crash_together` requires that `status` names the three nodes, and is expected to fail at its last assertion.
 
 **Review.** A model-labelled review, by reading, agrees that no fix is possible.
+
+**Outcome: fixed in 0.4.0** by [the guard](../decisions/guard-and-views.md). With `site_loss_rule`, any two local standbys are a takeover set, so each commit waits for two of the
+three. Without it the survivors cannot meet the rule, so no promise requires a failover. `test_failover_after_primary_and_dr_crash_together` and `SiteLossTakeoverSetTest` pass.

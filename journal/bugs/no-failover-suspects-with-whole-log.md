@@ -7,7 +7,7 @@ flushed the same log, and none was promoted.
 
 **Cause.** After an unclean stop at `received`, a node is suspect. So the commit set of `main1`, `dr1` and `dr2` has no report that is evidence.
 
-**Status: open, and the wait is necessary.** All six nodes have flushed the log up to LSN L.
+**Status in 0.3.0: open, and the wait was held to be necessary.** All six nodes have flushed the log up to LSN L.
 
 | | Execution A | Execution B |
 |---|---|---|
@@ -23,6 +23,13 @@ starts the new epoch at L, which in B voids the confirmed X, although the disk o
 acknowledgement, so under load the note is never there, and after a pause `received` costs a flush. A durable upper limit of what it may acknowledge proves nothing unless
 the log reaches that limit. The level `flushed`, the default, has no such wait.
 
-**Test.** `test_failover_after_primary_and_received_standbys_crash_together` requires that `status` names the three nodes and says why the running ones are suspect, and is expected to fail at its last assertion.
+**Test in 0.3.0.** `test_failover_after_primary_and_received_standbys_crash_together` requires that `status` names the three nodes and says why the running ones are suspect, and is expected to fail at its last assertion.
 
 **Review.** A model-labelled review, by reading, agrees for a power loss. After a crash of the process alone, frames in shared memory could be trusted while `boot_id` is unchanged. That was not tried.
+
+## What remains
+
+In 0.4.0 a restarted process keeps its token if its disk has all that its boot page says it acknowledged. That tells execution A from B, so A fails over, and
+`test_failover_after_primary_and_received_standbys_crash_together` passes. After a reboot the page is gone, and the two executions are equal again. The same wait follows
+a crash with acknowledged log still unwritten, which is B itself. `site_loss_rule` avoids both, because a commit then waits for local standbys.
+`test_failover_after_primary_and_received_standbys_lose_power_together` is expected to fail.

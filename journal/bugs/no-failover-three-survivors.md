@@ -6,7 +6,7 @@
 
 **Cause.** `main1`, `main2` and `dr1` are a commit set, and none of them can report.
 
-**Status: open, and the wait is necessary.** All six nodes hold the log up to LSN L, and all standbys are voters.
+**Status in 0.3.0: open, and the wait was held to be necessary.** All six nodes hold the log up to LSN L, and all standbys are voters.
 
 | | Execution A | Execution B |
 |---|---|---|
@@ -26,6 +26,10 @@ three disks still hold X. No timeout helps, because the executions stay equal wh
 - Any scheme in which the primary and two standbys confirm alone has B. Only commits that wait for more standbys than the rule names exclude it; an operator
   gets that with `ANY 3 OF standbys AND ANY 1 OF remote`.
 
-**Test.** `test_failover_with_three_survivors` requires that `status` names the three nodes, and is expected to fail at its last assertion.
+**Test in 0.3.0.** `test_failover_with_three_survivors` requires that `status` names the three nodes, and is expected to fail at its last assertion.
 
 **Review.** A model-labelled review, by reading, agrees that no fix is possible.
+
+**Outcome: fixed in 0.4.0** by [the guard](../decisions/guard-and-views.md). The proof above assumed that a commit may not wait for more standbys than the rule
+names. Execution B cannot occur now: X waits for one of the three survivors, as long as they are healthy. `test_failover_with_three_survivors` passes, and
+`TakeoverSetTest` runs all nine minimal sets of survivors.

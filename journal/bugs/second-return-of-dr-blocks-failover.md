@@ -1,4 +1,4 @@
-# Open: no failover if `dr` is lost as it returns for the second time, and the primary soon after
+# No failover if `dr` is lost as it returns for the second time, and the primary soon after
 
 **Who found it.** A model-labelled tester of [the fix for a delayed freeze](delayed-freeze-blocks-failover.md), of which it is the remainder.
 
@@ -8,4 +8,7 @@
 
 **Why it is kept.** That cycle was worse: it needed one fault, and never ended. Saves on another thread would end both, and were not tried.
 
-**Test.** `SiteLossAtTheEndOfASecondFreezeFreezesWithoutExtraDelay` is skipped while it shows this.
+**Test in 0.3.0.** `SiteLossAtTheEndOfASecondFreezeFreezesWithoutExtraDelay` is skipped while it shows this.
+
+**Outcome: fixed in 0.4.0.** A standby saves a [view](../decisions/guard-and-views.md) on another thread, and acknowledges meanwhile, so the 6 s wait is deleted. That test
+passes, and now also requires the failover.

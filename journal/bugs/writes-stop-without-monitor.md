@@ -7,7 +7,7 @@
 **Cause.** Without etcd, the primary counts a new process or voter only after a commit set of *other* nodes has saved that, and it ends a freeze only with half of its
 witnesses. In each case, the nodes that it has heard without a break are too few: the others are a recovery quorum.
 
-**Status: open, and each wait is necessary.** Execution A is the sequence alone. In execution B, the monitors do not crash at first, but are cut off from the nodes that
+**Status in 0.3.0: open, and each wait was held to be necessary.** Execution A is the sequence alone. In execution B, the monitors do not crash at first, but are cut off from the nodes that
 keep running, by a filter that refuses connections. Just before the sequence they and etcd fence the quorum below, which needs about 0.1 s, and activate epoch e+1 at LSN L.
 Then they crash. Whatever those nodes send to the others after the fence is lost.
 
@@ -30,6 +30,19 @@ A lease for the primary would make safety depend on clocks, and would stop commi
 **The refusal** is fixed. The primary called a standby unreachable if it did not acknowledge. It now says "dr1 is connected but has not joined epoch 1" and "no monitor is
 active to register dr1". An empty node rejects its peers, which the primary cannot tell from a cut, so the refusal names both causes.
 
-**Test.** `test_writes_resume_without_monitor` runs the four cases, requires that refusal, and is expected to fail at its last assertion.
+**Test in 0.3.0.** `test_writes_resume_without_monitor` runs the four cases, requires that refusal, and is expected to fail at its last assertion.
 
 **Review.** A model-labelled review, by reading, agrees only if etcd is unreachable too. Nodes that use etcd directly could end all four waits. That was not tried.
+
+## What remains
+
+In 0.4.0 `together` is fixed for restarts of processes, which keep their tokens: `test_remote_standbys_restart_together_without_a_monitor` passes. The argument above still holds
+whenever the listed tokens that do not answer are a recovery quorum of an open [view](../decisions/guard-and-views.md).
+
+| Case of the test | The quorum that may have been fenced |
+|---|---|
+| `rebooted` | The old tokens of `dr1` and `dr2` |
+| `empty`, `voter` | The old token of `dr1`, the only voter in `dr` |
+| `frozen`: the monitors fail after a freeze | Any one node with the committed log. This wait is new, and is the price of a freeze that needs no witnesses |
+
+Each case requires that the refusal names the missing monitor, and that writes resume when one starts.

@@ -1,5 +1,7 @@
 # Amendments: what the primary may change without etcd
 
+[Views](guard-and-views.md) replaced this design in 0.4.0.
+
 ## Problem
 
 Three cases stopped writes or a failover for as long as the fault lasted:

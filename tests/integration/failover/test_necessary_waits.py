@@ -17,6 +17,23 @@ from ..support.storage import list_segments
 OBSERVATION_SECONDS = 4
 
 
+def test_failover_after_primary_and_received_standbys_lose_power_together(make_cluster, start_load):
+    cluster = make_cluster("--ack", "dr1=received", "--ack", "dr2=received")
+    load = start_load(cluster)
+    cluster.pause_processes("main1", *DR_NODES)
+    cluster.cut_power("main1", *DR_NODES)
+    cluster.start_processes(*DR_NODES)
+    cluster.wait_for_status(lambda status: "main1" in (status["recovery_wait"] or {}).get("awaited_nodes", []),
+                            "the failover waits for main1")
+    start_time = time.monotonic()
+    time.sleep(OBSERVATION_SECONDS)
+    confirmation_count = load.count_confirmations(start_time)
+    cluster.start_processes("main1")
+    load.finish_and_verify()
+    with expect_known_bug("no-failover-suspects-with-whole-log"):
+        assert confirmation_count > 0
+
+
 def test_failover_after_the_only_site_with_a_recovered_tail_is_lost(make_cluster):
     cluster = make_cluster("--slow-disks")
     connection = cluster.open_connection("main1")

@@ -26,22 +26,24 @@ void ProtocolModel::start_process(int index, bool keeps_page) {
   if (has_misreads_ && draw(4) == 0) verified_lsn = std::max(0, verified_lsn - draw(6));
   if (is_mutated(kTruncateAtOpen)) limit_length(disk.log, verified_lsn);
 
-  const bool is_damaged = verified_lsn < get_length(disk.log) || disk.is_end_unknown;
   int bound_lsn = std::max(get_length(disk.log), disk.saved_bound_lsn);
+  if (disk.is_end_unknown && !is_mutated(kTrustZeroedEnd) &&
+      !(is_mutated(kTrustSavedBound) && disk.saved_bound_lsn != 0))
+    bound_lsn = kNoBound;
+  const bool is_damaged = verified_lsn < bound_lsn;
+  keeps_page &= page.lsn != kNoBound;
   const bool matches_page = keeps_page && disk.directory_id == page.directory_id &&
                             disk.promised_epoch >= page.promised_epoch && disk.view_id >= page.view_id &&
                             disk.history.get_last_epoch() >= page.epoch &&
                             (is_damaged || bound_lsn >= page.lsn);
   if (matches_page) {
+    if (bound_lsn == kNoBound) bound_lsn = get_length(disk.log);
     if (!is_mutated(kOmitPageFromBound)) bound_lsn = std::max(bound_lsn, page.lsn);
   } else {
-    const bool lacks_bound = disk.is_end_unknown && !is_mutated(kKeepDirectoryWithoutBound) &&
-                             !(is_mutated(kTrustSavedBound) && disk.saved_bound_lsn != 0);
-    if (keeps_page || node.acks_on_receive || lacks_bound) {
+    if (keeps_page || node.acks_on_receive) {
       disk.directory_id = ++last_id_;
       disk.knows_of_loss = true;
     }
-    disk.is_end_unknown = false;
     page = {.token = ++last_id_,
             .directory_id = disk.directory_id,
             .promised_epoch = 0,
@@ -79,6 +81,7 @@ void ProtocolModel::adopt_history(Node& node, const History& history) const {
   const int limit_lsn = get_history_limit(node, history);
   limit_length(node.log, std::min(limit_lsn, history.get_valid_length(node.log)));
   limit_length(node.disk.log, limit_lsn);
+  node.disk.is_end_unknown &= limit_lsn == kNoBound;
   node.flushed_lsn = std::min(node.flushed_lsn, get_length(node.log));
   node.acked_lsn = std::min(node.acked_lsn, limit_lsn);
   set_bound(node, std::min(node.bound_lsn, limit_lsn));
@@ -148,6 +151,7 @@ void ProtocolModel::deliver_heartbeat(int /*index*/) {
       {heartbeat.end_lsn, get_length(node.log), is_mutated(kLowerBoundBelowAck) ? 0 : node.acked_lsn});
   if (lsn >= node.bound_lsn) return;
   limit_length(node.disk.log, lsn);
+  node.disk.is_end_unknown = false;
   node.page.lsn = std::min(node.page.lsn, lsn);
   set_bound(node, lsn);
   ++event_counts_["bounds lowered by a primary"];

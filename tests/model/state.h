@@ -15,6 +15,8 @@ namespace sitelog::model {
 // negated epoch is a damaged entry.
 using Log = std::vector<int>;
 
+inline constexpr int kNoBound = INT_MAX;
+
 inline int get_length(const Log& log) { return static_cast<int>(log.size()); }
 
 class History {
@@ -29,7 +31,7 @@ class History {
   // Returns the LSN from which log that conforms to the history of `epoch` is void.
   int get_cut_lsn(int epoch) const {
     const auto start = std::ranges::upper_bound(starts_, epoch, {}, &EpochStart::epoch);
-    return start == starts_.end() ? INT_MAX : start->lsn;
+    return start == starts_.end() ? kNoBound : start->lsn;
   }
   // Returns the length of the longest prefix of `log` that lies on this history.
   int get_valid_length(const Log& log) const {

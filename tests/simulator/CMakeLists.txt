@@ -3,6 +3,9 @@ list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cpp$")
 add_library(simulator_library STATIC ${sources})
 target_link_libraries(simulator_library PUBLIC sitelog_node test_support)
 use_precompiled_headers(simulator_library base)
+if(NOT SITELOG_SANITIZER)
+  target_link_libraries(simulator_library PUBLIC PkgConfig::jemalloc)  # Copying messages dominates a run.
+endif()
 
 add_executable(simulator main.cpp)
 target_link_libraries(simulator PRIVATE simulator_library CLI11::CLI11)

@@ -74,7 +74,9 @@ void FaultInjector::damage_logs(const Targets& targets) {
     has_destroyed_data_ = true;
     ++world_.statistics.damage_count;
     node.get_disk().damage_log(node.get_storage().get_log(), *lsn, damage);
-    node.get_disk().damaged_lsns.insert(*lsn);
+    // A truncation can remove `lsn` and leave a damaged part of its sector or block.
+    if (const auto segment = node.get_storage().get_log().find_segment(*lsn))
+      node.get_disk().damaged_lsns.insert({segment->start_lsn, *lsn});
     if (random.draw_percent(30)) return;
     random.draw_percent(50) ? kill_processes({&node}) : cut_power({&node});
   });

@@ -26,6 +26,7 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
                                  {"replay pause", &FaultInjector::pause_replay},
                                  {"monitor outage", &FaultInjector::stop_monitors},
                                  {"slow disk", &FaultInjector::slow_disks},
+                                 {"clock step", &FaultInjector::step_clocks},
                                  {"starved CPU", &FaultInjector::starve_cpus},
                                  {"repeated pauses", &FaultInjector::pause_repeatedly},
                                  {"full or nearly full disk", &FaultInjector::consume_disk_space},
@@ -331,6 +332,14 @@ void FaultInjector::slow_disks(const Targets& targets) {
   for_each_node(targets, [&](SimulatedNode& node) {
     node.add_flush_delay(delay);
     schedule_undo([&node, delay] { node.add_flush_delay(-delay); }, 2s);
+  });
+}
+
+void FaultInjector::step_clocks(const Targets& targets) {
+  for_each_node(targets, [this](SimulatedNode& node) {
+    const Duration offset = world_.random.draw_skewed_duration(100s);
+    node.set_clock_offset(world_.random.draw_percent(50) ? offset : -offset);
+    schedule_undo([&node] { node.set_clock_offset({}); });
   });
 }
 

@@ -56,6 +56,7 @@ class FaultInjector {
   void pause_replay(const Targets& targets);
   void slow_disks(const Targets& targets);
   void starve_cpus(const Targets& targets);
+  void step_clocks(const Targets& targets);
   void fill_disks(const Targets& targets);
   void consume_disk_space(const Targets& targets);
   void stop_monitors(const Targets& targets);

@@ -34,7 +34,7 @@ TEST_P(LargeRecordTest, RepeatedCopiesDoNotDelayTheNextFailover) {
     ASSERT_TRUE(wait_for_new_epoch(2s)) << "index=" << index;
     ASSERT_TRUE(wait_for_confirmation(2s)) << "index=" << index;
     start_processes(primary);
-    ASSERT_TRUE(wait_until(4s, [&] { return get_record().voters_size() == 5; })) << "index=" << index;
+    ASSERT_TRUE(wait_until(4s, [&] { return get_voter_count() == 5; })) << "index=" << index;
     run_for(1s);
   }
 }

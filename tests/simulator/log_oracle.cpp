@@ -106,6 +106,11 @@ void LogOracle::observe_append(const std::string& node, Position previous_end, c
   CHECK_INVARIANT(first.hash == facts.hash && first.previous_end == previous_end,
                   "{} holds another frame, or another prefix, than its peers at epoch {} and LSN {}", node,
                   frame.get_epoch(), frame.get_lsn());
+  const std::int64_t time_us = frame.get_header().unix_time_us;
+  log_times_us_[{frame.get_epoch(), frame.get_end_lsn()}] = time_us;
+  CHECK_INVARIANT(time_us >= log_times_us_[previous_end],
+                  "the log time falls from {} to {} us at epoch {} and LSN {}", log_times_us_[previous_end],
+                  time_us, frame.get_epoch(), frame.get_lsn());
 }
 
 void LogOracle::observe_status(const std::string& node, const consensus::NodeStatus& status) {

@@ -82,9 +82,10 @@ class LogOracle {
   bool is_primary_running_ = false;  // The process of `record_`, and it has not answered a later fence.
   std::map<Epoch, ViewOracle> epochs_;
   IdentityOracle identities_;
-  std::map<std::uint64_t, Reports> reports_;  // By claim id.
-  std::set<std::string> destroyed_nodes_;     // That any operation has named.
-  std::map<Position, FrameFacts> frames_;
+  std::map<std::uint64_t, Reports> reports_;       // By claim id.
+  std::set<std::string> destroyed_nodes_;          // That any operation has named.
+  std::map<Position, FrameFacts> frames_;          // By start.
+  std::map<Position, std::int64_t> log_times_us_;  // By the end of a frame.
   std::map<std::string, bool> corrupt_stores_;
 };
 

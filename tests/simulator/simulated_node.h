@@ -60,6 +60,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   // The save of a fence or an epoch blocks the process for `delay`. The save of a view takes as long, but
   // does not block.
   void set_save_delay(Duration delay) { save_delay_ = delay; }
+  void set_clock_offset(Duration offset) { clock_offset_ = offset; }  // Of the wall clock.
   void add_full_disk(int count);
   void add_low_space(int count) {
     low_space_count_ += count;
@@ -105,7 +106,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void resume_writes() override { clients_.value().schedule_run(); }
   void request_rebuild(const std::string& source, std::uint64_t rate_limit) override;
   void request_restart() override;
-  std::int64_t get_unix_time_us() override { return get_time().time_since_epoch().count(); }
+  std::int64_t get_unix_time_us() override { return (get_time().time_since_epoch() + clock_offset_) / 1us; }
 
   SimulatedNode& find_node(const std::string& name) const;
   void pause_if_state_saved();
@@ -131,6 +132,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   SimulatedCpu cpu_;
   Duration flush_delay_{};
   Duration save_delay_{};
+  Duration clock_offset_{};
   std::pair<std::uint64_t, std::uint64_t> saved_epochs_;  // The fence epoch and the epoch of the last save.
 
   std::unique_ptr<node::NodeStorage> storage_;

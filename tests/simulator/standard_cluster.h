@@ -57,6 +57,11 @@ class StandardClusterTest : public testing::TestWithParam<std::uint64_t> {
   Cluster& get_cluster() { return cluster_.value(); }
   SimulatedNode& get_node(const std::string& name) { return get_cluster().get_node(name); }
   const consensus::ClusterRecord& get_record() const { return world_.log_oracle.get_record(); }
+  // Those of etcd's view.
+  int get_voter_count() const {
+    return static_cast<int>(
+        std::ranges::count_if(get_record().view().nodes(), &consensus::ViewNode::is_voter));
+  }
   const std::string& get_last_cause() const { return get_record().history().rbegin()->cause(); }
   bool is_rule_weakened() const { return get_record().configuration().is_site_loss_rule_active(); }
   std::string get_lease_holder() const {

@@ -12,11 +12,15 @@ constexpr Duration kFailoverAllowance = 750ms;
 
 NodeFreshness::NodeFreshness(const config::Config& config, TimePoint now) : config_(config), evidence_(now) {}
 
+// A message that waited in a socket during a pause is older than its `age_ms` says.
+bool NodeFreshness::may_predate_pause(TimePoint now) const { return now - resume_time_ < kTickInterval; }
+
 void NodeFreshness::handle_monitor_confirmation(const EpochConfirmation& confirmation, TimePoint now) {
-  evidence_.merge_confirmation(confirmation, now);
+  if (!may_predate_pause(now)) evidence_.merge_confirmation(confirmation, now);
 }
 
 void NodeFreshness::handle_primary_confirmation(const EpochConfirmation& confirmation, TimePoint now) {
+  if (may_predate_pause(now)) return;
   evidence_.merge_confirmation(confirmation, now);
   if (confirmation.fence_epoch() == evidence_.get_fence_epoch()) primary_contact_time_ = now;
 }

@@ -38,6 +38,7 @@ class NodeFreshness {
   bool is_isolated() const { return is_isolated_; }
 
  private:
+  bool may_predate_pause(TimePoint now) const;
   bool have_monitors_stopped(const std::map<std::string, PeerState>& peer_states) const;
 
   const config::Config& config_;

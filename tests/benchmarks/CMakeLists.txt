@@ -11,3 +11,6 @@ add_executable(packet_link packet_link.cpp)
 
 add_executable(transfer_floor_benchmark transfer_floor_benchmark.cpp)
 target_link_libraries(transfer_floor_benchmark PRIVATE sitelog_net sitelog_env)
+
+add_executable(frame_benchmark frame_benchmark.cpp)
+target_link_libraries(frame_benchmark PRIVATE sitelog_store benchmark::benchmark_main PkgConfig::jemalloc)

@@ -57,8 +57,11 @@ void apply_edit(SimulatedFileSystem& disk, const std::filesystem::path& path, By
     const SharedBytes sector =
         get_or_throw(file->read(reader.read_byte() * env::kSectorBytes, env::kSectorBytes));
     get_or_throw(file->write(sector_offset, sector.get_view()));
+  } else if (edit == Edit::kTruncate) {
+    // Extending a cut file would restore unwritten space, which is an older state of the disk.
+    get_or_throw(file->truncate(std::min(offset, get_or_throw(file->get_size()))));
   } else {
-    get_or_throw(edit == Edit::kTruncate ? file->truncate(offset) : disk.remove_file(path));
+    get_or_throw(disk.remove_file(path));
   }
 }
 

@@ -11,17 +11,33 @@ using std::filesystem::path;
 
 constexpr std::size_t kReadBytes = 1 * kMiB;
 
-Result<bool> is_unwritten(env::FileSystem& file_system, const path& spare_path) {
+bool is_zero(const SharedBytes& bytes) {
+  return bytes.get_view().find_first_not_of('\0') == std::string_view::npos;
+}
+
+// No write of this release ends with zeros. If the last segment does, the file system does not report
+// unwritten space, or a copy of the directory has filled it.
+bool is_unwritten_space_filled(const LogDirectory& directory) {
+  env::FileSystem& file_system = directory.get_file_system();
+  const auto names = list_segment_names(file_system, directory.get_path());
+  if (directory.load_salt() == Salt::kNone || !names || names->empty()) return true;
+  const auto file = file_system.open_file(directory.get_path() / format_segment_name(names->back()),
+                                          env::OpenMode::kRead, env::Caching::kDirect);
+  const std::uint64_t file_bytes = file ? (*file)->get_size().value_or(0) : 0;
+  if (file_bytes < env::kSectorBytes || (*file)->get_written_size() != file_bytes) return false;
+  return (*file)->read(file_bytes - env::kSectorBytes, env::kSectorBytes).map(is_zero) == true;
+}
+
+Result<bool> is_unwritten(const LogDirectory& directory, const path& spare_path) {
+  env::FileSystem& file_system = directory.get_file_system();
   const auto file = file_system.open_file(spare_path, env::OpenMode::kRead, env::Caching::kDirect);
   SITELOG_RETURN_IF_ERROR(file);
   const Result<std::uint64_t> written_bytes = (*file)->get_written_size();
   SITELOG_RETURN_IF_ERROR(written_bytes);
   if (*written_bytes == 0) return true;
-  if ((*file)->get_size() != *written_bytes) return false;
-  // The file system does not report unwritten space, or a copy of the directory has filled it.
+  if ((*file)->get_size() != *written_bytes || !is_unwritten_space_filled(directory)) return false;
   for (std::uint64_t offset = 0; offset < *written_bytes; offset += kReadBytes) {
-    const Result<SharedBytes> bytes = (*file)->read(offset, kReadBytes);
-    if (!bytes || bytes->get_view().find_first_not_of('\0') != std::string_view::npos) return false;
+    if ((*file)->read(offset, kReadBytes).map(is_zero) != true) return false;
   }
   return true;
 }
@@ -31,7 +47,7 @@ Result<std::optional<path>> recover_spare(const LogDirectory& directory, const s
   env::FileSystem& file_system = directory.get_file_system();
   const path spare_path = directory.get_path() / name;
   const auto make_none = [] { return std::optional<path>(); };
-  const Result<bool> is_unused = is_unwritten(file_system, spare_path);
+  const Result<bool> is_unused = is_unwritten(directory, spare_path);
   SITELOG_RETURN_IF_ERROR(is_unused);
   if (*is_unused) return file_system.remove_file(spare_path).map(make_none);
   if (const auto extent = read_first_frame_extent(file_system, spare_path)) {

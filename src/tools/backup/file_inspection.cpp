@@ -14,8 +14,10 @@ namespace {
 constexpr std::size_t kChunkBytes = 4 * kMiB;  // A manifest's checksums depend on it.
 
 void add_frame(std::vector<EpochRange>& ranges, const log::Frame& frame) {
-  if (ranges.empty() || ranges.back().epoch != frame.get_epoch())
-    ranges.push_back({frame.get_epoch(), frame.get_lsn()});
+  if (ranges.empty() || ranges.back().epoch != frame.get_epoch() ||
+      ranges.back().claim_id != frame.get_claim_id())
+    ranges.push_back(
+        {.epoch = frame.get_epoch(), .start_lsn = frame.get_lsn(), .claim_id = frame.get_claim_id()});
   ranges.back().end_lsn = frame.get_end_lsn();
 }
 
@@ -45,7 +47,12 @@ Result<> check_epoch_range(const EpochRange& range, const consensus::History& hi
                       "the log at lsn={} is of another history: it has epoch {}, expected epoch {}", lsn,
                       get_number(range.epoch), get_number(history.get_epoch_at(lsn)));
   }
-  return {};
+  // A discarded history can have used the same epoch number.
+  const std::uint64_t claim_id = history.get_claim_id_at(range.start_lsn);
+  if (claim_id == 0 || range.claim_id == 0 || claim_id == range.claim_id) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "the log at lsn={} is of another history: it has claim_id={:016x}, expected {:016x}",
+                    range.start_lsn, range.claim_id, claim_id);
 }
 
 Result<> FileInspection::check_content(const consensus::History& history) const {

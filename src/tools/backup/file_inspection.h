@@ -15,9 +15,10 @@ struct EpochRange {
   Epoch epoch{};
   Lsn start_lsn;
   Lsn end_lsn;
+  std::uint64_t claim_id = 0;  // 0 for frames of releases before 0.4.0.
 };
 
-// Returns an error unless `history` has `range.epoch` throughout `range`.
+// Returns an error unless `history` has the epoch and the claim id of `range` throughout `range`.
 Result<> check_epoch_range(const EpochRange& range, const consensus::History& history);
 
 struct FileInspection {

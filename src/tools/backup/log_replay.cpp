@@ -52,7 +52,7 @@ void replay_backup_log(const std::filesystem::path& source_directory, const cons
       throw make_damage_error(name, lsn, batch ? batch->failure : batch.error().message);
     for (const log::Frame& frame : batch->frames) {
       if (frame.get_lsn() >= target.lsn) break;
-      const EpochRange range{frame.get_epoch(), frame.get_lsn(), frame.get_end_lsn()};
+      const EpochRange range{frame.get_epoch(), frame.get_lsn(), frame.get_end_lsn(), frame.get_claim_id()};
       if (const Result<> checked = check_epoch_range(range, history); !checked)
         throw make_damage_error(name, frame.get_lsn(), checked.error().message);
       log.append(frame.get_end_lsn() < target.lsn ? frame : cut_frame(frame, target));

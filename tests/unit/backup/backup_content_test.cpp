@@ -35,7 +35,7 @@ Frames make_frames(Epoch epoch = Epoch{1}, char payload_byte = 'p') {
     std::array changes{
         store::Change{{store::KeySpace::kKeyValue, key}, "value", store::make_payload(payload)}};
     builder.start_frame(lsn, 0);
-    store::encode_record(changes, builder.allocate_record(store::compute_record_size(changes)).bytes.data());
+    store::append_record(changes, builder);
     frames.push_back(builder.seal({.epoch = epoch, .lsn = lsn}));
   }
   return frames;
@@ -190,6 +190,17 @@ TEST_F(BackupContentTest, RestoreRefusesFramesOfAnotherEpoch) {
   expect_refusal("it has epoch 7, expected epoch 1");
   expect_refusal("it has epoch 7, expected epoch 1", Position{Epoch{1}, frames[5].get_end_lsn()});
   EXPECT_EQ(scrub_directory().size(), 3);
+}
+
+TEST(EpochRangeTest, ClaimIdMustMatchUnlessTheFramesHaveNone) {
+  consensus::ClusterRecord record;
+  consensus::EpochEntry& entry = *record.add_history();
+  entry.set_epoch(1);
+  entry.set_claim_id(0xA);
+  const consensus::History history(record);
+  EXPECT_TRUE(check_epoch_range({Epoch{1}, Lsn{}, Lsn{100}, /*claim_id=*/0xA}, history));
+  EXPECT_TRUE(check_epoch_range({Epoch{1}, Lsn{}, Lsn{100}, /*claim_id=*/0}, history));
+  EXPECT_FALSE(check_epoch_range({Epoch{1}, Lsn{}, Lsn{100}, /*claim_id=*/0xB}, history));
 }
 
 TEST_F(BackupContentTest, RestoreRefusesValidFramesWithOtherPayloads) {

@@ -208,6 +208,23 @@ TEST_F(ScanTest, WrittenSpareWithoutAHeaderContinuesACleanLog) {
   expect_scan(LogCondition::kDamaged, 32'000, 40'000);
 }
 
+TEST_F(ScanTest, WhollyZeroedSpareIsDamage) {
+  write_frames(40, 1000);
+  zero_range(0, options_.segment_bytes, /*segment_offset=*/32'000);
+  get_or_throw(file_system_.rename_file(get_path(32'000), "log/spare-7"));
+  expect_scan(LogCondition::kDamaged, 32'000, 32'000 + options_.segment_bytes);
+}
+
+TEST_F(ScanTest, CopyThatFilledAllUnwrittenSpaceIsClean) {
+  write_frames(3, 1000);
+  get_or_throw(log_->prepare_segment());
+  for (const std::string& name : get_or_throw(file_system_.list_directory("log"))) {
+    const auto file = open_file("log/" + name);
+    get_or_throw(file->write(0, get_or_throw(file->read(0, kMiB)).get_view()));
+  }
+  expect_scan(LogCondition::kClean, 3000, 3000);
+}
+
 TEST_F(ScanTest, WrittenSpareWithoutAHeaderRemovesTheBoundOfADamagedLog) {
   write_frames(40, 1000);
   file_system_.flip_bit(get_path(), 5500);

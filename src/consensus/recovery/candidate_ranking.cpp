@@ -10,6 +10,12 @@ namespace sitelog::consensus {
 using rule::contains;
 using rule::NodeSet;
 
+namespace {
+
+constexpr std::uint64_t kStarvingWaitPermille = 500;
+
+}  // namespace
+
 CandidateRanking::CandidateRanking(const RecoveryContext& context, const NodeReports& reports,
                                    const Membership& membership, Lsn end_lsn, bool is_configuration_change)
     : context_(context),
@@ -94,7 +100,11 @@ NodeSet CandidateRanking::find_fast_nodes() const {
     if (report.status->health().flush_us() != 0) best_delay = std::min(best_delay.value_or(delay), delay);
   }
   return members_.select_reporters([&](const NodeReport& report) {
-    return !is_clearly_slower(estimate_tail_delay(report.status->health()), best_delay.value_or(Duration{}));
+    // Hosts that begin to starve together get that verdict up to half a second apart, but their medians
+    // show it earlier. Otherwise a starved primary is replaced by a node that is just as starved.
+    NodeHealth health = report.status->health();
+    if (health.cpu().wait_permille() >= kStarvingWaitPermille) health.mutable_cpu()->set_is_starved(true);
+    return !is_clearly_slower(estimate_tail_delay(health), best_delay.value_or(Duration{}));
   });
 }
 

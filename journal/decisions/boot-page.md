@@ -14,7 +14,7 @@ The two runs differ on the node's host: after a process crash, its memory still 
 
 | Question | Options | Choice |
 |---|---|---|
-| How to update the page | `pwrite` for each acknowledgement; a shared mapping with two slots | The mapping. MEASURED |
+| How to update the page | `pwrite` for each acknowledgement; a shared mapping with two slots | The mapping. An update takes 20 to 32 ns, and a `pwrite` of 64 bytes to tmpfs 1,000 to 1,190 ns (three alternating runs on a busy machine) |
 | What the page compares | One counter of state saves; the promise, the view and the position | The three values. A counter fails across branches: a disk goes back from save 10 to 5 with a reboot, promises a new epoch in save 7, and the snapshot of save 10 then passes without that promise |
 | Where a view is saved | A file of its own; the state file | The state file, through `StateWriter`. A fence then saves the promise and the view atomically, and there is one file to check for damage. A view costs a write of the whole record, off the core thread. The remaining blocking saves can move to `start_write` without a new file or host call |
 | A token and a directory id | Two more random sources; the incarnation | The incarnation of the process that creates them. It is random already, and the simulator controls it |

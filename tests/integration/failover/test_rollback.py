@@ -136,8 +136,9 @@ def test_attestation_does_not_outweigh_a_rollback_that_the_boot_page_reveals(clu
     cluster.kill_processes(*MAIN_NODES)
     roll_back(cluster, False, "dr1")
     cluster.start_processes("dr1")
-    wait_until(lambda: len(read_identities(cluster, "dr1")) == 2, "dr1 has started")
-    cluster.cut_power("dr1")  # The loss is on the disk by now, and outlasts the page.
+    wait_until(lambda: b"its log ends at LSN" in (cluster.directory / "dr1/state").read_bytes(),
+               "dr1 has saved its loss")
+    cluster.cut_power("dr1")
     cluster.start_processes("dr1", "monitors")
     wait_until(lambda: cluster.run_admin_command("attest", check=False).returncode == 0, "dr1 is attested")
     status = assert_recovery_waits(cluster, epoch, "dr1")

@@ -1,9 +1,11 @@
 // Failover and commits while monitors or etcd are cut off or down.
+#include "consensus/quorum/view.h"
 #include "simulator/standard_cluster.h"
 
 namespace sitelog::simulator {
 namespace {
 
+using testing::Contains;
 using testing::HasSubstr;
 using testing::StartsWith;
 
@@ -11,9 +13,17 @@ const std::vector<std::string> kMonitors{"monitor1", "monitor2", "monitor3"};
 
 class DegradedControlPlaneTest : public StandardClusterTest {
  protected:
+  bool is_voter_in_etcd(const std::string& name) const {
+    return std::ranges::any_of(get_record().view().nodes(), [&](const consensus::ViewNode& node) {
+      return node.name() == name && node.is_voter();
+    });
+  }
+
+  consensus::RecoveryWait get_recovery_wait() { return get_view("monitor3").recovery_wait(); }
+
   void remove_voter(const std::string& name) {
     pause_processes(name);
-    EXPECT_TRUE(wait_until(3s, [&] { return !consensus::contains_name(get_record().voters(), name); }));
+    EXPECT_TRUE(wait_until(3s, [&] { return !is_voter_in_etcd(name); }));
   }
 
   void restart_node(const std::string& name) {
@@ -24,14 +34,14 @@ class DegradedControlPlaneTest : public StandardClusterTest {
   }
 
   // Starts the stopped node `name`, and kills `main` before that node has flushed the log that it missed.
-  void lose_main_after_admission(const std::string& name) {
+  void lose_main_after_restart(const std::string& name) {
     run_for(1s);
     get_node(name).add_flush_stall(1);
     start_processes(name);
     // The step is far below a round trip, after which the node would know the end of the log and catch up.
-    const auto is_admitted = [&] { return get_node(name).get_replica().make_status().is_registered(); };
-    for (Duration elapsed{}; elapsed < 3s && !is_admitted(); elapsed += 100us) run_for(100us);
-    EXPECT_TRUE(is_admitted());
+    const auto is_registered = [&] { return get_node(name).get_replica().make_status().is_registered(); };
+    for (Duration elapsed{}; elapsed < 3s && !is_registered(); elapsed += 100us) run_for(100us);
+    EXPECT_TRUE(is_registered());
     kill_processes("main");
     get_node(name).add_flush_stall(-1);
     start_processes("monitor3");
@@ -294,17 +304,22 @@ TEST_P(DegradedControlPlaneTest, FrozenPrimaryConfirmsNothingWithTheNodesThatThe
   EXPECT_FALSE(wait_for_confirmation(5s));
 }
 
-TEST_P(DegradedControlPlaneTest, FreezeEndsWithoutMonitors) {
+// A recovery needs no quorum under the freeze in etcd, so the primary must not commit until etcd replaces it.
+TEST_P(DegradedControlPlaneTest, FreezeEndsOnlyThroughEtcd) {
   start_cluster();
   pause_processes("dr");
   run_for(3s);
   kill_processes("monitors");
   kill_processes("main4");
   resume_processes("dr");
-  EXPECT_TRUE(wait_for_confirmation(1s));
+  EXPECT_FALSE(wait_for_confirmation(4s));
+  EXPECT_THAT(get_write_refusal(), HasSubstr("no monitor is active"));
+  start_processes("monitor3");
+  EXPECT_TRUE(wait_for_confirmation(5s));
+  EXPECT_EQ(get_record().fence_epoch(), 1);
 }
 
-TEST_P(DegradedControlPlaneTest, NewEpochEndsAFreezeWhoseWitnessesAreGone) {
+TEST_P(DegradedControlPlaneTest, FreezeEndsAlthoughItsVotersAreGone) {
   start_cluster();
   pause_processes("dr");
   run_for(3s);
@@ -326,18 +341,20 @@ TEST_P(DegradedControlPlaneTest, StandbyBecomesAVoterWithoutMonitorsAndRecoveryA
   kill_processes("all");
   for (const char* name : {"dr1", "monitor3"}) start_processes(name);
   EXPECT_FALSE(wait_for_new_epoch(8s));
-  // Only the amendment on the disk of dr1 names dr2 as a voter. Without it, dr1 would be a quorum.
-  ASSERT_FALSE(consensus::contains_name(get_record().voters(), "dr2"));
-  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("or suspect: main1, main2, main3, main4, dr2"));
-  // dr2 completes the quorum. No monitor observed the restarts, so the recovery also needs a node of main.
+  // Only the view on the disk of dr1 names dr2 as a voter. Without it, dr1 would be a quorum.
+  ASSERT_FALSE(is_voter_in_etcd("dr2"));
+  EXPECT_THAT(get_recovery_wait().awaited_nodes(), Contains("dr2"));
+  // dr2 completes the quorum, but only its token proves that its disk was not rolled back.
+  reboot_hosts("dr2");
   start_processes("dr2");
   EXPECT_FALSE(wait_for_new_epoch(5s));
-  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("cannot rule out a rollback"));
-  start_processes("main1");
+  EXPECT_THAT(get_recovery_wait().rebooted_nodes(), Contains("dr2"));
+  EXPECT_EQ(get_recovery_wait().remedy(), consensus::RecoveryWait::ATTESTATION);
+  attest("dr2");
   EXPECT_TRUE(wait_for_new_epoch(5s));
 }
 
-// The monitors observe the commits, so the restarted dr1 and dr2 are a quorum without main.
+// The restarted dr1 and dr2 keep their tokens, so they are a quorum without main.
 TEST_P(DegradedControlPlaneTest, VoterAddedWithoutEtcdIsAwaitedAfterEveryNodeRestarts) {
   start_cluster();
   remove_voter("dr2");
@@ -354,8 +371,8 @@ TEST_P(DegradedControlPlaneTest, VoterAddedWithoutEtcdIsAwaitedAfterEveryNodeRes
   --world_.etcd.outage_count;
   start_processes("dr1");
   EXPECT_FALSE(wait_for_new_epoch(8s));
-  ASSERT_FALSE(consensus::contains_name(get_record().voters(), "dr2"));
-  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("or suspect: main1, main2, main3, main4, dr2"));
+  ASSERT_FALSE(is_voter_in_etcd("dr2"));
+  EXPECT_THAT(get_recovery_wait().awaited_nodes(), Contains("dr2"));
   start_processes("dr2");
   EXPECT_TRUE(wait_for_new_epoch(5s));
 }
@@ -366,7 +383,6 @@ TEST_P(DegradedControlPlaneTest, VoterAddedWithoutMonitorsIsAwaitedWhileItIsPaus
   kill_processes("monitors");
   resume_processes("dr2");
   run_for(2s);
-  // Pauses, because a recovery would not rely on either node alone after a restart that no monitor observed.
   pause_processes("dr1");
   run_for(1s);
   EXPECT_TRUE(wait_for_confirmation(1s));
@@ -376,7 +392,7 @@ TEST_P(DegradedControlPlaneTest, VoterAddedWithoutMonitorsIsAwaitedWhileItIsPaus
   resume_processes("dr1");
   start_processes("monitor3");
   EXPECT_FALSE(wait_for_new_epoch(8s));
-  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("or suspect: main1, main2, main3, main4, dr2"));
+  EXPECT_THAT(get_recovery_wait().awaited_nodes(), Contains("dr2"));
   resume_processes("dr2");
   EXPECT_TRUE(wait_for_new_epoch(5s));
 }
@@ -393,7 +409,7 @@ TEST_P(DegradedControlPlaneTest, SuspectThatIsCatchingUpWithoutMonitorsDoesNotBl
   run_for(2s);
   kill_processes("monitors");
   run_for(2s);
-  ASSERT_NE(get_node("dr2").get_replica().make_status().suspect_reason(), "");
+  ASSERT_TRUE(get_node("dr2").get_replica().make_status().has_loss());
 
   kill_processes("main");
   start_processes("monitor3");
@@ -437,49 +453,59 @@ TEST_P(DegradedControlPlaneTest, StandbysRestartInTurnWithoutEtcd) {
   EXPECT_TRUE(wait_for_new_epoch(5s));
 }
 
-TEST_P(DegradedControlPlaneTest, AdmittedStandbyRegistersBeforeItJoinsTheNextEpoch) {
+TEST_P(DegradedControlPlaneTest, StandbyThatRebootedWithoutMonitorsCountsInTheNextFailover) {
   start_cluster();
-  const auto get_start_count = [&] {
-    return world_.etcd.contents.observations.nodes().at("dr2").start_count();
-  };
-  const std::uint64_t old_count = get_start_count();
   kill_processes("monitors");
+  reboot_hosts("dr2");
   restart_node("dr2");
-  ASSERT_TRUE(get_node("dr2").get_replica().make_status().is_registered());
-  start_processes("monitors");
+  const consensus::NodeStatus status = get_node("dr2").get_replica().make_status();
+  ASSERT_TRUE(status.is_registered() && status.is_token_listed());
+  ASSERT_FALSE(lists_token(get_record().view(), "dr2", status.token()));
   kill_processes("dr1");
   kill_processes("main1");
+  start_processes("monitors");
   ASSERT_TRUE(wait_for_confirmation(5s));
-  EXPECT_GT(get_start_count(), old_count);
+  EXPECT_TRUE(lists_token(get_record().view(), "dr2", status.token()));
 }
 
-TEST_P(DegradedControlPlaneTest, AdmittedStandbyThatIsCatchingUpDoesNotBlockAFailover) {
+TEST_P(DegradedControlPlaneTest, RestartedStandbyThatIsCatchingUpDoesNotBlockAFailover) {
   start_cluster();
   kill_processes("monitors");
   kill_processes("dr2");
-  lose_main_after_admission("dr2");
+  lose_main_after_restart("dr2");
   EXPECT_TRUE(wait_for_new_epoch(5s)) << get_view("monitor3").reason();
 }
 
-TEST_P(DegradedControlPlaneTest, AdmittedStandbyWithAnOldDiskIsNoEvidence) {
+TEST_P(DegradedControlPlaneTest, RestartedStandbyWithAnOldDiskIsNoEvidence) {
   start_cluster();
-  auto old_disk = get_node("dr2").get_disk().make_copy(world_.random);
+  const auto snapshot = get_node("dr2").take_snapshot();
   kill_processes("monitors");
   run_for(1s);
-  get_node("dr2").replace_disk(std::move(old_disk));
-  lose_main_after_admission("dr2");
+  get_node("dr2").restore_snapshot(*snapshot);
+  lose_main_after_restart("dr2");
   EXPECT_FALSE(wait_for_new_epoch(8s));
   EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("dr2"));
 }
 
-TEST_P(DegradedControlPlaneTest, StandbysThatRestartTogetherWaitForEtcd) {
+TEST_P(DegradedControlPlaneTest, StandbysThatCrashTogetherResumeWithoutEtcd) {
   start_cluster();
   ++world_.etcd.outage_count;
   run_for(3s);
   for (const char* name : {"dr1", "dr2"}) kill_processes(name);
+  run_for(1s);
+  start_processes("dr");
+  EXPECT_TRUE(wait_for_confirmation(1s));
+}
+
+// Their old tokens are a recovery quorum, and may belong to hosts that are only cut off.
+TEST_P(DegradedControlPlaneTest, StandbysThatRebootTogetherWaitForEtcd) {
+  start_cluster();
+  ++world_.etcd.outage_count;
+  run_for(3s);
+  for (const char* name : {"dr1", "dr2"}) reboot_hosts(name);
   start_processes("dr");
   EXPECT_FALSE(wait_for_confirmation(4s));
-  EXPECT_THAT(get_view("monitor3").reason(), HasSubstr("dr1, dr2 restarted"));
+  EXPECT_THAT(get_write_refusal(), testing::AllOf(HasSubstr("etcd"), HasSubstr("no monitor is active")));
   --world_.etcd.outage_count;
   EXPECT_TRUE(wait_for_confirmation(4s));
 }

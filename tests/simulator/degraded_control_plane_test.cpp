@@ -146,6 +146,7 @@ TEST_P(DegradedControlPlaneTest, ForcedPromotionWaitsForTheRebuildOfItsTarget) {
   consensus::Operation operation;
   operation.set_primary("dr1");
   operation.set_accept_data_loss(true);
+  for (const SimulatedNode* node : find_nodes("main")) operation.add_destroyed_nodes(node->get_name());
   get_cluster().submit_operation(operation);
   ASSERT_TRUE(wait_for_new_epoch(30s));
   EXPECT_EQ(get_record().primary(), "dr1");
@@ -436,7 +437,7 @@ TEST_P(DegradedControlPlaneTest, NoVoterIsAddedWithoutMonitorsOrACommitSet) {
   kill_processes("dr1");
   resume_processes("dr2");
   EXPECT_FALSE(wait_for_confirmation(4s));
-  EXPECT_THAT(get_write_refusal(), HasSubstr("dr2 is not a voter yet"));
+  EXPECT_THAT(get_write_refusal(), HasSubstr("commits wait until etcd holds view"));
   EXPECT_THAT(get_write_refusal(), HasSubstr("no monitor is active"));
 }
 

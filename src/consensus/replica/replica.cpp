@@ -279,6 +279,7 @@ void Replica::handle_engine_timer(TimePoint now) {
 Result<> Replica::prepare_shutdown() {
   if (primary_) local_state_.set_final_view(primary_->issue_final_freeze());
   end_role();
+  if (!can_save_state()) return {};
   if (storage_.get_flushed_lsn() == storage_.get_end_lsn()) local_state_.set_may_ack_unflushed(false);
   local_state_.request_save();
   return local_state_.make_durable();
@@ -343,7 +344,7 @@ void Replica::update_local_state() {
     }
     if (standby_ && standby_->has_caught_up()) local_state_.record_catch_up();
   }
-  if (local_state_.is_durable() || now_ < next_save_time_) return;
+  if (local_state_.is_durable() || !can_save_state() || now_ < next_save_time_) return;
 
   const auto saved = local_state_.make_durable();
   if (!saved && save_error_.empty())
@@ -358,7 +359,7 @@ void Replica::update_local_state() {
 
 // No commit waits for these saves, so their failure is no disk fault for the primary.
 void Replica::update_views() {
-  if (!local_state_.is_durable()) return;
+  if (!is_active()) return;
   local_state_.update_views();
   if (now_ < next_background_save_time_) return;
   local_state_.start_background_save([this](const Result<>& result) {

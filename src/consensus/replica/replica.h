@@ -97,6 +97,8 @@ class Replica {
 
  private:
   bool is_active() const { return is_joined() && local_state_.is_durable(); }
+  // A directory that may be another cluster's or another host's stays as it is.
+  bool can_save_state() const { return is_joined() || !local_state_.get_fields().log_conflict().empty(); }
   void advance_time(TimePoint now);
   void handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat);
   void handle_ack(const std::string& peer, const replication::Ack& ack);

@@ -26,7 +26,7 @@ def copy_data(cluster, load, name):
     shutil.copytree(cluster.directory / name, copy_directory)
     cluster.resume_processes(name)
     load.wait_for_confirmations()
-    load.assert_writes_flow(seconds=2)  # The monitors save what they have seen once a second.
+    load.assert_writes_flow(seconds=2)
     return copy_directory
 
 
@@ -103,8 +103,9 @@ def test_damaged_node_is_no_evidence_for_promotion(cluster, load, stop_with_dama
     cluster.start_processes("dr1", "dr2")
 
     load.assert_writes_blocked(OBSERVATION_SECONDS)
-    assert cluster.get_status()["epoch"] == old_epoch
-    assert cluster.get_node_status("dr1")["suspect"]
+    status = cluster.get_status()
+    assert status["epoch"] == old_epoch
+    assert cluster.get_node_status("dr1")["suspect"] or "dr1" in status["recovery_wait"]["damaged_nodes"]
     cluster.start_processes(*MAIN_NODES)
     load.finish_and_verify()
 

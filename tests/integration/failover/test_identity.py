@@ -65,18 +65,19 @@ def test_swapped_directories_do_not_open(cluster):
 
 
 def test_committed_log_outlives_a_history_that_voids_it(cluster):
-    """dr1's log is rolled back, and `main` is wrongly stated as destroyed. Both break an assumption."""
+    """dr1's log is rolled back at a reboot, and `main` is wrongly stated as destroyed."""
     cluster.pause_processes("dr1")
     shutil.copytree(cluster.directory / "dr1/log", cluster.directory / "old-log")
     cluster.resume_processes("dr1")
     cluster.wait_until_healthy()
     confirm_unobserved_write(cluster)
+    cluster.cut_power("dr1")
     swap_paths(cluster.directory / "dr1/log", cluster.directory / "old-log")
     shutil.rmtree(cluster.directory / "dr1/store")
     cluster.wipe_processes(*ETCD_MEMBERS)
     cluster.start_processes(*ETCD_MEMBERS, *MONITORS, *DR_NODES)
     wait_until(lambda: cluster.run_admin_command("store", "rebuild", "--destroyed", ",".join(MAIN_NODES),
-                                                 check=False).returncode == 0,
+                                                 "--accept-data-loss", check=False).returncode == 0,
                "etcd stores a record without main", interval=0.5)
     cluster.wait_for_status(lambda status: status["primary"] in DR_NODES, "a node of dr is the primary")
 

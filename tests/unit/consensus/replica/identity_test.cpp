@@ -384,11 +384,15 @@ TEST_F(IdentityTest, LogOfALaterEpochIsNotAcknowledgedInAnEarlierOne) {
   EXPECT_EQ(node_.ack.value().epoch(), 2U);
 }
 
-TEST_F(IdentityTest, DirectoryAtAnotherAddressDoesNotFollowItsSavedRecord) {
+TEST_F(IdentityTest, DirectoryAtAnotherAddressNeitherFollowsItsSavedRecordNorChanges) {
   config_.nodes[1].peer_address = "elsewhere";
+  const std::string old_state = node_.saved_state.SerializeAsString();
+  page_.erase();
   start_process();
   advance_time(2s);
+  ASSERT_TRUE(replica_->prepare_shutdown());
   EXPECT_FALSE(node_.ack);
+  EXPECT_EQ(node_.saved_state.SerializeAsString(), old_state);
 }
 
 class PrimaryIdentityTest : public ReplicaFixture {

@@ -1,6 +1,8 @@
 # After a power loss on every machine, one missing node can stop writes
 
-**Open.** It is the cost of the [wait after an unobserved restart](rollback-during-monitor-outage-loses-writes.md); 0.2.0 resumes in about 1 s. The default layout at `flushed` tolerates any one missing node.
+**Changed** in 0.4.0. After crashes of the processes alone, writes resume. After a power loss the recovery waits until `sitelog attest`, because [a rollback looks the same](../decisions/boot-page.md); `status` names that command. The rest of this file describes 0.3.0.
+
+It was the cost of the [wait after an unobserved restart](rollback-during-monitor-outage-loses-writes.md); 0.2.0 resumes in about 1 s. The default layout at `flushed` tolerates any one missing node.
 
 **Found by** a model-labelled tester of that wait.
 
@@ -28,6 +30,6 @@ etcd and every returning disk are the same in both. In execution 2, only M has t
 `rule explain` and [guarantees.md](../../docs/guarantees.md#5-a-new-primary-within-30-seconds) list the failures that wait, and `status` names the awaited and the restarted nodes.
 A monitor that survives the power loss avoids the wait.
 
-**Test.** `test_writes_resume_after_a_power_loss_that_destroys_one_of_three_nodes` is expected to fail.
+**Test.** `test_writes_resume_after_every_process_crashes_and_one_of_three_nodes_stays_down` and `test_power_loss_that_destroys_one_of_three_nodes_waits_for_an_attestation` pass.
 
 **Review.** A model-labelled review, by reading, agrees as long as an undetectable rollback of a disk must be tolerated.

@@ -1,6 +1,6 @@
 # A disk rollback behind a firewall that resets the monitors' connections loses confirmed writes
 
-**Open.**
+**Fixed** in 0.4.0 by the [boot page](../decisions/boot-page.md). A node that kept its page detects the rollback itself. One that rebooted proves nothing without an attestation, so the recovery waits. The rest of this file describes 0.3.0.
 
 **Found by** the fixer of [the rollback during a monitor outage](rollback-during-monitor-outage-loses-writes.md), and then reproduced on real processes.
 
@@ -18,6 +18,6 @@ A last message from a stopping process would cover shutdowns, but no crash. A pr
 
 **Avoidance.** Empty a node's data directory instead of restoring a snapshot of its disk.
 
-**Test.** `RollbackBehindARejectingFirewallLosesNoWrite` is skipped while it shows the loss.
+**Tests.** `RollbackBehindARejectingFirewallLosesNoWrite` passes, in the simulator. The run on real processes was not repeated with a firewall.
 
 **Review.** A model-labelled review, by reading, **disagrees** that this cannot be fixed. A recovery that waits in more cases ends the loss, so it is a risk that was accepted to keep ordinary failovers.

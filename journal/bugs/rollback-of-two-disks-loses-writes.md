@@ -1,6 +1,6 @@
 # Two disks that are rolled back during a monitor outage vouch for each other
 
-**Open.** 0.2.0 has it too.
+**Fixed** in 0.4.0 by the [boot page](../decisions/boot-page.md). A node that kept its page detects the rollback itself. One that rebooted proves nothing without an attestation, so the recovery waits. The rest of this file describes 0.3.0. 0.2.0 has it too.
 
 **Found by** the fixer of [the rollback of one disk](rollback-during-monitor-outage-loses-writes.md).
 
@@ -13,6 +13,6 @@ and three simulator tests failed. The two runs differ in nothing that a survivor
 
 **Avoidance.** Empty a node's data directory instead of restoring a snapshot of its disk.
 
-**Test.** `RollbackOfTwoDisksLosesNoWrite` is skipped while it shows the loss.
+**Tests.** `RollbackOfTwoDisksLosesNoWrite` and `test_rollback_of_two_disks_loses_no_write` pass.
 
 **Review.** A model-labelled review, by reading, **disagrees** that this cannot be fixed. A recovery that waits in more cases ends the loss, so it is a risk that was accepted to keep ordinary failovers.

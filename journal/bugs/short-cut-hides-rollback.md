@@ -1,6 +1,6 @@
 # A cut of under a second hides a disk rollback
 
-**Open.**
+**Fixed** in 0.4.0 by the [boot page](../decisions/boot-page.md). A node that kept its page detects the rollback itself. One that rebooted proves nothing without an attestation, so the recovery waits. The rest of this file describes 0.3.0.
 
 **Found by** a model-labelled tester of the [fix for stale acknowledgements](stale-acknowledgement-hides-rollback.md), on real processes.
 
@@ -14,6 +14,6 @@
 
 **Avoidance.** Empty a node's data directory instead of restoring a snapshot of its disk.
 
-**Tests.** `RollbackBehindAShortCutLosesNoWrite` is skipped while it shows the loss. `SilentRebootThatEndsJustAfterTheLossOfASiteDoesNotBlockAFailover` is the other run.
+**Tests.** `RollbackBehindAShortCutLosesNoWrite` and `test_rollback_behind_a_short_cut_loses_no_write` pass.
 
 **Review.** A model-labelled review, by reading, **disagrees** that this cannot be fixed. A recovery that waits in more cases ends the loss, so it is a risk that was accepted to keep ordinary failovers.

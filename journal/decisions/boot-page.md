@@ -40,4 +40,5 @@ The two runs differ on the node's host: after a process crash, its memory still 
 | With unbounded damage and no page, the new page took the verified LSN as its position. The next start in that boot used it as the log's bound, and gave up all log after a read error | Reading, by the author of the log repair | Such a page has an infinite position, and counts as absent |
 | The same case changed the directory id, as first designed. One start with an unmounted `log/` after a power loss then left every node unprovable for good | The same | The id stays. A node without a bound proves nothing anyway |
 | A node saved its new identity at once, also in another cluster's directory that was mounted by mistake. The mismatch with the page then marked that directory with a loss | `test_clusters_with_equal_names_stay_apart` | A node saves nothing until it has joined |
+| The error of a view's save was reported for good if a blocking save superseded it, so the last holder was never promoted | The simulator, seed 522 | Any successful save clears it |
 | A site conflict restarted the node, as in 0.3.0. With no registration to wait for, it would have rejoined and restarted in a loop | Reading, before the first run | The node ends its role instead |

@@ -81,7 +81,6 @@ AdminService::Callbacks Node::make_admin_callbacks() {
       .verify_store =
           [this](const std::stop_token& stop_token) { return directory_.verify_store(stop_token, [] {}); },
       .attest = [this] { return replica_.attest(); },
-      .request_restart = [this] { request_restart(); },
       .probe_peer = std::bind_front(probe_peer, config_, node_config_)};
 }
 

@@ -351,6 +351,7 @@ void Replica::update_local_state() {
     spdlog::error("cannot update the node's state: {}", saved.error().message);
   save_error_ = saved ? "" : saved.error().message;
   if (saved) {
+    background_save_error_.clear();  // This save includes all that the failed one had.
     next_status_time_ = now_;
   } else {
     next_save_time_ = now_ + config_.timeouts.heartbeat_interval;

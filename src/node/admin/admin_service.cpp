@@ -1,7 +1,5 @@
 #include "node/admin/admin_service.h"
 
-#include <spdlog/spdlog.h>
-
 #include <asio/post.hpp>
 
 #include "base/text.h"
@@ -64,8 +62,6 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
       return start_audit(request.audit().transfer_id(), send_result);
     case NodeRequest::kConfirmEpoch:
       return confirm_epoch(request.confirm_epoch().epoch(), send_result);
-    case NodeRequest::kResign:
-      return send_result(resign_as_primary(request.resign().incarnation()).map([&] { return response; }));
     case NodeRequest::kAttest:
       return send_result(callbacks_.attest().map([&] { return response; }));
     case NodeRequest::kProbePeer:
@@ -89,15 +85,6 @@ void AdminService::confirm_epoch(std::uint64_t epoch, Responder respond) {
         .mapped()(make_error("{} later confirmations are waiting", kMaxPendingBarrierCount));
   }
   barrier_responders_.emplace(callbacks_.start_barrier(), std::move(respond));
-}
-
-Result<> AdminService::resign_as_primary(std::uint64_t incarnation) const {
-  const consensus::NodeStatus status = callbacks_.get_state().status();
-  if (!status.has_primary() || status.incarnation() != incarnation) return {};
-  if (status.primary().write_refusal().empty()) return make_error("it has resumed confirming writes");
-  spdlog::warn("restarting to give up epoch={}, before a forced promotion", status.epoch());
-  callbacks_.request_restart();
-  return {};
 }
 
 void AdminService::complete_barrier(std::uint64_t sequence) {

@@ -26,7 +26,6 @@ class AdminService {
     std::function<std::uint64_t()> start_barrier;  // As PrimaryPort::start_barrier.
     StoreCheck verify_store;                       // Unlike the others, called on the verification's thread.
     std::function<Result<>()> attest;
-    std::function<void()> request_restart;                        // The core thread runs no further handler.
     std::function<Result<>(const ProbePeerRequest&)> probe_peer;  // Blocks, so it runs on the read thread.
   };
 
@@ -41,7 +40,6 @@ class AdminService {
 
  private:
   void confirm_epoch(std::uint64_t epoch, Responder respond);
-  Result<> resign_as_primary(std::uint64_t incarnation) const;
   void start_audit(const std::string& transfer_id, Responder respond);
 
   const store::Database& database_;

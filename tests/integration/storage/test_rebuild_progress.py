@@ -25,7 +25,7 @@ def link_copied_files(cluster, pattern):
 
 
 def cut_power(cluster, *names):
-    cluster.kill_processes(*names)
+    cluster.cut_power(*names)
     for name in names:
         cluster.disks.drop_unsynced_writes(name)
     cluster.start_processes(*names)

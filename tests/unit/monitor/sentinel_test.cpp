@@ -30,6 +30,7 @@ class SentinelTest : public testing::Test {
       node_view.set_name(node.name);
       node_view.set_is_reachable(true);
       node_view.mutable_status()->set_is_registered(true);
+      node_view.mutable_status()->set_is_token_listed(true);
       node_view.mutable_status()->set_epoch(static_cast<std::uint64_t>(number));
       config_.monitors.push_back({.name = fmt::format("monitor{}", number), .client_address = "monitor:9"});
       view_.add_monitors()->set_name(config_.monitors.back().name);
@@ -74,7 +75,7 @@ TEST_F(SentinelTest, NamesOnlyServingPrimary) {
 TEST_F(SentinelTest, ListsStandbysAndOtherMonitors) {
   set_serving_primary("node1");
   EXPECT_THAT(run_command("SENTINEL SLAVES sitelog"), HasSubstr("flags\r\n$5\r\nslave\r\n"));
-  view_.mutable_nodes(1)->mutable_status()->set_suspect_reason("empty");
+  view_.mutable_nodes(1)->mutable_status()->set_is_token_listed(false);
   set_serving_primary("node1");
   EXPECT_THAT(run_command("SENTINEL REPLICAS sitelog"), HasSubstr("slave,s_down"));
   EXPECT_THAT(run_command("SENTINEL SENTINELS sitelog"),

@@ -293,6 +293,15 @@ TEST_F(IdentityTest, FailedSaveOfAViewIsReportedAndRepeated) {
   EXPECT_EQ(get_status().disk_fault(), "");
 }
 
+TEST_F(IdentityTest, SaveOfAPromiseEndsTheFaultOfAnEarlierSave) {
+  node_.is_state_volume_full = true;
+  send_view(make_test_view(2, 1000, kFirstIncarnation));
+  node_.run_state_jobs();
+  node_.is_state_volume_full = false;
+  fence_node();
+  EXPECT_EQ(node_.status.disk_fault(), "");
+}
+
 // Catches: overwrite_newer_state
 TEST_F(IdentityTest, SlowSaveOfAViewDoesNotReplaceALaterPromise) {
   send_view(make_test_view(2, 1000, kFirstIncarnation));

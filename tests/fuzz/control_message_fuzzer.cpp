@@ -72,8 +72,7 @@ class Harness final : public MonitorHost {
     const ClusterRecord& old_record = get_record();
     SITELOG_CHECK(expected_revision == store_.record_revision && record.version() > old_record.version() &&
                       record.epoch() >= old_record.epoch() && record.fence_epoch() >= record.epoch() &&
-                      is_successor(old_record, record) &&
-                      check_record(record),
+                      is_successor(old_record, record) && check_record(record),
                   "record={} old_record={}", record.ShortDebugString(), old_record.ShortDebugString());
     store_.record = record;
     completion_ = [this] { monitor_.handle_etcd_write(now_, ++store_.record_revision); };
@@ -111,16 +110,18 @@ std::string encode_round(const ClusterRecord& record, int round) {
   std::string events;
   for (std::size_t index = 0; index < kNodeCount; ++index) {
     std::string text = fmt::format(
-        "cluster_id: 1 incarnation: 1 sequence: {} start_count: 1 is_registered: {} record_version: {} "
-        "epoch: {} "
+        "cluster_id: 1 incarnation: 1 sequence: {} token: 2 is_registered: {} record_version: {} epoch: {} "
         "fence_epoch: {} claim_id: {} connected_peers: ['main1', 'main2', 'main3', 'dr1'] ",
         round, round > 2, record.version(), record.epoch(), record.fence_epoch(), record.claim_id());
     if (record.fence_epoch() > record.epoch()) {
-      text += fmt::format("fence_report {{ fence_epoch: {} claim_id: {} }}", record.fence_epoch(),
+      text += fmt::format("fence_report {{ fence_epoch: {} claim_id: {} token: 2 }}", record.fence_epoch(),
                           record.claim_id());
     } else if (record.primary() == kPeerNames[index]) {
-      text +=
-          "primary { is_serving: true barrier_sequence: 1 voter_request { base_version: 1 voters: 'dr1' } }";
+      text += fmt::format(
+          "primary {{ is_serving: true barrier_sequence: 1 open_views {{ epoch: {0} sequence: 2 primary: "
+          "'{1}' "
+          "nodes {{ name: '{1}' identity {{ token: 2 }} is_eligible: true }} }} }}",
+          record.epoch(), record.primary());
     }
     events += encode_event<PeerMessage>(Event::kMessage, index, "node_status { " + text + " }");
   }
@@ -144,7 +145,8 @@ void run_input(std::string_view input) {
 // Each seed activates the first primary and then runs one operation.
 std::vector<std::string> make_seed_inputs() {
   std::vector<std::string> seeds;
-  for (const char* operation : {"primary: 'main2'", "primary: 'dr1' accept_data_loss: true"}) {
+  for (const char* operation :
+       {"primary: 'main2'", "primary: 'dr1' accept_data_loss: true destroyed_nodes: 'main1'"}) {
     Harness harness;
     std::string& seed = seeds.emplace_back();
     for (int round = 1; round <= 12; ++round) {

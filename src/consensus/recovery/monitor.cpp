@@ -346,11 +346,10 @@ std::optional<ClusterRecord> Monitor::find_view_change() const {
   // Otherwise: a recovery has a quorum of the old view, and the primary commits under the new one without
   // those reporters.
   if (record.fence_epoch() != record.epoch() && !is_mutated("record_during_claim")) return std::nullopt;
-  if (!parse_view_roles(view, etcd_.get_membership().get_rule().get_members())) return std::nullopt;
   ClusterRecord next_record = record;
   next_record.set_version(record.version() + 1);
   *next_record.mutable_view() = view;
-  return next_record;
+  return check_record(next_record) ? std::optional(std::move(next_record)) : std::nullopt;
 }
 
 // The changes that need no recovery.

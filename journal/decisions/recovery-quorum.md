@@ -46,3 +46,4 @@ My first test for the repairs was a list of the members that had refused each no
 | Found by | Symptom | Cause |
 |---|---|---|
 | The simulator, 17% of seeds | The monitor threw an exception before the first epoch | The failure detector parsed the view of epoch 0, which is empty |
+| `test_rule_is_weakened_only_with_cause_...`, on a busy machine | The first epoch started under `site_loss_rule` if `init` came more than `site_loss_timeout` after the monitors' start | An empty node now knows of a loss until a view lists it, so both sites counted as lost. `EmptyNodesOfANewClusterAreNoLostSite` tests the fix |

@@ -18,8 +18,9 @@ inline bool is_data_contact(const NodeStatus& status) {
 }
 
 // Whether the node of `status`, whose log ends at `end_lsn`, has returned empty or without the committed log,
-// and has not caught up since.
+// and has not caught up since. Before the first epoch, every node is empty.
 inline bool is_awaiting_data(const NodeStatus& status, Lsn end_lsn, Lsn commit_lsn) {
+  if (status.is_registered() && status.epoch() == 0) return false;
   return status.has_lost_all_data() || (status.is_behind_since_start() && end_lsn < commit_lsn);
 }
 

@@ -82,10 +82,10 @@ TEST_F(EtcdRecordsTest, OnlyOneOfTwoWritersSucceeds) {
   EXPECT_EQ(read_version(), 3U);
 
   consensus::Observations observations;
-  (*observations.mutable_nodes())["main1"].set_start_count(5);
+  (*observations.mutable_commits())["monitor1"].set_commit_lsn(5);
   EXPECT_TRUE(get_or_throw(second.write_observations(observations, snapshot.observations_revision)));
   EXPECT_FALSE(get_or_throw(first.write_observations({}, snapshot.observations_revision)));
-  EXPECT_EQ(get_or_throw(first.read_snapshot()).observations.nodes().at("main1").start_count(), 5U);
+  EXPECT_EQ(get_or_throw(first.read_snapshot()).observations.commits().at("monitor1").commit_lsn(), 5U);
 }
 
 TEST_F(EtcdRecordsTest, StaleWriteFailsAlthoughRebuiltEtcdReusesItsRevision) {
@@ -119,8 +119,7 @@ TEST_F(EtcdRecordsTest, OverwritesMalformedRecordUnlessItChanged) {
   EtcdRecords store(config_);
   get_or_throw(store.begin_overwrite());
   get_or_throw(make_client().compare_and_put({"/sitelog/record"}, {{"/sitelog/record", "\xff"}}));
-  EXPECT_THAT(store.overwrite_contents(make_record(7, 1)).error().message,
-              HasSubstr("changed meanwhile"));
+  EXPECT_THAT(store.overwrite_contents(make_record(7, 1)).error().message, HasSubstr("changed meanwhile"));
   EXPECT_THAT(store.read_snapshot().error().message, HasSubstr("not a cluster record"));
   get_or_throw(store.begin_overwrite());
   get_or_throw(store.overwrite_contents(make_record(7, 2)));

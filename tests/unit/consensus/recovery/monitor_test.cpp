@@ -207,6 +207,25 @@ TEST_F(MonitorTest, AttestationEndsTheWaitAndALostSiteIsNotEligible) {
             "epoch=3 sequence=1 commit_lsn=100 primary=dr1 voters=dr2 successors=dr2 eligible=dr1,dr2");
 }
 
+TEST_F(MonitorTest, EmptyNodesOfANewClusterAreNoLostSite) {
+  config_.site_loss_rule = "ANY 1 OF standbys";
+  record_ = get_or_throw(make_initial_record(config_, 1));
+  start_monitor();
+  run_for(2 * config_.timeouts.site_loss_timeout);
+  for (int round = 0; round < 5 && record_.epoch() == 0; ++round) {
+    for (const config::NodeConfig& node : config_.nodes) {
+      NodeStatus status = make_test_status(record_, node.name);
+      status.set_has_lost_all_data(true);
+      status.mutable_fence_report()->set_fence_epoch(record_.fence_epoch());
+      status.mutable_fence_report()->set_claim_id(record_.claim_id());
+      send_status(node.name, status);
+    }
+    run_for(kTickInterval);
+  }
+  ASSERT_EQ(record_.epoch(), 1);
+  EXPECT_FALSE(record_.configuration().is_site_loss_rule_active());
+}
+
 TEST_F(MonitorTest, CommitLsnInEtcdOutlivesTheMonitorThatSawIt) {
   start_monitor();
   NodeStatus status = make_primary_status();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/mutation.h"
 #include "base/prefetch.h"
 #include "base/text.h"
 #include "execution/error_lines.h"
@@ -242,9 +243,9 @@ void Executor::finish_request(Request& request, const RunSummary& summary, store
 void Executor::finish_without_record(Request& request, const RunSummary& summary,
                                      const store::Transaction& transaction) {
   request.position = transaction.get_dependency();
-  ReleaseCondition condition{.lsn = request.position.lsn};
+  ReleaseCondition condition{.lsn = is_mutated("answer_retry_early") ? Lsn{} : request.position.lsn};
   if (state_->write_refusal.empty()) {
-    if (summary.has_mutable_reply) {
+    if (summary.has_mutable_reply && !is_mutated("unlogged_write_without_barrier")) {
       // A key whose deletion has left the tail reads as absent without a position.
       request.position = std::max(request.position, dependencies_.database.get_visible_position());
       condition.barrier_sequence = dependencies_.published_state.get_next_ticket();

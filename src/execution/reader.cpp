@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/mutation.h"
 #include "execution/error_lines.h"
 #include "execution/limits.h"
 #include "execution/log_page.h"
@@ -173,7 +174,8 @@ std::optional<ReadStatus> Reader::await_position(Request& request, const StateSn
   if (validity == Validity::kFuture || visible.epoch > history.get_last_epoch()) {
     return start_wait(request, state, {});
   }
-  if (visible.lsn < position.lsn) return start_wait(request, state, {.visible_lsn = position.lsn});
+  if (visible.lsn < position.lsn && !is_mutated("read_before_position"))
+    return start_wait(request, state, {.visible_lsn = position.lsn});
   return std::nullopt;
 }
 
@@ -181,7 +183,8 @@ std::optional<ReadStatus> Reader::await_position(Request& request, const StateSn
 bool Reader::has_latest_state(const ReadState& read, const consensus::ServingState& state) const {
   if (read.after_position) return true;
   if (!state.is_primary) return read.allows_standby;
-  return published_state_.get_completed_ticket() >= read.barrier_ticket &&
+  return (published_state_.get_completed_ticket() >= read.barrier_ticket ||
+          is_mutated("read_before_barrier")) &&
          database_.get_visible_lsn() >= state.history.get_last_start_lsn();
 }
 
@@ -238,7 +241,8 @@ ReadStatus Reader::read_keys(Request& request, const StateSnapshot& state, store
     // Every write changes the position.
     const bool is_limited_to_keys = is_inherited_log_replayed && !request.has_position_step();
     const Lsn write_lsn = is_limited_to_keys ? find_uncommitted_lsn(keys) : get_max_acked_lsn(*state.serving);
-    if (const auto wait = await_replayed_write(request, state, keys.get_position().lsn, write_lsn))
+    if (const auto wait = await_replayed_write(request, state, keys.get_position().lsn, write_lsn);
+        wait && !is_mutated("read_before_replayed_write"))
       return *wait;
   }
   if (!execute_steps(request, keys)) return fail_read(request, format_reply_limit_error());
@@ -353,7 +357,7 @@ ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store:
   if (page.record_count == 0 && state.serving->is_stalled)
     return redirect_read(request, *state.serving,
                          "this node is behind, and its log or replay does not advance");
-  if (!page.is_full) {
+  if (!page.is_full && !is_mutated("end_log_page_before_replayed_write")) {
     if (const auto wait = await_replayed_write(request, state, visible_lsn, acked_lsn)) return *wait;
   }
   if (page.record_count == 0 && log_read.block_timeout) {

@@ -1,7 +1,9 @@
 #include "log/frame.h"
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
+#include <utility>
 
 #include "base/check.h"
 #include "base/encoding.h"
@@ -47,12 +49,38 @@ constexpr std::size_t get_header_bytes(std::size_t member_count, std::uint8_t ve
 
 FramePrefix load_prefix(const SharedBytes& bytes) { return load_value<FramePrefix>(bytes.data()); }
 
-// Hashes the runs of bytes between the payloads, each seeded with the hash of the previous one. Calls
-// `visit_table` for each payload table. Returns nullopt unless the body has exactly the prefix's records.
+// Hashes the concatenation of runs. Copying short runs and hashing once is faster than hashing each.
+class RunHasher {
+ public:
+  void add_run(std::string_view run) {
+    if (byte_count_ + run.size() > buffer_.size()) {
+      overflow_.append(buffer_.data(), std::exchange(byte_count_, 0)).append(run);
+      return;
+    }
+    std::memcpy(buffer_.data() + byte_count_, run.data(), run.size());
+    byte_count_ += run.size();
+  }
+
+  std::uint64_t finish(std::string_view last_run) {
+    if (byte_count_ == 0 && overflow_.empty()) return XXH3_64bits(last_run.data(), last_run.size());
+    add_run(last_run);
+    if (overflow_.empty()) return XXH3_64bits(buffer_.data(), byte_count_);
+    overflow_.append(buffer_.data(), byte_count_);
+    return XXH3_64bits(overflow_.data(), overflow_.size());
+  }
+
+ private:
+  std::array<char, 16 * kKiB> buffer_;  // Its first byte_count_ bytes follow overflow_.
+  std::size_t byte_count_ = 0;
+  std::string overflow_;
+};
+
+// Hashes the body without its payloads, and calls `visit_table` for each payload table. Returns nullopt
+// unless the body has exactly the prefix's records.
 template <class Visitor>
 std::optional<std::uint64_t> compute_body_checksum(const FramePrefix& prefix, std::string_view frame,
                                                    const Visitor& visit_table) {
-  std::uint64_t checksum = 0;
+  RunHasher hasher;
   const char* run_start = frame.data() + sizeof(FramePrefix);
   std::string_view records = frame.substr(get_header_bytes(prefix.member_count, prefix.version));
   for (std::uint32_t index = 0; index < prefix.record_count; ++index) {
@@ -65,14 +93,14 @@ std::optional<std::uint64_t> compute_body_checksum(const FramePrefix& prefix, st
       const std::optional<PayloadTable> table = PayloadTable::parse(records.substr(0, byte_count));
       if (!table || prefix.version == kLegacyFrameVersion) return std::nullopt;
       const std::string_view payloads = table->get_remaining_bytes();
-      checksum = XXH3_64bits_withSeed(run_start, payloads.data() - run_start, checksum);
+      hasher.add_run({run_start, payloads.data()});
       run_start = payloads.data() + payloads.size();
       visit_table(*table);
     }
     records.remove_prefix(byte_count);
   }
   if (!records.empty()) return std::nullopt;
-  return XXH3_64bits_withSeed(run_start, records.data() - run_start, checksum);
+  return hasher.finish({run_start, records.data()});
 }
 
 // Completes `prefix` with the checksums of `frame`, and writes it there.

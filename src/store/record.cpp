@@ -1,7 +1,5 @@
 #include "store/record.h"
 
-#include <algorithm>
-
 #include "base/prefetch.h"
 #include "log/format/payload_table.h"
 #include "store/model/coding.h"
@@ -53,48 +51,65 @@ bool decode_change(ByteReader& reader, std::optional<log::PayloadTable>& table, 
   return !reader.has_failed() && change.key.name.size() <= kMaxKeyBytes;
 }
 
-}  // namespace
-
-std::size_t compute_record_size(std::span<const Change> changes) {
+struct RecordLayout {
   std::size_t byte_count = sizeof(kVersionWithTable);
   std::size_t payload_bytes = 0;
-  for (const Change& change : changes) {
-    byte_count += 1 + compute_string_size(change.key.name);
-    if (change.value) byte_count += compute_string_size(*change.value);
-    if (has_payload(change)) payload_bytes += change.payload.bytes.size() + log::PayloadTable::kEntryBytes;
+  std::uint32_t payload_count = 0;
+
+  std::size_t get_table_bytes() const {
+    return payload_count == 0
+               ? 0
+               : payload_count * log::PayloadTable::kEntryBytes + log::PayloadTable::kCountBytes;
   }
-  return byte_count + (payload_bytes == 0 ? 0 : payload_bytes + log::PayloadTable::kCountBytes);
+};
+
+RecordLayout compute_layout(std::span<const Change> changes) {
+  RecordLayout layout;
+  for (const Change& change : changes) {
+    layout.byte_count += 1 + compute_string_size(change.key.name);
+    if (change.value) layout.byte_count += compute_string_size(*change.value);
+    layout.payload_bytes += change.payload.bytes.size();
+    layout.payload_count += has_payload(change) ? 1 : 0;
+  }
+  layout.byte_count += layout.payload_bytes + layout.get_table_bytes();
+  return layout;
 }
 
-void encode_record(std::span<Change> changes, char* output) {
-  char& version = *output++;
-  std::uint32_t payload_count = 0;
-  for (const Change& change : changes) {
+void write_record(std::span<Change> changes, const RecordLayout& layout, char* output) {
+  char* entry_output = output + layout.byte_count - layout.get_table_bytes();
+  char* payload_output = entry_output - layout.payload_bytes;
+  *output++ = layout.payload_count == 0 ? kVersionWithoutTable : kVersionWithTable;
+  for (Change& change : changes) {
+    const Payload payload = change.payload;
     *output++ = static_cast<char>(static_cast<std::uint8_t>(change.key.space) |
                                   (change.value ? kValueFlag : 0) | (has_payload(change) ? kPayloadFlag : 0));
     output = write_string(output, change.key.name);
     if (change.value) output = write_string(output, *change.value);
-    payload_count += has_payload(change) ? 1 : 0;
+    if (payload.bytes.empty()) continue;
+    change.payload.bytes = {payload_output, payload.bytes.size()};
+    payload_output = write_bytes(payload_output, payload.bytes);
+    entry_output = log::PayloadTable::write_entry(entry_output, {payload.bytes, payload.checksum});
   }
-  version = payload_count == 0 ? kVersionWithoutTable : kVersionWithTable;
-  if (payload_count == 0) return;
-  for (Change& change : changes) {
-    if (!has_payload(change)) continue;
-    const char* const copy = std::exchange(output, write_bytes(output, change.payload.bytes));
-    change.payload.bytes = {copy, change.payload.bytes.size()};
-  }
-  for (const Change& change : changes) {
-    if (has_payload(change))
-      output = log::PayloadTable::write_entry(output, {change.payload.bytes, change.payload.checksum});
-  }
-  log::PayloadTable::write_count(output, payload_count);
+  if (layout.payload_count != 0) log::PayloadTable::write_count(entry_output, layout.payload_count);
 }
 
-log::FrameBuilder::RecordBuffer append_record(std::span<Change> changes, log::FrameBuilder& frame) {
+}  // namespace
+
+std::size_t compute_record_size(std::span<const Change> changes) {
+  return compute_layout(changes).byte_count;
+}
+
+void encode_record(std::span<Change> changes, char* output) {
+  write_record(changes, compute_layout(changes), output);
+}
+
+[[gnu::flatten]] log::FrameBuilder::RecordBuffer append_record(std::span<Change> changes,
+                                                               log::FrameBuilder& frame) {
+  const RecordLayout layout = compute_layout(changes);
   const log::FrameBuilder::RecordBuffer record =
-      frame.allocate_record(compute_record_size(changes), std::ranges::any_of(changes, has_payload));
+      frame.allocate_record(layout.byte_count, /*has_payload_table=*/layout.payload_count != 0);
   prefetch_for_appending(record.bytes.data(), record.bytes.size());
-  encode_record(changes, record.bytes.data());
+  write_record(changes, layout, record.bytes.data());
   return record;
 }
 

@@ -9,10 +9,10 @@
 
 namespace sitelog::fuzz {
 
-// The offsets are those of docs/log-format.md. Hashes the rest of a malformed frame as one run.
+// The offsets are those of docs/log-format.md. Accepts a malformed frame.
 inline std::uint64_t compute_body_checksum(std::string_view frame) {
   constexpr std::size_t kBodyOffset = 56;
-  std::uint64_t checksum = 0;
+  std::string body;
   std::size_t run_offset = kBodyOffset;
   std::size_t offset = (frame[2] == 1 ? kBodyOffset : log::kFramePrefixBytes) +
                        sizeof(Lsn) * static_cast<std::uint8_t>(frame[3]);
@@ -24,10 +24,10 @@ inline std::uint64_t compute_body_checksum(std::string_view frame) {
     const auto table = log::PayloadTable::parse(record);
     if ((prefix & log::kPayloadTableFlag) == 0 || !table) continue;
     const std::size_t payload_offset = table->get_remaining_bytes().data() - frame.data();
-    checksum = compute_checksum(frame.substr(run_offset, payload_offset - run_offset), checksum);
+    body += frame.substr(run_offset, payload_offset - run_offset);
     run_offset = payload_offset + table->get_remaining_bytes().size();
   }
-  return compute_checksum(frame.substr(run_offset), checksum);
+  return compute_checksum(body.append(frame.substr(run_offset)));
 }
 
 // Recomputes the checksums of the consecutive frames in `bytes`, so that mutations reach the checks behind

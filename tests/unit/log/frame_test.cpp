@@ -1,5 +1,7 @@
 #include "log/frame.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <set>
 
 #include "base/encoding.h"
@@ -84,6 +86,18 @@ TEST(FrameTest, HeaderDependsOnPayloadChecksumsButNotOnPayloadBytes) {
   };
   EXPECT_EQ(seal_payload("aaa", 1), seal_payload("bbb", 1));
   EXPECT_NE(seal_payload("aaa", 1), seal_payload("aaa", 2));
+}
+
+TEST(FrameTest, BodyChecksumIsThatOfTheBodyWithoutPayloads) {
+  for (const int record_count : {1, 2000}) {  // The second exceeds the hasher's buffer.
+    FrameBuilder builder;
+    builder.start_frame(Lsn{}, 0);
+    const std::string payload = "payload bytes";
+    for (int index = 0; index < record_count; ++index) append_record_with_payloads(builder, {payload});
+    const std::string bytes = join_frames({builder.seal({})});
+    EXPECT_EQ(load_value<std::uint64_t>(&bytes[40]),
+              compute_checksum(absl::StrReplaceAll(bytes.substr(56), {{payload, ""}})));
+  }
 }
 
 TEST(FrameTest, CutKeepsTheVersionAndTheAddressesOfEarlierRecords) {

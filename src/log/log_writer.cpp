@@ -3,8 +3,6 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include <tuple>
-
 #include "base/system.h"
 
 namespace sitelog::log {
@@ -49,7 +47,8 @@ Result<FlushCompletion> LogWriter::flush_log() {
 void LogWriter::run_flush_loop(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "log-flush");
   // This prepares the end of the log before a commit waits for it. The next flush reports an error.
-  std::ignore = log_.flush();
+  const Lsn flushed_lsn = log_.get_flushed_lsn();
+  if (const auto completion = log_.flush(); log_.get_flushed_lsn() != flushed_lsn) on_flush_(completion);
   bool was_failing = false;
   while (log_.wait_for_unflushed_frames(stop_token) && wait_until_resumed(stop_token)) {
     const TimePoint next_time = std::chrono::steady_clock::now() + get_flush_interval();

@@ -50,13 +50,14 @@ a heartbeat carries a view only until its standby has saved it.
 
 **Eligibility needs no list of past views.** "Eligible in etcd's view and in all later ones" is one number for each member: the sequence since which it has been eligible.
 
-The policy differs from the design in four points. None affects safety.
+The policy differs from the design in five points. None affects safety.
 
 | Design | Code | Why |
 |---|---|---|
 | A standby that lags by 0.3 s stops being a voter | It stops being a successor. It stays a voter up to `max_voter_lag` | A lagging standby still reports to a recovery, so it costs no failover. As a non-voter, it would need etcd to replace a failed `dr1` |
 | A standby is listed once it is within 0.15 s | A voter within 0.5 s, and a successor within 0.15 s | On a route that is 0.2 s longer than the commit's, a rebooted standby would never be listed, and never serve reads |
 | A view lists the identities of the voters | It keeps those of former voters too | The freeze of a clean stop has no voter, and `store rebuild` looks for each token in the newest view |
+| A standby that is silent for 0.3 s stops being a voter | It stops being a successor, and a voter after 0.6 s | See the bugs below |
 | Silent for 0.3 s | Or for three heartbeats, if that is longer | An idle standby acknowledges once in each `heartbeat_interval` |
 
 A freeze now comes 0.6 s after a site falls silent, and came after 1.3 s. If the refusal of writes followed the view, a pause of 0.7 s would
@@ -65,3 +66,21 @@ views have blocked them for a second.
 
 A pause of the primary under 0.5 s is not reported to it, and would make every standby look silent. `ViewPolicy` therefore counts at most
 0.1 s between two of its updates.
+
+## Replication
+
+A site that every commit set of an open view needs gets the commit priority and two copies, and its frames are not collected. Under the default rule that is
+the primary's site with `site_loss_rule`, or with a `dr` node down. Otherwise two `dr` acknowledgements replace the local ones, and nothing changed.
+
+With two copies for three local standbys, one still forwards to another. If it stalls, both lack the log, and commits need two of the three.
+
+| Option | Verdict |
+|---|---|
+| A direct copy for each standby that could block | Not built. It adds 80 MB/s to the primary's sends for a fault that resends already bound |
+| The existing resend of overdue chunks | Chosen. At a simulated 80 MB/s, `StalledStandbyTest` bounds the one gap at 20 ms, and every later gap at 2 ms, for each of the five standbys |
+
+## Bugs in the unreleased code
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| `LongRouteTest`, seed 11 | Two healthy standbys stopped being voters when their routes grew by 0.2 s | That step and the 0.1 s between acknowledgements are a silence of 0.3 s | A voter is removed after 0.6 s. A successor still goes after 0.3 s, which costs nothing |

@@ -13,7 +13,8 @@ using replication::filter_nodes;
 // A standby stops being a successor at this lag or silence, and becomes one at half this lag.
 constexpr Duration kMaxSuccessorDelay = 300ms;
 constexpr int kMissedAckLimit = 3;  // Raises the limit of a silence if heartbeats are rare.
-constexpr Duration kFreezeDelay = 300ms;
+// A silent standby stays a voter this much longer, because a route that grows by 0.2 s silences it too.
+constexpr Duration kRemovalDelay = 300ms;
 constexpr Duration kMaxAbsence = std::chrono::minutes(10);
 // Of a longer interval between two updates, the rest is a pause of this process, with the Acks still unread.
 constexpr Duration kMaxUpdateInterval = 5 * kTickInterval;
@@ -39,8 +40,9 @@ rule::NodeSet ViewPolicy::find_silent_standbys(Duration timeout) const {
                       [&](std::size_t index) { return running_time_ - ack_times_[index] >= timeout; });
 }
 
-rule::NodeSet ViewPolicy::get_responsive() const {
-  const Duration timeout = std::max(kMaxSuccessorDelay, kMissedAckLimit * timeouts_.heartbeat_interval);
+rule::NodeSet ViewPolicy::find_responsive_standbys(Duration extra_silence) const {
+  const Duration timeout =
+      std::max(kMaxSuccessorDelay, kMissedAckLimit * timeouts_.heartbeat_interval) + extra_silence;
   // The voters of the activation count until they have had time to acknowledge.
   return filter_nodes(
       (standbys_.get_acknowledging() | views_.get_listed_voters()) & ~find_silent_standbys(timeout),
@@ -79,7 +81,8 @@ bool ViewPolicy::update_freeze_timer(bool can_meet_rule, const ControlPlane& con
   // Only etcd ends a freeze. If it failed together with the standbys, their return alone must resume commits.
   const bool is_etcd_available =
       control_plane.has_active_monitor && control_plane.etcd_answer_time >= freeze_timer_start_time_;
-  return freeze_timer_.has_held_for(kFreezeDelay) && (is_etcd_available || is_mutated("freeze_without_etcd"));
+  return freeze_timer_.has_held_for(kRemovalDelay) &&
+         (is_etcd_available || is_mutated("freeze_without_etcd"));
 }
 
 std::optional<ViewPolicy::Proposal> ViewPolicy::propose_view(Lsn commit_lsn,
@@ -92,12 +95,13 @@ std::optional<ViewPolicy::Proposal> ViewPolicy::propose_view(Lsn commit_lsn,
                                running_time_);
 
   const rule::NodeSet joining_nodes = get_joinable() & views_.get_allowed_voters();
-  const rule::NodeSet responsive_voters = (views_.get_listed_voters() & get_responsive()) | joining_nodes;
-  // A standby whose host refuses connections may only be restarting, so it keeps its roles until it is
-  // silent.
-  const rule::NodeSet healthy_voters = filter_nodes(responsive_voters, [&](std::size_t index) {
-    return !standbys_[index].unhealthy_timer.has_held_for(kMaxSuccessorDelay);
-  });
+  const rule::NodeSet listed_voters = views_.get_listed_voters() | joining_nodes;
+  const rule::NodeSet responsive_voters = listed_voters & get_responsive();
+  // A standby whose host refuses connections may only be restarting, so it keeps its roles for a while.
+  const rule::NodeSet retained_voters = filter_nodes(
+      listed_voters & find_responsive_standbys(kRemovalDelay),
+      [&](std::size_t index) { return !standbys_[index].unhealthy_timer.has_held_for(kRemovalDelay); });
+  const rule::NodeSet healthy_voters = retained_voters & responsive_voters;
   const auto meets_rule = [&](rule::NodeSet standbys) {
     return quorum.get_rules().get_rule().is_satisfied(quorum.get_roles().primary_index, standbys);
   };
@@ -108,7 +112,7 @@ std::optional<ViewPolicy::Proposal> ViewPolicy::propose_view(Lsn commit_lsn,
     roles.voters = responsive_voters;
   } else if (control_plane.has_active_monitor && meets_rule(healthy_voters & standbys_.get_healthy())) {
     // Without a monitor, a former voter could not replace one that fails later.
-    roles.voters = healthy_voters;
+    roles.voters = retained_voters;
   }
   roles.successors = healthy_voters & ((roles.successors & find_standbys_within(kMaxSuccessorDelay)) |
                                        (joining_nodes & find_standbys_within(kMaxSuccessorDelay / 2)));

@@ -36,13 +36,14 @@ class ViewPolicy {
   std::optional<Proposal> propose_view(Lsn commit_lsn, const ControlPlane& control_plane, TimePoint now);
 
   // The standbys that have acknowledged recently, with any token, and have no disk fault.
-  rule::NodeSet get_responsive() const;
+  rule::NodeSet get_responsive() const { return find_responsive_standbys({}); }
   // The responsive standbys that have enough log to become voters.
   rule::NodeSet get_joinable() const;
 
  private:
   rule::NodeSet get_standbys() const;
   rule::NodeSet find_silent_standbys(Duration timeout) const;
+  rule::NodeSet find_responsive_standbys(Duration extra_silence) const;
   rule::NodeSet find_standbys_within(Duration max_delay) const;
   rule::NodeSet find_absent_standbys() const;
   bool update_freeze_timer(bool can_meet_rule, const ControlPlane& control_plane, TimePoint now);

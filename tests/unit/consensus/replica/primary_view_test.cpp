@@ -36,7 +36,7 @@ TEST_F(PrimaryViewTest, HealthyClusterKeepsItsViewAndRecordsCommitsInTheBootPage
 TEST_F(PrimaryViewTest, OneSilentStandbyDelaysNoCommit) {
   for (const std::string name : {"main2", "dr1"}) {
     set_answering({name}, false);
-    for (int tick = 0; tick < 25; ++tick) {
+    for (int tick = 0; tick < 35; ++tick) {
       run_load(kTickInterval);
       ASSERT_EQ(get_commit_lsn(), node_.end.lsn);
     }
@@ -45,6 +45,13 @@ TEST_F(PrimaryViewTest, OneSilentStandbyDelaysNoCommit) {
   set_answering({"main2", "dr1"}, true);
   run_load(100ms);
   EXPECT_EQ(get_successors().size(), 5);
+}
+
+TEST_F(PrimaryViewTest, BriefSilenceRemovesASuccessorButNoVoter) {
+  set_answering({"dr1"}, false);
+  run_load(500ms);
+  EXPECT_THAT(get_successors(), Not(Contains("dr1")));
+  EXPECT_THAT(get_voters(), Contains("dr1"));
 }
 
 TEST_F(PrimaryViewTest, WithoutAMonitorStandbysCloseViewsAndASilentOneStaysAVoter) {

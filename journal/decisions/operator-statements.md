@@ -41,3 +41,4 @@ faults coexist, and callers need different subsets. For example, a corrupt store
 
 | Bug | Found by | Fix |
 |---|---|---|
+| A node with a log conflict no longer answered a monitor's query for its record, so `cluster_histories_conflict` stayed 0 | `test_monitor_exports_a_conflict_of_histories` | It answers a monitor before it has joined, as in 0.3.0 |

@@ -48,12 +48,6 @@ Result<> check_silence(const NodeObservation& observation, const std::string& na
       return {};
     return make_recent_contact_error(observation.observer, node.silence_ms());
   }
-  if (node.name() == name) {
-    return make_error(
-        "{0} is named as destroyed, but {1} reaches it; stop it, or leave it out of --destroyed to keep its "
-        "log",
-        name, observation.observer);
-  }
   const auto& silences = node.status().member_silences();
   const auto silence = std::ranges::find(silences, name, &consensus::Silence::node);
   if (silence == silences.end() || silence->duration_ms() >= timeout_ms ||
@@ -130,6 +124,13 @@ Result<> check_observations(const std::vector<NodeObservation>& observations,
   }
   // Without this: a site is cut off from the monitors, and the operator takes it for destroyed. The promotion
   // voids the confirmed writes that only its running nodes hold.
+  for (const auto& [observer, node] : observations) {
+    if (!node.is_reachable() || !consensus::contains_name(operation.destroyed_nodes(), node.name())) continue;
+    return make_error(
+        "{} is named as destroyed, but {} reaches it; stop it, or leave it out of --destroyed to keep its "
+        "log",
+        node.name(), observer);
+  }
   for (const NodeObservation& observation : observations) {
     for (const std::string& name : operation.destroyed_nodes())
       SITELOG_RETURN_IF_ERROR(check_silence(observation, name, silence_timeout));

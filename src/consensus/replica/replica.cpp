@@ -76,6 +76,8 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
   contacts_.record_message(peer, message, now);
   const bool is_from_monitor = !message.has_ack() && !message.has_heartbeat() && config_.find_monitor(peer);
   if (message.has_record()) return handle_record(message.record(), is_from_monitor);
+  if (message.has_record_query() && is_from_monitor)  // For reports, so a node with a conflict answers too.
+    return correct_outdated_peer(peer, message.record_query().epoch());
   if (!is_joined()) return;
 
   switch (message.body_case()) {

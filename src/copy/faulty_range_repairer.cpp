@@ -55,9 +55,11 @@ void FaultyRangeRepairer::read_own_frames() {
   // The job uses only its own copies, so that no restart has to wait for a failing sector.
   host_.post_detached_job(
       [this, lsn, log = log_, is_on_history = context_.is_on_history]() -> CopyHost::Callback {
-        return [this, lsn, frames = log->verify_faulty_range(kBatchBytes, is_on_history)] {
-          handle_own_frames(lsn, frames);
-        };
+        std::vector<log::Frame> frames = log->verify_faulty_range(kBatchBytes, is_on_history);
+        // The misread that has ended may also have hidden the end of the log. The first append discards that
+        // evidence, and a bound that stays too high makes a recovery wait for log that never existed.
+        if (!frames.empty()) log->refresh_max_end_lsn();
+        return [this, lsn, frames = std::move(frames)] { handle_own_frames(lsn, frames); };
       });
 }
 

@@ -281,8 +281,8 @@ def test_zeroed_block_and_marker_do_not_pass_for_a_torn_write(make_cluster, is_r
                                      "only a forced promotion could end the wait")
     assert not status["writable"]
 
-    with open(path, "r+b") as file:  # No byte was given up.
-        for block_offset in (offset, original_bytes.rindex(b"SLWM")):
+    with open(path, "r+b", buffering=0) as file:  # No byte was given up.
+        for block_offset in (original_bytes.rindex(b"SLWM"), offset):
             start = block_offset - block_offset % BLOCK_BYTES
             file.seek(start)
             file.write(original_bytes[start:start + BLOCK_BYTES])

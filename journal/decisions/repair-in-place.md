@@ -56,4 +56,5 @@ An infinite `max_end_lsn` already makes the report useless as evidence, so the i
 | A new store could be installed over a log whose end a later epoch had voided | Reading | The checkpoint's position must be on the saved history, and flushed |
 | The copy of the void log failed at an unreadable sector, so the promoted node never served | `test_last_holder_is_promoted_with_an_unreadable_sector_in_its_applied_log` | It copies around bad blocks |
 | After a misread that had also hidden the write marker, the bound stayed above the restored log, and only a forced promotion ended the wait | `test_zeroed_block_and_marker_do_not_pass_for_a_torn_write` | The bound is read again before the first append |
+| A copy waited 10 s for each member with a corrupt store before it asked the next | Simulator seed 109 | Each offer says whether the holder has an intact store |
 | A new boot page took the verified end as its position, so a second start gave up the log behind a read error | Reading | The page of an unbounded log counts as absent |

@@ -77,6 +77,7 @@ void CopyServer::handle_poll(const std::string& caller, const CopyPoll& poll, co
       offer.set_end_lsn(std::max(offer.end_lsn(), forwarded_segments.back().end.get_offset()));
   } else {
     offer.set_store_id(origin_.store_id);
+    offer.set_lacks_intact_store(!state_.is_store_intact);
     offer.set_end_lsn(state_.committed_lsn.get_offset());
     offer.set_oldest_lsn(
         origin_.log.find_segment_from(Lsn{}).value_or(log::SegmentInfo{}).start_lsn.get_offset());

@@ -14,6 +14,8 @@ constexpr double kMinWaitingFraction = 0.8;
 // Another source repeats the complete store files, so it must promise to finish in half the time.
 constexpr double kMinSpeedup = 2;
 
+bool lacks_intact_store(const Holder& holder) { return holder.offer && holder.offer->lacks_intact_store(); }
+
 }  // namespace
 
 bool Holder::has_byte(const ByteRange& range, std::uint64_t offset) const {
@@ -48,7 +50,7 @@ std::vector<Holder*> HolderSet::select_holders(const CopyProgress& progress) {
   std::vector<Holder*> selected;
   for (std::size_t index = 0; index < sources_.peers.size(); ++index) {
     if (index < sources_.initial_count || slow_duration_ != Duration{} || get_assigned().failure_count != 0 ||
-        sources_.peers[index].name() == progress.source().name())
+        lacks_intact_store(get_assigned()) || sources_.peers[index].name() == progress.source().name())
       selected.push_back(&get_holder(sources_.peers[index]));
   }
   for (auto& [name, holder] : holders_) {
@@ -96,7 +98,9 @@ const Holder* HolderSet::find_better_holder_of_checkpoint(const CopyProgress& pr
 
 Holder* HolderSet::find_preferred_holder(const CopyProgress& progress) {
   std::vector<Holder*> holders = select_holders(progress);
-  std::ranges::stable_sort(holders, {}, &Holder::failure_count);
+  std::ranges::stable_sort(holders, {}, [](const Holder* holder) {
+    return std::pair(lacks_intact_store(*holder), holder->failure_count);
+  });
   for (Holder* holder : holders) {
     if (holder == &get_assigned() || can_be_source(*holder)) return holder;
     if (!holder->has_poll_result) break;

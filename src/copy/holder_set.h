@@ -67,8 +67,8 @@ class HolderSet {
   Holder* choose_new_source(const CheckpointState& state);
 
  private:
-  // Returns the assigned holder, unless that has failed and another that answers has failed less often.
-  // Returns null until that is known.
+  // Returns the assigned holder, unless another that answers has failed less often, or only it has an intact
+  // store. Returns null until that is known.
   Holder* find_preferred_holder(const CopyProgress& progress);
   void finish_trial(const CheckpointState& state);
   // A new checkpoint of the same store shares the files that no compaction has replaced.

@@ -77,10 +77,10 @@ void CopyService::update_state() {
 void CopyService::handle_request(const std::string& caller, const replication::CopyRequest& request,
                                  const replication::ReplyHandler& respond) {
   update_state();
+  state_.is_store_intact = storage_.has_store() && origin_.get_store_corruption().empty();
   if (request.poll().has_open()) {
     const consensus::NodeStatus status = replica_.make_status();
     state_.is_trusted = status.is_token_listed();
-    state_.is_store_intact = storage_.has_store() && origin_.get_store_corruption().empty();
     state_.is_lagging = status.has_catch_up();
   }
   server_.handle_request(caller, request, respond);

@@ -51,6 +51,14 @@ TEST_P(StoreReplacementTest, BothRemoteNodesAcknowledgeDuringTheCopy) {
   expect_replacements({"dr1", "dr2"});
 }
 
+TEST_P(StoreReplacementTest, MembersWithCorruptStoresDelayNoCopy) {
+  start_cluster();
+  const std::vector<std::string> names{"main2", "main3", "main4", "dr1", "dr2"};
+  for (const std::string& name : names) restart_without_store(name);
+  EXPECT_TRUE(wait_until(8s, [&] { return world_.statistics.replaced_store_count == names.size(); }));
+  expect_replacements(names);
+}
+
 TEST_P(StoreReplacementTest, NodeWithoutAStoreSuppliesAFailoverButIsNotElected) {
   config_.nodes.at(1).priority = 1;
   config_.nodes.at(0).priority = 2;

@@ -31,6 +31,7 @@ class HiddenPrimaryTest : public StandardClusterTest {
   }
 };
 
+// Catches: ignore_relayed_refusal
 TEST_P(HiddenPrimaryTest, IsReplacedByANodeThatNeedsItAsAStandby) {
   use_two_nodes_per_site();
   ack_on_replay("main2");

@@ -26,6 +26,7 @@ class HungDiskTest : public StandardClusterTest {
   }
 };
 
+// Catches: ignore_disk_probe
 TEST_P(HungDiskTest, IdleStandbyReportsAFaultOnlyWhileItsDiskIsStalled) {
   start_idle_cluster();
   get_node("dr2").add_flush_stall(1);

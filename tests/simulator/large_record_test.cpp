@@ -27,6 +27,7 @@ class LargeRecordTest : public StandardClusterTest {
   }
 };
 
+// Catches: repeat_large_record
 TEST_P(LargeRecordTest, RepeatedCopiesDoNotDelayTheNextFailover) {
   for (int index = 0; index < 3; ++index) {
     const std::string primary = get_record().primary();

@@ -70,6 +70,7 @@ TEST_P(OldStandbyTest, DoesNotMakeAFailoverWithdrawTheRule) {
   EXPECT_TRUE(wait_for_confirmation(3s));
 }
 
+// Catches: weaken_for_slow_standby
 TEST_P(OldStandbyTest, SlowLinkAfterItHasCaughtUpWeakensNothing) {
   start_cluster_with_old_standby();
   start_processes("dr2");

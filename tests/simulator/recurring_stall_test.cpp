@@ -58,6 +58,7 @@ class RecurringStallTest : public StandardClusterTest {
   }
 };
 
+// Catches: restart_improvement_timer
 TEST_P(RecurringStallTest, HungDiskWithPausingMonitor) {
   start_cluster_with_pausing_monitor(600ms, 1800ms);
   hang_primary_disk();
@@ -118,6 +119,7 @@ TEST_P(RecurringStallTest, PrimaryStaysAfterEachUnevenHeal) {
 }
 
 // Between two cuts, the nodes are connected, but too little log reaches dr for a commit.
+// Catches: keep_refuted_improvement
 TEST_P(RecurringStallTest, PrimaryStaysIfItReconnectsWithoutCommitting) {
   start_cluster();
   for (const char* name : {"dr1", "dr2"}) world_.network.add_ingress_bottleneck(get_node(name), 1);

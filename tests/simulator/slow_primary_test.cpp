@@ -176,6 +176,7 @@ TEST_P(SlowPrimaryTest, SuccessorThatWasHealthyIsReplacedAsPromptly) {
   EXPECT_TRUE(wait_for_new_epoch(10s));
 }
 
+// Catches: back_off_after_monitor_restart
 TEST_P(SlowPrimaryTest, SuccessorThatWasHealthyIsReplacedAfterTheMonitorsRestart) {
   start_cluster();
   slow_disks("main1");

@@ -7,7 +7,7 @@ Each file in [`bugs/`](bugs/) describes one bug: who found it, how it showed, it
 
 | Subject | Entries |
 |---|---|
-| Protocol | [Architecture](decisions/protocol.md), [rule evaluator](decisions/rule-evaluator.md), [recovery](decisions/recovery.md), [recovery from proof](decisions/recovery-quorum.md), [log streams](decisions/log-streams.md), [etcd and election](decisions/etcd-client.md), [site-loss evidence](decisions/site-loss-evidence.md), [amendments](decisions/amendments.md), [degraded etcd](decisions/degraded-etcd.md), [slow primary](decisions/slow-primary.md), [identity](decisions/cluster-identity.md), [boot page](decisions/boot-page.md) |
+| Protocol | [Architecture](decisions/protocol.md), [rule evaluator](decisions/rule-evaluator.md), [recovery](decisions/recovery.md), [recovery from proof](decisions/recovery-quorum.md), [log streams](decisions/log-streams.md), [etcd and election](decisions/etcd-client.md), [site-loss evidence](decisions/site-loss-evidence.md), [amendments](decisions/amendments.md), [the guard and views](decisions/guard-and-views.md), [degraded etcd](decisions/degraded-etcd.md), [slow primary](decisions/slow-primary.md), [identity](decisions/cluster-identity.md), [boot page](decisions/boot-page.md) |
 | Commit path | [Latency](decisions/commit-latency.md), [core thread](decisions/executor-throughput.md), [tail](decisions/tail.md), [scheduling](decisions/thread-scheduling.md), [CPU](decisions/commit-path-cpu.md), [stalls](decisions/commit-stalls.md), [scheduling groups](decisions/scheduling-groups.md) |
 | Clients | [Client path](decisions/client-path.md), [reads](decisions/read-path.md), [ledger commands](decisions/ledger-commands.md), [discovery](decisions/sentinel-discovery.md), [stale views](decisions/stale-views.md), [replies](decisions/client-replies.md), [isolation](decisions/request-isolation.md), [admission](decisions/write-admission.md), [io_uring](decisions/client-io-uring.md), [sliced writes](decisions/sliced-writes.md), [TLS handshakes](decisions/tls-handshakes.md) |
 | Log | [Writes](decisions/log-write-path.md), [scan](decisions/log-scan.md), [frame format](decisions/frame-format.md), [torn writes](decisions/log-recovery.md), [repair](decisions/log-repair.md), [unopened nodes](decisions/unopened-nodes.md) |

@@ -23,8 +23,9 @@ def test_failover_after_primary_and_received_standbys_lose_power_together(make_c
     cluster.pause_processes("main1", *DR_NODES)
     cluster.cut_power("main1", *DR_NODES)
     cluster.start_processes(*DR_NODES)
-    cluster.wait_for_status(lambda status: "main1" in (status["recovery_wait"] or {}).get("awaited_nodes", []),
-                            "the failover waits for main1")
+    cluster.wait_for_status(
+        lambda status: "main1" in (status["recovery_wait"] or {}).get("awaited_nodes", []),
+        "the failover waits for main1")
     start_time = time.monotonic()
     time.sleep(OBSERVATION_SECONDS)
     confirmation_count = load.count_confirmations(start_time)
@@ -70,7 +71,7 @@ def test_writes_resume_without_monitor(cluster, load, case):
         cluster.kill_processes("dr1")
     started_nodes = {"empty": ["dr1"], "voter": ["dr2"]}.get(case, DR_NODES)
     cluster.start_processes(*started_nodes)
-    cause = "dr1 is silent, or is empty and needs an active monitor" if case == "empty" else "no monitor is active"
+    cause = "is empty and needs an active monitor" if case == "empty" else "no monitor is active"
 
     def has_true_refusal():
         with cluster.open_connection("main1") as connection:

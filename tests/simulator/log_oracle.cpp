@@ -20,6 +20,7 @@ void LogOracle::observe_record(const consensus::ClusterRecord& record) {
                     "etcd accepted view {} of epoch {} after epoch {} was claimed", record.view().sequence(),
                     epoch, record_.fence_epoch());
   }
+  if (record.fence_epoch() != record_.fence_epoch()) status_ends_.clear();
   record_ = record;
   history_ = consensus::History(record);
   if (!is_fallback) epochs_.at(epoch).observe_etcd_view(record.view());
@@ -67,6 +68,11 @@ void LogOracle::check_no_write_is_lost(const consensus::EpochEntry& entry, const
 void LogOracle::check_forced_promotion(const consensus::EpochEntry& entry, const Reports& reports) const {
   if (last_proof_ != Proof::kNone) return;
   for (const consensus::Member& member : record_.configuration().members()) {
+    // A node with a full disk cannot answer the fence, but its status shows what it holds.
+    const auto end = status_ends_.find(member.name());
+    if (end != status_ends_.end() &&
+        std::min(end->second.lsn, history_.get_cut_lsn(end->second.epoch)) <= Lsn{entry.start_lsn()})
+      continue;
     CHECK_INVARIANT(
         destroyed_nodes_.contains(member.name()) ||
             has_no_log_beyond(reports, member.name(), Lsn{entry.start_lsn()}),
@@ -116,6 +122,7 @@ void LogOracle::observe_append(const std::string& node, Position previous_end, c
 void LogOracle::observe_status(const std::string& node, const consensus::NodeStatus& status) {
   for (const consensus::View& view : status.primary().open_views())
     epochs_.at(Epoch{view.epoch()}).observe_view(view);
+  status_ends_[node] = {Epoch{status.epoch()}, Lsn{status.max_end_lsn()}};
   if (!status.has_fence_report()) return;
   const consensus::FenceReport& report = status.fence_report();
   std::vector<consensus::FenceReport>& reports = reports_[report.claim_id()][node];
@@ -129,7 +136,7 @@ void LogOracle::observe_status(const std::string& node, const consensus::NodeSta
                     "{} reports primary_commit_lsn={}, but epoch {} confirmed LSN {}", node,
                     report.primary_commit_lsn(), status.epoch(), confirmed_lsn);
   }
-  if (report.fence_epoch() > record_.epoch()) observe_process_end(node);
+  if (report.fence_epoch() > record_.epoch() && node == record_.primary()) is_primary_running_ = false;
 }
 
 void LogOracle::observe_message(const std::string& node, const consensus::PeerMessage& message) {

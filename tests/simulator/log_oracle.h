@@ -86,6 +86,8 @@ class LogOracle {
   std::set<std::string> destroyed_nodes_;          // That any operation has named.
   std::map<Position, FrameFacts> frames_;          // By start.
   std::map<Position, std::int64_t> log_times_us_;  // By the end of a frame.
+  std::map<std::string, Position>
+      status_ends_;  // The epoch and `max_end_lsn` of the last status since the claim.
   std::map<std::string, bool> corrupt_stores_;
 };
 

@@ -77,6 +77,19 @@ constexpr std::array kCounters{
   _exit(0);
 }
 
+// A violation counts for a mutation only if the seed has none without it.
+bool passes_without_mutation(const Options& options, std::uint64_t seed, Statistics& totals) {
+  std::fflush(stdout);
+  const pid_t child = fork();
+  SITELOG_CHECK(child >= 0, "fork failed with errno={}", errno);
+  if (child == 0) {
+    test_support::select_mutation("");
+    run_child(options, seed, totals);
+  }
+  int status = 0;
+  return waitpid(child, &status, 0) == child && status == 0;
+}
+
 int run_seeds(const Options& options) {
   auto& totals = *static_cast<Statistics*>(
       mmap(nullptr, sizeof(Statistics), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
@@ -100,6 +113,10 @@ int run_seeds(const Options& options) {
     if (status == 0) continue;
     if (expects_violation && (!WIFEXITED(status) || WEXITSTATUS(status) != kViolationExitStatus)) {
       fmt::print("seed {} crashed, which is no violation\n", seed);
+      continue;
+    }
+    if (expects_violation && failure_count == 0 && !passes_without_mutation(options, seed, totals)) {
+      fmt::print("seed {} also fails without the mutation\n", seed);
       continue;
     }
     ++failure_count;

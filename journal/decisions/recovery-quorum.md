@@ -24,12 +24,13 @@ Release 0.3.0 trusted a restarted node if a monitor had "observed" it until it f
 
 ## Flaws in the first design
 
-The design document left "after all possible repairs" and the fallback view unmodelled. These were found by reasoning or by the extended model, before the code ran. All were found by models.
+The design document left "after all possible repairs" and the fallback view unmodelled. These were found by reasoning or by the extended model and the simulator, in model-labelled work.
 
 | Flaw | Sequence | Repair |
 |---|---|---|
 | No test for "all possible repairs" | Two holders have damage at different LSNs, and the third is rolled back. The longest verified log ends at the later damage | A reporter whose bound exceeds the end must have verified up to the end |
 | That test was too weak (model seed 730879) | A node repairs up to the end, and reports before it has verified its own frames beyond | `is_repair_pending` in the report |
+| A repair can be impossible (simulator seeds 121 and 1937, after the code ran) | The node with the longest log has applied a frame that it can no longer read, and another node needs that frame. The wait held up even a forced promotion | The node reports that its repair is blocked. A forced promotion then proceeds. The all-reported proof still waits, because that node may have later writes intact |
 | A hidden log counted as a report | One holder is rolled back, and the other's log volume is not mounted | An eligible reporter without a bound blocks the all-reported proof |
 | After `store rebuild`, the old primary may still run | A node reports, is wiped, rejoins the primary and acknowledges, under a view that the recovery ignores | Only reports that were requested after every survivor had reported once count |
 
@@ -47,3 +48,4 @@ My first test for the repairs was a list of the members that had refused each no
 |---|---|---|
 | The simulator, 17% of seeds | The monitor threw an exception before the first epoch | The failure detector parsed the view of epoch 0, which is empty |
 | `test_rule_is_weakened_only_with_cause_...`, on a busy machine | The first epoch started under `site_loss_rule` if `init` came more than `site_loss_timeout` after the monitors' start | An empty node now knows of a loss until a view lists it, so both sites counted as lost. `EmptyNodesOfANewClusterAreNoLostSite` tests the fix |
+| `SilentSiteIsRemovedOnlyUnderARuleThatAnOperatorSet` | The second of two consecutive `member remove`s was refused | An operation ended when the primary served, before the standbys' heartbeats showed the new epoch. It now waits up to 0.5 s for those |

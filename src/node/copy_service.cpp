@@ -288,6 +288,7 @@ consensus::LogHealth CopyService::get_log_health(std::int64_t scrub_time_ms) con
   if (range_repairer_.is_blocked()) {
     health.set_damaged_segment_count(damages.size() + 1);
     health.set_first_damaged_lsn(storage_.get_end_lsn().get_offset());
+    health.set_blocked_repair_lsn(health.first_damaged_lsn());
     health.set_repair_error(std::string(replication::kNoIntactCopyReason));
   }
   health.set_store_corruption(get_store_corruption());

@@ -170,11 +170,19 @@ class QuorumEvaluator {
   }
 
   // Such a node can take the frames up to the end from another reporter, and may then verify its own beyond.
-  NodeSet find_repairing_nodes() const {
+  NodeSet find_unrepaired_nodes() const {
     return select_reporters(input_, [&](const QuorumReport& report, const auto&) {
       const bool is_verifying = report.is_repair_pending && !is_mutated("ignore_pending_repair");
       return report.max_end_lsn > end_lsn_ && (report.verified_lsn < end_lsn_ || is_verifying);
     });
+  }
+
+  // The node with the longest log can lack a frame that its store has applied. Another node that needs that
+  // frame would hold up a forced promotion for ever.
+  NodeSet find_repairing_nodes() const {
+    return find_unrepaired_nodes() & select_reporters(input_, [](const QuorumReport& report, const auto&) {
+             return !report.is_repair_blocked || is_mutated("await_blocked_repair");
+           });
   }
 
   NodeSet find_outdated_reporters() const {
@@ -199,9 +207,9 @@ class QuorumEvaluator {
       return report.max_end_lsn == Lsn::max() && !is_mutated("accept_hidden_log");
     });
     // Otherwise: one holder is rolled back, and the others have damage at different LSNs.
-    const NodeSet repairing_nodes = is_mutated("accept_report_before_repair") ? 0 : find_repairing_nodes();
+    const NodeSet unrepaired_nodes = is_mutated("accept_report_before_repair") ? 0 : find_unrepaired_nodes();
     const NodeSet complete_nodes =
-        (late_reporters | (primary & get_reporters(input_))) & ~unbounded_nodes & ~repairing_nodes;
+        (late_reporters | (primary & get_reporters(input_))) & ~unbounded_nodes & ~unrepaired_nodes;
     return (get_eligible_nodes() & ~complete_nodes) == 0;
   }
 

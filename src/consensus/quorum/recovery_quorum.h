@@ -37,6 +37,7 @@ struct QuorumReport {
   Lsn max_end_lsn;                   // The node acknowledged nothing beyond it. Lsn::max() without a bound.
   std::optional<Lsn> primary_commit_lsn;  // Only from the process that was the epoch's primary.
   bool is_repair_pending = false;         // It has not verified its own frames beyond `verified_lsn` yet.
+  bool is_repair_blocked = false;         // No connected member supplies the frame at `verified_lsn`.
   bool is_attested = false;
   bool can_be_attested = true;  // False for a directory of release 0.1.0 without a node name.
   // Unset in a prediction, which assumes that the monitor repeats its request as often as necessary.

@@ -14,7 +14,7 @@ namespace {
 
 constexpr Duration kEtcdReadInterval = 250ms;
 constexpr Duration kOperationTimeout = 20s;
-// After another monitor's activation, the nodes' heartbeats of the new epoch are still on their way.
+// After an activation, the nodes' heartbeats of the new epoch are still on their way.
 constexpr Duration kRecheckTimeout = 500ms;
 
 }  // namespace
@@ -260,7 +260,7 @@ void Monitor::update_recovery() {
     if (const auto size = check_record_size(context.record, config_.etcd, kRecordWarningPercent); !size)
       spdlog::warn("{}", size.error().message);
     if (operation_) {
-      operation_->is_activated = true;
+      operation_->activation_time = peers_.get_time();
       operation_->deadline = peers_.get_time() + kOperationTimeout;
       operation_->result = recovery_->get_result();
       operation_->result.set_epoch(entry.epoch());
@@ -277,13 +277,25 @@ void Monitor::update_recovery() {
   }
 }
 
+// The operator's next request is checked against the heartbeats, so the voters' must show the new epoch too.
+bool Monitor::has_epoch_started() const {
+  const ClusterRecord& record = *etcd_.get_record();
+  const auto is_outdated = [&](const ViewNode& node) {
+    const NodeStatus* status = peers_.find_node(node.name());
+    return node.is_voter() && status != nullptr && status->epoch() < record.epoch();
+  };
+  return !get_serving_primary().empty() &&
+         (std::ranges::none_of(record.view().nodes(), is_outdated) ||
+          peers_.get_time() - operation_.value().activation_time.value() >= kRecheckTimeout);
+}
+
 void Monitor::update_operation() {
   if (!operation_) return;
   const TimePoint now = peers_.get_time();
   const bool is_awaiting_etcd = !etcd_.is_current() || !etcd_.is_idle();
   operation_->etcd_wait_timer.update(is_awaiting_etcd, now);
-  if (operation_->is_activated) {
-    if (!get_serving_primary().empty() || now >= operation_->deadline) finish_operation("");
+  if (operation_->activation_time) {
+    if (has_epoch_started() || now >= operation_->deadline) finish_operation("");
   } else if (!is_active()) {
     finish_operation("the monitor lost its lease, so the outcome is unknown; check `sitelog history`");
   } else if (is_awaiting_etcd) {
@@ -300,7 +312,7 @@ void Monitor::update_operation() {
 }
 
 void Monitor::finish_operation(const std::string& error) {
-  if (recovery_ && !operation_->is_activated) recovery_->drop_operation();
+  if (recovery_ && !operation_->activation_time) recovery_->drop_operation();
   operation_->result.set_error(error);
   host_.complete_operation(operation_->id, operation_->result);
   operation_.reset();
@@ -309,7 +321,7 @@ void Monitor::finish_operation(const std::string& error) {
 void Monitor::start_recovery() {
   const RecoveryContext context = make_context();
   std::optional<Operation> operation;
-  if (operation_ && !operation_->is_activated) {
+  if (operation_ && !operation_->activation_time) {
     // Only a request's first claim replaces one in progress, or two monitors could outbid each other for
     // ever.
     if (operation_->has_claimed && failure_detector_.is_claim_in_progress(context)) return;

@@ -65,7 +65,7 @@ class Monitor {
     bool has_claimed = false;
     ConditionTimer failed_check_timer;
     ConditionTimer etcd_wait_timer;
-    bool is_activated = false;  // It completes once the new primary serves.
+    std::optional<TimePoint> activation_time;  // It completes once the new primary serves.
   };
 
   RecoveryContext make_context() const;
@@ -82,6 +82,7 @@ class Monitor {
   void start_due_work();
   void update_recovery();
   void start_recovery();
+  bool has_epoch_started() const;
   void update_operation();
   void finish_operation(const std::string& error);
   void start_etcd_call();

@@ -14,11 +14,14 @@ using rule::NodeSet;
 // `Source` is a FenceReport or a NodeStatus.
 template <class Source>
 NodeReport make_report(const NodeStatus& status, const Source& source) {
+  const LogHealth& health = status.log_health();
   return {{.token = source.token(),
            .directory_id = source.directory_id(),
            .saved_view = &source.view(),
            .verified_lsn = Lsn{source.verified_lsn()},
            .max_end_lsn = Lsn{std::max(source.verified_lsn(), source.max_end_lsn())},
+           .is_repair_blocked =
+               health.has_blocked_repair_lsn() && health.blocked_repair_lsn() == source.verified_lsn(),
            .is_attested = source.is_attested(),
            .can_be_attested = !status.is_unnamed()},
           &status,

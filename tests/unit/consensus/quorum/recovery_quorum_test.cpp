@@ -237,6 +237,17 @@ TEST_F(RecoveryQuorumTest, EndWithoutTokensWaitsForTheRepairs) {
   EXPECT_EQ(decide(), "150..150 by all reported");
 }
 
+// dr1 may have confirmed writes intact beyond its damage, so only an operator can end the wait.
+// Catches: await_blocked_repair
+TEST_F(RecoveryQuorumTest, RepairThatNoMemberCanFinishHoldsUpNoForcedEnd) {
+  add_rebooted_reports(kAll, 150);
+  set_field(kDr1, &QuorumReport::verified_lsn, Lsn{120});
+  set_field(kDr1, &QuorumReport::max_end_lsn, Lsn{300});
+  set_field(kDr1, &QuorumReport::is_repair_blocked, true);
+  EXPECT_EQ(decide(), "MISSING_PROOF, ATTESTATION");
+  EXPECT_EQ(force(0), "150..150 by forced");
+}
+
 // Catches: accept_hidden_log
 TEST_F(RecoveryQuorumTest, LogWithoutABoundIsAwaitedUnlessTheOthersAreAttested) {
   add_rebooted_reports(kAll, 100);

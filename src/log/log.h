@@ -13,7 +13,6 @@
 #include "env/file_system.h"
 #include "log/frame.h"
 #include "log/log_types.h"
-#include "log/segment_file.h"
 
 namespace sitelog::log {
 
@@ -35,6 +34,7 @@ class Log {
   using Pin = std::shared_ptr<const void>;
   // Returns true to keep the segment [start_lsn, end_lsn).
   using KeepPredicate = std::function<bool(Lsn start_lsn, Lsn end_lsn)>;
+  using FramePredicate = std::function<bool(const Frame& frame)>;
 
   // Creates or opens the log in `directory`, and changes no byte of a segment. Damage and unreadable blocks
   // are no errors: they end the verified log, and start the faulty range.
@@ -80,8 +80,6 @@ class Log {
   // Blocks. Reads the evidence for the maximum end LSN again, unless a repair has changed it. That lowers the
   // bound if a read error or a misread has ended.
   void refresh_max_end_lsn();
-  // Opens the files that read_intact_frames reads at `lsn`, for a thread that may outlive the log.
-  std::vector<SegmentFile> open_stored_copies(Lsn lsn) const;
 
   // Requires frame.get_lsn() == get_end_lsn(). Never waits for the disk. In the faulty range, the flush
   // preserves the bytes after the frame, even those of an unreadable block.

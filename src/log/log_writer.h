@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "log/log.h"
-#include "log/segments/segment_preparer.h"
+#include "log/segment_preparer.h"
 
 namespace sitelog::log {
 

@@ -79,16 +79,6 @@ Result<FrameBatch> read_segment_frames(const SegmentFile& segment, Lsn from_lsn,
   return batch;
 }
 
-std::vector<Frame> read_intact_frames(std::span<const SegmentFile> copies, Lsn from_lsn,
-                                      std::size_t max_bytes, const FramePredicate& is_in_history) {
-  for (const SegmentFile& copy : copies) {
-    std::vector<Frame> frames = read_segment_frames(copy, from_lsn, max_bytes).value_or(FrameBatch{}).frames;
-    frames.erase(std::ranges::find_if_not(frames, is_in_history), frames.end());
-    if (!frames.empty()) return frames;
-  }
-  return {};
-}
-
 Result<FrameExtent> read_frame_extent(env::File& file, std::uint64_t offset) {
   return file.read(offset, kFramePrefixBytes).and_then([](const SharedBytes& bytes) {
     return parse_frame_extent(bytes.get_view());

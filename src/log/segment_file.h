@@ -4,7 +4,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -41,13 +40,6 @@ struct FrameBatch {
 // Returns the valid frames within `max_bytes` of `from_lsn` and before any unreadable block; the first may be
 // larger. An error is an I/O error in the first frame.
 Result<FrameBatch> read_segment_frames(const SegmentFile& segment, Lsn from_lsn, std::size_t max_bytes);
-
-using FramePredicate = std::function<bool(const Frame& frame)>;
-
-// The same from the first of `copies` that has an intact frame at `from_lsn` which `is_in_history` accepts.
-// The frames end before the first that it refuses.
-std::vector<Frame> read_intact_frames(std::span<const SegmentFile> copies, Lsn from_lsn,
-                                      std::size_t max_bytes, const FramePredicate& is_in_history);
 
 // Verifies the header of the frame at `offset` of a file.
 Result<FrameExtent> read_frame_extent(env::File& file, std::uint64_t offset);

@@ -153,8 +153,8 @@ def test_swap_before_the_first_open_loses_nothing(released_cluster):
     cluster, expected = released_cluster
     swap_paths(cluster.directory / "main4", cluster.directory / "dr1")
     cluster.start_processes("link", "etcd1", "etcd2", "etcd3", *MONITORS, *DR_NODES, "main3")
-    wait_until(lambda: all(cluster.get_node_status(name)["role"] == "standby" for name in (*DR_NODES, "main3")),
-               "three nodes answer")
+    wait_until(lambda: all(cluster.get_node_status(name)["role"] == "standby"
+                           for name in (*DR_NODES, "main3")), "three nodes answer")
     # These directories do not show whose they are, so only all of them together prove anything.
     cluster.run_admin_command("attest", check=False)
     time.sleep(2)

@@ -9,6 +9,7 @@
 
 #include "base/encoding.h"
 #include "log/log.h"
+#include "log/segment_file.h"
 #include "support/simulated_file_system.h"
 
 namespace sitelog::log {
@@ -56,7 +57,7 @@ inline std::string read_whole_log(const Log& log) {
 inline bool accept_any_frame(const Frame& /*frame*/) { return true; }
 
 // Appends the intact frames that follow the end on the log's own disk, as a node does.
-inline void append_local_frames(Log& log, const FramePredicate& is_in_history = accept_any_frame) {
+inline void append_local_frames(Log& log, const Log::FramePredicate& is_in_history = accept_any_frame) {
   for (std::vector<Frame> frames; !(frames = log.verify_faulty_range(10 * kKiB, is_in_history)).empty();) {
     for (const Frame& frame : frames) log.append(frame);
   }

@@ -1,4 +1,4 @@
-#include "log/segments/segment_preparer.h"
+#include "log/segment_preparer.h"
 
 #include "base/timing.h"
 #include "log_fixture.h"

@@ -1,4 +1,4 @@
-// The parts of an open Log. log.cpp opens it, reader/reads.cpp reads it and writer/writes.cpp changes it.
+// The parts of an open Log. open.cpp opens it, reads.cpp reads it and writes.cpp changes it.
 #pragma once
 
 #include <set>

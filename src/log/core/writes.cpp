@@ -1,7 +1,7 @@
 // The functions of Log that change its content.
 #include "base/check.h"
 #include "base/system.h"
-#include "log/log_state.h"
+#include "log/core/log_state.h"
 #include "log/segments/segment_repair.h"
 
 namespace sitelog::log {

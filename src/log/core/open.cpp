@@ -1,6 +1,5 @@
-#include "log/log.h"
-
-#include "log/log_state.h"
+// The functions of Log that open it and manage its segments.
+#include "log/core/log_state.h"
 #include "log/scan/spare_recovery.h"
 
 namespace sitelog::log {

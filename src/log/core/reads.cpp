@@ -1,6 +1,6 @@
 // The functions of Log that read its content.
 #include "base/encoding.h"
-#include "log/log_state.h"
+#include "log/core/log_state.h"
 
 namespace sitelog::log {
 namespace {
@@ -101,7 +101,7 @@ std::vector<SharedBytes> Log::read_cached_range(Lsn lsn, std::size_t max_bytes) 
 
 Result<SharedBytes> Log::read_stored_range(Lsn lsn, std::size_t max_bytes) const {
   if (const Lsn max_end_lsn = get_max_end_lsn(); get_end_lsn() <= lsn && lsn < max_end_lsn)
-    return read_faulty_bytes(open_stored_copies(lsn), lsn, std::min(max_bytes, max_end_lsn - lsn));
+    return read_faulty_bytes(state_->segments.open_copies(lsn), lsn, std::min(max_bytes, max_end_lsn - lsn));
   const auto read_lock = state_->lock_for_reading();
   const auto segment = state_->open_flushed_segment(lsn);
   Result<SharedBytes> bytes =
@@ -171,24 +171,26 @@ Result<Lsn> Log::verify_frames(Lsn from_lsn, std::size_t max_bytes) const {
   });
 }
 
-std::vector<SegmentFile> Log::open_stored_copies(Lsn lsn) const {
-  return lsn < get_max_end_lsn() ? state_->segments.open_copies(lsn) : std::vector<SegmentFile>{};
-}
-
 std::vector<Frame> Log::read_intact_frames(Lsn from_lsn, std::size_t max_bytes,
                                            const FramePredicate& is_in_history) const {
   // The files can hold discarded frames beyond the maximum end.
   const auto is_accepted = [&](const Frame& frame) {
     return frame.get_lsn() < get_max_end_lsn() && is_in_history(frame);
   };
-  std::vector<Frame> frames = read_cached_frames(from_lsn, max_bytes);
-  if (frames.empty())
-    return log::read_intact_frames(open_stored_copies(from_lsn), from_lsn, max_bytes, is_accepted);
-  frames.erase(std::ranges::find_if_not(frames, is_accepted), frames.end());
-  return frames;
+  if (std::vector<Frame> frames = read_cached_frames(from_lsn, max_bytes); !frames.empty()) {
+    frames.erase(std::ranges::find_if_not(frames, is_accepted), frames.end());
+    return frames;
+  }
+  for (const SegmentFile& copy : state_->segments.open_copies(from_lsn)) {
+    std::vector<Frame> frames = read_segment_frames(copy, from_lsn, max_bytes).value_or(FrameBatch{}).frames;
+    frames.erase(std::ranges::find_if_not(frames, is_accepted), frames.end());
+    if (!frames.empty()) return frames;
+  }
+  return {};
 }
 
 std::vector<Frame> Log::verify_faulty_range(std::size_t max_bytes, const FramePredicate& is_in_history) {
+  if (!has_faulty_range()) return {};
   std::vector<Frame> frames = read_intact_frames(get_end_lsn(), max_bytes, is_in_history);
   if (frames.empty()) refresh_max_end_lsn();
   return frames;

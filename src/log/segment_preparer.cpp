@@ -1,4 +1,4 @@
-#include "log/segments/segment_preparer.h"
+#include "log/segment_preparer.h"
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>

@@ -41,4 +41,5 @@ The two runs differ on the node's host: after a process crash, its memory still 
 | The same case changed the directory id, as first designed. One start with an unmounted `log/` after a power loss then left every node unprovable for good | The same | The id stays. A node without a bound proves nothing anyway |
 | A node saved its new identity at once, also in another cluster's directory that was mounted by mistake. The mismatch with the page then marked that directory with a loss | `test_clusters_with_equal_names_stay_apart` | A node saves nothing until it has joined |
 | The error of a view's save was reported for good if a blocking save superseded it, so the last holder was never promoted | The simulator, seed 522 | Any successful save clears it |
+| After `member set --update-addresses` within an epoch, the next activation restored the old address from the monitor's cached membership | `test_moved_node_that_a_recovery_needs_can_have_its_address_updated` | The monitor reloads the membership whenever the configuration differs |
 | A site conflict restarted the node, as in 0.3.0. With no registration to wait for, it would have rejoined and restarted in a loop | Reading, before the first run | The node ends its role instead |

@@ -1,5 +1,6 @@
 #include "consensus/recovery/etcd_view.h"
 
+#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
@@ -123,7 +124,10 @@ void EtcdView::complete_write(std::optional<std::int64_t> revision) {
 void EtcdView::adopt_record(ClusterRecord record, std::int64_t revision) {
   record_revision_ = revision;
   if (membership_ && record.version() == record_.version()) return;
-  if (!membership_ || record.epoch() != record_.epoch()) membership_ = Membership::load(record);
+  // An address can change within an epoch, and the next activation copies the membership's configuration.
+  if (!membership_ ||
+      !google::protobuf::util::MessageDifferencer::Equals(record.configuration(), record_.configuration()))
+    membership_ = Membership::load(record);
   record_ = std::move(record);
   host_.publish_record(record_);
 }

@@ -141,6 +141,7 @@ TEST_F(ReplicaTest, RepairedFramesFillNoGapAndReviveNoVoidLog) {
 // Catches: ignore_frame_claim
 TEST_F(ReplicaTest, RefusesTheFrameOfADiscardedEpochWithTheSameNumber) {
   record_.mutable_history(0)->set_claim_id(7);
+  *node_.saved_state.mutable_record() = record_;
   Replica& replica = start_replica("dr1");
   EXPECT_FALSE(replica.append_repaired_frames(make_empty_frames(1, /*claim_id=*/8)));
   EXPECT_TRUE(replica.append_repaired_frames(make_empty_frames(1, /*claim_id=*/7)));

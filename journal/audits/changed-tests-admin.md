@@ -20,3 +20,4 @@ Forced promotions now name the destroyed nodes, reports follow the guard, and a 
 | The `promtool` cases of `SitelogWritesStopped` | The alert reads a counter | The same series and expected alerts, with the counter's series added |
 | `ReportTest.CanStopCountsOnlyHealthyVoters` | It approved stopping a takeover set | It approves two nodes; `CanStopRefusesATakeoverSetOfSuccessors` |
 | `ExplainTest.ListsTheMinimalFailures...`, `ListsTheNodesThatARecoveryAwaits...` | The guard and `attest` change the sets | The same exact comparisons with the new sets |
+| `DirectedPredictionTest.IdlePrimaryRefusesWrites...` | An emptied node is now no voter, and the refusal describes it in other words | It requires the node's name and the estimated time |

@@ -163,7 +163,8 @@ TEST_P(DirectedPredictionTest, IdlePrimaryRefusesWritesThatItsRemoteVotersCouldN
   EXPECT_EQ(get_status().at("writable"), false);
   EXPECT_THAT(get_status().at("next_command").get<std::string>(), HasSubstr("wait for the standbys"));
   EXPECT_EQ(get_status().at("survives_site_loss"), false);
-  EXPECT_THAT(get_node("main1").get_clients().get_serving_state().write_refusal, HasSubstr("to catch up"));
+  EXPECT_THAT(get_node("main1").get_clients().get_serving_state().write_refusal,
+              testing::ContainsRegex("dr1 is .* behind, about [0-9]+ s left"));
 
   ASSERT_TRUE(wait_until(300s, [&] { return get_status().at("writable") == true; }));
   EXPECT_TRUE(wait_for_new_write(kMaxPause));

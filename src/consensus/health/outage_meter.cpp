@@ -19,7 +19,8 @@ void OutageMeter::update(std::optional<PrimaryState> primary, TimePoint now) {
     return;
   }
   if (!tick_time_) {
-    pending_ = now - std::max(counted_time_, reported_time_).value_or(now);
+    counted_time_ = std::max(counted_time_, reported_time_).value_or(now);
+    pending_ = now - *counted_time_;
   } else if (const Duration interval = now - *tick_time_; interval > kPauseThreshold) {
     pending_ += interval;
     current_epoch_timer_.reset();

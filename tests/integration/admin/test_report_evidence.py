@@ -1,5 +1,6 @@
 """Reports do not take a store that cannot be opened, or an outdated cluster record, for a good one."""
 
+import contextlib
 import json
 import shutil
 
@@ -35,7 +36,12 @@ def test_reports_name_a_store_that_does_not_open(make_cluster):
         cluster.change_link("dr1", name, "--heal")
     cluster.start_processes("dr2")
     cluster.wait_until_healthy()
-    wait_until(lambda: fetch_path(cluster, "dr1", "/health")[0] == 200, "dr1 is healthy")
+
+    def is_healthy():
+        with contextlib.suppress(ConnectionError):  # The node closes its ports to install the new store.
+            return fetch_path(cluster, "dr1", "/health")[0] == 200
+
+    wait_until(is_healthy, "dr1 is healthy")
     assert fetch_metrics(cluster, "dr1")["node_store_corrupt"] == 0
 
 

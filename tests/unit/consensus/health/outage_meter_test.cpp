@@ -61,6 +61,15 @@ TEST_F(OutageMeterTest, SuccessorCountsFromTheLastCountOfItsPredecessor) {
   EXPECT_EQ(successor.get_total(), 18s + kTickInterval);
 }
 
+TEST_F(OutageMeterTest, FailoverIsCountedIfTheFirstPrimaryFailsAtOnce) {
+  OutageMeter first_primary;
+  run_ticks(first_primary, kWritable, kTickInterval);
+  send_keepalive(first_primary, successor);
+  now += 2s;
+  run_ticks(successor, kWritable, 1s);
+  EXPECT_EQ(successor.get_total(), 2s + kTickInterval);
+}
+
 TEST_F(OutageMeterTest, SuccessorDoesNotCountItsOwnIsolation) {
   OutageMeter standby;
   send_keepalive(primary, successor);

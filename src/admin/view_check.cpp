@@ -70,7 +70,9 @@ void advise_history_choice(const std::vector<consensus::NodeState>& nodes,
     names = list_conflicting_nodes(nodes, record, true);
   }
   for (NodeView& node : *view.mutable_nodes()) {
-    if (std::ranges::count(names, node.name()) == 0 || !node.status().log_conflict().empty()) continue;
+    if (std::ranges::count(names, node.name()) == 0 ||
+        consensus::NodeCondition(node.status()).has_fault(consensus::NodeFault::kLogConflict))
+      continue;
     node.mutable_status()->set_log_conflict(
         fmt::format("this node's record is from another history than that of epoch {} with primary {}",
                     record.epoch(), record.primary()));

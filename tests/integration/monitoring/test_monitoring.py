@@ -67,6 +67,7 @@ def test_counter_includes_each_hang_of_a_primary_that_is_not_replaced(cluster):
 
 
 def test_counter_includes_a_failover_but_not_the_pause_of_the_replaced_primary(cluster):
+    time.sleep(1)  # The count starts with the first keepalive of the first primary.
     old_seconds = {name: fetch_metrics(cluster, name)["writes_stopped_seconds_total"] for name in NODES}
     old_epoch = cluster.get_status()["epoch"]
     cluster.pause_processes("main1")

@@ -157,6 +157,17 @@ void read_until_stopped(const Log& log, const std::stop_token& stop_token) {
   }
 }
 
+TEST_F(PosixTest, WrittenSizeIncludesZerosAndRangesAfterAHole) {
+  const auto file = get_or_throw(
+      file_system_.open_file(directory_ / "file", env::OpenMode::kCreate, env::Caching::kBuffered));
+  get_or_throw(file->allocate(8 * kMiB));
+  for (const std::uint64_t offset : {std::uint64_t{0}, 4 * kMiB}) {
+    get_or_throw(file->write(offset, std::string(env::kBlockBytes, '\0')));
+    file->sync();
+    EXPECT_GE(get_or_throw(file->get_written_size()), offset + env::kBlockBytes);
+  }
+}
+
 TEST_F(PosixTest, WriterReadersTrimAndTruncateRunConcurrently) {
   auto log = get_or_throw(Log::open(file_system_, directory_ / "log", kSmallOptions, Lsn{}));
   std::vector<Frame> frames;
@@ -183,6 +194,14 @@ TEST_F(PosixTest, WriterReadersTrimAndTruncateRunConcurrently) {
 }
 
 using LogWriterTest = LogFixture;
+
+TEST_F(LogWriterTest, ReportsFramesThatWereAppendedBeforeItStarted) {
+  append_frame(1000);
+  FlushObserver observer;
+  const LogWriter writer(*log_, observer.make_callback());
+  observer.wait_until_flushed(*log_);
+  EXPECT_EQ(log_->get_flushed_lsn(), Lsn{1000});
+}
 
 TEST_F(LogWriterTest, ReportsFullDiskAndResumesByItself) {
   file_system_.set_disk_full(true);

@@ -210,7 +210,8 @@ def test_forced_promotion_discards_the_copied_log(make_cluster):
     cluster.start_processes("dr1")
     cluster.wait_for_status(lambda status: "promote" in status["next_command"]
                             and status["nodes"][3]["role"] == "standby", "status suggests a promotion")
-    cluster.run_admin_command("promote", "--to", "dr1", "--accept-data-loss")
+    cluster.run_admin_command("promote", "--to", "dr1", "--accept-data-loss",
+                              "--destroyed", f"main1,{SOURCE},{RECEIVER}")
     cluster.start_processes("main1", SOURCE)
     cluster.wait_until_writable()
     positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=16)

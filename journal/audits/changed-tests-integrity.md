@@ -23,7 +23,7 @@ The replacements are in `storage/test_faulty_log.py` (F) and `storage/test_store
 | `test_start_without_the_log_volume_after_an_unfinished_flush_marks_no_store`, `test_cluster_recovers_after_a_start_without_its_volumes`, the two tests of owner files, `test_two_members_with_bad_sectors_...`, `test_node_fetches_its_damaged_frame_...` | Moved | F, under the same or a shorter name |
 | `test_stale_one_of_two_unopened_remote_nodes_resets_first`, `test_remote_node_without_a_log_resets_before_one_with_the_whole_log`, `test_one_of_two_corrupt_remote_nodes_resets_although_the_longer_log_is_damaged` (expected failure) | Resets need no order | S `test_both_remote_nodes_replace_their_stores_while_writes_continue` |
 | `test_unopened_node_resets_once_an_added_member_holds_the_log` | No approval | S `test_member_is_added_while_the_only_remote_node_has_no_store` |
-| `test_only_remote_copy_is_kept_and_is_not_counted_as_a_spare` | The node no longer waits. **Its checks of `can-stop` and `AT RISK` were dropped**, because the log is kept | S `test_only_remote_node_acknowledges_without_its_store_and_keeps_its_log` |
+| `test_only_remote_copy_is_kept_and_is_not_counted_as_a_spare` | The node no longer waits. **Its check of `can-stop` was dropped**, because the node keeps counting for commits | S `test_only_remote_node_acknowledges_without_its_store_and_keeps_its_log` |
 | `test_last_intact_log_is_kept_until_...`, `test_member_with_paused_replay_verifies_...` | No attestor | S, the two `test_replacement_keeps_the_last_intact_copy_*` |
 | The three tests of `test_shared_damage.py` | They looked for `aside-*`, and needed a switchover first | S, under the same names |
 | Checks for `aside-*` and "is suspect" in `test_{repair,manifest_damage,rebuild,rebuild_safety,complete_copies,volumes,disk_space,node_address}.py` | A replaced store is deleted | They check the log for the replacement and for a loss. `test_start_keeps_the_files_that_a_shortened_manifest_lacks` checks the files while the copy is stalled |

@@ -57,4 +57,5 @@ An infinite `max_end_lsn` already makes the report useless as evidence, so the i
 | The copy of the void log failed at an unreadable sector, so the promoted node never served | `test_last_holder_is_promoted_with_an_unreadable_sector_in_its_applied_log` | It copies around bad blocks |
 | After a misread that had also hidden the write marker, the bound stayed above the restored log, and only a forced promotion ended the wait | `test_zeroed_block_and_marker_do_not_pass_for_a_torn_write` | The bound is read again before the first append |
 | A copy waited 10 s for each member with a corrupt store before it asked the next | Simulator seed 109 | Each offer says whether the holder has an intact store |
+| A replacement left an empty directory on a log volume | `test_rebuild_backup_and_store_replacement_use_the_volumes` | Removing the link removes its target |
 | A new boot page took the verified end as its position, so a second start gave up the log behind a read error | Reading | The page of an unbounded log counts as absent |

@@ -88,7 +88,7 @@ void add_health_metrics(const NodeStatus& status, MetricSet& metrics) {
   metrics.add_gauge("node_healthy", "1 if /health succeeds.", find_health_problem(status).empty());
   metrics.add_gauge("node_writable", "1 if /primary succeeds.", find_write_problem(status).empty());
   metrics.add_gauge("node_store_corrupt", "1 if the store is corrupt and not replaced yet.",
-                    NodeCondition(status).has_unusable_store());
+                    NodeCondition(status).has_fault(consensus::NodeFault::kCorruptStore));
 }
 
 void add_status_metrics(const NodeStatus& status, MetricSet& metrics) {

@@ -190,8 +190,9 @@ Result<> VolumeFileSystem::rename_directory(const fs::path& old_path, const fs::
 Result<> VolumeFileSystem::remove_directory(const fs::path& directory) {
   SITELOG_RETURN_IF_ERROR(catch_errors([&] {
     for (const fs::path& volume : volumes_) {
-      const fs::path link_path = directory / volume.filename();
-      if (directory.parent_path() == volume.parent_path() && fs::is_symlink(link_path))
+      const fs::path link_path =
+          directory.filename() == volume.filename() ? directory : directory / volume.filename();
+      if (link_path.parent_path().parent_path() == volume.parent_path() && fs::is_symlink(link_path))
         fs::remove_all(find_link_target(link_path, volume));
     }
   }));

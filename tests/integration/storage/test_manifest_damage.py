@@ -50,7 +50,7 @@ def test_start_keeps_the_files_that_a_shortened_manifest_lacks(make_cluster):
     while offset <= content.index(b"payload"):  # The record that creates the last column family.
         offset += RECORD_HEADER_BYTES + int.from_bytes(content[offset + 4:offset + 6], "little")
     manifest_path.write_bytes(content[:offset])
-    cluster.disks.set_fault("stall", "dr1", path_prefix="rebuild/store/")
+    cluster.disks.set_fault("stall", "dr1", path_prefix="rebuild/store/0")
     cluster.start_processes("dr1")
     wait_until(lambda: get_log_health(cluster, "dr1").get("store_corruption"), "dr1 has joined")
     assert names and names <= {path.name for path in manifest_path.parent.iterdir()}

@@ -20,7 +20,7 @@ OBSERVATION_SECONDS = 7
 
 def start_without_store_files(cluster):
     """Lets the receiver open a checkpoint and copy the log, but complete no store file until clear_fault."""
-    cluster.disks.set_fault("fail_write", RECEIVER, path_prefix="rebuild/store/")
+    cluster.disks.set_fault("fail_write", RECEIVER, path_prefix="rebuild/store/0")
     cluster.start_processes(RECEIVER)
     wait_until(lambda: "copy of the store will be retried" in cluster.read_log(RECEIVER),
                "the receiver cannot write the store files")

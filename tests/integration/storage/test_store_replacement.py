@@ -63,7 +63,7 @@ def test_only_remote_node_acknowledges_without_its_store_and_keeps_its_log(make_
     old_inodes = list_segment_inodes(cluster, "dr1")
     old_tables = {path: path.read_bytes() for path in cluster.directory.glob("dr1/store/*.sst")}
     damage_manifest(cluster, "dr1")
-    cluster.disks.set_fault("stall", "dr1", path_prefix="rebuild/store/")
+    cluster.disks.set_fault("stall", "dr1", path_prefix="rebuild/store/0")
     cluster.start_processes("dr1")
 
     confirm_write(cluster, "key")
@@ -72,7 +72,8 @@ def test_only_remote_node_acknowledges_without_its_store_and_keeps_its_log(make_
                "dr1 copies a store")
     assert get_error_code(cluster.open_connection("dr1").run_command("TRANSFER.GET", "old-0")) == "REDIRECT"
     assert cluster.run_admin_command("switchover", "--to", "dr1", check=False).returncode != 0
-    assert "STORE CORRUPT" in cluster.run_admin_command("status", check=False).stdout
+    status_text = cluster.run_admin_command("status", check=False).stdout
+    assert "STORE CORRUPT" in status_text and "AT RISK" in status_text
     assert "its store is corrupt" in cluster.run_admin_command("doctor", check=False).stdout
     assert old_tables and old_tables == {path: path.read_bytes() for path in old_tables}
 
@@ -90,7 +91,7 @@ def test_node_without_its_store_holds_the_writes_for_a_failover(make_cluster):
     positions, _ = write_old_transfers(cluster)
     cluster.kill_processes("dr")
     damage_manifest(cluster, "dr1")
-    cluster.disks.set_fault("stall", "dr1", path_prefix="rebuild/store/")
+    cluster.disks.set_fault("stall", "dr1", path_prefix="rebuild/store/0")
     cluster.start_processes("monitors", "etcd", "dr1")
     confirm_write(cluster, "key")
     positions |= write_transfers(cluster.connect_primary(), "new", mebibytes=1)
@@ -130,7 +131,7 @@ def test_member_is_added_while_the_only_remote_node_has_no_store(make_cluster):
     positions, _ = write_old_transfers(cluster)
     cluster.kill_processes(*DR_NODES)
     damage_manifest(cluster, "dr1")
-    cluster.disks.set_fault("stall", "dr1", path_prefix="rebuild/store/")
+    cluster.disks.set_fault("stall", "dr1", path_prefix="rebuild/store/0")
     cluster.start_processes("dr1", "dr3")
     cluster.wait_until_writable()
     cluster.run_admin_command("member", "add", "dr3")

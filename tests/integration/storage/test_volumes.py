@@ -15,7 +15,7 @@ def list_subdirectories(path):
     return {entry.name for entry in path.iterdir() if entry.is_dir()}
 
 
-def test_rebuild_backup_and_reset_use_the_volumes(make_cluster):
+def test_rebuild_backup_and_store_replacement_use_the_volumes(make_cluster):
     cluster = make_cluster(*LAYOUT, settings=LOG_PAYLOADS)
     cluster.kill_processes(RECEIVER)
     directory = cluster.directory / RECEIVER

@@ -192,6 +192,11 @@ void NodeStorage::append_frame(log::Frame frame) {
   log_->append(std::move(frame));
 }
 
+void NodeStorage::start_executing(Epoch epoch) {
+  log_->lower_max_end_lsn(get_end_lsn());  // The history cannot have done so if the state file was lost.
+  database_->start_executing(epoch);
+}
+
 void NodeStorage::set_commit_lsn(Lsn commit_lsn) {
   if (commit_lsn <= commit_lsn_) return;
   commit_lsn_ = commit_lsn;

@@ -95,7 +95,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   }
   void report_log_damage(Lsn lsn) override { log_->report_damage(lsn); }
   void set_commit_lsn(Lsn commit_lsn) override;
-  void start_executing(Epoch epoch) override { database_->start_executing(epoch); }
+  void start_executing(Epoch epoch) override;
   void stop_executing() override { database_->stop_executing(); }
   Result<> save_state(const consensus::DurableState& state) override;
   Result<Truncation> truncate_to_history(const consensus::ClusterRecord& record) override;

@@ -291,6 +291,9 @@ consensus::LogHealth CopyService::get_log_health(std::int64_t scrub_time_ms) con
     health.set_blocked_repair_lsn(health.first_damaged_lsn());
     health.set_repair_error(std::string(replication::kNoIntactCopyReason));
   }
+  // Only damage that no member supplies puts the verified LSN below the flushed one.
+  if (storage_.get_verified_lsn() < storage_.get_flushed_lsn())
+    health.set_blocked_repair_lsn(storage_.get_verified_lsn().get_offset());
   health.set_store_corruption(get_store_corruption());
   if (!health.store_corruption().empty()) health.set_reset_blocker(make_printable(describe_replacement()));
   if (!storage_.has_store())

@@ -153,6 +153,24 @@ TEST_P(FaultyRangeTest, FencedNodesWithDifferentHolesRepairEachOther) {
   EXPECT_TRUE(wait_for_confirmation(10s));
 }
 
+TEST_P(FaultyRangeTest, RunningNodeLowersItsVerifiedLsnWhileNoMemberSuppliesTheFrame) {
+  start_cluster();
+  const Lsn damaged_lsn = write_unapplied_log("dr1");
+  add_cuts_to_nodes("dr1");
+  SimulatedNode& node = get_node("dr1");
+  node.get_disk().flip_log_bit(node.get_storage().get_log(), damaged_lsn);
+  node.get_storage().get_log().report_damage(damaged_lsn);
+  ASSERT_TRUE(wait_until(20s, [&] { return node.get_storage().get_verified_lsn() == damaged_lsn; }));
+  run_for(100ms);
+  EXPECT_EQ(Lsn{node.get_replica().make_status().log_health().blocked_repair_lsn()}, damaged_lsn);
+  EXPECT_EQ(node.get_storage().get_max_end_lsn(), get_end_lsn("dr1"));
+
+  add_cuts_to_nodes("dr1", -1);
+  EXPECT_TRUE(wait_until(20s, [&] { return node.get_storage().get_verified_lsn() > damaged_lsn; }));
+  node.add_replay_stall(-1);
+  expect_catch_up("dr1");
+}
+
 // Catches: keep_damaged_primary
 TEST_P(FaultyRangeTest, PrimaryRestartsOnlyForDamageThatIsNotCommitted) {
   start_cluster();

@@ -24,6 +24,7 @@ class SlowFenceSaveTest : public StandardClusterTest {
   }
 };
 
+// Catches: activate_after_last_report, ignore_saving_nodes
 TEST_P(SlowFenceSaveTest, RecoveryWaitsBeyondTheReachabilityTimeout) {
   cut_primary_from_remote_site(1200ms);
   expect_new_primary();
@@ -45,6 +46,7 @@ TEST_P(SlowFenceSaveTest, RecoveryWaitsForSilentNodesOnlyUntilTheSaveTimeout) {
   EXPECT_TRUE(wait_for_new_epoch(7s));
 }
 
+// Catches: wait_for_fast_disks
 TEST_P(SlowFenceSaveTest, RecoveryDoesNotWaitForSilentNodesWithFastDisks) {
   start_cluster();
   for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay(60s);
@@ -53,6 +55,7 @@ TEST_P(SlowFenceSaveTest, RecoveryDoesNotWaitForSilentNodesWithFastDisks) {
   EXPECT_TRUE(wait_for_new_epoch(2500ms));
 }
 
+// Catches: trust_old_flush_time
 TEST_P(SlowFenceSaveTest, RepeatedRecoveryWaitsForDisksThatWereFast) {
   start_cluster();
   for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay(1800ms);

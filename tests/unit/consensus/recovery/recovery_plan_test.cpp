@@ -439,6 +439,18 @@ TEST_F(DamagedLogRemovalTest, LastIntactRemoteMemberStaysUntilTheOtherIsRepaired
   EXPECT_EQ(check_removal("dr1"), "accepted");
 }
 
+// Catches: remove_silent_holder
+TEST_F(DamagedLogRemovalTest, SilentMemberStaysWhileItsSiteHasNoOtherCopy) {
+  for (const char* name : {"dr1", "dr2"}) statuses_.erase(name);
+  EXPECT_THAT(check_removal("dr1"), HasSubstr("may hold confirmed writes"));
+}
+
+// Catches: count_corrupt_copy
+TEST_F(DamagedLogRemovalTest, CorruptStoreReplacesNoCopy) {
+  statuses_.at("dr2").mutable_log_health()->set_store_corruption("checksum mismatch");
+  EXPECT_THAT(check_removal("dr1"), HasSubstr("the store of dr2 is corrupt"));
+}
+
 TEST_F(DamagedLogRemovalTest, DamageThatNoMemberCanRepairPreventsNoRemoval) {
   const std::string repair_error = "no reachable member has an intact copy of it";
   for (const config::NodeConfig& node : config_.nodes) set_damage(node.name, 1, repair_error);

@@ -1,4 +1,4 @@
-# The checks that .ci/run starts in parallel after the ordinary build.
+# The checks that .ci/run starts in parallel after the ordinary tests.
 .PHONY: all lint mutations address thread
 unexport MAKEFLAGS
 
@@ -8,7 +8,7 @@ lint:
 	nice scripts/lint
 
 mutations:
-	nice cmake --build build --target check_mutations
+	nice scripts/check_mutations.py
 
 address thread:
 	scripts/sanitize $@

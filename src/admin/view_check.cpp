@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/reports/recovery_wait.h"
 #include "monitor/etcd_records.h"
 
 namespace sitelog::admin {
@@ -69,7 +70,9 @@ void advise_history_choice(const std::vector<consensus::NodeState>& nodes,
     names = list_conflicting_nodes(nodes, record, true);
   }
   for (NodeView& node : *view.mutable_nodes()) {
-    if (std::ranges::count(names, node.name()) == 0 || !node.status().log_conflict().empty()) continue;
+    if (std::ranges::count(names, node.name()) == 0 ||
+        consensus::NodeCondition(node.status()).has_fault(consensus::NodeFault::kLogConflict))
+      continue;
     node.mutable_status()->set_log_conflict(
         fmt::format("this node's record is from another history than that of epoch {} with primary {}",
                     record.epoch(), record.primary()));
@@ -160,8 +163,8 @@ void check_view(const std::vector<consensus::NodeState>& nodes,
   } else if (!hidden_names.empty() || nodes.empty()) {
     view.set_next_command(kDiagnosticCommand);
   } else if (view.last_resort() == consensus::LAST_RESORT_FORCE_PROMOTION) {
-    view.set_next_command(
-        "start those nodes; if they are destroyed: sitelog promote --to NODE --accept-data-loss --dry-run");
+    if (view.recovery_wait().remedy() == consensus::RecoveryWait::FORCED_PROMOTION)
+      view.set_next_command(advise_forced_promotion(view));
   } else if (view.last_resort() == consensus::LAST_RESORT_WEAKEN_RULE) {
     view.set_next_command(
         "start the missing standbys; if they are destroyed: sitelog member add NODE, or sitelog rule set "
@@ -169,7 +172,9 @@ void check_view(const std::vector<consensus::NodeState>& nodes,
   }
 }
 
-Result<ClusterState> fetch_checked_state(const ClusterClient& client) {
+namespace {
+
+Result<ClusterState> fetch_confirmed_view(const ClusterClient& client) {
   Result<ClusterState> state = fetch_cluster_state(client);
   if (!state || state->monitor_name.empty()) return state;
   ClusterView& view = state->view;
@@ -187,6 +192,36 @@ Result<ClusterState> fetch_checked_state(const ClusterClient& client) {
   check_view(
       nodes, [&] { return monitor::EtcdRecords(client.get_config()).read_snapshot(); }, view);
   return make_cluster_state(std::move(view), state->monitor_name);
+}
+
+// The nodes of another release can commit, although neither this command nor its monitors hear them.
+void check_unheard_nodes(const ClusterClient& client, ClusterState& state) {
+  if (!state.view.serving_primary().empty()) return;
+  std::vector<consensus::Member> members = state.list_members(client.get_config());
+  std::erase_if(members, [&](const consensus::Member& member) {
+    const NodeView& node = state.get_node(member.name());
+    return node.is_reachable() || node.is_refusing() ||
+           (node.has_status() && node.silence_ms() < kDisconnectionDelayMs);
+  });
+  const auto connections = map_in_parallel(members, [&](const consensus::Member& member) {
+    return client.connect(member.name(), member.peer_address());
+  });
+  for (const Connection& connection : connections) {
+    if (connection || connection.error().code != ErrorCode::kUnsupportedVersion) continue;
+    state.unknown_reason = fmt::format("this command is of release {}, and a node runs another: {}",
+                                       SITELOG_VERSION, connection.error().message);
+    state.view.set_next_command("run status with the release that the nodes run");
+    return;
+  }
+  if (state.monitor_name.empty() && state.view.nodes().empty()) state.unknown_reason = state.view.reason();
+}
+
+}  // namespace
+
+Result<ClusterState> fetch_checked_state(const ClusterClient& client) {
+  Result<ClusterState> state = fetch_confirmed_view(client);
+  if (state) check_unheard_nodes(client, *state);
+  return state;
 }
 
 std::map<std::string, std::string> fetch_node_errors(const ClusterClient& client, const ClusterState& state) {

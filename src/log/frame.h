@@ -20,8 +20,10 @@ namespace sitelog::log {
 
 inline constexpr std::size_t kMaxMemberCount = 64;
 inline constexpr std::size_t kMaxFrameBytes = 32 * kMiB;
-inline constexpr std::size_t kFramePrefixBytes = 56;  // The fixed part of the header.
+inline constexpr std::size_t kFramePrefixBytes = 64;  // The fixed part of the header. No frame is shorter.
 inline constexpr std::size_t kRecordPrefixBytes = sizeof(std::uint32_t);
+// Set in the prefix of a record that ends with a PayloadTable. The other bits are its length.
+inline constexpr std::uint32_t kPayloadTableFlag = 1U << 31;
 
 using AckedLsns = absl::InlinedVector<Lsn, 8>;
 
@@ -31,6 +33,8 @@ struct FrameHeader {
   std::int64_t unix_time_us = 0;
   Lsn commit_lsn;
   AckedLsns acked_lsns;  // By member index; at most kMaxMemberCount.
+  // Of the history's entry for `epoch`. 0 in the frames of releases before 0.4.0.
+  std::uint64_t claim_id = 0;
   bool operator==(const FrameHeader&) const = default;
 };
 
@@ -58,6 +62,7 @@ class Frame {
     Record operator*() const {
       std::uint32_t byte_count = 0;
       std::memcpy(&byte_count, prefix_, kRecordPrefixBytes);
+      byte_count &= ~kPayloadTableFlag;
       const Lsn lsn = prefix_lsn_ + kRecordPrefixBytes;
       return {{prefix_ + kRecordPrefixBytes, byte_count}, lsn, lsn + byte_count};
     }
@@ -74,6 +79,7 @@ class Frame {
   };
 
   Epoch get_epoch() const;
+  std::uint64_t get_claim_id() const;
   Lsn get_lsn() const { return lsn_; }
   Lsn get_end_lsn() const { return lsn_ + bytes_.size(); }
   Lsn get_commit_lsn() const;
@@ -88,6 +94,7 @@ class Frame {
  private:
   friend class FrameBuilder;
   friend Result<Frame> parse_first_frame(const SharedBytes& bytes);
+  friend Frame cut_frame(const Frame& frame, Lsn end_lsn);
   Frame(SharedBytes bytes, Lsn lsn) : bytes_(std::move(bytes)), lsn_(lsn) {}
 
   SharedBytes bytes_;
@@ -99,11 +106,14 @@ struct FrameExtent {
   std::size_t byte_count = 0;
 };
 
-// Verifies the first kFramePrefixBytes of `bytes`, which have their own checksum.
+// Verifies the start of a header, which has its own checksum and lies within kFramePrefixBytes.
 Result<FrameExtent> parse_frame_extent(std::string_view bytes);
 
 // Verifies the version, bounds and checksums of the frame at the start of `bytes`, and ignores the rest.
 Result<Frame> parse_first_frame(const SharedBytes& bytes);
+
+// Returns `frame` without its records that end beyond `end_lsn`. The others keep their addresses.
+Frame cut_frame(const Frame& frame, Lsn end_lsn);
 
 // Builds consecutive frames in place, in large buffers that are reused once their frames are destroyed.
 // Not thread-safe. Frames may outlive the builder and move to any thread.
@@ -130,8 +140,8 @@ class FrameBuilder {
   std::uint32_t get_record_count() const { return record_count_; }
 
   // Adds a record of exactly `byte_count` bytes, which the caller fills. The frame must stay within
-  // kMaxFrameBytes.
-  RecordBuffer allocate_record(std::size_t byte_count);
+  // kMaxFrameBytes. With `has_payload_table`, the record must end with a table whose checksums are right.
+  RecordBuffer allocate_record(std::size_t byte_count, bool has_payload_table = false);
   // Adds a copy of `bytes` and returns the record's end LSN.
   Lsn append_record(std::string_view bytes);
 

@@ -2,12 +2,14 @@
 
 #include <asio/io_context.hpp>
 #include <asio/thread_pool.hpp>
+#include <memory>
+#include <mutex>
 
-#include "replication/copy/copy_host.h"
+#include "copy/copy_host.h"
 
 namespace sitelog::node {
 
-// Runs the state machines of replication/copy on an io_context, and their jobs on threads of low priority.
+// Runs the state machines of copy/ on an io_context, and their jobs on threads of low priority.
 class AsioCopyHost final : public replication::CopyHost {
  public:
   using RequestSender = std::function<void(const std::string& peer, const replication::CopyRequest& request)>;
@@ -15,7 +17,8 @@ class AsioCopyHost final : public replication::CopyHost {
   AsioCopyHost(asio::io_context& io_context, RequestSender send_request)
       : io_context_(io_context), send_request_(std::move(send_request)) {}
 
-  // Waits for the running jobs, and drops the others. Call it before destroying the state machines.
+  // Waits for the running jobs that are not detached, and drops the others. Call it before destroying the
+  // state machines.
   void stop_jobs();
 
   TimePoint get_time() const override;
@@ -24,11 +27,19 @@ class AsioCopyHost final : public replication::CopyHost {
     send_request_(peer, request);
   }
   void post_job(std::function<Callback()> job) override;
+  void post_detached_job(std::function<Callback()> job) override;
 
  private:
   // One for each download of a Copier, and some for serving others. They mostly wait for the disk.
   static constexpr std::size_t kThreadCount = 12;
 
+  // Shared with the detached threads, which may use `io_context_` only while `is_stopped` is false.
+  struct StopState {
+    std::mutex mutex;
+    bool is_stopped = false;
+  };
+
+  const std::shared_ptr<StopState> stop_state_ = std::make_shared<StopState>();
   asio::io_context& io_context_;
   const RequestSender send_request_;
   asio::thread_pool pool_{kThreadCount};

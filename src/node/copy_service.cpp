@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "base/mutation.h"
+#include "base/text.h"
 #include "consensus/record/record.h"
-#include "replication/copy/damaged_frames.h"
-#include "replication/copy/rebuild_directory.h"
+#include "copy/damaged_frames.h"
+#include "copy/rebuild_directory.h"
 
 namespace sitelog::node {
 
@@ -30,8 +32,12 @@ CopyService::CopyService(const config::Config& config, const config::ProcessConf
       client_(host, seed),
       server_(host, disk, origin_, state_),
       repairer_(host, replica.get_engine(), storage.get_log(), repair_context_, disk.file_system,
-                origin_.directory) {
-  for (const auto kind : {replication::ObjectKind::kCommittedLog, replication::ObjectKind::kCheckpoint})
+                origin_.directory),
+      range_repairer_(host, replica.get_engine(), storage.share_log(), repair_context_,
+                      {std::bind_front(&consensus::Replica::can_append_repaired_frames, &replica),
+                       std::bind_front(&consensus::Replica::append_repaired_frames, &replica)}) {
+  for (const auto kind : {replication::ObjectKind::kCommittedLog, replication::ObjectKind::kCheckpoint,
+                          replication::ObjectKind::kRawLog})
     replica.get_engine().get_sender().set_source(kind, &server_);
   report_copied_damage();
 }
@@ -44,8 +50,7 @@ void CopyService::report_copied_damage() const {
 }
 
 void CopyService::update_state() {
-  const consensus::LocalState& local_state = replica_.get_local_state();
-  state_.is_on_history = local_state.is_registered() && local_state.get_log_conflict().empty();
+  state_.is_on_history = replica_.is_registered();
   if (const consensus::ClusterRecord& record = replica_.get_record(); record.version() != record_version_) {
     // The node restarts without the committed log that a forced promotion voids.
     if (consensus::is_cut_by_force(record, storage_.get_end_position())) return;
@@ -57,7 +62,8 @@ void CopyService::update_state() {
       state_.claim_tags.insert(state_.history_id.claim_tag());
     }
     repair_context_ = {state_.history_id,
-                       std::bind_front(&consensus::History::get_epoch_at, consensus::History(record))};
+                       [history = std::make_shared<const consensus::History>(record)](
+                           const log::Frame& frame) { return consensus::is_on_history(frame, *history); }};
     replication::Sources& sources = repair_context_.sources;
     for (const consensus::Member& member : record.configuration().members()) {
       if (member.name() != node_.name)
@@ -65,46 +71,54 @@ void CopyService::update_state() {
     }
     sources.min_rate = config_.replication.catch_up_rate / replication::kSlowRateDivisor;
   }
-  state_.committed_lsn = repair_context_.commit_lsn =
-      std::min(storage_.get_commit_lsn(), storage_.get_flushed_lsn());
+  state_.committed_lsn = std::min(storage_.get_commit_lsn(), storage_.get_flushed_lsn());
 }
 
 void CopyService::handle_request(const std::string& caller, const replication::CopyRequest& request,
                                  const replication::ReplyHandler& respond) {
   update_state();
+  state_.is_store_intact = storage_.has_store() && origin_.get_store_corruption().empty();
   if (request.poll().has_open()) {
     const consensus::NodeStatus status = replica_.make_status();
-    state_.is_trusted = status.suspect_reason().empty();
+    state_.is_trusted = status.is_token_listed();
     state_.is_lagging = status.has_catch_up();
   }
   server_.handle_request(caller, request, respond);
 }
 
 // The standbys beside the source share its work. The primary and the other sites are reserves.
-void CopyService::request_rebuild(const std::string& source, std::uint64_t rate_limit) {
+replication::CopySources CopyService::list_sources(const consensus::Member& source,
+                                                   std::uint64_t rate_limit) const {
   const consensus::ClusterRecord& record = replica_.get_record();
-  const auto& members = record.configuration().members();
-  const auto assigned = std::ranges::find(members, source, &consensus::Member::name);
-  if (assigned == members.end()) return;
   const auto is_initial = [&](const replication::CopyPeer& peer) {
-    return peer.name() == source || (peer.site() == assigned->site() && peer.name() != record.primary());
+    return peer.name() == source.name() || (peer.site() == source.site() && peer.name() != record.primary());
   };
   replication::CopySources sources{
       .own_site = node_.site,
       .is_awaited = rate_limit == 0,
       .expected_rate = rate_limit != 0 ? rate_limit : config_.replication.catch_up_rate};
-  for (const consensus::Member& member : members) {
+  for (const consensus::Member& member : record.configuration().members()) {
     if (member.name() == node_.name) continue;
     replication::CopyPeer& peer = sources.peers.emplace_back();
     peer.set_name(member.name());
     peer.set_site(member.site());
   }
   std::ranges::stable_sort(sources.peers, std::greater(), [&](const replication::CopyPeer& peer) {
-    return std::tuple(peer.name() == source, is_initial(peer), peer.site() == assigned->site(),
+    return std::tuple(peer.name() == source.name(), is_initial(peer), peer.site() == source.site(),
                       peer.name() != record.primary());
   });
   sources.initial_count = static_cast<std::size_t>(std::ranges::count_if(sources.peers, is_initial));
-  if (rebuild_) return rebuild_->set_sources(std::move(sources));
+  return sources;
+}
+
+void CopyService::request_rebuild(const std::string& source, std::uint64_t rate_limit) {
+  const auto& members = replica_.get_record().configuration().members();
+  const auto assigned = std::ranges::find(members, source, &consensus::Member::name);
+  if (assigned == members.end()) return;
+  replication::CopySources sources = list_sources(*assigned, rate_limit);
+  trimmed_lsn_ = storage_.get_end_lsn();
+  if (rebuild_)
+    return rebuild_->keeps_log() ? rebuild_->request_stop() : rebuild_->set_sources(std::move(sources));
 
   update_state();
   rebuild_base_lsn_ = storage_.get_end_lsn();
@@ -120,21 +134,63 @@ void CopyService::request_rebuild(const std::string& source, std::uint64_t rate_
       std::move(sources));
 }
 
+std::string CopyService::get_store_corruption() const {
+  const std::optional<Error>& error = storage_.get_store_error();
+  return error && error->code == ErrorCode::kCorruption ? make_printable(error->message)
+                                                        : origin_.get_store_corruption();
+}
+
+// It needs no approval, because the node gives up nothing that it has acknowledged: the log is kept. The
+// Copier turns to the other members if the first cannot deliver.
+void CopyService::start_replacement() {
+  const consensus::ClusterRecord& record = replica_.get_record();
+  const consensus::NodeStatus status = replica_.make_status();
+  const auto& members = record.configuration().members();
+  const auto source = std::ranges::max_element(members, {}, [&](const consensus::Member& member) {
+    return std::tuple(std::ranges::count(status.connected_peers(), member.name()),
+                      member.site() == node_.site, member.name() != record.primary());
+  });
+  if (source == members.end() || std::ranges::count(status.connected_peers(), source->name()) == 0) return;
+  rebuild_base_lsn_ = storage_.get_end_lsn();
+  rebuild_.emplace(client_, replica_.get_engine(), disk_,
+                   replication::Copier::Options{.directory = origin_.directory / replication::kRebuildName,
+                                                .history_id = state_.history_id,
+                                                .min_lsn = storage_.get_start_lsn(),
+                                                .kept_log = &storage_.get_log()},
+                   list_sources(*source, config_.replication.catch_up_rate));
+}
+
+// The source can be ahead, even by an epoch that voids this node's last frames. The new store would then
+// continue with void log, or the log would have a gap.
+bool CopyService::does_log_cover_replacement() const {
+  const consensus::LocalState& state = replica_.get_local_state();
+  const Position position = get_position(rebuild_.value().find_directory()->get_manifest());
+  return is_mutated("install_store_beyond_log") ||
+         (state.is_durable() && storage_.get_flushed_lsn() >= position.lsn &&
+          state.get_history().check_position(position) == consensus::History::Validity::kValid);
+}
+
+std::string CopyService::describe_replacement() const {
+  if (!state_.is_on_history) return "it is not registered";
+  if (!rebuild_) return "it reaches no other member";
+  if (rebuild_->is_complete()) return "its log has not reached the position of the new store";
+  if (rebuild_->is_copying_store())
+    return fmt::format("{} of its replacement remain to be copied",
+                       format_rounded_byte_count(rebuild_->get_remaining_bytes()));
+  const std::string& error = rebuild_->get_last_error();
+  return fmt::format("no member has supplied an intact store yet{}", error.empty() ? "" : " (" + error + ")");
+}
+
 bool CopyService::handle_tick(bool is_space_low) {
   update_state();
   state_.is_space_low = is_space_low;
   client_.handle_tick();
   server_.get_checkpoints().handle_tick(is_space_low, replica_.get_retain_lsn());
-  repairer_.handle_tick();
-  // A checkpoint replaces a damaged frame only if the store has applied it.
-  std::vector<Lsn> unrepairable_lsns = repairer_.list_unrepairable_lsns(storage_.get_applied_lsn());
-  replica_.set_unrepairable_lsn(unrepairable_lsns.empty() ? std::nullopt
-                                                          : std::optional(unrepairable_lsns.back()));
-  server_.get_checkpoints().set_unrepairable_lsns(std::move(unrepairable_lsns));
-  if (supervise_rebuild()) return true;
+  if (supervise_repairs() || supervise_rebuild()) return true;
+  is_log_pinned_ = rebuild_ && rebuild_->keeps_log() && !is_space_low;
 
   std::optional<consensus::CatchUpStatus> status;
-  if (rebuild_) {
+  if (rebuild_ && !rebuild_->keeps_log()) {
     status.emplace().set_is_rebuilding(true);
     status->set_log_source(rebuild_->get_source_name());
     status->set_remaining_bytes(rebuild_->get_remaining_bytes());
@@ -144,15 +200,42 @@ bool CopyService::handle_tick(bool is_space_low) {
   return false;
 }
 
+bool CopyService::supervise_repairs() {
+  repairer_.handle_tick();
+  range_repairer_.handle_tick();
+  storage_.set_damage(
+      repairer_.find_damaged_lsn(storage_.get_verification_start_lsn(), /*must_lack_copy=*/true),
+      range_repairer_.get_damaged_lsn());
+  // A checkpoint replaces a damaged frame only if the store has applied it.
+  std::vector<Lsn> unrepairable_lsns = repairer_.list_unrepairable_lsns(storage_.get_applied_lsn());
+  replica_.set_unrepairable_lsn(unrepairable_lsns.empty() ? std::nullopt
+                                                          : std::optional(unrepairable_lsns.back()));
+  server_.get_checkpoints().set_unrepairable_lsns(std::move(unrepairable_lsns));
+
+  // Otherwise: the primary counts its own damaged copy for the commit of that frame, or no standby can
+  // obtain the frame and commits wait for ever.
+  const std::optional<Lsn> uncommitted_lsn = repairer_.find_damaged_lsn(storage_.get_commit_lsn());
+  if (!uncommitted_lsn || !replica_.make_status().has_primary() || is_mutated("keep_damaged_primary"))
+    return false;
+  spdlog::error("restarting, because the primary's log is damaged at lsn={}, which is not committed",
+                *uncommitted_lsn);
+  return true;
+}
+
 bool CopyService::supervise_rebuild() {
   // If the log has grown, another node had it after all, and the checkpoint might lack what is acknowledged.
   const bool is_obsolete = rebuild_base_lsn_ && storage_.get_end_lsn() > *rebuild_base_lsn_;
   if (!rebuild_) {
-    if (is_obsolete && replication::discard_rebuild(disk_.file_system, origin_.directory))
+    if (!get_store_corruption().empty()) {
+      if (state_.is_on_history && record_version_ == replica_.get_record().version() &&
+          trimmed_lsn_ != storage_.get_end_lsn())
+        start_replacement();
+    } else if (is_obsolete && replication::discard_rebuild(disk_.file_system, origin_.directory)) {
       rebuild_base_lsn_.reset();
+    }
     return false;
   }
-  if (is_obsolete || rebuild_->get_options().history_id != state_.history_id ||
+  if ((is_obsolete && !rebuild_->keeps_log()) || rebuild_->get_options().history_id != state_.history_id ||
       record_version_ != replica_.get_record().version() || !state_.is_on_history)
     rebuild_->request_stop();
   if (state_.is_space_low) rebuild_->limit_log(config_.storage.max_log_bytes);
@@ -165,15 +248,30 @@ bool CopyService::supervise_rebuild() {
     return false;
   }
   if (!rebuild_->is_complete()) return false;
+  if (rebuild_->keeps_log())
+    return does_log_cover_replacement() && replication::commit_rebuild(disk_.file_system, origin_.directory);
   if (handover_ == Handover::kDone) return replication::commit_rebuild(disk_.file_system, origin_.directory);
 
-  handover_ = Handover::kRunning;  // After an error, the followers take another checkpoint.
+  handover_ = Handover::kRunning;
   client_.get_host().run_job(
-      [this, copy = *rebuild_->find_directory(), followers = server_.list_followers()] {
-        return server_.get_checkpoints().save_forwarded_checkpoint(copy, followers);
-      },
-      [this](const Result<>&) { handover_ = Handover::kDone; });
+      std::bind_front(&CopyService::hand_over_copy, this, *rebuild_->find_directory(),
+                      server_.list_followers(), storage_.get_max_end_lsn()),
+      [this](const Result<>& result) { handover_ = result ? Handover::kDone : Handover::kDue; });
   return false;
+}
+
+// Blocks. Prepares a complete rebuild for the restart.
+Result<> CopyService::hand_over_copy(const replication::CopyDirectory& copy,
+                                     const std::set<std::string>& followers, Lsn max_end_lsn) {
+  // Otherwise: the old log's faulty range held an acknowledged frame that is not committed on the source yet,
+  // and the rebuilt node proves that it does not exist.
+  const Lsn end_lsn =
+      std::max(Lsn{copy.get_manifest().lsn()}, copy.segments.empty() ? Lsn{} : copy.segments.back().end);
+  if (max_end_lsn > end_lsn)
+    SITELOG_RETURN_IF_ERROR(log::save_max_end_lsn(disk_.file_system, copy.path / "log", max_end_lsn));
+  // After an error, the followers take another checkpoint.
+  std::ignore = server_.get_checkpoints().save_forwarded_checkpoint(copy, followers);
+  return {};
 }
 
 consensus::LogHealth CopyService::get_log_health(std::int64_t scrub_time_ms) const {
@@ -186,6 +284,20 @@ consensus::LogHealth CopyService::get_log_health(std::int64_t scrub_time_ms) con
     health.set_first_damaged_lsn(damages.begin()->second.lsn.get_offset());
     health.set_repair_error(damages.begin()->second.repair_error);
   }
+  // The faulty range comes last, but it is what stops the node.
+  if (range_repairer_.is_blocked()) {
+    health.set_damaged_segment_count(damages.size() + 1);
+    health.set_first_damaged_lsn(storage_.get_end_lsn().get_offset());
+    health.set_blocked_repair_lsn(health.first_damaged_lsn());
+    health.set_repair_error(std::string(replication::kNoIntactCopyReason));
+  }
+  // Only damage that no member supplies puts the verified LSN below the flushed one.
+  if (storage_.get_verified_lsn() < storage_.get_flushed_lsn())
+    health.set_blocked_repair_lsn(storage_.get_verified_lsn().get_offset());
+  health.set_store_corruption(get_store_corruption());
+  if (!health.store_corruption().empty()) health.set_reset_blocker(make_printable(describe_replacement()));
+  if (!storage_.has_store())
+    health.set_store_error(make_printable(storage_.get_store_error().value().message));
   return health;
 }
 

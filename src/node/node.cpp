@@ -11,8 +11,10 @@
 
 #include "base/system.h"
 #include "config/resource_share.h"
+#include "config/runtime_directory.h"
 #include "net/tls/tls.h"
 #include "node/admin/peer_probe.h"
+#include "node/storage/boot_page_file.h"
 
 namespace sitelog::node {
 namespace {
@@ -21,23 +23,22 @@ constexpr std::size_t kReadThreadCount = 4;
 
 }  // namespace
 
-Node::Node(const config::Config& config, const config::NodeConfig& node_config,
-           const DataDirectory::ResetApproval& reset_approval)
+Node::Node(const config::Config& config, const config::NodeConfig& node_config)
     : config_(config),
       node_config_(node_config),
-      directory_(config.storage, node_config.data_directory, node_config.name, reset_approval),
+      directory_(config.storage, node_config.data_directory, node_config.name),
       storage_(directory_.get_storage()),
+      boot_page_(open_boot_page(config::get_runtime_directory(node_config))),
       cpu_usage_reader_(config::compute_resource_share(config, node_config).core_count),
       replica_(config, node_config.name, make_random_id(), storage_.get_initial_state(), *this, storage_,
-               get_time()),
+               *boot_page_, get_time()),
       network_(io_context_, config, node_config, storage_.get_initial_state().owner().cluster_id(), *this,
                replica_.get_engine()),
       clients_(config, node_config, io_context_, storage_.get_database(), storage_.get_log(), *this),
-      database_driver_(storage_.get_database(), make_driver_callbacks()),
+      database_driver_(storage_.get_database(), make_driver_callbacks(), replica_.is_replay_paused()),
       copy_host_(io_context_, std::bind_front(&PeerNetwork::send_copy_request, &network_)),
       copies_(config, node_config, copy_host_, directory_.get_copy_disk(), make_copy_origin(), storage_,
               replica_, make_random_id()),
-      resets_(node_config.name, directory_, replica_, std::bind_front(&PeerNetwork::send_message, &network_)),
       admin_(storage_.get_database(), storage_.get_log(), make_admin_callbacks()),
       maintenance_(config.storage, directory_, [this] { return copies_.get_pinned_lsn(); }),
       log_scrubber_(config.storage, directory_.get_path(), storage_.get_log(), storage_.get_commit_lsn()),
@@ -72,14 +73,14 @@ AdminService::Callbacks Node::make_admin_callbacks() {
       .set_replay_paused =
           [this](bool is_paused) {
             replica_.set_replay_paused(is_paused);
-            database_driver_.set_replay_paused(is_paused);
+            database_driver_.set_replay_paused(replica_.is_replay_paused());
           },
       .find_expiry_lsn =
           [this](Duration retention) { return maintenance_.get_payload_clock().find_expiry_lsn(retention); },
       .start_barrier = [this] { return start_barrier(); },
       .verify_store =
           [this](const std::stop_token& stop_token) { return directory_.verify_store(stop_token, [] {}); },
-      .request_restart = [this] { request_restart(); },
+      .attest = [this] { return replica_.attest(); },
       .probe_peer = std::bind_front(probe_peer, config_, node_config_)};
 }
 
@@ -90,11 +91,9 @@ replication::CopyOrigin Node::make_copy_origin() {
           .log = storage_.get_log(),
           .store_id = store_id,
           .get_applied_state = std::bind_front(&store::Storage::get_applied_state, &directory_.get_store()),
-          .create_checkpoint = [this](const std::filesystem::path& path) -> Result<store::StorageState> {
-            if (directory_.is_store_corrupt()) return make_error("its store is corrupt");
-            return directory_.get_store().create_checkpoint(path);
-          },
+          .create_checkpoint = std::bind_front(&store::Storage::create_checkpoint, &directory_.get_store()),
           .report_store_corruption = std::bind_front(&DataDirectory::report_store_corruption, &directory_),
+          .get_store_corruption = std::bind_front(&DataDirectory::get_corruption_description, &directory_),
           .min_log_bytes = config_.storage.min_log_bytes,
           .negligible_bytes = config_.storage.min_free_bytes / 4};
 }
@@ -122,7 +121,6 @@ void Node::handle_tick() {
   replica_.record_disk_probe(get_time(), disk_probe_.get_pending_call());
   replica_.record_state_probe(get_time(), state_probe_.get_pending_call());
   replica_.handle_tick(get_time());
-  quarantined_log_feeder_.handle_tick(read_pool_);
   needs_replay_progress_ = replica_.needs_replay_progress();
   database_driver_.set_replay_paused(replica_.is_replay_paused());
   maintenance_.set_retain_lsn(replica_.get_retain_lsn());
@@ -139,21 +137,16 @@ void Node::handle_tick() {
 }
 
 void Node::supervise_store() {
-  const ResetService::Action action = resets_.handle_tick(is_primary_);
   const bool is_corrupt = directory_.is_store_corrupt();
   // A recovery prefers another primary in either case.
   replica_.set_store_loading(directory_.get_store().is_loading() || is_corrupt);
   publish_log_health();
   // A compaction that met the corruption would fail again after every restart.
-  if (action != ResetService::Action::kNone || (maintenance_.should_reopen_store() && !is_corrupt))
-    request_restart();
-  if (action == ResetService::Action::kReset) exit_ = Exit::kReset;
+  if (maintenance_.should_reopen_store() && !is_corrupt) request_restart();
 }
 
 void Node::publish_log_health() {
-  consensus::LogHealth health = copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms());
-  resets_.describe_store(health);
-  replica_.set_log_health(std::move(health));
+  replica_.set_log_health(copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms()));
 }
 
 // A frame's header is the evidence for the commits before it, so the last writes before a pause get an
@@ -198,13 +191,10 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
         std::bind_front(&PeerNetwork::send_copy_reply, &network_, peer, message.copy_request().request_id()));
   }
   if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
-  if (message.has_store_query() || message.has_store_report() || message.has_log_fetch_request())
-    return resets_.handle_message(peer, message);
-  if (message.has_monitor_status()) resets_.handle_message(peer, message);
   replica_.handle_message(get_time(), peer, message);
-  if (message.has_registration() && replica_.get_record().version() != 0)
-    network_.set_cluster_id(replica_.get_record().cluster_id());
-  if (message.has_record()) needs_replay_progress_ = replica_.needs_replay_progress();
+  if (!message.has_record()) return;
+  if (replica_.get_record().version() != 0) network_.set_cluster_id(replica_.get_record().cluster_id());
+  needs_replay_progress_ = replica_.needs_replay_progress();
 }
 
 void Node::notify_log_received() {
@@ -242,6 +232,13 @@ void Node::send_chunk(const std::string& peer, std::size_t flow_index, const rep
 void Node::start_log_read(Lsn lsn, std::size_t max_bytes, std::function<void(Result<SharedBytes>)> handler) {
   asio::post(read_pool_, [this, lsn, max_bytes, handler = std::move(handler)] {
     asio::post(io_context_, std::bind_front(handler, storage_.get_log().read_stored_range(lsn, max_bytes)));
+  });
+}
+
+void Node::start_state_job(std::function<void()> job, std::function<void()> on_done) {
+  asio::post(state_thread_, [this, job = std::move(job), on_done = std::move(on_done)] {
+    job();
+    asio::post(io_context_, on_done);
   });
 }
 

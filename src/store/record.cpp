@@ -1,11 +1,15 @@
 #include "store/record.h"
 
+#include "base/prefetch.h"
+#include "log/format/payload_table.h"
 #include "store/model/coding.h"
 
 namespace sitelog::store {
 namespace {
 
-constexpr std::uint8_t kRecordVersion = 1;
+// Releases before 0.4.0 also wrote it for records with payloads, each of which followed its change.
+constexpr std::uint8_t kVersionWithoutTable = 1;
+constexpr std::uint8_t kVersionWithTable = 2;
 constexpr std::uint8_t kSpaceMask = 0x0F;
 constexpr std::uint8_t kValueFlag = 0x10;
 constexpr std::uint8_t kPayloadFlag = 0x20;
@@ -18,7 +22,11 @@ char* write_string(char* output, std::string_view bytes) {
   return write_bytes(write_varint(output, bytes.size()), bytes);
 }
 
-bool decode_change(ByteReader& reader, Change& change) {
+bool has_payload(const Change& change) { return !change.payload.bytes.empty(); }
+
+// Sets `encoding` for a payload from `table`.
+bool decode_change(ByteReader& reader, std::optional<log::PayloadTable>& table, Change& change,
+                   log::PayloadEncoding& encoding) {
   const std::uint8_t tag = reader.read_byte();
   const unsigned flags = tag & ~kSpaceMask;
   if ((tag & kSpaceMask) >= kKeySpaceCount) return false;
@@ -30,54 +38,105 @@ bool decode_change(ByteReader& reader, Change& change) {
     if (change.value->size() > kMaxValueBytes) return false;
   }
   if ((flags & kPayloadFlag) != 0) {
-    change.payload.checksum = reader.read_fixed64();
-    change.payload.bytes = reader.read_bytes(reader.read_varint());
+    if (!table) {
+      change.payload.checksum = reader.read_fixed64();
+      change.payload.bytes = reader.read_bytes(reader.read_varint());
+    } else if (table->has_payload()) {
+      const log::RecordPayload payload = table->take_payload();
+      change.payload = {payload.bytes, payload.checksum};
+      encoding = payload.encoding;
+    }
     if (change.payload.bytes.empty() || change.payload.bytes.size() > kMaxPayloadBytes) return false;
   }
   return !reader.has_failed() && change.key.name.size() <= kMaxKeyBytes;
 }
 
+struct RecordLayout {
+  std::size_t byte_count = sizeof(kVersionWithTable);
+  std::size_t payload_bytes = 0;
+  std::uint32_t payload_count = 0;
+
+  std::size_t get_table_bytes() const {
+    return payload_count == 0
+               ? 0
+               : payload_count * log::PayloadTable::kEntryBytes + log::PayloadTable::kCountBytes;
+  }
+};
+
+RecordLayout compute_layout(std::span<const Change> changes) {
+  RecordLayout layout;
+  for (const Change& change : changes) {
+    layout.byte_count += 1 + compute_string_size(change.key.name);
+    if (change.value) layout.byte_count += compute_string_size(*change.value);
+    layout.payload_bytes += change.payload.bytes.size();
+    layout.payload_count += has_payload(change) ? 1 : 0;
+  }
+  layout.byte_count += layout.payload_bytes + layout.get_table_bytes();
+  return layout;
+}
+
+void write_record(std::span<Change> changes, const RecordLayout& layout, char* output) {
+  char* entry_output = output + layout.byte_count - layout.get_table_bytes();
+  char* payload_output = entry_output - layout.payload_bytes;
+  *output++ = layout.payload_count == 0 ? kVersionWithoutTable : kVersionWithTable;
+  for (Change& change : changes) {
+    const Payload payload = change.payload;
+    *output++ = static_cast<char>(static_cast<std::uint8_t>(change.key.space) |
+                                  (change.value ? kValueFlag : 0) | (has_payload(change) ? kPayloadFlag : 0));
+    output = write_string(output, change.key.name);
+    if (change.value) output = write_string(output, *change.value);
+    if (payload.bytes.empty()) continue;
+    change.payload.bytes = {payload_output, payload.bytes.size()};
+    payload_output = write_bytes(payload_output, payload.bytes);
+    entry_output = log::PayloadTable::write_entry(entry_output, {payload.bytes, payload.checksum});
+  }
+  if (layout.payload_count != 0) log::PayloadTable::write_count(entry_output, layout.payload_count);
+}
+
 }  // namespace
 
 std::size_t compute_record_size(std::span<const Change> changes) {
-  std::size_t byte_count = sizeof(kRecordVersion);
-  for (const Change& change : changes) {
-    byte_count += 1 + compute_string_size(change.key.name);
-    if (change.value) byte_count += compute_string_size(*change.value);
-    if (!change.payload.bytes.empty()) {
-      byte_count += sizeof(change.payload.checksum) + compute_string_size(change.payload.bytes);
-    }
-  }
-  return byte_count;
+  return compute_layout(changes).byte_count;
 }
 
 void encode_record(std::span<Change> changes, char* output) {
-  *output++ = kRecordVersion;
-  for (Change& change : changes) {
-    const std::size_t payload_size = change.payload.bytes.size();
-    *output++ = static_cast<char>(static_cast<std::uint8_t>(change.key.space) |
-                                  (change.value ? kValueFlag : 0) | (payload_size != 0 ? kPayloadFlag : 0));
-    output = write_string(output, change.key.name);
-    if (change.value) output = write_string(output, *change.value);
-    if (payload_size != 0) {
-      output = write_string(write_fixed64(output, change.payload.checksum), change.payload.bytes);
-      change.payload.bytes = {output - payload_size, payload_size};
-    }
-  }
+  write_record(changes, compute_layout(changes), output);
+}
+
+[[gnu::flatten]] log::FrameBuilder::RecordBuffer append_record(std::span<Change> changes,
+                                                               log::FrameBuilder& frame) {
+  const RecordLayout layout = compute_layout(changes);
+  const log::FrameBuilder::RecordBuffer record =
+      frame.allocate_record(layout.byte_count, /*has_payload_table=*/layout.payload_count != 0);
+  prefetch_for_appending(record.bytes.data(), record.bytes.size());
+  write_record(changes, layout, record.bytes.data());
+  return record;
 }
 
 Result<> decode_record(std::string_view record, std::vector<Change>& changes) {
   changes.clear();
-  ByteReader reader(record);
-  if (const std::uint8_t version = reader.read_byte(); version != kRecordVersion) {
-    return make_error("record has format version {}; expected {}", version, kRecordVersion);
+  const std::uint8_t version = ByteReader(record).read_byte();
+  if (version != kVersionWithoutTable && version != kVersionWithTable) {
+    return make_error(ErrorCode::kUnsupportedVersion, "record has format version {}; expected at most {}",
+                      version, kVersionWithTable);
   }
-  while (!reader.get_remainder().empty()) {
-    const std::size_t offset = record.size() - reader.get_remainder().size();
-    if (!decode_change(reader, changes.emplace_back())) {
+  std::optional<log::PayloadTable> table;
+  std::string_view content = record.substr(sizeof version);
+  if (version == kVersionWithTable) {
+    table = log::PayloadTable::parse(content);
+    if (!table) return make_error("record of {} bytes has a malformed payload table", record.size());
+    content = table->get_content();
+  }
+  for (ByteReader reader(content); !reader.get_remainder().empty();) {
+    const std::size_t offset = reader.get_remainder().data() - record.data();
+    auto encoding = log::PayloadEncoding::kPlain;
+    if (!decode_change(reader, table, changes.emplace_back(), encoding))
       return make_error("record of {} bytes has a malformed change at offset {}", record.size(), offset);
-    }
+    if (encoding != log::PayloadEncoding::kPlain)
+      return make_encoding_error(static_cast<std::uint8_t>(encoding));
   }
+  if (table && table->has_payload())
+    return make_error("record of {} bytes has a payload that no change uses", record.size());
   return {};
 }
 

@@ -51,6 +51,7 @@ TEST_P(DamagedLogTest, StandbyCopiesACheckpointInstead) {
   EXPECT_EQ(world_.statistics.rebuild_count, 1);
 }
 
+// Catches: copy_zeros_for_damage
 TEST_P(DamagedLogTest, StandbyCopiesADamagedFrameBetweenPayloads) {
   config_.site_loss_rule = "ANY 1 OF standbys";
   ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}, /*has_payloads=*/true));
@@ -66,6 +67,7 @@ TEST_P(DamagedLogTest, StandbyCopiesADamagedFrameBetweenPayloads) {
 }
 
 // Each copy of the first frame can have payloads that are damaged in the other.
+// Catches: replace_own_damaged_frame
 TEST_P(DamagedLogTest, StandbyKeepsItsOwnCopyOfADamagedFrame) {
   config_.site_loss_rule = "ANY 1 OF standbys";
   ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}, /*has_payloads=*/true));
@@ -89,6 +91,7 @@ TEST_P(DamagedLogTest, StandbyWithTheSameDamageCatchesUp) {
   EXPECT_TRUE(wait_for_confirmation(60s)) << get_view("monitor3").reason();
 }
 
+// Catches: keep_lost_source
 TEST_P(DamagedLogTest, RebuildWhoseSourceIsLostCopiesADamagedFrame) {
   config_.site_loss_rule = "ANY 1 OF standbys";
   world_.scenario.retained_log_bytes = 16 * kKiB;
@@ -132,11 +135,13 @@ TEST_P(DamagedLogTest, RecoveryCopiesACheckpointInstead) {
 TEST_P(DamagedLogTest, FrameThatAPeerHoldsCausesNoRebuild) {
   ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}));
   start_processes("dr2");
-  EXPECT_TRUE(wait_until(30s, [&] { return consensus::contains_name(get_record().voters(), "dr2"); }));
+  const Lsn end_lsn = get_node("main1").get_storage().get_end_lsn();
+  EXPECT_TRUE(wait_until(30s, [&] { return get_node("dr2").get_storage().get_replayed_lsn() >= end_lsn; }));
   EXPECT_EQ(world_.statistics.rebuild_count, 0);
 }
 
 // Nothing reads the frame after the restart.
+// Catches: forget_log_damage
 TEST_P(DamagedLogTest, DamageThatWasFoundBeforeARestartIsRepaired) {
   ASSERT_NO_FATAL_FAILURE(damage_missed_frame({}, /*has_payloads=*/true));
   for (const char* name : {"main", "dr2"}) kill_processes(name);

@@ -12,9 +12,11 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/mutation.h"
 #include "simulator/simulation.h"
 #include "simulator/trace.h"
 #include "simulator/violation.h"
+#include "support/mutation_selector.h"
 
 namespace sitelog::simulator {
 namespace {
@@ -26,8 +28,7 @@ struct Options {
   unsigned max_failure_count = 1;
   bool is_verbose = false;
   bool should_repeat = false;
-  bool expects_violation = false;
-  bool reuses_quarantined_log = false;
+  std::string mutation_name;
 };
 
 struct Counter {
@@ -40,9 +41,10 @@ constexpr std::array kCounters{
     Counter{"answered writes", &Statistics::answer_count},
     Counter{"reads", &Statistics::read_count},
     Counter{"activations", &Statistics::activation_count},
-    Counter{"voter changes", &Statistics::voter_change_count},
+    Counter{"activations by attestation", &Statistics::attested_count},
+    Counter{"activations by the reports of all eligible nodes", &Statistics::all_reported_count},
+    Counter{"views written to etcd", &Statistics::recorded_view_count},
     Counter{"epochs under site_loss_rule", &Statistics::weak_epoch_count},
-    Counter{"admissions without a monitor", &Statistics::admission_count},
     Counter{"slow primaries replaced", &Statistics::slow_primary_count},
     Counter{"operator changes", &Statistics::operation_count},
     Counter{"chunks from a standby", &Statistics::standby_chunk_count},
@@ -51,14 +53,21 @@ constexpr std::array kCounters{
     Counter{"log trims", &Statistics::trim_count},
     Counter{"payload expiries", &Statistics::expiry_count},
     Counter{"rebuilds", &Statistics::rebuild_count},
-    Counter{"damaged segments", &Statistics::damaged_segment_count},
-    Counter{"batches of quarantined frames", &Statistics::quarantined_batch_count},
+    Counter{"rollbacks", &Statistics::rollback_count},
+    Counter{"damaged log ranges", &Statistics::damage_count},
+    Counter{"starts with a faulty range", &Statistics::faulty_start_count},
+    Counter{"replaced stores", &Statistics::replaced_store_count},
     Counter{"forwarded chunks", &Statistics::forwarded_chunk_count},
-    Counter{"runs rightly blocked by data loss", &Statistics::rightly_blocked_count}};
+    Counter{"takeovers by a takeover set alone", &Statistics::takeover_count},
+    Counter{"waits that an attestation ended", &Statistics::attested_wait_count},
+    Counter{"waits that a forced promotion ended, after a loss", &Statistics::forced_wait_count},
+    Counter{"waits that a forced promotion ended, after torn writes", &Statistics::torn_write_wait_count},
+    Counter{"runs in which every copy of a write was lost", &Statistics::total_loss_count}};
 
 [[noreturn]] void run_child(const Options& options, std::uint64_t seed, Statistics& totals) {
+  SITELOG_CHECK(!is_mutated("crash_control"), "this mutation only crashes");
   const auto run_seed = [&] {
-    return run_simulation(seed, !options.expects_violation, options.reuses_quarantined_log);
+    return run_simulation(seed, /*checks_progress=*/options.mutation_name.empty());
   };
   const Statistics statistics = run_seed();
   SITELOG_CHECK(!options.should_repeat || run_seed() == statistics, "seed {} did not replay exactly", seed);
@@ -68,9 +77,23 @@ constexpr std::array kCounters{
   _exit(0);
 }
 
+// A violation counts for a mutation only if the seed has none without it.
+bool passes_without_mutation(const Options& options, std::uint64_t seed, Statistics& totals) {
+  std::fflush(stdout);
+  const pid_t child = fork();
+  SITELOG_CHECK(child >= 0, "fork failed with errno={}", errno);
+  if (child == 0) {
+    test_support::select_mutation("");
+    run_child(options, seed, totals);
+  }
+  int status = 0;
+  return waitpid(child, &status, 0) == child && status == 0;
+}
+
 int run_seeds(const Options& options) {
   auto& totals = *static_cast<Statistics*>(
       mmap(nullptr, sizeof(Statistics), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  const bool expects_violation = !options.mutation_name.empty();
   std::map<pid_t, std::uint64_t> running_seeds;
   std::uint64_t started_count = 0;
   unsigned failure_count = 0;
@@ -88,15 +111,18 @@ int run_seeds(const Options& options) {
     int status = 0;
     const std::uint64_t seed = running_seeds.extract(wait(&status)).mapped();
     if (status == 0) continue;
-    if (options.expects_violation && (!WIFEXITED(status) || WEXITSTATUS(status) != kViolationExitStatus)) {
+    if (expects_violation && (!WIFEXITED(status) || WEXITSTATUS(status) != kViolationExitStatus)) {
       fmt::print("seed {} crashed, which is no violation\n", seed);
       continue;
     }
+    if (expects_violation && failure_count == 0 && !passes_without_mutation(options, seed, totals)) {
+      fmt::print("seed {} also fails without the mutation\n", seed);
+      continue;
+    }
     ++failure_count;
-    fmt::print("seed {0} failed; replay it with --first-seed {0}{1} --verbose\n", seed,
-               options.reuses_quarantined_log ? " --reuse-quarantined-log" : "");
+    fmt::print("seed {0} failed; replay it with --first-seed {0} --verbose\n", seed);
   }
-  if (options.expects_violation) {
+  if (expects_violation) {
     fmt::print("the mutation was {} within {} seeds\n", failure_count == 0 ? "NOT caught" : "caught",
                started_count);
     return failure_count == 0 ? 1 : 0;
@@ -119,14 +145,13 @@ int main(int argument_count, char** arguments) try {
                          "Start no seed after this many have failed");
   application.add_flag("--verbose", options.is_verbose, "Print every fault and log line");
   application.add_flag("--repeat", options.should_repeat, "Run each seed twice and compare the runs");
-  application.add_flag("--expect-violation", options.expects_violation,
-                       "Succeed only if an oracle reports a violation of safety");
-  application.add_flag("--reuse-quarantined-log", options.reuses_quarantined_log,
-                       "Damage logs more often, and let nodes append the frames that a cut has quarantined");
+  application.add_option("--mutation", options.mutation_name,
+                         "Enable this mutation point, and succeed only if an oracle reports a violation");
   CLI11_PARSE(application, argument_count, arguments);
 
   const rlimit no_core_dumps{};
   setrlimit(RLIMIT_CORE, &no_core_dumps);
+  if (!options.mutation_name.empty()) sitelog::test_support::select_mutation(options.mutation_name);
   sitelog::simulator::start_tracing(options.is_verbose);
   return sitelog::simulator::run_seeds(options);
 } catch (const std::exception& exception) {

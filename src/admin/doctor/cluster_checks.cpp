@@ -1,9 +1,10 @@
 #include <algorithm>
 
+#include "admin/commit_outlook.h"
 #include "admin/doctor/doctor.h"
-#include "admin/log_copies.h"
-#include "admin/record_setup.h"
-#include "admin/setting_differences.h"
+#include "admin/operations/record_setup.h"
+#include "admin/reports/log_copies.h"
+#include "admin/reports/setting_differences.h"
 #include "admin/sites.h"
 #include "admin/view_check.h"
 #include "consensus/record/cluster_settings.h"
@@ -83,15 +84,18 @@ Findings check_cluster(const config::Config& config) {
   if (!state || !state->membership) return check_file(config);
   const consensus::ClusterView& view = state->view;
   const rule::Rule& rule = state->membership->get_rule();
-  Findings findings{make_finding("writes", view.is_writable() ? "" : "stopped: " + view.reason(), "accepted"),
+  const std::string write_problem =
+      state->unknown_reason.empty() ? "stopped: " + view.reason() : "unknown: " + state->unknown_reason;
+  Findings findings{make_finding("writes", view.is_writable() ? "" : write_problem, "accepted"),
                     make_finding("failover", view.failover_blocker(), "available"),
                     check_rule(rule, "in force", find_missing_site_copy(*state, rule.get_members())),
                     {Severity::kOk, "sites", format_sites(rule.get_members())}};
-  if (const auto forecast = state->make_ack_forecast()) {
-    const rule::NodeSet unready_voters = state->get_healthy_voters() & ~forecast->find_ready_nodes();
+  if (const auto outlook = CommitOutlook::create(*state)) {
+    const consensus::AckForecast& forecast = outlook->get_forecast();
+    const rule::NodeSet unready_voters = state->get_healthy_voters() & ~forecast.find_ready_nodes();
     for (std::size_t index = 0; index < rule.get_members().size(); ++index) {
       if (rule::contains(unready_voters, index))
-        findings.push_back({Severity::kWarning, "voters", forecast->describe_standby(index)});
+        findings.push_back({Severity::kWarning, "voters", forecast.describe_standby(index)});
     }
   }
   if (!view.slow_primary().empty()) findings.push_back({Severity::kWarning, "latency", view.slow_primary()});
@@ -99,19 +103,11 @@ Findings check_cluster(const config::Config& config) {
           consensus::check_record_size(view.record(), config.etcd, consensus::kRecordWarningPercent);
       !size)
     findings.push_back({Severity::kWarning, "record", size.error().message});
-  for (const consensus::NodeView& node : view.nodes()) {
-    if (const std::string problem = find_health_problem(node.status());
-        node.is_reachable() && !problem.empty())
-      findings.push_back({Severity::kFailure, node.name(), problem});
-    const consensus::LogHealth& health = node.status().log_health();
-    if (node.is_reachable() && !health.store_corruption().empty()) {
-      findings.push_back({Severity::kFailure, node.name(),
-                          fmt::format("its store is corrupt, and kept because {}: {}", health.reset_blocker(),
-                                      health.store_corruption())});
-    }
-    if (node.is_reachable() && health.damaged_segment_count() != 0) {
-      findings.push_back({Severity::kFailure, node.name(),
-                          fmt::format("its log is damaged at LSN {}", health.first_damaged_lsn())});
+  for (const auto& [name, member] : state->members) {
+    if (member.role == consensus::MemberRole::kUnreachable) continue;
+    for (const consensus::NodeCondition::Fault& fault : member.condition.get_faults()) {
+      const bool is_warning = fault.kind == consensus::NodeFault::kBlockedReplay;
+      findings.push_back({is_warning ? Severity::kWarning : Severity::kFailure, name, fault.describe()});
     }
   }
   for (const Json& difference : report_setting_differences(*state))

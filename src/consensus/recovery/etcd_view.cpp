@@ -1,9 +1,11 @@
 #include "consensus/recovery/etcd_view.h"
 
+#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
 
+#include "base/check.h"
 #include "consensus/record/cluster_identity.h"
 #include "consensus/record/record.h"
 
@@ -30,6 +32,10 @@ void EtcdView::start_read(ReadOrder order) {
 
 void EtcdView::start_record_write(ClusterRecord record) {
   call_ = Call::kWriteRecord;
+  SITELOG_CHECK(record.version() == record_.version() + 1 && record.fence_epoch() >= record.epoch() &&
+                    record.view().epoch() == record.epoch() && is_successor(record_, record),
+                "version={} fence_epoch={} epoch={} view.epoch={} old_version={}", record.version(),
+                record.fence_epoch(), record.epoch(), record.view().epoch(), record_.version());
   written_record_ = std::move(record);
   host_.write_record(written_record_, record_revision_);
 }
@@ -55,10 +61,6 @@ std::string EtcdView::check_snapshot(const EtcdSnapshot& snapshot) const {
                        seen_before_read_.begin()->second.observer);
   }
   const ClusterRecord& record = *snapshot.record;
-  if (record.format_version() != kRecordFormatVersion) {
-    return fmt::format("the cluster record has format version {}; expected {}", record.format_version(),
-                       kRecordFormatVersion);
-  }
   if (const std::uint64_t id = snapshot.observations.cluster_id(); id != 0 && id != record.cluster_id()) {
     return fmt::format("etcd holds the observations of cluster {:016x} with the record of cluster {:016x}",
                        id, record.cluster_id());
@@ -88,7 +90,13 @@ void EtcdView::complete_read(std::optional<EtcdSnapshot> snapshot) {
 
   const Result<> identity = check_identity(*snapshot);
   has_foreign_record_ = !identity;
-  std::string fault = identity ? check_snapshot(*snapshot) : identity.error().message;
+  const Result<> format = identity.and_then([&]() -> Result<> {
+    if (!snapshot->record || (membership_ && snapshot->record_revision == record_revision_ &&
+                              snapshot->record->version() == record_.version()))
+      return {};  // An unchanged record is not parsed again.
+    return upgrade_record(*snapshot->record).and_then([&] { return check_record(*snapshot->record); });
+  });
+  std::string fault = format ? check_snapshot(*snapshot) : format.error().message;
   if (!fault.empty() && fault != fault_) spdlog::error("this monitor has stopped acting: {}", fault);
   fault_ = std::move(fault);
   if (!fault_.empty()) return;
@@ -116,7 +124,10 @@ void EtcdView::complete_write(std::optional<std::int64_t> revision) {
 void EtcdView::adopt_record(ClusterRecord record, std::int64_t revision) {
   record_revision_ = revision;
   if (membership_ && record.version() == record_.version()) return;
-  if (!membership_ || record.epoch() != record_.epoch()) membership_ = Membership::load(record);
+  // An address can change within an epoch, and the next activation copies the membership's configuration.
+  if (!membership_ ||
+      !google::protobuf::util::MessageDifferencer::Equals(record.configuration(), record_.configuration()))
+    membership_ = Membership::load(record);
   record_ = std::move(record);
   host_.publish_record(record_);
 }

@@ -8,17 +8,18 @@
 
 #include "config/config.h"
 #include "consensus/health/health_meter.h"
+#include "consensus/health/outage_meter.h"
 #include "consensus/record/cluster_settings.h"
-#include "consensus/replica/amendment_follower.h"
+#include "consensus/replica/fence_reporter.h"
 #include "consensus/replica/local_state.h"
 #include "consensus/replica/log_fetcher.h"
 #include "consensus/replica/log_source.h"
-#include "consensus/replica/log_tail_receiver.h"
 #include "consensus/replica/member_contacts.h"
 #include "consensus/replica/node_freshness.h"
 #include "consensus/replica/primary.h"
-#include "consensus/replica/read_bounds.h"
+#include "consensus/replica/record_filter.h"
 #include "consensus/replica/replica_host.h"
+#include "consensus/replica/serving_state_publisher.h"
 #include "consensus/replica/standby.h"
 #include "consensus/replica/storage_stall_detector.h"
 
@@ -27,14 +28,14 @@ namespace sitelog::consensus {
 // The state machine of one incarnation of `sitelog node`. Performs no I/O and is not thread-safe.
 //
 // The role follows from the record: primary if it names this incarnation, standby in any other activated
-// epoch, and neither while unregistered or fenced. A role starts only once that record is durable and the
+// epoch, and neither while fenced or not joined. A role starts only once that record is durable and the
 // log conforms to it, and ends before a newer epoch or fence is saved.
 class Replica {
  public:
-  // `incarnation` is random and nonzero. `storage` conforms to the history of `state`. `host` and
-  // `storage` must outlive the replica. The host connects to the monitors of `config`.
+  // `incarnation` is random and nonzero. `storage` is flushed, and conforms to the history of `state`. The
+  // last three references must outlive the replica. The host connects to the monitors of `config`.
   Replica(const config::Config& config, std::string name, std::uint64_t incarnation, DurableState state,
-          ReplicaHost& host, ReplicaStorage& storage, TimePoint now);
+          ReplicaHost& host, ReplicaStorage& storage, BootPageStorage& page_storage, TimePoint now);
   // Does not call the host, whose network may be gone.
   ~Replica() { engine_.get_scheduler().disconnect_paths(); }
 
@@ -55,21 +56,24 @@ class Replica {
   void handle_engine_timer(TimePoint now);
   // The host passes chunks and reports of packet loss to it.
   replication::Engine& get_engine() { return engine_; }
-  // For frames from log::QuarantinedLog. Only a suspect standby takes them, as if a member had sent them.
-  // The second function appends those that continue the log on its history, and returns whether any did.
-  bool can_append_quarantined_frames() const;
-  bool append_quarantined_frames(std::span<const log::Frame> frames);
-  // Call it last, after the whole log is flushed, so that the next start is not suspect.
+  // For the repair of a faulty range: frames from this node's own disk or from any member. The second
+  // function appends those that continue the log on its history, and returns whether any did.
+  bool can_append_repaired_frames() const;
+  bool append_repaired_frames(std::span<const log::Frame> frames);
+  // Call it last, after the whole log is flushed. It sends messages, which the host should still deliver.
   Result<> prepare_shutdown();
+  Result<> attest();  // See FenceReporter.
 
   // For the executor, while the published ServingState has `is_primary`. See node::PrimaryPort.
-  log::FrameHeader make_frame_header() const { return primary_.value().make_frame_header(); }
+  log::FrameHeader make_frame_header() { return primary_.value().make_frame_header(); }
   void append_frame(TimePoint now, log::Frame frame);
   std::uint64_t get_write_budget(TimePoint now);
   Duration get_frame_interval() const { return primary_.value().get_frame_interval(); }
   std::uint64_t start_barrier(TimePoint now);
 
   const LocalState& get_local_state() const { return local_state_; }
+  bool is_joined() const { return record_filter_.is_joined(); }
+  bool is_registered() const { return record_filter_.is_registered(); }
   const ClusterRecord& get_record() const { return local_state_.get_record(); }
   const config::Config& get_config() const { return config_; }
   NodeStatus make_status() const;
@@ -79,13 +83,11 @@ class Replica {
   Duration get_flush_interval() const;
   bool needs_replay_progress() const;
   // The host replays no log while this holds. It ends when the node becomes the primary.
-  bool is_replay_paused() const { return is_replay_paused_; }
+  bool is_replay_paused() const { return is_replay_paused_ || !storage_.has_store(); }
   void set_replay_paused(bool is_paused) {
     is_replay_paused_ = is_paused && !primary_;
     next_status_time_ = now_;
   }
-  // While this holds, the node fetches no log and admits no write, so that the others can reach its end LSN.
-  void set_log_paused(bool is_paused);
   // Replaces the catch-up status while the host copies a checkpoint.
   void set_rebuild_status(std::optional<CatchUpStatus> status) { rebuild_status_ = std::move(status); }
   void set_store_loading(bool is_loading) { is_store_loading_ = is_loading; }
@@ -94,28 +96,29 @@ class Replica {
   void set_unrepairable_lsn(std::optional<Lsn> lsn) { log_source_.set_unrepairable_lsn(lsn); }
 
  private:
-  bool is_active() const { return local_state_.is_registered() && local_state_.is_durable(); }
+  bool is_active() const { return is_joined() && local_state_.is_durable(); }
+  // A directory that may be another cluster's or another host's stays as it is.
+  bool can_save_state() const { return is_joined() || !local_state_.get_fields().log_conflict().empty(); }
   void advance_time(TimePoint now);
   void handle_heartbeat(const std::string& peer, const Heartbeat& heartbeat);
-  void handle_log_tail(const std::string& peer, const LogTail& tail);
-  void handle_unfetched_frames(Lsn commit_lsn);  // For frames that bypassed `log_fetcher_`.
-  void handle_registration(const Registration& registration);
-  void handle_admission_request(const std::string& peer, const Admission& request);
+  void handle_ack(const std::string& peer, const replication::Ack& ack);
+  void handle_monitor_status(const MonitorStatus& status);
+  void handle_record(const ClusterRecord& record, bool is_from_monitor);
   void handle_received_frames(Lsn commit_lsn);
   void handle_fetch_order(const FetchOrder& order);
-  bool check_site(const ClusterRecord& record);
-  bool refuse_conflicting_record(const ClusterRecord& record, const Observation& observation);
   void adopt_record(const ClusterRecord& record);
   void correct_outdated_peer(const std::string& peer, std::uint64_t peer_epoch);
 
   // Derives the role, the subscription and the published state from `local_state_`.
   void reconcile_role();
   void end_role();
+  void stop_serving();
   void update_local_state();
   void start_role();
   void supervise_primary();
   void update_fetch_goal();
-  void update_fence_report();
+  void update_views();
+  void query_record();
   void update_freshness();
   void update_contacts();
   void update_health();
@@ -130,46 +133,48 @@ class Replica {
   config::Config config_;  // The file, overridden by the record's cluster settings.
   std::string name_;
   FileSettings file_settings_ = make_file_settings(config_, name_);
-  std::string site_conflict_;
   std::uint64_t incarnation_;
   ReplicaHost& host_;
   ReplicaStorage& storage_;
   TimePoint now_;
 
   LocalState local_state_;
-  AmendmentFollower amendments_{config_, name_, incarnation_, local_state_, host_, now_};
+  RecordFilter record_filter_{config_, file_settings_, local_state_, storage_};
+  FenceReporter fence_reporter_{incarnation_, config_.storage.assume_no_rollback, local_state_, storage_};
   replication::Engine engine_;
   LogSource log_source_;
   LogFetcher log_fetcher_;
-  LogTailReceiver log_tail_receiver_{local_state_, storage_, host_};
   NodeFreshness freshness_{config_, now_};
+  ServingStatePublisher serving_state_{local_state_, freshness_, storage_, host_};
   std::optional<Primary> primary_;
   std::optional<Standby> standby_;
   bool is_executing_ = false;
   bool is_replay_paused_ = false;
-  bool is_log_paused_ = false;
   bool is_store_loading_ = false;
   std::uint64_t last_barrier_ = 0;
 
   // The highest known in the record's history. It can exceed this node's log.
   Lsn commit_lsn_;
   std::optional<FetchOrder> fetch_order_;
-  std::optional<FenceReport> fence_report_;
 
   std::map<std::string, PeerState> peer_states_;
+  bool are_members_published_ = false;
+  TimePoint next_query_time_;
   std::optional<TimePoint> active_monitor_time_;
+  std::optional<TimePoint> etcd_answer_time_;
   MemberContacts contacts_{config_, now_};
   HealthMeter health_;
+  OutageMeter outages_;
   TimePoint next_keepalive_time_;
   StorageStallDetector storage_stalls_{config_};
   RebuildStallDetector rebuild_stall_detector_;
   std::string save_error_;
   TimePoint next_save_time_;
+  std::string background_save_error_;
+  TimePoint next_background_save_time_;
   std::optional<CatchUpStatus> rebuild_status_;
   WriteLoad write_load_;
   LogHealth log_health_;
-  ReadBounds read_bounds_;
-  std::shared_ptr<const ServingState> serving_state_;
   std::uint64_t status_sequence_ = 0;
   TimePoint next_status_time_;
 };

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "consensus/durable_state.pb.h"
 #include "consensus/messages.pb.h"
 #include "consensus/replica/serving_state.h"
 #include "log/frame.h"
@@ -34,8 +35,25 @@ class ReplicaStorage {
   virtual Position get_end_position() const = 0;  // With the epoch of the last frame.
   virtual Lsn get_commit_lsn() const = 0;
   virtual Lsn get_applied_lsn() const = 0;
-  virtual bool is_tail_full() const = 0;  // Neither replay nor the executor can proceed.
+  virtual std::int64_t get_log_time_us() const = 0;  // At least that of every replayed frame.
+  virtual bool is_tail_full() const = 0;             // Neither replay nor the executor can proceed.
   virtual bool is_disk_full() const = 0;
+
+  // False while the store is unusable. The node then replays nothing, serves no read and cannot be the
+  // primary, but it still appends, flushes and acknowledges.
+  virtual bool has_store() const = 0;
+
+  // The log from the applied LSN to this one is flushed and intact. It falls when the node finds damage.
+  virtual Lsn get_verified_lsn() const = 0;
+  // The node has acknowledged no log from here on. At least the end LSN, and Lsn::max() if damage hides the
+  // bound. The log between the two LSNs is faulty.
+  virtual Lsn get_max_end_lsn() const = 0;
+  // For the position of the boot page, which also replaces a missing bound.
+  virtual void raise_max_end_lsn(Lsn lsn) = 0;
+  // For an end LSN that the primary has read after this process started. Keeps the log below the end LSN.
+  virtual Result<> limit_max_end_lsn(Lsn lsn) = 0;
+  // Whether the node has yet to look for its own intact frames at the verified LSN.
+  virtual bool is_repair_pending() const = 0;
 
   virtual void append_frame(log::Frame frame) = 0;
   virtual std::vector<SharedBytes> read_cached_range(Lsn lsn, std::size_t max_bytes) const = 0;
@@ -46,8 +64,8 @@ class ReplicaStorage {
   virtual void start_executing(Epoch epoch) = 0;
   virtual void stop_executing() = 0;
 
-  // Both are durable when they return, and may be repeated after an error. They run only when the epoch
-  // or the node's LocalState changes, never on the commit path.
+  // Both are durable when they return, and may be repeated after an error. Neither runs on the commit path.
+  // save_state also runs in ReplicaHost::start_state_job, but never twice at once.
   virtual Result<> save_state(const DurableState& state) = 0;
   virtual Result<Truncation> truncate_to_history(const ClusterRecord& record) = 0;
 };
@@ -58,6 +76,9 @@ class ReplicaHost : public replication::EngineHost {
   // Runs Log::read_stored_range elsewhere, and then `handler` on the replica's thread.
   virtual void start_log_read(Lsn lsn, std::size_t max_bytes,
                               std::function<void(Result<SharedBytes>)> handler) = 0;
+  // Runs `job` elsewhere, and then `on_done` on the replica's thread. The job may block on the state file's
+  // volume, so nothing else waits behind it. It has ended or is dropped before the Replica is destroyed.
+  virtual void start_state_job(std::function<void()> job, std::function<void()> on_done) = 0;
   // This node has appended log that another wrote.
   virtual void notify_log_received() = 0;
 

@@ -7,10 +7,10 @@
 
 #include "base/system.h"
 #include "base/text.h"
+#include "copy/rebuild_directory.h"
 #include "node/storage/identity_file.h"
 #include "node/storage/state_file.h"
 #include "node/storage/store_deletion_check.h"
-#include "replication/copy/rebuild_directory.h"
 #include "store/rocksdb/store_verification.h"
 
 namespace sitelog::node {
@@ -19,11 +19,14 @@ namespace {
 constexpr std::string_view kCorruptionFileName = "store-corrupt";
 constexpr std::string_view kReadErrorFileName = "store-read-error";
 constexpr std::uint32_t kCorruptionFormatVersion = 1;
+constexpr Duration kReadErrorConfirmationDelay =
+    std::chrono::milliseconds(ReadErrorTracker::kConfirmationDelayMs);
+constexpr Duration kFullDiskRetryDelay = std::chrono::seconds(1);
 constexpr Duration kOwnerRetryInterval = std::chrono::milliseconds(100);
 
-// An unreadable owner file makes the node suspect, and a suspect last holder is never promoted.
+// An unreadable owner file counts as a possible loss, after which the node proves nothing to a recovery.
 void wait_for_readable_owner_files(const std::filesystem::path& directory) {
-  const TimePoint deadline = get_time() + std::chrono::milliseconds(ReadErrorTracker::kConfirmationDelayMs);
+  const TimePoint deadline = get_time() + kReadErrorConfirmationDelay;
   while (get_time() < deadline && has_unreadable_owner_file(env::get_posix_file_system(), directory))
     std::this_thread::sleep_for(kOwnerRetryInterval);
 }
@@ -31,21 +34,14 @@ void wait_for_readable_owner_files(const std::filesystem::path& directory) {
 }  // namespace
 
 DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesystem::path path,
-                             std::string node_name, const ResetApproval& approval)
+                             std::string node_name)
     : path_(std::move(path)),
       node_name_(std::move(node_name)),
       lock_(path_),
       volumes_(path_),
       copy_disk_{volumes_, replication::get_posix_copy_disk().inspect_store,
                  replication::get_posix_copy_disk().verify_store_file},
-      read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "owner"),
-      loss_approval_([this, approval = approval](const std::string& reason, const auto& can_read) mutable {
-        if (approval.is_granted || (can_read && min_cut_lsn_)) return true;
-        min_cut_lsn_ = approval.wait_for_grant(reason, can_read);
-        approval.is_granted = !can_read && min_cut_lsn_;
-        return min_cut_lsn_.has_value();
-      }),
-      on_damaged_log_(approval.on_damaged_log) {
+      read_errors_(env::get_posix_file_system(), path_ / kReadErrorFileName, path_ / "store" / "owner") {
   wait_for_readable_owner_files(path_);
   get_or_throw(check_data_owner(env::get_posix_file_system(), path_, node_name_));
   volumes_.prepare_volumes();
@@ -56,18 +52,14 @@ DataDirectory::DataDirectory(const config::StorageConfig& config, std::filesyste
   const std::filesystem::path identity_path = path_ / "identity";
   const bool is_original = has_valid_identity(identity_path);
   const bool is_copy = !is_original && std::filesystem::exists(path_ / "state");
-  const std::string suspect_reason = is_copy ? "its data directory is a copy" : "";
   load_corruption();
-  if (const auto reset =
-          approval.is_granted ? make_corruption_reset() : try_open(config, suspect_reason, verified_lsn)) {
-    if (!reset->is_forced) loss_approval_(reset->reason, /*can_read=*/{});
-    quarantine_data(reset->reason);
-    if (const auto second_reset = try_open(config, suspect_reason, Lsn{}))
+  if (const auto reset = try_open(config, is_copy, verified_lsn)) {
+    move_data_aside(reset->reason);
+    if (const auto second_reset = try_open(config, is_copy, Lsn{}))
       throw std::runtime_error(
           fmt::format("cannot start with an empty log and store: {}", second_reset->reason));
   }
   if (!is_original) write_identity(identity_path);
-  approval.on_open();
 }
 
 void DataDirectory::load_corruption() {
@@ -83,29 +75,15 @@ void DataDirectory::load_corruption() {
   spdlog::error("{} marks the store as corrupt: {}", corruption_path.native(), get_corruption_description());
 }
 
-// Another block can have become unreadable during the wait for the grant.
-Result<> DataDirectory::check_cut(const log::OpenReport& report) {
-  if (report.has_lost_data() && !min_cut_lsn_) on_damaged_log_();
-  const Lsn cut_lsn = report.end_position.lsn;
-  const Lsn min_cut_lsn = min_cut_lsn_.value_or(Lsn{});
-  if (cut_lsn >= min_cut_lsn) return {};
-  min_cut_lsn_.reset();
-  is_grant_revoked_ = true;
-  return make_error("a cut of the log at lsn={} is below the approved lsn={}", cut_lsn, min_cut_lsn);
-}
-
-NodeStorage::NeedsReset DataDirectory::make_corruption_reset() const {
-  return {"its store was corrupt: " + get_corruption_description()};
-}
-
 std::string DataDirectory::get_corruption_description() const {
+  if (!is_store_corrupt_) return "";
   const std::lock_guard lock(corruption_mutex_);
   return corruption_description_.empty() ? "the cause is not recorded" : corruption_description_;
 }
 
-std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::StorageConfig& config,
-                                                               const std::string& suspect_reason,
-                                                               Lsn verified_lsn) {
+bool DataDirectory::has_store_failed() const { return has_store_failed_ && get_time() >= reopen_time_; }
+
+NodeStorage::StoreResult DataDirectory::open_store(const config::StorageConfig& config) {
   store::RocksDbOptions store_options = make_store_options(config, path_);
   store_options.on_corruption = [this](const std::string& text) { report_store_corruption(text); };
   store_options.on_read_error = [this](const store::FileRange& range) { report_store_read_error(range); };
@@ -118,31 +96,35 @@ std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::Sto
   auto store = store::open_rocksdb_storage(store_options);
   // This verdict is not saved, because the log's volume may only be unmounted. Each start repeats the check.
   if (!deletion_check && deletion_check.error().code == ErrorCode::kCorruption)
-    return NodeStorage::NeedsReset{"its store did not fit its log: " + deletion_check.error().message};
-  if (!store && store.error().code == ErrorCode::kCorruption) report_store_corruption(store.error().message);
-  if (!store && store.error().code != ErrorCode::kNoSpace && is_store_corrupt_)
-    return make_corruption_reset();
-  store_ = get_or_throw(std::move(store));
+    return wrap_error(deletion_check.error(), "its store did not fit its log");
+  if (store) return std::ref(*(store_ = std::move(*store)));
 
+  const Error& error = store.error();
+  if (error.code == ErrorCode::kCorruption) report_store_corruption(error.message);
+  if (is_store_corrupt_) return make_error(ErrorCode::kCorruption, "{}", get_corruption_description());
+  if (error.code != ErrorCode::kNoSpace && error.code != ErrorCode::kIo) throw ErrorException(error);
+  // The cause may end. If it is a bad sector, the next attempt confirms it as corruption.
+  has_store_failed_ = true;
+  reopen_time_ =
+      get_time() + (error.code == ErrorCode::kIo ? kReadErrorConfirmationDelay : kFullDiskRetryDelay);
+  return tl::unexpected(error);
+}
+
+std::optional<NodeStorage::NeedsReset> DataDirectory::try_open(const config::StorageConfig& config,
+                                                               bool is_copy, Lsn verified_lsn) {
   NodeStorage::Options options = make_storage_options(config, path_);
   options.node_name = node_name_;
-  options.log.can_repair = true;
-  options.log.probe_name = "owner";
-  options.log.loss_approval = &loss_approval_;
-  options.log.check_cut = &check_cut_;
-  options.suspect_reason = suspect_reason;
+  options.is_copy = is_copy;
   options.verified_lsn = verified_lsn;
-  auto opened = NodeStorage::open(env::get_posix_file_system(), *store_, options);
-  while (std::exchange(is_grant_revoked_, false)) {
-    spdlog::warn("reading the log again: {}", opened.error().message);
-    opened = NodeStorage::open(env::get_posix_file_system(), *store_, options);
-  }
-  auto result = get_or_throw(std::move(opened));
+  auto result = get_or_throw(NodeStorage::open(env::get_posix_file_system(), open_store(config), options));
   if (const auto* reset = std::get_if<NodeStorage::NeedsReset>(&result)) {
     store_.reset();
     return *reset;
   }
   storage_ = std::move(std::get<std::unique_ptr<NodeStorage>>(result));
+  if (storage_->has_store()) return std::nullopt;
+  store_.reset();
+  spdlog::error("running without the store: {}", storage_->get_store_error().value().message);
   return std::nullopt;
 }
 
@@ -165,16 +147,16 @@ void DataDirectory::report_store_read_error(const store::FileRange& range) {
 Result<> DataDirectory::verify_store(const std::stop_token& stop_token,
                                      const std::function<void()>& on_progress) {
   Result<> result = store::verify_open_store(
-      *store_, std::bind_front(&DataDirectory::report_store_read_error, this), stop_token, on_progress);
+      get_store(), std::bind_front(&DataDirectory::report_store_read_error, this), stop_token, on_progress);
   if (!result && result.error().code == ErrorCode::kCorruption)
     report_store_corruption(result.error().message);
   return result;
 }
 
 // After a crash between the renames, the next open moves the remaining half, or replays a complete log.
-void DataDirectory::quarantine_data(const std::string& reason) {
+void DataDirectory::move_data_aside(const std::string& reason) {
   env::FileSystem& file_system = env::get_posix_file_system();
-  get_or_throw(NodeStorage::save_suspect_reason(file_system, path_, reason));
+  get_or_throw(NodeStorage::save_data_loss(file_system, path_, consensus::DataLoss::DISCARDED_LOG, reason));
   const std::filesystem::path aside_path = path_ / fmt::format("aside-{}", get_unix_time_ms());
   spdlog::error("moving the log and the store to {}, which an operator may delete: {}", aside_path.string(),
                 reason);

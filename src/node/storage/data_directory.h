@@ -8,12 +8,12 @@
 #include <string>
 
 #include "config/config.h"
+#include "copy/copy_host.h"
 #include "node/storage/directory_lock.h"
 #include "node/storage/node_storage.h"
 #include "node/storage/read_error_tracker.h"
 #include "node/storage/storage_options.h"
 #include "node/storage/volume_file_system.h"
-#include "replication/copy/copy_host.h"
 #include "store/rocksdb/rocksdb_storage.h"
 
 namespace sitelog::node {
@@ -21,44 +21,31 @@ namespace sitelog::node {
 // A node's data directory, locked against other processes and open. The constructor throws on failure.
 class DataDirectory {
  public:
-  // A reset moves the log and the store aside, which needs the approval of a ResetGuard.
-  struct ResetApproval {
-    bool is_granted = false;  // To the incarnation that has just ended.
-    // Called if the data cannot be opened. `can_read` is empty unless the cause is a read error.
-    // Returns the LSN from which the log may be given up, or nullopt once `can_read` has returned true.
-    std::function<std::optional<Lsn>(const std::string& reason, const std::function<bool()>& can_read)>
-        wait_for_grant;
-    std::function<void()> on_open = [] {};         // Called once the data is open.
-    std::function<void()> on_damaged_log = [] {};  // Called before a cut at damage, which needs no grant.
-  };
-
-  DataDirectory(const config::StorageConfig& config, std::filesystem::path path, std::string node_name,
-                const ResetApproval& approval);
+  DataDirectory(const config::StorageConfig& config, std::filesystem::path path, std::string node_name);
 
   const std::filesystem::path& get_path() const { return path_; }
   // For the directories of a rebuild.
   const replication::CopyDisk& get_copy_disk() const { return copy_disk_; }
-  store::Storage& get_store() { return *store_; }
+  store::Storage& get_store() { return storage_->get_store(); }
   NodeStorage& get_storage() { return *storage_; }
 
-  // Any thread. Records it durably. The store stays in use until a reset or a rebuild replaces it.
+  // Any thread. Records it durably. The store stays in use until its replacement is verified.
   void report_store_corruption(const std::string& description);
   // Any thread. An error that persists while the rest of the disk works counts as corruption.
   void report_store_read_error(const store::FileRange& range);
   // Any thread. Blocks. Verifies the store's files on the disk, and reports their damage.
   Result<> verify_store(const std::stop_token& stop_token, const std::function<void()>& on_progress);
   bool is_store_corrupt() const { return is_store_corrupt_; }
-  std::string get_corruption_description() const;  // Printable.
-  // Whether the store refuses writes until it is opened again.
-  bool has_store_failed() const { return has_store_failed_; }
+  std::string get_corruption_description() const;  // Printable. Empty unless the store is corrupt.
+  // Whether the store refuses writes or did not open, and it is time to open it again.
+  bool has_store_failed() const;
 
  private:
   void load_corruption();
-  Result<> check_cut(const log::OpenReport& report);
-  std::optional<NodeStorage::NeedsReset> try_open(const config::StorageConfig& config,
-                                                  const std::string& suspect_reason, Lsn verified_lsn);
-  NodeStorage::NeedsReset make_corruption_reset() const;
-  void quarantine_data(const std::string& reason);
+  std::optional<NodeStorage::NeedsReset> try_open(const config::StorageConfig& config, bool is_copy,
+                                                  Lsn verified_lsn);
+  NodeStorage::StoreResult open_store(const config::StorageConfig& config);
+  void move_data_aside(const std::string& reason);
 
   std::filesystem::path path_;
   std::string node_name_;
@@ -66,19 +53,12 @@ class DataDirectory {
   VolumeFileSystem volumes_;
   const replication::CopyDisk copy_disk_;
   ReadErrorTracker read_errors_;
-  // Until the constructor returns, a grant holds for all cuts of the log from `min_cut_lsn_` on. That of a
-  // reset holds for all data.
-  std::optional<Lsn> min_cut_lsn_;
-  log::LossApproval loss_approval_;
-  bool is_grant_revoked_ = false;
-  const std::function<void()> on_damaged_log_;
-  const std::function<Result<>(const log::OpenReport&)> check_cut_ =
-      std::bind_front(&DataDirectory::check_cut, this);
   mutable std::mutex corruption_mutex_;
   std::string corruption_description_;
   std::atomic<bool> is_store_corrupt_ = false;
   std::atomic<bool> has_store_failed_ = false;
-  std::unique_ptr<store::Storage> store_;
+  TimePoint reopen_time_;
+  std::unique_ptr<store::Storage> store_;  // Null unless `storage_` uses it.
   std::unique_ptr<NodeStorage> storage_;
 };
 

@@ -6,32 +6,24 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/mutation.h"
 #include "consensus/record/history.h"
-#include "consensus/record/membership.h"
 #include "consensus/record/record.h"
-#include "consensus/replica/local_state.h"
+#include "consensus/replica/data_loss.h"
+#include "log/segment_file.h"
 #include "node/storage/payload_coverage.h"
 #include "node/storage/state_file.h"
+#include "node/storage/store_deletion_check.h"
 #include "node/storage/void_log.h"
 
 namespace sitelog::node {
-namespace {
 
-// Only an acknowledgement at the level `received` can exceed the flushed LSN.
-std::optional<log::AckEntry> find_own_ack_entry(const consensus::ClusterRecord& record,
-                                                const std::string& node_name) {
-  const auto membership = consensus::Membership::parse(record.configuration());
-  const auto index = membership ? membership->find_index(node_name) : std::nullopt;
-  if (!index || (*membership)[*index].ack_level == AckLevel::kReceived) return std::nullopt;
-  return log::AckEntry{Epoch{record.epoch()}, *index};
-}
-
-}  // namespace
+using consensus::DataLoss;
 
 NodeStorage::NodeStorage(env::FileSystem& file_system, std::filesystem::path directory)
     : file_system_(file_system), directory_(std::move(directory)) {}
 
-Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, store::Storage& storage,
+Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, const StoreResult& store,
                                                   const Options& options) {
   const Result<consensus::DataOwner> owner =
       check_data_owner(file_system, options.directory, options.node_name);
@@ -40,64 +32,95 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   const auto has_state_file = node->load_state();
   SITELOG_RETURN_IF_ERROR(has_state_file);
   *node->initial_state_.mutable_owner() = *owner;
-  const store::StorageState applied_state = storage.get_applied_state();
-  const Position applied_position = applied_state.position;
-  // A store whose volume is only unmounted may have applied a damaged frame, and needs the log after it.
-  const bool is_store_missing = applied_position.lsn == Lsn{} &&
-                                file_system.has_file(options.directory / "log" / "owner") == true &&
-                                file_system.has_file(options.directory / "store" / "owner") == false;
-  log::LogOptions log_options = options.log;
-  log_options.can_cut_at_damage = !is_store_missing;
-  log_options.own_ack_entry = find_own_ack_entry(node->initial_state_.record(), options.node_name);
-  auto log = log::Log::open(file_system, options.directory / "log", log_options,
-                            std::max(applied_position.lsn, options.verified_lsn));
-  if (!log && is_store_missing && log.error().code == ErrorCode::kCorruption) {
-    return NeedsReset{fmt::format("its store directory was empty, as if its volume were not mounted, and {}",
-                                  log.error().message)};
+  SITELOG_RETURN_IF_ERROR(file_system.create_directory(options.directory / "log"));
+  SITELOG_RETURN_IF_ERROR(node->choose_store(store));
+  SITELOG_RETURN_IF_ERROR(node->open_log(options));
+  const Position applied_position = node->store_->get_applied_state().position;
+  if (std::string reason = node->find_reset_reason(applied_position); !reason.empty())
+    return NeedsReset{std::move(reason)};
+  SITELOG_RETURN_IF_ERROR(node->check_payloads());
+  if (!*has_state_file) {
+    SITELOG_RETURN_IF_ERROR(node->get_end_lsn() == Lsn{}
+                                ? node->save_loss(DataLoss::EMPTY_DIRECTORY, "its data directory was empty")
+                                : node->save_loss(DataLoss::DAMAGED_STATE, "its state file was missing"));
   }
-  SITELOG_RETURN_IF_ERROR(log);
-  node->log_ = std::move(*log);
+  if (options.is_copy)
+    SITELOG_RETURN_IF_ERROR(node->save_loss(DataLoss::COPIED_DIRECTORY, "its data directory is a copy"));
   const log::OpenReport& report = node->log_->get_open_report();
-  node->end_position_ =
-      report.end_position.lsn == applied_position.lsn ? applied_position : report.end_position;
-
-  std::string reason = node->find_reset_reason(*has_state_file, applied_state);
-  if (reason.empty()) {
-    const Result<> scheduled = schedule_payload_repair(storage, *node->log_);
-    if (!scheduled && scheduled.error().code != ErrorCode::kCorruption)
-      return tl::unexpected(scheduled.error());
-    if (!scheduled) reason = scheduled.error().message;
-  }
-  // The next open finds the same reason in the same files: the log keeps its record of a loss until below.
-  if (!reason.empty()) return NeedsReset{std::move(reason), node->has_applied_void_log(applied_position)};
-  if (!*has_state_file) SITELOG_RETURN_IF_ERROR(node->mark_suspect("its data directory was empty"));
-  if (!options.suspect_reason.empty()) SITELOG_RETURN_IF_ERROR(node->mark_suspect(options.suspect_reason));
-  if (report.has_lost_data()) {
-    SITELOG_RETURN_IF_ERROR(node->mark_suspect(fmt::format("its log was damaged: {}", report.detail)));
-    SITELOG_RETURN_IF_ERROR(node->log_->acknowledge_data_loss());
+  if (node->log_->has_faulty_range()) {
+    spdlog::warn(
+        "the log is intact up to lsn={}, and may have reached {}: {}", node->get_end_lsn(),
+        node->get_max_end_lsn() == Lsn::max() ? "any LSN" : fmt::format("lsn={}", node->get_max_end_lsn()),
+        report.detail);
   }
 
-  node->database_ = std::make_unique<store::Database>(options.database, storage, *node->log_);
+  node->database_ = std::make_unique<store::Database>(options.database, *node->store_, *node->log_);
   node->commit_lsn_ = applied_position.lsn;
   SITELOG_RETURN_IF_ERROR(node->write_missing_owner_files(*owner));
   const consensus::DurableState& state = node->initial_state_;
   const Lsn commit_lsn =
       std::max({applied_position.lsn, report.max_commit_lsn,
                 Epoch{state.commit_epoch()} == node->end_position_.epoch ? Lsn{state.commit_lsn()} : Lsn{}});
-  // Release 0.1.0 saved a record before it found a conflict. The registration reports it.
+  // Release 0.1.0 saved a record before it found a conflict. RecordFilter reports it.
   if (!consensus::voids_committed_log(state.record(), node->end_position_, commit_lsn))
     SITELOG_RETURN_IF_ERROR(node->drop_void_log(state.record()));
+  node->history_epoch_ = Epoch{state.record().epoch()};
   node->update_flushed_lsn();
   node->set_commit_lsn(std::min(commit_lsn, node->get_end_lsn()));
   return node;
 }
 
-Result<> NodeStorage::save_suspect_reason(env::FileSystem& file_system,
-                                          const std::filesystem::path& directory, const std::string& reason) {
+Result<> NodeStorage::choose_store(const StoreResult& store) {
+  if (!store) {
+    store_error_ = store.error();
+    return {};
+  }
+  const Lsn applied_lsn = store->get().get_applied_state().position.lsn;
+  const auto gaps = find_log_gaps(file_system_, directory_ / "log", applied_lsn, {});
+  SITELOG_RETURN_IF_ERROR(gaps);
+  // A log without segments restarts at the store's position. With a gap, the log holds what was acknowledged.
+  if (gaps->empty() || gaps->back().end == Lsn::max()) {
+    store_ = &store->get();
+  } else {
+    store_error_ = {fmt::format("its store ends at LSN {}, but its log continues only at LSN {}", applied_lsn,
+                                gaps->back().end),
+                    ErrorCode::kCorruption};
+  }
+  return {};
+}
+
+Result<> NodeStorage::open_log(const Options& options) {
+  const Position applied_position = store_->get_applied_state().position;
+  // Otherwise: its volume is only unmounted, and the node reports that it has acknowledged nothing.
+  if (is_log_directory_missing() && !is_mutated("trust_missing_log"))
+    SITELOG_RETURN_IF_ERROR(log::save_max_end_lsn(file_system_, directory_ / "log", Lsn::max()));
+  const auto scan_from_lsn =
+      has_store() ? std::optional(std::max(applied_position.lsn, options.verified_lsn)) : std::nullopt;
+  auto log = log::Log::open(file_system_, directory_ / "log", options.log, scan_from_lsn);
+  SITELOG_RETURN_IF_ERROR(log);
+  log_ = std::move(*log);
+  end_position_ = log_->get_open_report().end_position;
+  if (end_position_.lsn == applied_position.lsn) {
+    end_position_ = applied_position;
+  } else if (end_position_.epoch == Epoch{}) {  // The first frame of the scan is damaged.
+    end_position_ = consensus::History(initial_state_.record()).get_position(end_position_.lsn);
+  }
+  return {};
+}
+
+Result<> NodeStorage::check_payloads() {
+  Result<> scheduled = schedule_payload_repair(*store_, *log_);
+  if (scheduled || scheduled.error().code != ErrorCode::kCorruption) return scheduled;
+  store_error_ = scheduled.error();  // The replacement of a store brings the segments that it refers to.
+  return {};
+}
+
+Result<> NodeStorage::save_data_loss(env::FileSystem& file_system, const std::filesystem::path& directory,
+                                     DataLoss::Cause cause, const std::string& detail) {
   NodeStorage node(file_system, directory);
-  // A node without a state file is suspect anyway.
+  // A node without a state file knows of a loss anyway.
   return node.load_state().and_then(
-      [&](bool has_state_file) { return has_state_file ? node.mark_suspect(reason) : Result<>{}; });
+      [&](bool has_state_file) { return has_state_file ? node.save_loss(cause, detail) : Result<>{}; });
 }
 
 Result<> NodeStorage::repair_owner_files(env::FileSystem& file_system, const std::filesystem::path& directory,
@@ -108,62 +131,70 @@ Result<> NodeStorage::repair_owner_files(env::FileSystem& file_system, const std
   if (!damage) return {};
   spdlog::warn("rewriting an owner file: {}", *damage);
   if (is_log_a_volume && is_log_owner_unknown(file_system, directory, *owner))
-    SITELOG_RETURN_IF_ERROR(save_suspect_reason(file_system, directory, *damage));
+    SITELOG_RETURN_IF_ERROR(save_data_loss(file_system, directory, DataLoss::DAMAGED_STATE, *damage));
   return NodeStorage(file_system, directory).write_missing_owner_files(*owner);
 }
 
 Result<bool> NodeStorage::load_state() {
   auto state = read_state_file(file_system_, directory_);
   if (!state && state.error().code == ErrorCode::kCorruption) {
-    // Registration restores the promise and the record, and the log's own epochs validate it.
-    return mark_suspect("its state file was damaged").map([] { return true; });
+    // A monitor restores the record, and the log's own epochs validate it.
+    return save_loss(DataLoss::DAMAGED_STATE, "its state file was damaged").map([] { return true; });
   }
   SITELOG_RETURN_IF_ERROR(state);
   if (*state) initial_state_ = std::move(**state);
   return state->has_value();
 }
 
-// A named node writes `log/owner` before it takes part in an epoch, and is suspect from its reset until then.
+// A named node writes `log/owner` before it takes part in an epoch, and knows of a loss from its reset on.
 bool NodeStorage::is_log_directory_missing() const {
-  return end_position_.lsn == Lsn{} && initial_state_.suspect_reason().empty() &&
-         initial_state_.start_count() != 0 && initial_state_.record().epoch() != 0 &&
-         !initial_state_.owner().node_name().empty() &&
+  const auto names = log::list_segment_names(file_system_, directory_ / "log");
+  return names && names->empty() && !initial_state_.has_loss() && initial_state_.directory_id() != 0 &&
+         initial_state_.record().epoch() != 0 && !initial_state_.owner().node_name().empty() &&
          file_system_.has_file(directory_ / "log" / "owner") == false;
 }
 
-std::string NodeStorage::find_reset_reason(bool has_state_file,
-                                           const store::StorageState& applied_state) const {
-  const Position applied_position = applied_state.position;
-  const log::OpenReport& report = log_->get_open_report();
-  if (!has_state_file && end_position_.lsn != Lsn{}) return "its state file was missing";
-  if (initial_state_.owner().cluster_id() == 0 && end_position_.lsn != Lsn{})
-    return "nothing showed which cluster its log belongs to";
-  if (report.condition == log::LogCondition::kEndsBelowScanStart ||
-      log_->get_start_lsn() > applied_position.lsn || log_->get_end_lsn() < applied_position.lsn) {
-    return fmt::format("its log did not cover LSN {}, which its store had applied. {}", applied_position.lsn,
-                       report.detail);
-  }
-  if (is_log_directory_missing()) return "its log directory was empty, as if its volume were not mounted";
-  if (has_applied_void_log(applied_position)) {
+std::string NodeStorage::find_reset_reason(Position applied_position) const {
+  if (end_position_.lsn == Lsn{}) return "";
+  if (initial_state_.owner().cluster_id() == 0) return "nothing showed which cluster its log belongs to";
+  if (end_position_.epoch == Epoch{}) return "nothing showed which epoch its log belongs to";
+  const consensus::ClusterRecord& record = initial_state_.record();
+  if (consensus::is_cut_by_force(record, end_position_) &&
+      consensus::History(record).get_cut_lsn(end_position_.epoch) < applied_position.lsn) {
     return fmt::format("a forced promotion voided log that its store had applied, up to {}",
                        format_position(applied_position));
   }
   return "";
 }
 
-bool NodeStorage::has_applied_void_log(Position applied_position) const {
-  return consensus::is_cut_by_force(initial_state_.record(), end_position_) &&
-         consensus::History(initial_state_.record()).get_cut_lsn(end_position_.epoch) < applied_position.lsn;
+Result<> NodeStorage::save_loss(DataLoss::Cause cause, const std::string& detail) {
+  record_data_loss(initial_state_, cause, detail);
+  return save_state(initial_state_);
 }
 
-Result<> NodeStorage::mark_suspect(const std::string& reason) {
-  spdlog::warn("this node is suspect: {}", reason);
-  return consensus::record_suspicion(initial_state_, reason) ? save_state(initial_state_) : Result<>{};
+void NodeStorage::raise_max_end_lsn(Lsn lsn) {
+  get_max_end_lsn() == Lsn::max() ? log_->lower_max_end_lsn(lsn) : log_->raise_max_end_lsn(lsn);
+}
+
+Result<> NodeStorage::limit_max_end_lsn(Lsn lsn) {
+  log_->lower_max_end_lsn(lsn);
+  return {};
+}
+
+// Otherwise: a member supplies the damaged frame, the node reports that LSN, and a recovery voids the intact
+// frames that follow on this disk.
+bool NodeStorage::is_repair_pending() const {
+  return get_flushed_lsn() < get_end_lsn() || (log_->has_faulty_range() && hole_lsn_ != get_end_lsn());
 }
 
 void NodeStorage::append_frame(log::Frame frame) {
   end_position_ = {frame.get_epoch(), frame.get_end_lsn()};
   log_->append(std::move(frame));
+}
+
+void NodeStorage::start_executing(Epoch epoch) {
+  log_->lower_max_end_lsn(get_end_lsn());  // The history cannot have done so if the state file was lost.
+  database_->start_executing(epoch);
 }
 
 void NodeStorage::set_commit_lsn(Lsn commit_lsn) {
@@ -185,7 +216,25 @@ Result<> NodeStorage::write_missing_owner_files(const consensus::DataOwner& owne
 
 Result<NodeStorage::Truncation> NodeStorage::truncate_to_history(const consensus::ClusterRecord& record) {
   if (consensus::is_cut_by_force(record, end_position_)) return Truncation::kNeedsRestart;
-  return drop_void_log(record).map([] { return Truncation::kDone; });
+  SITELOG_RETURN_IF_ERROR(drop_void_log(record));
+  SITELOG_RETURN_IF_ERROR(drop_void_faulty_range(record));
+  history_epoch_ = Epoch{record.epoch()};
+  return Truncation::kDone;
+}
+
+Result<> NodeStorage::drop_void_faulty_range(const consensus::ClusterRecord& record) {
+  if (!log_->has_faulty_range() || history_epoch_ == Epoch{}) return {};
+  // With the epoch of the last intact frame: the hole hides the start of a later epoch, whose confirmed
+  // frames would pass for void ones.
+  const Epoch epoch = is_mutated("bound_by_last_intact_epoch") ? end_position_.epoch : history_epoch_;
+  const Lsn cut_lsn = std::max(consensus::History(record).get_cut_lsn(epoch), get_end_lsn());
+  if (cut_lsn >= get_max_end_lsn()) return {};
+  if (consensus::is_cut_by_force(record, {epoch, get_max_end_lsn()})) {
+    SITELOG_RETURN_IF_ERROR(save_void_log(file_system_, *log_, directory_ / "log", cut_lsn,
+                                          directory_ / fmt::format("void-log-{}", epoch)));
+  }
+  spdlog::info("dropping the void part of the faulty range, from lsn={}", cut_lsn);
+  return log_->truncate(cut_lsn);
 }
 
 Result<> NodeStorage::drop_void_log(const consensus::ClusterRecord& record) {
@@ -196,13 +245,14 @@ Result<> NodeStorage::drop_void_log(const consensus::ClusterRecord& record) {
   SITELOG_CHECK(cut_lsn >= commit_lsn_, "epoch={} voids committed log: cut_lsn={} commit_lsn={}",
                 record.epoch(), cut_lsn, commit_lsn_);
   if (consensus::is_cut_by_force(record, end_position_)) {
-    SITELOG_RETURN_IF_ERROR(save_void_log(file_system_, *log_, cut_lsn,
+    SITELOG_RETURN_IF_ERROR(save_void_log(file_system_, *log_, directory_ / "log", cut_lsn,
                                           directory_ / fmt::format("void-log-{}", end_position_.epoch)));
   }
   spdlog::info("dropping the void log from lsn={} to lsn={}", cut_lsn, end_position_.lsn);
   SITELOG_RETURN_IF_ERROR(log_->truncate(cut_lsn));
   SITELOG_RETURN_IF_ERROR(database_->truncate(cut_lsn));
   end_position_ = history.get_position(cut_lsn);
+  if (unrepairable_lsn_ >= cut_lsn) unrepairable_lsn_ = Lsn::max();
   return {};
 }
 

@@ -3,8 +3,8 @@
 // journal/decisions/complete-copies.md.
 #pragma once
 
+#include "copy/lsn_ranges.h"
 #include "log/log.h"
-#include "replication/copy/lsn_ranges.h"
 
 namespace sitelog::node {
 

@@ -6,11 +6,12 @@
 #include <optional>
 #include <string>
 
-#include "consensus/record.pb.h"
+#include "consensus/durable_state.pb.h"
 #include "env/file_system.h"
 
 namespace sitelog::node {
 
+// Upgrades the state of an earlier release in memory.
 // Returns nullopt if there is no file. Only damage has ErrorCode::kCorruption; after any other error the file
 // may be intact, and must not be replaced.
 Result<std::optional<consensus::DurableState>> read_state_file(env::FileSystem& file_system,

@@ -1,6 +1,6 @@
 #include "tools/cli/report_options.h"
 
-#include "admin/operations.h"
+#include "admin/operations/operations.h"
 
 namespace sitelog::cli {
 
@@ -54,6 +54,14 @@ CLI::App& add_operation_command(CLI::App& parent, const std::string& name, const
       });
   command.add_flag("--dry-run", *is_dry_run, "Check the request and show its result, but change nothing");
   return command;
+}
+
+void add_destroyed_option(CLI::App& command, std::set<std::string>& names) {
+  command
+      .add_option("--destroyed", names,
+                  "Members that will never return with their data; confirmed writes can be lost")
+      ->type_name("NODE")
+      ->delimiter(',');
 }
 
 }  // namespace sitelog::cli

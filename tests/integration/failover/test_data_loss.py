@@ -13,8 +13,8 @@ OBSERVATION_SECONDS = 8
 
 
 def cut_power(cluster, names, targets):
-    """Kills `targets`, and drops the writes of the nodes `names` that had not been synced."""
-    cluster.kill_processes(*targets)
+    """Cuts the power of `targets`, and drops the writes of the nodes `names` that had not been synced."""
+    cluster.cut_power(*targets)
     cluster.disks.clear_all_faults()
     assert sum(cluster.disks.drop_unsynced_writes(name) for name in names) > 0
 
@@ -26,7 +26,7 @@ def copy_data(cluster, load, name):
     shutil.copytree(cluster.directory / name, copy_directory)
     cluster.resume_processes(name)
     load.wait_for_confirmations()
-    load.assert_writes_flow(seconds=2)  # The monitors save what they have seen once a second.
+    load.assert_writes_flow(seconds=2)
     return copy_directory
 
 
@@ -45,8 +45,13 @@ def stop_with_rolled_back_disk(cluster, load, name):
     copy_directory = copy_data(cluster, load, name)
     cluster.kill_processes(name)
     (cluster.directory / name / "identity").rename(copy_directory / "identity")
-    cluster.wipe_processes(name)
+    shutil.rmtree(cluster.directory / name)
     copy_directory.rename(cluster.directory / name)
+
+
+def stop_with_rolled_back_host(cluster, load, name):
+    stop_with_rolled_back_disk(cluster, load, name)
+    cluster.cut_power(name)
 
 
 def stop_with_flipped_bit(cluster, load, name):
@@ -62,8 +67,9 @@ def stop_with_flipped_bit(cluster, load, name):
 
 each_damage = pytest.mark.parametrize(
     "stop_with_damage",
-    [stop_with_empty_disk, stop_with_old_copy, stop_with_rolled_back_disk, stop_with_flipped_bit],
-    ids=["empty", "old_copy", "rollback", "flipped_bit"])
+    [stop_with_empty_disk, stop_with_old_copy, stop_with_rolled_back_disk, stop_with_rolled_back_host,
+     stop_with_flipped_bit],
+    ids=["empty", "old_copy", "rollback", "rollback_and_reboot", "flipped_bit"])
 
 
 @pytest.mark.parametrize("name", ["main2", "dr1"])
@@ -97,8 +103,9 @@ def test_damaged_node_is_no_evidence_for_promotion(cluster, load, stop_with_dama
     cluster.start_processes("dr1", "dr2")
 
     load.assert_writes_blocked(OBSERVATION_SECONDS)
-    assert cluster.get_status()["epoch"] == old_epoch
-    assert cluster.get_node_status("dr1")["suspect"]
+    status = cluster.get_status()
+    assert status["epoch"] == old_epoch
+    assert cluster.get_node_status("dr1")["suspect"] or "dr1" in status["recovery_wait"]["damaged_nodes"]
     cluster.start_processes(*MAIN_NODES)
     load.finish_and_verify()
 

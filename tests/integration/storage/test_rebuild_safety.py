@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from ..support.damage import has_replaced_store
 from ..support.polling import wait_until
 from ..support.rebuild import (BLOB_PAYLOADS, LARGE_BLOB_FILES, LAYOUT, LOG_PAYLOADS, RECEIVER, SOURCE,
                                finish_rebuild, list_checkpoint_sources, prepare_rebuild,
@@ -19,7 +20,7 @@ OBSERVATION_SECONDS = 7
 
 def start_without_store_files(cluster):
     """Lets the receiver open a checkpoint and copy the log, but complete no store file until clear_fault."""
-    cluster.disks.set_fault("fail_write", RECEIVER, path_prefix="rebuild/store/")
+    cluster.disks.set_fault("fail_write", RECEIVER, path_prefix="rebuild/store/0")
     cluster.start_processes(RECEIVER)
     wait_until(lambda: "copy of the store will be retried" in cluster.read_log(RECEIVER),
                "the receiver cannot write the store files")
@@ -57,7 +58,7 @@ def test_receiver_loses_power_after_every_step(make_cluster, settings):
     cluster.verify_replicas()
     assert_payloads(cluster.open_connection(RECEIVER), positions)
     cluster.verify_log_files(RECEIVER)
-    assert not list(cluster.directory.glob(f"{RECEIVER}/aside-*"))
+    assert not has_replaced_store(cluster, RECEIVER)
 
 
 def test_source_crashes_while_it_creates_the_checkpoint(make_cluster, start_load):

@@ -103,7 +103,7 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
   void notify_barrier_completed() override {}
 
   log::FrameHeader make_frame_header() override {
-    return {.epoch = Epoch{1}, .lsn = log_->get_end_lsn(), .unix_time_us = log_time_us_};
+    return {.epoch = Epoch{1}, .lsn = log_->get_end_lsn(), .unix_time_us = log_time_us_, .claim_id = 1};
   }
   void append_frame(log::Frame frame) override { log_->append(std::move(frame)); }
   Duration get_frame_interval() override { return {}; }

@@ -184,11 +184,11 @@ bool Executor::execute_request(Request& request) {
   }
   // Otherwise: a gateway abandons a link to this node, resends through a successor, and this node becomes the
   // primary again before the old write leaves its socket.
-  if (!request.order.allows_epoch(state_->history.get_last_epoch())) {
+  if (!request.order.allows_epoch(state_->history.get_last_epoch()) && !is_mutated("ignore_write_epoch")) {
     refuse_request(request, Outcome::kReadOnly, "READONLY the write is for another epoch");
     return true;
   }
-  if (!request.order.is_next()) {
+  if (!request.order.is_next() && !is_mutated("ignore_write_order")) {
     refuse_request(request, Outcome::kOutOfOrder, "BUSY an earlier write of this connection was refused");
     return true;
   }

@@ -104,6 +104,7 @@ struct Status {
   static constexpr FrameType kType = FrameType::kStatus;
   std::uint64_t ping_number = 0;    // 0 if no Ping asked for it.
   std::uint64_t state_version = 0;  // Orders the statuses of one node's links.
+  std::uint64_t cluster_id = 0;     // 0 until the node has a cluster record.
   Epoch epoch{};
   Position visible_position;
   std::uint16_t is_primary = 0;

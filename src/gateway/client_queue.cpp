@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/mutation.h"
 #include "base/text.h"
 
 namespace sitelog::gateway {
@@ -177,7 +178,8 @@ void ClientQueue::handle_reply(const link::Reply& reply, std::string_view body, 
   if (operation.is_write_attempt()) {
     window_bytes_ = reply.window_bytes;
     handle_write_reply(operation, reply, body);
-  } else if (!is_draining_) {  // Otherwise the read ran before an operation that precedes it.
+  } else if (!is_draining_ || is_mutated("keep_read_behind_resend")) {
+    // While draining, the read may have run before an operation that precedes it.
     operation.is_probe() ? handle_probe_reply(operation, reply) : handle_read_reply(operation, reply, body);
   } else if (!route_.is_primary && operation.target == Target::kStandby) {
     operation.target =
@@ -339,7 +341,8 @@ void ClientQueue::restart_sending(TimePoint now) {
     Operation& operation = operations_[index];
     // It changed nothing, but now it could: SET k v NX finds k, a later DEL k survives, and the resent SET
     // succeeds.
-    if (operation.is_unlogged && may_later_write_have_effect && operation.stage == Stage::kQueued)
+    if (operation.is_unlogged && may_later_write_have_effect && operation.stage == Stage::kQueued &&
+        !is_mutated("resend_unlogged_write"))
       fail_operation(operation, "UNKNOWN the write was not confirmed");
     operation.is_unlogged = false;
     may_later_write_have_effect |=
@@ -375,7 +378,7 @@ void ClientQueue::expire_operations() {
   for (Operation& operation : operations_) {
     if (operation.stage == Stage::kDone) continue;
     ++host_->get_counters().expired_count;
-    if (operation.may_have_effect) {
+    if (operation.may_have_effect && !is_mutated("expire_write_as_refused")) {
       fail_operation(operation, "UNKNOWN the write was not confirmed " + limit);
     } else if (!operation.reply.empty()) {
       finish_operation(operation, std::string(operation.reply));

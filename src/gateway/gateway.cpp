@@ -57,9 +57,11 @@ class Gateway::Process {
                                                /*is_background=*/true)),
         member_timer_(io_context_, kMemberFetchInterval,
                       [this] { dialer_.fetch_members(std::bind_front(&Process::set_members, this)); }) {
-    threads_.push_back(std::make_unique<IoThread>(server_, settings_, dialer_, /*bulk_thread=*/nullptr));
+    threads_.push_back(
+        std::make_unique<IoThread>(server_, settings_, dialer_, cluster_id_, /*bulk_thread=*/nullptr));
     for (unsigned count = 0; count < settings_.thread_count; ++count)
-      threads_.push_back(std::make_unique<IoThread>(server_, settings_, dialer_, threads_.front().get()));
+      threads_.push_back(
+          std::make_unique<IoThread>(server_, settings_, dialer_, cluster_id_, threads_.front().get()));
     std::vector<std::string> addresses;
     for (const config::NodeConfig& node : config.nodes) addresses.push_back(node.client_address);
     set_members(addresses);
@@ -166,6 +168,7 @@ class Gateway::Process {
   const frontend::ServerContext server_;
   asio::io_context io_context_{1};  // Outlives the streams that it created.
   Dialer dialer_;
+  std::atomic<std::uint64_t> cluster_id_ = 0;
   frontend::Listener listener_;
   const std::unique_ptr<asio::thread_pool> handshake_pool_;
   std::vector<std::unique_ptr<IoThread>> threads_;  // The first is the bulk thread.

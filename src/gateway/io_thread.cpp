@@ -21,9 +21,10 @@ constexpr std::size_t kFullBatchSessionCount = 64;
 }  // namespace
 
 IoThread::IoThread(frontend::ServerContext server, const config::GatewayConfig& config, Dialer& dialer,
-                   IoThread* bulk_thread)
+                   std::atomic<std::uint64_t>& cluster_id, IoThread* bulk_thread)
     : bulk_thread_(bulk_thread),
       links_({.dialer = dialer,
+              .cluster_id = cluster_id,
               .poller = poller_,
               .scratch = scratch_,
               .now = now_,

@@ -26,7 +26,7 @@ class IoThread {
   // `server` lacks its two functions. The bulk thread itself has no `bulk_thread`, and logs what all threads
   // see.
   IoThread(frontend::ServerContext server, const config::GatewayConfig& config, Dialer& dialer,
-           IoThread* bulk_thread);
+           std::atomic<std::uint64_t>& cluster_id, IoThread* bulk_thread);
 
   // ---- Any thread ----
 

@@ -49,6 +49,7 @@ void NodeLinks::dial_node(std::uint32_t node_index) {
         dependencies_.post_task([this, node_index, opened_links = std::move(links)] {
           nodes_[node_index].is_dialing = false;
           nodes_[node_index].failure_time = dependencies_.now;
+          nodes_[node_index].claim = {.is_settled = !opened_links};
           if (opened_links) adopt_links(node_index, *opened_links);
         });
       });
@@ -214,11 +215,36 @@ Result<> NodeLinks::handle_frame(std::uint32_t node_index, Link& source, link::F
   return make_error("unexpected frame of type {}", static_cast<std::uint32_t>(frame.type));
 }
 
+bool NodeLinks::check_cluster_id(Node& node, const link::Status& status) {
+  node.claim = {true, status.cluster_id, status.is_primary != 0};
+  std::uint64_t cluster_id = dependencies_.cluster_id;
+  if (cluster_id == 0) {
+    std::vector<ClusterClaim> claims;
+    for (const Node& member : nodes_) {
+      if (member.is_member) claims.push_back(member.claim);
+    }
+    dependencies_.cluster_id.compare_exchange_strong(cluster_id, select_cluster_id(claims));
+    cluster_id = dependencies_.cluster_id;
+    if (cluster_id != 0) next_ping_time_ = {};  // The statuses so far were ignored.
+  }
+  if (cluster_id == 0 || status.cluster_id == 0) return false;
+  if (status.cluster_id != cluster_id && dependencies_.should_log &&
+      !std::exchange(node.is_foreign_logged, true)) {
+    spdlog::error(
+        "ignoring {}: it belongs to cluster {:016x}, and this gateway serves {:016x}; restart the gateway if "
+        "the cluster was replaced",
+        node.address, status.cluster_id, cluster_id);
+  }
+  return status.cluster_id == cluster_id;
+}
+
 void NodeLinks::handle_status(std::uint32_t node_index, Link& source, const link::Status& status,
                               std::string_view primary_address) {
+  const std::optional<TimePoint> ping_time =
+      status.ping_number != 0 ? std::exchange(source.ping_time, std::nullopt) : std::nullopt;
+  if (!check_cluster_id(nodes_[node_index], status)) return;
   routes_.set_status(node_index, status);
-  if (status.ping_number != 0 && source.ping_time)
-    routes_.record_round_trip(node_index, dependencies_.now - *std::exchange(source.ping_time, std::nullopt));
+  if (ping_time) routes_.record_round_trip(node_index, dependencies_.now - *ping_time);
   fences_.end_epochs_before(routes_.get_newest_epoch());
   update_login_node();
   const link::Status* primary_status = get_primary_status();

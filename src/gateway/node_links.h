@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 
@@ -25,6 +26,7 @@ class NodeLinks final : public QueueHost {
  public:
   struct Dependencies {
     Dialer& dialer;
+    std::atomic<std::uint64_t>& cluster_id;  // Set once for the process, by any thread.
     frontend::Poller& poller;
     std::span<char, frontend::Connection::kScratchBytes> scratch;
     const TimePoint& now;
@@ -77,6 +79,8 @@ class NodeLinks final : public QueueHost {
     std::string address;  // Empty if the entry is free.
     bool is_member = false;
     bool is_dialing = false;
+    bool is_foreign_logged = false;
+    ClusterClaim claim;
     TimePoint failure_time;
     std::optional<TimePoint> deposition_time;
     std::array<EventTag, link::kLaneCount> tags;
@@ -97,6 +101,8 @@ class NodeLinks final : public QueueHost {
   void send_pings(Node& node);
   void send_fences(std::string& output, Epoch epoch) const;
   Result<> handle_frame(std::uint32_t node_index, Link& source, link::Frame frame);
+  // Returns false if the node may not be used.
+  bool check_cluster_id(Node& node, const link::Status& status);
   void handle_status(std::uint32_t node_index, Link& source, const link::Status& status,
                      std::string_view primary_address);
   void broadcast_login(std::uint64_t credential_index);

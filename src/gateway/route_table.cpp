@@ -1,5 +1,6 @@
 #include "gateway/route_table.h"
 
+#include <algorithm>
 #include <bit>
 #include <tuple>
 
@@ -17,6 +18,20 @@ auto get_serving_fields(const link::Status& status) {
 }
 
 }  // namespace
+
+std::uint64_t select_cluster_id(std::span<const ClusterClaim> claims) {
+  const auto count_claims = [&](std::uint64_t cluster_id) {
+    return std::ranges::count(claims, cluster_id, &ClusterClaim::cluster_id);
+  };
+  const bool are_all_settled = std::ranges::all_of(claims, &ClusterClaim::is_settled);
+  for (const ClusterClaim& claim : claims) {
+    // A majority of the members suffices. After the loss of a site, so does one of those that answer, with a
+    // primary.
+    const auto voter_count = std::ssize(claims) - (are_all_settled && claim.is_primary ? count_claims(0) : 0);
+    if (claim.cluster_id != 0 && 2 * count_claims(claim.cluster_id) > voter_count) return claim.cluster_id;
+  }
+  return 0;
+}
 
 void RouteTable::set_status(std::uint32_t node_index, const link::Status& status) {
   SITELOG_CHECK(node_index < kMaxNodeCount, "node_index={}", node_index);

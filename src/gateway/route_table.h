@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "gateway/operation.h"
@@ -14,6 +15,17 @@ struct Route {
   bool is_primary = false;
   bool operator==(const Route&) const = default;
 };
+
+// What a member has said about its cluster.
+struct ClusterClaim {
+  bool is_settled = false;  // It has reported, or a dial has failed.
+  std::uint64_t cluster_id = 0;
+  bool is_primary = false;
+};
+
+// Returns the cluster that a new gateway serves, or 0 while that is not known. A node of another cluster may
+// run at a member's address, as in a restore drill.
+std::uint64_t select_cluster_id(std::span<const ClusterClaim> claims);
 
 // What one thread knows about the nodes that it has links to, and the choice of a node for each operation. No
 // choice matters for safety: a node checks that it may serve each request. No I/O, no clock. Not thread-safe.

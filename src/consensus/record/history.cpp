@@ -6,7 +6,7 @@
 
 namespace sitelog::consensus {
 
-History::History(const ClusterRecord& record) {
+History::History(const ClusterRecord& record) : cluster_id_(record.cluster_id()) {
   for (const EpochView& view : list_epochs(record)) {
     entries_.push_back({view.epoch, view.start_lsn});
     claim_ids_.push_back(view.claim_id.value_or(0));

@@ -22,6 +22,7 @@ class History {
   History() = default;
   explicit History(const ClusterRecord& record);
 
+  std::uint64_t get_cluster_id() const { return cluster_id_; }  // 0 without a record.
   Epoch get_last_epoch() const { return entries_.back().epoch; }
   Lsn get_last_start_lsn() const { return entries_.back().lsn; }
 
@@ -41,6 +42,7 @@ class History {
   Validity check_position(Position position) const;
 
  private:
+  std::uint64_t cluster_id_ = 0;
   std::size_t find_index_at(Lsn lsn) const;
 
   std::vector<Position> entries_{Position{}};  // Each epoch with its start LSN, beginning with epoch 0.

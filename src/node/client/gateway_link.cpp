@@ -175,6 +175,7 @@ void GatewayLink::write_status(std::string& output, std::uint64_t ping_number) {
   link::write_frame(output,
                     link::Status{.ping_number = ping_number,
                                  .state_version = state.version,
+                                 .cluster_id = serving.history.get_cluster_id(),
                                  .epoch = serving.history.get_last_epoch(),
                                  .visible_position = thread_->get_context().database.get_visible_position(),
                                  .is_primary = serving.is_primary,

@@ -211,6 +211,17 @@ def test_gateway_learns_members_that_its_file_lacks(cluster, start_program):
         assert client.run_command("GET", "key") == b"1"
 
 
+def test_gateway_ignores_a_primary_of_another_cluster(make_cluster, start_program):
+    cluster, other_cluster = (make_cluster("--sites", "main=2,dr=1") for _ in range(2))
+    other_cluster.run_admin_command("switchover", "--to", "main2")  # Its epoch is now the higher one.
+    cluster.pause_processes("monitors")
+    config_text = cluster.config_path.read_text().replace(f'"{cluster.get_address("dr1")}"',
+                                                          f'"{other_cluster.get_address("main2")}"')
+    with Connection(start_gateway(cluster, start_program, config_text)) as client:
+        assert client.run_pipeline([("INCR", "key")] * 50, batch_size=1) == list(range(1, 51))
+    assert cluster.open_connection("main1").run_command("GET", "key") == b"50"
+
+
 def test_reads_leave_a_silent_standby(cluster):
     clients = [cluster.open_connection("gateway") for _ in range(10)]
     for client in clients:

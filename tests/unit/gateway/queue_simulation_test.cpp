@@ -219,11 +219,13 @@ std::set<std::string> run_seeds(Duration hold_timeout) {
   return outcomes;
 }
 
+// Catches: resend_unlogged_write, keep_read_behind_resend
 TEST(QueueSimulationTest, OnlyWritesWithoutAnIdFailWhileRequestsCanBeHeld) {
   EXPECT_THAT(run_seeds(1h),
               testing::UnorderedElementsAre("T :", "R :", "I :", "I -UNKNOWN", "N :", "N _", "N -UNKNOWN"));
 }
 
+// Catches: expire_write_as_refused
 TEST(QueueSimulationTest, ErrorsAfterTheHoldTimeoutAreTrue) {
   EXPECT_THAT(run_seeds(40ms),
               testing::IsSupersetOf({"T -UNKNOWN", "T -NOQUORUM", "T -BUSY", "I -NOQUORUM", "R -TRYAGAIN"}));

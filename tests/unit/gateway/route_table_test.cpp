@@ -76,5 +76,16 @@ TEST_F(RouteTableTest, ReadsGoToTheNearestStandbysThatDoNotLag) {
   EXPECT_EQ(list_read_nodes(), Indexes{2});
 }
 
+TEST(ClusterClaimTest, SelectsTheClusterOfMostMembers) {
+  constexpr ClusterClaim kOpen, kDown{true}, kStandby{true, 7}, kPrimary{true, 7, true},
+      kForeignPrimary{true, 9, true};
+  const auto select_id = [](std::vector<ClusterClaim> claims) { return select_cluster_id(claims); };
+  EXPECT_EQ(select_id({kForeignPrimary, kOpen, kOpen}), 0);
+  EXPECT_EQ(select_id({kForeignPrimary, kStandby, kStandby}), 7);
+  EXPECT_EQ(select_id({kForeignPrimary, kStandby, kDown}), 0);
+  EXPECT_EQ(select_id({kDown, kDown, kStandby, kStandby}), 0);
+  EXPECT_EQ(select_id({kDown, kDown, kPrimary, kStandby}), 7);
+}
+
 }  // namespace
 }  // namespace sitelog::gateway

@@ -1,0 +1,42 @@
+#include "executor_fixture.h"
+
+namespace sitelog::execution {
+namespace {
+
+using Outcome = Request::Outcome;
+
+class WriteOrderTest : public ExecutorFixture {
+ protected:
+  Request* submit_increment(std::uint64_t number, std::uint64_t previous_number, Epoch epoch = Epoch{1}) {
+    Request* const request = submit_write(0, {"INCR", "key"});
+    request->order = {epoch, number, previous_number, &executed_number_};
+    return request;
+  }
+
+  std::uint64_t executed_number_ = 0;
+};
+
+// Catches: ignore_write_order
+TEST_F(WriteOrderTest, WritesBehindARefusedOneWaitForTheResend) {
+  Request* const refused = submit_increment(1, 0);
+  refused->queue_time -= 2 * config_.timeouts.max_queue_delay;
+  const std::array later_requests{submit_increment(2, 1), submit_increment(3, 2)};
+  const std::array resent_requests{submit_increment(4, 0), submit_increment(5, 4)};
+  run_until_idle();
+  EXPECT_EQ(refused->outcome, Outcome::kBusy);
+  for (const Request* request : later_requests) EXPECT_EQ(request->outcome, Outcome::kOutOfOrder);
+  EXPECT_EQ(format_reply(resent_requests[0]), ":1\r\n");
+  EXPECT_EQ(format_reply(resent_requests[1]), ":2\r\n");
+}
+
+// Catches: ignore_write_epoch
+TEST_F(WriteOrderTest, WriteForAnotherEpochHasNoEffect) {
+  Request* const stale = submit_increment(1, 0, Epoch{0});
+  Request* const current = submit_increment(2, 0);
+  run_until_idle();
+  EXPECT_EQ(stale->outcome, Outcome::kReadOnly);
+  EXPECT_EQ(format_reply(current), ":1\r\n");
+}
+
+}  // namespace
+}  // namespace sitelog::execution

@@ -1,0 +1,90 @@
+# The gateway
+
+## The problem
+
+Every application had to implement discovery, timeouts and retries. Our own examples needed 970 lines for that and had 57 bugs, and clients without
+such code waited out their timeout on a silent primary. Separately, 10,000 connections across machines had a p99 of 453 to 928 ms at a load that 16 batching
+connections carried at 13 to 32 ms. Both point to one tier that follows failovers and multiplexes. [The manual](../../docs/gateway.md) says what it promises, and
+[the protocol page](../../docs/gateway-protocol.md) how.
+
+Most options below lost by argument, before any code. Only those with numbers were run.
+
+## Invariants
+
+1. Of the writes that a client has in flight, only a prefix executes, and all in the epoch that they name. The executor checks it.
+2. A write on an abandoned link cannot execute after a later write of the same client: a fence precedes that write, or the epoch has ended.
+3. A client's attempts in flight are on one link, and no write is behind a read.
+4. After any attempt that does not finish, the gateway waits for the rest and starts again at the oldest open request (go-back-N).
+5. A write that may have had an effect is executed again only if it has an id, and never gets an error that means "no effect".
+
+A failover keeps a prefix of the log. With 1 and 2, if a resent write has an effect, no later write has had one. That argument is why a pipeline may mix
+writes with and without ids: `UNKNOWN` for one in the middle does not stop the resend of its neighbors.
+
+## Where the client's state lives
+
+| Option | Result |
+|---|---|
+| Plain RESP on pooled connections, as PgBouncer does | Replies come in order, so one blocked read stops everyone. The node would see one deep pipeline, one user and one set of watches |
+| One virtual session on the node for each client | Everything works unchanged, but 100,000 sessions must be rebuilt on each failover, and a node moves a session between threads, which a shared socket cannot follow |
+| **Self-contained requests, and a `Pipeline` on the node only while a client has requests** | Chosen. The node's order, admission and blocking code serves both kinds of client. An idle client costs the node one small table entry, and a failover replays nothing |
+
+A transaction travels as its RESP text, and the node runs it through the same `Interpreter`. So the gateway needs no code for a new command, except to say that
+it has an id. That list is a whitelist: `BEFORE`, `CHECK` and `IFEQ` were added on another branch meanwhile, and were handled correctly without a change.
+
+## Order
+
+Each write names its predecessor instead of counting from 1. Numbers are never reused, so a resend needs no reset message, and a client's index can be reused at once.
+The check is in the executor, because a write can be refused in three places before it, and only there is the order final. Sending one write at a time would need no check, but
+costs a commit round trip for each pipelined write.
+
+## Fencing
+
+A generation number in the link's greeting would need a table on the node, and a rule for a greeting that arrives late. Instead the gateway names the old link's connection id,
+and the node runs its existing `CLIENT KILL`, whose flag the executor already checks. The three links to a node fail together: otherwise a large write
+could be lost on one lane while the next small write uses another that carries no fence.
+
+## The true outcome of a write without an id
+
+A demoted primary knows where it logged each unconfirmed write, and what the reply would be. It now sends both. The gateway then makes a linearizable read at that position: success means
+committed, and a void position means no effect. So `INCR` survives a switchover. After a crash nobody knows the position. Logging each write's client and number would cover that too, but
+changes the log format and costs bytes for every write.
+
+One case needed care. A write that changed nothing has no position. It looks safe to resend, but `SET k v NX` that found the key, followed by a `DEL k` that survived, would succeed the second time.
+It is resent only if no later write may have had an effect.
+
+A transaction that mixes a transfer with reads is not resent blindly, although each of its commands could be. Its second execution would show balances from after other transactions.
+
+## Finding the primary
+
+| Option | Result |
+|---|---|
+| Subscribe to the monitors, as a Sentinel client does | One more hop, and nothing while the monitors are down |
+| **Every node pushes its state on the links** | Chosen. The links to the standbys are needed anyway. The monitors only supply the member list |
+
+Without the monitors as arbiters, a node of another cluster at a member's address could capture the gateway with a higher epoch. So a gateway fixes one cluster id at its start.
+
+Links stay open through a demotion. Closing them, as for other connections, would lose the positions above and add a handshake to every online change.
+
+## Passwords
+
+Giving the gateway the password files would make it as privileged as every user together. So a node checks each password, each link logs in again as each user, and every request names its login. The cost is one
+round trip for the first `AUTH` with a password on each thread.
+
+## Threads
+
+Each thread owns its sessions and its links, so a small request crosses no thread. A session with a large request moves to one further thread, as on a node. The first version
+copied a 16 MiB request four times on the thread of the payments.
+
+MEASUREMENTS
+## Tests
+
+`gateway_test` runs the real `ClientQueue`, `RouteTable` and `FenceList` against a model of the nodes. It has lost and delayed links, silent and answering failovers, refusals and commit timeouts, and an oracle
+that compares every reply with the final log. The oracle reports a reordered write when the model drops any one of the node's three checks. The cluster simulator does not run the gateway yet.
+
+## Bugs in the unreleased code
+
+| Bug | Found by | Fix |
+|---|---|---|
+| After a password change, a thread went on accepting the old one for `AUTH`. The node had rejected it before it became the primary, and only the primary revokes. Requests were refused correctly | `test_changed_password_ends_its_connections` | Logins are sent again when a node becomes the primary |
+| `--listen 0.0.0.0:6379` was refused, because the parser for advertised addresses forbids wildcards | A test of the check for public addresses | A separate parser for listening addresses |
+| A primary of another cluster with a higher epoch would have received the writes | Reading the identity tests | The cluster id |

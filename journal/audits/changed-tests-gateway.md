@@ -17,4 +17,4 @@ The gateway replaces the failover wrappers in `examples/`. These changes have no
 | `test_examples.py`: both `test_resolve_unknown_outcome*` | An attempt now fails at the gateway's `hold_timeout`, which these set to 3 s, instead of at the wrapper's timeout of 2 s | The same tests |
 | `test_stock_clients.py`: `test_every_client_follows_a_failover_under_load` | It used the wrappers. It now runs redis-py, ioredis and `redis-cli` with the manual's direct settings. node-redis and asyncio have no direct form any more | Also `test_no_client_notices_a_fault`, which allows no error at all |
 | `failover_matrix.py`: the default `--limit` | Without the wrappers, a direct client can wait out its timeout of 2 s | 2.5 s instead of 1 s. It is a measurement, not part of the suite |
-| `LayoutTest.UsesEachPortOfOneDocumentedRangeOnce` | The gateway has two more ports | The same test, and a case without a gateway |
+| `LayoutTest.UsesEachPortOfOneDocumentedRangeOnce` and `SelectsProcessesSitesAndGroups` | The gateway is one more process, with two more ports | The same tests, and a case without a gateway |

@@ -52,8 +52,8 @@ def test_replies_equal_those_of_the_primary(shared_cluster, client, protocol, ba
     assert run_script(client, "routed" + suffix, protocol, batch_size) == expected_replies
 
 
-@pytest.mark.parametrize("data", [encode_command("SET", "k", b"v" * (MIB + 1)), b"*1\r\n$x\r\n", b'GET "a\r\n',
-                                  encode_command("GET", b"k" * 65536), b"*300000\r\n"],
+@pytest.mark.parametrize("data", [encode_command("SET", "k", b"v" * (MIB + 1)), b"*1\r\n$x\r\n",
+                                  b'GET "a\r\n', encode_command("GET", b"k" * 65536), b"*300000\r\n"],
                          ids=["value", "length", "quotes", "key", "arguments"])
 def test_input_errors_equal_those_of_the_primary(shared_cluster, client, data):
     connections = (shared_cluster.connect_primary(), client)
@@ -144,9 +144,10 @@ def test_health_checks_succeed(shared_cluster, client):
     assert [fetch_path(shared_cluster, "gateway", path)[0] for path in ("/health", "/primary")] == [200, 200]
 
 
-@pytest.mark.parametrize("frame", [b"\x63\0\0\0\0\0\0\0", b"\3\0\0\0\1\0\0\0x", b"\3\0\0\0\xff\xff\xff\xff",
-                                   b"\3\0\0\0\x41\0\0\0" + b"\xff" * 0x41, b"\3\0\0\0\x41\0\0\0" + bytes(0x41)],
-                         ids=["type", "short", "long", "client-index", "command"])
+@pytest.mark.parametrize("frame", [
+    b"\x63\0\0\0\0\0\0\0", b"\3\0\0\0\1\0\0\0x", b"\3\0\0\0\xff\xff\xff\xff",
+    b"\3\0\0\0\x41\0\0\0" + b"\xff" * 0x41, b"\3\0\0\0\x41\0\0\0" + bytes(0x41),
+], ids=["type", "short", "long", "client-index", "command"])
 def test_node_closes_a_link_after_a_malformed_frame(shared_cluster, client, frame):
     link = shared_cluster.connect_primary()
     assert get_error_code(link.run_command("GATEWAY.LINK", 2, 0)) == "ERR"

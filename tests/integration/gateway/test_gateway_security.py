@@ -20,7 +20,8 @@ def read_password(cluster, user):
 
 
 def connect_client(cluster, address):
-    return Connection(address, tls_context=ssl.create_default_context(cafile=cluster.directory / "tls/ca.crt"))
+    context = ssl.create_default_context(cafile=cluster.directory / "tls/ca.crt")
+    return Connection(address, tls_context=context)
 
 
 def list_error_codes(connection, *commands):

@@ -64,7 +64,8 @@ TEST(LayoutTest, SelectsProcessesSitesAndGroups) {
   EXPECT_THAT(select_names(layout, {"dr", "dr1"}), ElementsAre("etcd2", "dr1", "dr2", "monitor2"));
   EXPECT_THAT(select_names(layout, {"witness"}), ElementsAre("etcd3", "monitor3"));
   EXPECT_THAT(select_names(layout, {"etcd"}), ElementsAre("etcd1", "etcd2", "etcd3"));
-  EXPECT_EQ(select_names(layout, {"all"}).size(), 13);
+  EXPECT_EQ(select_names(layout, {"all"}).size(), 14);
+  EXPECT_THAT(select_names(layout, {"gateway"}), ElementsAre("gateway"));
   EXPECT_FALSE(layout.select_targets({""}));
   EXPECT_THAT(layout.select_targets({"main9"}).error().message, HasSubstr("\"main9\""));
 }

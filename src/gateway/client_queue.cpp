@@ -23,6 +23,8 @@ constexpr std::size_t kMaxSentLargeReadCount = 4;
 constexpr std::size_t kMaxDivertedCount = 64;
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(250);
+// Abandoning a node fails other clients' writes, so a read that waits for read_timeout must not cause it.
+constexpr Duration kMinStuckDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -415,7 +417,8 @@ void ClientQueue::discard_operations() {
 }
 
 bool ClientQueue::is_stuck(TimePoint now) const {
-  if (sent_count_ == 0 || now - progress_time_ < host_->get_hold_timeout()) return false;
+  if (sent_count_ == 0 || now - progress_time_ < std::max(host_->get_hold_timeout(), kMinStuckDuration))
+    return false;
   const auto oldest = std::ranges::find(operations_, Stage::kSent, &Operation::stage);
   return !oldest->is_blocking;
 }

@@ -110,7 +110,9 @@ void NodeLinks::check_node(std::uint32_t node_index) {
   } else if (!node.deposition_time) {
     node.deposition_time = now;
   } else if (now >= *node.deposition_time + kDepositionTimeout) {
-    abandon_node(node_index, "a newer epoch has replaced it as the primary");
+    for (const EventTag& tag : node.tags) handle_event(tag.index);  // Its report may be waiting.
+    if (routes_.is_deposed(node_index))
+      abandon_node(node_index, "a newer epoch has replaced it as the primary");
     node.failure_time = now;
   }
   for (std::size_t lane = 0; lane < node.links.size(); ++lane) {

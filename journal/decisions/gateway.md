@@ -75,7 +75,20 @@ round trip for the first `AUTH` with a password on each thread.
 Each thread owns its sessions and its links, so a small request crosses no thread. A session with a large request moves to one further thread, as on a node. The first version
 copied a 16 MiB request four times on the thread of the payments.
 
-MEASUREMENTS
+## Cost
+
+The gateway validates a command but skips the payload's two hashes, which only the node needs. The figures are single runs on a 32-core virtual machine whose load average was 50 to 90, so
+only CPU time and memory mean anything, and the CPU time is an upper bound.
+
+| Measure | Result | Target |
+|---|---|---|
+| Memory of an idle connection, from 8,000 that had each sent a transfer | 2.6 KiB; 17.2 KiB with TLS | 20 KiB |
+| CPU for an unpipelined transfer of 2 KB, on 2,000 connections at 75,000/s | 17.2 µs: 3.6 in the gateway and 13.6 in the kernel | 10 µs |
+| CPU for a pipelined transfer of 100 bytes, at 84,000/s | 3.4 µs | |
+
+The kernel's part is one `recv` and one `send` for each request. On loopback the `send` also runs the client's receive path and wakes it, which was the largest entry of the profile at 18%.
+An earlier [test of io_uring](client-io-uring.md) gained nothing there.
+
 ## Tests
 
 `gateway_test` runs the real `ClientQueue`, `RouteTable` and `FenceList` against a model of the nodes. It has lost and delayed links, silent and answering failovers, refusals and commit timeouts, and an oracle

@@ -20,6 +20,7 @@ export function connectGateway() {
     stringNumbers: true, // Amounts have 64 bits; convert them with BigInt.
     // If the gateway itself ends, ioredis would repeat an unanswered INCRBY on its next connection. This fails it.
     maxRetriesPerRequest: 0,
+    autoPipeliningIgnoredCommands: ["MULTI"], // With enableAutoPipelining, ioredis would send it after a later pipeline.
   });
 }
 

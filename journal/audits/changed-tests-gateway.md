@@ -12,7 +12,7 @@ The gateway replaces the failover wrappers in `examples/`. These changes have no
 | `test_stock_client_leaves_a_silent_primary_before_its_timeout` (expected to fail) | The client now uses the gateway; the steps and the timeout are the same | `test_idle_client_does_not_wait_for_a_silent_primary` |
 | `test_transaction_is_refused_if_another_task_ended_its_watch` (expected to fail) | `WATCH` is unchanged; programs use `CHECK` instead | `test_check_guards_a_transaction_on_a_shared_client` |
 | `test_write_missed_by_the_exit_hook_does_not_follow_a_successor` (expected to fail) | An unconditional write can still run late; programs use a condition or a deadline instead | `test_late_conditional_write_of_an_ended_program_undoes_nothing` |
-| `test_refused_multi_stops_a_pipeline_of_the_same_tick` (expected to fail) | Nothing refuses `MULTI` any more | None |
+| `test_refused_multi_stops_a_pipeline_of_the_same_tick` (expected to fail) | Nothing refuses `MULTI` any more | `test_unawaited_multi_queues_a_pipeline_of_the_same_tick` |
 | `test_examples.py`: `test_read_own_write` | The program no longer knows which node answered. It still reads with every standby's replay paused | The same test, and `test_status_queries_do_not_reach_the_primary` |
 | `test_examples.py`: both `test_resolve_unknown_outcome*` | An attempt now fails at the gateway's `hold_timeout`, which these set to 3 s, instead of at the wrapper's timeout of 2 s | The same tests |
 | `test_stock_clients.py`: `test_every_client_follows_a_failover_under_load` | It used the wrappers. It now runs redis-py, ioredis and `redis-cli` with the manual's direct settings. node-redis and asyncio have no direct form any more | Also `test_no_client_notices_a_fault`, which allows no error at all |

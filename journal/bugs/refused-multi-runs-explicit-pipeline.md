@@ -12,4 +12,4 @@
 
 **Test.** `test_refused_multi_stops_a_pipeline_of_the_same_tick` is expected to fail.
 
-**Outcome in 0.4.0.** The guard that refused `MULTI` was part of the failover wrapper, which the [gateway](../decisions/gateway.md) replaced. Nothing refuses a separate `MULTI` any more, so the bug and its test are gone.
+**Outcome in 0.4.0.** The guard that refused `MULTI` was part of the failover wrapper, which the [gateway](../decisions/gateway.md) replaced. Nothing refuses a separate `MULTI` any more, and a gateway answers it even without a primary. `test_unawaited_multi_queues_a_pipeline_of_the_same_tick` replaces the test.

@@ -100,4 +100,8 @@ that compares every reply with the final log. The oracle reports a reordered wri
 |---|---|---|
 | After a password change, a thread went on accepting the old one for `AUTH`. The node had rejected it before it became the primary, and only the primary revokes. Requests were refused correctly | `test_changed_password_ends_its_connections` | Logins are sent again when a node becomes the primary |
 | `--listen 0.0.0.0:6379` was refused, because the parser for advertised addresses forbids wildcards | A test of the check for public addresses | A separate parser for listening addresses |
+| Clients that pipelined `TRANSFER.RESOLVE` of a 1 MiB payload without reading took 5.4 GiB, and unread replies of 60 KB raised the others' p99 from 18 to 423 ms. Only the requests' bytes and the count of reads were bounded, and a closed session kept its replies | A model-labelled tester | `ReplyWindow`: each attempt names a limit for its reply, which the node enforces. An estimate alone would not bound the first burst |
+| At `hold_timeout` only the parsed part of a pipeline failed. The rest ran after the outage, and 5,594 transfers were declined for good | A model-labelled tester | The connection is closed if more input is waiting |
+| A pause of 0.7 s ended a scan on that standby, because only connected nodes were asked for the cursor | A model-labelled tester | A lost node is awaited for 5 s |
+| At its memory limit the node closed a link as "the largest connection", for the replies of two clients | That tester's script, after the fix above | The node drops the largest client's replies instead |
 | A primary of another cluster with a higher epoch would have received the writes | Reading the identity tests | The cluster id |

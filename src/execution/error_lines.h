@@ -11,6 +11,7 @@ namespace sitelog::execution {
 
 inline constexpr std::string_view kQueueDelayError = "BUSY the write waited too long to be executed";
 inline constexpr std::string_view kRequestMemoryError = "BUSY too many request bytes are in flight";
+inline constexpr std::string_view kReplyWindowError = "TRYAGAIN the reply is too large for this link";
 
 std::string format_read_only_error(const consensus::ServingState& state);
 

@@ -214,7 +214,9 @@ bool Executor::execute_request(Request& request) {
     return true;
   }
   transaction_.abort();
-  if (max_reply_bytes == kMaxReplyBytes) {
+  if (max_reply_bytes == request.max_reply_bytes) {
+    refuse_request(request, Outcome::kTooLarge, kReplyWindowError);
+  } else if (max_reply_bytes == kMaxReplyBytes) {
     refuse_request(request, Outcome::kFailed, format_reply_limit_error());
   } else {
     refuse_request(request, Outcome::kBusy, format_reply_rate_error());
@@ -224,7 +226,8 @@ bool Executor::execute_request(Request& request) {
 
 std::size_t Executor::get_max_reply_bytes(const Request& request) const {
   const bool is_paced = request.is_exec && large_reply_end_time_ > now_ + std::chrono::seconds(1);
-  return is_paced ? kMaxUnpacedReplyBytes : kMaxReplyBytes;
+  const std::size_t max_bytes = is_paced ? kMaxUnpacedReplyBytes : kMaxReplyBytes;
+  return request.max_reply_bytes == 0 ? max_bytes : std::min<std::size_t>(max_bytes, request.max_reply_bytes);
 }
 
 void Executor::record_work(const Request& request, const RunSummary& summary) {

@@ -79,6 +79,12 @@ void Connection::send_output() {
   }
 }
 
+bool Connection::has_waiting_input() {
+  int unread_byte_count = 0;
+  return get_unparsed_bytes() > 0 || stream_.has_buffered_input() ||
+         (ioctl(get_descriptor(), SIOCINQ, &unread_byte_count) == 0 && unread_byte_count > 0);
+}
+
 bool Connection::has_unacked_output() {
   int unacked_byte_count = 0;
   return ioctl(get_descriptor(), SIOCOUTQ, &unacked_byte_count) == 0 && unacked_byte_count > 0;

@@ -29,6 +29,9 @@ class Connection {
   std::string& get_output() { return output_; }
   void send_output();
 
+  // True if input has arrived that is not parsed yet.
+  bool has_waiting_input();
+
   // True while the kernel holds output that the client's host has not acknowledged.
   bool has_unacked_output();
 

@@ -85,9 +85,12 @@ struct Request {
   std::uint64_t credential_index = 0;
   std::uint32_t client_index = 0;
   std::uint32_t backlog_bytes = 0;  // The client's writes without a reply, the unsent ones included.
-  std::uint32_t watch_count = 0;
-  std::uint16_t is_resp3 = 0;
-  std::uint16_t allows_standby = 0;  // The client has sent READONLY.
+  // A request with a longer reply has no effect, and gets Verdict::kTooLarge. 0 is the limit of a direct
+  // connection.
+  std::uint32_t max_reply_bytes = 0;
+  std::uint16_t watch_count = 0;
+  std::uint8_t is_resp3 = 0;
+  std::uint8_t allows_standby = 0;  // The client has sent READONLY.
 };
 
 // Makes the client's unanswered LOG.READ requests stop blocking.
@@ -130,7 +133,7 @@ enum class Verdict : std::uint16_t {
   kRefused,          // A later attempt may succeed.
   kMisrouted,        // The request needs the primary of a current epoch.
   kOutOfOrder,       // The write with `previous_number` has not executed.
-  kTooLarge,         // The read needs Lane::kBulk.
+  kTooLarge,         // The reply exceeds `max_reply_bytes`, or the read needs Lane::kBulk.
   kVoidPosition,     // `min_position` is not in the cluster's history.
   kUnknownCursor,    // This node has no such scan.
   // These are writes that executed and were not confirmed.

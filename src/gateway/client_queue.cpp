@@ -14,10 +14,8 @@ using Stage = Operation::Stage;
 using Target = Operation::Target;
 using link::Verdict;
 
-// With replies of 64 KiB on the other lanes, and 64 MiB on the bulk lane, these bound what a slow reader is
-// sent.
-constexpr std::size_t kMaxSentReadCount = 1024;
-constexpr std::size_t kMaxSentLargeReadCount = 4;
+// A large reply makes this many operations use the bulk lane, since a pipeline's replies are usually alike.
+constexpr std::size_t kLargeRunLength = 16;
 // A change of the route waits for the attempts in flight, so a mixed pipeline changes it only after this many
 // reads.
 constexpr std::size_t kMaxDivertedCount = 64;
@@ -61,8 +59,11 @@ void ClientQueue::send_operations(TimePoint now, bool can_read) {
     Operation& operation = operations_[next_index_];
     if (operation.kind == Kind::kPosition && operation.stage == Stage::kQueued && has_own_position_)
       finish_operation(operation, {});
+    if (operation.stage == Stage::kQueued && is_cursor_lost(operation))
+      answer_operation(operation, {}, std::string(operation.reply));
     if (operation.stage == Stage::kDone) continue;
-    if (!can_read && operation.kind != Kind::kWrite) return;
+    if ((!can_read && operation.reads_values && !operation.is_probe()) || !reply_window_.has_space(operation))
+      return;
     std::optional<Route> route = routes.select_route(operation, client_index_);
     if (sent_count_ > 0) {
       if (route) route = join_route(operation, *route);
@@ -87,7 +88,6 @@ std::optional<Route> ClientQueue::join_route(const Operation& operation, const R
     return can_join ? std::optional(route) : std::nullopt;
   }
   const bool is_bulk = route.lane == link::Lane::kBulk;
-  if (sent_read_count_ >= (is_bulk ? kMaxSentLargeReadCount : kMaxSentReadCount)) return std::nullopt;
   // The writes in flight will probably give the connection a position, so that POSITION needs no read.
   if (operation.kind == Kind::kPosition || is_bulk != (route_.lane == link::Lane::kBulk)) return std::nullopt;
   if (route.node_index == route_.node_index && route.epoch == route_.epoch) return route_;
@@ -116,11 +116,13 @@ void ClientQueue::send_attempt(Operation& operation, const Route& route, TimePoi
     progress_time_ = now;
     is_probing_ = operation.is_probe();
   }
+  reply_window_.start_attempt(operation);
   link::Request header{.epoch = route.epoch,
                        .min_position = operation.unconfirmed_position.value_or(
                            operation.needs_min_position ? min_position_ : Position{}),
                        .credential_index = operation.credential_index,
                        .client_index = client_index_,
+                       .max_reply_bytes = operation.max_reply_bytes,
                        .is_resp3 = operation.version == resp::Version::kResp3,
                        .allows_standby = operation.allows_standby};
   operation.stage = Stage::kSent;
@@ -128,7 +130,7 @@ void ClientQueue::send_attempt(Operation& operation, const Route& route, TimePoi
   if (is_write) {
     header.previous_number = sent_write_bytes_ > 0 ? last_write_number_ : 0;
     header.backlog_bytes = static_cast<std::uint32_t>(write_bytes_);
-    header.watch_count = static_cast<std::uint32_t>(operation.watches.size());
+    header.watch_count = static_cast<std::uint16_t>(operation.watches.size());
     sent_write_bytes_ += operation.byte_count;
     last_write_number_ = host_->send_request(route, header, operation);
     ++counters.write_count;
@@ -163,6 +165,7 @@ Operation& ClientQueue::end_attempt(TimePoint now) {
   Operation& operation = operations_[reply_index_++];
   operation.stage = Stage::kQueued;
   --sent_count_;
+  reply_window_.end_attempt(operation);
   if (operation.is_write_attempt()) {
     sent_write_bytes_ -= operation.byte_count;
   } else {
@@ -177,6 +180,8 @@ Operation& ClientQueue::end_attempt(TimePoint now) {
 
 void ClientQueue::handle_reply(const link::Reply& reply, std::string_view body, TimePoint now) {
   Operation& operation = end_attempt(now);
+  if (operation.reads_values) reply_window_.record_reply(body.size());
+  if (is_discarding_) body = {};
   if (operation.is_write_attempt()) {
     window_bytes_ = reply.window_bytes;
     handle_write_reply(operation, reply, body);
@@ -216,6 +221,8 @@ void ClientQueue::handle_write_reply(Operation& operation, const link::Reply& re
       return answer_operation(operation, reply, body);
     case Verdict::kOutOfOrder:
       return;
+    case Verdict::kTooLarge:
+      return handle_large_reply(operation);
     case Verdict::kUnlogged:
       operation.is_unlogged = !operation.is_idempotent;
       operation.may_have_effect |= operation.is_idempotent;  // Its id may be in an unconfirmed record.
@@ -253,8 +260,7 @@ void ClientQueue::handle_read_reply(Operation& operation, const link::Reply& rep
     case Verdict::kFailed:
       return answer_operation(operation, reply, body);
     case Verdict::kTooLarge:
-      if (!std::exchange(operation.is_large, true)) ++large_count_;
-      return;
+      return handle_large_reply(operation);
     case Verdict::kVoidPosition:  // A forced promotion has discarded what the client saw.
       position_ = min_position_ = {};
       has_own_position_ = false;
@@ -279,10 +285,25 @@ void ClientQueue::handle_read_reply(Operation& operation, const link::Reply& rep
   }
 }
 
+// `operation` has just ended its attempt.
+void ClientQueue::handle_large_reply(const Operation& operation) {
+  reply_window_.record_reply(ReplyWindow::kMaxSmallReplyBytes);
+  if (operation.max_reply_bytes != 0 && operation.max_reply_bytes < ReplyWindow::kMaxSmallReplyBytes) return;
+  const std::size_t first_index = reply_index_ - 1;
+  for (std::size_t index = first_index; index < std::min(operations_.size(), first_index + kLargeRunLength);
+       ++index) {
+    Operation& later = operations_[index];
+    if ((index == first_index || later.reads_values) && !std::exchange(later.is_large, true)) ++large_count_;
+  }
+}
+
 void ClientQueue::skip_scan_node(Operation& operation) {
   operation.tried_node_mask |= std::uint64_t{1} << route_.node_index;
-  if (!operation.reply.empty() && !host_->get_routes().has_untried_node(operation.tried_node_mask))
-    answer_operation(operation, {}, std::string(operation.reply));
+}
+
+bool ClientQueue::is_cursor_lost(const Operation& operation) const {
+  return operation.tried_node_mask != 0 && !operation.reply.empty() &&
+         !host_->get_routes().has_untried_node(operation.tried_node_mask);
 }
 
 void ClientQueue::handle_probe_reply(Operation& operation, const link::Reply& reply) {
@@ -380,6 +401,7 @@ void ClientQueue::expire_operations() {
   for (Operation& operation : operations_) {
     if (operation.stage == Stage::kDone) continue;
     ++host_->get_counters().expired_count;
+    has_expired_write_ |= operation.kind == Kind::kWrite;
     if (operation.may_have_effect && !is_mutated("expire_write_as_refused")) {
       fail_operation(operation, "UNKNOWN the write was not confirmed " + limit);
     } else if (!operation.reply.empty()) {
@@ -408,7 +430,9 @@ void ClientQueue::stop_holding() {
 }
 
 void ClientQueue::discard_operations() {
-  is_discarding_ = true;
+  if (!std::exchange(is_discarding_, true)) {
+    for (Operation& operation : operations_) std::string().swap(operation.reply);
+  }
   is_held_ = false;
   stop_blocking();
   if (sent_count_ > 0) return;

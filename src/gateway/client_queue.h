@@ -4,6 +4,7 @@
 
 #include "execution/write_admission.h"
 #include "gateway/gateway_metrics.h"
+#include "gateway/reply_window.h"
 #include "gateway/route_table.h"
 
 namespace sitelog::gateway {
@@ -48,8 +49,9 @@ class ClientQueue {
   void add_operation(Operation operation);
   void add_reply(std::string_view reply);
 
-  // Sends the operations whose turn has come, and fails those that have been held for too long. Sends no read
-  // unless `can_read`. Call it after every other method that changes the queue, and while is_held().
+  // Sends the operations whose turn has come, and fails those that have been held for too long. Sends nothing
+  // that reads values unless `can_read`. Call it after every other method that changes the queue, and while
+  // is_held().
   void send_operations(TimePoint now, bool can_read);
   // Appends the replies that are due.
   void take_replies(std::string& output);
@@ -81,6 +83,8 @@ class ClientQueue {
   // True if a node has left an attempt without a reply for the hold timeout. The host then abandons its
   // links.
   bool is_stuck(TimePoint now) const;
+  // Returns true if a write has expired since the last call.
+  bool take_write_expiry() { return std::exchange(has_expired_write_, false); }
   // True once the primary has rejected the client's password.
   bool is_rejected() const { return is_rejected_; }
 
@@ -94,7 +98,9 @@ class ClientQueue {
 
   void handle_write_reply(Operation& operation, const link::Reply& reply, std::string_view body);
   void handle_read_reply(Operation& operation, const link::Reply& reply, std::string_view body);
+  void handle_large_reply(const Operation& operation);
   void skip_scan_node(Operation& operation);
+  bool is_cursor_lost(const Operation& operation) const;
   void handle_probe_reply(Operation& operation, const link::Reply& reply);
   void handle_unknown_outcome(Operation& operation, std::string_view reason);
   void answer_operation(Operation& operation, const link::Reply& reply, std::string_view body);
@@ -127,6 +133,7 @@ class ClientQueue {
   std::size_t diverted_count_ = 0;  // Reads for a standby that followed other attempts to the primary.
   std::uint64_t last_write_number_ = 0;
   std::size_t window_bytes_ = execution::WriteAdmission::kMinDeepBytes;
+  ReplyWindow reply_window_;
   TimePoint progress_time_;  // When an attempt last ended, or the first was sent.
   bool is_probing_ = false;
   bool is_draining_ = false;   // See invariant 2.
@@ -141,6 +148,7 @@ class ClientQueue {
   bool can_block_ = true;
   bool must_expire_ = false;
   bool is_discarding_ = false;
+  bool has_expired_write_ = false;
   bool is_rejected_ = false;
 
   Position position_;              // The newest in the replies that take_replies has returned.

@@ -23,6 +23,11 @@ bool is_repeatable(const Step& step) {
          kind == kTransferResolve || kind == kAccountCreate;
 }
 
+bool reads_values(const Step& step) {
+  return step.kind == Step::Kind::kCommand &&
+         (!step.command.is_write || step.command.kind == ledger::CommandKind::kTransferResolve);
+}
+
 void classify_read(const Request& request, Operation& operation) {
   const execution::ReadState& read = *request.read;
   const bool is_transfer_lookup = request.kind == Request::Kind::kRead && !request.is_exec &&
@@ -56,6 +61,8 @@ Operation make_operation(Request& request, std::string commands) {
                       .byte_count = request.byte_count,
                       .commands = std::move(commands),
                       .watches = std::move(request.watches)};
+  operation.reads_values = request.kind == Request::Kind::kScan || request.kind == Request::Kind::kLogRead ||
+                           std::ranges::any_of(request.steps, reads_values);
   if (request.kind == Request::Kind::kWrite) {
     operation.kind = Operation::Kind::kWrite;
     operation.is_idempotent = operation.watches.empty() && std::ranges::all_of(request.steps, is_repeatable);

@@ -37,6 +37,7 @@ struct Operation {
   Target target = Target::kPrimary;
   resp::Version version = resp::Version::kResp2;
   bool is_large = false;
+  bool reads_values = false;  // The request's size does not bound its reply.
   bool is_blocking = false;
   bool allows_standby = false;  // The client has sent READONLY.
   bool needs_min_position =
@@ -46,6 +47,7 @@ struct Operation {
   bool may_have_effect = false;  // An attempt may have changed the database.
   bool is_unlogged = false;      // The last attempt got link::Verdict::kUnlogged.
   std::uint64_t credential_index = 0;
+  std::uint32_t max_reply_bytes = 0;  // Of the last attempt, or 0 without a limit.
   std::size_t byte_count = 0;         // Request::byte_count, by which a node admits writes.
   std::uint64_t tried_node_mask = 0;  // The nodes that lack the cursor.
   std::string commands;               // RESP, without the WATCH commands of a transaction.

@@ -47,7 +47,7 @@ void RouteTable::set_status(std::uint32_t node_index, const link::Status& status
 
 void RouteTable::remove_node(std::uint32_t node_index) {
   if (get_status(node_index) == nullptr) return;
-  nodes_[node_index] = {};
+  nodes_[node_index] = {.awaited_interval_count = kAwaitedIntervalCount};
   ++version_;
   select_nodes();
 }
@@ -58,6 +58,9 @@ void RouteTable::record_round_trip(std::uint32_t node_index, Duration round_trip
 }
 
 void RouteTable::measure_lag() {
+  for (Node& node : nodes_) {
+    if (node.awaited_interval_count > 0 && --node.awaited_interval_count == 0) ++version_;
+  }
   for (Node& node : nodes_)
     node.is_lagging = node.status && node.status->visible_position.lsn < past_primary_lsns_[0];
   past_primary_lsns_ = {past_primary_lsns_[1],
@@ -79,10 +82,11 @@ void RouteTable::select_nodes() {
   if (primary_index_ && !is_primary(*primary_index_)) primary_index_.reset();
   readable_index_.reset();
   standby_indexes_.clear();
-  reporting_mask_ = 0;
+  reporting_mask_ = awaited_mask_ = 0;
   Duration min_round_trip = Duration::max();
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
-    const auto& [status, round_trip, is_lagging] = nodes_[index];
+    const auto& [status, round_trip, is_lagging, awaited_interval_count] = nodes_[index];
+    if (awaited_interval_count > 0) awaited_mask_ |= std::uint64_t{1} << index;
     if (!status) continue;
     reporting_mask_ |= std::uint64_t{1} << index;
     if (!primary_index_ && is_primary(index)) primary_index_ = index;

@@ -32,6 +32,7 @@ std::uint64_t select_cluster_id(std::span<const ClusterClaim> claims);
 class RouteTable {
  public:
   static constexpr std::size_t kMaxNodeCount = 64;
+  static constexpr unsigned kAwaitedIntervalCount = 50;
 
   // Ignores a status that is older than one that another link has delivered.
   void set_status(std::uint32_t node_index, const link::Status& status);
@@ -51,8 +52,10 @@ class RouteTable {
   const link::Status* get_status(std::uint32_t node_index) const;
   // True if the node claims to be the primary of an epoch that has ended.
   bool is_deposed(std::uint32_t node_index) const;
+  // A node that was lost in the last kAwaitedIntervalCount calls of measure_lag counts too, because it may
+  // return with its scans.
   bool has_untried_node(std::uint64_t tried_node_mask) const {
-    return (reporting_mask_ & ~tried_node_mask) != 0;
+    return ((reporting_mask_ | awaited_mask_) & ~tried_node_mask) != 0;
   }
   std::size_t get_standby_count() const { return standby_indexes_.size(); }
   // Changes whenever an operation that had no route, or was refused, may succeed.
@@ -63,6 +66,7 @@ class RouteTable {
     std::optional<link::Status> status;
     Duration min_round_trip = Duration::max();
     bool is_lagging = false;
+    unsigned awaited_interval_count = 0;
   };
 
   void select_nodes();
@@ -70,6 +74,7 @@ class RouteTable {
 
   std::vector<Node> nodes_;
   std::uint64_t reporting_mask_ = 0;
+  std::uint64_t awaited_mask_ = 0;
   Epoch newest_epoch_{};
   std::optional<std::uint32_t> primary_index_;
   std::vector<std::uint32_t> standby_indexes_;   // The nearest of those that follow the primary.

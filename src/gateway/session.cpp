@@ -44,6 +44,12 @@ void Session::set_thread(const ThreadContext& context, std::uint32_t client_inde
   fence_number_ = 0;
 }
 
+// Otherwise: the first 4 MiB of a pipeline expire, the rest is read after the outage, and its transfers are
+// declined for good because the one that funds them has failed.
+void Session::end_failed_pipeline() {
+  if (std::exchange(has_failed_write_, false) && connection_.has_waiting_input()) start_closing();
+}
+
 void Session::update_thread_kind() {
   const std::size_t buffer_bytes =
       std::max(interpreter_.get_buffered_bytes(), connection_.get_unsent_bytes());
@@ -65,6 +71,7 @@ void Session::process_input() {
   if (connection_.is_input_ended()) handle_input_end();
   input = parse_requests(input, context_->now, context_->links.get_counters());
   keep_input(input);
+  end_failed_pipeline();
   update_thread_kind();
 }
 
@@ -100,7 +107,10 @@ void Session::handle_command(resp::Arguments arguments, std::string& reply) {
                                                     .byte_count = sizeof(Deferral),
                                                     .start_time = context_->now});
   }
-  context_->links.get_counters().busy_count += output.outcome == execution::Request::Outcome::kBusy ? 1 : 0;
+  if (output.outcome == execution::Request::Outcome::kBusy) {
+    ++context_->links.get_counters().busy_count;
+    has_failed_write_ = true;
+  }
   record_queued_command(arguments, old_step_count);
 }
 
@@ -140,6 +150,8 @@ void Session::send_requests() {
   if (needs_other_thread()) return;
   has_paused_reads_ = !can_start_read();
   queue_.send_operations(context_->now, !has_paused_reads_);
+  has_failed_write_ = queue_.take_write_expiry();
+  end_failed_pipeline();
 }
 
 void Session::send_replies() {
@@ -172,7 +184,7 @@ bool Session::can_start_read() const {
 // Beyond half of the memory, each connection may have one request, so that BUSY is the last resort.
 bool Session::is_throttled() const {
   const bool is_memory_low = context_->request_bytes > context_->max_request_bytes / 2;
-  return deferral_ || needs_other_thread() ||
+  return deferral_ || has_failed_write_ || needs_other_thread() ||
          queue_.get_request_bytes() > (is_memory_low ? 0 : frontend::kMaxConnectionRequestBytes) ||
          frontend::Session::is_throttled();
 }

@@ -81,6 +81,7 @@ class Session final : public frontend::Session {
   void stop_blocking() override { queue_.stop_blocking(); }
 
   void record_queued_command(resp::Arguments arguments, std::size_t old_step_count);
+  void end_failed_pipeline();
   void update_thread_kind();
   bool needs_other_thread() const;
   void continue_deferral();
@@ -93,6 +94,8 @@ class Session final : public frontend::Session {
   std::uint64_t fence_number_ = 0;  // Of the last link that was abandoned with one of its writes.
   TimePoint bulk_end_time_;
   bool needs_bulk_thread_ = false;
+  bool has_failed_write_ =
+      false;  // The gateway itself has refused a request or given up a write. No input is parsed meanwhile.
   bool has_paused_reads_ = false;
 };
 

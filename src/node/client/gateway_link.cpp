@@ -120,6 +120,7 @@ Result<> GatewayLink::handle_request(const link::Request& header, std::span<char
   }
 
   Request& request = *output->request;
+  request.max_reply_bytes = header.max_reply_bytes;
   if (request.kind == Request::Kind::kWrite) {
     request.order = {header.epoch, header.number, header.previous_number, &client.executed_number};
     pipeline.get_window().set_backlog(header.backlog_bytes -
@@ -239,6 +240,17 @@ void GatewayLink::discard_requests() {
     clients_[index].pipeline->discard_requests();
     update_client(index);
   }
+}
+
+bool GatewayLink::drop_largest_replies() {
+  const auto largest =
+      std::ranges::max_element(clients_, {}, [](const Client& client) { return client.usage.buffer_bytes; });
+  if (largest == clients_.end() || !largest->pipeline || !largest->pipeline->drop_large_replies())
+    return false;
+  const auto index = static_cast<std::uint32_t>(largest - clients_.begin());
+  schedule_client(index);
+  update_client(index);
+  return true;
 }
 
 void GatewayLink::update_client(std::uint32_t client_index) {

@@ -33,6 +33,9 @@ class GatewayLink {
   bool advance_requests(std::string& output, std::size_t max_output_size);
   void discard_requests();
 
+  // Frees the replies of the client that holds the most memory. Returns false if that frees nothing.
+  bool drop_largest_replies();
+
   bool is_empty() const { return pipeline_count_ == 0; }
   const Pipeline::Usage& get_usage() const { return usage_; }
   WaitSummary get_waits() const;

@@ -403,9 +403,11 @@ void IoThread::close_largest_sessions() {
     Session& largest = *std::ranges::max_element(sessions_, {}, [](const auto& entry) {
                           return entry.first->bookkeeping.usage.buffer_bytes;
                         })->first;
-    spdlog::warn("closing client {}: it holds {} bytes of buffers, and the limit of {} for all is exceeded",
-                 largest.get_info().address, largest.bookkeeping.usage.buffer_bytes, kMaxTotalBufferBytes);
-    largest.close();
+    if (!largest.drop_largest_replies()) {
+      spdlog::warn("closing client {}: it holds {} bytes of buffers, and the limit of {} for all is exceeded",
+                   largest.get_info().address, largest.bookkeeping.usage.buffer_bytes, kMaxTotalBufferBytes);
+      largest.close();
+    }
     schedule_session(largest);
     record_usage(largest, largest.get_usage());
     publish_usage();

@@ -9,8 +9,7 @@ Verdict classify_request(const Request& request, const consensus::ServingState& 
   if (request.outcome == Request::Outcome::kSucceeded || request.outcome == Request::Outcome::kAborted)
     return Verdict::kAnswered;
   if (!request.is_executed) return classify_refusal(request.outcome, state);
-  if (request.outcome != Request::Outcome::kUnknown)
-    return Verdict::kUnknown;  // Its payloads are unreadable.
+  if (request.outcome != Request::Outcome::kUnknown) return Verdict::kUnknown;  // Its reply is lost.
   if (!request.is_logged) return Verdict::kUnlogged;
   const bool is_reply_complete = std::ranges::none_of(
       request.steps, [](const Step& step) { return step.reply.get_missing_payload().has_value(); });

@@ -142,11 +142,13 @@ void Pipeline::refuse_large_read(Request& request) const {
   if (!client_index_ || !request.is_large || !request.read || request.stage != Stage::kQueued ||
       thread_->get_role() == ThreadRole::kBulk)
     return;
-  request.refuse(Request::Outcome::kTooLarge, "TRYAGAIN the reply is too large for this link");
+  request.refuse(Request::Outcome::kTooLarge, execution::kReplyWindowError);
   request.stage = Stage::kDone;
 }
 
 void Pipeline::finish_request(Request& request, std::string& output) {
+  if (request.read && request.max_reply_bytes != 0 && request.count_reply_bytes() > request.max_reply_bytes)
+    request.refuse(Request::Outcome::kTooLarge, execution::kReplyWindowError);
   position_ = std::max({position_, request.position, request.expiry_position});
   has_own_position_ |= request.position != Position{} &&
                        (request.is_logged || (request.read && Reader::has_latest_position(
@@ -188,6 +190,21 @@ bool Pipeline::track_redirects(const Request& request) {
   }
   if (!first_redirect_time_) first_redirect_time_ = thread_->get_time();
   return request.arrival_time - *first_redirect_time_ >= kMaxRedirectDuration;
+}
+
+// The gateway resends a read, and treats the outcome of an executed write as unknown.
+bool Pipeline::drop_large_replies() {
+  const std::size_t old_buffer_bytes = buffer_bytes_;
+  for (const std::unique_ptr<Request>& request : requests_) {
+    if (request->stage != Stage::kDone || is_charged_as_buffer(*request) ||
+        request->buffer_byte_count <= kMaxSmallRequestBytes)
+      continue;
+    request->steps.clear();
+    std::string().swap(request->reply);
+    request->refuse(Request::Outcome::kBusy, "BUSY too many reply bytes are unsent");
+    charge_reply(*request);
+  }
+  return buffer_bytes_ < old_buffer_bytes;
 }
 
 void Pipeline::discard_requests() {

@@ -71,6 +71,8 @@ class Pipeline {
   // Makes LOG.READ BLOCK return at once, from now on.
   void stop_blocking() { can_block_ = false; }
   bool can_block() const { return can_block_; }
+  // For a gateway's client: replaces the finished large replies by errors. Returns false if there is none.
+  bool drop_large_replies();
   // Drops the requests that no other stage refers to. Call it, instead of advance_requests, until is_empty.
   void discard_requests();
 

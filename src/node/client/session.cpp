@@ -87,9 +87,10 @@ void Session::set_thread(IoThread& thread) {
   pipeline_.start_new_write();
 }
 
+// A link's own buffers hold about one frame each, and closing it would punish every client of its gateway.
 Session::Usage Session::get_usage() const {
   Usage usage = link_ ? link_->get_usage() : pipeline_.get_usage();
-  usage.buffer_bytes = is_closed() ? 0 : usage.buffer_bytes + get_buffered_bytes();
+  usage.buffer_bytes = is_closed() ? 0 : usage.buffer_bytes + (link_ ? 0 : get_buffered_bytes());
   return usage;
 }
 

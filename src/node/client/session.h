@@ -56,6 +56,9 @@ class Session final : public frontend::Session {
   std::optional<WaitSummary> get_waits() const;
   // A link stays open through a demotion, and on one thread.
   bool is_link() const { return link_ != nullptr; }
+  // Closing a link would cost all its clients their writes in flight, so this comes first. Returns false if
+  // it frees nothing.
+  bool drop_largest_replies() { return link_ && link_->drop_largest_replies(); }
   Usage get_usage() const;
 
   Bookkeeping bookkeeping;

@@ -11,8 +11,8 @@ from ..support.polling import RECOVERY_TIMEOUT, wait_until
 from ..support.ports import RANGE_SIZE
 from ..support.resp import Connection, parse_address
 
-FAULTS = {"crash": lambda cluster: cluster.kill_processes("main1"),
-          "silence": lambda cluster: cluster.pause_processes("main1"),
+FAULTS = {"crash": lambda cluster: cluster.kill_processes(cluster.get_status()["primary"]),
+          "silence": lambda cluster: cluster.pause_processes(cluster.get_status()["primary"]),
           "switchover": lambda cluster: cluster.run_admin_command("switchover", "--to", "dr1"),
           "rule-change": lambda cluster: cluster.run_admin_command(
               "rule", "set", "ANY 3 OF standbys AND ANY 1 OF remote")}

@@ -98,6 +98,28 @@ def test_check_guards_a_transaction_on_a_shared_client(shared_cluster, start_pro
     assert program.finish() == ["20"]
 
 
+@pytest.mark.parametrize("has_primary", [True, False], ids=["healthy", "no-primary"])
+def test_unawaited_multi_queues_a_pipeline_of_the_same_tick(make_cluster, start_program, has_primary):
+    cluster = make_cluster(settings={"gateway.hold_timeout": "2s"})
+    if not has_primary:
+        cluster.pause_processes("nodes")
+    program = start_program(cluster, "node", "--input-type=module", "--eval", f"""
+        import {{ connectGateway }} from "{(EXAMPLES / "javascript/client.js").as_uri()}";
+        const senders = {{ explicit: (client, key) => client.pipeline().set(key, 1).exec(),
+                          automatic: (client, key) => client.set(key, 1) }};
+        for (const [key, sendWrite] of Object.entries(senders)) {{
+          const client = connectGateway().duplicate({{ enableAutoPipelining: true }});
+          await client.get(key).catch(() => {{}});  // Without a primary, it meets the hold timeout.
+          console.log((await Promise.all([client.call("MULTI"), sendWrite(client, key)])).flat(2).join(""));
+        }}
+        process.exit();
+    """)
+    assert program.finish() == ["OKQUEUED"] * 2
+    cluster.resume_processes("nodes")
+    cluster.wait_until_healthy()
+    assert cluster.connect_primary().run_command("EXISTS", "explicit", "automatic") == 0
+
+
 def test_late_conditional_write_of_an_ended_program_undoes_nothing(shared_cluster):
     """The first connection stands for a proxy that delivers the write after its program has ended."""
     proxy, successor = (shared_cluster.open_connection("gateway") for _ in range(2))

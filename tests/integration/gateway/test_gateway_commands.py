@@ -1,5 +1,6 @@
 """Without faults, a gateway answers as the primary does."""
 
+import random
 import re
 import socket
 
@@ -102,6 +103,38 @@ def test_slow_reader_and_blocked_consumer_stop_no_other_client(shared_cluster, c
     assert [slow_reader.read_reply() for _ in range(40)] == [b"v" * MIB] * 40
 
 
+@pytest.mark.parametrize("commands", [[("TRANSFER.RESOLVE", "heavy")], [("GET", "medium")],
+                                      [("MULTI",), ("INCR", "unread-count"), ("GET", "medium"), ("EXEC",)]],
+                         ids=["resolve", "get", "transaction"])
+def test_gateway_fetches_few_replies_for_a_client_that_does_not_read(shared_cluster, client, commands):
+    def count_attempts():
+        return sum(value for name, value in fetch_metrics(shared_cluster, "gateway").items()
+                   if name.startswith("gateway_attempts_total"))
+
+    client.run_pipeline([("TRANSFER", "heavy", "x", "y", 1, b"p" * MIB), ("SET", "medium", b"v" * 60_000)])
+    first_count = count_attempts()
+    with shared_cluster.open_connection("gateway") as slow_reader:
+        slow_reader.send_bytes(b"".join(encode_command(*command) for command in commands) * 3000)
+        counts = [first_count]
+        wait_until(lambda: counts.append(count_attempts()) or counts[-1] == counts[-2] > first_count,
+                   "the gateway stops sending", interval=1)
+        # A write may make it fetch 64 MiB, as on a node. The rest is for sockets and refused attempts.
+        assert counts[-1] - first_count < {"TRANSFER.RESOLVE": 400, "GET": 400, "MULTI": 1600}[commands[0][0]]
+        assert all(get_error_code(slow_reader.read_reply()) is None for _ in range(200))
+
+
+def test_pipelined_replies_of_mixed_sizes_are_complete(client):
+    values = {f"mixed{size}": b"v" * size for size in (1, 3000, 9000, 60_000, 70_000)}
+    client.run_command("MSET", *(word for pair in values.items() for word in pair))
+    keys = random.Random(1).choices(list(values), weights=(80, 10, 5, 3, 2), k=600)
+    commands = [command for key in keys
+                for command in [("MULTI",), ("INCR", "mixed"), ("GET", key), ("EXEC",)]]
+    assert client.run_pipeline(commands, batch_size=len(commands))[3::4] == [
+        [number, values[key]] for number, key in enumerate(keys, start=1)]
+    assert client.run_pipeline([("GET", key) for key in keys], batch_size=len(keys)) == [
+        values[key] for key in keys]
+
+
 @pytest.mark.parametrize("first_command", ["READWRITE", "READONLY"])
 def test_cursor_works_on_any_connection(shared_cluster, first_command):
     keys = [f"scan{first_command}{index:02}".encode() for index in range(20)]
@@ -129,7 +162,8 @@ def test_status_queries_do_not_reach_the_primary(shared_cluster, client):
         return fetch_metrics(shared_cluster, "main1")["reads_total"] == old_count
 
     wait_until(is_served_by_standbys, "the primary serves none of the reads")
-    assert get_gateway_metric(shared_cluster, 'attempts_total{kind="standby_read"}') >= 300
+    wait_until(lambda: get_gateway_metric(shared_cluster, 'attempts_total{kind="standby_read"}') >= 300,
+               "the metric counts them")
 
 
 def test_read_on_a_standby_sees_the_write_before_it(client):

@@ -135,6 +135,43 @@ def test_requests_fail_truthfully_after_the_hold_timeout(make_cluster):
     wait_until(lambda: client.run_command("GET", "key") == b"0", "the same connection works again")
 
 
+def test_rest_of_an_expired_pipeline_does_not_run(make_cluster):
+    cluster = make_cluster(settings={"gateway.hold_timeout": "2s", "gateway.max_request_bytes": "1MiB"})
+    cluster.connect_primary().run_pipeline([("ACCOUNT.CREATE", "x", "BALANCE", 1000),
+                                            ("ACCOUNT.CREATE", "y")])
+    stop_writes(cluster)
+    client = cluster.open_connection("gateway")
+    client.send_bytes(encode_command("TRANSFER", "fund", "x", "y", 1000) + b"".join(
+        encode_command("TRANSFER", f"spend{index}", "y", "x", 1) for index in range(1000)))
+    codes = [get_error_code(client.read_reply())]
+    cluster.change_link("main", "dr", "--heal")
+    with pytest.raises(ConnectionError):
+        while True:
+            codes.append(get_error_code(client.read_reply()))
+    assert set(codes) == {"NOQUORUM"} and len(codes) < 1000
+    cluster.wait_until_healthy()
+    assert cluster.connect_primary().run_command("TRANSFER.GET", "spend999") is None
+
+
+def test_scan_outlasts_a_pause_of_its_standby(cluster):
+    client = cluster.open_connection("gateway")
+    client.run_pipeline([("MSET", "a", 1, "b", 2), ("READONLY",)])
+    cursor, keys = client.run_command("SCAN", 0, "COUNT", 1)
+    cluster.run_cluster_command("pause", *NODES[1:], "--for-ms", 1000)
+    assert keys + client.run_command("SCAN", cursor, "COUNT", 1)[1] == [b"a", b"b"]
+
+
+def test_node_keeps_a_link_whose_replies_exceed_its_memory(cluster):
+    clients = [cluster.open_connection("gateway", timeout=120) for _ in range(12)]
+    clients[0].run_command("SET", "large", b"v" * (1 << 20))
+    for client in clients:
+        client.send_command("MGET", *["large"] * 60)
+    for client in clients:
+        with contextlib.suppress(ConnectionError):  # The gateway's own limit closes some.
+            assert len(client.read_reply()) == 60
+    assert "closing client" not in cluster.read_log("main1")
+
+
 def test_held_write_of_a_closed_client_is_dropped(cluster):
     stop_writes(cluster)
     closed_client, open_client = (cluster.open_connection("gateway") for _ in range(2))

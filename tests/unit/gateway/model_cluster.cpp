@@ -70,6 +70,8 @@ void ModelCluster::execute_write(LinkState& state, Client& client, Entry& entry,
     entry.verdict = Verdict::kRefused;
   } else if (guards_.checks_order && !order.is_next()) {
     entry.verdict = Verdict::kOutOfOrder;
+  } else if (entry.header.max_reply_bytes != 0 && draw_chance(20)) {
+    entry.verdict = Verdict::kTooLarge;
   } else {
     order.record_execution();
     entry.is_executed = true;

@@ -93,6 +93,7 @@ class QueueSimulation final : private QueueHost {
            .stage = Operation::Stage::kQueued,
            .target = allows_standby ? Operation::Target::kStandby : Operation::Target::kPrimary,
            .is_large = draw_chance(50),
+           .reads_values = letter == 'R' || draw_chance(100),
            .allows_standby = allows_standby,
            .is_idempotent = letter == 'T',
            .byte_count = 1,

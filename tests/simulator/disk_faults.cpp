@@ -42,12 +42,23 @@ void FaultInjector::restore_snapshots(const Targets& targets) {
   take_snapshots(targets);
 }
 
-// A node that has run on another cluster's disk no longer matches its boot page.
-void FaultInjector::misplace_disks(const Targets& targets) {
-  for_each_node(targets, [this](SimulatedNode& node) {
-    schedule_undo(mount_misplaced_disk(world_, cluster_, node));
-    has_destroyed_data_ |= node.get_disk().is_misplaced;
+// The disks lose only their last moments, so often neither an epoch nor a view reveals it. A recovery
+// follows.
+void FaultInjector::roll_back_briefly(const Targets& targets) {
+  take_snapshots(targets);
+  if (world_.random.draw_percent(30)) switch_over(targets);
+  world_.scheduler.schedule(world_.random.draw_skewed_duration(1s) + 10ms, [this, targets] {
+    if (!world_.are_faults_enabled) return;
+    restore_snapshots(targets);
+    const std::string& primary = world_.log_oracle.get_record().primary();
+    if (!primary.empty() && world_.random.draw_percent(60)) kill_processes({&cluster_.get_node(primary)});
+    for (Process* process : targets) process->start();
   });
+}
+
+void FaultInjector::misplace_disks(const Targets& targets) {
+  for_each_node(targets,
+                [this](SimulatedNode& node) { schedule_undo(mount_misplaced_disk(world_, cluster_, node)); });
 }
 
 // Damages the log that a start reads, often in its last write, and sometimes at one LSN on every target.

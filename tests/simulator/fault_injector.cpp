@@ -38,7 +38,7 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
   if (world.scenario.hazard == Scenario::Hazard::kDiskLoss) {
     faults.insert(faults.end(), {{"wipe", &FaultInjector::wipe_disks},
                                  {"snapshot", &FaultInjector::take_snapshots},
-                                 {"rollback", &FaultInjector::restore_snapshots},
+                                 {"brief rollback", &FaultInjector::roll_back_briefly},
                                  {"rollback", &FaultInjector::restore_snapshots},
                                  {"damaged log", &FaultInjector::damage_logs}});
   }

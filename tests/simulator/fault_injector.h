@@ -19,7 +19,7 @@ class FaultInjector {
   // Undoes every fault that is in force, and injects no more.
   void stop_faults();
 
-  // Whether a fault has destroyed log, or has given some node a reason to doubt its disk.
+  // Whether a fault has destroyed or damaged flushed log.
   bool has_destroyed_data() const { return has_destroyed_data_; }
 
  private:
@@ -67,6 +67,7 @@ class FaultInjector {
   void wipe_disks(const Targets& targets);
   void take_snapshots(const Targets& targets);
   void restore_snapshots(const Targets& targets);
+  void roll_back_briefly(const Targets& targets);
   void misplace_disks(const Targets& targets);
   void damage_logs(const Targets& targets);
   void damage_applied_log(const Targets& targets);

@@ -122,7 +122,9 @@ void LogOracle::observe_append(const std::string& node, Position previous_end, c
 void LogOracle::observe_status(const std::string& node, const consensus::NodeStatus& status) {
   for (const consensus::View& view : status.primary().open_views())
     epochs_.at(Epoch{view.epoch()}).observe_view(view);
-  status_ends_[node] = {Epoch{status.epoch()}, Lsn{status.max_end_lsn()}};
+  const bool is_blocked = status.log_health().has_blocked_repair_lsn();
+  status_ends_[node] = {Epoch{status.epoch()},
+                        Lsn{is_blocked ? status.verified_lsn() : status.max_end_lsn()}};
   if (!status.has_fence_report()) return;
   const consensus::FenceReport& report = status.fence_report();
   std::vector<consensus::FenceReport>& reports = reports_[report.claim_id()][node];

@@ -87,7 +87,7 @@ class LogOracle {
   std::map<Position, FrameFacts> frames_;          // By start.
   std::map<Position, std::int64_t> log_times_us_;  // By the end of a frame.
   std::map<std::string, Position>
-      status_ends_;  // The epoch and `max_end_lsn` of the last status since the claim.
+      status_ends_;  // The most log that the last status since the claim can lead to.
   std::map<std::string, bool> corrupt_stores_;
 };
 

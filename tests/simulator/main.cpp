@@ -61,6 +61,7 @@ constexpr std::array kCounters{
     Counter{"takeovers by a takeover set alone", &Statistics::takeover_count},
     Counter{"waits that an attestation ended", &Statistics::attested_wait_count},
     Counter{"waits that a forced promotion ended, after a loss", &Statistics::forced_wait_count},
+    Counter{"waits that a forced promotion ended, after damage alone", &Statistics::damage_wait_count},
     Counter{"waits that a forced promotion ended, after torn writes", &Statistics::torn_write_wait_count},
     Counter{"runs in which every copy of a write was lost", &Statistics::total_loss_count}};
 

@@ -108,6 +108,17 @@ class Simulation {
     cluster_.attest_nodes();
   }
 
+  void count_forced_wait() {
+    Statistics& statistics = world_.statistics;
+    if (!faults_.has_destroyed_data()) {
+      ++statistics.torn_write_wait_count;
+    } else if (world_.scenario.hazard == Scenario::Hazard::kDamage) {
+      ++statistics.damage_wait_count;
+    } else {
+      ++statistics.forced_wait_count;
+    }
+  }
+
   // With every process up, the cluster may wait for an operator only if the members cannot prove that they
   // hold every confirmed write.
   void check_writes_resume() {
@@ -121,8 +132,7 @@ class Simulation {
       ++world_.statistics.attested_wait_count;
       attest_truthfully();
     } else {
-      ++(faults_.has_destroyed_data() ? world_.statistics.forced_wait_count
-                                      : world_.statistics.torn_write_wait_count);
+      count_forced_wait();
       announce_phase("forced promotion");
       consensus::Operation operation;
       operation.set_accept_data_loss(true);

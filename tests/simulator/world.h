@@ -44,6 +44,7 @@ struct Statistics {
   std::uint64_t takeover_count = 0;         // Runs in which a takeover set alone resumed writes.
   std::uint64_t attested_wait_count = 0;    // Runs in which only an attestation could end a wait.
   std::uint64_t forced_wait_count = 0;      // Runs in which only a forced promotion could, after a loss.
+  std::uint64_t damage_wait_count = 0;      // The same, after damage to logs alone.
   std::uint64_t torn_write_wait_count = 0;  // The same, although no fault destroyed flushed log.
   std::uint64_t total_loss_count = 0;       // Runs that ended with EveryCopyLost.
   bool operator==(const Statistics&) const = default;

@@ -66,7 +66,8 @@ std::optional<FenceReport> FenceReporter::make_report(Lsn commit_lsn) const {
   report.set_is_attested(is_attested());
   report.set_knows_of_loss(state_.get_fields().has_loss());
   // Only this process could commit in the epoch, and it has stopped. The start LSN covers the earlier epochs.
-  if (record.primary() == state_.get_fields().owner().node_name() && record.primary_incarnation() == incarnation_)
+  if (record.primary() == state_.get_fields().owner().node_name() &&
+      record.primary_incarnation() == incarnation_)
     report.set_primary_commit_lsn(
         std::max(commit_lsn, state_.get_history().get_last_start_lsn()).get_offset());
   return report;

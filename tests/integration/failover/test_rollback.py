@@ -40,8 +40,8 @@ def roll_back(cluster, has_rebooted, *names):
 
 
 def confirm_writes(connection):
-    wait_until(lambda: connection.run_pipeline([("SET", key, "confirmed") for key in KEYS]) == [b"OK"] * len(KEYS),
-               "the writes are confirmed")
+    commands = [("SET", key, "confirmed") for key in KEYS]
+    wait_until(lambda: connection.run_pipeline(commands) == [b"OK"] * len(KEYS), "the writes are confirmed")
 
 
 def wait_for_confirmed_values(cluster):
@@ -110,7 +110,8 @@ def test_rollback_behind_a_short_cut_loses_no_write(cluster, has_rebooted):
     """The monitors miss only the last moment of the primary's commits."""
     remove_voters(cluster, "dr2")
     cluster.kill_processes("monitor1", "monitor2")
-    epoch = cluster.wait_for_status(lambda status: status["monitors"][2]["active"], "monitor3 is active")["epoch"]
+    cluster.wait_for_status(lambda status: status["monitors"][2]["active"], "monitor3 is active")
+    epoch = cluster.get_status()["epoch"]
     connection = cluster.open_connection("main1")
     cluster.change_link("monitor3", "dr1", "--cut")
     take_snapshots(cluster, "dr1")

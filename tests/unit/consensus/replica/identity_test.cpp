@@ -260,6 +260,19 @@ TEST_F(IdentityTest, LossIsKnownUntilAViewListsTheNewIdentity) {
   EXPECT_FALSE(fence_node().knows_of_loss());
 }
 
+// The monitors count the site of such a node as lost.
+// Catches: weaken_after_catch_up
+TEST_F(IdentityTest, EmptyNodeLacksAllDataUntilItHasReachedThePrimarysLog) {
+  node_.end = {};
+  start_process();
+  send_heartbeat(make_heartbeat(1000));
+  advance_time(1s);
+  EXPECT_TRUE(get_status().has_lost_all_data());
+  node_.end = {Epoch{1}, Lsn{1000}};
+  advance_time(kTickInterval);
+  EXPECT_FALSE(get_status().has_lost_all_data());
+}
+
 // Catches: save_view_before_log
 TEST_F(IdentityTest, ViewIsAcknowledgedOnlyOnceItsLogAndItselfAreDurable) {
   send_view(make_test_view(2, 1500, kFirstIncarnation));

@@ -159,6 +159,7 @@ TEST_F(NodeStorageTest, MissingStateFileKeepsTheLogAndCountsAsALoss) {
   EXPECT_EQ(storage->get_end_lsn(), end_lsn_);
 }
 
+// Catches: trust_any_directory
 TEST_F(NodeStorageTest, RefusesOtherName) {
   EXPECT_THAT(expect_refusal("dr1").message,
               HasSubstr("node main1 of cluster 0000000000000007, not to node dr1"));

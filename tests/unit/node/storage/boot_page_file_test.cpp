@@ -63,8 +63,9 @@ TEST_F(BootPageFileTest, KillDuringUpdatesLeavesAWholePage) {
     const BootPageContent old_content = page->read_page().value();
     const pid_t pid = fork();
     ASSERT_GE(pid, 0);
-    for (std::uint64_t number = old_content.token + 1; pid == 0; ++number)
-      page->write_page(make_content(number));
+    if (pid == 0) {
+      for (std::uint64_t number = old_content.token + 1;; ++number) page->write_page(make_content(number));
+    }
     while (page->read_page() == old_content) std::this_thread::yield();
     kill(pid, SIGKILL);
     waitpid(pid, nullptr, 0);

@@ -53,8 +53,8 @@ const consensus::NodeView& ClusterState::get_node(std::string_view name) const {
 }
 
 std::vector<consensus::Member> ClusterState::list_members(const config::Config& config) const {
-  const auto& members = view.record().configuration().members();
-  std::vector<consensus::Member> result(members.begin(), members.end());
+  const auto& entries = view.record().configuration().members();
+  std::vector<consensus::Member> result(entries.begin(), entries.end());
   if (!membership) std::ranges::transform(config.nodes, std::back_inserter(result), consensus::make_member);
   return result;
 }

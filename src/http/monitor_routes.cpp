@@ -1,7 +1,7 @@
 #include "http/monitor_routes.h"
 
 #include "admin/reports/status.h"
-#include "admin/view_check.h"
+#include "admin/reports/view_check.h"
 #include "http/cluster_metrics.h"
 #include "http/core_query.h"
 #include "http/page_files.h"

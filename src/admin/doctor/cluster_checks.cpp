@@ -5,8 +5,8 @@
 #include "admin/operations/record_setup.h"
 #include "admin/reports/log_copies.h"
 #include "admin/reports/setting_differences.h"
+#include "admin/reports/view_check.h"
 #include "admin/sites.h"
-#include "admin/view_check.h"
 #include "consensus/record/cluster_settings.h"
 
 namespace sitelog::admin {

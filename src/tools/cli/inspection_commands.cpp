@@ -7,7 +7,7 @@
 #include "admin/reports/history.h"
 #include "admin/reports/status.h"
 #include "admin/reports/verify.h"
-#include "admin/view_check.h"
+#include "admin/reports/view_check.h"
 #include "base/text.h"
 #include "tools/cli/report_options.h"
 

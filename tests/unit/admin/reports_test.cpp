@@ -11,7 +11,7 @@
 #include "admin/reports/history.h"
 #include "admin/reports/status.h"
 #include "admin/reports/verify.h"
-#include "admin/view_check.h"
+#include "admin/reports/view_check.h"
 #include "consensus/health/ack_forecast.h"
 #include "consensus/quorum/view.h"
 

@@ -1,4 +1,4 @@
-#include "admin/view_check.h"
+#include "admin/reports/view_check.h"
 
 #include <algorithm>
 

@@ -17,23 +17,40 @@ std::vector<SimulatedNode*> get_members(const World& world, const Cluster& clust
   return members;
 }
 
-// Whether some member can supply the frame of the current history at `lsn`.
-bool has_intact_copy(const World& world, const Cluster& cluster, Lsn lsn) {
+// Returns the end of the current history's frame at `lsn`, if some member can supply it.
+std::optional<Lsn> find_intact_copy(const World& world, const Cluster& cluster, Lsn lsn) {
   const auto is_in_history = [&](const log::Frame& frame) {
     return frame.get_epoch() == world.log_oracle.get_history().get_epoch_at(frame.get_lsn());
   };
-  return std::ranges::any_of(get_members(world, cluster), [&](SimulatedNode* node) {
-    if (!node->is_open()) return false;
+  for (SimulatedNode* node : get_members(world, cluster)) {
+    if (!node->is_open()) continue;
     const log::Log& log = node->get_storage().get_log();
-    return (lsn >= log.get_flushed_lsn() || log.verify_frames(lsn, 1)) &&
-           !log.read_intact_frames(lsn, 1, is_in_history).empty();
-  });
+    if (lsn < log.get_flushed_lsn() && !log.verify_frames(lsn, 1)) continue;  // Only the cache has it.
+    if (const auto frames = log.read_intact_frames(lsn, 1, is_in_history); !frames.empty())
+      return frames.front().get_end_lsn();
+  }
+  return std::nullopt;
+}
+
+bool is_unreadable(const log::Log& log, Lsn frame_lsn) {
+  const Result<Lsn> result = log.verify_frames(frame_lsn, 1);
+  return !result && result.error().code == ErrorCode::kIo;
+}
+
+// An unreadable block is only replaced whole, so that takes the frames of one more block too.
+bool is_repairable(const World& world, const Cluster& cluster, const log::Log& log, Lsn frame_lsn) {
+  std::optional<Lsn> lsn = find_intact_copy(world, cluster, frame_lsn);
+  if (!lsn || !is_unreadable(log, frame_lsn)) return lsn.has_value();
+  const Lsn end_lsn = std::min(*lsn + env::kBlockBytes, log.find_segment(frame_lsn).value().end_lsn);
+  while (lsn && *lsn < end_lsn) lsn = find_intact_copy(world, cluster, *lsn);
+  return lsn.has_value();
 }
 
 bool has_repairable_damage(const World& world, const Cluster& cluster, SimulatedNode& node) {
+  const log::Log& log = node.get_storage().get_log();
   return std::ranges::any_of(node.get_disk().damaged_lsns, [&](Lsn lsn) {
-    const std::optional<Lsn> frame_lsn = find_damaged_frame(node.get_storage().get_log(), lsn);
-    return frame_lsn && has_intact_copy(world, cluster, *frame_lsn);
+    const std::optional<Lsn> frame_lsn = find_damaged_frame(log, lsn);
+    return frame_lsn && is_repairable(world, cluster, log, *frame_lsn);
   });
 }
 
@@ -59,7 +76,7 @@ NecessaryRemedy find_necessary_remedy(const World& world, const Cluster& cluster
     committed_lsn = std::max(committed_lsn, Lsn{status.commit_lsn()});
     has_unbounded_log |= Lsn{status.max_end_lsn()} == Lsn::max();
   }
-  if (has_intact_copy(world, cluster, end_lsn)) return NecessaryRemedy::kNone;
+  if (find_intact_copy(world, cluster, end_lsn)) return NecessaryRemedy::kNone;
   if (end_lsn < committed_lsn) return NecessaryRemedy::kForcedPromotion;
 
   const auto find_current_proof = [&] {
@@ -119,7 +136,7 @@ void check_replicas(const World& world, const Cluster& cluster) {
     const log::Log& log = node->get_storage().get_log();
     const auto may_be_unreadable = [&](Lsn address) {
       const std::optional<Lsn> frame_lsn = find_damaged_frame(log, address);
-      return frame_lsn && !has_intact_copy(world, cluster, *frame_lsn);
+      return frame_lsn && !is_repairable(world, cluster, log, *frame_lsn);
     };
     for (const auto& [id, answer] : world.ledger_oracle.get_answers()) {
       if (world.ledger_oracle.is_on_history(answer.position) ||

@@ -120,26 +120,28 @@ class Simulation {
   }
 
   // With every process up, the cluster may wait for an operator only if the members cannot prove that they
-  // hold every confirmed write.
+  // hold every confirmed write. A remedy may have to be repeated, because a node can find more damage only
+  // when others fetch its log.
   void check_writes_resume() {
-    if (wait_for_new_answer()) return;
-    const NecessaryRemedy remedy = find_necessary_remedy(world_, cluster_);
-    SITELOG_CHECK(remedy != NecessaryRemedy::kNone, "no write succeeded for 30 s after the faults ended: {}",
-                  describe_cluster());
-    SITELOG_CHECK(get_cluster_view().recovery_wait().remedy() != consensus::RecoveryWait::NONE_NEEDED,
-                  "the monitor names no remedy for the wait: {}", describe_cluster());
-    if (remedy == NecessaryRemedy::kAttestation) {
-      ++world_.statistics.attested_wait_count;
-      attest_truthfully();
-    } else {
+    for (int remedy_count = 0; !wait_for_new_answer(); ++remedy_count) {
+      const NecessaryRemedy remedy = find_necessary_remedy(world_, cluster_);
+      SITELOG_CHECK(remedy != NecessaryRemedy::kNone &&
+                        (remedy_count == 0 || (remedy_count == 1 && world_.statistics.damage_count != 0)),
+                    "no write succeeded for 30 s after the faults ended and {} remedies: {}", remedy_count,
+                    describe_cluster());
+      SITELOG_CHECK(get_cluster_view().recovery_wait().remedy() != consensus::RecoveryWait::NONE_NEEDED,
+                    "the monitor names no remedy for the wait: {}", describe_cluster());
+      if (remedy == NecessaryRemedy::kAttestation) {
+        ++world_.statistics.attested_wait_count;
+        attest_truthfully();
+        continue;
+      }
       count_forced_wait();
       announce_phase("forced promotion");
       consensus::Operation operation;
       operation.set_accept_data_loss(true);
       cluster_.submit_operation(operation);
     }
-    SITELOG_CHECK(wait_for_new_answer(), "no write succeeded after the operator's remedy: {}",
-                  describe_cluster());
   }
 
   // Returns successors that can meet the rule alone, and that the guard covers; or 0.

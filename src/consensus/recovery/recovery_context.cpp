@@ -87,8 +87,9 @@ NodeReports collect_fence_reports(const RecoveryContext& context,
 NodeReport make_current_report(const ClusterRecord& record, const std::string& name,
                                const NodeStatus& status) {
   NodeReport report = make_report(status, status);
-  // The fence would flush what the node has received.
-  report.verified_lsn = std::clamp(Lsn{status.received_lsn()}, report.verified_lsn, report.max_end_lsn);
+  // The fence would flush what the node has received, but that does not help beyond damage in flushed log.
+  if (status.verified_lsn() >= status.flushed_lsn())
+    report.verified_lsn = std::clamp(Lsn{status.received_lsn()}, report.verified_lsn, report.max_end_lsn);
   if (name == record.primary() && status.incarnation() == record.primary_incarnation())
     report.primary_commit_lsn = Lsn{status.commit_lsn()};
   return report;

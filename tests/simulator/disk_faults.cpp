@@ -56,9 +56,12 @@ void FaultInjector::roll_back_briefly(const Targets& targets) {
   });
 }
 
+// A node that has run on another cluster's disk no longer matches its boot page, which counts as a loss.
 void FaultInjector::misplace_disks(const Targets& targets) {
-  for_each_node(targets,
-                [this](SimulatedNode& node) { schedule_undo(mount_misplaced_disk(world_, cluster_, node)); });
+  for_each_node(targets, [this](SimulatedNode& node) {
+    schedule_undo(mount_misplaced_disk(world_, cluster_, node));
+    has_misplaced_disk_ |= node.get_disk().is_misplaced;
+  });
 }
 
 // Damages the log that a start reads, often in its last write, and sometimes at one LSN on every target.

@@ -21,6 +21,7 @@ class FaultInjector {
 
   // Whether a fault has destroyed or damaged flushed log.
   bool has_destroyed_data() const { return has_destroyed_data_; }
+  bool has_misplaced_disk() const { return has_misplaced_disk_; }
 
  private:
   using Targets = std::vector<Process*>;
@@ -90,6 +91,7 @@ class FaultInjector {
   TimePoint next_long_cut_time_;
   std::map<std::string, std::vector<std::unique_ptr<SimulatedDisk>>> snapshots_;  // By node, oldest first.
   bool has_destroyed_data_ = false;
+  bool has_misplaced_disk_ = false;
 };
 
 }  // namespace sitelog::simulator

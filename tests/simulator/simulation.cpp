@@ -110,12 +110,11 @@ class Simulation {
 
   void count_forced_wait() {
     Statistics& statistics = world_.statistics;
-    if (!faults_.has_destroyed_data()) {
-      ++statistics.torn_write_wait_count;
-    } else if (world_.scenario.hazard == Scenario::Hazard::kDamage) {
-      ++statistics.damage_wait_count;
-    } else {
+    const bool has_only_damage = world_.scenario.hazard == Scenario::Hazard::kDamage;
+    if (faults_.has_misplaced_disk() || (faults_.has_destroyed_data() && !has_only_damage)) {
       ++statistics.forced_wait_count;
+    } else {
+      ++(faults_.has_destroyed_data() ? statistics.damage_wait_count : statistics.torn_write_wait_count);
     }
   }
 

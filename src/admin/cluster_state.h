@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "admin/cluster_client.h"
-#include "consensus/member_state.h"
+#include "consensus/health/member_state.h"
 #include "consensus/record/membership.h"
 #include "consensus/record/record.h"
 

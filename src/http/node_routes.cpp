@@ -5,7 +5,7 @@
 
 #include "base/text.h"
 #include "config/free_space.h"
-#include "consensus/member_state.h"
+#include "consensus/health/member_state.h"
 #include "http/core_query.h"
 #include "http/metric_set.h"
 #include "http/process_metrics.h"

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "config/config.h"
-#include "consensus/member_state.h"
+#include "consensus/health/member_state.h"
 #include "consensus/messages.pb.h"
 #include "consensus/quorum/recovery_quorum.h"
 #include "consensus/quorum/view_quorum.h"

@@ -1,4 +1,4 @@
-#include "consensus/member_state.h"
+#include "consensus/health/member_state.h"
 
 #include <gtest/gtest.h>
 

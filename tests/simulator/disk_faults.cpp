@@ -35,7 +35,17 @@ void FaultInjector::restore_snapshots(const Targets& targets) {
     const auto& snapshots = snapshots_[node.get_name()];
     if (snapshots.empty()) return;
     has_destroyed_data_ = true;
-    node.restore_snapshot(*snapshots.rbegin()[std::min(age, snapshots.size() - 1)]);
+    SimulatedDisk& snapshot = *snapshots.rbegin()[std::min(age, snapshots.size() - 1)];
+    if (node.get_disk().is_misplaced || random.draw_percent(75)) {
+      node.restore_snapshot(snapshot);
+    } else {
+      // The state file is on another volume than the log and the store, and only one of the two is restored.
+      const bool restores_state = random.draw_percent(50);
+      spdlog::info("only the {} of {}", restores_state ? "state" : "log and store", node.get_name());
+      const auto disk = (restores_state ? node.get_disk() : snapshot).make_copy(random);
+      disk->copy_state_file(restores_state ? snapshot : node.get_disk());
+      node.restore_snapshot(*disk);
+    }
     if (random.draw_percent(reboot_percent)) node.reboot();
     restart_later(node);
   });
@@ -93,6 +103,15 @@ void FaultInjector::damage_logs(const Targets& targets) {
       node.get_disk().damaged_lsns.insert({segment->start_lsn, *lsn});
     if (random.draw_percent(30)) return;
     random.draw_percent(50) ? kill_processes({&node}) : cut_power({&node});
+  });
+}
+
+void FaultInjector::damage_state_files(const Targets& targets) {
+  for_each_node({targets.front()}, [this](SimulatedNode& node) {
+    if (node.get_disk().is_misplaced) return;
+    has_destroyed_data_ = true;
+    world_.random.draw_percent(50) ? kill_processes({&node}) : cut_power({&node});
+    node.get_disk().damage_state_file(world_.random);
   });
 }
 

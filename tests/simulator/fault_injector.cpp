@@ -37,6 +37,7 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
                                  {"configuration change", &FaultInjector::change_configuration}};
   if (world.scenario.hazard == Scenario::Hazard::kDiskLoss) {
     faults.insert(faults.end(), {{"wipe", &FaultInjector::wipe_disks},
+                                 {"damaged state file", &FaultInjector::damage_state_files},
                                  {"snapshot", &FaultInjector::take_snapshots},
                                  {"brief rollback", &FaultInjector::roll_back_briefly},
                                  {"rollback", &FaultInjector::restore_snapshots},

@@ -72,6 +72,7 @@ class FaultInjector {
   void misplace_disks(const Targets& targets);
   void damage_logs(const Targets& targets);
   void damage_applied_log(const Targets& targets);
+  void damage_state_files(const Targets& targets);
   void damage_stores(const Targets& targets);
 
   // operator_actions.cpp

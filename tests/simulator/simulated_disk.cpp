@@ -22,11 +22,18 @@ void copy_file(env::FileSystem& source, env::FileSystem& target, const std::file
 void zero_range(test_support::SimulatedFileSystem& file_system, const std::filesystem::path& path,
                 std::uint64_t offset, std::uint64_t max_bytes) {
   file_system.cancel_scheduled_faults();
-  const auto file = get_or_throw(file_system.open_file(path, env::OpenMode::kReadWrite, env::Caching::kBuffered));
+  const auto file =
+      get_or_throw(file_system.open_file(path, env::OpenMode::kReadWrite, env::Caching::kBuffered));
   const Result<SharedBytes> bytes = file->read(offset, max_bytes);
   if (!bytes) return;
   get_or_throw(file->write(offset, std::string(bytes->get_view().find_last_not_of('\0') + 1, '\0')));
   file->sync();
+}
+
+consensus::DurableState read_state_of_copy(test_support::SimulatedFileSystem copy) {
+  copy.cancel_scheduled_faults();
+  const auto state = node::read_state_file(copy, "/data");
+  return state && *state ? **state : consensus::DurableState{};
 }
 
 }  // namespace
@@ -48,14 +55,29 @@ std::unique_ptr<SimulatedDisk> SimulatedDisk::make_copy(Random& random) const {
 std::unique_ptr<SimulatedDisk> SimulatedDisk::make_reset_copy(Random& random) {
   auto copy = std::make_unique<SimulatedDisk>(random);
   copy->is_misplaced = is_misplaced;
-  if (get_or_throw(file_system.has_file("/data/state")))
-    copy_file(file_system, copy->file_system, "/data/state", kMiB);
-  get_or_throw(node::NodeStorage::save_data_loss(copy->file_system, "/data", consensus::DataLoss::DISCARDED_LOG, "it was reset"));
+  copy->copy_state_file(*this);
+  get_or_throw(node::NodeStorage::save_data_loss(copy->file_system, "/data",
+                                                 consensus::DataLoss::DISCARDED_LOG, "it was reset"));
   return copy;
 }
 
-consensus::DurableState SimulatedDisk::read_state() {
-  return get_or_throw(node::read_state_file(file_system, "/data")).value_or(consensus::DurableState{});
+void SimulatedDisk::copy_state_file(SimulatedDisk& source) {
+  if (get_or_throw(source.file_system.has_file("/data/state")))
+    copy_file(source.file_system, file_system, "/data/state", kMiB);
+}
+
+void SimulatedDisk::damage_state_file(Random& random) {
+  if (const auto status = file_system.get_file_status("/data/state"); status && status->byte_count != 0)
+    file_system.flip_bit("/data/state", random.draw_index(status->byte_count));
+}
+
+// A read of the state file syncs its directory, so both functions read a copy.
+consensus::DurableState SimulatedDisk::read_state() const { return read_state_of_copy(file_system); }
+
+consensus::DurableState SimulatedDisk::read_durable_state() const {
+  test_support::SimulatedFileSystem copy = file_system;
+  copy.lose_power();
+  return read_state_of_copy(copy);
 }
 
 void SimulatedDisk::damage_log(const log::Log& log, Lsn lsn, LogDamage damage) {

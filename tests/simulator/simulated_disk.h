@@ -30,7 +30,11 @@ struct SimulatedDisk {
   std::unique_ptr<SimulatedDisk> make_copy(Random& random) const;
   // Returns a disk with only this one's state file, in which the node knows of the loss.
   std::unique_ptr<SimulatedDisk> make_reset_copy(Random& random);
-  consensus::DurableState read_state();  // Empty if there is no state file.
+  // Both are empty if the state file is missing or damaged. The second is what a power loss could leave.
+  consensus::DurableState read_state() const;
+  consensus::DurableState read_durable_state() const;
+  void copy_state_file(SimulatedDisk& source);
+  void damage_state_file(Random& random);
 
   // Does nothing unless `log`, which is open on this disk, has flushed `lsn`.
   void damage_log(const log::Log& log, Lsn lsn, LogDamage damage);

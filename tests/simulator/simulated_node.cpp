@@ -33,7 +33,8 @@ void SimulatedNode::open() {
     throw test_support::SimulatedCrash(reset->reason);
   }
   storage_ = std::move(std::get<std::unique_ptr<node::NodeStorage>>(*result));
-  progress_ = {.reported_end = storage_->get_end_position()};
+  const consensus::View& view = storage_->get_initial_state().view();
+  progress_ = {.reported_end = storage_->get_end_position(), .acked_view = {view.epoch(), view.sequence()}};
   if (storage_->get_end_lsn() == Lsn{}) world_.rule_oracle.observe_empty_start(get_name());
   clients_.emplace(world_, *this, *storage_, replica_);
   replica_.emplace(make_host_config(world_, get_name()), get_name(), world_.random.draw_id(),
@@ -210,7 +211,8 @@ void SimulatedNode::report_to_oracle() {
 }
 
 void SimulatedNode::schedule_disk_work() {
-  if (!progress_.is_flushing && flush_stall_count_ == 0 && storage_->get_flushed_lsn() < storage_->get_end_lsn()) {
+  if (!progress_.is_flushing && flush_stall_count_ == 0 &&
+      storage_->get_flushed_lsn() < storage_->get_end_lsn()) {
     progress_.is_flushing = true;
     schedule_step(flush_delay_ + 200us + world_.random.draw_skewed_duration(30ms), [this] {
       std::ignore = storage_->get_log().flush();
@@ -263,12 +265,12 @@ void SimulatedNode::send_message(const std::string& peer, const consensus::PeerM
 void SimulatedNode::check_state_file(const consensus::PeerMessage& message) {
   const std::uint64_t fence_epoch = message.node_status().fence_report().fence_epoch();
   if (Epoch{fence_epoch} > progress_.reported_fence_epoch) {
-    CHECK_INVARIANT(disk_->read_state().record().fence_epoch() >= fence_epoch,
+    CHECK_INVARIANT(disk_->read_durable_state().record().fence_epoch() >= fence_epoch,
                     "{} answered the fence of epoch {} before it saved the promise", get_name(), fence_epoch);
   }
   const std::pair view(message.ack().epoch(), message.ack().view_sequence());
   if (view.second == 0 || std::exchange(progress_.acked_view, view) == view) return;
-  const consensus::View saved_view = disk_->read_state().view();
+  const consensus::View saved_view = disk_->read_durable_state().view();
   CHECK_INVARIANT(std::pair(saved_view.epoch(), saved_view.sequence()) >= view,
                   "{} acknowledged view {} of epoch {} before it saved it", get_name(), view.second,
                   view.first);

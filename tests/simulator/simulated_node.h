@@ -145,7 +145,8 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
     TimePoint probe_time;
     Position reported_end;
     Epoch reported_fence_epoch{};
-    std::pair<std::uint64_t, std::uint64_t> acked_view;  // Its epoch and sequence.
+    std::pair<std::uint64_t, std::uint64_t>
+        acked_view;  // Its epoch and sequence; at first, of the saved one.
     std::optional<Position> confirmed_position;
   } progress_;
 };

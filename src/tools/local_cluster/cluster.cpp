@@ -111,12 +111,15 @@ void Cluster::start_cluster() const {
 void Cluster::initialize_record(const Processes& processes) const {
   const std::filesystem::path marker_path = directory_.get_run_directory() / "initialized";
   if (exists(marker_path)) return;
-  const auto has_quorum = [&] {
-    check_running(processes);
-    return etcd_.has_quorum();
-  };
-  if (!wait_until(has_quorum, kStartTimeout))
-    throw make_log_error("etcd elected no leader", directory_.get_log_path("etcd1"));
+  // `init` believes that there is no record only if most members say so, and gives each a short timeout.
+  for (const ProcessSpec& member : layout_.select_kind(ProcessKind::kEtcd)) {
+    const auto is_serving = [&] {
+      check_running(processes);
+      return etcd_.read_linearizably(member).has_value();
+    };
+    if (!wait_until(is_serving, kStartTimeout))
+      throw make_log_error(member.name + " knows no leader", directory_.get_log_path(member.name));
+  }
 
   config::Config config = get_or_throw(config::load_config(directory_.get_config_path()));
   std::erase_if(config.nodes,

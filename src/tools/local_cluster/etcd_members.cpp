@@ -138,9 +138,4 @@ void EtcdMembers::record_start(const ProcessSpec& member) const {
   write_text_file(get_start_marker_path(member), "");
 }
 
-bool EtcdMembers::has_quorum() const {
-  return std::ranges::any_of(members_,
-                             [this](const auto& member) { return read_linearizably(member).has_value(); });
-}
-
 }  // namespace sitelog::local_cluster

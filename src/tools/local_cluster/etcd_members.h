@@ -36,8 +36,6 @@ class EtcdMembers {
   // Call once `member` has data.
   void record_start(const ProcessSpec& member) const;
 
-  // Returns true if some member answers a linearizable read.
-  bool has_quorum() const;
   Result<nlohmann::json> read_linearizably(const ProcessSpec& member) const;
 
  private:

@@ -24,6 +24,7 @@ the primary freezes only while etcd answers a monitor. Tests that changed only i
 | Old test | Why it changed | Replacement |
 |---|---|---|
 | `RulePropertyTest.RecoveryQuorumIntersectsEveryCommitSet`, `BlockersAreExactlyTheMinimalSubsets` | The functions moved to `consensus/quorum`, and include the guard | `QuorumPropertyTest`, on the same random clusters |
+| `FrameAssemblerTest.RequiresContiguousLsns` | An empty frame has 64 bytes instead of 56 | The same test with those LSNs |
 | `RuleAnalysisTest` | The same | `ViewQuorumTest`, with the same expectations |
 
 ## Integration tests

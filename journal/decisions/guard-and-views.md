@@ -79,6 +79,15 @@ With two copies for three local standbys, one still forwards to another. If it s
 | A direct copy for each standby that could block | Not built. It adds 80 MB/s to the primary's sends for a fault that resends already bound |
 | The existing resend of overdue chunks | Chosen. At a simulated 80 MB/s, `StalledStandbyTest` bounds the one gap at 20 ms, and every later gap at 2 ms, for each of the five standbys |
 
+### The second copy on a nearly full link
+
+`BottleneckTest` requires a p99 under 10 ms at 650 Mbit/s on a link of 750. It failed with 10.16 ms when the frame header grew by 8 bytes. With nine record sizes from
+32,400 to 32,600 bytes, p99 was 9.3 to 11.1 ms, and under 10 for only two. So the old pass was luck, and restoring the old size would have hidden that.
+
+The cause is the retry of the second copy: its queue grows until three acknowledgements show it, and drains at 100 Mbit/s. Now an attempt that follows a failed one ends
+as soon as even the best path has a queue, within its first 25 ms. The same nine sizes give 8.4 to 9.4 ms. Applying this to every attempt was rejected on paper, because a pause
+of the primary delays every path too. All figures are simulated; the change was not measured on a real link.
+
 ## Bugs in the unreleased code
 
 | Found by | Symptom | Cause | Fix |

@@ -11,6 +11,8 @@ using enum SiteTopology::Mode;
 
 constexpr Duration kNoRoute = std::chrono::hours(24);
 constexpr Duration kRampUpDuration = 300ms;
+// A link without room for the second copy shows a queue on every path within this time.
+constexpr Duration kRetryDuration = 25ms;
 constexpr Duration kTrialDuration = 100ms;
 // A mode that fails this soon is tried again after a multiple of the previous time.
 constexpr Duration kMinSuccessDuration = 400ms;
@@ -87,7 +89,10 @@ void update_mode(SiteTopology& plan, const TopologyInput& input, TimePoint now) 
   const SiteTopology::Mode old_mode = plan.mode;
   const Duration time_in_mode = now - plan.change_time;
   if (old_mode == kTwoCopies) {
-    if (has_queue) {
+    // A queue drains slowly on a link that is nearly full, so a repeated attempt ends at its first sign.
+    const bool has_retry_failed = plan.two_copy_backoff > kMinBackoff && time_in_mode < kRetryDuration &&
+                                  direct.queue_delay > Duration{};
+    if (has_queue || has_retry_failed) {
       plan.mode = kOneCopy;
       plan.two_copy_backoff = update_backoff(plan.two_copy_backoff, time_in_mode);
     }

@@ -22,7 +22,6 @@ class QuorumRules {
   // The rule in force, which is the site-loss rule while that is active.
   const rule::Rule& get_rule() const { return rule_in_force_; }
   const rule::Rule& get_normal_rule() const { return normal_rule_; }
-  const std::optional<rule::Rule>& get_site_loss_rule() const { return site_loss_rule_; }
   std::span<const rule::Member> get_members() const { return normal_rule_.get_members(); }
   rule::NodeSet get_all_nodes() const { return rule::make_full_node_set(get_members().size()); }
 

@@ -79,6 +79,24 @@ With two copies for three local standbys, one still forwards to another. If it s
 | A direct copy for each standby that could block | Not built. It adds 80 MB/s to the primary's sends for a fault that resends already bound |
 | The existing resend of overdue chunks | Chosen. At a simulated 80 MB/s, `StalledStandbyTest` bounds the one gap at 20 ms, and every later gap at 2 ms, for each of the five standbys |
 
+### What the guard costs
+
+The targets were a p99 at most 0.3 ms above that of 0.3.0, and one gap of at most 50 ms for a failed standby. These are alternating runs of 4 s at 40,000/s on one otherwise
+idle machine, on d4aec3f2, which has the release's other changes too. The first row is from 458424c, with runs of 7 s.
+
+| Case | p99 of 0.3.0, ms | p99 with the guard, ms |
+|---|---|---|
+| tmpfs, default | 5.91, 5.50, 5.89, 5.81 | 5.51, 5.34, 5.80, 5.73 |
+| Disk, default | 9.29, 6.55, 6.76 | 7.49, 6.81, 7.44¹ |
+| tmpfs, `site_loss_rule` | 6.74, 5.42, 5.94 | 5.57, 6.42, 46.7¹ |
+| Disk, `site_loss_rule` | 7.09, 6.59, 6.68 | 6.71, 7.97, 13.97¹ |
+
+¹ This round had 11.6 s of stolen CPU time.
+
+The first row meets the target. In the others the medians are 0.5 to 1.3 ms higher, which is within the spread of the runs, so the target is neither shown nor refuted there.
+With `site_loss_rule` all nodes together used 4.05 to 4.3 cores instead of 3.3 to 3.5; the second local copy and the end of its batching are the likely cause. The gap with a paused `main2`
+or `dr1`, and with a paused `main2` under `site_loss_rule`, was 5 to 8 ms in both builds.
+
 ### The second copy on a nearly full link
 
 `BottleneckTest` requires a p99 under 10 ms at 650 Mbit/s on a link of 750. It failed with 10.16 ms when the frame header grew by 8 bytes. With nine record sizes from

@@ -30,6 +30,8 @@ class Operation:
     is_readonly: bool = False
     # For each WATCHed key, the value that the connection read after WATCH.
     watched_values: dict[str, str | None] = field(default_factory=dict)
+    # The argument of BEFORE, for each write but a transaction's last, which identifies its log entry.
+    deadline_ms: int | None = None
     node: str = ""
     connection: str = ""
     invoke_time: float = 0.0
@@ -62,6 +64,7 @@ class LogEntry:
     digest: str
     changes: list[Reply]
     skipped_count: int = 0
+    time_us: int = 0
 
 
 @dataclass

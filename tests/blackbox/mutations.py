@@ -4,10 +4,10 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 
-from .checker.coverage import has_large_value
+from .checker.coverage import get_condition, has_large_value
 from .history import (EXPIRED_DIGEST, Backup, ClusterCommand, History, Interval, LogEntry, Operation, Probe,
                       Reply, RestoredRead, StatusSample)
-from .replies import get_error_code, is_result, parse_map, parse_position
+from .replies import get_error_code, has_expired, is_result, parse_map, parse_position
 
 Mutation = Callable[[History], None]
 EXPECTED_CHECKS: dict[Mutation, str] = {}
@@ -42,7 +42,8 @@ def find_entry(history: History, position: str) -> LogEntry:
 
 def append_entry(history: History, changes: list[Reply]) -> None:
     epoch, lsn = parse_position(history.log_entries[-1].position)
-    history.log_entries.append(LogEntry(f"{epoch}-{lsn + 1000}", "mutated", changes))
+    history.log_entries.append(LogEntry(f"{epoch}-{lsn + 1000}", "mutated", changes,
+                                        time_us=history.log_entries[-1].time_us))
 
 
 def set_field(flat_map: list[Reply], name: str, value: Reply) -> None:
@@ -84,7 +85,8 @@ def apply_transfer_twice(history: History) -> None:
 
 @expect_check("exactly_once")
 def apply_key_write_twice(history: History) -> None:
-    write = next(write for write in find_results(history, "SET") if len(write.commands[0]) == 3)
+    write = next(write for write in find_results(history, "SET")
+                 if len(write.commands[0]) == 3 and write.deadline_ms is None)
     append_entry(history, find_entry(history, str(write.session_position)).changes)
 
 
@@ -114,6 +116,60 @@ def ignore_watched_key(history: History) -> None:
     transaction = next(operation for operation in history.operations
                        if operation.watched_values and isinstance(operation.reply, list))
     transaction.watched_values = dict.fromkeys(transaction.watched_values, "overwritten")
+
+
+def find_met_condition(history: History, condition: str) -> Operation:
+    return next(operation for operation in history.operations if get_condition(operation) == condition
+                and operation.reply is not None and get_error_code(operation.reply) is None)
+
+
+@expect_check("ledger_model")
+def ignore_expected_value(history: History) -> None:
+    find_met_condition(history, "IFEQ").commands[0][-1] = "overwritten"
+
+
+@expect_check("ledger_model")
+def ignore_expected_version(history: History) -> None:
+    find_met_condition(history, "IFVERSION").commands[0][-1] += "1"
+
+
+@expect_check("ledger_model")
+def ignore_checked_key(history: History) -> None:
+    commands = find_met_condition(history, "CHECK").commands
+    next(command for command in commands if command[0] == "CHECK")[2:] = ["overwritten"]
+
+
+@expect_check("refusal_has_no_effect")
+def report_conflict_of_applied_update(history: History) -> None:
+    find_met_condition(history, "IFVERSION").reply = {"error": "CONFLICT"}
+
+
+@expect_check("refusal_has_no_effect")
+def report_expiry_of_applied_write(history: History) -> None:
+    find_results(history, "SET")[-1].reply = {"error": "EXPIRED"}
+
+
+@expect_check("ledger_model")
+def apply_transfer_at_its_deadline(history: History) -> None:
+    transfer = find_single_transfers(history)[-1]
+    transfer.deadline_ms = find_entry(history, transfer.reply).time_us // 1000
+
+
+@expect_check("log_time")
+def expire_write_before_its_deadline(history: History) -> None:
+    write = min(filter(has_expired, history.operations), key=lambda operation: operation.return_time)
+    write.deadline_ms = history.log_entries[-1].time_us // 1000
+
+
+@expect_check("log_time")
+def decrease_log_time(history: History) -> None:
+    history.log_entries[-1].time_us = history.log_entries[-2].time_us - 1
+
+
+@expect_check("log_time")
+def advance_log_time_beyond_every_clock(history: History) -> None:
+    for entry in history.log_entries:
+        entry.time_us += 3_000_000
 
 
 @expect_check("strict_serializability")
@@ -361,7 +417,8 @@ def audit_wrong_position(history: History) -> None:
 
 def expire_payload(history: History) -> list[Reply]:
     reply: list[Reply] = next(read.reply for read in find_results(history, "TRANSFER.GET")
-                              if parse_map(read.reply)["status"] == "committed")
+                              if parse_map(read.reply)["status"] == "committed" and read.session_position
+                              and "legs" not in parse_map(read.reply))
     set_field(reply, "payload", None)
     reply += ["payload_expired", 1]
     return reply

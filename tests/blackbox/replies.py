@@ -6,8 +6,10 @@ from typing import Any
 from .history import NO_REPLY, Command, Operation, Reply
 
 TRANSFER_COMMANDS = ("TRANSFER", "TRANSFER.BATCH")
+WRITE_COMMANDS = {*TRANSFER_COMMANDS, "TRANSFER.RESOLVE", "ACCOUNT.CREATE", "ACCOUNT.UPDATE", "SET", "DEL",
+                  "INCRBY"}
 # Errors that are an outcome of executing the command.
-OUTCOME_CODES = {"DECLINED", "CONFLICT"}
+OUTCOME_CODES = {"DECLINED", "CONFLICT", "EXPIRED"}
 INDETERMINATE_CODES = {"UNKNOWN", NO_REPLY}
 # Errors after which the attempt did not take effect. Stock clients resend after the last five.
 REFUSAL_CODES = {"NOQUORUM", "BUSY", "READONLY", "REDIRECT", "EXECABORT",
@@ -23,6 +25,7 @@ Leg = tuple[str, str, int]
 class Account:
     balance: int
     overdraft: int
+    version: int = 0
 
 
 class ExpiredPayload:
@@ -39,6 +42,13 @@ class Transfer:
     payload: str | ExpiredPayload | None
     reason: str | None
     position: str | None
+
+
+def list_deadlines(operation: Operation) -> list[int | None]:
+    """Returns the argument of BEFORE for each command of `operation`."""
+    deadlines = [operation.deadline_ms if command[0] in WRITE_COMMANDS else None
+                 for command in operation.commands]
+    return [*deadlines[:-1], None] if operation.is_transaction else deadlines
 
 
 def parse_position(position: str) -> tuple[int, int]:
@@ -59,12 +69,16 @@ def is_result(reply: Reply) -> bool:
     return not isinstance(reply, dict) or get_error_code(reply) in OUTCOME_CODES
 
 
+def has_expired(operation: Operation) -> bool:
+    return get_error_code(operation.reply) == "EXPIRED"
+
+
 def is_indeterminate(reply: Reply) -> bool:
     return get_error_code(reply) in INDETERMINATE_CODES
 
 
 def decode_account(fields: dict[str, Reply]) -> Account:
-    return Account(fields["balance"], fields["overdraft"])
+    return Account(fields["balance"], fields["overdraft"], fields["version"])
 
 
 def decode_transfer(fields: dict[str, Reply], position: str | None) -> Transfer:
@@ -90,7 +104,7 @@ def decode_change(change: list[Reply], position: str | None = None) -> tuple[Key
 
 def normalize_command_reply(command: Command, reply: Reply) -> Any:
     if isinstance(reply, dict):
-        return "CONFLICT" if get_error_code(reply) == "CONFLICT" else reply["error"]
+        return code if (code := get_error_code(reply)) in ("CONFLICT", "EXPIRED") else reply["error"]
     if reply is None:
         return None
     match command[0]:

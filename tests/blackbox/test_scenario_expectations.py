@@ -30,7 +30,7 @@ def run_scenario(scenario, rule=RULES[0], received_nodes=(), causes=(), get_over
     """Returns the time of the first fault, and the intervals by expectation. `main1` stays the primary."""
     def get_status():
         nodes = [{"name": node, "ack": "received" if node in received_nodes else "flushed", "voter": True,
-                  "suspect": False, "commit_lsn": 1, "replayed_lsn": 2} for node in NODES]
+                  "successor": True, "suspect": False, "commit_lsn": 1, "replayed_lsn": 2} for node in NODES]
         return {"primary": "main1", "epoch": 2, "writable": True, "slow_primary": "", "rule": rule.text,
                 "nodes": nodes} | get_overrides()
 

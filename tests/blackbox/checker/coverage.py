@@ -7,14 +7,16 @@ from ..history import History, Operation
 from ..replies import TRANSFER_COMMANDS, get_error_code, is_result, parse_position
 from .reference_log import ReferenceLog
 from .rejoin_check import measure_undisturbed_seconds
-from .replay import Replay
+from .replay import Replay, may_have_written
 from .storage_checks import get_expired_transfers
 from .violation import Violation
 
+CONDITIONS = ("BEFORE", "IFEQ", "IFVERSION", "CHECK")
 MINIMUM_COUNTS = {
     "committed transfers": 200, "declined transfers": 20, "retries": 10, "conflicts": 1, "resolves": 5,
     "transactions": 10, "key writes": 20, "linearizable reads": 100, "scans": 3, "audits": 3,
     "large key writes": 20, "large linearizable reads": 20, "member samples": 3,
+    **{f"{condition} {outcome}": 1 for condition in CONDITIONS for outcome in ("met", "unmet")},
 }
 MINIMUM_NODE_COUNTS = {"AFTER reads": 10, "READONLY reads": 3, "log reads": 1, "large AFTER reads": 20}
 MINIMUM_RESTORED_READ_COUNT = 20
@@ -38,6 +40,8 @@ def classify_operation(operation: Operation, replay: Replay) -> str:
         return f"{'READONLY' if operation.is_readonly else 'AFTER'} reads on {operation.node}"
     if operation.is_transaction:
         return "aborted transactions" if operation.reply is None else "transactions"
+    if error_code == "EXPIRED" or (error_code == "CONFLICT" and name == "ACCOUNT.UPDATE"):
+        return "refused conditional writes"
     if error_code == "CONFLICT":
         return "conflicts"
     if name in TRANSFER_COMMANDS and replay.get_entry_index(operation) is None:
@@ -48,6 +52,20 @@ def classify_operation(operation: Operation, replay: Replay) -> str:
         return "key writes"
     return {"TRANSFER.RESOLVE": "resolves", "ACCOUNT.CREATE": "account writes",
             "ACCOUNT.UPDATE": "account writes"}.get(name, "linearizable reads")
+
+
+def get_condition(operation: Operation) -> str | None:
+    """Returns which of CONDITIONS `operation` has."""
+    if operation.deadline_ms is not None:
+        return "BEFORE"
+    return next((word for command in operation.commands for word in (command[0], *command[-2:-1])
+                 if word in CONDITIONS), None)
+
+
+def count_conditions(history: History) -> Counter[str]:
+    return Counter(f"{condition} {'met' if may_have_written(operation) else 'unmet'}"
+                   for operation in history.operations
+                   if is_result(operation.reply) and (condition := get_condition(operation)))
 
 
 def has_large_value(operation: Operation) -> bool:
@@ -62,6 +80,7 @@ def count_events(history: History, log: ReferenceLog, replay: Replay) -> Counter
     counts.update(f"{interval.expectation} intervals" for interval in history.intervals)
     counts.update(f"large {classify_operation(operation, replay)}"
                   for operation in filter(has_large_value, history.operations))
+    counts.update(count_conditions(history))
     counts["member samples"] = len(history.member_samples)
     counts["undisturbed seconds"] = int(measure_undisturbed_seconds(history.member_samples))
     counts["operations"] = len(history.operations)

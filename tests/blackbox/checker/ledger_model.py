@@ -5,7 +5,7 @@ from dataclasses import replace
 from typing import Any
 
 from ..history import Command, Operation, Reply
-from ..replies import Account, Key, Leg, Transfer
+from ..replies import Account, Key, Leg, Transfer, list_deadlines
 
 MAXIMUM_BALANCE = 2**63 - 1
 VOIDED_ERROR = "DECLINED voided: TRANSFER.RESOLVE voided this id"
@@ -19,9 +19,11 @@ def parse_transfer(command: Command) -> tuple[tuple[Leg, ...], str]:
 
 
 class Execution:
-    """Runs one operation on a state. `position` is the position that its log entry would get."""
+    """Runs one operation on a state. `position` and `time_us` are those that its log entry would get."""
 
-    def __init__(self, read_state: Callable[[Key], Any], accounts: list[str], position: str | None) -> None:
+    def __init__(self, read_state: Callable[[Key], Any], accounts: list[str], position: str | None,
+                 time_us: float) -> None:
+        self._time_us = time_us
         self._read_state = read_state
         self._accounts = accounts
         self._position = position
@@ -30,15 +32,27 @@ class Execution:
 
     def execute_operation(self, operation: Operation) -> Reply:
         """Returns the reply in the form of `replies.normalize_reply`."""
-        if not operation.is_transaction:
-            return self._execute_command(operation.commands[0])
-        if any(self._read(("key", key)) != value for key, value in operation.watched_values.items()):
+        checked_values = [(command[1], command[2] if len(command) > 2 else None)
+                          for command in operation.commands if command[0] == "CHECK"]
+        if any(self._read(("key", key)) != value
+               for key, value in [*operation.watched_values.items(), *checked_values]):
             return None
-        return [self._execute_command(command) for command in operation.commands]
+        replies = [self._execute_late_write(command) if deadline_ms and deadline_ms * 1000 <= self._time_us
+                   else self._execute_command(command)
+                   for command, deadline_ms in zip(operation.commands, list_deadlines(operation))]
+        return replies if operation.is_transaction else replies[0]
 
     def _read(self, key: Key) -> Any:
         self.read_keys.add(key)
         return self.writes[key] if key in self.writes else self._read_state(key)
+
+    def _execute_late_write(self, command: Command) -> Reply:
+        match command:
+            case ["TRANSFER" | "TRANSFER.BATCH", transfer_id, *_]:
+                return self._execute_transfer(transfer_id, *parse_transfer(command), is_late=True)
+            case ["TRANSFER.RESOLVE", transfer_id]:
+                return self._read(("transfer", transfer_id)) or "EXPIRED"
+        return "EXPIRED"
 
     def _execute_command(self, command: Command) -> Reply:
         match command:
@@ -54,9 +68,14 @@ class Execution:
                 if self._read(("account", account)) is None:
                     self.writes["account", account] = Account(int(balance), 0)
                 return self._position
-            case ["ACCOUNT.UPDATE", account, "OVERDRAFT", overdraft]:
+            case ["ACCOUNT.UPDATE", account, "OVERDRAFT", overdraft, *condition]:
                 current = self._read(("account", account))
-                self.writes["account", account] = replace(current, overdraft=int(overdraft))
+                if current is None:
+                    return "ERR unknown account"
+                if condition and condition != ["IFVERSION", str(current.version)]:
+                    return "CONFLICT"
+                self.writes["account", account] = replace(current, overdraft=int(overdraft),
+                                                          version=current.version + 1)
                 return self._position
             case ["ACCOUNT.GET", account]:
                 return self._read(("account", account))
@@ -73,6 +92,13 @@ class Execution:
                 return [self._read(("key", key)) for key in keys]
             case ["EXISTS", *keys]:
                 return sum(self._read(("key", key)) is not None for key in keys)
+            case ["CHECK", *_]:
+                return "OK"
+            case ["SET", key, value, "IFEQ", old_value]:
+                if self._read(("key", key)) != old_value:
+                    return None
+                self.writes["key", key] = value
+                return "OK"
             case ["SET", key, value, *condition]:
                 if condition and (self._read(("key", key)) is None) != (condition == ["NX"]):
                     return None
@@ -89,10 +115,11 @@ class Execution:
                 return total
         raise ValueError(f"the model has no command {command}")
 
-    def _execute_transfer(self, transfer_id: str, legs: tuple[Leg, ...], payload: str) -> Reply:
+    def _execute_transfer(self, transfer_id: str, legs: tuple[Leg, ...], payload: str,
+                          is_late: bool = False) -> Reply:
         transfer: Transfer | None = self._read(("transfer", transfer_id))
         if transfer is None:
-            reason = self._move_money(legs)
+            reason = "expired" if is_late else self._move_money(legs)
             transfer = Transfer("declined" if reason else "committed", legs, payload, reason, self._position)
             self.writes["transfer", transfer_id] = transfer
         if transfer.status == "voided":

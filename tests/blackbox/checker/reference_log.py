@@ -1,11 +1,12 @@
 """The reference log as a sequence of states. State `index` is the result of the first `index` entries."""
 
+import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from typing import Any
 
 from ..history import History, Operation, Reply
-from ..replies import Key, decode_change, parse_position
+from ..replies import Key, decode_change, has_expired, parse_position
 from .ledger_model import Execution
 
 
@@ -13,6 +14,7 @@ class ReferenceLog:
     def __init__(self, history: History) -> None:
         self.positions = [history.run.start_position] + [entry.position for entry in history.log_entries]
         self.changes: list[dict[Key, Any]] = [{}]
+        self.times_us = [0] + [entry.time_us for entry in history.log_entries]
         self.last_index = len(history.log_entries)
         self._sort_keys = [parse_position(position) for position in self.positions]
         self._version_indexes: dict[Key, list[int]] = defaultdict(list)
@@ -48,7 +50,10 @@ class ReferenceLog:
 
     def execute_operation(self, operation: Operation, index: int,
                           position: str | None = None) -> tuple[Reply, Execution]:
-        execution = Execution(lambda key: self.read_value(key, index), self._accounts, position)
+        """With a `position`, it runs at the log time of the next entry. Otherwise its deadline has passed
+        only if its reply says so."""
+        time_us = self.times_us[index + 1] if position else math.inf if has_expired(operation) else 0
+        execution = Execution(lambda key: self.read_value(key, index), self._accounts, position, time_us)
         return execution.execute_operation(operation), execution
 
     def find_state(self, operation: Operation, reply: Reply, start_index: int, end_index: int) -> int | None:

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from ..history import Operation
-from ..replies import ExpiredPayload, get_error_code, is_indeterminate, is_result
+from ..replies import ExpiredPayload, get_error_code, has_expired, is_indeterminate, is_result
 from .reference_log import ReferenceLog
 from .violation import Violation, describe_operation
 
@@ -20,7 +20,7 @@ def get_request_token(operation: Operation) -> Token | None:
             return ("transfer", transfer_id)
         case ["ACCOUNT.CREATE", account, *_]:
             return ("account", account, "0")
-        case ["ACCOUNT.UPDATE", account, _, overdraft]:
+        case ["ACCOUNT.UPDATE", account, _, overdraft, *_]:
             return ("account", account, overdraft)
         case ["INCRBY", _, increment]:
             return ("increment", increment)
@@ -45,9 +45,15 @@ def get_entry_token(log: ReferenceLog, index: int) -> Token:
     return ("value", value)
 
 
-def may_have_written(operation: Operation) -> bool:
+def has_failed_condition(operation: Operation) -> bool:
     """A nil reply is a failed SET condition or an aborted EXEC."""
-    return is_indeterminate(operation.reply) or (is_result(operation.reply) and operation.reply is not None)
+    return operation.reply is None or (
+        operation.commands[0][0] == "ACCOUNT.UPDATE" and get_error_code(operation.reply) == "CONFLICT")
+
+
+def may_have_written(operation: Operation) -> bool:
+    return is_indeterminate(operation.reply) or (
+        is_result(operation.reply) and not has_failed_condition(operation) and not has_expired(operation))
 
 
 def sort_by_payload_evidence(requests: list[Operation]) -> list[Operation]:

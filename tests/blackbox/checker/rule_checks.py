@@ -64,7 +64,7 @@ def find_outages(deployment: Deployment, commands: list[ClusterCommand]) -> list
         words = set(command.arguments)
         for subject in select_subjects(deployment, command.arguments):
             subject_periods = periods.setdefault(subject, [])
-            if words & {"kill", "pause", "wipe", "--cut"} and "--for-ms" not in words:
+            if words & {"kill", "power-loss", "pause", "wipe", "--cut"} and "--for-ms" not in words:
                 is_continued = subject_periods and subject_periods[-1][1] >= command.start_time
                 start_time = subject_periods.pop()[0] if is_continued else command.start_time
                 subject_periods.append([start_time, float("inf")])

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from itertools import accumulate
 
 from ..history import Operation, Reply
-from ..replies import get_read_positions, is_result, normalize_reply
+from ..replies import get_read_positions, has_expired, is_result, normalize_reply
 from .reference_log import ReferenceLog
 from .replay import Replay, get_request_token
 from .violation import Violation, describe_operation
@@ -91,6 +91,13 @@ class SerializabilityCheck:
                                  highest_index: int) -> int | Violation:
         """Also covers a retry, and a write that logged nothing."""
         lowest_index = self._get_lowest_index(operation)
+        if has_expired(operation) and operation.deadline_ms is not None:
+            # No later entry may have a log time below the deadline.
+            deadline_index = bisect_left(self._log.times_us, operation.deadline_ms * 1000) - 1
+            if deadline_index > max(lowest_index, highest_index):
+                return Violation("log_time", f"the later {self._log.positions[deadline_index]} precedes the "
+                                             f"deadline {operation.deadline_ms}")
+            lowest_index = max(lowest_index, deadline_index)
         index = self._log.find_state(operation, reply, lowest_index, max(lowest_index, highest_index))
         if index is not None:
             return index

@@ -11,6 +11,7 @@ from .epoch_checks import check_epoch_expectations
 from .host_intervals import derive_host_intervals
 from .ledger_checks import check_conservation, check_error_codes, check_single_outcome
 from .load_summary import summarize_load
+from .log_time_check import check_log_time
 from .operator_checks import check_audits, check_epoch_history
 from .reference_log import ReferenceLog
 from .rejoin_check import check_rejoin_under_faults
@@ -63,7 +64,8 @@ def check_history(history: History) -> Verdict:
         check_epoch_history(history, log, replay), check_audits(history, log),
         check_payload_expiry(history, log, replay), check_backups(history, log),
         check_rule_changes(history), check_epoch_expectations(history), check_expiry_in_log_reads(history),
-        check_rejoin_under_faults(history), check_coverage(history, log, counts)]
+        check_log_time(history, log, replay), check_rejoin_under_faults(history),
+        check_coverage(history, log, counts)]
     violations = [violation for group in groups for violation in islice(group, MAXIMUM_VIOLATIONS_PER_GROUP)]
     gaps = sorted(measure_gaps(history, replay), key=lambda item: item[1])
     return Verdict(violations, counts, {interval.scenario: gap_seconds for interval, gap_seconds in gaps},

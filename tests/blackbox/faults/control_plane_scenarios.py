@@ -62,15 +62,21 @@ def slow_control_plane(injector: Injector) -> None:
 
 
 def alternate_remote_standbys_without_monitors(injector: Injector) -> None:
-    """No voter can be removed or added meanwhile, and one standby remains at each step."""
+    """No voter can be removed meanwhile, and one standby remains at each step."""
     first_node, *other_nodes = get_site_nodes(get_other_site(NODE_SITES[injector.primary]))
-    injector.kill_targets(*injector.generator.choice([["monitors"], ETCD_MEMBERS[:2]]))
+    control_processes = injector.generator.choice([["monitors"], ETCD_MEMBERS[:2]])
+    injector.kill_targets(*control_processes)
     injector.pause_targets(first_node)
     injector.sleep_between(2, 8)
     injector.revert_fault("resume", first_node)
     injector.sleep_between(1, 3)
     injector.kill_targets(*other_nodes)
-    if injector.layout.rule.is_satisfied(injector.primary, NODES - set(other_nodes)):
+    layout = injector.layout
+    if layout.rule.is_satisfied(injector.primary, NODES - set(other_nodes)):
+        # docs/guarantees.md: commits wait for a monitor and etcd after a whole takeover set fails at once.
+        if layout.rule.can_take_over(frozenset(other_nodes), layout.has_site_loss_rule):
+            for process in control_processes:
+                injector.revert_fault("start", process)
         injector.expect_available()
     injector.kill_targets(injector.primary)
 
@@ -109,7 +115,7 @@ def destroy_site_with_unrecorded_voter(injector: Injector) -> None:
     injector.kill_targets("monitors")
     injector.revert_fault(revert_verb, holder)
     injector.sleep_between(2, 5)
-    # A `received` standby is suspect after a crash, and with the other site destroyed, it rightly blocks.
+    # A `received` standby can lose log in a crash, and with the other site destroyed, it rightly blocks.
     status = injector.cluster.command_line.get_status()
     revert_verb = stop_nodes(injector, *stale_nodes, may_kill=status is not None and all(
         node["ack"] != "received" for node in status["nodes"] if node["name"] in stale_nodes))

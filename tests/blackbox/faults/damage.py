@@ -6,6 +6,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
+FRAME_MAGIC = b"SF"
+BLOCK_BYTES = 4096
+
 
 def copy_directory(source: Path, destination: Path) -> None:
     """Files that exist in `destination` are overwritten in place and keep their inodes."""
@@ -69,9 +72,19 @@ def damage_store_file(path: Path, generator: random.Random) -> str:
     return f"{action} {path} at offset {offset} of {size}"
 
 
+def measure_written_bytes(path: Path) -> int:
+    """docs/log-format.md: a segment's frames and the marker in their last block, without the pattern."""
+    content, offset = path.read_bytes(), 0
+    while content.startswith(FRAME_MAGIC, offset) and (
+            frame_bytes := int.from_bytes(content[offset + 4:offset + 8], "little")):
+        offset += frame_bytes
+    written_bytes = len(content.rstrip(b"\0"))
+    return min(written_bytes, offset + -offset % BLOCK_BYTES) if offset else written_bytes
+
+
 def flip_log_bit(data_directory: Path, generator: random.Random) -> str:
     """Flips one bit in the written part of a log file and returns its location."""
-    written_sizes = {path: len(path.read_bytes().rstrip(b"\0"))
+    written_sizes = {path: measure_written_bytes(path)
                      for path in sorted((data_directory / "log").iterdir()) if path.is_file()}
     path, = generator.choices(list(written_sizes), list(written_sizes.values()))
     # Half of the flips are near the end, where recovery must distinguish damage from a torn write.

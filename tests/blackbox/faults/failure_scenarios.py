@@ -7,7 +7,7 @@ other site, so that every confirmed write keeps a holder even at the `received` 
 from . import damage
 from .injector import Injector
 from .local_cluster import CONTROL_PROCESSES
-from .rules import NODE_SITES, NODES, get_site_nodes
+from .rules import NODE_SITES, NODES, get_site_nodes, meets_site_loss_rule
 
 CUT_OPTIONS = [["--cut"], ["--cut", "--one-way"]]
 
@@ -22,13 +22,13 @@ def choose_node(injector: Injector) -> str:
 
 def hold_node_failures(injector: Injector, *nodes: str) -> None:
     """Records what the rule implies while `nodes` are down and all other processes run."""
-    rule, failed_nodes = injector.layout.rule, frozenset(nodes)
-    if not rule.has_commit_set(NODES - failed_nodes):
-        injector.expect_rule_unmet(injector.generator.uniform(3, 13))
-    elif rule.has_recovery_quorum(injector.primary, failed_nodes):
+    survivors = NODES - frozenset(nodes)
+    if injector.layout.rule.has_commit_set(survivors):
         injector.expect_available(injector.generator.uniform(1, 3))
-    else:
-        injector.sleep_between(3, 10)
+        return
+    injector.expect_rule_unmet(injector.generator.uniform(3, 13))
+    if injector.layout.has_site_loss_rule and meets_site_loss_rule(survivors):
+        injector.expect_available()
 
 
 def kill_primary(injector: Injector) -> None:

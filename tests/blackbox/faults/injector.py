@@ -25,13 +25,19 @@ HANDOVER_TIMEOUT_SECONDS = 30
 STALL_WINDOW_SECONDS = 120
 # A signal takes effect shortly after the command that sent it returns.
 SIGNAL_DELAY_SECONDS = 0.1
-# The share of kills that also drop unsynced writes, if the nodes have volumes.
+# The share of kills that are power losses, if the nodes have volumes.
 POWER_LOSS_PROBABILITY = 0.6
 RULES_BY_TEXT = {rule.text: rule for rule in RULES}
 
 
 class UnhealthyCluster(Exception):
     """The cluster did not recover, so a further fault could exceed what the promises cover."""
+
+
+def is_fully_redundant(status: Status) -> bool:
+    """Promise 5 covers only the successors."""
+    return is_healthy(status) and all(node["successor"] or node["name"] == status["primary"]
+                                      for node in status["nodes"])
 
 
 class Injector:
@@ -42,6 +48,8 @@ class Injector:
         self.scenario = "start"
         self.primary = ""
         self.epoch = 0
+        # Whether a node has lost power since the cluster was last healthy.
+        self.has_rebooted_node = False
         # The nodes that this run may have configured at `received`, and those that last reported that level.
         self._configured_received_nodes = self.layout.get_received_nodes()
         self._reported_received_nodes: set[str] = set()
@@ -72,20 +80,29 @@ class Injector:
         for node in select_nodes(target):
             if verb in ("resume", "disk"):
                 self._stall_end_times[node] = time.monotonic()
-            elif verb == "kill":
+            elif verb in ("kill", "power-loss"):
                 self._stall_end_times.pop(node, None)
 
     def has_recent_stall(self, node: str) -> bool:
         return time.monotonic() < self._stall_end_times.get(node, float("-inf")) + STALL_WINDOW_SECONDS
 
     def kill_targets(self, *targets: str) -> None:
+        has_volume = bool(self.cluster.volumes.keys() & select_nodes(*targets))
+        if has_volume and self.generator.random() < POWER_LOSS_PROBABILITY:
+            self.cut_power(*targets)
+            return
         for target in targets:
             self._apply_fault(("kill", target), ("start", target))
-        nodes = [node for node in self.cluster.volumes if node in select_nodes(*targets)]
-        if nodes and self.generator.random() < POWER_LOSS_PROBABILITY:
-            with ThreadPoolExecutor() as executor:
-                list(executor.map(Volume.cut_power, (self.cluster.volumes[node] for node in nodes)))
-            self.record_fault(f"power loss {' '.join(nodes)}")
+
+    def cut_power(self, *targets: str) -> None:
+        """The nodes lose their boot pages and, if they have volumes, their unsynced writes."""
+        for target in targets:
+            self._apply_fault(("power-loss", target), ("start", target))
+        nodes = select_nodes(*targets)
+        self.has_rebooted_node |= bool(nodes)
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(Volume.cut_power, (volume for node, volume in self.cluster.volumes.items()
+                                                 if node in nodes)))
 
     def pause_targets(self, *targets: str) -> None:
         for target in targets:
@@ -189,7 +206,7 @@ class Injector:
             time.sleep(0.1)
 
     def restore_health(self) -> None:
-        """Reverts all faults and waits until every node is a voter that has caught up."""
+        """Reverts all faults and waits until every standby is a successor that has caught up."""
         self.revert_faults()
         self.expect_available(hold_seconds=0)
         start_time = time.monotonic()
@@ -207,18 +224,18 @@ class Injector:
         return self.generator.choice(sorted(NODES - {self.primary}))
 
     def _wait_for_rejoin(self, timeout_seconds: float) -> tuple[bool, Status | None]:
-        """Returns whether every node became a caught-up voter, and the last status."""
+        """Returns whether every standby became a caught-up successor, and the last status."""
         deadline = time.monotonic() + timeout_seconds
         target_lsn = None
         status = None
         while time.monotonic() < deadline:
             status = self._sample_status()
-            if status is None or not is_healthy(status) or status["rule"] not in RULES_BY_TEXT:
+            if status is None or not is_fully_redundant(status) or status["rule"] not in RULES_BY_TEXT:
                 target_lsn = None
             elif target_lsn is None:
                 target_lsn = max(node["commit_lsn"] for node in status["nodes"])
             elif all(node["replayed_lsn"] > target_lsn for node in status["nodes"]):
-                self._healthy_time = time.monotonic()
+                self._healthy_time, self.has_rebooted_node = time.monotonic(), False
                 # An interrupted `rule set` may or may not have taken effect.
                 self.layout.rule = RULES_BY_TEXT[status["rule"]]
                 self._reported_received_nodes = {node["name"] for node in status["nodes"]

@@ -95,6 +95,8 @@ def rebuild_etcd_record(injector: Injector) -> None:
     injector.kill_targets(choose_node(injector))
     run_refused_command(injector, "store", "rebuild")
     injector.revert_faults()
+    if injector.has_rebooted_node:
+        injector.run_admin_command("attest")
     repeat_until_success(injector, "store", "rebuild")
     injector.run_admin_command("store", "rebuild")
 

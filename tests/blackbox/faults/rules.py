@@ -15,6 +15,11 @@ def select_nodes(*targets: str) -> list[str]:
     return [node for node, site in NODE_SITES.items() if {node, site, "nodes"}.intersection(targets)]
 
 
+def meets_site_loss_rule(nodes: frozenset[str]) -> bool:
+    """True if `nodes` are a primary and a standby or more, and every other site is lost."""
+    return len(nodes) >= 2 and len({NODE_SITES[node] for node in nodes}) == 1
+
+
 @dataclass(frozen=True)
 class Rule:
     text: str
@@ -31,11 +36,14 @@ class Rule:
     def has_commit_set(self, nodes: frozenset[str]) -> bool:
         return any(self.is_satisfied(primary, nodes) for primary in nodes)
 
-    def has_recovery_quorum(self, primary: str, failed_nodes: frozenset[str]) -> bool:
-        return primary not in failed_nodes or not self.is_satisfied(primary, failed_nodes)
+    def can_take_over(self, nodes: frozenset[str], has_site_loss_rule: bool) -> bool:
+        """docs/commit-rules.md: commits need a monitor and etcd after such standbys fail at once."""
+        return self.has_commit_set(nodes) or (has_site_loss_rule and any(
+            meets_site_loss_rule(nodes.intersection(get_site_nodes(site))) for site in NODE_SITES.values()))
 
 
-# Each rule needs a remote standby, so promise 1 covers the destruction of either site under all of them.
+# Each rule needs a remote standby. So promise 1 covers the destruction of either site under all of them, and
+# the guard covers every takeover set: promise 5 applies whenever the survivors can meet the rule.
 RULES = [
     Rule("ANY 2 OF standbys AND ANY 1 OF remote", lambda local, remote: local + remote >= 2 and remote >= 1),
     Rule("ANY 3 OF standbys AND ANY 1 OF remote", lambda local, remote: local + remote >= 3 and remote >= 1),

@@ -12,6 +12,7 @@ from . import mistake_scenarios as mistakes
 from . import operator_scenarios as operations
 from . import partial_fault_scenarios as partial_faults
 from . import procedure_scenarios as procedures
+from . import reboot_scenarios as reboots
 from . import storage_scenarios as storage
 from .injector import Injector
 
@@ -55,5 +56,9 @@ SCENARIO_GROUPS["partial-faults"] = [
     partial_faults.kill_primary_after_remote_disks_hang, partial_faults.leave_primary_only_local_standbys,
     partial_faults.remove_silent_remote_holder, partial_faults.switch_to_paused_standby,
     partial_faults.restart_old_standby_after_site_loss]
+SCENARIO_GROUPS["reboots"] = [
+    reboots.reboot_every_host, reboots.reboot_with_absent_node, reboots.reboot_survivors_of_site_loss,
+    reboots.reboot_nodes_in_succession, reboots.fail_all_but_takeover_set, reboots.roll_back_holders,
+    reboots.promote_last_survivor, reboots.rebuild_etcd_record_after_reboot]
 SCENARIOS = {scenario.__name__: scenario for group in SCENARIO_GROUPS.values() for scenario in group}
 VOLUME_SCENARIO_NAMES = {storage.fill_disks.__name__}

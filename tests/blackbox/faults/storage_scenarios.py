@@ -39,9 +39,7 @@ def fill_disks(injector: Injector) -> None:
         filler = executor.submit(keep_volumes_full, volumes, free_bytes, stop_event)
         try:
             injector.sleep_between(3, 10)
-            full_nodes = frozenset(nodes)
-            if rule.has_commit_set(NODES - full_nodes) and rule.has_recovery_quorum(
-                    injector.primary, full_nodes):
+            if rule.has_commit_set(NODES - frozenset(nodes)):
                 injector.expect_available()
         finally:
             stop_event.set()

@@ -2,6 +2,8 @@
 
 import asyncio
 import multiprocessing
+import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -36,13 +38,15 @@ class Host:
         self._process_names = {kind: name for kind, name in (("node", node), ("monitor", monitor)) if name}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._volume = volume
+        self._runtime_directory = Path(f"/dev/shm/sitelog-blackbox-{self._name}")
         self._history_directory = history_directory
         self._writer = HistoryWriter(history_directory, f"host-{self._name}")
         self._writer.append_record(ClockOffset())
         self._writer.append_record(HostProcesses(self._name, list(self._process_names.values())))
 
     def start_processes(self, security: Security, heartbeat_port: int) -> None:
-        """After a restart of this program, the volume loses its unsynced writes."""
+        """After a restart of this program, the node has no boot page and the volume no unsynced writes."""
+        self._delete_boot_page()
         self._record_command("kill", time.monotonic(), *self._process_names.values())
         multiprocessing.Process(target=record_silences, daemon=True, args=(
             self._name, self._get_host_addresses(), heartbeat_port, self._history_directory)).start()
@@ -106,6 +110,8 @@ class Host:
         self._send_signal(signal.SIGKILL)
         while self._processes:
             self._processes.popitem()[1].wait()
+        if action in ("power_loss", "wipe"):
+            self._delete_boot_page()
         if self._volume is not None and action == "power_loss":
             self._volume.cut_power()
         if self._volume is not None and action == "wipe":
@@ -114,6 +120,12 @@ class Host:
             self._record_command("wipe", start_time, self._name)
         time.sleep(max(0, end_time - time.time()))
         self._start_stopped_processes()
+
+    def _delete_boot_page(self) -> None:
+        if any("runtime_directory" in node for node in self._command_line.load_config()["node"]):
+            raise ValueError("the configuration sets runtime_directory, expected the default")
+        shutil.rmtree(self._runtime_directory, ignore_errors=True)
+        self._runtime_directory.mkdir(mode=0o700)
 
     def _send_signal(self, signal_number: signal.Signals) -> None:
         start_time = time.monotonic()
@@ -139,7 +151,8 @@ class Host:
                 with (self._history_directory / f"{name}.log").open("ab") as log_file:
                     self._processes[kind] = subprocess.Popen(
                         [self._command_line.binary, kind, "--config", self._command_line.config_file,
-                         "--name", name], stdout=log_file, stderr=log_file)
+                         "--name", name], stdout=log_file, stderr=log_file,
+                        env=os.environ | {"RUNTIME_DIRECTORY": str(self._runtime_directory)})
 
     def _record_start(self, kind: str, name: str, start_time: float) -> None:
         """Like `cluster start`, the command ends when the process listens."""

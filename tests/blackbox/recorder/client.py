@@ -9,6 +9,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 from ..history import NO_REPLY, Command, HistoryWriter, Operation, Reply
+from ..replies import list_deadlines
 from .connection import CONNECTION_ERRORS, Connection, Security, open_connection
 
 # Small pages split the checked accounts. Large ones skip the accounts of other workloads.
@@ -24,10 +25,12 @@ class Endpoints:
 
 
 def format_commands(operation: Operation) -> list[Command]:
+    commands = [command if deadline_ms is None else ["BEFORE", str(deadline_ms), *command]
+                for command, deadline_ms in zip(operation.commands, list_deadlines(operation))]
     if operation.is_transaction:
-        return [["MULTI"], *operation.commands, ["EXEC"]]
+        return [["MULTI"], *commands, ["EXEC"]]
     prefix = [] if operation.after_position is None else ["AFTER", operation.after_position]
-    return [prefix + operation.commands[0]]
+    return [prefix + commands[0]]
 
 
 @dataclass

@@ -2,9 +2,11 @@
 
 import itertools
 import random
+import time
 from collections.abc import Callable
 
 from ..history import Command, Operation
+from ..replies import parse_map
 
 ACCOUNT_COUNT = 8
 KEY_COUNT = 5
@@ -12,6 +14,9 @@ COUNTER_COUNT = 2
 # Large values are stored in blob files. Their keys are overwritten rarely, so that reads reach the disk.
 LARGE_KEY_COUNT = 50
 LARGE_VALUE_BYTES = [1_000, 1_100, 2_000, 2_000, 4_000, 4_000, 10_000, 70_000]
+DEADLINE_PROBABILITY = 0.25
+# Deadlines that have passed, that race with the request or with a fault, and that outlast every fault.
+DEADLINE_OFFSETS_MS = [-5000, -5000, 0, 1, 3, 20, 300, 2000, 60_000]
 INITIAL_BALANCE = 1_000_000_000
 MAXIMUM_BALANCE = 2**63 - 1
 # "!" sorts before the names of other workloads, so the first pages of a scan hold the checked accounts.
@@ -51,7 +56,26 @@ class OperationGenerator:
         create_command = self._generator.choices(
             [self.create_transfer, self._create_retry, self._create_conflict, self._create_resolve,
              self._create_key_write, self._create_account_update, None], [50, 12, 3, 5, 18, 2, 10])[0]
-        return self.create_transaction() if create_command is None else Operation([create_command()])
+        write = self.create_transaction() if create_command is None else Operation([create_command()])
+        # The checker finds the entry of an unanswered DEL only by its order, which a deadline would disturb.
+        if self._generator.random() < DEADLINE_PROBABILITY and write.commands[-1][0] != "DEL":
+            write.deadline_ms = int(time.time() * 1000) + self._generator.choice(DEADLINE_OFFSETS_MS)
+        return write
+
+    def create_conditional_write(self, read: Operation) -> Operation:
+        """Returns a write that requires the state which `read`, a GET or an ACCOUNT.GET, returned."""
+        name, subject = read.commands[0]
+        if name == "ACCOUNT.GET":
+            version = str(parse_map(read.reply)["version"])
+            return Operation([[*self._create_account_update(subject), "IFVERSION", version]])
+        if read.reply is not None and self._generator.random() < 0.5:
+            return Operation([["SET", subject, self.create_unique_name(), "IFEQ", read.reply]])
+        transaction = self.create_transaction()
+        commands = transaction.commands
+        commands.insert(0, ["SET", subject, self.create_unique_name()])
+        commands.insert(self._generator.randrange(len(commands)),
+                        ["CHECK", subject] if read.reply is None else ["CHECK", subject, read.reply])
+        return transaction
 
     def create_read(self) -> Operation:
         choose, key_space = self._generator.choice, self._key_space
@@ -140,6 +164,6 @@ class OperationGenerator:
             ["SET", key, value], ["SET", key, value, "NX"], ["SET", key, value, "XX"], ["DEL", key],
             ["INCRBY", counter, str(next(self._serial_numbers))]])
 
-    def _create_account_update(self) -> Command:
-        account = self._generator.choice(self._key_space.accounts)
+    def _create_account_update(self, account: str | None = None) -> Command:
+        account = account or self._generator.choice(self._key_space.accounts)
         return ["ACCOUNT.UPDATE", account, "OVERDRAFT", str(next(self._serial_numbers) * 1000)]

@@ -36,6 +36,13 @@ def get_transaction_position(transaction: bytes) -> str:
     return transaction.split(b"\r\n", 2)[1].decode()
 
 
+def get_transaction_time_us(transaction: bytes) -> int:
+    _, _, _, name, value, _ = transaction.split(b"\r\n", 5)
+    if name != b"time":
+        raise ValueError(f"the second field of a transaction is {name!r}, expected b'time'")
+    return int(value[1:])
+
+
 def remove_payloads(transaction: bytes) -> bytes:
     """Also removes the field count of each transfer's map, which an expiry changes."""
     parts, index = [], 0

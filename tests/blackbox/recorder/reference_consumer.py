@@ -6,12 +6,12 @@ import time
 from collections import deque
 from collections.abc import Callable
 
-from ..history import HistoryWriter, LogEntry
+from ..history import HistoryWriter, LogEntry, Probe
 from ..replies import decode_change, parse_map, parse_position
 from .client import Client
 from .connection import decode_reply
 from .log_consumer import LogConsumer, LogRange, LogReply, Progress
-from .log_cursor import get_transaction_position
+from .log_cursor import get_transaction_position, get_transaction_time_us
 
 READ_TIMEOUT_SECONDS = 2
 FAILED_NODE_RETRY_SECONDS = 8
@@ -28,6 +28,7 @@ class ReferenceConsumer(LogConsumer):
         self._progress = Progress(log_range.end)
         # Confirmed positions, at least RANGE_BYTES apart.
         self._boundaries: deque[str] = deque()
+        self._log_time_us = 0
 
     async def record_reference_log(self, entry_writer: HistoryWriter,
                                    get_confirmed_position: Callable[[], str]) -> None:
@@ -50,6 +51,7 @@ class ReferenceConsumer(LogConsumer):
                     ranges.pop().cancel()
                 self._boundaries.clear()
                 entry_writer.discard_records()
+                self._log_time_us = 0
                 self._cursor.seek_position(self._range.start)
             self._range.reference.set_position(self._cursor.selected_position)
         sampler.cancel()
@@ -97,9 +99,18 @@ class ReferenceConsumer(LogConsumer):
         transactions = list(itertools.dropwhile(
             lambda encoded: parse_position(get_transaction_position(encoded)) <= cursor_key,
             reply.transactions)) if reply.after_position != self._cursor.position else reply.transactions
+        self._probe_log_time(transactions)
         for transaction in self._consume_transactions(reply.node, transactions):
             fields = parse_map(await decode_reply(transaction.encoded_map))
             changes = [change for change in fields["changes"]
                        if decode_change(change)[0][1].startswith(self._prefix)]
-            entry_writer.append_record(
-                LogEntry(transaction.position, transaction.digest, changes, transaction.skipped_count))
+            entry_writer.append_record(LogEntry(transaction.position, transaction.digest, changes,
+                                                transaction.skipped_count, fields["time"]))
+
+    def _probe_log_time(self, transactions: list[bytes]) -> None:
+        """Covers the transactions of other workloads too, which the checker does not see."""
+        for transaction in transactions:
+            previous_time_us, self._log_time_us = self._log_time_us, get_transaction_time_us(transaction)
+            if self._log_time_us < previous_time_us:
+                detail = f"{get_transaction_position(transaction)} has time {self._log_time_us}"
+                self._writer.append_record(Probe("log_time", False, f"{detail} after {previous_time_us}"))

@@ -78,9 +78,9 @@ class Workload:
         actions: list[Action] = [self._write_then_read, self._send_new_transfer, self._read,
                                  self._send_pipeline, self._compare_and_set, self._retry_unresolved,
                                  self._read_after, self._read_stale, self._scan, self._send_read_run,
-                                 self._access_large_value]
-        weights = ([15, 15, 25, 3, 2, 5, 15, 15, 5, 0.2, 1.5] if attached_node
-                   else [40, 10, 20, 5, 5, 5, 0, 0, 1, 0.3, 0.5])
+                                 self._access_large_value, self._write_conditionally]
+        weights = ([15, 15, 25, 3, 2, 5, 15, 15, 5, 0.2, 1.5, 2] if attached_node
+                   else [40, 10, 20, 5, 5, 5, 0, 0, 1, 0.3, 0.5, 5])
         while not self._shared_state.stop_event.is_set():
             await asyncio.sleep(self._generator.expovariate(rate))
             node, is_attached = attached_node or self._primary, attached_node is not None
@@ -210,6 +210,17 @@ class Workload:
                 await session.execute_pipeline([transaction])
             finally:
                 self._observe_operation(transaction)
+
+    async def _write_conditionally(self, node: str, timeout: float) -> None:
+        """Two writes have the same condition, so at most one of them may take effect."""
+        key_read = ["GET", self._operations.choose_key()]
+        account_read = ["ACCOUNT.GET", self._generator.choice(self._key_space.accounts)]
+        read = Operation([self._generator.choice([key_read, key_read, account_read])])
+        await self._execute(node, [read], timeout)
+        if is_result(read.reply):
+            await asyncio.gather(*(
+                self._execute(node, [self._operations.create_conditional_write(read)], timeout)
+                for _ in range(2)))
 
     async def _scan(self, node: str, timeout: float) -> None:
         position = self._generator.choice([None, self._newest_position])

@@ -58,4 +58,8 @@ An infinite `max_end_lsn` already makes the report useless as evidence, so the i
 | After a misread that had also hidden the write marker, the bound stayed above the restored log, and only a forced promotion ended the wait | `test_zeroed_block_and_marker_do_not_pass_for_a_torn_write` | The bound is read again before the first append |
 | A copy waited 10 s for each member with a corrupt store before it asked the next | Simulator seed 109 | Each offer says whether the holder has an intact store |
 | A replacement left an empty directory on a log volume | `test_rebuild_backup_and_store_replacement_use_the_volumes` | Removing the link removes its target |
+| Standbys whose logs ended inside the primary's unreadable block never switched to a checkpoint | Simulator seeds 4053, 4391 and 4499 | The log counts as unrepairable up to the segment's last damaged frame. Counting only up to the first frame that no member supplies was tried first, and missed two damaged frames in a row (seed 5121) |
+| A rebuild refused a source's damaged frames for ever if its own bytes differed, as 0.3.0 did | Simulator seeds 5909, 6119 and 7501 | It keeps its own bytes, and a link to a segment that it cannot read |
+| A rebuild spent 10 s on each member before it accepted damaged frames | Simulator seeds 6193, 6499 and 6545 | It accepts them after the first failure |
+| A new boot page kept a bound that the log had lowered after a misread | `test_zeroed_block_and_marker_do_not_pass_for_a_torn_write` | The position of a new page follows the log |
 | A new boot page took the verified end as its position, so a second start gave up the log behind a read error | Reading | The page of an unbounded log counts as absent |

@@ -149,10 +149,6 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
     file.set_modification_time_ns(status->modification_time_ns);
     file.set_is_immutable(name.ends_with(".sst") || name.ends_with(".blob"));
     if (file.is_immutable()) continue;  // The store has synced it.
-    SITELOG_RETURN_IF_ERROR(
-        compute_damaged_file_checksum(file_system, path / name).map([&](std::uint64_t checksum) {
-          file.set_checksum(checksum);
-        }));
     SITELOG_RETURN_IF_ERROR(file_system.open_file(path / name, env::OpenMode::kRead, env::Caching::kBuffered)
                                 .map([](const auto& opened) { opened->sync(); }));
   }

@@ -20,7 +20,6 @@ constexpr Duration kPollTimeout = 3s;
 constexpr Duration kRetryDelay = 250ms;
 // A new checkpoint makes its source flush the store.
 constexpr Duration kOpenRetryDelay = 1s;
-constexpr Duration kRefusalRetryDelay = 5s;
 constexpr Duration kRestartDuration = 5s;
 
 bool is_valid_manifest(const CheckpointManifest& manifest, const Copier::Options& options) {
@@ -52,7 +51,7 @@ void Copier::request_stop() {
 }
 
 bool Copier::is_stopped() {
-  return is_stopping_ && job_count_ == 0 && !is_checking_checkpoint_ && fetcher_.is_idle() &&
+  return is_stopping_ && job_count_ == 0 && fetcher_.is_idle() &&
          std::ranges::none_of(holders_.get_map(), [](const auto& entry) { return entry.second.is_polling; });
 }
 
@@ -233,8 +232,11 @@ void Copier::poll_holder(Holder& holder) {
     poll.mutable_open()->set_open_id(open_id_);
     poll.mutable_open()->set_min_lsn(options_.min_lsn.get_offset());
     poll.mutable_open()->set_is_for_backup(options_.is_for_backup);
-    // A holder that has failed is chosen again only once every holder that answers has failed.
-    poll.mutable_open()->set_accepts_damaged_frames(!options_.is_for_backup && holder.failure_count != 0);
+    // The log comes from all holders, so another source would fail at the same frame.
+    poll.mutable_open()->set_accepts_damaged_frames(
+        !options_.is_for_backup && std::ranges::any_of(holders_.get_map(), [](const auto& entry) {
+          return entry.second.failure_count != 0;
+        }));
   }
   holder.is_polling = true;
   holder.poll_time = get_time();
@@ -256,7 +258,7 @@ void Copier::handle_offer(Holder& holder) {
   holder.log_ranges = parse_ranges(offer.log_ranges()).value_or(LsnRanges{});
   if (is_finishing_) return;
   if (&holder == new_source_ && offer.has_manifest() && is_valid_manifest(offer.manifest(), options_))
-    return check_checkpoint(holder, offer.manifest());
+    return adopt_checkpoint(holder, offer.manifest());
   if (!offer.open_error().empty() && get_time() >= open_retry_time_) {
     record_error(fmt::format("the checkpoint of {}", holder.peer.name()), {offer.open_error()},
                  /*is_local=*/false);
@@ -266,23 +268,6 @@ void Copier::handle_offer(Holder& holder) {
   if (!copy_.value().progress.has_manifest() && &holder == &holders_.get_assigned())
     remove_expired_log(Lsn{offer.oldest_lsn()});
   start_downloads();
-}
-
-void Copier::check_checkpoint(const Holder& holder, const CheckpointManifest& manifest) {
-  if (list_damaged_frames(manifest).empty()) return adopt_checkpoint(holder, manifest);
-  if (is_checking_checkpoint_ || get_time() < open_retry_time_) return;
-  is_checking_checkpoint_ = true;
-  client_.get_host().run_job(
-      [this, manifest] { return check_damaged_frames(manifest, options_.old_log, options_.min_lsn); },
-      [this, &holder, manifest, generation = generation_](const Result<>& checked) {
-        is_checking_checkpoint_ = false;
-        if (generation != generation_ || &holder != new_source_ || is_finishing_) return;
-        if (checked) return adopt_checkpoint(holder, manifest);
-        record_error(fmt::format("the checkpoint of {}", holder.peer.name()), checked.error(),
-                     /*is_local=*/false);
-        open_id_ = client_.make_id();  // The holder may repair its log.
-        open_retry_time_ = get_time() + kRefusalRetryDelay;
-      });
 }
 
 void Copier::adopt_checkpoint(const Holder& holder, const CheckpointManifest& manifest) {
@@ -433,10 +418,7 @@ void Copier::finish_if_complete() {
   ++job_count_;
   client_.get_host().run_job(
       [this, copy = *copy_, end_lsn = *end_lsn_] {
-        // The old log may have been repaired during the copy.
-        return check_damaged_frames(copy.get_manifest(), options_.old_log, options_.min_lsn).and_then([&] {
-          return finish_copy(disk_, copy, end_lsn);
-        });
+        return finish_copy(disk_, copy, end_lsn, options_.old_log);
       },
       [this, end_lsn = *end_lsn_](const Result<>& finished) {
         --job_count_;

@@ -75,7 +75,6 @@ class Copier {
   void supervise_checkpoint();
   void poll_holder(Holder& holder);
   void handle_offer(Holder& holder);
-  void check_checkpoint(const Holder& holder, const CheckpointManifest& manifest);
   void adopt_checkpoint(const Holder& holder, const CheckpointManifest& manifest);
   void remove_expired_log(Lsn oldest_lsn);
   void start_downloads();
@@ -127,7 +126,6 @@ class Copier {
   std::uint64_t remaining_bytes_ = 0;
   std::uint64_t copied_bytes_ = 0;
   DrainRateMeter drain_rate_;
-  bool is_checking_checkpoint_ = false;  // Not in `job_count_`, so that its time counts against the source.
   bool is_finishing_ = false;
   bool is_complete_ = false;
   bool is_stopping_ = false;

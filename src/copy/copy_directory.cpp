@@ -1,5 +1,7 @@
 #include "copy/copy_directory.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 
@@ -124,11 +126,20 @@ Result<CopyDirectory> change_checkpoint(const CopyDisk& disk, const CopyDirector
   return load_copy(disk, old_copy.path, progress.history_id(), progress.keeps_log());
 }
 
-Result<> finish_copy(const CopyDisk& disk, const CopyDirectory& copy, Lsn end_lsn) {
+Result<> finish_copy(const CopyDisk& disk, const CopyDirectory& copy, Lsn end_lsn, const log::Log* old_log) {
   env::FileSystem& file_system = disk.file_system;
-  SITELOG_RETURN_IF_ERROR(import_damaged_frames(file_system, copy));
+  const auto unreadable_paths = import_damaged_frames(file_system, copy, old_log);
+  SITELOG_RETURN_IF_ERROR(unreadable_paths);
   CopyDirectory listing{copy.path};
   SITELOG_RETURN_IF_ERROR(load_segments(file_system, listing));
+  for (const std::filesystem::path& path : *unreadable_paths) {  // The read error may end.
+    if (file_system.has_file(path) == false) continue;
+    spdlog::error("keeping {} with the suffix .unreadable: no member has an intact copy of it",
+                  path.native());
+    SITELOG_RETURN_IF_ERROR(
+        file_system.link_file(path, copy.path / "log" / path.filename().concat(".unreadable")));
+    SITELOG_RETURN_IF_ERROR(file_system.sync_directory(copy.path / "log"));
+  }
   // If the log just below `end_lsn` is trimmed or damaged, only an empty segment can state the end.
   const LsnRanges damaged_log = list_damaged_frames(copy.get_manifest());
   const bool keeps_log = copy.progress.keeps_log();

@@ -25,18 +25,39 @@ std::optional<store::LsnRange> parse_file_name(const path& name) {
   return store::LsnRange{segment_name->start_lsn, *segment_name->end_lsn};
 }
 
-// Each block is a read of its own, so that a bad sector hides no other block.
+// Overwrites `bytes` with what `segment` holds at `lsn`, and returns whether all of that was readable. Each
+// block is a read of its own, so that a bad sector hides no other block.
+bool overlay_stored_bytes(const log::Log& log, const log::SegmentInfo& segment, Lsn lsn,
+                          std::span<char> bytes) {
+  bool is_readable = true;
+  for (std::size_t index = 0; index < bytes.size();) {
+    const std::size_t part_bytes = std::min<std::size_t>(
+        bytes.size() - index, env::kBlockBytes - (lsn + index - segment.start_lsn) % env::kBlockBytes);
+    const auto part = log.read_stored_range(lsn + index, part_bytes);
+    if (part) part->get_view().copy(&bytes[index], part_bytes);
+    is_readable &= part.has_value();
+    index += part_bytes;
+  }
+  return is_readable;
+}
+
 std::string read_unverified_bytes(const log::Log& log, const log::SegmentInfo& segment, Lsn lsn,
                                   std::size_t byte_count) {
   std::string bytes(byte_count, '\0');
-  for (std::size_t index = 0; index < byte_count;) {
-    const std::size_t part_bytes = std::min<std::size_t>(
-        byte_count - index, env::kBlockBytes - (lsn + index - segment.start_lsn) % env::kBlockBytes);
-    if (const auto part = log.read_stored_range(lsn + index, part_bytes))
-      part->get_view().copy(&bytes[index], part_bytes);
-    index += part_bytes;
-  }
+  overlay_stored_bytes(log, segment, lsn, bytes);
   return bytes;
+}
+
+// Overwrites `bytes` with what `old_log` holds at `lsn`. Adds the files that are not readable there.
+void overlay_old_log(const log::Log& old_log, Lsn lsn, std::string& bytes, std::set<path>& unreadable_paths) {
+  for (auto segment = old_log.find_segment_from(lsn); segment && segment->start_lsn < lsn + bytes.size();
+       segment = old_log.find_segment_from(segment->end_lsn)) {
+    const Lsn start_lsn = std::max(lsn, segment->start_lsn);
+    const std::size_t byte_count = std::min(lsn + bytes.size(), segment->end_lsn) - start_lsn;
+    if (!overlay_stored_bytes(old_log, *segment, start_lsn,
+                              std::span(bytes).subspan(start_lsn - lsn, byte_count)))
+      unreadable_paths.insert(segment->path);
+  }
 }
 
 // Returns the end of the frame at `frame_lsn`, or the next valid header if its own is invalid.
@@ -82,34 +103,21 @@ Result<> write_range(env::FileSystem& file_system, const path& file_path, store:
   return {};
 }
 
-// `read_prefix` takes an LSN and a byte count, and may return fewer bytes.
-Result<std::uint64_t> compute_range_checksum(
-    store::LsnRange range, const std::function<Result<SharedBytes>(Lsn, std::size_t)>& read_prefix) {
-  std::uint64_t checksum = 0;
-  for (Lsn lsn = range.begin; lsn < range.end; lsn = lsn + kBatchBytes) {
-    const std::size_t byte_count = std::min<std::size_t>(kBatchBytes, range.end - lsn);
-    std::string batch;
-    while (batch.size() < byte_count) {
-      const Result<SharedBytes> bytes = read_prefix(lsn + batch.size(), byte_count - batch.size());
-      SITELOG_RETURN_IF_ERROR(bytes);
-      if (bytes->empty()) return make_error("the data ends at lsn={}", lsn + batch.size());
-      batch += bytes->get_view();
-    }
-    checksum = compute_checksum(batch, checksum);
-  }
-  return checksum;
-}
-
 }  // namespace
 
-Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log::Log& log, Lsn first_lsn,
-                                        Lsn end_lsn, const path& output_directory) {
+LsnRanges find_damaged_frames(const log::Log& log, Lsn first_lsn, Lsn end_lsn) {
   const log::SegmentInfo segment = log.find_segment(first_lsn).value_or(log::SegmentInfo{});
   end_lsn = std::min(end_lsn, segment.end_lsn);
   LsnRanges ranges;
   while (const auto lsn = find_damaged_frame(log, {ranges.empty() ? first_lsn : ranges.back().end, end_lsn}))
     ranges.push_back({*lsn, find_frame_end(log, segment, *lsn, end_lsn)});
-  ranges = merge_ranges(ranges);
+  return merge_ranges(ranges);
+}
+
+Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log::Log& log, Lsn first_lsn,
+                                        Lsn end_lsn, const path& output_directory) {
+  const log::SegmentInfo segment = log.find_segment(first_lsn).value_or(log::SegmentInfo{});
+  const LsnRanges ranges = find_damaged_frames(log, first_lsn, end_lsn);
   for (const store::LsnRange range : ranges) {
     SITELOG_RETURN_IF_ERROR(write_range(file_system, output_directory / format_file_name(range), range,
                                         [&](Lsn lsn, std::size_t byte_count) {
@@ -117,35 +125,6 @@ Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log:
                                         }));
   }
   return ranges;
-}
-
-Result<std::uint64_t> compute_damaged_file_checksum(env::FileSystem& file_system, const path& file_path) {
-  const std::optional<store::LsnRange> range = parse_file_name(file_path);
-  if (!range) return 0;
-  const auto file = file_system.open_file(file_path, env::OpenMode::kRead, env::Caching::kBuffered);
-  SITELOG_RETURN_IF_ERROR(file);
-  return compute_range_checksum(*range, [&, start_lsn = range->begin](Lsn lsn, std::size_t byte_count) {
-    return (*file)->read(lsn - start_lsn, byte_count);
-  });
-}
-
-// An unreadable block equals nothing, because the error may end.
-Result<> check_damaged_frames(const CheckpointManifest& manifest, const log::Log* old_log, Lsn min_lsn) {
-  for (const CheckpointFile& file : manifest.files()) {
-    const std::optional<store::LsnRange> range = parse_file_name(file.path());
-    if (!range || range->begin + 1 >= min_lsn) continue;
-    const bool is_same_damage =
-        old_log != nullptr && compute_range_checksum(*range, std::bind_front(&log::Log::read_stored_range,
-                                                                             old_log)) == file.checksum();
-    if (!is_same_damage && !is_mutated("replace_own_damaged_frame")) {
-      return make_error(
-          ErrorCode::kCorruption,
-          "its log is damaged from lsn={} to lsn={}, where this node's data differs and may have the "
-          "last intact copy of a payload",
-          range->begin, range->end);
-    }
-  }
-  return {};
 }
 
 LsnRanges list_damaged_frames(const CheckpointManifest& manifest) {
@@ -158,15 +137,21 @@ LsnRanges list_damaged_frames(const CheckpointManifest& manifest) {
 }
 
 // The bytes are copied, because `store/` and `log/` can be on different volumes.
-Result<> import_damaged_frames(env::FileSystem& file_system, const CopyDirectory& copy) {
+Result<std::set<path>> import_damaged_frames(env::FileSystem& file_system, const CopyDirectory& copy,
+                                             const log::Log* old_log) {
+  std::set<path> unreadable_paths;
   for (const store::LsnRange range : list_damaged_frames(copy.get_manifest())) {
     const auto file = file_system.open_file(copy.path / "store" / format_file_name(range),
                                             env::OpenMode::kRead, env::Caching::kBuffered);
     SITELOG_RETURN_IF_ERROR(file);
     const auto read_part = [&](Lsn lsn, std::size_t byte_count) {
-      return (*file)->read(lsn - range.begin, byte_count).map([](const SharedBytes& bytes) {
-        return is_mutated("copy_zeros_for_damage") ? std::string(bytes.size(), '\0')
-                                                   : std::string(bytes.get_view());
+      return (*file)->read(lsn - range.begin, byte_count).map([&](const SharedBytes& source_bytes) {
+        std::string bytes(source_bytes.get_view());
+        if (is_mutated("copy_zeros_for_damage")) bytes.assign(bytes.size(), '\0');
+        // Otherwise: each copy of the frame has the last intact copy of another payload, and one is lost.
+        if (old_log != nullptr && !is_mutated("replace_own_damaged_frame"))
+          overlay_old_log(*old_log, lsn, bytes, unreadable_paths);
+        return bytes;
       });
     };
     for (const store::LsnRange part : subtract_ranges({range}, copy.segments)) {
@@ -176,7 +161,7 @@ Result<> import_damaged_frames(env::FileSystem& file_system, const CopyDirectory
       SITELOG_RETURN_IF_ERROR(file_system.rename_file(partial_path, segment_path));
     }
   }
-  return {};
+  return unreadable_paths;
 }
 
 Result<> report_damaged_frames(env::FileSystem& file_system, const log::Log& log,

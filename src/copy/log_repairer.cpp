@@ -8,6 +8,7 @@
 #include "base/mutation.h"
 #include "base/timing.h"
 #include "copy/damage_markers.h"
+#include "copy/damaged_frames.h"
 
 namespace sitelog::replication {
 namespace {
@@ -62,11 +63,27 @@ std::vector<Lsn> LogRepairer::list_unrepairable_lsns(Lsn end_lsn) const {
   return lsns;
 }
 
-std::optional<Lsn> LogRepairer::find_damaged_lsn(Lsn min_lsn, bool must_lack_copy) const {
+std::optional<Lsn> LogRepairer::find_last_unrepairable_lsn(Lsn end_lsn) const {
+  const std::vector<Lsn> lsns = list_unrepairable_lsns(end_lsn);
+  if (lsns.empty()) return std::nullopt;
+  // Otherwise: a standby's log ends after the first damaged frame, as inside an unreadable block, and it asks
+  // for the next one for ever instead of copying a checkpoint.
+  const Damage& damage = std::prev(damages_.upper_bound(lsns.back()))->second;
+  if (damage.end_lsn <= damage.lsn || is_mutated("trim_only_first_bad_frame")) return damage.lsn;
+  return Lsn{std::min(damage.end_lsn, end_lsn).get_offset() - 1};
+}
+
+std::optional<Lsn> LogRepairer::find_damaged_lsn(Lsn min_lsn) const {
   for (const auto& [start_lsn, damage] : damages_) {
-    if (damage.lsn >= min_lsn && (damage.lacks_copy || !must_lack_copy) &&
-        damage.truncation_count == log_.get_truncation_count())
-      return damage.lsn;
+    if (damage.lsn >= min_lsn && damage.truncation_count == log_.get_truncation_count()) return damage.lsn;
+  }
+  return std::nullopt;
+}
+
+std::optional<Lsn> LogRepairer::find_missing_lsn(Lsn min_lsn) const {
+  for (const auto& [start_lsn, damage] : damages_) {
+    if (damage.missing_lsn >= min_lsn && damage.truncation_count == log_.get_truncation_count())
+      return damage.missing_lsn;
   }
   return std::nullopt;
 }
@@ -169,7 +186,7 @@ void LogRepairer::receive_frames() {
       host_.get_time() < fetch.deadline)
     return;
   if (fetch.frames.empty()) {
-    handle_failure(fetch.start_lsn, std::string(kNoIntactCopyReason), /*lacks_copy=*/true);
+    handle_failure(fetch.start_lsn, std::string(kNoIntactCopyReason), fetch.fetcher->get_lsn());
   } else {
     write_frames(fetch);
   }
@@ -178,16 +195,23 @@ void LogRepairer::receive_frames() {
 
 void LogRepairer::write_frames(const Fetch& fetch) {
   const Lsn lsn = fetch.frames.front().get_lsn();
+  const Lsn end_lsn = fetch.frames.back().get_end_lsn();
+  // An unreadable block is only replaced whole, so the first frame also needs those in its last block.
+  const std::uint64_t last_block_index =
+      (fetch.frames.front().get_end_lsn() - fetch.start_lsn - 1) / env::kBlockBytes;
+  const bool lacks_frame =
+      end_lsn < fetch.max_lsn && (end_lsn - fetch.start_lsn) / env::kBlockBytes == last_block_index;
   host_.run_job(
       [this, lsn, frames = fetch.frames, truncation_count = fetch.truncation_count] {
         // The frames may be uncommitted. After a truncation they would overwrite those of a later epoch.
         return log_.repair_frames(frames, truncation_count).map([&] { return find_damage(lsn); });
       },
-      [=, this, start_lsn = fetch.start_lsn,
-       end_lsn = fetch.frames.back().get_end_lsn()](Result<std::optional<Damage>> remainder) {
+      [=, this, start_lsn = fetch.start_lsn](Result<std::optional<Damage>> remainder) {
         if (!remainder) return handle_failure(start_lsn, remainder.error().message);
-        if (*remainder && (*remainder)->lsn == lsn)
-          return handle_failure(start_lsn, "the disk did not keep the repair");
+        if (*remainder && (*remainder)->lsn == lsn) {
+          return lacks_frame ? handle_failure(start_lsn, std::string(kNoIntactCopyReason), end_lsn)
+                             : handle_failure(start_lsn, "the disk did not keep the repair");
+        }
         spdlog::info("repaired the log from lsn={} to lsn={}", lsn, end_lsn);
         if (*remainder) {
           damages_[start_lsn] = std::move(**remainder);
@@ -201,12 +225,16 @@ void LogRepairer::write_frames(const Fetch& fetch) {
 }
 
 // Trimming, or a truncation of uncommitted log, can have removed the damaged frame.
-void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason, bool lacks_copy) {
+void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason, std::optional<Lsn> missing_lsn) {
   const Damage damage = damages_.at(start_lsn);
   const auto verify_again = [this, start_lsn, damage] {
     const bool is_due =
         damage.failure_count % kFailuresPerVerification == 0 || !log_.find_segment(damage.lsn);
-    return is_due ? find_damage(start_lsn) : damage;
+    std::optional<Damage> current = is_due ? find_damage(start_lsn) : damage;
+    if (!is_due || !current) return current;
+    const LsnRanges ranges = find_damaged_frames(log_, current->lsn, Lsn::max());
+    if (!ranges.empty()) current->end_lsn = ranges.back().end;
+    return current;
   };
   host_.run_job(verify_again, [=, this](const std::optional<Damage>& current) {
     is_busy_ = false;
@@ -214,9 +242,14 @@ void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason, bool 
     if (!current) return;
     if (damage.repair_error != reason)
       spdlog::error("cannot repair the log at lsn={} yet: {}", current->lsn, reason);
-    damages_[start_lsn] = {current->lsn, current->description,     current->truncation_count,
-                           reason,       damage.failure_count + 1, host_.get_time() + kRetryDelay,
-                           lacks_copy};
+    damages_[start_lsn] = {current->lsn,
+                           current->description,
+                           current->truncation_count,
+                           reason,
+                           damage.failure_count + 1,
+                           host_.get_time() + kRetryDelay,
+                           current->end_lsn,
+                           current->lsn == damage.lsn ? missing_lsn : std::nullopt};
   });
 }
 

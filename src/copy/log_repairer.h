@@ -22,7 +22,8 @@ class LogRepairer {
     std::string repair_error;
     std::uint64_t failure_count = 0;
     TimePoint retry_time;
-    bool lacks_copy = false;
+    Lsn end_lsn;  // After a failed repair: the end of the last damaged frame of the segment.
+    std::optional<Lsn> missing_lsn;  // The frame that the last attempt needed, and no member supplied.
   };
   using DamageMap = std::map<Lsn, Damage>;  // By the start LSN of the segment.
 
@@ -38,9 +39,11 @@ class LogRepairer {
   // Returns each segment's first damaged frame, if that is below `end_lsn` and its repair has failed
   // repeatedly. Ascending.
   std::vector<Lsn> list_unrepairable_lsns(Lsn end_lsn) const;
-  // Returns the first confirmed damage at or above `min_lsn`. With `must_lack_copy`, only damage that no
-  // member supplied at the last attempt counts.
-  std::optional<Lsn> find_damaged_lsn(Lsn min_lsn, bool must_lack_copy = false) const;
+  // Returns the last byte below `end_lsn` that this node cannot supply because of such damage.
+  std::optional<Lsn> find_last_unrepairable_lsn(Lsn end_lsn) const;
+  // Both return the first confirmed damage at or above `min_lsn`; the second only if no member supplies it.
+  std::optional<Lsn> find_damaged_lsn(Lsn min_lsn) const;
+  std::optional<Lsn> find_missing_lsn(Lsn min_lsn) const;
   std::uint64_t get_repaired_segment_count() const { return repaired_segment_count_; }
 
  private:
@@ -51,7 +54,7 @@ class LogRepairer {
   void confirm_reports();
   void start_repair();
   void receive_frames();
-  void handle_failure(Lsn start_lsn, const std::string& reason, bool lacks_copy = false);
+  void handle_failure(Lsn start_lsn, const std::string& reason, std::optional<Lsn> missing_lsn = {});
 
   // Replaces the frames from a Damage's `lsn` to about `target_lsn`.
   struct Fetch {

@@ -203,14 +203,12 @@ bool CopyService::handle_tick(bool is_space_low) {
 bool CopyService::supervise_repairs() {
   repairer_.handle_tick();
   range_repairer_.handle_tick();
-  storage_.set_damage(
-      repairer_.find_damaged_lsn(storage_.get_verification_start_lsn(), /*must_lack_copy=*/true),
-      range_repairer_.get_damaged_lsn());
+  storage_.set_damage(repairer_.find_missing_lsn(storage_.get_verification_start_lsn()),
+                      range_repairer_.get_damaged_lsn());
   // A checkpoint replaces a damaged frame only if the store has applied it.
-  std::vector<Lsn> unrepairable_lsns = repairer_.list_unrepairable_lsns(storage_.get_applied_lsn());
-  replica_.set_unrepairable_lsn(unrepairable_lsns.empty() ? std::nullopt
-                                                          : std::optional(unrepairable_lsns.back()));
-  server_.get_checkpoints().set_unrepairable_lsns(std::move(unrepairable_lsns));
+  replica_.set_unrepairable_lsn(repairer_.find_last_unrepairable_lsn(storage_.get_applied_lsn()));
+  server_.get_checkpoints().set_unrepairable_lsns(
+      repairer_.list_unrepairable_lsns(storage_.get_applied_lsn()));
 
   // Otherwise: the primary counts its own damaged copy for the commit of that frame, or no standby can
   // obtain the frame and commits wait for ever.

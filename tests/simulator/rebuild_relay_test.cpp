@@ -58,13 +58,13 @@ class RebuildRelayTest : public StandardClusterTest {
 };
 
 // The first node to finish can return to an outdated order to copy from the other.
-// Catches: wait_for_idle_relay
 TEST_P(RebuildRelayTest, NodesThatCopyFromEachOtherFinishWithoutNewLog) {
   ASSERT_NO_FATAL_FAILURE(start_circular_copy());
   EXPECT_TRUE(wait_for_rebuilds());
 }
 
 // A new primary has seen neither node gain anything, so it alternates the relay at the shortest interval.
+// Catches: wait_for_idle_relay
 TEST_P(RebuildRelayTest, NodesThatTakeTurnsAsTheRelayFinish) {
   ASSERT_NO_FATAL_FAILURE(start_circular_copy());
   run_for(3s);  // They exchange the files that only one of them has.

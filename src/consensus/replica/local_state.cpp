@@ -26,7 +26,7 @@ LocalState::LocalState(std::string name, std::uint64_t incarnation, DurableState
   if (get_record().version() != 0) membership_ = Membership::load(get_record());
   if (state_.has_loss() && storage_.get_end_lsn() == Lsn{}) state_.set_has_lost_all_data(true);
   // Only a kept page has a token other than this incarnation.
-  needs_save_ = state_.token() == incarnation || state_.directory_id() == incarnation;
+  has_new_page_ = needs_save_ = state_.token() == incarnation || state_.directory_id() == incarnation;
   spdlog::info("node {} has {} token={:016x} and directory_id={:016x}", name_,
                needs_save_ ? "the new" : "kept its", state_.token(), state_.directory_id());
   if (needs_save_) return;
@@ -129,7 +129,8 @@ void LocalState::set_final_view(const View& view) {
 
 void LocalState::update_views() {
   SITELOG_CHECK(is_durable(), "needs_save={} needs_truncation={}", needs_save_, needs_truncation_);
-  if (page_.get_content().position.lsn == Lsn::max()) page_.limit_inherited_lsn(storage_.get_max_end_lsn());
+  // A new page has inherited only the bound of the log, which falls when a read error ends.
+  if (has_new_page_) page_.limit_inherited_lsn(storage_.get_max_end_lsn());
   // Otherwise: a lagging node saves a newer view, which excludes it from the quorums of the older one, and
   // lacks the log that a recovery under the newer one must reach.
   if (offered_view_ && (storage_.get_verified_lsn() >= Lsn{offered_view_->commit_lsn()} ||

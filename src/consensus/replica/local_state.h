@@ -78,6 +78,7 @@ class LocalState {
   DurableState state_;
   ReplicaHost& host_;
   ReplicaStorage& storage_;
+  bool has_new_page_ = false;
   bool needs_save_ = false;
   BootPage page_;
   StateWriter writer_{host_, storage_, page_};

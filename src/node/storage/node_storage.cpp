@@ -173,7 +173,8 @@ Result<> NodeStorage::save_loss(DataLoss::Cause cause, const std::string& detail
 }
 
 void NodeStorage::raise_max_end_lsn(Lsn lsn) {
-  get_max_end_lsn() == Lsn::max() ? log_->lower_max_end_lsn(lsn) : log_->raise_max_end_lsn(lsn);
+  if (get_max_end_lsn() == Lsn::max()) log_->lower_max_end_lsn(lsn);
+  log_->raise_max_end_lsn(lsn);  // Also keeps a later look at the disk from lowering the bound further.
 }
 
 Result<> NodeStorage::limit_max_end_lsn(Lsn lsn) {

@@ -74,7 +74,7 @@ def test_only_remote_node_acknowledges_without_its_store_and_keeps_its_log(make_
     assert cluster.run_admin_command("switchover", "--to", "dr1", check=False).returncode != 0
     status_text = cluster.run_admin_command("status", check=False).stdout
     assert "STORE CORRUPT" in status_text and "AT RISK" in status_text
-    assert "its store is corrupt" in cluster.run_admin_command("doctor", check=False).stdout
+    assert "STORE CORRUPT" in cluster.run_admin_command("doctor", check=False).stdout
     assert old_tables and old_tables == {path: path.read_bytes() for path in old_tables}
 
     cluster.disks.clear_fault("dr1")

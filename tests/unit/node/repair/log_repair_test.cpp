@@ -47,12 +47,17 @@ class LogRepairTest : public log::LogFixture, public replication::EngineHost {
     std::string bytes;
     for (Lsn lsn; lsn < Lsn{kLogBytes}; lsn = lsn + kFrameBytes)
       bytes += log::make_frame(lsn, kFrameBytes, Epoch{peer == "void" ? 2U : 1U}).get_bytes().get_view();
+    bytes.resize(std::max(header.offset, peer_log_bytes_));
     bytes = bytes.substr(header.offset, peer == "down" ? 0 : header.get_byte_count());
     replication::ChunkHeader answer = header;
     answer.kind = bytes.empty() ? kUnavailable : kData;
     answer.end_offset = header.offset + bytes.size();
     host_.steps.emplace_back(std::bind_front(&replication::Engine::handle_chunk, &engine_, peer, flow_index,
                                              SharedBytes(std::string(view_bytes(answer)) + bytes)));
+    if (bytes.empty() || answer.end_offset == header.end_offset) return;
+    replication::ChunkHeader remainder = header;
+    remainder.offset = answer.end_offset;
+    send_chunk(peer, flow_index, remainder, {});
   }
 
   const replication::LogRepairer::DamageMap& continue_repair() {
@@ -87,6 +92,7 @@ class LogRepairTest : public log::LogFixture, public replication::EngineHost {
     return repairer_->get_repaired_segment_count();
   }
 
+  std::uint64_t peer_log_bytes_ = kLogBytes;
   std::uint64_t subscribed_bytes_ = 0;
   replication::FakeCopyHost host_;
   replication::Engine engine_{*this, kMiB, /*seed=*/0};
@@ -249,6 +255,18 @@ TEST_F(LogRepairTest, RepairsAnyUnreadableBlock) {
   expect_log_range(0, kLogBytes);
 }
 
+// Catches: trim_only_first_bad_frame
+TEST_F(LogRepairTest, UnreadableBlockThatMembersHaveOnlyInPartIsUnrepairableAsAWhole) {
+  file_system_.make_block_unreadable(log_->find_segment(Lsn{}).value().path, env::kBlockBytes);
+  log_->report_damage(Lsn{});
+  peer_log_bytes_ = 6'000;
+  repair_log();
+  for (int count = 0; count < 5; ++count) continue_repair();
+  EXPECT_THAT(repairer_->list_unrepairable_lsns(Lsn{kLogBytes}), ElementsAre(Lsn{4'000}));
+  EXPECT_EQ(repairer_->find_last_unrepairable_lsn(Lsn{kLogBytes}), Lsn{8'999});
+  EXPECT_EQ(repairer_->find_missing_lsn(Lsn{5'000}), Lsn{6'000});
+}
+
 // Catches: repair_with_void_frames
 TEST_F(LogRepairTest, TakesOnlyFramesOfTheHistory) {
   flip_bit(40'500);
@@ -261,7 +279,7 @@ TEST_F(LogRepairTest, TakesOnlyFramesOfTheHistory) {
               HasSubstr("no reachable member has an intact copy"));
   EXPECT_EQ(continue_repair().begin()->second.lsn, Lsn{40'000});
   EXPECT_EQ(file_system_.get_written_byte_count(), written_bytes);
-  EXPECT_EQ(repairer_->find_damaged_lsn(Lsn{40'000}, /*must_lack_copy=*/true), Lsn{40'000});
+  EXPECT_EQ(repairer_->find_missing_lsn(Lsn{40'000}), Lsn{40'000});
   EXPECT_EQ(repairer_->find_damaged_lsn(Lsn{40'001}), std::nullopt);
 
   context_.sources.holders.emplace_back("intact");

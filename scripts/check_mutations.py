@@ -17,7 +17,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 POINT_PATTERN = re.compile(r'\bis_mutated\(\s*"(\w+)"\s*\)')
-CATCHES_PATTERN = re.compile(r"^// Catches: (.*)\n(?=(?://.*\n)*TEST(?:_[FP])?\(\s*(\w+),\s*(\w+)\))", re.MULTILINE)
+CATCHES_PATTERN = re.compile(r"(?m)^// Catches: (.*)\n(?=(?://.*\n)*TEST(?:_[FP])?\(\s*(\w+),\s*(\w+)\))")
 CRASH_CONTROL = "crash_control"  # Aborts the simulator, which must not count as caught.
 VIOLATION_EXIT_STATUS = 3
 TEST_TIMEOUT_S = 600
@@ -32,11 +32,13 @@ class Test:
 
 def read_sources(*directories: str) -> dict[Path, str]:
     paths = [path for directory in directories for path in (ROOT / directory).rglob("*")]
-    return {path: path.read_text() for path in paths if path.suffix in (".cpp", ".h") and path.name != "mutation.h"}
+    return {path: path.read_text() for path in paths if path.suffix in (".cpp", ".h")}
 
 
 def find_points() -> set[str]:
-    return {name for text in read_sources("src", "tests/simulator").values() for name in POINT_PATTERN.findall(text)}
+    sources = read_sources("src", "tests/simulator")
+    del sources[ROOT / "src/base/mutation.h"]  # It has an example.
+    return {name for text in sources.values() for name in POINT_PATTERN.findall(text)}
 
 
 def find_catching_tests() -> dict[str, Test]:
@@ -52,18 +54,21 @@ def find_catching_tests() -> dict[str, Test]:
 
 def is_caught_by_test(build_directory: Path, name: str, test: Test) -> bool:
     full_name = f"{test.suite}.{test.name}"
-    command = [str(build_directory / test.program), f"--gtest_filter={full_name}:*/{full_name}/*", "--gtest_fail_fast"]
+    test_filter = f"--gtest_filter={full_name}:*/{full_name}/*"
+    command = [str(build_directory / test.program), test_filter, "--gtest_fail_fast"]
     environment = {**os.environ, "SITELOG_MUTATION": name, "RC_PARAMS": "seed=1"}
     try:
         result = subprocess.run(command, env=environment, capture_output=True, timeout=TEST_TIMEOUT_S)
     except subprocess.TimeoutExpired:
         return False
     # A test may crash after an expectation has failed, but a crash alone does not count.
-    return result.returncode == VIOLATION_EXIT_STATUS or re.search(rb":\d+: Failure\n", result.stdout) is not None
+    has_failed_expectation = re.search(rb":\d+: Failure\n", result.stdout) is not None
+    return has_failed_expectation or result.returncode == VIOLATION_EXIT_STATUS
 
 
 def is_caught_by_simulation(build_directory: Path, name: str, seed_count: int) -> bool:
-    command = [str(build_directory / "tests/simulator/simulator"), "--mutation", name, "--seeds", str(seed_count)]
+    simulator = build_directory / "tests/simulator/simulator"
+    command = [str(simulator), "--mutation", name, "--seeds", str(seed_count)]
     return subprocess.run(command, capture_output=True).returncode == 0
 
 

@@ -72,8 +72,6 @@ constexpr std::array kCounters{
   };
   const Statistics statistics = run_seed();
   SITELOG_CHECK(!options.should_repeat || run_seed() == statistics, "seed {} did not replay exactly", seed);
-  if (statistics.torn_write_wait_count != 0)
-    fmt::print("seed {} needed a forced promotion after torn writes\n", seed);
   for (const Counter& counter : kCounters)
     std::atomic_ref(totals.*counter.field) += statistics.*counter.field;
   std::fflush(stdout);

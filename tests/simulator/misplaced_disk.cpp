@@ -29,6 +29,7 @@ void move_to_other_cluster(SimulatedDisk& disk, const std::filesystem::path& dir
 std::function<void()> mount_misplaced_disk(World& world, const Cluster& cluster, SimulatedNode& node) {
   SimulatedNode& source = *world.random.pick(cluster.get_nodes());
   if (!source.is_open() || source.get_disk().is_misplaced || node.get_disk().is_misplaced) return [] {};
+  if (source.get_disk().read_state().owner().cluster_id() == 0) return [] {};  // It belongs to nobody yet.
   std::unique_ptr<SimulatedDisk> disk = source.get_disk().make_copy(world.random);
   disk->is_misplaced = true;
   if (&source == &node || world.random.draw_percent(40))

@@ -95,6 +95,7 @@ TEST_P(OldStandbyTest, ShortCopyAfterAPowerLossWeakensNothing) {
   EXPECT_TRUE(wait_for_confirmation(1s));
 }
 
+// Catches: weaken_for_current_standby
 TEST_P(OldStandbyTest, StandbyThatLacksOnlyUnconfirmedLogKeepsItsSite) {
   config_.nodes.resize(2);
   for (const char* name : {"dr1", "third1"}) add_node(name);

@@ -111,7 +111,8 @@ class Simulation {
   void count_forced_wait() {
     Statistics& statistics = world_.statistics;
     const bool has_only_damage = world_.scenario.hazard == Scenario::Hazard::kDamage;
-    if (faults_.has_misplaced_disk() || (faults_.has_destroyed_data() && !has_only_damage)) {
+    if (faults_.has_misplaced_disk() || world_.scenario.hazard == Scenario::Hazard::kEtcdLoss ||
+        (faults_.has_destroyed_data() && !has_only_damage)) {
       ++statistics.forced_wait_count;
     } else {
       ++(faults_.has_destroyed_data() ? statistics.damage_wait_count : statistics.torn_write_wait_count);

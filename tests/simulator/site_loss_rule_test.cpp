@@ -54,6 +54,7 @@ TEST_P(SiteLossRuleTest, NodeThatHasJustStartedIsNoEvidence) {
   EXPECT_FALSE(wait_for_weak_rule(12s));
 }
 
+// Catches: weaken_for_any_site
 TEST_P(SiteLossRuleTest, LostSiteThatTheRuleDoesNotNeedIsNoCause) {
   add_node("third1");
   start_cluster();

@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <tuple>
+
 #include "base/system.h"
 
 namespace sitelog::log {
@@ -17,10 +19,11 @@ constexpr std::chrono::microseconds kMinFlushDurationForPrewrite{100};
 }  // namespace
 
 LogWriter::LogWriter(Log& log, FlushCallback on_flush, std::uint64_t max_jitter_bytes)
-    : log_(log),
-      on_flush_(std::move(on_flush)),
-      preparer_(log, max_jitter_bytes),
-      flush_thread_([this](const std::stop_token& stop_token) { run_flush_loop(stop_token); }) {}
+    : log_(log), on_flush_(std::move(on_flush)), preparer_(log, max_jitter_bytes) {
+  // This prepares the end of the log before a commit waits for it. The next flush reports an error.
+  if (log_.get_flushed_lsn() == log_.get_end_lsn()) std::ignore = log_.flush();
+  flush_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_flush_loop(stop_token); });
+}
 
 void LogWriter::set_paused(bool is_paused) {
   const std::lock_guard lock(mutex_);
@@ -46,9 +49,6 @@ Result<FlushCompletion> LogWriter::flush_log() {
 
 void LogWriter::run_flush_loop(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "log-flush");
-  // This prepares the end of the log before a commit waits for it. The next flush reports an error.
-  const Lsn flushed_lsn = log_.get_flushed_lsn();
-  if (const auto completion = log_.flush(); log_.get_flushed_lsn() != flushed_lsn) on_flush_(completion);
   bool was_failing = false;
   while (log_.wait_for_unflushed_frames(stop_token) && wait_until_resumed(stop_token)) {
     const TimePoint next_time = std::chrono::steady_clock::now() + get_flush_interval();

@@ -70,7 +70,7 @@ def open_rpc_connection(cluster, caller, name):
             connection.sendall(kind + struct.pack("<I", len(body)) + body)
             return reader.read(struct.unpack("<4xI", reader.read(8))[0])
 
-        version_and_purpose = b"\x08\x04\x10\x03"
+        version_and_purpose = b"\x08\x05\x10\x03"
         hello = version_and_purpose + encode_field(3, caller.encode()) + encode_field(4, name.encode())
         assert exchange_frames(b"SLOG", hello) == b""
         yield connection, lambda request: exchange_frames(struct.pack("<I", 5), request)

@@ -139,7 +139,7 @@ TEST_F(WireTest, NamesBothVersionsInRejection) {
   ASSERT_TRUE(run_until([&] { return socket.available() != 0; }));
   std::string reply(socket.available(), '\0');
   socket.read_some(asio::buffer(reply));
-  EXPECT_THAT(reply, testing::HasSubstr("protocol_version is 999, expected 4"));
+  EXPECT_THAT(reply, testing::HasSubstr("protocol_version is 999, expected 5"));
 }
 
 TEST_F(WireTest, ClosesInvalidAndIdleConnectionsWithoutHarmingSession) {

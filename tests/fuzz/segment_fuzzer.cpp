@@ -42,13 +42,14 @@ struct OriginalLog {
   }
 };
 
-void apply_edit(SimulatedFileSystem& disk, const std::filesystem::path& path, ByteReader& reader) {
+// Returns whether the edit has extended the file.
+bool apply_edit(SimulatedFileSystem& disk, const std::filesystem::path& path, ByteReader& reader) {
   const auto edit = static_cast<Edit>(reader.read_byte() % static_cast<int>(Edit::kCount));
   const std::uint64_t offset = reader.read_varint() % (kOptions.segment_bytes + env::kBlockBytes);
   const std::uint64_t sector_offset = offset / env::kSectorBytes * env::kSectorBytes;
   const auto file =
       disk.open_file(path, env::OpenMode::kReadWrite, env::Caching::kBuffered).value_or(nullptr);
-  if (!file) return;
+  if (!file) return false;
   if (edit == Edit::kOverwrite) {
     get_or_throw(file->write(offset, read_short_string(reader)));
   } else if (edit == Edit::kZeroSector) {
@@ -58,11 +59,13 @@ void apply_edit(SimulatedFileSystem& disk, const std::filesystem::path& path, By
         get_or_throw(file->read(reader.read_byte() * env::kSectorBytes, env::kSectorBytes));
     get_or_throw(file->write(sector_offset, sector.get_view()));
   } else if (edit == Edit::kTruncate) {
-    // Extending a cut file would restore unwritten space, which is an older state of the disk.
-    get_or_throw(file->truncate(std::min(offset, get_or_throw(file->get_size()))));
+    const std::uint64_t old_size = get_or_throw(file->get_size());
+    get_or_throw(file->truncate(offset));
+    return offset > old_size;
   } else {
     get_or_throw(disk.remove_file(path));
   }
+  return false;
 }
 
 std::string read_log(const log::Log& log) {
@@ -79,17 +82,26 @@ std::string read_log(const log::Log& log) {
 void run_input(std::string_view input) {
   static const OriginalLog original;
   SimulatedFileSystem disk = original.disk;
-  for (ByteReader reader(input); !reader.get_remainder().empty();)
-    apply_edit(disk, original.segments[reader.read_byte() % original.segments.size()].path, reader);
-  // A log without its last segment equals an older state of the disk. docs/log-format.md has that limit.
-  if (disk.has_file(original.segments.back().path) == false) return;
+  // A last segment that is deleted, or ends in a hole, equals an older state of the disk, and shows no bound.
+  // docs/log-format.md has that limit.
+  bool may_be_older_state = false;
+  for (ByteReader reader(input); !reader.get_remainder().empty();) {
+    const std::size_t index = reader.read_byte() % original.segments.size();
+    const bool is_extended = apply_edit(disk, original.segments[index].path, reader);
+    may_be_older_state |= is_extended && index == original.segments.size() - 1;
+  }
+  may_be_older_state |= disk.has_file(original.segments.back().path) == false;
 
   const std::uint64_t written_bytes = disk.get_written_byte_count();
+  const bool has_segments = std::ranges::any_of(original.segments, [&](const log::SegmentInfo& segment) {
+    return disk.has_file(segment.path) == true;
+  });
   auto log = open_log(disk);
-  SITELOG_CHECK(disk.get_written_byte_count() == written_bytes, "the open wrote to the disk");
+  SITELOG_CHECK(disk.get_written_byte_count() == written_bytes || !has_segments,
+                "the open wrote to the disk");
   std::string bytes = original.bytes.substr(log->get_start_lsn().get_offset());
   SITELOG_CHECK(bytes.starts_with(read_log(*log)), "end_lsn={}", log->get_end_lsn());
-  SITELOG_CHECK(log->get_max_end_lsn() >= Lsn{original.bytes.size()}, "max_end_lsn={}",
+  SITELOG_CHECK(log->get_max_end_lsn() >= Lsn{original.bytes.size()} || may_be_older_state, "max_end_lsn={}",
                 log->get_max_end_lsn());
 
   while (log->get_end_lsn() < Lsn{original.bytes.size()}) {

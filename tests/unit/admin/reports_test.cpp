@@ -121,6 +121,14 @@ TEST_F(ReportTest, StandbyWithACorruptStoreIsNotReady) {
   EXPECT_EQ(status["clauses"][1]["available_count"], 1);
 }
 
+TEST_F(ReportTest, CanStopCountsNoCorruptStoreAsASpare) {
+  EXPECT_TRUE(get_or_throw(report_can_stop(make_state(), {"dr1"})).is_success);
+  nodes.back().status.mutable_log_health()->set_store_corruption("a checksum mismatch");
+  const Report report = get_or_throw(report_can_stop(make_state(), {"dr1"}));
+  EXPECT_FALSE(report.is_success);
+  EXPECT_THAT(report.text, HasSubstr("the corrupt store of dr2"));
+}
+
 TEST_F(ReportTest, DamagedLogIsNoCopyForASiteLoss) {
   record.set_primary("main1");
   const auto survives_site_loss = [&] {

@@ -18,7 +18,8 @@ class Schedule {
   // Opens the log and runs operations until a scheduled fault or the end, then destroys the log.
   void run_process() {
     const std::uint64_t operation_count = draw_below(draw_below(4) == 0 ? 15 : 150);
-    if (draw_below(3) == 0) {
+    can_drop_sectors_ = draw_below(3) != 0;
+    if (!can_drop_sectors_) {
       file_system_.schedule_process_crash(operation_count);
     } else {
       file_system_.schedule_power_loss(operation_count);
@@ -28,6 +29,7 @@ class Schedule {
       for (int step = 0; step < 60 && !::testing::Test::HasFailure(); ++step) run_operation();
     } catch (const SimulatedCrash&) {
       ++crash_count_;
+      may_have_torn_write_ |= can_drop_sectors_ && durable_lsn_ < Lsn{model_.size()};
     }
     log_.reset();
     file_system_.cancel_scheduled_faults();
@@ -57,6 +59,7 @@ class Schedule {
 
   unsigned get_crash_count() const { return crash_count_; }
   unsigned get_torn_count() const { return torn_count_; }
+  unsigned get_faulty_range_count() const { return faulty_range_count_; }
 
  private:
   std::uint64_t draw_below(std::uint64_t limit) { return random_() % limit; }
@@ -67,6 +70,8 @@ class Schedule {
     const Lsn end_lsn = log_->get_end_lsn();
     torn_count_ += report.condition == LogCondition::kTornTail ? 1 : 0;
     // A write into space without the pattern can tear like damage, but only within its own range.
+    ASSERT_TRUE(!log_->has_faulty_range() || may_have_torn_write_) << report.detail;
+    faulty_range_count_ += log_->has_faulty_range() ? 1 : 0;
     ASSERT_LE(log_->get_max_end_lsn(), Lsn{model_.size()} + 2 * env::kBlockBytes + options_.prewrite_bytes)
         << report.detail;
     ASSERT_GE(end_lsn, durable_lsn_) << "flushed frames were lost";
@@ -74,6 +79,7 @@ class Schedule {
     ASSERT_LE(log_->get_start_lsn(), scan_from_lsn_);
     get_or_throw(log_->truncate(end_lsn));  // As a history does that ends there.
     get_or_throw(log_->flush());
+    may_have_torn_write_ = false;
     discard_model_from(end_lsn);
     durable_lsn_ = end_lsn;
     ASSERT_TRUE(read_whole_log(*log_) == model_.substr(log_->get_start_lsn().get_offset()));
@@ -103,6 +109,7 @@ class Schedule {
       is_disk_full_ = !is_disk_full_;
     } else {
       file_system_.fail_next_sync();
+      can_drop_sectors_ = true;
     }
     file_system_.set_disk_full(is_disk_full_);
   }
@@ -166,13 +173,17 @@ class Schedule {
   std::optional<Lsn> kept_lsn_;
   std::uint64_t epoch_ = 1;
   bool is_disk_full_ = false;
+  bool can_drop_sectors_ = false;     // A power loss or a failed sync is scheduled.
+  bool may_have_torn_write_ = false;  // One of them came while a write or a truncation was not durable.
   unsigned crash_count_ = 0;
   unsigned torn_count_ = 0;
+  unsigned faulty_range_count_ = 0;
 };
 
 TEST(PowerLossTest, KeepsFlushedFramesAndNeverRevivesDiscardedOnes) {
   unsigned crash_count = 0;
   unsigned torn_count = 0;
+  unsigned faulty_range_count = 0;
   for (std::uint64_t seed = 0; seed < 2000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     Schedule schedule(seed);
@@ -180,9 +191,11 @@ TEST(PowerLossTest, KeepsFlushedFramesAndNeverRevivesDiscardedOnes) {
     schedule.check_flipped_bit_is_damage();
     crash_count += schedule.get_crash_count();
     torn_count += schedule.get_torn_count();
+    faulty_range_count += schedule.get_faulty_range_count();
   }
   EXPECT_GT(crash_count, 5000) << "the schedules no longer reach their faults";
   EXPECT_GT(torn_count, 500) << "the schedules no longer tear writes";
+  EXPECT_LT(faulty_range_count, torn_count / 10) << "too many torn writes look like damage";
 }
 
 TEST(PowerLossTest, ChecksummedFileHasOldOrNewContentAndNeverRegresses) {

@@ -80,7 +80,10 @@ void SimulatedNode::attest() {
 
 void SimulatedNode::restore_snapshot(const SimulatedDisk& snapshot) {
   replace_disk(snapshot.make_copy(world_.random));
-  world_.log_oracle.observe_rollback(disk_->read_state().directory_id());
+  const consensus::DurableState state = disk_->read_state();
+  world_.log_oracle.observe_rollback(state.directory_id());
+  // The snapshot is from the catch-up after an empty start.
+  if (state.has_lost_all_data()) world_.rule_oracle.observe_empty_start(get_name());
   ++world_.statistics.rollback_count;
 }
 

@@ -40,3 +40,4 @@ The replacements are in `storage/test_faulty_log.py` (F) and `storage/test_store
 | `NodeStorageTest.ZerosBelowItsAcknowledgedLsn...`, `UnmountedLogVolumeNeedsAReset...`, `DamagedLogIsNotCutWhile...` | They expected a loss or a reset | They expect the bound, and no loss |
 | `NodeStorageTest.OutageOfTheLogVolumeChangesNothing` | `log/` has another file | The outage covers every written file |
 | `DamagedLogTest.FrameThatAPeerHoldsCausesNoRebuild` | The record lists no voters | It waits for the node's replay |
+| `DamagedLogTest.StandbyKeepsItsOwnCopyOfADamagedFrame` | The rebuild no longer waits, but keeps its own bytes | It also expects writes to resume |

@@ -76,9 +76,22 @@ TEST_P(DamagedLogTest, StandbyKeepsItsOwnCopyOfADamagedFrame) {
   get_node("dr1").get_disk().flip_log_bit(get_log("dr1"), first_lsn);
   get_node("dr2").get_disk().file_system.flip_bit(get_log("dr1").find_segment(first_lsn).value().path, 1);
   start_processes("dr2");
-  run_for(60s);
+  EXPECT_TRUE(wait_for_confirmation(60s)) << get_view("monitor3").reason();
   CHECK_INVARIANT(read_frame_prefix("dr2", first_lsn) != read_frame_prefix("dr1", first_lsn),
                   "dr2 has replaced its copy of the frame at lsn={}", first_lsn);
+}
+
+TEST_P(DamagedLogTest, StandbyKeepsTheFileOfADamagedFrameThatItCannotRead) {
+  config_.site_loss_rule = "ANY 1 OF standbys";
+  ASSERT_NO_FATAL_FAILURE(damage_missed_frame({"dr2"}, /*has_payloads=*/true));
+  kill_processes("main");
+  const std::filesystem::path path = get_log("dr1").find_segment(Lsn{}).value().path;
+  get_node("dr1").get_disk().flip_log_bit(get_log("dr1"), Lsn{});
+  test_support::SimulatedFileSystem& file_system = get_node("dr2").get_disk().file_system;
+  file_system.make_block_unreadable(path, 0);
+  start_processes("dr2");
+  ASSERT_TRUE(wait_for_confirmation(60s)) << get_view("monitor3").reason();
+  EXPECT_EQ(file_system.has_file(path.native() + ".unreadable"), true);
 }
 
 TEST_P(DamagedLogTest, StandbyWithTheSameDamageCatchesUp) {

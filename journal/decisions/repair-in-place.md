@@ -46,6 +46,7 @@ An infinite `max_end_lsn` already makes the report useless as evidence, so the i
 ## What remains
 
 - `LogRepairer` records only the first damaged frame of a segment. If that one is old and has no intact copy, later damage in the same segment lowers `verified_lsn` only at the next start.
+- Reads below the applied LSN check no history. Void frames in a rolled-back `log/` escape the open if other damage precedes them.
 - A frame whose copies are each damaged in another sector is not pieced together.
 - A node that replaces its store forwards nothing, so two such nodes in one site each copy across the link.
 
@@ -61,5 +62,8 @@ An infinite `max_end_lsn` already makes the report useless as evidence, so the i
 | Standbys whose logs ended inside the primary's unreadable block never switched to a checkpoint | Simulator seeds 4053, 4391 and 4499 | The log counts as unrepairable up to the segment's last damaged frame. Counting only up to the first frame that no member supplies was tried first, and missed two damaged frames in a row (seed 5121) |
 | A rebuild refused a source's damaged frames for ever if its own bytes differed, as 0.3.0 did | Simulator seeds 5909, 6119 and 7501 | It keeps its own bytes, and a link to a segment that it cannot read |
 | A rebuild spent 10 s on each member before it accepted damaged frames | Simulator seeds 6193, 6499 and 6545 | It accepts them after the first failure |
+| A node acknowledged writes into an empty mount point, and the old volume later passed for its log under the same directory id. A true `attest` then lost them | A model-labelled review | Each `log/` has an id, which the data directory records before the first append |
+| A `log/` that was rolled back alone revived void frames below the applied LSN, and `LOG.READ` returned them | A model-labelled tester | The open drops a log's end that is older than the store's epoch and void |
+| The copy of a store filled the disk of the only remote node, and writes stopped | A model-labelled tester | The copy waits until it fits |
 | A new boot page kept a bound that the log had lowered after a misread | `test_zeroed_block_and_marker_do_not_pass_for_a_torn_write` | The position of a new page follows the log |
 | A new boot page took the verified end as its position, so a second start gave up the log behind a read error | Reading | The page of an unbounded log counts as absent |

@@ -9,6 +9,7 @@
 #include "consensus/record/record.h"
 #include "copy/damaged_frames.h"
 #include "copy/rebuild_directory.h"
+#include "node/storage/log_id.h"
 
 namespace sitelog::node {
 
@@ -170,10 +171,20 @@ bool CopyService::does_log_cover_replacement() const {
           state.get_history().check_position(position) == consensus::History::Validity::kValid);
 }
 
+// Otherwise: the copy fills the disk, and a node that the commits need stops acknowledging.
+bool CopyService::lacks_space_for_replacement() const {
+  return rebuild_ && rebuild_->keeps_log() && rebuild_->get_remaining_bytes() > spare_bytes_ &&
+         !is_mutated("fill_disk_with_replacement");
+}
+
 std::string CopyService::describe_replacement() const {
   if (!state_.is_on_history) return "it is not registered";
   if (!rebuild_) return "it reaches no other member";
   if (rebuild_->is_complete()) return "its log has not reached the position of the new store";
+  if (lacks_space_for_replacement()) {
+    return fmt::format("its replacement needs {} more disk space",
+                       format_rounded_byte_count(rebuild_->get_remaining_bytes() - spare_bytes_));
+  }
   if (rebuild_->is_copying_store())
     return fmt::format("{} of its replacement remain to be copied",
                        format_rounded_byte_count(rebuild_->get_remaining_bytes()));
@@ -181,7 +192,8 @@ std::string CopyService::describe_replacement() const {
   return fmt::format("no member has supplied an intact store yet{}", error.empty() ? "" : " (" + error + ")");
 }
 
-bool CopyService::handle_tick(bool is_space_low) {
+bool CopyService::handle_tick(bool is_space_low, std::uint64_t spare_bytes) {
+  spare_bytes_ = is_space_low ? 0 : spare_bytes;
   update_state();
   state_.is_space_low = is_space_low;
   client_.handle_tick();
@@ -237,7 +249,7 @@ bool CopyService::supervise_rebuild() {
       record_version_ != replica_.get_record().version() || !state_.is_on_history)
     rebuild_->request_stop();
   if (state_.is_space_low) rebuild_->limit_log(config_.storage.max_log_bytes);
-  rebuild_->set_disk_full(storage_.is_disk_full());
+  rebuild_->set_disk_full(storage_.is_disk_full() || lacks_space_for_replacement());
   rebuild_->handle_tick();
   if (handover_ == Handover::kRunning) return false;
   if (rebuild_->is_stopped()) {
@@ -267,6 +279,7 @@ Result<> CopyService::hand_over_copy(const replication::CopyDirectory& copy,
       std::max(Lsn{copy.get_manifest().lsn()}, copy.segments.empty() ? Lsn{} : copy.segments.back().end);
   if (max_end_lsn > end_lsn)
     SITELOG_RETURN_IF_ERROR(log::save_max_end_lsn(disk_.file_system, copy.path / "log", max_end_lsn));
+  SITELOG_RETURN_IF_ERROR(save_log_id(disk_.file_system, copy.path / "log", storage_.get_log_id()));
   // After an error, the followers take another checkpoint.
   std::ignore = server_.get_checkpoints().save_forwarded_checkpoint(copy, followers);
   return {};

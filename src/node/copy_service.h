@@ -27,7 +27,8 @@ class CopyService {
   void handle_request(const std::string& caller, const replication::CopyRequest& request,
                       const replication::ReplyHandler& respond);
   // Returns true if the node must restart before it handles another event, as for a committed rebuild.
-  [[nodiscard]] bool handle_tick(bool is_space_low);
+  // A copy can take `spare_bytes` before space is low.
+  [[nodiscard]] bool handle_tick(bool is_space_low, std::uint64_t spare_bytes = UINT64_MAX);
 
   replication::CopyClient& get_client() { return client_; }
   replication::CopyServer& get_server() { return server_; }
@@ -44,6 +45,7 @@ class CopyService {
   std::string describe_replacement() const;
   replication::CopySources list_sources(const consensus::Member& source, std::uint64_t rate_limit) const;
   void start_replacement();
+  bool lacks_space_for_replacement() const;
   bool does_log_cover_replacement() const;
   // Both return true if the node must restart.
   bool supervise_repairs();
@@ -65,6 +67,7 @@ class CopyService {
   replication::LogRepairer repairer_;
   replication::FaultyRangeRepairer range_repairer_;
   std::optional<replication::Copier> rebuild_;  // Of everything, or only of the store.
+  std::uint64_t spare_bytes_ = UINT64_MAX;
   std::atomic<bool> is_log_pinned_ = false;
   // The end of the log when no member had the next frame. Until it grows, a new store would not suffice.
   std::optional<Lsn> trimmed_lsn_;

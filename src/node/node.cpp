@@ -127,7 +127,8 @@ void Node::handle_tick() {
   log_writer_.set_flush_interval(replica_.get_flush_interval());
   inline_flusher_.update_mode(!is_primary_);
   append_evidence_frame();
-  if (copies_.handle_tick(maintenance_.is_space_low_for_copies())) return request_restart();
+  if (copies_.handle_tick(maintenance_.is_space_low_for_copies(), maintenance_.get_spare_bytes()))
+    return request_restart();
   if (const TimePoint now = get_time(); write_load_meter_.is_due(now))
     replica_.set_write_load(write_load_meter_.measure_load(clients_.get_metrics(), now));
   log_scrubber_.set_commit_lsn(std::min(storage_.get_commit_lsn(), storage_.get_flushed_lsn()));

@@ -106,7 +106,7 @@ void SimulatedCopyHost::start_service(SimulatedDisk& disk, node::NodeStorage& st
 }
 
 void SimulatedCopyHost::handle_tick(bool is_disk_full) {
-  if (get_service().handle_tick(is_disk_full))
+  if (get_service().handle_tick(is_disk_full, spare_bytes_))
     throw test_support::SimulatedCrash("restarting on a rebuilt copy");
   if (world_.random.draw_percent(2))
     replication::remove_discarded_data(copy_disk_.value().file_system, world_.scenario.storage.directory);

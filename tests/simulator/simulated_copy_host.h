@@ -29,6 +29,7 @@ class SimulatedCopyHost final : private replication::CopyHost, private replicati
   void set_chunk_interval(Duration interval) { chunk_interval_ = interval; }
   // Fails every read of the first file of each of this node's checkpoints, as a bad sector would.
   void add_unreadable_file() { has_unreadable_file_ = true; }
+  void set_spare_bytes(std::uint64_t byte_count) { spare_bytes_ = byte_count; }  // As in CopyService.
   // Fails the creation of each of this node's checkpoints.
   void fail_checkpoints() { fails_checkpoints_ = true; }
 
@@ -58,6 +59,7 @@ class SimulatedCopyHost final : private replication::CopyHost, private replicati
   Process& process_;
   const int& disk_stall_count_;
   Duration chunk_interval_ = world_.scenario.chunk_interval;
+  std::uint64_t spare_bytes_ = UINT64_MAX;
   bool has_unreadable_file_ = false;
   bool fails_checkpoints_ = false;
   std::map<std::string, TimePoint> send_times_;  // Of the last chunk, by peer.

@@ -89,6 +89,22 @@ TEST_P(StoreReplacementTest, NewStoreWaitsUntilTheLogHasReachedIt) {
   expect_replacements({"dr1"});
 }
 
+// Catches: fill_disk_with_replacement
+TEST_P(StoreReplacementTest, CopyWaitsUntilItFitsOnTheDisk) {
+  start_cluster();
+  kill_processes("dr2");
+  SimulatedNode& node = get_node("dr1");
+  node.get_copies().set_spare_bytes(world_.scenario.checkpoint_bytes / 2);
+  restart_without_store("dr1");
+  run_for(20s);
+  ASSERT_EQ(world_.statistics.replaced_store_count, 0);
+  EXPECT_THAT(node.get_replica().make_status().log_health().reset_blocker(),
+              testing::HasSubstr("disk space"));
+  EXPECT_TRUE(wait_for_confirmation(3s));
+  node.get_copies().set_spare_bytes(UINT64_MAX);
+  expect_replacements({"dr1"});
+}
+
 TEST_P(StoreReplacementTest, NodeWhoseNextFrameIsTrimmedIsRebuiltInstead) {
   world_.scenario.retained_log_bytes = 16 * kKiB;
   start_cluster();

@@ -80,6 +80,7 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_state_full ||
                                            is_flush_failing_);
     is_space_low_for_copies_ = measured_bytes && free_bytes < 2 * config_.min_free_bytes;
+    spare_bytes_ = free_bytes - std::min(free_bytes, 2 * config_.min_free_bytes);
     const bool is_space_low = measured_bytes && free_bytes < kLowSpaceFactor * config_.min_free_bytes;
     if (is_new_second && directory_.has_store_failed() && can_write_store(store_bytes.value_or(0))) {
       spdlog::warn("restarting to reopen the store, because its disk accepts writes again");

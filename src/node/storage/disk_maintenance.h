@@ -29,6 +29,7 @@ class DiskMaintenance {
   bool should_reopen_store() const { return should_reopen_store_; }
   // Any thread. Whether a copy, on either side, must release space before `min_free_bytes` stops the node.
   bool is_space_low_for_copies() const { return is_space_low_for_copies_; }
+  std::uint64_t get_spare_bytes() const { return spare_bytes_; }  // Any thread. Free space above that limit.
 
  private:
   void run(const std::stop_token& stop_token);
@@ -39,6 +40,7 @@ class DiskMaintenance {
   DataDirectory& directory_;
   const std::function<Lsn()> get_pinned_lsn_;
   std::atomic<bool> is_space_low_for_copies_ = false;
+  std::atomic<std::uint64_t> spare_bytes_ = 0;
   std::atomic<Lsn> retain_lsn_;
   std::atomic<bool> is_flush_failing_ = false;
   std::atomic<bool> should_reopen_store_ = false;

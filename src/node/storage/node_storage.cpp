@@ -7,10 +7,12 @@
 
 #include "base/check.h"
 #include "base/mutation.h"
+#include "base/system.h"
 #include "consensus/record/history.h"
 #include "consensus/record/record.h"
 #include "consensus/replica/data_loss.h"
 #include "log/segment_file.h"
+#include "node/storage/log_id.h"
 #include "node/storage/payload_coverage.h"
 #include "node/storage/state_file.h"
 #include "node/storage/store_deletion_check.h"
@@ -46,6 +48,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   }
   if (options.is_copy)
     SITELOG_RETURN_IF_ERROR(node->save_loss(DataLoss::COPIED_DIRECTORY, "its data directory is a copy"));
+  SITELOG_RETURN_IF_ERROR(node->check_log_id(options));
   const log::OpenReport& report = node->log_->get_open_report();
   if (node->log_->has_faulty_range()) {
     spdlog::warn(
@@ -99,6 +102,12 @@ Result<> NodeStorage::open_log(const Options& options) {
   auto log = log::Log::open(file_system_, directory_ / "log", options.log, scan_from_lsn);
   SITELOG_RETURN_IF_ERROR(log);
   log_ = std::move(*log);
+  if (log_->get_open_report().end_position.epoch < applied_position.epoch) {
+    SITELOG_RETURN_IF_ERROR(drop_restored_void_log(options));
+    log = log::Log::open(file_system_, directory_ / "log", options.log, scan_from_lsn);
+    SITELOG_RETURN_IF_ERROR(log);
+    log_ = std::move(*log);
+  }
   end_position_ = log_->get_open_report().end_position;
   if (end_position_.lsn == applied_position.lsn) {
     end_position_ = applied_position;
@@ -106,6 +115,45 @@ Result<> NodeStorage::open_log(const Options& options) {
     end_position_ = consensus::History(initial_state_.record()).get_position(end_position_.lsn);
   }
   return {};
+}
+
+// Otherwise: only `log/` is rolled back, to before an epoch voided its end. The void frames are intact and
+// lie below the applied LSN, where nothing truncates or repairs them, so clients read them as committed.
+Result<> NodeStorage::drop_restored_void_log(const Options& options) {
+  log_.reset();
+  const auto log = log::Log::open(file_system_, directory_ / "log", options.log, std::nullopt);
+  SITELOG_RETURN_IF_ERROR(log);
+  const log::OpenReport& report = (*log)->get_open_report();
+  const Position applied_position = store_->get_applied_state().position;
+  const Epoch epoch = report.end_position.epoch;
+  if (epoch == Epoch{} || epoch >= applied_position.epoch || is_mutated("keep_restored_void_log")) return {};
+  const consensus::History history(initial_state_.record());
+  Lsn cut_lsn = history.get_cut_lsn(epoch);
+  // If `state` is as old, only the log's own commit LSN is known to be valid. After a hole, the later epochs
+  // may still follow.
+  if (history.get_last_epoch() < applied_position.epoch && !(*log)->has_faulty_range())
+    cut_lsn = std::min(cut_lsn, report.max_commit_lsn);
+  if (cut_lsn >= std::min(report.end_position.lsn, applied_position.lsn)) return {};
+  spdlog::warn("the log is older than the store; dropping its end of epoch={} from lsn={}", epoch, cut_lsn);
+  return (*log)->truncate(std::max(cut_lsn, (*log)->get_start_lsn()));
+}
+
+Result<> NodeStorage::check_log_id(const Options& options) {
+  const auto own_ids = list_log_ids(file_system_, directory_ / "log");
+  SITELOG_RETURN_IF_ERROR(own_ids);
+  const auto saved_ids = list_log_ids(file_system_, directory_);
+  SITELOG_RETURN_IF_ERROR(saved_ids);
+  log_id_ = own_ids->empty() ? format_log_id(options.log.salt != 0 ? options.log.salt : make_random_id())
+                             : own_ids->front();
+  SITELOG_RETURN_IF_ERROR(save_log_id(file_system_, directory_ / "log", log_id_));
+  // A log without a bound proves nothing, and a start on an empty mount point is harmless until it appends.
+  if (get_max_end_lsn() == Lsn::max() && *saved_ids != std::vector{log_id_}) return {};
+  // Otherwise: the node acknowledges writes into an empty mount point, the next boot mounts the old volume,
+  // and an operator truthfully attests that no disk was restored.
+  if (!saved_ids->empty() && std::ranges::count(*saved_ids, log_id_) == 0 && !is_mutated("trust_other_log"))
+    SITELOG_RETURN_IF_ERROR(save_loss(DataLoss::DISCARDED_LOG, "it last wrote to another log directory"));
+  is_log_id_saved_ = true;
+  return save_log_id(file_system_, directory_, log_id_);
 }
 
 Result<> NodeStorage::check_payloads() {
@@ -189,6 +237,7 @@ bool NodeStorage::is_repair_pending() const {
 }
 
 void NodeStorage::append_frame(log::Frame frame) {
+  if (!std::exchange(is_log_id_saved_, true)) get_or_throw(save_log_id(file_system_, directory_, log_id_));
   end_position_ = {frame.get_epoch(), frame.get_end_lsn()};
   log_->append(std::move(frame));
 }

@@ -56,6 +56,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   Position get_end_position() const override { return end_position_; }
   log::Log& get_log() { return *log_; }
   const std::shared_ptr<log::Log>& share_log() { return log_; }  // For a read that may outlive this object.
+  const std::string& get_log_id() const { return log_id_; }      // A rebuilt log inherits it.
   store::Storage& get_store() { return *store_; }                // get_absent_store() unless has_store().
   // What the open found wrong with the store. With ErrorCode::kCorruption, the store must be replaced.
   const std::optional<Error>& get_store_error() const { return store_error_; }
@@ -111,6 +112,8 @@ class NodeStorage final : public consensus::ReplicaStorage {
   Result<> save_loss(consensus::DataLoss::Cause cause, const std::string& detail);
   Result<> choose_store(const StoreResult& store);
   Result<> open_log(const Options& options);
+  Result<> drop_restored_void_log(const Options& options);
+  Result<> check_log_id(const Options& options);
   Result<> check_payloads();
   bool is_log_directory_missing() const;
   std::string find_reset_reason(Position applied_position) const;
@@ -118,6 +121,8 @@ class NodeStorage final : public consensus::ReplicaStorage {
   env::FileSystem& file_system_;
   std::filesystem::path directory_;
   bool has_owner_files_ = false;
+  std::string log_id_;
+  bool is_log_id_saved_ = false;  // In the data directory.
   consensus::DurableState initial_state_;
   store::Storage* store_ = &get_absent_store();
   std::optional<Error> store_error_;

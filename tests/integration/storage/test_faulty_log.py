@@ -15,7 +15,7 @@ from ..support.damage import (BLOCK_BYTES, THREE_SITES, TWO_NODE_NAMES, TWO_NODE
                               unmount_volumes, wait_for_flush, write_old_transfers)
 from ..support.directories import restore_files_in_place
 from ..support.polling import wait_until
-from ..support.storage import (MIB, SMALL_SEGMENTS, find_segment, flip_bit, list_segments,
+from ..support.storage import (MIB, SMALL_SEGMENTS, find_segment, flip_bit, get_lsn, list_segments,
                                write_transfers)
 
 # The log of these values takes several requests.
@@ -411,6 +411,57 @@ def test_cluster_recovers_after_a_start_without_its_volumes(make_cluster, volume
     cluster.verify_replicas()
     assert_node_payloads(cluster, "dr1", positions)
     assert not list(cluster.directory.glob("*/aside-*"))
+
+
+def test_old_log_volume_is_no_evidence_after_writes_to_its_mount_point(make_cluster):
+    cluster = make_cluster(*TWO_NODES)
+    write_old_transfers(cluster)
+    cluster.cut_power("dr1")
+    with unmount_volumes(cluster.directory / "dr1/log"):
+        cluster.start_processes("dr1")
+        cluster.wait_until_healthy()
+        cluster.kill_processes("monitors")
+        confirm_values(cluster, "main1")
+        cut_power_together(cluster, *TWO_NODE_NAMES)
+    cluster.start_processes("monitors", "dr1")
+    cluster.wait_for_status(lambda status: "another log directory" in status["reason"],
+                            "dr1 knows of its loss")
+    cluster.run_admin_command("attest", check=False)
+    cluster.start_processes("main1")
+    assert_confirmed_values(cluster)
+
+
+@pytest.mark.parametrize("void_count, new_count", [(1, 4), (3, 1)])
+def test_restored_log_volume_does_not_revive_a_void_write(make_cluster, void_count, new_count):
+    cluster = make_cluster(*THREE_SITES)
+    positions, _ = write_old_transfers(cluster)
+    cluster.pause_processes("b1", "c1")
+    cluster.open_connection("a1").send_command("SET", "key", b"unconfirmed" * 100 * void_count)
+    wait_until(lambda: any(b"unconfirmed" in path.read_bytes() for path in list_segments(cluster, "a1")),
+               "a1 has logged the write", interval=0.01)
+    cluster.kill_processes("a1", "b1", "c1")
+    shutil.copytree(cluster.directory / "a1/log", cluster.directory / "snapshot")
+    cluster.start_processes("b1", "c1")
+    for index in range(new_count):
+        confirm_write(cluster, f"{index}" * 400)
+    cluster.start_processes("a1")
+    cluster.verify_replicas()
+    flush_store(cluster, "a1")
+    cluster.kill_processes("a1")
+    restore_files_in_place(cluster.directory / "snapshot", cluster.directory / "a1/log")
+    cluster.start_processes("a1")
+
+    start = max(positions.values(), key=get_lsn)
+    expected_records = cluster.connect_primary().run_command("LOG.READ", start)
+    assert len(expected_records) >= new_count
+
+    def has_same_records():
+        records = cluster.open_connection("a1").run_command("LOG.READ", start)
+        assert "unconfirmed" not in repr(records)
+        return records == expected_records
+
+    wait_until(has_same_records, "a1 has repaired its log")
+    cluster.verify_replicas()
 
 
 def test_damaged_owner_file_is_no_loss(make_cluster):

@@ -206,6 +206,42 @@ TEST_F(NodeStorageTest, UnmountedLogVolumeHasNoBoundAndLeavesNoLoss) {
   }
 }
 
+// Catches: trust_other_log
+TEST_F(NodeStorageTest, EachChangeOfTheLogVolumeAfterAnAppendIsALoss) {
+  get_or_throw(file_system_.rename_directory("/data/log", "/volume"));
+  {
+    const auto storage = open_storage();
+    EXPECT_FALSE(storage->get_initial_state().has_loss());
+    get_or_throw(storage->limit_max_end_lsn(end_lsn_));
+    storage->append_frame(make_first_frame());
+    get_or_throw(storage->get_log().flush());
+  }
+  EXPECT_FALSE(open_storage()->get_initial_state().has_loss());
+  for (const auto& [hidden_path, mounted_path] :
+       {std::pair("/mount-point", "/volume"), {"/volume", "/mount-point"}}) {
+    get_or_throw(write_state_file(file_system_, "/data", state_));
+    get_or_throw(file_system_.rename_directory("/data/log", hidden_path));
+    get_or_throw(file_system_.rename_directory(mounted_path, "/data/log"));
+    EXPECT_EQ(open_storage()->get_initial_state().directory_id(), 0U) << mounted_path;
+  }
+}
+
+// Catches: keep_restored_void_log
+TEST_F(NodeStorageTest, VoidFramesBelowTheAppliedLsnAreDroppedFromARestoredLog) {
+  const Lsn void_end_lsn = append_frames(Epoch{1}, 2);
+  add_epoch(end_lsn_);
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  const test_support::SimulatedFileSystem snapshot = file_system_;
+  for (const Lsn applied_lsn : {end_lsn_ + 100, void_end_lsn, void_end_lsn + 5000}) {
+    file_system_ = snapshot;
+    get_or_throw(store_.write({.state = {.position = {Epoch{2}, applied_lsn}}}));
+    const auto storage = open_storage();
+    EXPECT_EQ(storage->get_end_position(), (Position{Epoch{2}, applied_lsn}));
+    EXPECT_EQ(storage->get_max_end_lsn(), Lsn::max());
+    EXPECT_FALSE(storage->get_log().read_frames(end_lsn_, kMiB)) << applied_lsn.get_offset();
+  }
+}
+
 TEST_F(NodeStorageTest, DamagedLogIsNotCutWhileTheStoreVolumeIsUnmounted) {
   get_or_throw(file_system_.rename_directory("/data/store", "/volume"));
   file_system_.flip_bit(kSegmentPath, 20);

@@ -17,7 +17,7 @@ The replacements are in `storage/test_faulty_log.py` (F) and `storage/test_store
 | `test_unopened_node_keeps_running_while_a_read_of_its_log_tail_blocks` | No log tails | F `test_no_restart_waits_for_a_retried_read` |
 | `test_last_holder_opens_after_the_documented_step_for_an_unreadable_sector` | The manual steps are unnecessary | F `test_last_holder_is_promoted_with_an_unreadable_sector_in_its_applied_log` |
 | `test_writes_resume_after_a_power_loss_although_a_standby_has_{a_bad_sector,a_read_error,no_log}` (two expected failures) | A hidden log waits for `attest` | F `test_writes_resume_after_a_power_loss_although_a_standby_cannot_read_its_log`. **Two of its cases run `attest`** |
-| `test_standby_whose_hidden_log_has_the_only_copy_is_awaited`, `test_primary_without_its_log_volume_is_awaited` | Other status text | F `test_hidden_log_with_the_only_copy_is_awaited` |
+| `test_standby_whose_hidden_log_has_the_only_copy_is_awaited`, `test_primary_without_its_log_volume_is_awaited` | Other status text | F `test_hidden_log_with_the_only_copy_is_awaited`. Its first version required the advice `attest`, and failed once when a saved view proved the commits. It now accepts `promote` too, and requires that the reason names the log |
 | `test_primary_with_a_bad_sector_supplies_the_log_beyond_it`, `test_unopened_primary_supplies_the_end_of_its_log` | No reset | F `test_damaged_primary_supplies_the_log_that_only_it_has` |
 | `test_forced_promotion_is_refused_while_a_node_runs_without_its_log`, `test_forced_promotion_waits_for_the_first_report_of_a_node_whose_state_file_hangs` | `promote` names destroyed nodes. **A process that hangs in its start is now silent**, so it stops the command only while it is not named | The first under its name in F; `test_forced_promotion_is_refused_for_an_unnamed_node_whose_start_hangs` |
 | `test_start_without_the_log_volume_after_an_unfinished_flush_marks_no_store`, `test_cluster_recovers_after_a_start_without_its_volumes`, the two tests of owner files, `test_two_members_with_bad_sectors_...`, `test_node_fetches_its_damaged_frame_...` | Moved | F, under the same or a shorter name |

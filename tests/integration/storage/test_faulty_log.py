@@ -40,10 +40,13 @@ def wait_for_blocked_repair(cluster, name):
     return health["first_damaged_lsn"]
 
 
-def wait_for_recovery_wait(cluster):
-    status = cluster.wait_for_status(lambda status: "attest" in status["next_command"],
-                                     "the recovery waits for proof")
-    assert not status["writable"]
+def wait_for_recovery_wait(cluster, name, remedies):
+    def is_waiting(status):
+        assert not status["writable"]
+        return (f"the log of {name} is damaged" in status["reason"]
+                and any(remedy in status["next_command"] for remedy in remedies))
+
+    cluster.wait_for_status(is_waiting, f"the recovery waits because of {name}")
 
 
 def confirm_values(cluster, name):
@@ -348,7 +351,7 @@ def test_writes_resume_after_a_power_loss_although_a_standby_cannot_read_its_log
         damage_log(cluster, "c1", fault, middle_lsn)
     cluster.start_processes("monitors", "a1", "b1", "c1")
     if fault != "sector":
-        wait_for_recovery_wait(cluster)
+        wait_for_recovery_wait(cluster, "c1", ["attest"])
         cluster.run_admin_command("attest")
     confirm_write(cluster, "later")
     cluster.disks.clear_fault("c1")
@@ -365,7 +368,8 @@ def test_hidden_log_with_the_only_copy_is_awaited(make_cluster, holder, fault):
         cluster.disks.set_fault("fail_read", holder, path_prefix="log/0")
     with unmount_volumes(*([cluster.directory / holder / "log"] if fault == "volume" else [])):
         cluster.start_processes("monitors", "a1", "b1", "c1")
-        wait_for_recovery_wait(cluster)
+        # If a saved view proves that the values were committed, an attestation cannot help.
+        wait_for_recovery_wait(cluster, holder, ["attest", "promote"])
         cluster.kill_processes(holder)
     cluster.disks.clear_fault(holder)
     cluster.start_processes(holder)

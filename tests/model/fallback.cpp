@@ -48,10 +48,10 @@ void ProtocolModel::rebuild_record(int /*index*/) {
     const Node& node = nodes_[index];
     if (!contains(view.members, index) || view.directory_ids[index] == 0) continue;
     view.tokens[index] = node.page.token;
-    // The command stops for an acknowledgement, which the operator gives only if it is true.
-    if (views_[newest_view_id].tokens[index] != node.page.token && is_rolled_back(node) &&
-        !is_mutated(kRebuildWithoutAcknowledgement))
-      return;
+    // The operator acknowledges that without knowing of a rollback. An attestation is truthful.
+    view.has_unproven_tokens |= views_[newest_view_id].tokens[index] != node.page.token &&
+                                node.attested_process_id != node.process_id &&
+                                !is_mutated(kTrustUnprovenTokens);
   }
   install_fallback_view(view);
   // The record is claimed from the start, so that etcd accepts no delayed view.

@@ -52,7 +52,7 @@ void ProtocolModel::start_process(int index, bool keeps_page) {
   }
 
   node.log.assign(disk.log.begin(), disk.log.begin() + verified_lsn);
-  node.flushed_lsn = node.bad_lsn = verified_lsn;
+  node.flushed_lsn = verified_lsn;
   set_bound(node, bound_lsn > verified_lsn ? bound_lsn : 0);
   node.primary.reset();
   node.following_epoch = node.led_epoch = node.acked_lsn = 0;
@@ -168,7 +168,7 @@ void ProtocolModel::scrub_log(int index) {
   }
   set_bound(node, node.get_max_end_lsn());
   node.log.resize(lsn);
-  node.flushed_lsn = node.bad_lsn = lsn;
+  node.flushed_lsn = lsn;
   forget_lost_entries(index);
 }
 
@@ -185,7 +185,6 @@ void ProtocolModel::repair_log(int index) {
     node.log.push_back(entry);
     if (source_index != index && draw(2) == 0) break;
   }
-  if (source_index == index) node.bad_lsn = get_length(node.log);
   if (get_length(node.log) == old_length) return;
   flush_log(index);
   ++event_counts_["repairs"];

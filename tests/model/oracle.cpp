@@ -17,12 +17,11 @@ void ProtocolModel::finalize_log(const Log& log, int length, NodeSet holders) {
     violation_ = "a deposed primary confirmed";
 }
 
-// An intact entry counts even beyond a damaged one. One that the node has misread does not.
+// An intact entry counts even beyond a damaged one, or if the node has misread it.
 bool ProtocolModel::holds_entry(const Node& node, int lsn) const {
   const bool is_unflushed = lsn >= node.flushed_lsn && lsn < get_length(node.log);
-  const bool is_misread = lsn == get_length(node.log) && lsn == node.bad_lsn;
   const Log& log = is_unflushed ? node.log : node.disk.log;
-  return !is_misread && lsn < get_length(log) && log[lsn] == final_log_[lsn];
+  return lsn < get_length(log) && log[lsn] == final_log_[lsn];
 }
 
 void ProtocolModel::check_history(const Node& node) {

@@ -92,7 +92,8 @@ class ProtocolModel {
   // recovery_quorum.cpp
   void add_report(Recovery& recovery, int index) const;
   bool has_quorum(const Recovery& recovery, int view_id, int end_lsn, bool uses_attestations) const;
-  std::vector<int> find_usable_views(const Recovery& recovery, int end_lsn) const;
+  std::vector<int> find_usable_views(const Recovery& recovery, int end_lsn,
+                                     bool have_all_reported = false) const;
   bool has_all_reports(Recovery recovery) const;
   static int get_highest_verified_lsn(const Recovery& recovery);
 

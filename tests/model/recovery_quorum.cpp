@@ -21,7 +21,6 @@ void ProtocolModel::add_report(Recovery& recovery, int index) const {
           is_mutated(kIgnoreFaultyRange) ? verified_lsn : std::min(limit_lsn, node.get_max_end_lsn()),
       .commit_lsn = node.led_epoch == record.epoch ? node.led_commit_lsn : INT_MAX,
       .step = step_,
-      .is_verifying = node.bad_lsn != verified_lsn && !is_mutated(kSkipLocalVerification),
       .is_attested = is_mutated(kAttestLaterProcess) ? node.attested_process_id >= 0
                                                      : node.attested_process_id == node.process_id};
   recovery.reporters |= make_set(index);
@@ -76,8 +75,10 @@ bool ProtocolModel::has_quorum(const Recovery& recovery, int view_id, int end_ls
 }
 
 // Returns each view, etcd's or a newer reported one, under which the new epoch may start at `end_lsn`.
-std::vector<int> ProtocolModel::find_usable_views(const Recovery& recovery, int end_lsn) const {
+std::vector<int> ProtocolModel::find_usable_views(const Recovery& recovery, int end_lsn,
+                                                  bool have_all_reported) const {
   const int recorded_id = recovery.record.view_id;
+  if (views_[recorded_id].has_unproven_tokens && !have_all_reported) return {};
   std::vector<int> view_ids = {recorded_id};
   if (!views_[recorded_id].is_fallback || is_mutated(kRebuildWithReportedView)) {
     const bool accepts_any = is_mutated(kUseViewOlderThanRecord) || views_[recorded_id].is_fallback;
@@ -92,8 +93,8 @@ std::vector<int> ProtocolModel::find_usable_views(const Recovery& recovery, int 
   return view_ids;
 }
 
-// Whether every eligible node has reported since the primary's node did, and no repair can extend the log any
-// further. That acts as an attestation, for an epoch that starts at the highest `verified_lsn`.
+// Whether every eligible node has reported since the primary's node did, and none has a faulty range beyond
+// the others' logs. That acts as an attestation, for an epoch that starts at the highest `verified_lsn`.
 bool ProtocolModel::has_all_reports(Recovery recovery) const {
   const View& view = views_[recovery.record.view_id];
   const int end_lsn = get_highest_verified_lsn(recovery);
@@ -102,12 +103,12 @@ bool ProtocolModel::has_all_reports(Recovery recovery) const {
       recovery.reporters & select_nodes([&](int node) {
         const Report& report = recovery.reports[node];
         return (report.step >= recovery.primary_report_step || is_mutated(kAcceptReportBeforePrimary)) &&
-               (report.max_end_lsn <= end_lsn || (report.verified_lsn == end_lsn && !report.is_verifying) ||
-                is_mutated(kSkipRepairs));
+               (report.max_end_lsn <= end_lsn || is_mutated(kSkipRepairs) ||
+                (report.verified_lsn == end_lsn && is_mutated(kAcceptUnreadableLog)));
       });
   if (!is_subset(awaited_nodes | make_set(view.primary), final_reporters)) return false;
   for (Report& report : recovery.reports) report.is_attested = true;
-  return !find_usable_views(recovery, end_lsn).empty();
+  return !find_usable_views(recovery, end_lsn, /*have_all_reported=*/true).empty();
 }
 
 int ProtocolModel::get_highest_verified_lsn(const Recovery& recovery) {

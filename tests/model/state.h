@@ -65,6 +65,7 @@ struct View {
   PerNode<int> directory_ids{};
   bool is_fallback = false;
   bool is_rebuilt = false;  // The fallback view of `store rebuild`, as opposed to that of the upgrade.
+  bool has_unproven_tokens = false;  // A listed node may have been rolled back before the rebuild.
 
   bool is_commit_set(NodeSet nodes) const {
     return configuration->is_commit_set(primary, voters, successors, nodes);
@@ -138,7 +139,6 @@ struct Node {
   int flushed_lsn = 0;  // `disk.log` may be longer: the rest is the faulty range.
   int bound_lsn = 0;    // With the length of `log`, it gives `max_end_lsn`.
   int acked_lsn = 0;    // By this process.
-  int bad_lsn = -1;     // Where it last read an invalid entry of its own.
   int process_id = 0;
   int following_epoch = 0;
   int attested_process_id = -1;
@@ -161,7 +161,6 @@ struct Report {
   int max_end_lsn = 0;
   int commit_lsn = INT_MAX;  // Only from the primary's own process.
   int step = 0;
-  bool is_verifying = false;  // It has yet to read its own entry at `verified_lsn`.
   bool is_attested = false;
 };
 

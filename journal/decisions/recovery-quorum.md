@@ -49,3 +49,4 @@ My first test for the repairs was a list of the members that had refused each no
 | The simulator, 17% of seeds | The monitor threw an exception before the first epoch | The failure detector parsed the view of epoch 0, which is empty |
 | `test_rule_is_weakened_only_with_cause_...`, on a busy machine | The first epoch started under `site_loss_rule` if `init` came more than `site_loss_timeout` after the monitors' start | An empty node now knows of a loss until a view lists it, so both sites counted as lost. `EmptyNodesOfANewClusterAreNoLostSite` tests the fix |
 | `SilentSiteIsRemovedOnlyUnderARuleThatAnOperatorSet` | The second of two consecutive `member remove`s was refused | An operation ended when the primary served, before the standbys' heartbeats showed the new epoch. It now waits up to 0.5 s for those |
+| A model-labelled review, on real processes | A forced promotion voided the confirmed log of a running node that was not named, and whose `log/` was unmounted or unreadable. [0.3.0 had fixed that](../bugs/promote-discards-holder-without-log-volume.md) | Only silent nodes had to be named. The ported test named that node, and so was refused for another reason. A reporter other than the target now blocks a forced end below its `max_end_lsn`, and the test names only `main` again |

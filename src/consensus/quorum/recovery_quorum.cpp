@@ -124,6 +124,15 @@ class QuorumEvaluator {
       wait.set_reason(RecoveryWait::PENDING_REPAIR);
       return tl::unexpected(wait);
     }
+    // Otherwise: the last holder runs with its log volume unmounted, and its log is voided although a mount
+    // would bring it back.
+    const NodeSet damaged_nodes = find_damaged_nodes() & ~abandoned_nodes;
+    if (damaged_nodes != 0 && !is_mutated("force_past_damaged_node")) {
+      wait.set_reason(RecoveryWait::UNNAMED_DAMAGED_NODE);
+      wait.set_remedy(RecoveryWait::FORCED_PROMOTION);
+      *wait.mutable_awaited_nodes() = get_names(damaged_nodes);
+      return tl::unexpected(wait);
+    }
     return RecoveryEnd{end_lsn_, end_lsn_, committed_lsn_, RecoveryProof::kForced};
   }
 
@@ -167,6 +176,11 @@ class QuorumEvaluator {
     // saved that view are rolled back.
     return rule::make_node_set(roles.primary_index) |
            (is_mutated("await_only_voters") ? roles.voters : roles.eligible);
+  }
+
+  NodeSet find_damaged_nodes() const {
+    return select_reporters(
+        input_, [&](const QuorumReport& report, const auto&) { return report.max_end_lsn > end_lsn_; });
   }
 
   // Such a node can take the frames up to the end from another reporter, and may then verify its own beyond.
@@ -299,8 +313,7 @@ class QuorumEvaluator {
     });
     *wait.mutable_rebooted_nodes() = get_names(unproven_nodes & listed_nodes);
     *wait.mutable_unlisted_nodes() = get_names(unproven_nodes & ~listed_nodes);
-    *wait.mutable_damaged_nodes() = get_names(select_reporters(
-        input_, [&](const QuorumReport& report, const auto&) { return report.max_end_lsn > end_lsn_; }));
+    *wait.mutable_damaged_nodes() = get_names(find_damaged_nodes());
     return wait;
   }
 
@@ -362,6 +375,11 @@ std::string describe_recovery_wait(const RecoveryWait& wait) {
           "destroyed, name it: --destroyed {}",
           fmt::join(wait.awaited_nodes(), ", "), wait.verified_lsn(),
           fmt::join(wait.awaited_nodes(), " --destroyed "));
+    case RecoveryWait::UNNAMED_DAMAGED_NODE:
+      return fmt::format(
+          "{} runs, and its damaged log may extend beyond LSN {}; mount or repair that log, or give it up: "
+          "promote that node, or stop it and name it with --destroyed",
+          fmt::join(wait.awaited_nodes(), ", "), wait.verified_lsn());
     default:
       return fmt::format(
           "no reachable nodes can prove that they hold every confirmed write{}{}{}{}",

@@ -71,7 +71,7 @@ using RecoveryDecision = tl::expected<RecoveryEnd, RecoveryWait>;
 RecoveryDecision decide_recovery(const QuorumInput& input);
 
 // As decide_recovery, if that has an end. Otherwise it gives up whatever only `abandoned_nodes` hold, but
-// waits for every other member's report, and for the repairs.
+// waits for the repairs, and for every other member to report a log that ends within the longest one.
 RecoveryDecision decide_forced_recovery(const QuorumInput& input, rule::NodeSet abandoned_nodes);
 
 // Returns what the monitor knows from `input`. It must request the reports again whenever that has grown.

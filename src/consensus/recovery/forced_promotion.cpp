@@ -93,10 +93,11 @@ Result<RecoveryEnd> choose_forced_end(const RecoveryContext& context, const Node
         "restore its holder, or see the new loss with --dry-run",
         operation.min_start_lsn(), longest_lsn);
   }
-  // A node that answers is not destroyed, whatever the operator has said.
+  // A node that answers is not destroyed, whatever the operator has said. The target gives up only the log
+  // that it cannot read, and the result says so.
   const rule::NodeSet abandoned_nodes = context.membership.select_nodes([&](std::size_t index) {
     const std::string& name = context.membership[index].name;
-    if (reports.contains(name)) return false;
+    if (reports.contains(name)) return name == operation.primary();
     const NodeStatus* status = context.peers.find_node(name);
     return status == nullptr ? contains_name(operation.destroyed_nodes(), name)
                              : get_max_held_lsn(context.record, *status) <= longest_lsn;

@@ -311,7 +311,9 @@ OperationResult make_operation_result(const RecoveryContext& context, const Node
       std::max(context.known_commit_lsn, plan.permitted_ends.committed_lsn).get_offset());
   result.set_is_lossless(plan.permitted_ends.proof != RecoveryProof::kForced);
   for (const Member& member : context.record.configuration().members()) {
-    if (!reports.contains(member.name())) result.add_unreported_nodes(member.name());
+    const auto report = reports.find(member.name());
+    if (report == reports.end() || (!result.is_lossless() && report->second.max_end_lsn > plan.end_lsn))
+      result.add_unreported_nodes(member.name());
   }
   return result;
 }

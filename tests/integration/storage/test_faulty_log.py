@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 
@@ -325,15 +326,14 @@ def test_forced_promotion_is_refused_while_a_node_runs_without_its_log(make_clus
     start_in_background(cluster, start_program, "dr2")
     cluster.start_processes("dr1")
 
-    # A node that hangs in its start is silent, so it stops the command unless the operator names it.
-    destroyed_names = MAIN_NODES if fault in ("stall", "full") else (*MAIN_NODES, "dr2")
-    if "dr2" in destroyed_names:
-        wait_until(lambda: cluster.get_node_status("dr2")["reachable"], "dr2 has joined")
+    if fault not in ("stall", "full"):  # A node that hangs in its start is silent.
+        wait_for_blocked_repair(cluster, "dr2")
 
     def is_refused():
-        result = cluster.run_admin_command("promote", "--to", "dr1", "--accept-data-loss", "--dry-run",
-                                           "--destroyed", ",".join(destroyed_names), check=False)
-        return result.returncode != 0 and "dr2" in result.stderr
+        result = cluster.run_admin_command("promote", "--to", "dr1", "--accept-data-loss",
+                                           "--destroyed", ",".join(MAIN_NODES), check=False)
+        assert result.returncode != 0, result.stdout
+        return re.search("dr2 (runs, and its damaged log|may hold log beyond)", result.stderr)
 
     wait_until(is_refused, "the promotion is refused because of dr2", interval=0.5)
 

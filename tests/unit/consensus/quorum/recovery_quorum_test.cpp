@@ -238,14 +238,15 @@ TEST_F(RecoveryQuorumTest, EndWithoutTokensWaitsForTheRepairs) {
 }
 
 // dr1 may have confirmed writes intact beyond its damage, so only an operator can end the wait.
-// Catches: await_blocked_repair
-TEST_F(RecoveryQuorumTest, RepairThatNoMemberCanFinishHoldsUpNoForcedEnd) {
+// Catches: await_blocked_repair, force_past_damaged_node
+TEST_F(RecoveryQuorumTest, ForcedEndGivesUpABlockedRepairOnlyOfAnAbandonedNode) {
   add_rebooted_reports(kAll, 150);
   set_field(kDr1, &QuorumReport::verified_lsn, Lsn{120});
   set_field(kDr1, &QuorumReport::max_end_lsn, Lsn{300});
   set_field(kDr1, &QuorumReport::is_repair_blocked, true);
   EXPECT_EQ(decide(), "MISSING_PROOF, ATTESTATION");
-  EXPECT_EQ(force(0), "150..150 by forced");
+  EXPECT_EQ(force(0), "UNNAMED_DAMAGED_NODE, FORCED_PROMOTION");
+  EXPECT_EQ(force(kDr1), "150..150 by forced");
 }
 
 // Catches: accept_hidden_log

@@ -62,7 +62,6 @@ NecessaryRemedy find_necessary_remedy(const World& world, const Cluster& cluster
   Reports reports;
   Lsn end_lsn;
   Lsn committed_lsn = std::max(oracle.get_final_lsn(), oracle.get_views().get_confirmed_lsn());
-  bool has_unbounded_log = false;
   for (SimulatedNode* node : get_members(world, cluster)) {
     if (!node->is_open()) return NecessaryRemedy::kNone;
     const consensus::NodeStatus status = node->get_replica().make_status();
@@ -74,7 +73,6 @@ NecessaryRemedy find_necessary_remedy(const World& world, const Cluster& cluster
     report.set_max_end_lsn(status.max_end_lsn());
     end_lsn = std::max(end_lsn, Lsn{status.verified_lsn()});
     committed_lsn = std::max(committed_lsn, Lsn{status.commit_lsn()});
-    has_unbounded_log |= Lsn{status.max_end_lsn()} == Lsn::max();
   }
   if (find_intact_copy(world, cluster, end_lsn)) return NecessaryRemedy::kNone;
   if (end_lsn < committed_lsn) return NecessaryRemedy::kForcedPromotion;
@@ -82,10 +80,7 @@ NecessaryRemedy find_necessary_remedy(const World& world, const Cluster& cluster
   const auto find_current_proof = [&] {
     return find_proof(oracle.get_views(), oracle.get_record().view(), reports, end_lsn);
   };
-  // A log without a bound may hide what the others have lost, so their reports do not suffice.
-  const Proof proof = find_current_proof();
-  if (proof > Proof::kAllReported || (proof == Proof::kAllReported && !has_unbounded_log))
-    return NecessaryRemedy::kNone;
+  if (find_current_proof() != Proof::kNone) return NecessaryRemedy::kNone;
   for (auto& [name, node_reports] : reports)
     node_reports.back().set_is_attested(!oracle.is_rolled_back(node_reports.back().directory_id()));
   return find_current_proof() == Proof::kAttestation ? NecessaryRemedy::kAttestation

@@ -74,7 +74,7 @@ void LogOracle::check_forced_promotion(const consensus::EpochEntry& entry, const
         std::min(end->second.lsn, history_.get_cut_lsn(end->second.epoch)) <= Lsn{entry.start_lsn()})
       continue;
     CHECK_INVARIANT(
-        destroyed_nodes_.contains(member.name()) ||
+        destroyed_nodes_.contains(member.name()) || member.name() == entry.primary() ||
             has_no_log_beyond(reports, member.name(), Lsn{entry.start_lsn()}),
         "the forced epoch {} starts at LSN {}, but {} may hold more, and was not named as destroyed",
         entry.epoch(), entry.start_lsn(), member.name());

@@ -36,9 +36,8 @@ bool is_quorum(const consensus::Membership& membership, const consensus::View& v
 }  // namespace
 
 bool has_no_log_beyond(const Reports& reports, const std::string& node, Lsn end_lsn) {
-  return has_report(reports, node, [&](const FenceReport& report) {
-    return Lsn{report.max_end_lsn()} <= end_lsn || Lsn{report.verified_lsn()} == end_lsn;
-  });
+  return has_report(reports, node,
+                    [&](const FenceReport& report) { return Lsn{report.max_end_lsn()} <= end_lsn; });
 }
 
 Proof find_proof(const ViewOracle& views, const consensus::View& etcd_view, const Reports& reports,

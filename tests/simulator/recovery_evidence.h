@@ -27,7 +27,7 @@ enum class Proof : std::uint8_t {
 Proof find_proof(const ViewOracle& views, const consensus::View& etcd_view, const Reports& reports,
                  Lsn end_lsn);
 
-// Whether `node` has reported that it holds nothing beyond `end_lsn`, or only beyond a frame that is damaged.
+// Whether `node` has reported that it holds nothing beyond `end_lsn`, not even in a damaged log.
 bool has_no_log_beyond(const Reports& reports, const std::string& node, Lsn end_lsn);
 
 }  // namespace sitelog::simulator

@@ -119,6 +119,29 @@ class Simulation {
     }
   }
 
+  // As in the runbook: the node with the longest log is promoted, and the others whose damaged logs may
+  // extend beyond it are stopped and named for that time.
+  void force_promotion() {
+    const consensus::ClusterView view = get_cluster_view();
+    consensus::Operation operation;
+    operation.set_accept_data_loss(true);
+    if (!view.recovery_wait().damaged_nodes().empty()) {
+      operation.set_primary(std::ranges::max(view.nodes(), {}, [](const consensus::NodeView& node) {
+                              return std::pair(!node.status().has_no_store(), node.status().verified_lsn());
+                            }).name());
+    }
+    for (const std::string& name : view.recovery_wait().damaged_nodes()) {
+      if (name == operation.primary()) continue;
+      cluster_.get_node(name).kill();
+      operation.add_destroyed_nodes(name);
+    }
+    if (operation.destroyed_nodes().empty()) return cluster_.submit_operation(operation);
+    world_.scheduler.run_for(2 * world_.scenario.config.timeouts.failure_timeout);
+    cluster_.submit_operation(operation);
+    wait_until([&] { return world_.log_oracle.get_record().epoch() > view.record().epoch(); });
+    for (const std::string& name : operation.destroyed_nodes()) cluster_.get_node(name).start();
+  }
+
   // With every process up, the cluster may wait for an operator only if the members cannot prove that they
   // hold every confirmed write. A remedy may have to be repeated, because a node can find more damage only
   // when others fetch its log.
@@ -138,9 +161,7 @@ class Simulation {
       }
       count_forced_wait();
       announce_phase("forced promotion");
-      consensus::Operation operation;
-      operation.set_accept_data_loss(true);
-      cluster_.submit_operation(operation);
+      force_promotion();
     }
   }
 

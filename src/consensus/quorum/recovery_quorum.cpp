@@ -184,18 +184,13 @@ class QuorumEvaluator {
   }
 
   // Such a node can take the frames up to the end from another reporter, and may then verify its own beyond.
-  NodeSet find_unrepaired_nodes() const {
-    return select_reporters(input_, [&](const QuorumReport& report, const auto&) {
-      const bool is_verifying = report.is_repair_pending && !is_mutated("ignore_pending_repair");
-      return report.max_end_lsn > end_lsn_ && (report.verified_lsn < end_lsn_ || is_verifying);
-    });
-  }
-
-  // The node with the longest log can lack a frame that its store has applied. Another node that needs that
-  // frame would hold up a forced promotion for ever.
   NodeSet find_repairing_nodes() const {
-    return find_unrepaired_nodes() & select_reporters(input_, [](const QuorumReport& report, const auto&) {
-             return !report.is_repair_blocked || is_mutated("await_blocked_repair");
+    return find_damaged_nodes() & select_reporters(input_, [&](const QuorumReport& report, const auto&) {
+             const bool is_verifying = report.is_repair_pending && !is_mutated("ignore_pending_repair");
+             // The node with the longest log can lack a frame that its store has applied. Another node that
+             // needs that frame would hold up a forced promotion for ever.
+             const bool is_blocked = report.is_repair_blocked && !is_mutated("await_blocked_repair");
+             return (report.verified_lsn < end_lsn_ || is_verifying) && !is_blocked;
            });
   }
 
@@ -216,14 +211,10 @@ class QuorumEvaluator {
       // An earlier reporter can lose its disk, rejoin the primary and acknowledge more.
       return get_request(report, assumptions).has_first_reports || is_mutated("accept_report_before_primary");
     });
-    // Otherwise: one holder is rolled back, and the other cannot read its log, which still has the write.
-    const NodeSet unbounded_nodes = select_reporters(input_, [](const QuorumReport& report, const auto&) {
-      return report.max_end_lsn == Lsn::max() && !is_mutated("accept_hidden_log");
-    });
-    // Otherwise: one holder is rolled back, and the others have damage at different LSNs.
-    const NodeSet unrepaired_nodes = is_mutated("accept_report_before_repair") ? 0 : find_unrepaired_nodes();
-    const NodeSet complete_nodes =
-        (late_reporters | (primary & get_reporters(input_))) & ~unbounded_nodes & ~unrepaired_nodes;
+    // Otherwise: one holder is rolled back, and the other cannot read the write yet, because its repair has
+    // not finished, or a read error has not ended.
+    const NodeSet damaged_nodes = is_mutated("accept_hidden_log") ? 0 : find_damaged_nodes();
+    const NodeSet complete_nodes = (late_reporters | (primary & get_reporters(input_))) & ~damaged_nodes;
     return (get_eligible_nodes() & ~complete_nodes) == 0;
   }
 
@@ -283,6 +274,15 @@ class QuorumEvaluator {
   }
 
   std::optional<RecoveryEnd> find_proven_end(Assumptions assumptions) const {
+    // Otherwise: the operator accepts the loss of what no survivor holds, and two survivors that were rolled
+    // back are a quorum for an end that voids the log of the others.
+    if (input_.etcd_view.has_unproven_tokens() && !is_mutated("trust_unproven_tokens")) {
+      const bool is_complete = knowledge_.has_first_reports &&
+                               (find_damaged_nodes() & views_.front().quorum.get_roles().eligible) == 0;
+      if (!is_complete || !has_quorum(end_lsn_, RecoveryProof::kAllReported, assumptions))
+        return std::nullopt;
+      return RecoveryEnd{end_lsn_, end_lsn_, committed_lsn_, RecoveryProof::kAllReported};
+    }
     for (const RecoveryProof proof : {RecoveryProof::kTokens, RecoveryProof::kAttestation}) {
       if (has_quorum(end_lsn_, proof, assumptions))
         return RecoveryEnd{end_lsn_, find_min_end(proof, assumptions), committed_lsn_, proof};

@@ -59,6 +59,7 @@ void replace_view(const std::vector<NodeState>& nodes, RebuiltRecords& records) 
   }
   std::vector<NodeIdentity> identities(membership.size());
   rule::NodeSet destroyed_nodes = membership.get_all_nodes();
+  bool has_unproven_tokens = false;
   for (const NodeState& node : nodes) {
     const auto index = membership.find_index(node.name);
     if (!index) continue;
@@ -66,12 +67,14 @@ void replace_view(const std::vector<NodeState>& nodes, RebuiltRecords& records) 
     if (knows_of_loss(node)) continue;
     identities[*index].set_token(node.status.token());
     identities[*index].set_directory_id(node.status.directory_id());
-    if (!is_restored(record) && !lists_token(newest_view, node.name, node.status.token()))
-      *records.unproven_nodes.Add() = node.name;
+    if (is_restored(record) || lists_token(newest_view, node.name, node.status.token())) continue;
+    *records.unproven_nodes.Add() = node.name;
+    has_unproven_tokens |= !node.status.is_attested();
   }
   *record.mutable_view() = make_fallback_view(membership.get_rule().get_members(), Epoch{record.epoch()},
                                               primary_index, destroyed_nodes, identities);
   record.mutable_view()->set_commit_lsn(newest_view.commit_lsn());
+  record.mutable_view()->set_has_unproven_tokens(has_unproven_tokens);
 }
 
 }  // namespace

@@ -222,7 +222,7 @@ TEST_F(RecoveryQuorumTest, DamagedNodeCountsOnlyIfTheEndReachesItsBound) {
   EXPECT_EQ(decide(), "200..200 by tokens");
 }
 
-// Catches: accept_report_before_repair, force_before_repair, ignore_pending_repair
+// Catches: force_before_repair, ignore_pending_repair
 TEST_F(RecoveryQuorumTest, EndWithoutTokensWaitsForTheRepairs) {
   add_rebooted_reports(kAll, 150);
   set_field(kDr1, &QuorumReport::verified_lsn, Lsn{120});
@@ -234,6 +234,8 @@ TEST_F(RecoveryQuorumTest, EndWithoutTokensWaitsForTheRepairs) {
   set_field(kDr1, &QuorumReport::is_repair_pending, true);
   EXPECT_EQ(decide(), "PENDING_REPAIR, ATTESTATION");
   set_field(kDr1, &QuorumReport::is_repair_pending, false);
+  EXPECT_EQ(decide(), "MISSING_PROOF, ATTESTATION");  // The read error may end.
+  set_field(kDr1, &QuorumReport::max_end_lsn, Lsn{150});
   EXPECT_EQ(decide(), "150..150 by all reported");
 }
 
@@ -278,6 +280,18 @@ TEST_F(RecoveryQuorumTest, RebuiltRecordNeedsOneReportOfEverySurvivorFirst) {
   EXPECT_EQ(decide(), "PENDING_REPORT, NONE_NEEDED");
   set_field(kDr, &QuorumReport::request, get_request_knowledge(input_));
   EXPECT_EQ(decide(), "100..100 by tokens");
+}
+
+// Catches: trust_unproven_tokens
+TEST_F(RecoveryQuorumTest, RebuiltRecordWithUnprovenNodesKeepsTheLongestLogOfAllSurvivors) {
+  etcd_view_ = make_fallback_view(rules_.get_members(), kEpoch, 0, 0, identities_);
+  etcd_view_.set_has_unproven_tokens(true);
+  add_reports(kAll, 100);
+  add_reports(kMain1, 200);
+  EXPECT_EQ(decide(), "200..200 by all reported");
+  set_field(kAll, &QuorumReport::request, get_request_knowledge(input_));
+  input_.reports.front().reset();
+  EXPECT_EQ(decide(), "MISSING_PROOF, FORCED_PROMOTION");
 }
 
 TEST_F(RecoveryQuorumTest, ForcedEndGivesUpOnlyTheAbandonedNodes) {

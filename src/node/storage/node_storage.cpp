@@ -12,6 +12,7 @@
 #include "consensus/record/record.h"
 #include "consensus/replica/data_loss.h"
 #include "log/segment_file.h"
+#include "log/segments/log_directory.h"
 #include "node/storage/log_id.h"
 #include "node/storage/payload_coverage.h"
 #include "node/storage/state_file.h"
@@ -146,8 +147,11 @@ Result<> NodeStorage::check_log_id(const Options& options) {
   log_id_ = own_ids->empty() ? format_log_id(options.log.salt != 0 ? options.log.salt : make_random_id())
                              : own_ids->front();
   SITELOG_RETURN_IF_ERROR(save_log_id(file_system_, directory_ / "log", log_id_));
-  // A log without a bound proves nothing, and a start on an empty mount point is harmless until it appends.
-  if (get_max_end_lsn() == Lsn::max() && *saved_ids != std::vector{log_id_}) return {};
+  // A start on an empty mount point is harmless until it appends, because a log without a bound proves
+  // nothing. Only a saved bound counts: one that a read error hides can return.
+  const auto saved_lsn = log::LogDirectory(file_system_, directory_ / "log").load_max_end_lsn();
+  SITELOG_RETURN_IF_ERROR(saved_lsn);
+  if (*saved_lsn == Lsn::max() && *saved_ids != std::vector{log_id_}) return {};
   // Otherwise: the node acknowledges writes into an empty mount point, the next boot mounts the old volume,
   // and an operator truthfully attests that no disk was restored.
   if (!saved_ids->empty() && std::ranges::count(*saved_ids, log_id_) == 0 && !is_mutated("trust_other_log"))

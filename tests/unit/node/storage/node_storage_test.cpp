@@ -4,6 +4,7 @@
 
 #include "consensus/record/record.h"
 #include "log/segment_file.h"
+#include "node/storage/log_id.h"
 #include "node/storage/state_file.h"
 #include "support/memory_storage.h"
 #include "support/simulated_file_system.h"
@@ -224,6 +225,12 @@ TEST_F(NodeStorageTest, EachChangeOfTheLogVolumeAfterAnAppendIsALoss) {
     get_or_throw(file_system_.rename_directory(mounted_path, "/data/log"));
     EXPECT_EQ(open_storage()->get_initial_state().directory_id(), 0U) << mounted_path;
   }
+}
+
+TEST_F(NodeStorageTest, ReadErrorDoesNotHideThatTheLogIsAnotherOne) {
+  get_or_throw(save_log_id(file_system_, "/data", format_log_id(1)));
+  file_system_.make_block_unreadable(kSegmentPath, 0);
+  EXPECT_TRUE(open_storage()->get_initial_state().has_loss());
 }
 
 // Catches: keep_restored_void_log

@@ -35,4 +35,5 @@ the primary freezes only while etcd answers a monitor. Tests that changed only i
 | `test_failover_after_primary_and_received_standbys_crash_together` | Fixed only if the standbys' disks have all that they acknowledged | In `test_takeover_sets.py`, without a load at the crash. The expected failure `..._lose_power_together` keeps the load |
 | `test_restarted_witnesses_end_a_freeze_without_a_monitor` | Fixed; it waited for a log line about witnesses | `test_local_standbys_restart_during_a_remote_outage_without_a_monitor` |
 | `test_writes_resume_without_monitor[together]` | Fixed for restarts of processes | `test_remote_standbys_restart_together_without_a_monitor`, and the expected failure `[rebooted]` |
+| `test_standbys_return_and_restart_without_monitors_and_etcd` | Its first port cut the power of `dr1` 55 ms after the issue of the view that added `dr2`, before `dr1` had saved it. That wait is necessary, and 0.3.0 also waited for the saves | It waits until `status` shows the node as a voter of the oldest open view |
 | `test_writes_resume_without_monitor[few]` | Any freeze now needs etcd | The expected failure `[frozen]`. Every case now also requires that a monitor ends the wait |

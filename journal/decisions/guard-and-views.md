@@ -97,6 +97,9 @@ The first row meets the target. In the others the medians are 0.5 to 1.3 ms high
 With `site_loss_rule` all nodes together used 4.05 to 4.3 cores instead of 3.3 to 3.5; the second local copy and the end of its batching are the likely cause. The gap with a paused `main2`
 or `dr1`, and with a paused `main2` under `site_loss_rule`, was 5 to 8 ms in both builds.
 
+A variant that keeps the batching used 3.4 to 4.0 cores against 4.0 to 4.9. Its p99 is untested, because those runs had 3 to 20% of stolen CPU time, so it was left out.
+It deletes the last statement of `LiveStream::update_topology`.
+
 ### The second copy on a nearly full link
 
 `BottleneckTest` requires a p99 under 10 ms at 650 Mbit/s on a link of 750. It failed with 10.16 ms when the frame header grew by 8 bytes. With nine record sizes from

@@ -134,7 +134,7 @@ CandidateRanking::Rank CandidateRanking::rank_candidate(std::size_t index) const
       .needs_no_copy =
           context_.prefers_holders && can_commit(index, ready_nodes & members_.get_holders(end_lsn_)),
       .has_intact_store = is_primary_process || !report.condition.has_unusable_store(),
-      .has_loaded_store = is_primary_process || !status.is_store_loading(),
+      .has_loaded_store = is_primary_process || !status.is_store_loading() || context_.record.epoch() == 0,
       .is_old_primary = membership_[index].name == context_.record.primary(),
       .has_fast_commit_set =
           contains(fast_nodes, index) && membership_.get_rule().is_satisfied(index, fast_nodes),

@@ -297,6 +297,10 @@ bool Recovery::is_awaiting_reports(const RecoveryContext& context, const Recover
       context.peers.get_time() - progress_time_ < context.peers.get_reachability_timeout() / 2 &&
       !is_mutated("activate_after_last_report"))
     return true;
+  // Otherwise the speed of one save would choose the first primary, instead of the priority.
+  if (context.record.epoch() == 0 && !expected_primary_.empty() && !reports.contains(expected_primary_) &&
+      !context.peers.is_refusing(expected_primary_) && !plan_timer_.has_held_for(kStateSaveTimeout))
+    return true;
   if (plan_timer_.has_held_for(get_report_timeout(plan))) return false;
   // A disk can have become slow since its last flush, so a repeated attempt does not trust that time.
   const auto& history = context.record.history();

@@ -13,6 +13,11 @@ def wait_for_log_line(cluster, monitor, text, old_count):
                interval=0.002)
 
 
+def wait_for_closed_views(cluster, name):
+    """Waits until every open view counts `name`. Before that, the other `dr` node is a recovery quorum."""
+    wait_until(lambda: cluster.get_node_status(name)["voter"], f"{name} is a voter", interval=0.1)
+
+
 def wait_for_claim(cluster):
     cluster.wait_for_status(lambda status: status["fence_epoch"] > status["epoch"], "an epoch is claimed")
 
@@ -150,16 +155,15 @@ def test_standbys_return_and_restart_without_monitors_and_etcd(cluster, load):
     cluster.pause_processes("dr2")
     cluster.wait_for_voter_removal("dr2")
     cluster.kill_processes("monitors", "etcd")
-    all_voters = f"voters={','.join(STANDBYS)} successors={','.join(STANDBYS)} "
-    old_count = cluster.read_log("main1").count(all_voters)
     cluster.resume_processes("dr2")
-    wait_for_log_line(cluster, "main1", all_voters, old_count)
+    wait_for_closed_views(cluster, "dr2")
     for name in DR_NODES:
         old_count = cluster.read_log(name).count("lists the token")
         cluster.cut_power(name)
         load.wait_for_confirmations()
         cluster.start_processes(name)
         wait_for_log_line(cluster, name, "lists the token", old_count)
+        wait_for_closed_views(cluster, name)
     cluster.start_processes("monitors", "etcd")
     cluster.find_active_monitor()
     cluster.kill_processes("main1")

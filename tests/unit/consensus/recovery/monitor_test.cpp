@@ -226,6 +226,26 @@ TEST_F(MonitorTest, EmptyNodesOfANewClusterAreNoLostSite) {
   EXPECT_FALSE(record_.configuration().is_site_loss_rule_active());
 }
 
+TEST_F(MonitorTest, FirstPrimaryDependsOnNeitherALoadingStoreNorASlowSave) {
+  record_ = get_or_throw(make_initial_record(config_, 1));
+  start_monitor();
+  const std::string& first_name = config_.nodes.front().name;
+  Duration save_duration{};
+  for (int round = 0; round < 200 && record_.epoch() == 0; ++round) {
+    if (record_.fence_epoch() != 0) save_duration += kTickInterval;
+    for (const config::NodeConfig& node : config_.nodes) {
+      if (node.name == first_name && save_duration > 0s && save_duration < 1500ms) continue;
+      NodeStatus status = make_test_status(record_, node.name);
+      status.set_is_store_loading(node.name == first_name);
+      status.mutable_fence_report()->set_fence_epoch(record_.fence_epoch());
+      status.mutable_fence_report()->set_claim_id(record_.claim_id());
+      send_status(node.name, status);
+    }
+    run_for(kTickInterval);
+  }
+  EXPECT_EQ(record_.primary(), first_name);
+}
+
 TEST_F(MonitorTest, CommitLsnInEtcdOutlivesTheMonitorThatSawIt) {
   start_monitor();
   NodeStatus status = make_primary_status();

@@ -108,28 +108,61 @@ class Simulation {
     cluster_.attest_nodes();
   }
 
-  // With every process up, the cluster may wait for an operator only if the members cannot prove that they
-  // hold every confirmed write.
-  void check_writes_resume() {
-    if (wait_for_new_answer()) return;
-    const NecessaryRemedy remedy = find_necessary_remedy(world_, cluster_);
-    SITELOG_CHECK(remedy != NecessaryRemedy::kNone, "no write succeeded for 30 s after the faults ended: {}",
-                  describe_cluster());
-    SITELOG_CHECK(get_cluster_view().recovery_wait().remedy() != consensus::RecoveryWait::NONE_NEEDED,
-                  "the monitor names no remedy for the wait: {}", describe_cluster());
-    if (remedy == NecessaryRemedy::kAttestation) {
-      ++world_.statistics.attested_wait_count;
-      attest_truthfully();
+  void count_forced_wait() {
+    Statistics& statistics = world_.statistics;
+    const bool has_only_damage = world_.scenario.hazard == Scenario::Hazard::kDamage;
+    if (faults_.has_misplaced_disk() || world_.scenario.hazard == Scenario::Hazard::kEtcdLoss ||
+        (faults_.has_destroyed_data() && !has_only_damage)) {
+      ++statistics.forced_wait_count;
     } else {
-      ++(faults_.has_destroyed_data() ? world_.statistics.forced_wait_count
-                                      : world_.statistics.torn_write_wait_count);
-      announce_phase("forced promotion");
-      consensus::Operation operation;
-      operation.set_accept_data_loss(true);
-      cluster_.submit_operation(operation);
+      ++(faults_.has_destroyed_data() ? statistics.damage_wait_count : statistics.torn_write_wait_count);
     }
-    SITELOG_CHECK(wait_for_new_answer(), "no write succeeded after the operator's remedy: {}",
-                  describe_cluster());
+  }
+
+  // As in the runbook: the node with the longest log is promoted, and the others whose damaged logs may
+  // extend beyond it are stopped and named for that time.
+  void force_promotion() {
+    const consensus::ClusterView view = get_cluster_view();
+    consensus::Operation operation;
+    operation.set_accept_data_loss(true);
+    if (!view.recovery_wait().damaged_nodes().empty()) {
+      operation.set_primary(std::ranges::max(view.nodes(), {}, [](const consensus::NodeView& node) {
+                              return std::pair(!node.status().has_no_store(), node.status().verified_lsn());
+                            }).name());
+    }
+    for (const std::string& name : view.recovery_wait().damaged_nodes()) {
+      if (name == operation.primary()) continue;
+      cluster_.get_node(name).kill();
+      operation.add_destroyed_nodes(name);
+    }
+    if (operation.destroyed_nodes().empty()) return cluster_.submit_operation(operation);
+    world_.scheduler.run_for(2 * world_.scenario.config.timeouts.failure_timeout);
+    cluster_.submit_operation(operation);
+    wait_until([&] { return world_.log_oracle.get_record().epoch() > view.record().epoch(); });
+    for (const std::string& name : operation.destroyed_nodes()) cluster_.get_node(name).start();
+  }
+
+  // With every process up, the cluster may wait for an operator only if the members cannot prove that they
+  // hold every confirmed write. A remedy may have to be repeated, because a node can find more damage only
+  // when others fetch its log.
+  void check_writes_resume() {
+    for (int remedy_count = 0; !wait_for_new_answer(); ++remedy_count) {
+      const NecessaryRemedy remedy = find_necessary_remedy(world_, cluster_);
+      SITELOG_CHECK(remedy != NecessaryRemedy::kNone &&
+                        (remedy_count == 0 || (remedy_count == 1 && world_.statistics.damage_count != 0)),
+                    "no write succeeded for 30 s after the faults ended and {} remedies: {}", remedy_count,
+                    describe_cluster());
+      SITELOG_CHECK(get_cluster_view().recovery_wait().remedy() != consensus::RecoveryWait::NONE_NEEDED,
+                    "the monitor names no remedy for the wait: {}", describe_cluster());
+      if (remedy == NecessaryRemedy::kAttestation) {
+        ++world_.statistics.attested_wait_count;
+        attest_truthfully();
+        continue;
+      }
+      count_forced_wait();
+      announce_phase("forced promotion");
+      force_promotion();
+    }
   }
 
   // Returns successors that can meet the rule alone, and that the guard covers; or 0.

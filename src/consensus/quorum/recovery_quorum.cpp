@@ -124,6 +124,15 @@ class QuorumEvaluator {
       wait.set_reason(RecoveryWait::PENDING_REPAIR);
       return tl::unexpected(wait);
     }
+    // Otherwise: the last holder runs with its log volume unmounted, and its log is voided although a mount
+    // would bring it back.
+    const NodeSet damaged_nodes = find_damaged_nodes() & ~abandoned_nodes;
+    if (damaged_nodes != 0 && !is_mutated("force_past_damaged_node")) {
+      wait.set_reason(RecoveryWait::UNNAMED_DAMAGED_NODE);
+      wait.set_remedy(RecoveryWait::FORCED_PROMOTION);
+      *wait.mutable_awaited_nodes() = get_names(damaged_nodes);
+      return tl::unexpected(wait);
+    }
     return RecoveryEnd{end_lsn_, end_lsn_, committed_lsn_, RecoveryProof::kForced};
   }
 
@@ -169,19 +178,19 @@ class QuorumEvaluator {
            (is_mutated("await_only_voters") ? roles.voters : roles.eligible);
   }
 
-  // Such a node can take the frames up to the end from another reporter, and may then verify its own beyond.
-  NodeSet find_unrepaired_nodes() const {
-    return select_reporters(input_, [&](const QuorumReport& report, const auto&) {
-      const bool is_verifying = report.is_repair_pending && !is_mutated("ignore_pending_repair");
-      return report.max_end_lsn > end_lsn_ && (report.verified_lsn < end_lsn_ || is_verifying);
-    });
+  NodeSet find_damaged_nodes() const {
+    return select_reporters(
+        input_, [&](const QuorumReport& report, const auto&) { return report.max_end_lsn > end_lsn_; });
   }
 
-  // The node with the longest log can lack a frame that its store has applied. Another node that needs that
-  // frame would hold up a forced promotion for ever.
+  // Such a node can take the frames up to the end from another reporter, and may then verify its own beyond.
   NodeSet find_repairing_nodes() const {
-    return find_unrepaired_nodes() & select_reporters(input_, [](const QuorumReport& report, const auto&) {
-             return !report.is_repair_blocked || is_mutated("await_blocked_repair");
+    return find_damaged_nodes() & select_reporters(input_, [&](const QuorumReport& report, const auto&) {
+             const bool is_verifying = report.is_repair_pending && !is_mutated("ignore_pending_repair");
+             // The node with the longest log can lack a frame that its store has applied. Another node that
+             // needs that frame would hold up a forced promotion for ever.
+             const bool is_blocked = report.is_repair_blocked && !is_mutated("await_blocked_repair");
+             return (report.verified_lsn < end_lsn_ || is_verifying) && !is_blocked;
            });
   }
 
@@ -202,14 +211,10 @@ class QuorumEvaluator {
       // An earlier reporter can lose its disk, rejoin the primary and acknowledge more.
       return get_request(report, assumptions).has_first_reports || is_mutated("accept_report_before_primary");
     });
-    // Otherwise: one holder is rolled back, and the other cannot read its log, which still has the write.
-    const NodeSet unbounded_nodes = select_reporters(input_, [](const QuorumReport& report, const auto&) {
-      return report.max_end_lsn == Lsn::max() && !is_mutated("accept_hidden_log");
-    });
-    // Otherwise: one holder is rolled back, and the others have damage at different LSNs.
-    const NodeSet unrepaired_nodes = is_mutated("accept_report_before_repair") ? 0 : find_unrepaired_nodes();
-    const NodeSet complete_nodes =
-        (late_reporters | (primary & get_reporters(input_))) & ~unbounded_nodes & ~unrepaired_nodes;
+    // Otherwise: one holder is rolled back, and the other cannot read the write yet, because its repair has
+    // not finished, or a read error has not ended.
+    const NodeSet damaged_nodes = is_mutated("accept_hidden_log") ? 0 : find_damaged_nodes();
+    const NodeSet complete_nodes = (late_reporters | (primary & get_reporters(input_))) & ~damaged_nodes;
     return (get_eligible_nodes() & ~complete_nodes) == 0;
   }
 
@@ -269,6 +274,15 @@ class QuorumEvaluator {
   }
 
   std::optional<RecoveryEnd> find_proven_end(Assumptions assumptions) const {
+    // Otherwise: the operator accepts the loss of what no survivor holds, and two survivors that were rolled
+    // back are a quorum for an end that voids the log of the others.
+    if (input_.etcd_view.has_unproven_tokens() && !is_mutated("trust_unproven_tokens")) {
+      const bool is_complete = knowledge_.has_first_reports &&
+                               (find_damaged_nodes() & views_.front().quorum.get_roles().eligible) == 0;
+      if (!is_complete || !has_quorum(end_lsn_, RecoveryProof::kAllReported, assumptions))
+        return std::nullopt;
+      return RecoveryEnd{end_lsn_, end_lsn_, committed_lsn_, RecoveryProof::kAllReported};
+    }
     for (const RecoveryProof proof : {RecoveryProof::kTokens, RecoveryProof::kAttestation}) {
       if (has_quorum(end_lsn_, proof, assumptions))
         return RecoveryEnd{end_lsn_, find_min_end(proof, assumptions), committed_lsn_, proof};
@@ -299,8 +313,7 @@ class QuorumEvaluator {
     });
     *wait.mutable_rebooted_nodes() = get_names(unproven_nodes & listed_nodes);
     *wait.mutable_unlisted_nodes() = get_names(unproven_nodes & ~listed_nodes);
-    *wait.mutable_damaged_nodes() = get_names(select_reporters(
-        input_, [&](const QuorumReport& report, const auto&) { return report.max_end_lsn > end_lsn_; }));
+    *wait.mutable_damaged_nodes() = get_names(find_damaged_nodes());
     return wait;
   }
 
@@ -362,6 +375,11 @@ std::string describe_recovery_wait(const RecoveryWait& wait) {
           "destroyed, name it: --destroyed {}",
           fmt::join(wait.awaited_nodes(), ", "), wait.verified_lsn(),
           fmt::join(wait.awaited_nodes(), " --destroyed "));
+    case RecoveryWait::UNNAMED_DAMAGED_NODE:
+      return fmt::format(
+          "{} runs, and its damaged log may extend beyond LSN {}; mount or repair that log, or give it up: "
+          "promote that node, or stop it and name it with --destroyed",
+          fmt::join(wait.awaited_nodes(), ", "), wait.verified_lsn());
     default:
       return fmt::format(
           "no reachable nodes can prove that they hold every confirmed write{}{}{}{}",

@@ -11,7 +11,7 @@
 #include "admin/reports/history.h"
 #include "admin/reports/status.h"
 #include "admin/reports/verify.h"
-#include "admin/view_check.h"
+#include "admin/reports/view_check.h"
 #include "consensus/health/ack_forecast.h"
 #include "consensus/quorum/view.h"
 
@@ -119,6 +119,14 @@ TEST_F(ReportTest, StandbyWithACorruptStoreIsNotReady) {
   EXPECT_EQ(status["nodes"][5]["ready"], false);
   EXPECT_EQ(status["clauses"][0]["available_count"], 4);
   EXPECT_EQ(status["clauses"][1]["available_count"], 1);
+}
+
+TEST_F(ReportTest, CanStopCountsNoCorruptStoreAsASpare) {
+  EXPECT_TRUE(get_or_throw(report_can_stop(make_state(), {"dr1"})).is_success);
+  nodes.back().status.mutable_log_health()->set_store_corruption("a checksum mismatch");
+  const Report report = get_or_throw(report_can_stop(make_state(), {"dr1"}));
+  EXPECT_FALSE(report.is_success);
+  EXPECT_THAT(report.text, HasSubstr("the corrupt store of dr2"));
 }
 
 TEST_F(ReportTest, DamagedLogIsNoCopyForASiteLoss) {

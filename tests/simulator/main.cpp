@@ -61,6 +61,7 @@ constexpr std::array kCounters{
     Counter{"takeovers by a takeover set alone", &Statistics::takeover_count},
     Counter{"waits that an attestation ended", &Statistics::attested_wait_count},
     Counter{"waits that a forced promotion ended, after a loss", &Statistics::forced_wait_count},
+    Counter{"waits that a forced promotion ended, after damage alone", &Statistics::damage_wait_count},
     Counter{"waits that a forced promotion ended, after torn writes", &Statistics::torn_write_wait_count},
     Counter{"runs in which every copy of a write was lost", &Statistics::total_loss_count}};
 
@@ -71,6 +72,8 @@ constexpr std::array kCounters{
   };
   const Statistics statistics = run_seed();
   SITELOG_CHECK(!options.should_repeat || run_seed() == statistics, "seed {} did not replay exactly", seed);
+  if (statistics.torn_write_wait_count != 0)
+    fmt::print("seed {} needed a forced promotion after torn writes\n", seed);
   for (const Counter& counter : kCounters)
     std::atomic_ref(totals.*counter.field) += statistics.*counter.field;
   std::fflush(stdout);

@@ -75,7 +75,20 @@ round trip for the first `AUTH` with a password on each thread.
 Each thread owns its sessions and its links, so a small request crosses no thread. A session with a large request moves to one further thread, as on a node. The first version
 copied a 16 MiB request four times on the thread of the payments.
 
-MEASUREMENTS
+## Cost
+
+The gateway validates a command but skips the payload's two hashes, which only the node needs. The figures are single runs on a 32-core virtual machine whose load average was 50 to 90, so
+only CPU time and memory mean anything, and the CPU time is an upper bound.
+
+| Measure | Result | Target |
+|---|---|---|
+| Memory of an idle connection, from 8,000 that had each sent a transfer | 2.6 KiB; 17.2 KiB with TLS | 20 KiB |
+| CPU for an unpipelined transfer of 2 KB, on 2,000 connections at 75,000/s | 17.2 µs: 3.6 in the gateway and 13.6 in the kernel | 10 µs |
+| CPU for a pipelined transfer of 100 bytes, at 84,000/s | 3.4 µs | |
+
+The kernel's part is one `recv` and one `send` for each request. On loopback the `send` also runs the client's receive path and wakes it, which was the largest entry of the profile at 18%.
+An earlier [test of io_uring](client-io-uring.md) gained nothing there.
+
 ## Tests
 
 `gateway_test` runs the real `ClientQueue`, `RouteTable` and `FenceList` against a model of the nodes. It has lost and delayed links, silent and answering failovers, refusals and commit timeouts, and an oracle
@@ -87,4 +100,8 @@ that compares every reply with the final log. The oracle reports a reordered wri
 |---|---|---|
 | After a password change, a thread went on accepting the old one for `AUTH`. The node had rejected it before it became the primary, and only the primary revokes. Requests were refused correctly | `test_changed_password_ends_its_connections` | Logins are sent again when a node becomes the primary |
 | `--listen 0.0.0.0:6379` was refused, because the parser for advertised addresses forbids wildcards | A test of the check for public addresses | A separate parser for listening addresses |
+| Clients that pipelined `TRANSFER.RESOLVE` of a 1 MiB payload without reading took 5.4 GiB, and unread replies of 60 KB raised the others' p99 from 18 to 423 ms. Only the requests' bytes and the count of reads were bounded, and a closed session kept its replies | A model-labelled tester | `ReplyWindow`: each attempt names a limit for its reply, which the node enforces. An estimate alone would not bound the first burst |
+| At `hold_timeout` only the parsed part of a pipeline failed. The rest ran after the outage, and 5,594 transfers were declined for good | A model-labelled tester | The connection is closed if more input is waiting |
+| A pause of 0.7 s ended a scan on that standby, because only connected nodes were asked for the cursor | A model-labelled tester | A lost node is awaited for 5 s |
+| At its memory limit the node closed a link as "the largest connection", for the replies of two clients | That tester's script, after the fix above | The node drops the largest client's replies instead |
 | A primary of another cluster with a higher epoch would have received the writes | Reading the identity tests | The cluster id |

@@ -19,8 +19,9 @@ class FaultInjector {
   // Undoes every fault that is in force, and injects no more.
   void stop_faults();
 
-  // Whether a fault has destroyed log, or has given some node a reason to doubt its disk.
+  // Whether a fault has destroyed or damaged flushed log.
   bool has_destroyed_data() const { return has_destroyed_data_; }
+  bool has_misplaced_disk() const { return has_misplaced_disk_; }
 
  private:
   using Targets = std::vector<Process*>;
@@ -67,9 +68,11 @@ class FaultInjector {
   void wipe_disks(const Targets& targets);
   void take_snapshots(const Targets& targets);
   void restore_snapshots(const Targets& targets);
+  void roll_back_briefly(const Targets& targets);
   void misplace_disks(const Targets& targets);
   void damage_logs(const Targets& targets);
   void damage_applied_log(const Targets& targets);
+  void damage_state_files(const Targets& targets);
   void damage_stores(const Targets& targets);
 
   // operator_actions.cpp
@@ -89,6 +92,7 @@ class FaultInjector {
   TimePoint next_long_cut_time_;
   std::map<std::string, std::vector<std::unique_ptr<SimulatedDisk>>> snapshots_;  // By node, oldest first.
   bool has_destroyed_data_ = false;
+  bool has_misplaced_disk_ = false;
 };
 
 }  // namespace sitelog::simulator

@@ -87,7 +87,13 @@ only CPU time and memory mean anything, and the CPU time is an upper bound.
 | CPU for a pipelined transfer of 100 bytes, at 84,000/s | 3.4 µs | |
 
 The kernel's part is one `recv` and one `send` for each request. On loopback the `send` also runs the client's receive path and wakes it, which was the largest entry of the profile at 18%.
-An earlier [test of io_uring](client-io-uring.md) gained nothing there.
+With another 45% of the host's CPU stolen, the same load took 22 µs, of which 70% was in system calls: `send` 43%, `recv` 21% and `epoll_wait` 7%. No function of the gateway had more than 2% of its own.
+
+On a separate benchmark machine with 3 to 20% steal, one thread served 30,000 to 40,000 such transfers a second in six runs, and at 40,000/s p50 was 2 to 5 ms above a direct connection.
+**So the targets of 100,000 requests/s for each core and 0.2 ms of added latency are not met**, and no run on a quiet machine exists yet. A crash of the primary under that load stopped confirmations for 80 to 114 ms, without an error.
+The cases with 100,000 TLS connections and with separate machines have not been run.
+
+Leads for the kernel's part: a pure ACK in `recv` took 10% while replies were slower than the delayed ACK, and level-triggered epoll polls each socket twice. An earlier [test of io_uring](client-io-uring.md) gained nothing.
 
 ## Tests
 
@@ -104,4 +110,5 @@ that compares every reply with the final log. The oracle reports a reordered wri
 | At `hold_timeout` only the parsed part of a pipeline failed. The rest ran after the outage, and 5,594 transfers were declined for good | A model-labelled tester | The connection is closed if more input is waiting |
 | A pause of 0.7 s ended a scan on that standby, because only connected nodes were asked for the cursor | A model-labelled tester | A lost node is awaited for 5 s |
 | At its memory limit the node closed a link as "the largest connection", for the replies of two clients | That tester's script, after the fix above | The node drops the largest client's replies instead |
+| `cluster start` failed after users were added to a local cluster's file, because its gateway had none | `test_users_without_tls_protect_administration` | The cluster starts without the gateway, and warns |
 | A primary of another cluster with a higher epoch would have received the writes | Reading the identity tests | The cluster id |

@@ -102,8 +102,10 @@ void start_cluster(const Directory& directory, const UpOptions& options) {
   update_cluster_settings(cluster, config, options);
   if (const std::string& address = config.monitors.front().http_address; !address.empty())
     fmt::print("Status page: {}://{}/\n", config.tls ? "https" : "http", address);
-  for (const local_cluster::ProcessSpec& gateway : layout.select_kind(local_cluster::ProcessKind::kGateway))
-    fmt::print("Gateway for clients: {}\n", local_cluster::format_address(gateway.client_port));
+  for (const local_cluster::ProcessSpec& gateway : layout.select_kind(local_cluster::ProcessKind::kGateway)) {
+    if (cluster.find_process(gateway))
+      fmt::print("Gateway for clients: {}\n", local_cluster::format_address(gateway.client_port));
+  }
   fmt::print("Next: sitelog status --config {}\n", directory.get_config_path().string());
 }
 

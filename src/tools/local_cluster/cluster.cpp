@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "config/runtime_directory.h"
+#include "net/tls/tls.h"
 #include "tools/local_cluster/link_emulator.h"
 #include "tools/local_cluster/link_process.h"
 #include "tools/local_cluster/text_file.h"
@@ -43,6 +44,19 @@ std::runtime_error make_log_error(const std::string& problem, const std::filesys
 
 bool is_port_open(int port) { return asio::ip::tcp::iostream(make_loopback_endpoint(port)).good(); }
 
+// Users or TLS may have been added to the file by hand. The nodes report any other error in it.
+bool check_gateway_credentials(const Directory& directory) {
+  const Result<config::Config> config = config::load_config(directory.get_config_path());
+  if (!config) return true;
+  const bool has_user = config->users.empty() || std::ranges::count(config->users, config::Role::kDiscover,
+                                                                    &config::UserConfig::role) > 0;
+  if (has_user && (!config->tls || exists(net::get_certificate_path(*config->tls, config::kGatewayName))))
+    return true;
+  spdlog::warn("not starting the gateway: it needs {}",
+               has_user ? "the certificate \"gateway\"" : "a [[user]] with the role discover");
+  return false;
+}
+
 bool is_etcd_member(const ProcessSpec& process) { return process.kind == ProcessKind::kEtcd; }
 
 // A configured directory may hold other files, and then stays.
@@ -75,16 +89,18 @@ Cluster::Processes Cluster::select_running(Processes processes) const {
   return processes;
 }
 
-Cluster::Processes Cluster::omit_unused_spares(Processes processes, const Targets& explicit_targets) const {
+Cluster::Processes Cluster::omit_unused_processes(Processes processes,
+                                                  const Targets& explicit_targets) const {
   std::erase_if(processes, [&](const ProcessSpec& process) {
-    return process.is_spare && !exists(directory_.get_pid_path(process.name)) &&
-           std::ranges::count(explicit_targets, process.name) == 0;
+    if (std::ranges::count(explicit_targets, process.name) > 0) return false;
+    if (process.kind == ProcessKind::kGateway) return !check_gateway_credentials(directory_);
+    return process.is_spare && !exists(directory_.get_pid_path(process.name));
   });
   return processes;
 }
 
 void Cluster::start_cluster() const {
-  const Processes processes = omit_unused_spares(layout_.processes, {});
+  const Processes processes = omit_unused_processes(layout_.processes, {});
   const bool was_down = select_running(processes).empty();
   Result<std::string> status;
   const auto is_writable = [&] {
@@ -154,7 +170,7 @@ void Cluster::stop_cluster() const {
 }
 
 void Cluster::start_targets(const Targets& targets) const {
-  start_processes(omit_unused_spares(select_targets(targets), targets));
+  start_processes(omit_unused_processes(select_targets(targets), targets));
 }
 
 void Cluster::start_processes(Processes processes) const {

@@ -72,8 +72,9 @@ class Cluster {
 
   Processes select_targets(const Targets& targets) const;
   Processes select_running(Processes processes) const;
-  // Excludes the spare nodes that have never run.
-  Processes omit_unused_spares(Processes processes, const Targets& explicit_targets) const;
+  // Excludes the spare nodes that have never run, and a gateway that the configuration has no credentials
+  // for.
+  Processes omit_unused_processes(Processes processes, const Targets& explicit_targets) const;
   ProcessCommand make_command(const ProcessSpec& process) const;
   void start_processes(Processes processes) const;
   void spawn_processes(const Processes& processes) const;

@@ -79,6 +79,36 @@ With two copies for three local standbys, one still forwards to another. If it s
 | A direct copy for each standby that could block | Not built. It adds 80 MB/s to the primary's sends for a fault that resends already bound |
 | The existing resend of overdue chunks | Chosen. At a simulated 80 MB/s, `StalledStandbyTest` bounds the one gap at 20 ms, and every later gap at 2 ms, for each of the five standbys |
 
+### What the guard costs
+
+The targets were a p99 at most 0.3 ms above that of 0.3.0, and one gap of at most 50 ms for a failed standby. These are alternating runs of 4 s at 40,000/s on one otherwise
+idle machine, on d4aec3f2, which has the release's other changes too. The first row is from 458424c, with runs of 7 s.
+
+| Case | p99 of 0.3.0, ms | p99 with the guard, ms |
+|---|---|---|
+| tmpfs, default | 5.91, 5.50, 5.89, 5.81 | 5.51, 5.34, 5.80, 5.73 |
+| Disk, default | 9.29, 6.55, 6.76 | 7.49, 6.81, 7.44¹ |
+| tmpfs, `site_loss_rule` | 6.74, 5.42, 5.94 | 5.57, 6.42, 46.7¹ |
+| Disk, `site_loss_rule` | 7.09, 6.59, 6.68 | 6.71, 7.97, 13.97¹ |
+
+¹ This round had 11.6 s of stolen CPU time.
+
+The first row meets the target. In the others the medians are 0.5 to 1.3 ms higher, which is within the spread of the runs, so the target is neither shown nor refuted there.
+With `site_loss_rule` all nodes together used 4.05 to 4.3 cores instead of 3.3 to 3.5; the second local copy and the end of its batching are the likely cause. The gap with a paused `main2`
+or `dr1`, and with a paused `main2` under `site_loss_rule`, was 5 to 8 ms in both builds.
+
+A variant that keeps the batching used 3.4 to 4.0 cores against 4.0 to 4.9. Its p99 is untested, because those runs had 3 to 20% of stolen CPU time, so it was left out.
+It deletes the last statement of `LiveStream::update_topology`.
+
+### The second copy on a nearly full link
+
+`BottleneckTest` requires a p99 under 10 ms at 650 Mbit/s on a link of 750. It failed with 10.16 ms when the frame header grew by 8 bytes. With nine record sizes from
+32,400 to 32,600 bytes, p99 was 9.3 to 11.1 ms, and under 10 for only two. So the old pass was luck, and restoring the old size would have hidden that.
+
+The cause is the retry of the second copy: its queue grows until three acknowledgements show it, and drains at 100 Mbit/s. Now an attempt that follows a failed one ends
+as soon as even the best path has a queue, within its first 25 ms. The same nine sizes give 8.4 to 9.4 ms. Applying this to every attempt was rejected on paper, because a pause
+of the primary delays every path too. All figures are simulated; the change was not measured on a real link.
+
 ## Bugs in the unreleased code
 
 | Found by | Symptom | Cause | Fix |

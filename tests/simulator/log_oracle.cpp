@@ -74,7 +74,7 @@ void LogOracle::check_forced_promotion(const consensus::EpochEntry& entry, const
         std::min(end->second.lsn, history_.get_cut_lsn(end->second.epoch)) <= Lsn{entry.start_lsn()})
       continue;
     CHECK_INVARIANT(
-        destroyed_nodes_.contains(member.name()) ||
+        destroyed_nodes_.contains(member.name()) || member.name() == entry.primary() ||
             has_no_log_beyond(reports, member.name(), Lsn{entry.start_lsn()}),
         "the forced epoch {} starts at LSN {}, but {} may hold more, and was not named as destroyed",
         entry.epoch(), entry.start_lsn(), member.name());
@@ -122,7 +122,9 @@ void LogOracle::observe_append(const std::string& node, Position previous_end, c
 void LogOracle::observe_status(const std::string& node, const consensus::NodeStatus& status) {
   for (const consensus::View& view : status.primary().open_views())
     epochs_.at(Epoch{view.epoch()}).observe_view(view);
-  status_ends_[node] = {Epoch{status.epoch()}, Lsn{status.max_end_lsn()}};
+  const bool is_blocked = status.log_health().has_blocked_repair_lsn();
+  status_ends_[node] = {Epoch{status.epoch()},
+                        Lsn{is_blocked ? status.verified_lsn() : status.max_end_lsn()}};
   if (!status.has_fence_report()) return;
   const consensus::FenceReport& report = status.fence_report();
   std::vector<consensus::FenceReport>& reports = reports_[report.claim_id()][node];

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "config/runtime_directory.h"
+#include "net/tls/tls.h"
 #include "tools/local_cluster/link_emulator.h"
 #include "tools/local_cluster/link_process.h"
 #include "tools/local_cluster/text_file.h"
@@ -43,6 +44,19 @@ std::runtime_error make_log_error(const std::string& problem, const std::filesys
 
 bool is_port_open(int port) { return asio::ip::tcp::iostream(make_loopback_endpoint(port)).good(); }
 
+// Users or TLS may have been added to the file by hand. The nodes report any other error in it.
+bool check_gateway_credentials(const Directory& directory) {
+  const Result<config::Config> config = config::load_config(directory.get_config_path());
+  if (!config) return true;
+  const bool has_user = config->users.empty() || std::ranges::count(config->users, config::Role::kDiscover,
+                                                                    &config::UserConfig::role) > 0;
+  if (has_user && (!config->tls || exists(net::get_certificate_path(*config->tls, config::kGatewayName))))
+    return true;
+  spdlog::warn("not starting the gateway: it needs {}",
+               has_user ? "the certificate \"gateway\"" : "a [[user]] with the role discover");
+  return false;
+}
+
 bool is_etcd_member(const ProcessSpec& process) { return process.kind == ProcessKind::kEtcd; }
 
 // A configured directory may hold other files, and then stays.
@@ -75,16 +89,18 @@ Cluster::Processes Cluster::select_running(Processes processes) const {
   return processes;
 }
 
-Cluster::Processes Cluster::omit_unused_spares(Processes processes, const Targets& explicit_targets) const {
+Cluster::Processes Cluster::omit_unused_processes(Processes processes,
+                                                  const Targets& explicit_targets) const {
   std::erase_if(processes, [&](const ProcessSpec& process) {
-    return process.is_spare && !exists(directory_.get_pid_path(process.name)) &&
-           std::ranges::count(explicit_targets, process.name) == 0;
+    if (std::ranges::count(explicit_targets, process.name) > 0) return false;
+    if (process.kind == ProcessKind::kGateway) return !check_gateway_credentials(directory_);
+    return process.is_spare && !exists(directory_.get_pid_path(process.name));
   });
   return processes;
 }
 
 void Cluster::start_cluster() const {
-  const Processes processes = omit_unused_spares(layout_.processes, {});
+  const Processes processes = omit_unused_processes(layout_.processes, {});
   const bool was_down = select_running(processes).empty();
   Result<std::string> status;
   const auto is_writable = [&] {
@@ -111,12 +127,15 @@ void Cluster::start_cluster() const {
 void Cluster::initialize_record(const Processes& processes) const {
   const std::filesystem::path marker_path = directory_.get_run_directory() / "initialized";
   if (exists(marker_path)) return;
-  const auto has_quorum = [&] {
-    check_running(processes);
-    return etcd_.has_quorum();
-  };
-  if (!wait_until(has_quorum, kStartTimeout))
-    throw make_log_error("etcd elected no leader", directory_.get_log_path("etcd1"));
+  // `init` believes that there is no record only if most members say so, and gives each a short timeout.
+  for (const ProcessSpec& member : layout_.select_kind(ProcessKind::kEtcd)) {
+    const auto is_serving = [&] {
+      check_running(processes);
+      return etcd_.read_linearizably(member).has_value();
+    };
+    if (!wait_until(is_serving, kStartTimeout))
+      throw make_log_error(member.name + " knows no leader", directory_.get_log_path(member.name));
+  }
 
   config::Config config = get_or_throw(config::load_config(directory_.get_config_path()));
   std::erase_if(config.nodes,
@@ -151,7 +170,7 @@ void Cluster::stop_cluster() const {
 }
 
 void Cluster::start_targets(const Targets& targets) const {
-  start_processes(omit_unused_spares(select_targets(targets), targets));
+  start_processes(omit_unused_processes(select_targets(targets), targets));
 }
 
 void Cluster::start_processes(Processes processes) const {

@@ -53,3 +53,4 @@ My first test for the repairs was a list of the members that had refused each no
 | The same review, on real processes | After a power loss on every machine and one rollback, the recovery voided 2.6 MB of intact confirmed frames behind a read error that later ended | The proof by all reports accepted a bounded faulty range once its repair had stopped. It now waits for every eligible node whose `max_end_lsn` is beyond the end, so a torn write without the pattern can need `attest`. The model has no passing read errors, and keeps the weaker rule |
 | A model-labelled black-box tester | `store rebuild --accept-data-loss` voided 20 confirmed transfers that the running, intact primary held | The rebuilt view listed the tokens of two rolled-back nodes, which were then a quorum for a shorter end. The view now says that it has unproven tokens, and permits only the longest log of all survivors. Listing them by directory id alone was rejected: without any token it looks like the view of an upgrade |
 | A model-labelled tester, on a busy machine | `main2` became the first primary | Not confirmed from logs. Two causes were found by reading: a report that is 0.3 s late, and a store that is still loading. The first epoch now ignores the second, and waits up to 6 s for the expected primary |
+| A model-labelled black-box tester | With `dr` down, `main` rebooted with an unconfirmed tail. After `attest`, `status` named neither a node nor the `rule set` that ends the wait | A proven end without a plan was treated as a case for a forced promotion |

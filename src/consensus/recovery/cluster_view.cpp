@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "consensus/record/record.h"
+#include "rule/analysis.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -71,6 +72,7 @@ void explain_missing_primary(const RecoveryContext& context, const std::string& 
   view.set_reason(fmt::format("{}, and no node can be promoted: {}", state, plan.error().message));
   const RecoveryDecision decision =
       decide_recovery(make_quorum_input(context, predict_fence_reports(context)));
+  const rule::NodeSet running_nodes = context.membership.find_nodes(context.peers.get_reachable_nodes());
   if (!decision) *view.mutable_recovery_wait() = decision.error();
   if (!decision && decision.error().remedy() == RecoveryWait::ATTESTATION) {
     view.set_next_command("start the missing nodes, or, if no disk was restored or cloned: sitelog attest");
@@ -79,6 +81,13 @@ void explain_missing_primary(const RecoveryContext& context, const std::string& 
   } else if (const std::string limit = find_view_limit(context); !limit.empty()) {
     view.mutable_reason()->append("; " + limit);
     view.set_next_command("sitelog doctor");
+  } else if (decision && rule::find_writable_primaries(context.membership.get_rule(), running_nodes) == 0) {
+    // The running nodes have every confirmed write, and under a weaker rule they are a commit set for the
+    // rest.
+    const NameList names = context.membership.get_names(~running_nodes);
+    view.mutable_reason()->append(fmt::format("; this monitor does not reach {}", fmt::join(names, ", ")));
+    view.set_next_command("start those nodes, and run sitelog status");
+    view.set_last_resort(LAST_RESORT_WEAKEN_RULE);
   } else {
     view.set_next_command("start those nodes, and run sitelog status");
     view.set_last_resort(LAST_RESORT_FORCE_PROMOTION);

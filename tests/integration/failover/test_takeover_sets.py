@@ -1,6 +1,8 @@
 """Survivors that can meet the rule take over, and restarted processes need no monitor to count again."""
 
-from ..support.cluster import DR_NODES, NODES
+from ..support.cluster import DR_NODES, MAIN_NODES, NODES
+from ..support.polling import wait_until
+from ..support.storage import list_segments
 
 
 def kill_together(cluster, *names):
@@ -72,3 +74,21 @@ def test_local_standbys_restart_during_a_remote_outage_without_a_monitor(cluster
     load.wait_for_confirmations()
     cluster.start_processes("monitors")
     load.finish_and_verify()
+
+
+def test_status_names_the_command_that_ends_the_wait_for_a_copy_of_the_tail(cluster):
+    connection = cluster.open_connection("main1")
+    cluster.kill_processes("monitors")
+    cluster.pause_processes(*DR_NODES)
+    connection.send_command("SET", "key", "unconfirmed")
+    wait_until(lambda: any(b"unconfirmed" in path.read_bytes() for path in list_segments(cluster, "main1")),
+               "main1 has written the tail")
+    cluster.cut_power(*NODES)
+    cluster.start_processes(*MAIN_NODES, "monitors")
+    cluster.wait_for_status(lambda status: "attest" in status["next_command"], "status advises attest")
+    cluster.run_admin_command("attest", check=False)
+    status = cluster.wait_for_status(lambda status: "rule set" in status["next_command"],
+                                     "status advises another rule")
+    assert status["reason"].endswith("does not reach dr1, dr2")
+    cluster.run_admin_command("rule", "set", "ANY 1 OF standbys")
+    assert cluster.connect_primary().run_command("SET", "key", "new") == b"OK"

@@ -64,7 +64,7 @@ void LogOracle::check_no_write_is_lost(const consensus::EpochEntry& entry, const
                   start_lsn);
 }
 
-// It gives up only what the nodes that were named as destroyed hold.
+// It gives up only what the nodes that were named as destroyed hold, and what the promoted node cannot read.
 void LogOracle::check_forced_promotion(const consensus::EpochEntry& entry, const Reports& reports) const {
   if (last_proof_ != Proof::kNone) return;
   for (const consensus::Member& member : record_.configuration().members()) {
@@ -73,8 +73,13 @@ void LogOracle::check_forced_promotion(const consensus::EpochEntry& entry, const
     if (end != status_ends_.end() &&
         std::min(end->second.lsn, history_.get_cut_lsn(end->second.epoch)) <= Lsn{entry.start_lsn()})
       continue;
+    const bool gives_up_own_damage =
+        member.name() == entry.primary() &&
+        std::ranges::any_of(reports.at(member.name()), [&](const consensus::FenceReport& report) {
+          return report.verified_lsn() <= entry.start_lsn();
+        });
     CHECK_INVARIANT(
-        destroyed_nodes_.contains(member.name()) || member.name() == entry.primary() ||
+        destroyed_nodes_.contains(member.name()) || gives_up_own_damage ||
             has_no_log_beyond(reports, member.name(), Lsn{entry.start_lsn()}),
         "the forced epoch {} starts at LSN {}, but {} may hold more, and was not named as destroyed",
         entry.epoch(), entry.start_lsn(), member.name());
@@ -122,9 +127,7 @@ void LogOracle::observe_append(const std::string& node, Position previous_end, c
 void LogOracle::observe_status(const std::string& node, const consensus::NodeStatus& status) {
   for (const consensus::View& view : status.primary().open_views())
     epochs_.at(Epoch{view.epoch()}).observe_view(view);
-  const bool is_blocked = status.log_health().has_blocked_repair_lsn();
-  status_ends_[node] = {Epoch{status.epoch()},
-                        Lsn{is_blocked ? status.verified_lsn() : status.max_end_lsn()}};
+  status_ends_[node] = {Epoch{status.epoch()}, Lsn{status.max_end_lsn()}};
   if (!status.has_fence_report()) return;
   const consensus::FenceReport& report = status.fence_report();
   std::vector<consensus::FenceReport>& reports = reports_[report.claim_id()][node];

@@ -86,8 +86,7 @@ class LogOracle {
   std::set<std::string> destroyed_nodes_;          // That any operation has named.
   std::map<Position, FrameFacts> frames_;          // By start.
   std::map<Position, std::int64_t> log_times_us_;  // By the end of a frame.
-  std::map<std::string, Position>
-      status_ends_;  // The most log that the last status since the claim can lead to.
+  std::map<std::string, Position> status_ends_;    // The `max_end_lsn` of the last status since the claim.
   std::map<std::string, bool> corrupt_stores_;
 };
 

@@ -359,13 +359,16 @@ def test_writes_resume_after_a_power_loss_although_a_standby_cannot_read_its_log
         assert_node_payloads(cluster, name, positions)
 
 
-@pytest.mark.parametrize("holder, fault", [("c1", "volume"), ("c1", "segment"), ("a1", "volume")])
+@pytest.mark.parametrize("holder, fault",
+                         [("c1", "volume"), ("c1", "segment"), ("c1", "sector"), ("a1", "volume")])
 def test_hidden_log_with_the_only_copy_is_awaited(make_cluster, holder, fault):
     cluster = make_cluster(*THREE_SITES, has_disk_faults=True)
-    write_old_transfers(cluster)
+    positions, _ = write_old_transfers(cluster)
     leave_values_on_one_node(cluster, holder)
     if fault == "segment":
         cluster.disks.set_fault("fail_read", holder, path_prefix="log/0")
+    elif fault == "sector":  # In the first value. The marker still shows where the log ends.
+        make_sector_unreadable(cluster, holder, get_end_lsn(positions) + 3 * BLOCK_BYTES)
     with unmount_volumes(*([cluster.directory / holder / "log"] if fault == "volume" else [])):
         cluster.start_processes("monitors", "a1", "b1", "c1")
         # If a saved view proves that the values were committed, an attestation cannot help.

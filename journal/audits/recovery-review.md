@@ -1,0 +1,61 @@
+# Review of the recovery of 0.4.0
+
+This review is model-labelled. Its author wrote none of the code. It compared `consensus/{quorum,replica,recovery,record}`, the node's storage, and the commands `promote`, `attest` and
+`store rebuild` with the design, rule by rule, mostly by reading. Each finding below was then reproduced on real processes. [The changed tests](changed-tests-0.4.0.md) have their own file.
+
+## Findings
+
+All three lost confirmed writes in unreleased code, and all are fixed. Each lay between the recovery and the handling of a damaged log.
+
+| Sequence | Cause | Test |
+|---|---|---|
+| `main` is destroyed. The last holder runs with `log/` unmounted or unreadable. `promote --destroyed` names only `main`, succeeds, and voids that log | Only silent nodes had to be named. [0.3.0 had fixed this](../bugs/promote-discards-holder-without-log-volume.md), and the ported test passed for another reason | `test_forced_promotion_is_refused_while_a_node_runs_without_its_log` |
+| A standby boots with `log/` unmounted, refills the mount point and acknowledges. The next boot mounts the old volume. The operator attests truthfully, and that standby is promoted without those writes | Nothing tied the directory id to one log | `test_old_log_volume_is_no_evidence_after_writes_to_its_mount_point` |
+| Every machine loses power, one holder is rolled back, and the other has a read error that later ends. The recovery voids 2.6 MB of intact confirmed frames unattended | The proof by all reports accepted a bounded faulty range beyond the end. 0.3.0 had waited | `test_hidden_log_with_the_only_copy_is_awaited[c1-sector]` |
+
+The review found no way for a deposed primary to confirm, no stale read, and no reachable failed check. That is a result of reading, and no proof: it
+missed the [loss after `store rebuild --accept-data-loss`](../decisions/recovery-quorum.md#bugs-in-the-unreleased-code) that a black-box test found in the same code.
+
+These remain. They were found by reading and were not reproduced, and none loses data.
+
+- A new boot page takes a damaged log's bound as its position. If that bound was too high, and the read error ends while the process is stopped, the next start records a loss. `attest` then does not help that node.
+- A forced promotion keeps the log of a damaged node only up to its damage if that node is the target. If it has no store, it cannot be the target, and stopping it gives up the intact part too. The operator must first let another node copy that part.
+- An attestation also ends when the node reopens its storage within the process, for example after a store is replaced. The operator must attest again.
+
+## The 13 known issues of 0.3.0
+
+The reviewer ran the tests of the first ten rows, and they passed. The last three belong to the gateway; their tests were read, not run.
+
+| Issue | Outcome | Test or proof |
+|---|---|---|
+| [A deposed commit set confirms](../bugs/deposed-primary-confirms-after-forced-promotion.md) | Proof 3 | `test_nodes_that_were_wrongly_named_as_destroyed_are_deposed_once_they_are_reached` tests the end of the split |
+| [A damaged frame cuts the log](../bugs/only-remote-node-cuts-without-fetch.md) | Fixed; proof 1 if the frame has no copy | `test_sole_remote_member_needs_only_its_damaged_frame_from_the_other_site` |
+| [A passing misread](../bugs/ended-error-at-cut-is-not-reused.md) | Fixed | `test_last_holder_loses_nothing_to_a_misread_that_ends` |
+| [Zeros pass for a torn write](../bugs/zeroed-marker-cuts-flushed-log.md) | Fixed | `test_zeroed_block_and_marker_do_not_pass_for_a_torn_write` |
+| [Two rolled-back disks](../bugs/rollback-of-two-disks-loses-writes.md) | Fixed | `test_rollback_of_two_disks_loses_no_write` |
+| [A resetting firewall](../bugs/rollback-behind-rejecting-firewall-loses-writes.md) | Fixed | `RestartedEvidenceTest.RollbackBehindARejectingFirewallLosesNoWrite`, in the simulator only |
+| [A short cut](../bugs/short-cut-hides-rollback.md) | Fixed | `test_rollback_behind_a_short_cut_loses_no_write` |
+| [A promotion gives up a reachable site](../bugs/promote-discards-holder-that-command-reaches.md) | Fixed | `test_promotion_keeps_the_log_of_a_partitioned_site_that_the_command_reaches` |
+| [A rollback with the loss of etcd](../bugs/rollback-with-etcd-loss-loses-silently.md) | No longer silent; proof 2 for the write itself | `test_rollback_together_with_the_loss_of_etcd_loses_nothing_unnoticed` |
+| [The alert misses short hangs](../bugs/failover-and-pause-miss-writes-stopped-alert.md) | Fixed | `test_counter_includes_each_hang_of_a_primary_that_is_not_replaced`, `test_failover_and_hung_successor_fire_the_alert_on_stopped_writes` |
+| [A proxy's late write](../bugs/proxy-runs-write-of-ended-program.md) | Fixed for writes with a condition or a deadline. Others can still run late | `test_late_conditional_write_of_an_ended_program_undoes_nothing` |
+| [A shared client loses `WATCH`](../bugs/shared-client-loses-watch.md) | Fixed for programs that use `CHECK`. `WATCH` is as in Redis | `test_check_guards_a_transaction_on_a_shared_client` |
+| [A refused `MULTI`](../bugs/refused-multi-runs-explicit-pipeline.md) | Fixed | `test_unawaited_multi_queues_a_pipeline_of_the_same_tick`, written at this review's request |
+
+## The proofs
+
+[The guarantees](../../docs/guarantees.md#assumptions) have three.
+
+1. **Every copy of a frame is destroyed. Accepted.** Two runs that differ only in that frame leave the same intact bytes. The proof does not cover a frame that is only unreadable for now, nor
+   one whose copies are each damaged in another sector. The recovery waits in both cases, but the second is not pieced together, although a program could do that.
+2. **Every copy is rolled back or destroyed. Accepted.** The survivors of the two runs are equal, so a program that recovers from a power loss serves without the write. It needs every
+   copy to be gone without a trace. The third finding was outside it, because the damaged holder's bound was such a trace. The text claimed that any process's knowledge of the commit
+   prevents the loss; it now says that the active monitor must hear that process.
+3. **A commit set that was declared destroyed runs. Accepted, with its premise.** It holds only while commits need neither etcd nor a monitor. A lease would refute it, and the text says so.
+
+## The promises
+
+`docs/guarantees.md` and the README promise nothing weaker than the design allows, with one addition: since the third fix, a write that a power loss on every machine tears in space without the
+pattern can make the recovery wait for `attest`. The table of waits lists it, and promise 1 outranks promise 5.
+
+One sentence promised too much. A crash of a standby's process does harm if that standby acknowledges at `received` and loses unwritten log. Promise 5 now says so.

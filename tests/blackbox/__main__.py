@@ -59,7 +59,7 @@ def run_local(arguments: argparse.Namespace) -> bool:
         groups = arguments.group or list(SCENARIO_GROUPS)
         layout.has_slow_disks = "degradation" in groups or "partial-faults" in groups
         layout.has_intra_site_links &= "degradation" in groups
-        layout.has_intra_site_links |= "partial-faults" in groups
+        layout.has_intra_site_links |= "partial-faults" in groups or "reboots" in groups
         print(f"seed {seed} in {directory}: {layout.format_arguments()}", flush=True)
         volumes = {node: Volume(parent / f"{directory.name}-{node}.img", arguments.volume_bytes,
                                 arguments.discard)

@@ -3,6 +3,8 @@
 Only these scenarios attest, and never after a rollback, so every other recovery must be unattended.
 """
 
+from itertools import product
+
 from ..command_line import Status
 from . import damage
 from .failure_scenarios import get_other_site, hold_node_failures, kill_everything
@@ -80,14 +82,44 @@ def reboot_nodes_in_succession(injector: Injector) -> None:
         injector.sleep_between(0, injector.generator.choice([0.1, 1]))
 
 
+def choose_minimal_takeover_set(injector: Injector) -> frozenset[str]:
+    nodes = NODES - {injector.primary}
+    for node in shuffle_nodes(injector, nodes):
+        if injector.layout.rule.can_take_over(nodes - {node}, injector.layout.has_site_loss_rule):
+            nodes -= {node}
+    return nodes
+
+
+def separate_takeover_set(injector: Injector) -> None:
+    """Both sides may meet the rule, and both keep their clients. Each monitor reaches etcd and one side."""
+    standbys = choose_minimal_takeover_set(injector)
+    sides = [sorted(standbys), sorted(NODES - standbys)]
+    # Without monitors, no view can reflect a part of the cuts.
+    injector.pause_targets("monitors")
+    for monitor in injector.layout.get_monitor_sites():
+        for node in injector.generator.choice(sides):
+            injector.degrade_link(monitor, node, "--cut")
+    injector.pause_targets(injector.primary)
+    for first_node, second_node in product(*sides):
+        injector.degrade_link(first_node, second_node, "--cut")
+    for target in injector.generator.sample([injector.primary, "monitors"], 2):
+        injector.revert_fault("resume", target)
+    if all(injector.layout.rule.has_commit_set(frozenset(side)) for side in sides):
+        injector.expect_available()
+    injector.sleep_between(2, 12)
+
+
 def fail_all_but_takeover_set(injector: Injector) -> None:
     """The primary and as many standbys as the rule can spare fail before any view can reflect that."""
-    survivors = NODES - {injector.primary}
-    for node in shuffle_nodes(injector, survivors):
-        if injector.layout.rule.can_take_over(survivors - {node}, injector.layout.has_site_loss_rule):
-            survivors -= {node}
+    survivors = choose_minimal_takeover_set(injector)
     injector.pause_targets("monitors", injector.primary)
+    # A crash of the survivors' processes does no harm, unless they lose unflushed log.
+    crashed_nodes = [node for node in sorted(survivors - injector.get_received_nodes())
+                     if injector.generator.random() < 0.5]
     injector.cut_power(*sorted(NODES - survivors))
+    for verb in ("kill", "start"):
+        for node in crashed_nodes:
+            injector.run_cluster_command(verb, node)
     injector.revert_fault("resume", "monitors")
     hold_node_failures(injector, *(NODES - survivors))
 

@@ -124,16 +124,19 @@ def fail_all_but_takeover_set(injector: Injector) -> None:
     hold_node_failures(injector, *(NODES - survivors))
 
 
-def roll_back_holders(injector: Injector) -> None:
-    """One minimal commit set holds the last writes. All its hosts but one reboot with older disks.
+def snapshot_holders(injector: Injector, will_reboot: bool) -> tuple[str, list[str], list[str]]:
+    """Leaves the next writes to one minimal commit set, and takes snapshots of all its disks but one.
 
-    The intact holder returns last. Until then, the running nodes look like a cluster that lost nothing.
+    Returns that holder, the other holders, and the remaining nodes, which stay paused. With `will_reboot`,
+    that holder is no standby at `received`, which could lose the last copy of a write.
     """
     cluster, holders = injector.cluster, NODES
     for node in shuffle_nodes(injector, NODES - {injector.primary}):
         if injector.layout.rule.is_satisfied(injector.primary, holders - {node}):
             holders -= {node}
     intact_node, *restored_nodes = shuffle_nodes(injector, holders)
+    if will_reboot and intact_node in injector.get_received_nodes():
+        intact_node, restored_nodes = injector.primary, sorted(holders - {injector.primary})
     stale_nodes = sorted(NODES - holders)
     # Without monitors, the snapshots' pauses cannot move the primary.
     injector.kill_targets("monitors")
@@ -144,16 +147,27 @@ def roll_back_holders(injector: Injector) -> None:
         injector.revert_fault("resume", node)
     injector.revert_fault("start", "monitors")
     injector.expect_available()
+    return intact_node, restored_nodes, stale_nodes
+
+
+def restore_snapshots(injector: Injector, nodes: list[str]) -> None:
+    cluster = injector.cluster
+    for node in nodes:
+        damage.restore_in_place(cluster.directory / f"{node}.old", cluster.get_data_directory(node))
+        if node in cluster.volumes:
+            cluster.volumes[node].sync_data()
+    injector.record_fault(f"roll back {' '.join(nodes)}")
+
+
+def roll_back_holders(injector: Injector) -> None:
+    """All holders of the last writes but one reboot with older disks, and the intact one returns last."""
+    intact_node, restored_nodes, stale_nodes = snapshot_holders(injector, will_reboot=False)
     injector.pause_targets("monitors", intact_node)
     # A `received` holder could lose the last copy of a write in a reboot.
     rebooted_nodes = [node for node in [intact_node, *stale_nodes]
                       if injector.generator.random() < 0.4 and node not in injector.get_received_nodes()]
     injector.cut_power(*restored_nodes, *rebooted_nodes)
-    for node in restored_nodes:
-        damage.restore_in_place(cluster.directory / f"{node}.old", cluster.get_data_directory(node))
-        if node in cluster.volumes:
-            cluster.volumes[node].sync_data()
-    injector.record_fault(f"roll back {' '.join(restored_nodes)}; only {intact_node} has the last writes")
+    restore_snapshots(injector, restored_nodes)
     for node in set(stale_nodes) - set(rebooted_nodes):
         injector.revert_fault("resume", node)
     start_nodes(injector, frozenset([*restored_nodes, *rebooted_nodes]) - {intact_node})
@@ -184,6 +198,19 @@ def promote_last_survivor(injector: Injector) -> None:
         run_refused_command(injector, *command)
         run_refused_command(injector, *command, "--destroyed", ",".join(sorted(NODES)))
         repeat_until_success(injector, *command, "--destroyed", ",".join(destroyed_nodes))
+
+
+def rebuild_etcd_record_after_rollback(injector: Injector) -> None:
+    """The operator cannot attest. One intact holder answers, so `--accept-data-loss` may lose nothing."""
+    _, restored_nodes, _ = snapshot_holders(injector, will_reboot=True)
+    injector.cluster.write_log(3)
+    injector.cut_power("all")
+    injector.wipe_targets("etcd")
+    restore_snapshots(injector, restored_nodes)
+    injector.revert_faults()
+    injector.raise_round_trip("main", "dr", injector.generator.choice([4, 400]))
+    repeat_until_success(injector, "store", "rebuild", "--accept-data-loss")
+    injector.expect_available()
 
 
 def rebuild_etcd_record_after_reboot(injector: Injector) -> None:

@@ -59,6 +59,7 @@ SCENARIO_GROUPS["partial-faults"] = [
 SCENARIO_GROUPS["reboots"] = [
     reboots.reboot_every_host, reboots.reboot_with_absent_node, reboots.reboot_survivors_of_site_loss,
     reboots.reboot_nodes_in_succession, reboots.fail_all_but_takeover_set, reboots.roll_back_holders,
-    reboots.promote_last_survivor, reboots.rebuild_etcd_record_after_reboot, reboots.separate_takeover_set]
+    reboots.promote_last_survivor, reboots.rebuild_etcd_record_after_reboot, reboots.separate_takeover_set,
+    reboots.rebuild_etcd_record_after_rollback]
 SCENARIOS = {scenario.__name__: scenario for group in SCENARIO_GROUPS.values() for scenario in group}
 VOLUME_SCENARIO_NAMES = {storage.fill_disks.__name__}

@@ -36,6 +36,12 @@ Together: after `EXPIRED`, no copy of that write can take effect on any later pr
 | The account's `version` on disk | A trailing field that is left out while it is 0 | A fixed field: 2 more bytes of log for every transfer |
 | `BEFORE ... EXEC` | Not offered. All commands of a transaction share one log time, so a deadline on each has the same effect | Client libraries send `EXEC` themselves, so few programs could have used it |
 
+## Bugs before the release
+
+| Found by | Bug | Fix |
+|---|---|---|
+| A model-labelled tester | With one clock a day behind, writes succeeded 2.8 s after their deadline. The new primary wrote its first frame after one acknowledgement, when it knew two clocks and the slower won. A gateway delivers all the writes that it held into exactly that frame | If those two clocks disagree, frames wait for a third, for at most a second |
+
 ## Limits
 
 - With one standby there is no majority of clocks. The slower of the two wins, so a wrong clock can let late writes through, but cannot expire timely ones.

@@ -1,6 +1,7 @@
 #include "consensus/replica/log_clock.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/check.h"
 #include "base/mutation.h"
@@ -21,7 +22,6 @@ void LogClock::record_standby_clock(std::size_t member_index, std::int64_t clock
   std::optional<Samples>& samples = standbys_[member_index];
   if (!samples) {
     samples = {offset_us, offset_us, now};
-    update_median();
   } else if (now - samples->window_start_time >= kSampleWindow) {
     // The previous window stays however old it is: a primary that resumes after a pause first reads the
     // acknowledgements that waited in its sockets, and would otherwise accept writes that are that late.
@@ -31,7 +31,7 @@ void LogClock::record_standby_clock(std::size_t member_index, std::int64_t clock
   }
 }
 
-void LogClock::update_median() {
+void LogClock::update_median(std::int64_t own_clock_us, TimePoint now) {
   TimePoint newest_time = TimePoint::min();
   for (const auto& samples : standbys_) {
     if (samples) newest_time = std::max(newest_time, samples->window_start_time);
@@ -42,10 +42,18 @@ void LogClock::update_median() {
       offsets_us_.push_back(std::max(samples->max_offset_us, samples->previous_max_offset_us));
   }
   std::ranges::sort(offsets_us_);
+  if (is_ready_ || offsets_us_.empty()) return;
+  // Otherwise: one of the first two clocks is a day behind, and the slower one wins. The epoch's first frame
+  // then accepts the writes that expired during the failover.
+  const std::int64_t skew_us =
+      count_microseconds(now.time_since_epoch()) + offsets_us_.front() - own_clock_us;
+  is_ready_ = offsets_us_.size() >= std::min<std::size_t>(2, standbys_.size() - 1) ||
+              std::abs(skew_us) <= count_microseconds(kMaxSkew) || now - newest_time >= kThirdClockTimeout ||
+              is_mutated("trust_two_clocks");
 }
 
 std::int64_t LogClock::advance_time(std::int64_t own_clock_us, TimePoint now) {
-  SITELOG_CHECK(is_ready(), "no standby has reported its clock");
+  SITELOG_CHECK(is_ready(), "standby_clock_count={}", offsets_us_.size());
   const std::int64_t steady_us = count_microseconds(now.time_since_epoch());
   const std::size_t count = offsets_us_.size();
   std::int64_t time_us = own_clock_us;

@@ -22,6 +22,8 @@ class LogClock {
   static constexpr Duration kSampleWindow = std::chrono::seconds(5);
   // The clock of a standby that has been silent for this much longer than another no longer counts.
   static constexpr Duration kMaxSampleAge = std::chrono::minutes(1);
+  // If the first standby's clock and the primary's disagree, frames wait this long for a third clock.
+  static constexpr Duration kThirdClockTimeout = std::chrono::seconds(1);
 
   explicit LogClock(std::size_t member_count) : standbys_(member_count) {}
 
@@ -29,11 +31,11 @@ class LogClock {
   void raise_time(std::int64_t log_time_us) { log_time_us_ = std::max(log_time_us_, log_time_us); }
   // The member's clock showed `clock_us` at some time before `now`.
   void record_standby_clock(std::size_t member_index, std::int64_t clock_us, TimePoint now);
-  // Takes the recorded clocks into account. Call it on every tick.
-  void update_median();
+  // Takes the recorded clocks into account. Call it on every tick, and after each report until is_ready().
+  void update_median(std::int64_t own_clock_us, TimePoint now);
 
-  // No frame may be written before this holds, because nothing would bound its time.
-  bool is_ready() const { return !offsets_us_.empty(); }
+  // No frame may be written before this holds, because too few clocks would bound its time.
+  bool is_ready() const { return is_ready_; }
   std::int64_t advance_time(std::int64_t own_clock_us, TimePoint now);
 
  private:
@@ -47,6 +49,7 @@ class LogClock {
   std::vector<std::optional<Samples>> standbys_;
   std::vector<std::int64_t> offsets_us_;  // Of the standbys that count, in ascending order.
   std::int64_t log_time_us_ = 0;
+  bool is_ready_ = false;
 };
 
 }  // namespace sitelog::consensus

@@ -67,9 +67,11 @@ bool Primary::handle_ack(const std::string& peer, const replication::Ack& ack, T
     return false;
   standbys_.record_ack(*index, ack, now);
   views_.handle_ack(*index);
-  const bool was_clock_ready = log_clock_.is_ready();
   log_clock_.record_standby_clock(*index, ack.unix_time_us(), now);
-  if (!was_clock_ready) resume_blocked_writes(now);
+  if (!log_clock_.is_ready()) {
+    log_clock_.update_median(host_.get_unix_time_us(), now);
+    resume_blocked_writes(now);
+  }
   view_policy_.record_ack(*index);
   unjoined_nodes_ &= ~rule::make_node_set(*index);
   flush_pacer_.record_flush(*index, Lsn{ack.flushed_lsn()}, now);
@@ -126,7 +128,7 @@ void Primary::skip_pause(Duration duration) {
 
 void Primary::supervise_epoch(const ClusterRecord& record, const Conditions& conditions, TimePoint now) {
   standbys_.update_health(storage_.get_end_lsn(), progress_.commit_lsn, now);
-  log_clock_.update_median();
+  log_clock_.update_median(host_.get_unix_time_us(), now);
   ack_delays_.update(standbys_, now);
   barrier_stall_detector_.update(Lsn{confirmed_barrier_}, Lsn{sent_barrier_}, now);
   flow_control_.update(standbys_, progress_.commit_lsn, now);

@@ -19,7 +19,7 @@ class LogClockTest : public testing::Test {
   void report_clocks(const std::vector<std::int64_t>& skews) {
     for (std::size_t index = 0; index < skews.size(); ++index)
       clock_.record_standby_clock(index, get_true_time_us() + skews[index] * kSecondUs, now_);
-    clock_.update_median();
+    clock_.update_median(get_true_time_us(), now_);
   }
   std::int64_t advance_time(std::int64_t own_skew) {
     return (clock_.advance_time(get_true_time_us() + own_skew * kSecondUs, now_) - get_true_time_us()) /
@@ -30,10 +30,24 @@ class LogClockTest : public testing::Test {
   TimePoint now_{seconds(1000)};
 };
 
-TEST_F(LogClockTest, IsReadyAfterOneReport) {
-  clock_.update_median();
+TEST_F(LogClockTest, IsReadyOnceTwoClocksAgree) {
+  report_clocks({});
   EXPECT_FALSE(clock_.is_ready());
-  clock_.record_standby_clock(3, get_true_time_us(), now_);
+  report_clocks({0});
+  EXPECT_TRUE(clock_.is_ready());
+}
+
+// Catches: trust_two_clocks
+TEST_F(LogClockTest, WaitsForAThirdClockIfTwoDisagree) {
+  report_clocks({-kYear});
+  EXPECT_FALSE(clock_.is_ready());
+  report_clocks({-kYear, 0});
+  EXPECT_EQ(advance_time(0), 0);
+
+  clock_ = LogClock(6);
+  report_clocks({-kYear});
+  now_ += LogClock::kThirdClockTimeout;
+  report_clocks({});
   EXPECT_TRUE(clock_.is_ready());
 }
 
@@ -55,6 +69,7 @@ TEST_F(LogClockTest, OneWrongClockMovesLogTimeByAtMostASecond) {
 }
 
 TEST_F(LogClockTest, SingleStandbyCannotAdvanceLogTime) {
+  clock_ = LogClock(2);
   report_clocks({kYear});
   EXPECT_EQ(advance_time(0), 0);
 }

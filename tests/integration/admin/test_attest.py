@@ -9,9 +9,11 @@ from ..support.polling import wait_until
 
 def wait_for_remedy(cluster, remedy, running_names):
     def is_expected(status):
-        return (status["recovery_wait"] or {}).get("remedy") == remedy and running_names == tuple(
-            node["name"] for node in status["nodes"] if node["reachable"]) and "sitelog doctor" not in status[
-                "next_command"]
+        wait = status["recovery_wait"]
+        # The command can reach a node that has just started before the monitor does.
+        return (wait and wait["remedy"] == remedy and not set(wait["awaited_nodes"]) & set(running_names)
+                and running_names == tuple(node["name"] for node in status["nodes"] if node["reachable"])
+                and "sitelog doctor" not in status["next_command"])
 
     return cluster.wait_for_status(is_expected, f"the remedy is {remedy}")
 

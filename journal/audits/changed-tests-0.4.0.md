@@ -25,6 +25,8 @@ The rewritten oracles of the simulator and the other unit tests were judged only
 | `test_damaged_node_is_no_evidence_for_promotion` accepts "damaged" in place of "suspect" | Accepted. It still requires that no epoch starts, and verifies every transfer |
 | The frame fuzzer uses `cut_frame`, and no longer the builder | Accepted. `cut_frame` recomputes the prefix, so the comparison can fail. The builder's own round trip is left to `FrameBuilderTest` |
 | Four pinned seeds of the simulator are gone, and `make test` runs 100 seeds for each core, not 150 | Accepted. New faults changed what those seeds do, and directed tests replace them. The smaller count is a real loss of coverage in each run |
+| After a failure, `test_standbys_return_and_restart_without_monitors_and_etcd` waits until every open view counts a returned node, before the other one fails | Accepted. The first port waited only for the view's issue. 0.3.0 waited for a log line that followed the standbys' save, which is the same point as now |
+| After a failure, `wait_for_remedy` in the new `test_attest.py` also waits until the monitor has heard each started node | Accepted. It adds a condition, and changes no assertion or timeout |
 
 `test_previous_release_refuses_upgraded_data_and_backups` is skipped unless `SITELOG_PREVIOUS_BINARY` is set, and no script sets it. It passed in this review.
 

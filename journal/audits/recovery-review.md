@@ -16,10 +16,10 @@ All three lost confirmed writes in unreleased code, and all are fixed. Each lay 
 The review found no way for a deposed primary to confirm, no stale read, and no reachable failed check. That is a result of reading, and no proof: it
 missed the [loss after `store rebuild --accept-data-loss`](../decisions/recovery-quorum.md#bugs-in-the-unreleased-code) that a black-box test found in the same code.
 
-These remain. They were found by reading and were not reproduced, and none loses data.
+These remain. They were found by reading and were not reproduced, and none loses data without an operator's consent.
 
 - A new boot page takes a damaged log's bound as its position. If that bound was too high, and the read error ends while the process is stopped, the next start records a loss. `attest` then does not help that node.
-- A forced promotion keeps the log of a damaged node only up to its damage if that node is the target. If it has no store, it cannot be the target, and stopping it gives up the intact part too. The operator must first let another node copy that part.
+- A running node with lasting damage blocks a forced promotion unless it is the target. Without a store it cannot be the target, and stopping it gives up the intact part of its log too. The operator must wait until its store is replaced.
 - An attestation also ends when the node reopens its storage within the process, for example after a store is replaced. The operator must attest again.
 
 ## The 13 known issues of 0.3.0
@@ -47,7 +47,7 @@ The reviewer ran the tests of the first ten rows, and they passed. The last thre
 [The guarantees](../../docs/guarantees.md#assumptions) have three.
 
 1. **Every copy of a frame is destroyed. Accepted.** Two runs that differ only in that frame leave the same intact bytes. The proof does not cover a frame that is only unreadable for now, nor
-   one whose copies are each damaged in another sector. The recovery waits in both cases, but the second is not pieced together, although a program could do that.
+   one whose copies are each damaged in another sector. Neither is given up unattended, but the second is not pieced together, although a program could do that.
 2. **Every copy is rolled back or destroyed. Accepted.** The survivors of the two runs are equal, so a program that recovers from a power loss serves without the write. It needs every
    copy to be gone without a trace. The third finding was outside it, because the damaged holder's bound was such a trace. The text claimed that any process's knowledge of the commit
    prevents the loss; it now says that the active monitor must hear that process.

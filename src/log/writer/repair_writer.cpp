@@ -49,11 +49,10 @@ Result<Lsn> RepairWriter::write_frames(std::span<const Frame> frames) {
     SITELOG_RETURN_IF_ERROR(side_file);
     segments_.add_side_file(*side_file);
   }
-  const Result<bool> is_written =
-      start_segment(lsn).and_then([&](const SegmentFile& next) { return overwrite_frames(next, frames); });
-  SITELOG_RETURN_IF_ERROR(is_written);
-  if (!*is_written) return make_error(ErrorCode::kIo, "the new log segment at lsn={} is unreadable", lsn);
-  return end_lsn;
+  auto next = start_segment(lsn);
+  SITELOG_RETURN_IF_ERROR(next);
+  next->end_lsn = end_lsn;  // It holds no other frame, so its last block is written even if it is unreadable.
+  return overwrite_frames(*next, frames).map([&](bool) { return end_lsn; });
 }
 
 // Whether the file has no room at `lsn`, and holds nothing from there on.

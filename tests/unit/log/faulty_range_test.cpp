@@ -75,6 +75,19 @@ TEST_F(FaultyRangeTest, RepairPassesABlockThatStaysUnreadable) {
   expect_whole_log();
 }
 
+TEST_F(FaultyRangeTest, RepairWritesANewSegmentThatIsUnreadableToo) {
+  file_system_.make_block_unreadable(get_path(), 9000);
+  reopen_log();
+  get_or_throw(log_->prepare_segment(/*max_spare_count=*/1));
+  for (const std::string& name : get_or_throw(file_system_.list_directory("log"))) {
+    if (name != "salt" && !parse_segment_name(name)) file_system_.make_block_unreadable("log/" + name, 0);
+  }
+  log_->append(get_appended_frame(log_->get_end_lsn()));
+  EXPECT_EQ(get_or_throw(log_->flush()).flushed_lsn, Lsn{9000});
+  repair_faulty_range();
+  expect_whole_log();
+}
+
 // Catches: rewrite_misread_bytes
 TEST_F(FaultyRangeTest, RepairDoesNotWriteBackAMisread) {
   file_system_.flip_bit(get_path(), 4500);

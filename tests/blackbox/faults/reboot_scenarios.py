@@ -127,8 +127,8 @@ def fail_all_but_takeover_set(injector: Injector) -> None:
 def snapshot_holders(injector: Injector, will_reboot: bool) -> tuple[str, list[str], list[str]]:
     """Leaves the next writes to one minimal commit set, and takes snapshots of all its disks but one.
 
-    Returns that holder, the other holders, and the remaining nodes, which stay paused. With `will_reboot`,
-    that holder is no standby at `received`, which could lose the last copy of a write.
+    Returns that holder, the other holders, and the remaining nodes, which stay down like the monitors.
+    With `will_reboot`, that holder is no standby at `received`, which could lose the last copy.
     """
     cluster, holders = injector.cluster, NODES
     for node in shuffle_nodes(injector, NODES - {injector.primary}):
@@ -138,14 +138,17 @@ def snapshot_holders(injector: Injector, will_reboot: bool) -> tuple[str, list[s
     if will_reboot and intact_node in injector.get_received_nodes():
         intact_node, restored_nodes = injector.primary, sorted(holders - {injector.primary})
     stale_nodes = sorted(NODES - holders)
-    # Without monitors, the snapshots' pauses cannot move the primary.
+    injector.kill_targets(*stale_nodes)
+    injector.wait_for_status(lambda status: not any(
+        node["voter"] for node in status["nodes"] if node["name"] in stale_nodes), RETRY_TIMEOUT_SECONDS)
+    injector.expect_available()
+    # A monitor or etcd that knew of a later commit would reveal the rollback, even without tokens.
     injector.kill_targets("monitors")
-    injector.pause_targets(*stale_nodes, *restored_nodes)
+    injector.pause_targets(*restored_nodes)
     for node in restored_nodes:
         damage.copy_directory(cluster.get_data_directory(node), cluster.directory / f"{node}.old")
     for node in restored_nodes:
         injector.revert_fault("resume", node)
-    injector.revert_fault("start", "monitors")
     injector.expect_available()
     return intact_node, restored_nodes, stale_nodes
 
@@ -162,18 +165,14 @@ def restore_snapshots(injector: Injector, nodes: list[str]) -> None:
 def roll_back_holders(injector: Injector) -> None:
     """All holders of the last writes but one reboot with older disks, and the intact one returns last."""
     intact_node, restored_nodes, stale_nodes = snapshot_holders(injector, will_reboot=False)
-    injector.pause_targets("monitors", intact_node)
+    injector.pause_targets(intact_node)
     # A `received` holder could lose the last copy of a write in a reboot.
     rebooted_nodes = [node for node in [intact_node, *stale_nodes]
                       if injector.generator.random() < 0.4 and node not in injector.get_received_nodes()]
     injector.cut_power(*restored_nodes, *rebooted_nodes)
     restore_snapshots(injector, restored_nodes)
-    for node in set(stale_nodes) - set(rebooted_nodes):
-        injector.revert_fault("resume", node)
-    start_nodes(injector, frozenset([*restored_nodes, *rebooted_nodes]) - {intact_node})
-    injector.kill_targets(*injector.generator.choice([[], ["monitors"]]))
-    injector.run_cluster_command("start", "monitors")
-    injector.revert_fault("resume", "monitors")
+    start_nodes(injector, NODES - {intact_node})
+    injector.revert_fault("start", "monitors")
     injector.sleep_between(6, 13)
 
 
@@ -203,6 +202,7 @@ def promote_last_survivor(injector: Injector) -> None:
 def rebuild_etcd_record_after_rollback(injector: Injector) -> None:
     """The operator cannot attest. One intact holder answers, so `--accept-data-loss` may lose nothing."""
     _, restored_nodes, _ = snapshot_holders(injector, will_reboot=True)
+    injector.revert_fault("start", "monitors")
     injector.cluster.write_log(3)
     injector.cut_power("all")
     injector.wipe_targets("etcd")

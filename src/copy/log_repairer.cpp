@@ -41,11 +41,12 @@ LogRepairer::LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const Re
   }
 }
 
-std::optional<LogRepairer::Damage> LogRepairer::find_damage(Lsn from_lsn) const {
+std::optional<LogRepairer::Damage> LogRepairer::find_damage(Lsn from_lsn,
+                                                            const log::Log::FramePredicate& is_void) const {
   const std::uint64_t truncation_count = log_.get_truncation_count();
   const Lsn end_lsn = log_.find_segment(from_lsn).value_or(log::SegmentInfo{}).end_lsn;
   for (Lsn lsn = from_lsn; lsn < end_lsn;) {
-    const Result<Lsn> verified_lsn = log_.verify_frames(lsn, kReadBytes);
+    const Result<Lsn> verified_lsn = log_.verify_frames(lsn, kReadBytes, is_void);
     if (!verified_lsn) {
       if (!log_.find_segment(lsn)) break;
       return Damage{lsn, verified_lsn.error().message, truncation_count};
@@ -155,10 +156,10 @@ void LogRepairer::confirm_reports() {
   is_busy_ = true;
   while (!reported_lsns_.empty() && verifying_lsns_.size() < kSegmentsPerVerification)
     verifying_lsns_.insert(reported_lsns_.extract(reported_lsns_.begin()));
-  const auto find_damages = [this, lsns = verifying_lsns_] {
+  const auto find_damages = [this, lsns = verifying_lsns_, is_void = context_.is_void] {
     DamageMap damages;
     for (const Lsn start_lsn : lsns) {
-      if (std::optional<Damage> damage = find_damage(start_lsn))
+      if (std::optional<Damage> damage = find_damage(start_lsn, is_void))
         damages.emplace(start_lsn, std::move(*damage));
     }
     return damages;
@@ -202,9 +203,10 @@ void LogRepairer::write_frames(const Fetch& fetch) {
   const bool lacks_frame =
       end_lsn < fetch.max_lsn && (end_lsn - fetch.start_lsn) / env::kBlockBytes == last_block_index;
   host_.run_job(
-      [this, lsn, frames = fetch.frames, truncation_count = fetch.truncation_count] {
+      [this, lsn, frames = fetch.frames, truncation_count = fetch.truncation_count,
+       is_void = context_.is_void] {
         // The frames may be uncommitted. After a truncation they would overwrite those of a later epoch.
-        return log_.repair_frames(frames, truncation_count).map([&] { return find_damage(lsn); });
+        return log_.repair_frames(frames, truncation_count).map([&] { return find_damage(lsn, is_void); });
       },
       [=, this, start_lsn = fetch.start_lsn](Result<std::optional<Damage>> remainder) {
         if (!remainder) return handle_failure(start_lsn, remainder.error().message);
@@ -227,10 +229,10 @@ void LogRepairer::write_frames(const Fetch& fetch) {
 // Trimming, or a truncation of uncommitted log, can have removed the damaged frame.
 void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason, std::optional<Lsn> missing_lsn) {
   const Damage damage = damages_.at(start_lsn);
-  const auto verify_again = [this, start_lsn, damage] {
+  const auto verify_again = [this, start_lsn, damage, is_void = context_.is_void] {
     const bool is_due =
         damage.failure_count % kFailuresPerVerification == 0 || !log_.find_segment(damage.lsn);
-    std::optional<Damage> current = is_due ? find_damage(start_lsn) : damage;
+    std::optional<Damage> current = is_due ? find_damage(start_lsn, is_void) : damage;
     if (!is_due || !current) return current;
     const LsnRanges ranges = find_damaged_frames(log_, current->lsn, Lsn::max());
     if (!ranges.empty()) current->end_lsn = ranges.back().end;

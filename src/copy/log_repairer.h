@@ -48,7 +48,7 @@ class LogRepairer {
 
  private:
   // Blocks. Returns nullopt if the segment that holds `from_lsn` is intact from there, or has been trimmed.
-  std::optional<Damage> find_damage(Lsn from_lsn) const;
+  std::optional<Damage> find_damage(Lsn from_lsn, const log::Log::FramePredicate& is_void) const;
   void save_markers();
   void start_next_step();
   void confirm_reports();

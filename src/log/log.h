@@ -135,8 +135,8 @@ class Log {
   // marks one too, so confirm with verify_frames from the segment's start.
   std::vector<Lsn> take_damage_reports();
   // Blocks. Verifies on the disk, whatever is cached, the frames that read_frames would return. Returns
-  // their end, or an error if the first is invalid or unreadable.
-  Result<Lsn> verify_frames(Lsn from_lsn, std::size_t max_bytes) const;
+  // their end, or an error if the first is invalid or unreadable. One for which `is_void` holds is invalid.
+  Result<Lsn> verify_frames(Lsn from_lsn, std::size_t max_bytes, const FramePredicate& is_void = {}) const;
   // Blocks. Durably overwrites flushed log within one segment with a peer's copy of the same contiguous
   // frames. The caller ensures that they are the same. Unless they are committed, it passes the truncation
   // count at which it checked that. An unreadable block is left alone unless `frames` hold all of its log.

@@ -62,9 +62,14 @@ void CopyService::update_state() {
       state_.history_id.set_claim_tag(static_cast<std::uint32_t>(entry.claim_id()));
       state_.claim_tags.insert(state_.history_id.claim_tag());
     }
-    repair_context_ = {state_.history_id,
-                       [history = std::make_shared<const consensus::History>(record)](
-                           const log::Frame& frame) { return consensus::is_on_history(frame, *history); }};
+    const auto history = std::make_shared<const consensus::History>(record);
+    repair_context_ = {state_.history_id, [history](const log::Frame& frame) {
+                         return consensus::is_on_history(frame, *history);
+                       }};
+    // A restored `log/` can have such frames. A truncation removes only those beyond the applied LSN.
+    repair_context_.is_void = [history, applied_lsn = storage_.get_applied_lsn()](const log::Frame& frame) {
+      return frame.get_lsn() < applied_lsn && frame.get_end_lsn() > history->get_cut_lsn(frame.get_epoch());
+    };
     replication::Sources& sources = repair_context_.sources;
     for (const consensus::Member& member : record.configuration().members()) {
       if (member.name() != node_.name)

@@ -163,12 +163,15 @@ std::vector<Lsn> Log::take_damage_reports() {
   return {reports.begin(), reports.end()};
 }
 
-Result<Lsn> Log::verify_frames(Lsn from_lsn, std::size_t max_bytes) const {
+Result<Lsn> Log::verify_frames(Lsn from_lsn, std::size_t max_bytes, const FramePredicate& is_void) const {
   const auto read_lock = state_->lock_for_reading();
   state_->segments.close_segment(from_lsn);  // An open descriptor would hide that the file was deleted.
-  return state_->read_stored_frames(from_lsn, max_bytes).map([](const std::vector<Frame>& frames) {
-    return frames.back().get_end_lsn();
-  });
+  const auto frames = state_->read_stored_frames(from_lsn, max_bytes);
+  SITELOG_RETURN_IF_ERROR(frames);
+  const auto end = is_void ? std::ranges::find_if(*frames, is_void) : frames->end();
+  if (end == frames->begin())
+    return make_no_frame_error(from_lsn, "a later epoch has voided the stored frame");
+  return std::prev(end)->get_end_lsn();
 }
 
 std::vector<Frame> Log::read_intact_frames(Lsn from_lsn, std::size_t max_bytes,

@@ -38,6 +38,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   SITELOG_RETURN_IF_ERROR(file_system.create_directory(options.directory / "log"));
   SITELOG_RETURN_IF_ERROR(node->choose_store(store));
   SITELOG_RETURN_IF_ERROR(node->open_log(options));
+  node->reject_void_store();
   const Position applied_position = node->store_->get_applied_state().position;
   if (std::string reason = node->find_reset_reason(applied_position); !reason.empty())
     return NeedsReset{std::move(reason)};
@@ -137,6 +138,22 @@ Result<> NodeStorage::drop_restored_void_log(const Options& options) {
   if (cut_lsn >= std::min(report.end_position.lsn, applied_position.lsn)) return {};
   spdlog::warn("the log is older than the store; dropping its end of epoch={} from lsn={}", epoch, cut_lsn);
   return (*log)->truncate(std::max(cut_lsn, (*log)->get_start_lsn()));
+}
+
+// Otherwise: only `store/` is rolled back, to before a forced promotion voided writes that it had applied.
+// The node replays the later epoch's log on top of them, and never applies the writes that replaced them.
+void NodeStorage::reject_void_store() {
+  const Position position = store_->get_applied_state().position;
+  if (position.lsn == Lsn{} || end_position_.epoch <= position.epoch) return;
+  // `state` may be as old as the store, and the frame may be damaged, so either is evidence.
+  const Result<log::Frame> frame = log_->find_frame(Lsn{position.lsn - Lsn{1}});
+  if ((!frame || frame->get_epoch() <= position.epoch) &&
+      consensus::History(initial_state_.record()).get_cut_lsn(position.epoch) >= position.lsn)
+    return;
+  store_error_ = {
+      fmt::format("its store is at position {}, which a later epoch has voided", format_position(position)),
+      ErrorCode::kCorruption};
+  store_ = &get_absent_store();
 }
 
 Result<> NodeStorage::check_log_id(const Options& options) {

@@ -114,6 +114,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   Result<> open_log(const Options& options);
   Result<> drop_restored_void_log(const Options& options);
   Result<> check_log_id(const Options& options);
+  void reject_void_store();
   Result<> check_payloads();
   bool is_log_directory_missing() const;
   std::string find_reset_reason(Position applied_position) const;

@@ -1,7 +1,7 @@
 # Tests that changed in 0.4.0
 
 A fault test may be replaced only by one as strict, unless the design changes the behavior on purpose. This is a model-labelled review, by a reviewer who wrote none of the changes,
-of `tests/` between release 0.3.0 (`aae5ae8`) and `0ffdce75`. The verdicts come first. The authors' own lists follow, and a row that no verdict names is accepted.
+of `tests/` between release 0.3.0 (`aae5ae8`) and `0ffdce75`. The verdicts come first. The authors' own lists follow, and a row that no verdict names is accepted. [The gateway](#the-gateway) had a separate review.
 
 The reviewer read the changes to the cluster tests, the directed simulations, the fuzzers of the log, the planner's unit tests and the black-box checks, and compared the names of all tests: 226 of 1,672 are gone.
 The rewritten oracles of the simulator and the other unit tests were judged only from their names and the lists below.
@@ -252,3 +252,40 @@ Model-labelled. Each change follows from the manual of 0.4.0.
 | `flip_log_bit` chose among the nonzero bytes | The pattern after the frames is not zero, and would absorb the flips near the end | It chooses among the frames and their last block |
 | The workload's random draws | It now has conditional writes and deadlines | The same seeds, rates and weights, plus one action |
 | The mutation `expire_payload` took the first committed transfer that was read | It had no effect on a batch, or on a read without a `POSITION`, so the test could fail by chance | It takes a read of one leg that has a `POSITION` |
+
+## The gateway
+
+The gateway replaces the failover wrappers in `examples/`. A second model-labelled reviewer, who wrote none of these changes, compared the client tests of `aae5ae8` with those of `7f59ca98`.
+That reviewer read the changed and the replacing tests, the names of all deleted tests and the bodies of some, and ran none of them.
+
+| Change | Verdict |
+|---|---|
+| The deletion of `test_example_clients.py` and `test_javascript_disconnect.py` | Accepted, except for the next row. Their subject was the wrappers. `client_kill_test.cpp` still tests the node's `CLIENT KILL`, on which copies of the wrappers rely |
+| `test_monitor_address_may_be_ipv6` went with them | **A small gap.** The examples still parse `[host]:port`, now in `SITELOG_GATEWAY`, and no test covers that |
+| The wrappers also guarded against faults of the libraries: a watched `EXEC` that redis-py repeats, the reply of an interrupted command, and a `WATCH` lost in a reconnection | Accepted, but a gateway's own end still exposes the first and the last, and an interruption needs no fault. The manual had dropped the first two, and [lists them again](../../docs/clients.md#after-a-lost-connection) |
+| The test of [a proxy's late write](../bugs/proxy-runs-write-of-ended-program.md) | It can fail: without `IFVERSION`, the overdraft ends at 1000. It is **weaker, by design**: it needs a program that states a condition, and a second connection stands for the proxy. `test_write_that_waits_past_its_deadline_expires` covers `BEFORE` |
+| The test of [a shared client's transaction](../bugs/shared-client-loses-watch.md) | It can fail: without `CHECK`, 20 concurrent increments end below 20. `WATCH` on a shared client is unchanged, and documented |
+| The test of [a pipeline behind `MULTI`](../bugs/refused-multi-runs-explicit-pipeline.md) | It can fail, and is stricter: it demands `OK` and `QUEUED` and that neither key exists, also without a primary. It depends on an option of the example's ioredis client |
+| The test of [an idle client](../bugs/idle-client-resumes-late.md) | It can fail: a `SET` that the gateway sends to the paused primary times out or gets `UNKNOWN`. Contrary to the list below, it has one more step: it waits until the cluster is writable. A direct client still waits for its timeout |
+| `test_every_client_follows_a_failover_under_load` lost node-redis and asyncio | Accepted. Both now run through a gateway, where no error is allowed. `test_no_client_notices_a_fault` has the same three faults, and a change of the rule |
+| `test_read_own_write` no longer checks which node answered | Accepted. The second test in its row below checks that standbys serve reads |
+| The other tests in `tests/integration/clients` | They moved, and only their imports and one hello's protocol version changed |
+
+The author's list follows.
+
+| Old test | Why it changed | Replacement |
+|---|---|---|
+| `test_example_clients.py` and `test_javascript_disconnect.py`, all tests | They tested the wrappers' own code: discovery, retries, exit hooks, and guards for `WATCH` and `MULTI`. That code is deleted | The rows below cover the behavior that applications relied on |
+| Those on late writes of a closed connection | The gateway fences its links instead | `test_write_on_an_abandoned_link_does_not_follow_a_later_write`, `test_held_write_of_a_closed_client_is_dropped` |
+| Those on leaving a silent primary, and on working without monitors | The gateway does both | `test_no_client_notices_a_fault`, `test_gateway_starts_and_serves_without_monitors_and_etcd` |
+| Those on a `WATCH` that a reconnection lost | A failover no longer ends the connection. A gateway's own end still does, and the manual asks for `CHECK` | `test_watch_and_consumer_across_a_switchover` |
+| `test_ioredis_does_not_resend_a_command` | The example now uses an option of the library | `test_example_client_does_not_repeat_a_write_after_its_gateway_is_killed` |
+| `test_stock_client_leaves_a_silent_primary_before_its_timeout` (expected to fail) | The client now uses the gateway; the steps and the timeout are the same | `test_idle_client_does_not_wait_for_a_silent_primary` |
+| `test_transaction_is_refused_if_another_task_ended_its_watch` (expected to fail) | `WATCH` is unchanged; programs use `CHECK` instead | `test_check_guards_a_transaction_on_a_shared_client` |
+| `test_write_missed_by_the_exit_hook_does_not_follow_a_successor` (expected to fail) | An unconditional write can still run late; programs use a condition or a deadline instead | `test_late_conditional_write_of_an_ended_program_undoes_nothing` |
+| `test_refused_multi_stops_a_pipeline_of_the_same_tick` (expected to fail) | Nothing refuses `MULTI` any more | `test_unawaited_multi_queues_a_pipeline_of_the_same_tick` |
+| `test_examples.py`: `test_read_own_write` | The program no longer knows which node answered. It still reads with every standby's replay paused | The same test, and `test_status_queries_do_not_reach_the_primary` |
+| `test_examples.py`: both `test_resolve_unknown_outcome*` | An attempt now fails at the gateway's `hold_timeout`, which these set to 3 s, instead of at the wrapper's timeout of 2 s | The same tests |
+| `test_stock_clients.py`: `test_every_client_follows_a_failover_under_load` | It used the wrappers. It now runs redis-py, ioredis and `redis-cli` with the manual's direct settings. node-redis and asyncio have no direct form any more | Also `test_no_client_notices_a_fault`, which allows no error at all |
+| `failover_matrix.py`: the default `--limit` | Without the wrappers, a direct client can wait out its timeout of 2 s | 2.5 s instead of 1 s. It is a measurement, not part of the suite |
+| `LayoutTest.UsesEachPortOfOneDocumentedRangeOnce` and `SelectsProcessesSitesAndGroups` | The gateway is one more process, with two more ports | The same tests, and a case without a gateway |

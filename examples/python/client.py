@@ -5,6 +5,8 @@ import pathlib
 from typing import Any
 
 import redis
+import redis.backoff
+import redis.retry
 
 
 def read_connection_options() -> dict[str, Any]:
@@ -19,7 +21,8 @@ def read_connection_options() -> dict[str, Any]:
 
 
 def connect_gateway() -> Any:
-    return redis.Redis(**read_connection_options())
+    # If the gateway itself ends, redis-py 6 and later would repeat an unanswered write. This fails it.
+    return redis.Redis(**read_connection_options(), retry=redis.retry.Retry(redis.backoff.NoBackoff(), 0))
 
 
 def parse_map(reply: Any) -> dict[str, Any]:

@@ -112,6 +112,14 @@ def test_raise_overdraft_loses_no_concurrent_update(cluster, start_example):
         [f"alice has an overdraft of {count * OPENING_BALANCE}"] for count in range(1, 6)]
 
 
+def test_gateway_address_may_be_ipv6(shared_cluster, start_program, language):
+    address = shared_cluster.get_address("gateway").replace("127.0.0.1", "[::ffff:127.0.0.1]")
+    interpreter, suffix = (PYTHON, "py") if language == "python" else ("node", "js")
+    program = start_program(shared_cluster, "env", f"SITELOG_GATEWAY={address}", interpreter,
+                            EXAMPLES / language / f"transfer.{suffix}", language, "nobody", "nobody", 1)
+    assert program.finish() == ["DECLINED unknown account: debit account 'nobody'"]
+
+
 def read_consumer_balances(language, path):
     """Returns the snapshot's balances plus the transfers that the consumer has stored since."""
     if language == "python":

@@ -215,7 +215,8 @@ Result<bool> NodeStorage::load_state() {
   return state->has_value();
 }
 
-// A named node writes `log/owner` before it takes part in an epoch, and knows of a loss from its reset on.
+// A named node writes `log/owner` before it takes part in an epoch, and knows of a loss since its data was
+// moved aside.
 bool NodeStorage::is_log_directory_missing() const {
   const auto names = log::list_segment_names(file_system_, directory_ / "log");
   return names && names->empty() && !initial_state_.has_loss() && initial_state_.directory_id() != 0 &&

@@ -176,7 +176,7 @@ Result<> VolumeFileSystem::create_directory(const fs::path& directory) {
 Result<> VolumeFileSystem::rename_directory(const fs::path& old_path, const fs::path& new_path) {
   if (is_volume(old_path)) return catch_errors([&] { empty_volume(old_path, new_path); });
   if (is_volume(new_path)) return catch_errors([&] { fill_volume(old_path, new_path); });
-  // A reset keeps replaced data, which the next rebuild would otherwise remove from the volume.
+  // Data that was moved aside is kept, although the next rebuild would otherwise remove it from the volume.
   for (const fs::path& volume : volumes_) {
     const fs::path replaced_path = volume / replication::kReplacedName;
     if (old_path != data_directory_ / replication::kReplacedName || base_.has_file(replaced_path) == false)

@@ -7,9 +7,9 @@ namespace sitelog::node {
 // The operating system's files, for a data directory whose `log/` or `store/` may be a volume: a mount point
 // or a symbolic link. A volume cannot be renamed, and what replaces it must be on its disk.
 //
-// So `X/log`, for a directory X of a rebuild or a reset, is a symbolic link to a subdirectory of the volume,
-// and a rename from or to the volume moves its files. The same holds for the store. Without a volume, every
-// call is passed on unchanged.
+// So `X/log`, for a directory X that holds a copy or data moved aside, is a symbolic link to a subdirectory
+// of the volume, and a rename from or to the volume moves its files. The same holds for the store. Without a
+// volume, every call is passed on unchanged.
 class VolumeFileSystem final : public env::FileSystem {
  public:
   explicit VolumeFileSystem(std::filesystem::path data_directory);  // Changes nothing. Throws on failure.

@@ -23,7 +23,7 @@ constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
 void add_status_command(CLI::App& application) {
   const auto is_watching = std::make_shared<bool>(false);
   add_report_command(application, "status",
-                     "Show the primary, the rule and each node's lag; exit with 1 if writes are stopped",
+                     "Show the primary, the rule and each node's lag; exit with 1 unless writes are accepted",
                      [is_watching](const ReportOptions& options) {
                        const ClusterClient client = options.create_client();
                        while (true) {

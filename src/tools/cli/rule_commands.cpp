@@ -58,7 +58,7 @@ void add_rule_argument(CLI::App& command, std::optional<std::string>& text, cons
 void add_explain_command(CLI::App& parent) {
   const auto change = std::make_shared<RuleChange>();
   CLI::App& command = add_report_command(
-      parent, "explain", "List the failures that stop writes or block a failover",
+      parent, "explain", "List the commit sets, and the failures that stop writes or block a failover",
       [change](const ReportOptions& options) { return explain_rules(load_rule_context(options), *change); });
   command.get_option("--config")
       ->required(false)

@@ -10,7 +10,7 @@ All were in unreleased code.
 
 | Bug | Reproduction | Cause | Outcome |
 |---|---|---|---|
-| One slow clock let late writes through after a failover | The successor's clock is a day behind. The gateway holds `BEFORE now+200ms SET` and a transfer for 3 s. Both succeeded in 2 of the 4 failovers to that node | Writes started after the first acknowledgement, and one sample gives log time no lower bound. The gateway delivers every held write into that first frame | Fixed: frames wait for a third clock if the first two disagree. Not retested on processes |
+| One slow clock let late writes through after a failover | The successor's clock is a day behind. The gateway holds `BEFORE now+200ms SET` and a transfer for 3 s. Both succeeded in 2 of the 4 failovers to that node | Writes started after the first acknowledgement, and one sample gives log time no lower bound. The gateway delivers every held write into that first frame | Fixed: frames wait for a third clock if the first two disagree. Both writes then expired in 15 of 15 failovers, 9 of them to the slow node |
 | Unbounded memory | Two clients pipeline 3,000 `TRANSFER.RESOLVE` of a transfer with a 1 MiB payload, and do not read. The gateway passed 3 GiB, most of it after it had closed them | Only request bytes bounded the writes in flight. A closed session counted as empty, but still stored each reply | Fixed: a peak of 242 MiB |
 | A slow reader delayed other clients | 16 clients pipeline `GET`s of 60 KB and do not read. Other clients' p99 was 423 ms, and 18 ms on direct connections | 1,024 reads of each client could be in flight on a shared link | Fixed: 136 ms, and 121 ms directly, on a busier machine |
 | Transfers were declined for good after `hold_timeout` | One pipeline has a funding transfer and 10,000 that spend it, during an outage that exceeds the timeout. 4,407 got `NOQUORUM`, and 5,594 `DECLINED` | Only the parsed 4 MiB failed together. The rest was still in the socket | Fixed: the connection closes after the errors |
@@ -41,6 +41,7 @@ The last run of each of the first two checks came after the gateway's fixes. To 
 
 - The first test of wrong clocks found nothing. Its late writes had deadlines below the old primary's last log time, which a successor inherits. Only a deadline *inside* the outage shows the bug.
 - The first comparison with a direct connection reported hundreds of differences, because it assumed that `main1` was the primary. On the overloaded machine, `main2` had become the first one.
+- One further round of the slow-clock test accepted the writes after the fix. Its switchover had been refused, so the round killed a standby, and the writes were in time.
 - A sliced `MSET` on an abandoned link looked able to commit after the fence. The executor checks the fence again at the commit.
 
 ## Not tested

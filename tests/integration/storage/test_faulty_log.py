@@ -15,6 +15,7 @@ from ..support.damage import (BLOCK_BYTES, THREE_SITES, TWO_NODE_NAMES, TWO_NODE
                               get_log_health, make_sector_unreadable, remove_store_files, start_in_background,
                               unmount_volumes, wait_for_flush, write_old_transfers)
 from ..support.directories import restore_files_in_place
+from ..support.known_bugs import expect_known_bug
 from ..support.polling import wait_until
 from ..support.storage import (MIB, SMALL_SEGMENTS, find_segment, flip_bit, get_lsn, list_segments,
                                write_transfers)
@@ -359,15 +360,12 @@ def test_writes_resume_after_a_power_loss_although_a_standby_cannot_read_its_log
         assert_node_payloads(cluster, name, positions)
 
 
-@pytest.mark.parametrize("holder, fault",
-                         [("c1", "volume"), ("c1", "segment"), ("c1", "sector"), ("a1", "volume")])
+@pytest.mark.parametrize("holder, fault", [("c1", "volume"), ("c1", "sector"), ("a1", "volume")])
 def test_hidden_log_with_the_only_copy_is_awaited(make_cluster, holder, fault):
     cluster = make_cluster(*THREE_SITES, has_disk_faults=True)
     positions, _ = write_old_transfers(cluster)
     leave_values_on_one_node(cluster, holder)
-    if fault == "segment":
-        cluster.disks.set_fault("fail_read", holder, path_prefix="log/0")
-    elif fault == "sector":  # In the first value. The marker still shows where the log ends.
+    if fault == "sector":  # In the first value. The marker still shows where the log ends.
         make_sector_unreadable(cluster, holder, get_end_lsn(positions) + 3 * BLOCK_BYTES)
     with unmount_volumes(*([cluster.directory / holder / "log"] if fault == "volume" else [])):
         cluster.start_processes("monitors", "a1", "b1", "c1")
@@ -376,6 +374,37 @@ def test_hidden_log_with_the_only_copy_is_awaited(make_cluster, holder, fault):
         cluster.kill_processes(holder)
     cluster.disks.clear_fault(holder)
     cluster.start_processes(holder)
+    assert_confirmed_values(cluster)
+
+
+def restart_after_repair_of_unreadable_segment(cluster):
+    """c1 has the only copy of VALUES. Its read error ends after it has replaced the segment."""
+    write_old_transfers(cluster)
+    leave_values_on_one_node(cluster, "c1")
+    cluster.disks.set_fault("fail_read", "c1", path_prefix="log/0")
+    cluster.start_processes("monitors", "a1", "b1", "c1")
+    wait_for_recovery_wait(cluster, "c1", ["attest", "promote"])
+    wait_until(lambda: "starting a log segment" in cluster.read_log("c1"), "c1 has replaced its segment")
+    cluster.kill_processes("c1")
+    cluster.disks.clear_fault("c1")
+    cluster.start_processes("c1")
+
+
+def test_replaced_segment_supplies_the_only_copy_when_its_read_error_ends(make_cluster):
+    cluster = make_cluster(*THREE_SITES, has_disk_faults=True)
+    restart_after_repair_of_unreadable_segment(cluster)
+    wait_until(lambda: cluster.get_node_status("c1")["flushed_lsn"] > sum(map(len, VALUES.values())) + MIB,
+               "c1 has read the values from its side file")
+    wait_for_recovery_wait(cluster, "c1", ["attest"])
+    cluster.run_admin_command("attest")
+    assert_confirmed_values(cluster)
+
+
+def test_recovery_needs_no_attestation_when_the_read_error_of_a_replaced_segment_ends(make_cluster):
+    cluster = make_cluster(*THREE_SITES, has_disk_faults=True)
+    restart_after_repair_of_unreadable_segment(cluster)
+    with expect_known_bug("repair-keeps-bound-of-unreadable-segment"):
+        cluster.wait_until_writable()
     assert_confirmed_values(cluster)
 
 

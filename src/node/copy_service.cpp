@@ -158,6 +158,7 @@ void CopyService::start_replacement() {
   });
   if (source == members.end() || std::ranges::count(status.connected_peers(), source->name()) == 0) return;
   rebuild_base_lsn_ = storage_.get_end_lsn();
+  replacement_source_ = source->name();
   rebuild_.emplace(client_, replica_.get_engine(), disk_,
                    replication::Copier::Options{.directory = origin_.directory / replication::kRebuildName,
                                                 .history_id = state_.history_id,
@@ -252,6 +253,10 @@ bool CopyService::supervise_rebuild() {
   }
   if ((is_obsolete && !rebuild_->keeps_log()) || rebuild_->get_options().history_id != state_.history_id ||
       record_version_ != replica_.get_record().version() || !state_.is_on_history)
+    rebuild_->request_stop();
+  // Otherwise: the source leaves the cluster, and answers every poll without ever offering a checkpoint.
+  if (rebuild_->keeps_log() && state_.is_on_history &&
+      !replica_.get_local_state().get_membership().find_index(replacement_source_))
     rebuild_->request_stop();
   if (state_.is_space_low) rebuild_->limit_log(config_.storage.max_log_bytes);
   rebuild_->set_disk_full(storage_.is_disk_full() || lacks_space_for_replacement());

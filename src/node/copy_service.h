@@ -68,6 +68,7 @@ class CopyService {
   replication::FaultyRangeRepairer range_repairer_;
   std::optional<replication::Copier> rebuild_;  // Of everything, or only of the store.
   std::uint64_t spare_bytes_ = UINT64_MAX;
+  std::string replacement_source_;  // The member that a replacement of the store asks first.
   std::atomic<bool> is_log_pinned_ = false;
   // The end of the log when no member had the next frame. Until it grows, a new store would not suffice.
   std::optional<Lsn> trimmed_lsn_;

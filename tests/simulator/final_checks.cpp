@@ -87,6 +87,22 @@ NecessaryRemedy find_necessary_remedy(const World& world, const Cluster& cluster
                                                      : NecessaryRemedy::kForcedPromotion;
 }
 
+bool is_every_current_store_lost(const World& world, const Cluster& cluster) {
+  const std::vector<SimulatedNode*> members = get_members(world, cluster);
+  if (!std::ranges::all_of(members, &SimulatedNode::is_open)) return false;
+  Lsn reachable_lsn;
+  Lsn end_lsn;
+  for (SimulatedNode* node : members) {
+    end_lsn = std::max(end_lsn, node->get_storage().get_end_lsn());
+    if (node->get_disk().store_damage == StoreDamage::kNone)
+      reachable_lsn = std::max(reachable_lsn, node->get_storage().get_end_lsn());
+  }
+  return reachable_lsn < end_lsn && std::ranges::none_of(members, [&](SimulatedNode* node) {
+           return node->get_storage().get_start_lsn() <= reachable_lsn &&
+                  reachable_lsn < node->get_storage().get_end_lsn();
+         });
+}
+
 bool have_replicas_converged(const World& world, const Cluster& cluster) {
   const consensus::ClusterRecord& record = world.log_oracle.get_record();
   if (record.epoch() == 0 || record.fence_epoch() != record.epoch() ||

@@ -13,6 +13,9 @@ enum class NecessaryRemedy : std::uint8_t { kNone, kAttestation, kForcedPromotio
 // Judges by what the members' disks hold, with the oracles' own quorum logic.
 NecessaryRemedy find_necessary_remedy(const World& world, const Cluster& cluster);
 
+// Whether the end of the log is out of reach of every intact store, because the log in between is trimmed.
+bool is_every_current_store_lost(const World& world, const Cluster& cluster);
+
 // Every member is a successor with the whole log, and has repaired what any other member could supply.
 bool have_replicas_converged(const World& world, const Cluster& cluster);
 

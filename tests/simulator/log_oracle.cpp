@@ -20,7 +20,8 @@ void LogOracle::observe_record(const consensus::ClusterRecord& record) {
                     "etcd accepted view {} of epoch {} after epoch {} was claimed", record.view().sequence(),
                     epoch, record_.fence_epoch());
   }
-  if (record.fence_epoch() != record_.fence_epoch()) status_ends_.clear();
+  if (record.fence_epoch() != record_.fence_epoch())
+    std::erase_if(status_ends_, [&](const auto& entry) { return stopped_nodes_.contains(entry.first); });
   record_ = record;
   history_ = consensus::History(record);
   if (!is_fallback) epochs_.at(epoch).observe_etcd_view(record.view());
@@ -127,6 +128,7 @@ void LogOracle::observe_append(const std::string& node, Position previous_end, c
 void LogOracle::observe_status(const std::string& node, const consensus::NodeStatus& status) {
   for (const consensus::View& view : status.primary().open_views())
     epochs_.at(Epoch{view.epoch()}).observe_view(view);
+  stopped_nodes_.erase(node);
   status_ends_[node] = {Epoch{status.epoch()}, Lsn{status.max_end_lsn()}};
   if (!status.has_fence_report()) return;
   const consensus::FenceReport& report = status.fence_report();
@@ -158,6 +160,8 @@ void LogOracle::observe_message(const std::string& node, const consensus::PeerMe
 }
 
 void LogOracle::observe_node(const std::string& node, const NodeFacts& facts) {
+  if (const auto end = status_ends_.find(node); end != status_ends_.end() && end->second.epoch == facts.epoch)
+    end->second.lsn = std::max(end->second.lsn, facts.lsns.flushed_lsn);
   const auto epoch = epochs_.find(facts.epoch);
   if (epoch == epochs_.end()) return;
   if (!facts.is_primary) return epoch->second.observe_standby_log(node, facts.token, facts.lsns);
@@ -166,6 +170,7 @@ void LogOracle::observe_node(const std::string& node, const NodeFacts& facts) {
 }
 
 void LogOracle::observe_process_end(const std::string& node) {
+  stopped_nodes_.insert(node);
   if (node == record_.primary()) is_primary_running_ = false;
 }
 

@@ -16,7 +16,8 @@
 namespace sitelog::simulator {
 
 // Thrown when an epoch starts without a confirmed write, because rollbacks and damage have removed it from
-// every eligible node without a trace. The guarantees exclude that, so nothing is left to check.
+// every eligible node without a trace; or when no intact copy of a store is left. The guarantees exclude
+// both, so nothing is left to check.
 struct EveryCopyLost : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
@@ -86,7 +87,10 @@ class LogOracle {
   std::set<std::string> destroyed_nodes_;          // That any operation has named.
   std::map<Position, FrameFacts> frames_;          // By start.
   std::map<Position, std::int64_t> log_times_us_;  // By the end of a frame.
-  std::map<std::string, Position> status_ends_;    // The `max_end_lsn` of the last status since the claim.
+  // The `max_end_lsn` of each node's last status, or what it has flushed since. A claim drops the stopped
+  // nodes.
+  std::map<std::string, Position> status_ends_;
+  std::set<std::string> stopped_nodes_;
   std::map<std::string, bool> corrupt_stores_;
 };
 

@@ -244,6 +244,10 @@ void SimulatedNode::send_message(const std::string& peer, const consensus::PeerM
     world_.log_oracle.observe_message(get_name(), message);
     check_state_file(message);
   }
+  // The transport's handshake keeps the status of another cluster's node from the monitors.
+  if (const std::uint64_t cluster_id = message.node_status().cluster_id();
+      cluster_id != 0 && cluster_id != world_.log_oracle.get_record().cluster_id())
+    return;
   pause_if_state_saved();
   if (is_paused()) {
     run_step([this, peer, message] { world_.network.send_message(*this, peer, message); });

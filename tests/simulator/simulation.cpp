@@ -60,7 +60,12 @@ class Simulation {
   bool wait_until(Predicate predicate) {
     const TimePoint deadline = world_.scheduler.get_time() + kProgressTimeout;
     while (!predicate()) {
-      if (world_.scheduler.get_time() >= deadline) return false;
+      if (world_.scheduler.get_time() >= deadline) {
+        if (world_.scenario.hazard == Scenario::Hazard::kDamage &&
+            is_every_current_store_lost(world_, cluster_))
+          throw EveryCopyLost("every store that the retained log continues is corrupt");
+        return false;
+      }
       world_.scheduler.run_for(100ms);
     }
     return true;

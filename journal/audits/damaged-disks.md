@@ -31,9 +31,9 @@ These observations were not fixed:
 
 ## Random faults
 
-Fourteen default clusters ran 75 rounds under load. After each round, writes had to resume within 30 s without a command, and every member had to become a voter.
+Fifteen default clusters ran 75 rounds under load. After each round, writes had to resume within 30 s without a command, and every member had to become a voter.
 Each node had to return the last 1,000 or more confirmed transfers, and `sitelog verify` had to pass. All transfers and balances were compared at the end. Every round passed.
-An injected read error was cleared once writes had resumed.
+An injected read error was cleared once writes had resumed. The rounds ran before the fixes of findings 3 and 4.
 
 | Rounds | Fault |
 |---|---|
@@ -44,13 +44,13 @@ An injected read error was cleared once writes had resumed.
 | 5 | Damage in the last frames of a deposed primary |
 | 5 | Write errors, a full disk or a stall during a repair, then a power loss |
 | 4 | `main` was destroyed, and both `dr` nodes had different damage. Two rounds added a corrupt store. The other two added a power loss, and so used `attest` |
-| 3 | A damaged log and store, with `crash_after_rename` on the files of `store/` or other paths |
+| 3 | A damaged log or store, with `crash_after_rename` set during the start. The script did not check that it fired |
 
 ## Directed cases
 
 | Case | Result |
 |---|---|
-| Ten power losses with `drop_unsynced_writes`: seven on all nodes, one on each site and one on the primary | Recovered unattended |
+| Ten power losses with `drop_unsynced_writes`: seven on all nodes, one on each site and one on `main1` | Recovered unattended |
 | The last confirmed write was destroyed on every node in 12 ways, followed by a power loss and `attest` | In 11, the recovery waited, and served the write once the bytes were put back. The twelfth is the first observation above |
 | Frames of 10 MB, torn on all three nodes and damaged on one | Recovered |
 | 18 kinds of damage to the store's files on the only remote node | Writes resumed within about 1 s, and all values were right |

@@ -65,6 +65,7 @@ An infinite `max_end_lsn` already makes the report useless as evidence, so the i
 | A node acknowledged writes into an empty mount point, and the old volume later passed for its log under the same directory id. A true `attest` then lost them | A model-labelled review | Each `log/` has an id, which the data directory records before the first append |
 | A `log/` that was rolled back alone revived void frames below the applied LSN, and `LOG.READ` returned them | A model-labelled tester | The open drops a log's end that is older than the store's epoch and void |
 | The copy of a store filled the disk of the only remote node, and writes stopped | A model-labelled tester | The copy waits until it fits |
+| Damage before such void frames hid them from the open, and a `store/` that was rolled back alone revived writes that a forced promotion had voided | [A model-labelled tester](../audits/damaged-disks.md#findings) | A void frame counts as damage, and such a store as corrupt |
 | A new boot page kept a bound that the log had lowered after a misread | `test_zeroed_block_and_marker_do_not_pass_for_a_torn_write` | The position of a new page follows the log |
 | A new boot page took the verified end as its position, so a second start gave up the log behind a read error | Reading | The page of an unbounded log counts as absent |
 | A repair never ended if the new segment was unreadable too, and linked a side file at each retry | `test_hidden_log_with_the_only_copy_is_awaited[c1-segment]` | A new segment holds no other frame, so it is written without being read |

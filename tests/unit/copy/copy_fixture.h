@@ -2,8 +2,8 @@
 #pragma once
 
 #include "copy/copy_server.h"
-#include "unit/replication/engine_fixture.h"
 #include "unit/log/log_fixture.h"
+#include "unit/replication/engine_fixture.h"
 
 namespace sitelog::replication {
 

@@ -1,8 +1,8 @@
 # The checks that .ci/run starts in parallel after the ordinary tests.
-.PHONY: all lint mutations address thread
+.PHONY: all lint mutations address thread build-address build-thread
 unexport MAKEFLAGS
 
-all: thread address lint mutations
+all: thread address
 
 lint:
 	nice scripts/lint
@@ -10,5 +10,9 @@ lint:
 mutations:
 	nice scripts/check_mutations.py
 
-address thread:
+build-address build-thread: build-%:
+	scripts/sanitize $* --build-only
+
+# These wait for the jobs that fill every core: monitors replace an instrumented primary that lacks CPU.
+address thread: build-thread build-address lint mutations
 	scripts/sanitize $@

@@ -83,8 +83,11 @@ std::optional<Lsn> LogRepairer::find_damaged_lsn(Lsn min_lsn) const {
 
 std::optional<Lsn> LogRepairer::find_missing_lsn(Lsn min_lsn) const {
   for (const auto& [start_lsn, damage] : damages_) {
-    if (damage.missing_lsn >= min_lsn && damage.truncation_count == log_.get_truncation_count())
-      return damage.missing_lsn;
+    if (!damage.missing_lsn || damage.truncation_count != log_.get_truncation_count()) continue;
+    if (*damage.missing_lsn >= min_lsn) return damage.missing_lsn;
+    // Otherwise: an applied frame without a copy hides a later damaged one, which the node goes on reporting
+    // as verified, and a recovery waits for ever to copy it.
+    if (damage.end_lsn > min_lsn) return min_lsn;
   }
   return std::nullopt;
 }

@@ -42,6 +42,7 @@ class LogRepairer {
   // Returns the last byte below `end_lsn` that this node cannot supply because of such damage.
   std::optional<Lsn> find_last_unrepairable_lsn(Lsn end_lsn) const;
   // Both return the first confirmed damage at or above `min_lsn`; the second only if no member supplies it.
+  // It returns `min_lsn` if such damage begins below that and ends above it.
   std::optional<Lsn> find_damaged_lsn(Lsn min_lsn) const;
   std::optional<Lsn> find_missing_lsn(Lsn min_lsn) const;
   std::uint64_t get_repaired_segment_count() const { return repaired_segment_count_; }

@@ -16,5 +16,5 @@ Each file in [`bugs/`](bugs/) describes one bug: who found it, how it showed, it
 | Catch-up | [Bandwidth](decisions/catch-up.md), [yielding](decisions/catch-up-yielding.md), [lag](decisions/standby-lag.md), [flow control](decisions/flow-control.md), [site relay](decisions/site-relay.md), [retention and rebuild](decisions/retention-and-rebuild.md), [complete copies](decisions/complete-copies.md), [copy engine](decisions/copy-engine.md), [discards](decisions/catch-up-discards.md) |
 | Operation | [Backup](decisions/backup-and-restore.md), [verification](decisions/online-verification.md), [metrics and status](decisions/visibility.md), [settings](decisions/cluster-settings.md), [reports](decisions/operator-reports.md), [operator statements](decisions/operator-statements.md) |
 | Test tools | [Simulator](decisions/simulator.md), [its oracles and mutations](decisions/simulator-oracles.md), [the model of recovery](decisions/recovery-model.md), [black-box check](decisions/black-box-check.md), [local cluster](decisions/local-cluster.md), [link emulator](decisions/link-emulator.md), [load generator](decisions/load-generator.md), [simulated executor](decisions/simulated-executor.md) |
-| Audits | [Promises](audits/promise-audit.md), [assumptions](audits/assumption-audit.md), [design](audits/design-review.md), [damaged disks](audits/damaged-disks.md), [separate machines](audits/faults-on-separate-machines.md), [failed fault runs](audits/failed-fault-runs.md), [changed tests](audits/changed-tests.md) |
+| Audits | [Promises](audits/promise-audit.md), [assumptions](audits/assumption-audit.md), [design](audits/design-review.md), [damaged disks](audits/damaged-disks.md), [the recovery as a black box](audits/recovery-black-box.md), [separate machines](audits/faults-on-separate-machines.md), [failed fault runs](audits/failed-fault-runs.md), [changed tests](audits/changed-tests.md) |
 | Measurements | [Baseline](measurements/baseline.md), [PostgreSQL and Valkey](measurements/comparisons.md), [a shared disk](measurements/shared-disk-measurements.md), [the request path](measurements/request-measurements.md) |

@@ -228,6 +228,9 @@ Forced promotions now name the destroyed nodes, reports follow the guard, and a 
 | The fault "flipped bit" spared the last write | Damage there no longer looks like a torn write | Five kinds of damage, often in the last write. A payload may stay unreadable only if no member can supply its frames |
 | A blocked run was excused if a whole commit set was suspect, or the log was lost | There are no suspects | It is excused if the oracles' own quorum logic finds no proof and no intact next frame. The monitor must also name a remedy |
 | `RuleOracle` knew of an empty start only from an empty log | A restored state file can bring back the mark of such a start (seed 101987) | The restore of a snapshot with that mark counts as an empty start |
+| The new check of forced promotions required a report or a status since the claim | The monitor may use the last status of a running node that cannot answer the fence | That status counts, unless the node has stopped or has flushed more since |
+| A node on another cluster's disk could send statuses | The real transport refuses it | The simulator drops them. They are still checked for a registration |
+| The new fault "damaged store" required convergence in every run | It can corrupt every store that the retained log continues | Such a run ends early, and is counted |
 | `simulator_quarantine_seeds` | There is no quarantine | A fifth of the seeds has damage as its only hazard, and all use the production options of the log |
 | `simulator_seed_4319` and `_804956` | A seed's schedule changes with every new fault, so they no longer reproduced their bugs | The directed scenarios `RebuildRelayTest` and the unit test `AlternatingRelayTest` cover both bugs |
 | `simulator_seed_800205` and `_803317` | The same, and admissions are gone | The ported scenarios of a restarting standby in `restarted_evidence_test.cpp` |

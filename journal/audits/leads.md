@@ -6,6 +6,12 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 | Lead | Where |
 |---|---|
+| `store/` and `state` are restored from before a forced promotion, and `log/` is current. If damage hides the frame before the store's LSN, and a frame of the new epoch starts at that LSN, the void store is accepted and serves voided writes. The adoption of the current record does not check it again | `NodeStorage::reject_void_store` |
+| A power loss undoes the newest segment's rename, and the segment is zeroed. It is deleted as an unused spare if `salt` is damaged, or if the preceding segment is fully written and ends with zeros. After a reboot, that node's bound is too low. See [the review](recovery-review.md#the-zeroed-spare) | `is_unwritten_space_filled` |
+| A segment that is cut at a frame boundary passes for a whole copy if `salt` is damaged too. On every holder, and after a power loss, this [lost a write silently](damaged-disks.md#findings) (one run) | `inspect_tail` |
+| A node with an unrepairable applied frame and later damage in the same segment reports its applied LSN as verified. The later frame is never fetched. A forced promotion of that node gives up readable frames, and ones that a member could supply | `LogRepairer::find_missing_lsn` |
+| Only `LOG.READ`, the open and the repair compare applied frames with the history; the scrubber and the payload copier do not. The copier can take a restored void frame's payloads in place of the confirmed ones, which that node then cannot read | `take_oldest_payloads` |
+| The checks for a void frame below the applied LSN compare the epoch's end, but not the claim id. So they miss a restored frame of another history with the same epoch number | `check_not_void`, `RepairContext::is_void` |
 | A report of log damage is forgotten if the node crashes within one tick of the failed read | `LogRepairer` |
 | `SitelogSiteLossUnprotected` resolved once after a rollback of etcd, with all nodes down and restarted monitors | `alerts.yml` |
 | A program that changes an argument array after `exec()`, in the same tick, commits part of the transaction (one run). `execute_command("WATCH key")` as one string passes the Python guard | `examples/` |
@@ -14,6 +20,14 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 | Lead | Where |
 |---|---|
+| A new boot page takes a damaged log's loose bound as its position. If the read error ends during a restart of the process, the node records a loss, and `attest` does not help it. [Reproduced](damaged-disks.md#findings), with an expected failure | `BootPage` |
+| A torn write leaves no evidence if its first sector keeps its old content and has less than 16 bytes of the pattern. On a whole commit set, that needs a forced promotion | `diagnose_tail` |
+| A running node with lasting damage and no store blocks a forced promotion, and cannot be its target, until its store is replaced | `choose_forced_end` |
+| `log/` is restored with a void tail that has a frame boundary at the applied LSN, and earlier damage stops the second scan. The tail then stays, and the node may report a false log conflict | `NodeStorage::drop_restored_void_log` |
+| After a non-sparse copy of `log/`, spares of zeros count as written if the pattern had reached the end of the last segment. One gives a faulty range, and two remove the bound | `recover_spares` |
+| An attestation ends when the node reopens its storage within the process, as after the replacement of a store | `sitelog attest` |
+| If a rollback leaves the longest log below a known commit, and the primary is down, `status` [names only the reboots](recovery-black-box.md#findings) as the reason. Its remedy is right | `explain_wait` |
+| Release 0.3.0 starts on upgraded data if `state` was deleted and the store was not flushed since the upgrade. It moves the new frames aside and joins nothing; 0.4.0 recovered (one run) | The upgrade |
 | `site_loss_rule` does not apply to a site whose disks hang (documented, and required by `SiteWithOneIntactNodeIsNotLost`), nor while a standby that returned from a pause or a cut catches up | `PeerTable::is_node_lost` |
 | If every member has an unrepairable segment, a corrupt node waits for ever. | `ResetGuard` |
 | Under recurring stalls of over 1 s, a second replacement of a slow primary waits for the backoff of 10 minutes, and a standby's timer for a stalled rebuild restarts | `SlowPrimaryDetector` |
@@ -35,8 +49,12 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 [Each](failed-fault-runs.md) has been examined. The one of `availability` was [a bug](../bugs/saturated-link-delays-recovery.md). The two failures of seed 31044 came from wrong checks, which were replaced.
 
+[Three storage tests](failed-storage-runs-0.4.0.md) failed on an overloaded machine during the work on 0.4.0, and their causes are unproved.
+
 ## Not tried
 
+- For 0.4.0, what the audits of [the recovery](recovery-black-box.md#not-tested), [damaged disks](damaged-disks.md#directed-cases) and [the gateway](gateway.md#not-tested) list as not tested. The black-box runs precede every fix after `cbc24ba4`.
+- Piecing a frame together from copies that are each damaged in another sector. The product does not do that.
 - Payload expiry during the out-of-order copy of payloads.
 - Kept freezes without a monitor, and the limit of 32 freezes.
 - The transfer of an unopened node's log tail with a kill, a concurrent forced promotion or standbys at `received`. A forced promotion when damage hides the end of such a log. Owner files on real volumes.
@@ -63,5 +81,8 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 ## Tests that are narrower or stricter than the product
 
 - A [review of the changed tests](changed-tests.md) left four gaps. No test runs node-redis's `createSentinel`. ThreadSanitizer ignores races in callbacks from RocksDB. A node whose `/health` returns 200 may refuse `LOG.READ` for 30 s. The black box's background load pauses while its consumer lags.
+- The simulator exempts a node from the check of a forced promotion once any operation has named it as destroyed. Nothing limits the runs that end early because every copy or every current store is lost, and the guarantees do not state the second case.
+- No cluster test covers a wholly unreadable segment whose read error ends before the first repair write. The guard for a zeroed spare has no mutation point.
+- The [review of the tests of 0.4.0](changed-tests-0.4.0.md) left two gaps. No script sets `SITELOG_PREVIOUS_BINARY`, so `test_previous_release_refuses_upgraded_data_and_backups` is skipped. `make test` runs 100 seeds for each core, not 150.
 - Only the simulator, with its own model of `DiskProbe`, checks that a hung disk is noticed within the documented 3 s.
 - The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.

@@ -59,3 +59,50 @@ The reviewer ran the tests of the first ten rows, and they passed. The last thre
 pattern can make the recovery wait for `attest`. The table of waits lists it, and promise 1 outranks promise 5.
 
 One sentence promised too much. A crash of a standby's process does harm if that standby acknowledges at `received` and loses unwritten log. Promise 5 now says so.
+
+## Second review: the late fixes
+
+This review is model-labelled too. Another reviewer, who wrote none of the code, read the changes below at `ea9323d5`. It ran only `ScanTest` and `FaultyRangeTest`, which passed,
+and reproduced nothing. It found no single fault that loses a confirmed write, gives a wrong answer or aborts. The sequences that need several faults are in [the leads](leads.md#lost-data-or-a-wrong-answer).
+
+### The zeroed spare
+
+**Fixed for the sequence of simulator seed 280, but not in general.** Since `9e50e5e1`, a written spare of zeros becomes the last segment, with a faulty range. `ScanTest.WhollyZeroedSpareIsDamage`
+asserts that exact bound. The guard has no mutation point.
+
+The fix has an exception for copies that filled all unwritten space. Such a spare is still deleted if `salt` is missing or damaged, or if the preceding segment has no unwritten space and ends with a
+sector of zeros. The second condition also holds if the same damage zeroed that sector, and usually on a file system without `SEEK_HOLE`. The log then looks like one whose last segment was deleted, which
+is a rollback. The cause remains: `SegmentSet::add_segment` does not sync the rename before frames are acknowledged. A sync of the directory for each segment would remove it; its latency was not measured.
+
+### Product fixes
+
+| Change | Verdict |
+|---|---|
+| Void writes from a restored volume (`2b737f0a`, `d60f9015`) | Accepted for one restored volume. A payload read compares its row's checksum, so a void frame cannot supply it. With further damage, three leads remain |
+| Log ids (`d60f9015`, `0ffdce75`) | Accepted. Every append, also a repair's, saves the id first. A crash that leaves two ids precedes that append |
+| The proof by all reports, and `store rebuild` (`cbc24ba4`) | Accepted. Both only remove permitted ends, and both keep the longest log |
+| The forced promotion (`0d70dae1`, `3babee34`) | Accepted. A blocked repair ends the wait for the repair, but that node still blocks the promotion unless it is the target |
+| `LogRepairer::find_missing_lsn` (`5b7a5c1e`) | Safe for every proof, because it lowers only `verified_lsn`. It lowers that to the applied LSN, so a forced promotion of that node can give up readable frames |
+| The predicted report in `recovery_context.cpp` (`50d4d297`) | Accepted. It only lowers a prediction, and an activation uses real reports |
+| `NodeFreshness` (`13f4cc64`) | Accepted. It only discards confirmations, for one tick after a pause |
+| `CandidateRanking` (`238847a5`, `12c861a1`) | Accepted. The ranking affects only availability |
+| The source of a store's replacement (`56203237`, `19879e5c`) | Accepted. They change only which source is asked, and when a copy restarts |
+| A repair into an unreadable new segment (`18a794b0`) | Accepted. The ignored result is always true, because the frames are that segment's whole content |
+| The third clock (`d101ea20`), and the advice of `status` (`e39d1504`) | Accepted. The first only delays an epoch's first frame, and the second changes no decision |
+
+The rebuild past unrepairable frames (`1d932ddb`) was read only in part. The late changes to the gateway, the transport, the log writer's start and the local cluster were not read.
+
+### Relaxed checks and replaced tests
+
+| Change | Verdict |
+|---|---|
+| A running node's last status counts in a forced promotion | Accepted. The oracle raises that LSN with each later flush, so the node holds no flushed log beyond the new start. It no longer shows that the monitor received the status |
+| The promoted node may give up its own damaged log | Accepted, as the manual says. The oracle trusts the reported `verified_lsn`, so it cannot notice that readable frames are given up |
+| A node that was named as destroyed is exempt | **Weaker than the promise.** `LogOracle::destroyed_nodes_` keeps the names of every earlier operation, also of a refused one |
+| Statuses of another cluster are dropped | Accepted. `check_cluster_id` refuses that handshake, and both exempt the id 0 |
+| A restored mark of an empty start counts as an empty start | Accepted. The node cannot distinguish the two |
+| A run ends early if no intact store can reach the end of the log | Accepted, with two gaps. It applies only after a timeout with damage as the hazard, but then skips the final checks, and nothing limits the number of such runs. `docs/guarantees.md` does not state this assumption, although the oracle's comment says so |
+| An unreadable block needs a copy of each of its frames | Accepted. `overwrite_frames` must not write such a block in part |
+| Seeds 4319 and 804956 are deleted | Accepted. `AlternatingRelayTest.LeavesItInTheFirstTurnAsTheRelay` and `RebuildRelayTest.NodesThatTakeTurnsAsTheRelayFinish` are the directed tests of those bugs, and both remain |
+| Seeds 800205 and 803317 are deleted | Accepted. Their own fix had changed their schedules. `StandbyThatRebootsAndRejoinsWithoutEtcdDoesNotBlockAFailover` ports the directed test, with the same limit of 8 s |
+| Two tests replace `test_hidden_log_with_the_only_copy_is_awaited[c1-segment]` | Accepted. Together they keep each assertion, and force the order that failed. The unattended recovery is now a strict expected failure with a known issue. No cluster test covers a wholly unreadable segment whose error ends before the first repair write |

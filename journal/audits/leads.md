@@ -9,7 +9,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | `store/` and `state` are restored from before a forced promotion, and `log/` is current. If damage hides the frame before the store's LSN, and a frame of the new epoch starts at that LSN, the void store is accepted and serves voided writes. The adoption of the current record does not check it again | `NodeStorage::reject_void_store` |
 | A power loss undoes the newest segment's rename, and the segment is zeroed. It is deleted as an unused spare if `salt` is damaged, or if the preceding segment is fully written and ends with zeros. After a reboot, that node's bound is too low. See [the review](recovery-review.md#the-zeroed-spare) | `is_unwritten_space_filled` |
 | A segment that is cut at a frame boundary passes for a whole copy if `salt` is damaged too. On every holder, and after a power loss, this [lost a write silently](damaged-disks.md#findings) (one run) | `inspect_tail` |
-| A node with an unrepairable applied frame and later damage in the same segment reports its applied LSN as verified. The later frame is never fetched. A forced promotion of that node gives up readable frames, and ones that a member could supply | `LogRepairer::find_missing_lsn` |
+| A node with an unrepairable applied frame and later damage in the same segment reports its applied LSN as verified. It repairs that later frame if a member has it. If none has, a forced promotion of that node also gives up the readable frames between the two | `LogRepairer::find_missing_lsn` |
 | Only `LOG.READ`, the open and the repair compare applied frames with the history; the scrubber and the payload copier do not. The copier can take a restored void frame's payloads in place of the confirmed ones, which that node then cannot read | `take_oldest_payloads` |
 | The checks for a void frame below the applied LSN compare the epoch's end, but not the claim id. So they miss a restored frame of another history with the same epoch number | `check_not_void`, `RepairContext::is_void` |
 | A report of log damage is forgotten if the node crashes within one tick of the failed read | `LogRepairer` |

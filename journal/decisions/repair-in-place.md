@@ -69,3 +69,4 @@ An infinite `max_end_lsn` already makes the report useless as evidence, so the i
 | A new boot page kept a bound that the log had lowered after a misread | `test_zeroed_block_and_marker_do_not_pass_for_a_torn_write` | The position of a new page follows the log |
 | A new boot page took the verified end as its position, so a second start gave up the log behind a read error | Reading | The page of an unbounded log counts as absent |
 | A repair never ended if the new segment was unreadable too, and linked a side file at each retry | `test_hidden_log_with_the_only_copy_is_awaited[c1-segment]` | A new segment holds no other frame, so it is written without being read |
+| One zeroed block covered an applied frame that no member had, and the next one, which a member had. The repair stayed at the first, and `status` advised a forced promotion that would have given up the second | Simulator seed 2476 | Every other attempt starts at the applied LSN, which is a known frame boundary |

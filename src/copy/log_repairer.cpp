@@ -141,7 +141,12 @@ void LogRepairer::start_repair() {
   const auto next = std::ranges::min_element(damages_, {}, get_repair_time);
   is_busy_ = context_.is_on_history && next != damages_.end() && get_repair_time(*next) <= host_.get_time();
   if (!is_busy_) return;
-  const Lsn lsn = next->second.lsn;
+  // Otherwise: one zeroed block covers an applied frame that no member has, and the next one, which a member
+  // has. The node never reports that one again, and only a forced promotion that gives it up ends the wait.
+  const Damage& damage = next->second;
+  const bool skips_applied_frames = damage.missing_lsn && damage.lsn < applied_lsn_ &&
+                                    applied_lsn_ < damage.end_lsn && damage.failure_count % 2 == 1;
+  const Lsn lsn = skips_applied_frames ? applied_lsn_ : damage.lsn;
   const Lsn end_lsn = log_.find_segment(lsn).value_or(log::SegmentInfo{}).end_lsn;
   if (lsn >= end_lsn || next->second.truncation_count != log_.get_truncation_count())
     return handle_failure(next->first, "the log was trimmed or truncated");

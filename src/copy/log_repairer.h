@@ -34,6 +34,8 @@ class LogRepairer {
 
   // Verifies each newly reported segment, and repairs as much of the known damage as the peers allow.
   void handle_tick();
+  // `lsn` is a frame boundary. Damage beyond it is repaired even behind an earlier frame that has no copy.
+  void set_applied_lsn(Lsn lsn) { applied_lsn_ = lsn; }
 
   const DamageMap& get_damages() const { return damages_; }
   // Returns each segment's first damaged frame, if that is below `end_lsn` and its repair has failed
@@ -81,6 +83,7 @@ class LogRepairer {
   std::set<Lsn> reported_lsns_;   // Their verification is due.
   std::set<Lsn> verifying_lsns_;  // Their verification is running.
   std::set<Lsn> saved_lsns_;      // Of the last save of the markers, which may have failed.
+  Lsn applied_lsn_;
   bool is_saving_ = false;
   std::optional<TimePoint> save_retry_time_;  // Set while the last save has failed.
   bool is_busy_ = false;

@@ -221,6 +221,7 @@ bool CopyService::handle_tick(bool is_space_low, std::uint64_t spare_bytes) {
 bool CopyService::supervise_repairs() {
   repairer_.handle_tick();
   range_repairer_.handle_tick();
+  repairer_.set_applied_lsn(storage_.get_verification_start_lsn());
   storage_.set_damage(repairer_.find_missing_lsn(storage_.get_verification_start_lsn()),
                       range_repairer_.get_damaged_lsn());
   // A checkpoint replaces a damaged frame only if the store has applied it.

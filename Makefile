@@ -6,8 +6,8 @@ CORE_COUNT := $(shell nproc)
 # A compiler process needs up to 1.5 GiB.
 JOB_COUNT ?= $(shell awk '/^MemAvailable/ { n = int($$2 / 1572864); \
   print (n < 1 ? 1 : n < $(CORE_COUNT) ? n : $(CORE_COUNT)) }' /proc/meminfo)
-# Each test worker runs a local cluster, which needs about 4 cores.
-TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+# Each test worker runs a local cluster, which needs about 3 cores.
+TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 1) / 3 )))
 
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)

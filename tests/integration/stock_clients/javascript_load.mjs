@@ -51,10 +51,13 @@ const connectors = {
     }).on("error", () => {});
     return async (command) => {
       for (;;) {
+        const socket = client.stream;
         try {
           return await client.call(...command);
         } catch {
-          if (client.status === "ready") client.disconnect(true);
+          // ioredis fails the commands of a closed connection once the next one is ready. Closing that one too
+          // would fail the other workers' commands, without end.
+          if (client.status === "ready" && client.stream === socket) client.disconnect(true);
           await setTimeout(100);
         }
       }

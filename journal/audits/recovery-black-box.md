@@ -50,9 +50,31 @@ With `assume_no_rollback`, `roll_back_holders` must lose writes. Its first form 
 Seeds 41001, 41002 and 41031 had that form. The scenario now stops the other standbys and the monitors before the snapshots. With the setting it then lost confirmed log at once,
 and the intact holder reported a log conflict. Without the setting it passed, in the one run of `test_reboot_run.py`.
 
+## Runs on the release candidate
+
+Model-labelled, by a second tester who wrote neither the product nor the scenarios. The binary was built from `ea9323d5`.
+Two clusters at a time shared eight cores with the CI, at a load average of 100 to 140. Each run had two clients at 80 actions/s. No seed was repeated, and no scenario or check was changed.
+
+The first seven runs together apply each of the 86 scenarios. They used a wrapper that runs the `--scenario` arguments once, in their order, with `--restore-round-trip`. The last two are ordinary random runs of all groups.
+Background payloads have 200 bytes unless the row says otherwise. The confirmed rate is the median of the 10 s rounds that could start.
+
+| Seed | Scenarios | Seconds | Offered/s | Confirmed/s | Operations | Faults | Epochs | Result |
+|---|---|---|---|---|---|---|---|---|
+| 52008 | `destroy_site`, `fail_random_nodes`, `rebuild_etcd_record` and 10 more of `failures` | 156 | 5,000 | 4,942 | 69,672 | 56 | 16 | Passed |
+| 52004 | All of `degradation`, and `leave_primary_only_local_standbys` | 125 | 3,000 | 2,992 | 58,640 | 27 | 9 | Passed |
+| 52009 | All of `combinations`, `monitor-pauses` and `empty-site` | 96 | 3,000 | 2,997 | 50,534 | 42 | 9 | Passed |
+| 52014 | With TLS: all of `mistakes`, and 3 of `control-plane` | 155 | 3,000 | 2,654 | 67,904 | 53 | 12 | Passed |
+| 52002 | On volumes: all of `reboots`, `fill_disks` twice, `flip_log_bit`, `restore_old_copy` and `kill_everything` | 213 | 3,000 | 2,767 | 96,651 | 131 | 14 | Passed |
+| 52006 | 17 of the other 35 | 215 | 6,000 | 5,987 | 100,819 | 86 | 20 | Passed |
+| 52012 | The remaining 18 | 231 | 6,000 | 5,971 | 108,027 | 77 | 18 | Passed |
+| 52021 | 12 random ones, with payloads of 50 bytes | 146 | 12,000 | 11,858 | 71,702 | 53 | 16 | Passed |
+| 52022 | 12 random ones, with payloads of 1,850 bytes that expire after 10 s | 132 | 4,000 | 3,977 | 58,078 | 46 | 10 | Passed |
+
+Most scenarios ran once, so these runs cover one layout and one set of random choices of each, and say little about rare races. The highest sustainable rate was not searched for.
+
 ## Not tested
 
-- Rates above 2,500 transfers/s, TLS and gateways during the new scenarios, and any build after `cbc24ba4`.
-- 32 of the 86 scenarios, among them `destroy_site`, `fail_random_nodes`, `rebuild_etcd_record` and most of `degradation`, `mistakes` and `combinations`.
+- Any build after `ea9323d5`, which excludes the change to log repair in `31bb33cb`.
+- Rates above 12,000 transfers/s, bursts, runs longer than 7 minutes, gateways, and TLS during the `reboots` scenarios.
 - Separate machines. The `host` command now deletes the boot page, but that code has not run.
 - Torn writes, which a killed process does not produce, and the 10 minutes after which an absent node becomes ineligible.

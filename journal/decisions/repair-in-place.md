@@ -70,3 +70,4 @@ An infinite `max_end_lsn` already makes the report useless as evidence, so the i
 | A new boot page took the verified end as its position, so a second start gave up the log behind a read error | Reading | The page of an unbounded log counts as absent |
 | A repair never ended if the new segment was unreadable too, and linked a side file at each retry | `test_hidden_log_with_the_only_copy_is_awaited[c1-segment]` | A new segment holds no other frame, so it is written without being read |
 | One zeroed block covered an applied frame that no member had, and the next one, which a member had. The repair stayed at the first, and `status` advised a forced promotion that would have given up the second | Simulator seed 2476 | Every other attempt starts at the applied LSN, which is a known frame boundary |
+| The segments that a replaced store needs were renamed into `log/`, and their old directory was not synced. A power loss took them away again | Simulator seed 3016562 | Both directories are synced |

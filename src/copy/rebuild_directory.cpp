@@ -35,7 +35,10 @@ Result<> merge_segments(env::FileSystem& file_system, const path& copy_directory
     const std::string text = log::format_segment_name(name);
     SITELOG_RETURN_IF_ERROR(file_system.rename_file(copy_directory / "log" / text, log_directory / text));
   }
+  // A rename is durable only once both directories are synced. Otherwise a power loss removes the segments,
+  // and the new store has no payloads.
   SITELOG_RETURN_IF_ERROR(file_system.sync_directory(log_directory));
+  SITELOG_RETURN_IF_ERROR(file_system.sync_directory(copy_directory / "log"));
   SITELOG_RETURN_IF_ERROR(file_system.remove_directory(copy_directory / "log"));
   return file_system.sync_directory(copy_directory);
 }

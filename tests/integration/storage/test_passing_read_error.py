@@ -5,8 +5,8 @@ import contextlib
 import pytest
 
 from .test_faulty_log import cut_power_together, wait_for_blocked_repair
-from ..support.damage import (TWO_NODE_NAMES, TWO_NODES, assert_node_payloads, confirm_write,
-                              write_old_transfers)
+from ..support.damage import (BLOCK_BYTES, TWO_NODE_NAMES, TWO_NODES, assert_node_payloads, confirm_write,
+                              get_end_lsn, write_old_transfers)
 from ..support.known_bugs import expect_known_bug
 from ..support.storage import list_segments
 
@@ -15,6 +15,9 @@ from ..support.storage import list_segments
 def test_writes_resume_once_the_last_block_is_readable_again(make_cluster, has_restart):
     cluster = make_cluster(*TWO_NODES, has_disk_faults=True)
     positions, _ = write_old_transfers(cluster)
+    # If the log ended just before a block boundary, the marker's block would hold none of it.
+    padding = "x" * ((BLOCK_BYTES // 2 - get_end_lsn(positions)) % BLOCK_BYTES)
+    assert cluster.connect_primary().run_command("SET", "padding", padding) == b"OK"
     cut_power_together(cluster, *TWO_NODE_NAMES)
     for name in TWO_NODE_NAMES:
         path = list_segments(cluster, name)[-1]

@@ -76,7 +76,12 @@ void PeerTable::update_connection(const std::string& name, PeerState state) {
   Peer& peer = peers_[name];
   const bool is_refusing = state == PeerState::kRefused;
   if (std::exchange(peer.is_refusing, is_refusing) == is_refusing) return;
-  if (is_refusing) peer.refusal_start_time = now_;
+  if (is_refusing) {
+    peer.refusal_start_time = now_;
+    // Otherwise the ended process's status describes its successor from the connection to its first message,
+    // and a node that has returned empty is reported as a healthy voter.
+    peer.status_time = now_ - get_reachability_timeout();
+  }
   peer.is_stopped = is_refusing;
 }
 

@@ -86,3 +86,9 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - The [review of the tests of 0.4.0](changed-tests-0.4.0.md) left two gaps. No script sets `SITELOG_PREVIOUS_BINARY`, so `test_previous_release_refuses_upgraded_data_and_backups` is skipped. `make test` runs 100 seeds for each core, not 150.
 - Only the simulator, with its own model of `DiskProbe`, checks that a hung disk is noticed within the documented 3 s.
 - The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.
+
+## Seen once while testing 0.4.0
+
+- While the old primary is cut off from its cluster but not from a gateway, the gateway opens and closes its links to it three times a second, and logs a warning each time.
+- Under ThreadSanitizer, on a machine with a load of 150 and 45% CPU steal, the monitors replaced a slow primary during `test_rolling_restart_under_load`, and `test_rebuilt_node_can_be_the_primary_over_tls` got `BUSY`.
+- No script sets `SITELOG_PREVIOUS_BINARY`, so CI skips the test that 0.3.0 refuses upgraded data. It passes when that is set.

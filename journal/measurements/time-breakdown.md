@@ -47,3 +47,17 @@ The acknowledgement times come from frame headers, so they include the wait for 
   So each machine needs less to do: payload bytes off the core thread first.
 - **The guard costs nothing measurable.** It makes a commit wait for two local standbys as well, which answer 2.7 ms before the remote one.
 - The first run of 0.3.0 on the new machine fell behind at 150,000/s, with its log writers in the kernel for 0.7 cores each instead of 0.07. First access to fresh memory is slow on these machines, and tmpfs was new.
+
+## The same comparison on a disk, at 17d83bd6
+
+Three alternating runs of 6 s with `benchmarks/measure.py`, on another idle machine of that kind. All six nodes share one disk in the first two rows.
+
+| Load | 0.3.0 | 0.4.0 |
+|---|---|---|
+| 40,000/s on the disk, p99 in ms | 7.94, 7.10, 8.88 | 7.84, 7.65, 7.96 |
+| The same with `site_loss_rule`, whose guard needs two local standbys | 7.90, 7.83, 7.35 | 7.86, 7.26, 7.21 |
+| Cores of all nodes in that row | 3.8 to 3.9 | 4.6 to 4.9 |
+| 40,000/s on tmpfs, p99 in ms | 6.17, 5.64, 7.31 | 5.79, 6.08, 5.81 |
+| Closed loop on tmpfs, thousands/s | 200, 250, 226 | 222, 270, 239 |
+
+So the guard adds no latency on a disk either; the 0.5 to 1.3 ms of [shorter runs](../decisions/guard-and-views.md) did not repeat. With `site_loss_rule` it costs a core, because the local standbys' log is no longer batched.

@@ -19,5 +19,5 @@ Each file in [`bugs/`](bugs/) describes one bug: who found it, how it showed, it
 | Operation | [Backup](decisions/backup-and-restore.md), [verification](decisions/online-verification.md), [metrics and status](decisions/visibility.md), [settings](decisions/cluster-settings.md), [reports](decisions/operator-reports.md), [operator statements](decisions/operator-statements.md) |
 | Proposals, not built yet | [Background saves and record updates](decisions/saves-and-record-updates.md), [store partitions](decisions/store-partitions.md), [scatter-gather frames](decisions/scatter-gather-frames.md), [archive](decisions/archive.md) |
 | Test tools | [Build speed](decisions/build-speed.md), [simulator](decisions/simulator.md), [its oracles and mutations](decisions/simulator-oracles.md), [black-box check](decisions/black-box-check.md), [local cluster](decisions/local-cluster.md), [link emulator](decisions/link-emulator.md), [load generator](decisions/load-generator.md), [simulated executor](decisions/simulated-executor.md) |
-| Audits | [Promises](audits/promise-audit.md), [assumptions](audits/assumption-audit.md), [design](audits/design-review.md), [separate machines](audits/faults-on-separate-machines.md), [failed fault runs](audits/failed-fault-runs.md), [changed tests](audits/changed-tests.md), [tests changed for 0.4.0](audits/changed-tests-0.4.0.md), [recovery review](audits/recovery-review.md), [gateway](audits/gateway.md), [damaged disks](audits/damaged-disks.md), [black-box check of the recovery](audits/recovery-black-box.md), [failed storage runs](audits/failed-storage-runs-0.4.0.md) |
+| Audits | [The state of 0.4.0](audits/state-of-0.4.0.md), [promises](audits/promise-audit.md), [assumptions](audits/assumption-audit.md), [design](audits/design-review.md), [separate machines](audits/faults-on-separate-machines.md), [failed fault runs](audits/failed-fault-runs.md), [changed tests](audits/changed-tests.md), [tests changed for 0.4.0](audits/changed-tests-0.4.0.md), [recovery review](audits/recovery-review.md), [gateway](audits/gateway.md), [damaged disks](audits/damaged-disks.md), [black-box check of the recovery](audits/recovery-black-box.md), [failed storage runs](audits/failed-storage-runs-0.4.0.md) |
 | Measurements | [Where the time goes](measurements/time-breakdown.md), [baseline](measurements/baseline.md), [PostgreSQL and Valkey](measurements/comparisons.md), [a shared disk](measurements/shared-disk-measurements.md), [the request path](measurements/request-measurements.md) |

@@ -92,3 +92,5 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - While the old primary is cut off from its cluster but not from a gateway, the gateway opens and closes its links to it three times a second, and logs a warning each time.
 - Under ThreadSanitizer, on a machine with a load of 150 and 45% CPU steal, the monitors replaced a slow primary during `test_rolling_restart_under_load`, and `test_rebuilt_node_can_be_the_primary_over_tls` got `BUSY`.
 - No script sets `SITELOG_PREVIOUS_BINARY`, so CI skips the test that 0.3.0 refuses upgraded data. It passes when that is set.
+- In one of two runs under AddressSanitizer on a busy machine, `LargeValueTest.OverwrittenValuesAreReclaimed` aborted inside RocksDB 7.8, at the assertion `!level_file.second->being_compacted` of `PickFileToCompact`.
+  The store's use of RocksDB is that of 0.3.0. The likely cause is a file that `blob_garbage_collection_force_threshold = 0` has marked while another compaction takes it. If so, a node with large values can crash too.

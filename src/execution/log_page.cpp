@@ -47,9 +47,11 @@ bool is_transaction_boundary(const log::Frame& frame, Lsn lsn) {
 
 }  // namespace
 
-Result<LogPage> read_log_page(const log::Log& log, const consensus::History& history, Position start,
-                              Lsn commit_lsn, Lsn payload_expiry_lsn, std::size_t max_record_count,
+Result<LogPage> read_log_page(const log::Log& log, const consensus::History& history,
+                              const ReadState::LogRead& request, Lsn commit_lsn, Lsn payload_expiry_lsn,
                               resp::Version version) {
+  const Position start = request.position;
+  const Lsn max_lsn = request.until ? request.until->lsn : Lsn::max();
   LogPage page{.last_position = start};
   if (is_trimmed(log, start.lsn)) return make_trimmed_error(log, start, start.lsn);
   if (start.lsn >= commit_lsn) return page;
@@ -73,15 +75,18 @@ Result<LogPage> read_log_page(const log::Log& log, const consensus::History& his
       const log::FrameHeader header = frame.get_header();
       for (const log::Record record : frame) {
         if (record.end_lsn <= start.lsn) continue;
+        page.is_full = record.end_lsn > max_lsn;
+        if (page.is_full) return page;
         page.last_position = {header.epoch, record.end_lsn};
         const Result<bool> has_expired_payload = ledger::write_log_transaction(
-            writer, record.bytes, page.last_position, header.unix_time_us, payload_expiry_lsn);
+            writer, record.bytes, page.last_position, header.unix_time_us, payload_expiry_lsn, request.omits_payloads);
         if (!has_expired_payload) return tl::unexpected(has_expired_payload.error());
         page.has_expired_payload |= *has_expired_payload;
-        page.is_full = ++page.record_count == max_record_count || page.records.size() >= kFullPageBytes;
+        page.is_full = ++page.record_count == request.record_count || page.records.size() >= kFullPageBytes;
         if (page.is_full) return page;
       }
-      if (frame.get_end_lsn() >= commit_lsn) return page;
+      page.is_full = frame.get_end_lsn() >= max_lsn;
+      if (page.is_full || frame.get_end_lsn() >= commit_lsn) return page;
     }
     const Lsn next_lsn = frames.back().get_end_lsn();
     auto next_frames =
@@ -93,6 +98,31 @@ Result<LogPage> read_log_page(const log::Log& log, const consensus::History& his
     if (next_frames->empty()) return make_error("ERR the log ends at LSN {}, below {}", next_lsn, commit_lsn);
     frames = std::move(*next_frames);
   }
+}
+
+// A binary search, in which a trimmed LSN has the time of the next frame that is kept.
+Result<std::optional<Position>> find_position_at_time(const log::Log& log, const consensus::History& history,
+                                                      std::int64_t time_us, Lsn commit_lsn) {
+  Position position;       // No frame below it is later than `time_us`.
+  Lsn high = commit_lsn;  // Every frame from here on is later.
+  while (position.lsn < high) {
+    // The last frame is first, because it is cached and decides whether there is an answer.
+    const Lsn middle = position.lsn + (high == commit_lsn ? high - position.lsn - 1 : (high - position.lsn) / 2);
+    const std::optional<log::SegmentInfo> next_segment =
+        is_trimmed(log, middle) ? log.find_segment_from(middle) : std::nullopt;
+    const Lsn lsn = next_segment ? next_segment->start_lsn : middle;
+    const Result<log::Frame> frame = log.find_frame(lsn);
+    if (!frame) return make_read_error(log, position, lsn, frame.error());
+    SITELOG_RETURN_IF_ERROR(check_not_void(log, history, *frame));
+    if (frame->get_header().unix_time_us <= time_us) {
+      position = {frame->get_epoch(), frame->get_end_lsn()};
+    } else {
+      high = std::min(middle, frame->get_lsn());
+    }
+  }
+  if (position.lsn >= commit_lsn) return std::nullopt;
+  if (is_trimmed(log, position.lsn)) return make_trimmed_error(log, position, position.lsn);
+  return position;
 }
 
 }  // namespace sitelog::execution

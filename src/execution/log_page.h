@@ -1,9 +1,10 @@
-// One LOG.READ reply.
+// The replies of LOG.READ and LOG.POSITION.
 #pragma once
 
 #include <string>
 
 #include "consensus/record/history.h"
+#include "execution/request.h"
 #include "log/log.h"
 #include "resp/writer.h"
 
@@ -17,11 +18,16 @@ struct LogPage {
   bool is_full = false;  // It ends at a limit of the page, so further commits would not change it.
 };
 
-// Blocks. Returns up to `max_record_count` transactions that end in (start.lsn, commit_lsn]. The page is
-// shorter if it is large or reaches trimmed log, and empty only if there is no such transaction. `start` must
-// be on `history`, and `commit_lsn` a frame end. An error's message is the whole error line.
-Result<LogPage> read_log_page(const log::Log& log, const consensus::History& history, Position start,
-                              Lsn commit_lsn, Lsn payload_expiry_lsn, std::size_t max_record_count,
+// Blocks. Returns the transactions that `request` asks for and that end at or below `commit_lsn`, a frame end.
+// The page is shorter if it is large or reaches trimmed log, and empty only if there is no such transaction.
+// The request's positions must be on `history`. An error's message is the whole error line.
+Result<LogPage> read_log_page(const log::Log& log, const consensus::History& history,
+                              const ReadState::LogRead& request, Lsn commit_lsn, Lsn payload_expiry_lsn,
                               resp::Version version);
+
+// Blocks. Returns the end of the last frame whose log time is at most `time_us`, or nullopt if no frame below
+// `commit_lsn` is later, so that the answer could still change. An error's message is the whole error line.
+Result<std::optional<Position>> find_position_at_time(const log::Log& log, const consensus::History& history,
+                                                      std::int64_t time_us, Lsn commit_lsn);
 
 }  // namespace sitelog::execution

@@ -51,12 +51,21 @@ class PublishedState {
   void complete_ticket(std::uint64_t ticket) { completed_ticket_ = ticket; }
   std::uint64_t get_completed_ticket() const { return completed_ticket_; }
 
+  // LOG.POSITION on an idle primary needs a frame that proves the time. Any thread may ask for one.
+  void request_frame() const { is_frame_requested_ = true; }
+  bool take_frame_request() { return is_frame_requested_.exchange(false); }
+  // The primary's log time, as of at most Executor::kTickInterval ago.
+  void set_log_time_us(std::int64_t log_time_us) { log_time_us_ = log_time_us; }
+  std::int64_t get_log_time_us() const { return log_time_us_; }
+
  private:
   mutable std::mutex mutex_;
   StateSnapshot snapshot_;  // Guarded by mutex_.
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<std::uint64_t> next_ticket_ = 1;
   std::atomic<std::uint64_t> completed_ticket_ = 0;
+  mutable std::atomic<bool> is_frame_requested_ = false;
+  std::atomic<std::int64_t> log_time_us_ = INT64_MAX;
 };
 
 }  // namespace sitelog::execution

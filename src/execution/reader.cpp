@@ -15,6 +15,7 @@ using Outcome = Request::Outcome;
 
 constexpr std::size_t kMaxRetainedReadSetBytes = 1 * kMiB;
 constexpr std::string_view kErrorPrefix = "ERR ";
+constexpr std::int64_t kMaxAwaitedLogTimeUs = 500'000;  // LOG.POSITION does not wait for a later time.
 
 ReadStatus fail_read(Request& request, std::string_view error_line) {
   request.refuse(Outcome::kFailed, error_line);
@@ -126,6 +127,8 @@ ReadStatus Reader::attempt_read(Request& request, const StateSnapshot& state, st
     if (const auto status = await_position(request, state, *read.after_position)) return *status;
   }
   if (read.log_read) return read_log(request, state, mode);
+  if (read.history) return read_history(request, state, mode);
+  if (read.position_time_us) return read_position_at_time(request, state, mode);
   return read.scan ? read_scan(request, state, mode) : read_keys(request, state, mode);
 }
 
@@ -285,13 +288,50 @@ ReadStatus Reader::load_payloads(Request& request, const StateSnapshot& state, s
   return ReadStatus::kDone;
 }
 
+std::optional<ReadStatus> Reader::await_whole_state(Request& request, const StateSnapshot& state) const {
+  if (!has_latest_state(*request.read, *state.serving)) return await_latest_state(request, state);
+  if (may_miss_replayed_writes(state)) return redirect_stale_read(request, state);
+  const Lsn acked_lsn = get_max_acked_lsn(*state.serving);
+  return await_replayed_write(request, state, database_.get_visible_lsn(), acked_lsn);
+}
+
+ReadStatus Reader::read_history(Request& request, const StateSnapshot& state, store::IoMode mode) const {
+  const ledger::HistoryQuery& query = *request.read->history;
+  for (const std::optional<Position>& position : {query.after, query.until}) {
+    if (const auto status = position ? await_position(request, state, *position) : std::nullopt) return *status;
+  }
+  if (const auto status = query.until ? std::nullopt : await_whole_state(request, state)) return *status;
+  if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
+  resp::Writer writer(request.reply, request.version);
+  const Result<Position> position = ledger::answer_history_query(database_, query, writer);
+  if (!position && position.error().code != ErrorCode::kOther)
+    return redirect_read(request, *state.serving, position.error().message);
+  if (!position) return fail_read(request, position.error().message);
+  request.position = *position;
+  return ReadStatus::kDone;
+}
+
+ReadStatus Reader::read_position_at_time(Request& request, const StateSnapshot& state, store::IoMode mode) const {
+  if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
+  const consensus::ServingState& serving = *state.serving;
+  const std::int64_t time_us = *request.read->position_time_us;
+  const Lsn visible_lsn = database_.get_visible_lsn();
+  const auto position = find_position_at_time(log_, serving.history, time_us, visible_lsn);
+  if (!position) return fail_log_read(request, state, position.error().message);
+  if (*position) {
+    request.position = **position;
+    resp::Writer(request.reply).write_position(request.position);
+    return ReadStatus::kDone;
+  }
+  if (!serving.is_primary || time_us - kMaxAwaitedLogTimeUs > published_state_.get_log_time_us())
+    return redirect_read(request, serving, fmt::format("log time has not passed {} yet", time_us));
+  published_state_.request_frame();
+  return start_wait(request, state, {.visible_lsn = visible_lsn + 1});
+}
+
 ReadStatus Reader::read_scan(Request& request, const StateSnapshot& state, store::IoMode mode) const {
   if (!is_scan_continuation(*request.read)) {
-    if (!has_latest_state(*request.read, *state.serving)) return await_latest_state(request, state);
-    if (may_miss_replayed_writes(state)) return redirect_stale_read(request, state);
-    const Lsn acked_lsn = get_max_acked_lsn(*state.serving);
-    if (const auto wait = await_replayed_write(request, state, database_.get_visible_lsn(), acked_lsn))
-      return *wait;
+    if (const auto status = await_whole_state(request, state)) return *status;
   }
   if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
   write_scan_page(request);
@@ -335,9 +375,9 @@ void Reader::write_scan_page(Request& request) const {
 ReadStatus Reader::fail_log_read(Request& request, const StateSnapshot& state,
                                  std::string_view error_line) const {
   if (!error_line.starts_with(kErrorPrefix)) return fail_read(request, error_line);
-  const Position position = request.read->log_read->position;
-  if (last_unreadable_lsn_.exchange(position.lsn) != position.lsn) {
-    spdlog::error("LOG.READ {} failed: {}", format_position(position), error_line);
+  const std::optional<ReadState::LogRead>& log_read = request.read->log_read;
+  if (log_read && last_unreadable_lsn_.exchange(log_read->position.lsn) != log_read->position.lsn) {
+    spdlog::error("LOG.READ {} failed: {}", format_position(log_read->position), error_line);
   }
   return redirect_read(request, *state.serving, error_line.substr(kErrorPrefix.size()));
 }
@@ -345,28 +385,31 @@ ReadStatus Reader::fail_log_read(Request& request, const StateSnapshot& state,
 ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const {
   const ReadState::LogRead& log_read = *request.read->log_read;
   if (const auto status = await_position(request, state, log_read.position)) return *status;
+  if (const auto status = log_read.until ? await_position(request, state, *log_read.until) : std::nullopt)
+    return *status;
   const Lsn acked_lsn = get_max_acked_lsn(*state.serving);
   const Lsn visible_lsn = database_.get_visible_lsn();
   LogPage page{.last_position = log_read.position};
-  if (visible_lsn > log_read.position.lsn) {
+  page.is_full = log_read.until && log_read.until->lsn <= log_read.position.lsn;
+  if (visible_lsn > log_read.position.lsn && !page.is_full) {
     if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
     const auto expiry = database_.read_payload_expiry(mode);
     if (!expiry) return redirect_read(request, *state.serving, expiry.error().message);
-    auto result = read_log_page(log_, state.serving->history, log_read.position, visible_lsn,
-                                expiry->value().lsn, log_read.record_count, request.version);
+    auto result = read_log_page(log_, state.serving->history, log_read, visible_lsn, expiry->value().lsn, request.version);
     if (!result) return fail_log_read(request, state, result.error().message);
     page = std::move(*result);
     if (page.has_expired_payload) request.expiry_position = expiry->value().position;
   }
   // An empty page would tell the consumer that it has seen every commit.
-  if (page.record_count == 0 && !get_stale_reason(state).empty()) return redirect_stale_read(request, state);
-  if (page.record_count == 0 && state.serving->is_stalled)
+  const bool is_at_end = page.record_count == 0 && !page.is_full;
+  if (is_at_end && !get_stale_reason(state).empty()) return redirect_stale_read(request, state);
+  if (is_at_end && state.serving->is_stalled)
     return redirect_read(request, *state.serving,
                          "this node is behind, and its log or replay does not advance");
   if (!page.is_full && !is_mutated("end_log_page_before_replayed_write")) {
     if (const auto wait = await_replayed_write(request, state, visible_lsn, acked_lsn)) return *wait;
   }
-  if (page.record_count == 0 && log_read.block_timeout) {
+  if (is_at_end && log_read.block_timeout) {
     return start_wait(request, state, {.visible_lsn = visible_lsn + 1, .is_for_new_records = true});
   }
   request.reply.reserve(resp::count_number_bytes(static_cast<std::int64_t>(page.record_count)) +

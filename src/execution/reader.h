@@ -53,6 +53,10 @@ class Reader {
 
   ReadStatus read_keys(Request& request, const StateSnapshot& state, store::IoMode mode) const;
   ReadStatus load_payloads(Request& request, const StateSnapshot& state, store::IoMode mode) const;
+  // For a read of more keys than the tail can name.
+  std::optional<ReadStatus> await_whole_state(Request& request, const StateSnapshot& state) const;
+  ReadStatus read_history(Request& request, const StateSnapshot& state, store::IoMode mode) const;
+  ReadStatus read_position_at_time(Request& request, const StateSnapshot& state, store::IoMode mode) const;
   ReadStatus read_scan(Request& request, const StateSnapshot& state, store::IoMode mode) const;
   void write_scan_page(Request& request) const;
   ReadStatus read_log(Request& request, const StateSnapshot& state, store::IoMode mode) const;

@@ -44,12 +44,24 @@ std::int64_t Request::get_earliest_deadline_us() const {
   return deadline_us;
 }
 
+bool Request::needs_log_time() const {
+  return std::ranges::any_of(steps, [](const Step& step) {
+    const ledger::Command& command = step.command;
+    return command.is_write && (!command.is_key_value_command() || command.deadline_us != ledger::kNoDeadline);
+  });
+}
+
+void Request::list_unresolved_commands(std::vector<ledger::Command*>& commands) {
+  for (Step& step : steps) {
+    if (step.command.refers_to_transfer() && step.command.legs.empty()) commands.push_back(&step.command);
+  }
+}
+
 bool Request::is_lone_ledger_write() const {
-  using enum ledger::CommandKind;
   if (is_exec) return false;
-  const ledger::CommandKind command_kind = steps.front().command.kind;
-  return command_kind == kTransfer || command_kind == kTransferBatch || command_kind == kAccountCreate ||
-         command_kind == kAccountUpdate;
+  const ledger::Command& command = steps.front().command;
+  return command.is_write && !command.is_key_value_command() &&
+         command.kind != ledger::CommandKind::kTransferResolve;
 }
 
 std::size_t Request::count_reply_bytes() const {

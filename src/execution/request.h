@@ -11,6 +11,7 @@
 
 #include "execution/write_order.h"
 #include "ledger/command.h"
+#include "ledger/history_query.h"
 #include "ledger/reply.h"
 #include "ledger/scan.h"
 #include "store/read_set.h"
@@ -52,6 +53,8 @@ struct ReadState {
     std::size_t record_count = 0;
     std::optional<Duration> block_timeout;
     bool is_block_unlimited = false;  // BLOCK 0, whose reply is never an empty array.
+    std::optional<Position> until;
+    bool omits_payloads = false;
   };
 
   // The read is attempted again when one of these is met, or when the ServingState changes.
@@ -70,6 +73,8 @@ struct ReadState {
   bool allows_standby = false;  // The connection sent READONLY.
   std::uint64_t barrier_ticket = 0;
   std::optional<ledger::ScanRequest> scan;
+  std::optional<ledger::HistoryQuery> history;
+  std::optional<std::int64_t> position_time_us;  // LOG.POSITION.
   std::optional<LogRead> log_read;
   // On a standby: the last write that the first attempt had to await, and the epoch of that attempt.
   std::optional<Position> replayed_write;
@@ -86,7 +91,7 @@ struct Request {
     kWatch,
     kWrite,         // Runs on the executor.
     kRead,          // Steps that run on committed state.
-    kScan,          // ReadState::scan.
+    kScan,          // ReadState::scan, history or position_time_us.
     kLogRead,       // ReadState::log_read.
     kLoadPayloads,  // A confirmed kWrite whose replies still lack stored payloads.
   };
@@ -116,6 +121,9 @@ struct Request {
   bool has_missing_payload() const;
   bool has_position_step() const;
   std::int64_t get_earliest_deadline_us() const;
+  bool needs_log_time() const;
+  // Appends the commands that refer to a transfer and do not know its accounts.
+  void list_unresolved_commands(std::vector<ledger::Command*>& commands);
   // True for a transfer or an account command outside MULTI.
   bool is_lone_ledger_write() const;
   bool may_read_large_values() const { return !is_lone_ledger_write(); }

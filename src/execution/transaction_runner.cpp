@@ -46,17 +46,21 @@ std::optional<RunSummary> run_request(Request& request, store::Transaction& tran
   }
 
   if (request.is_exec) summary.reply_bytes = resp::count_number_bytes(std::ssize(request.steps));
+  bool is_stale = false;
   for (Step& step : request.steps) {
     if (summary.reply_bytes > max_reply_bytes) break;
     if (step.kind != Step::Kind::kCommand) {
       summary.reply_bytes += step.count_reply_bytes();
       continue;
     }
+    const store::ReadSet::Index first_index = std::exchange(key_index, key_index + step.command.get_key_count());
     std::optional<ledger::Reply> reply =
-        ledger::execute_command(step.command, *request.keys, key_index, transaction,
+        ledger::execute_command(step.command, *request.keys, first_index, transaction,
                                 max_reply_bytes - summary.reply_bytes, log_time_us);
-    if (!reply) return std::nullopt;
-    key_index += step.command.get_key_count();
+    if (!reply && !step.command.refers_to_transfer()) return std::nullopt;
+    // The later steps may lack accounts too. One repetition for each would take quadratic time.
+    is_stale |= !reply;
+    if (!reply) continue;
     summary.has_mutable_reply |= reply->effect == ledger::Effect::kReadOnly;
     summary.has_expired_reply |= reply->effect == ledger::Effect::kExpired;
     if (reply->effect == ledger::Effect::kImmutable && step.command.is_write &&
@@ -65,7 +69,7 @@ std::optional<RunSummary> run_request(Request& request, store::Transaction& tran
     summary.reply_bytes += reply->get_byte_count();
     step.reply = std::move(*reply);
   }
-  return summary;
+  return is_stale ? std::nullopt : std::optional(summary);
 }
 
 }  // namespace sitelog::execution

@@ -26,6 +26,8 @@ constexpr auto kSessionCommands = std::to_array<SessionCommand>({
     {"UNWATCH", 1, Kind::kUnwatch},
     {"ACCOUNT.SCAN", -2, Kind::kAccountScan},
     {"SCAN", -2, Kind::kScan},
+    {"ACCOUNT.HISTORY", -2, Kind::kAccountHistory},
+    {"LOG.POSITION", 2, Kind::kLogPosition},
     {"LOG.READ", -2, Kind::kLogRead},
     {"PING", -1, Kind::kQuery, run_ping},
     {"ECHO", 2, Kind::kQuery, run_echo},

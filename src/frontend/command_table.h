@@ -24,6 +24,8 @@ struct SessionCommand {
     kAfter,
     kAccountScan,
     kScan,
+    kAccountHistory,
+    kLogPosition,
     kLogRead,
   };
 

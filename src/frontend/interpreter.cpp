@@ -5,6 +5,7 @@
 #include "execution/error_lines.h"
 #include "frontend/limits.h"
 #include "frontend/link_protocol.h"
+#include "ledger/arguments.h"
 #include "resp/text.h"
 
 namespace sitelog::frontend {
@@ -31,10 +32,6 @@ Output answer_error(std::string& reply, std::string_view error_line, Outcome out
 Output answer_status(std::string& reply, std::string_view status) {
   resp::Writer(reply).write_simple_string(status);
   return {};
-}
-
-Output answer_malformed_position(std::string& reply, std::string_view text) {
-  return answer_error(reply, fmt::format("BADPOSITION {} is not <epoch>-<lsn>", resp::quote_text(text)));
 }
 
 std::size_t count_step_bytes(const Step& step) {
@@ -67,28 +64,32 @@ Step make_constant_step(std::string_view reply) {
   return step;
 }
 
-Result<> parse_log_read_options(resp::Arguments options, ReadState::LogRead& log_read) {
-  for (; !options.empty(); options = options.subspan(2)) {
-    const bool is_count = resp::matches_keyword(options[0], "COUNT");
-    if (options.size() < 2 || (!is_count && !resp::matches_keyword(options[0], "BLOCK"))) {
-      return make_error("ERR expected LOG.READ position [COUNT n] [BLOCK ms], got {}",
-                        resp::quote_text(options[0]));
-    }
-    const std::int64_t minimum = is_count ? 1 : 0;
-    const std::optional<std::int64_t> number = resp::parse_integer(options[1]);
-    if (!number || *number < minimum) {
-      return make_error("ERR {} must be an integer of at least {}, got {}", is_count ? "COUNT" : "BLOCK",
-                        minimum, resp::quote_text(options[1]));
-    }
-    if (is_count) {
-      log_read.record_count = static_cast<std::size_t>(*number);
-    } else {
-      log_read.is_block_unlimited = *number == 0;
+Result<std::int64_t> parse_log_read_number(std::string_view name, std::string_view text, std::int64_t minimum) {
+  const std::optional<std::int64_t> number = resp::parse_integer(text);
+  if (number && *number >= minimum) return *number;
+  return make_error("ERR {} must be an integer of at least {}, got {}", name, minimum, resp::quote_text(text));
+}
+
+Result<ReadState::LogRead> parse_log_read(resp::Arguments arguments) {
+  const Result<Position> position = ledger::parse_position_argument(arguments[1]);
+  SITELOG_RETURN_IF_ERROR(position);
+  ReadState::LogRead log_read{*position, kDefaultLogReadCount};
+  ledger::OptionParser options(arguments.subspan(2),
+                               "LOG.READ position [COUNT n] [BLOCK ms] [UNTIL position] [NOPAYLOAD]");
+  options.take_value("COUNT", [&](std::string_view text) {
+    return parse_log_read_number("COUNT", text, 1).map(
+        [&](std::int64_t count) { log_read.record_count = static_cast<std::size_t>(count); });
+  });
+  options.take_value("BLOCK", [&](std::string_view text) {
+    return parse_log_read_number("BLOCK", text, 0).map([&](std::int64_t block_ms) {
+      log_read.is_block_unlimited = block_ms == 0;
       log_read.block_timeout =
-          std::chrono::milliseconds(*number == 0 ? kMaxBlockMs : std::min(*number, kMaxBlockMs));
-    }
-  }
-  return {};
+          std::chrono::milliseconds(block_ms == 0 ? kMaxBlockMs : std::min(block_ms, kMaxBlockMs));
+    });
+  });
+  options.take_position("UNTIL", log_read.until);
+  options.take_flag("NOPAYLOAD", log_read.omits_payloads);
+  return options.parse_options().map([&] { return log_read; });
 }
 
 }  // namespace
@@ -157,6 +158,13 @@ Output Interpreter::reject_request(resp::Arguments arguments, std::string& reply
   return answer_error(reply, error_line);
 }
 
+Result<> Interpreter::parse_permitted_step(const ledger::CommandSpec& spec, const Input& input, Step& step) const {
+  SITELOG_RETURN_IF_ERROR(parse_step(spec, input.arguments, *context_, step));
+  if (!step.command.is_forced || settings_.role >= config::Role::kAdmin) return {};
+  return make_error("NOPERM FORCE needs the admin role, which user {} does not have",
+                    resp::quote_text(settings_.info.user));
+}
+
 Output Interpreter::interpret_data_command(const ledger::CommandSpec& spec, const Input& input) {
   if (spec.is_write && settings_.role < config::Role::kWrite) {
     return reject_command(input, fmt::format("NOPERM {} needs the write role, which user {} does not have",
@@ -164,14 +172,16 @@ Output Interpreter::interpret_data_command(const ledger::CommandSpec& spec, cons
   }
   if (multi_) {
     Step step;
-    const Result<> parsed = parse_step(spec, input.arguments, *context_, step);
+    const Result<> parsed = parse_permitted_step(spec, input, step);
     return parsed ? queue_step(std::move(step), input) : reject_command(input, parsed.error().message);
   }
   if (spec.kind == ledger::CommandKind::kCheck) return answer_error(input.reply, "ERR CHECK without MULTI");
+  if (spec.kind == ledger::CommandKind::kAccountGet && input.arguments.size() > 2)
+    return interpret_history(ledger::parse_past_account(input.arguments), input);
   if (auto refusal = refuse_admission(spec.is_write, input)) return std::move(*refusal);
   auto request = make_request(spec.is_write ? Request::Kind::kWrite : Request::Kind::kRead);
   Step& step = request->steps.emplace_back();
-  if (const Result<> parsed = parse_step(spec, input.arguments, *context_, step); !parsed) {
+  if (const Result<> parsed = parse_permitted_step(spec, input, step); !parsed) {
     return answer_error(input.reply, parsed.error().message);
   }
   request->byte_count += count_step_bytes(step) - sizeof(Step);
@@ -204,6 +214,10 @@ Output Interpreter::interpret_session_command(const SessionCommand& command, con
       return interpret_scan(store::KeySpace::kAccount, input);
     case CommandKind::kScan:
       return interpret_scan(store::KeySpace::kKeyValue, input);
+    case CommandKind::kAccountHistory:
+      return interpret_history(ledger::parse_statement(input.arguments), input);
+    case CommandKind::kLogPosition:
+      return interpret_log_position(input);
     case CommandKind::kLogRead:
       return interpret_log_read(input);
     default:
@@ -241,8 +255,8 @@ Output Interpreter::interpret_in_multi(const SessionCommand& command, const Inpu
 }
 
 Output Interpreter::interpret_after(const Input& input) {
-  const std::optional<Position> position = parse_position(input.arguments[1]);
-  if (!position) return answer_malformed_position(input.reply, input.arguments[1]);
+  const Result<Position> position = ledger::parse_position_argument(input.arguments[1]);
+  if (!position) return answer_error(input.reply, position.error().message);
   const Input inner{input.arguments.subspan(2), input.state, input.is_overloaded, input.reply};
   const std::string_view name = inner.arguments.front();
   const ledger::CommandSpec* spec = ledger::find_command_spec(name);
@@ -252,7 +266,7 @@ Output Interpreter::interpret_after(const Input& input) {
   if (!is_read)
     return answer_error(input.reply, "ERR AFTER needs a read command, got " + resp::quote_text(name));
   Output output = interpret_command(inner);
-  if (output.request) output.request->read->after_position = position;
+  if (output.request) output.request->read->after_position = *position;
   return output;
 }
 
@@ -261,21 +275,37 @@ Output Interpreter::interpret_scan(store::KeySpace space, const Input& input) {
   Result<ledger::ScanRequest> scan = ledger::parse_scan(space, input.arguments);
   if (!scan) return answer_error(input.reply, scan.error().message);
   auto request = make_request(Request::Kind::kScan);
-  request->byte_count += scan->min_name.size() + (scan->pattern ? scan->pattern->size() : 0);
+  request->byte_count += scan->min_name.size() + (scan->pattern ? scan->pattern->size() : 0) + (scan->max_name ? scan->max_name->size() : 0);
   request->read->scan = std::move(*scan);
+  return {std::move(request)};
+}
+
+Output Interpreter::interpret_history(Result<ledger::HistoryQuery> query, const Input& input) {
+  if (auto refusal = refuse_admission(/*is_write=*/false, input)) return std::move(*refusal);
+  if (!query) return answer_error(input.reply, query.error().message);
+  auto request = make_request(Request::Kind::kScan);
+  request->read->after_position = query->until;  // The answer is then final, so any node may give it.
+  request->read->history = std::move(*query);
+  return {std::move(request)};
+}
+
+Output Interpreter::interpret_log_position(const Input& input) {
+  if (auto refusal = refuse_admission(/*is_write=*/false, input)) return std::move(*refusal);
+  std::int64_t time_us = 0;
+  if (const Result<> parsed = ledger::parse_integer("unix_us", input.arguments[1], 0, time_us); !parsed)
+    return answer_error(input.reply, parsed.error().message);
+  auto request = make_request(Request::Kind::kScan);
+  request->read->after_position = Position{};  // Every answer is final, so any node may give it.
+  request->read->position_time_us = time_us;
   return {std::move(request)};
 }
 
 Output Interpreter::interpret_log_read(const Input& input) {
   if (auto refusal = refuse_admission(/*is_write=*/false, input)) return std::move(*refusal);
-  const std::optional<Position> position = parse_position(input.arguments[1]);
-  if (!position) return answer_malformed_position(input.reply, input.arguments[1]);
-  ReadState::LogRead log_read{*position, kDefaultLogReadCount};
-  if (const Result<> parsed = parse_log_read_options(input.arguments.subspan(2), log_read); !parsed) {
-    return answer_error(input.reply, parsed.error().message);
-  }
+  const Result<ReadState::LogRead> log_read = parse_log_read(input.arguments);
+  if (!log_read) return answer_error(input.reply, log_read.error().message);
   auto request = make_request(Request::Kind::kLogRead);
-  request->read->log_read = log_read;
+  request->read->log_read = *log_read;
   return {std::move(request)};
 }
 

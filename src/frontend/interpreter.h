@@ -78,11 +78,14 @@ class Interpreter {
   Output reject_command(const Input& input, std::string_view error_line) {
     return reject_request(input.arguments, input.reply, error_line);
   }
+  Result<> parse_permitted_step(const ledger::CommandSpec& spec, const Input& input, Step& step) const;
   Output interpret_data_command(const ledger::CommandSpec& spec, const Input& input);
   Output interpret_session_command(const SessionCommand& command, const Input& input);
   Output interpret_in_multi(const SessionCommand& command, const Input& input);
   Output interpret_after(const Input& input);
   Output interpret_scan(store::KeySpace space, const Input& input);
+  Output interpret_history(Result<ledger::HistoryQuery> query, const Input& input);
+  Output interpret_log_position(const Input& input);
   Output interpret_log_read(const Input& input);
   Output interpret_watch(const Input& input);
   Output interpret_exec(const Input& input);

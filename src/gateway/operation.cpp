@@ -17,10 +17,7 @@ constexpr std::string_view kProbeCommands =
 // A read beside the writes is not repeatable: the second execution would show a later state than the first
 // wrote.
 bool is_repeatable(const Step& step) {
-  using enum ledger::CommandKind;
-  const ledger::CommandKind kind = step.command.kind;
-  return step.kind != Step::Kind::kCommand || kind == kTransfer || kind == kTransferBatch ||
-         kind == kTransferResolve || kind == kAccountCreate;
+  return step.kind != Step::Kind::kCommand || step.command.is_decided_by_id();
 }
 
 bool reads_values(const Step& step) {
@@ -36,7 +33,7 @@ void classify_read(const Request& request, Operation& operation) {
       request.kind == Request::Kind::kPosition ? Operation::Kind::kPosition : Operation::Kind::kRead;
   operation.allows_standby = read.allows_standby;
   operation.is_blocking = read.log_read && read.log_read->block_timeout;
-  operation.is_large |= read.scan || read.log_read;
+  operation.is_large |= request.kind == Request::Kind::kScan || read.log_read;
   if (read.scan && read.scan->cursor != 0) {
     operation.target = Operation::Target::kScanNode;
     operation.needs_min_position = false;

@@ -3,15 +3,6 @@
 
 namespace sitelog::ledger {
 
-Result<std::optional<Account>> load_account(Execution& execution, std::uint32_t index) {
-  const store::Version version = execution.get_version(index);
-  if (!version.value) return std::nullopt;
-  std::optional<Account> account = decode_account(*version.value);
-  if (!account) return tl::unexpected(make_corruption_error(execution.get_key(index)));
-  if (account->creation_position == Position{}) account->creation_position = version.position;
-  return account;
-}
-
 void store_account(Execution& execution, std::uint32_t index, const Account& account) {
   Account stored_account = account;
   if (account.creation_position == store::kPendingPosition) stored_account.creation_position = {};
@@ -19,19 +10,40 @@ void store_account(Execution& execution, std::uint32_t index, const Account& acc
   execution.put_value(index, encode_account(stored_account, buffer));
 }
 
+void store_account_state(Execution& execution, std::uint32_t index, Account account) {
+  if (account.has_history) ++account.state_count;
+  store_account(execution, index, account);
+  if (!account.has_history) return;
+  account.creation_position = {};  // It may be pending, and no query needs it here.
+  AccountBuffer buffer;
+  execution.put_history_row({execution.get_key(index).name, HistorySeries::kState, account.state_count},
+                            encode_account(account, buffer));
+}
+
 Reply create_account(const Command& command, Execution& execution) {
   const auto loaded = load_account(execution, 0);
   if (!loaded) return {loaded.error()};
   const std::optional<Account>& account = *loaded;
+  const std::int64_t overdraft = command.overdraft.value_or(0);
   if (!account) {
-    store_account(execution, 0, {command.amount, command.overdraft, command.amount, command.overdraft});
+    store_account_state(execution, 0,
+                        {.balance = command.amount,
+                         .overdraft = overdraft,
+                         .opening_balance = command.amount,
+                         .opening_overdraft = overdraft,
+                         .currency = command.currency,
+                         .has_history = command.enables_history,
+                         .has_opening_history = command.enables_history});
     return make_logged_reply(PositionReply{});
   }
   Reply reply{PositionReply{}, Effect::kImmutable, account->creation_position};
-  if (account->opening_balance != command.amount || account->opening_overdraft != command.overdraft) {
-    reply.value = Error{fmt::format("CONFLICT account {} was created with BALANCE {} OVERDRAFT {}",
-                                    resp::quote_text(command.keys[0]), account->opening_balance,
-                                    account->opening_overdraft)};
+  if (account->opening_balance != command.amount || account->opening_overdraft != overdraft ||
+      account->currency != command.currency || account->has_opening_history != command.enables_history) {
+    reply.value = Error{fmt::format(
+        "CONFLICT account {} was created with BALANCE {} OVERDRAFT {}{}{}", resp::quote_text(command.keys[0]),
+        account->opening_balance, account->opening_overdraft,
+        account->currency == Currency::kNone ? "" : " CURRENCY " + format_currency(account->currency),
+        account->has_opening_history ? " HISTORY" : "")};
   }
   return reply;
 }
@@ -46,9 +58,12 @@ Reply update_account(const Command& command, Execution& execution) {
         Error{fmt::format("CONFLICT account {} has version {}; IFVERSION expected {}",
                           resp::quote_text(command.keys[0]), account->version, *command.expected_version)}};
   }
-  account->overdraft = command.overdraft;
+  account->overdraft = command.overdraft.value_or(account->overdraft);
+  account->is_debit_blocked = command.blocks_debits.value_or(account->is_debit_blocked);
+  account->is_credit_blocked = command.blocks_credits.value_or(account->is_credit_blocked);
+  account->has_history |= command.enables_history;
   ++account->version;
-  store_account(execution, 0, *account);
+  store_account_state(execution, 0, *account);
   return make_logged_reply(PositionReply{});
 }
 

@@ -4,8 +4,8 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <limits>
 
+#include "ledger/arguments.h"
 #include "resp/text.h"
 
 namespace sitelog::ledger {
@@ -16,29 +16,11 @@ using resp::matches_keyword;
 using resp::quote_text;
 
 constexpr std::size_t kLegArgumentCount = 3;
+constexpr std::int64_t kMaxDeadlineMs = kNoDeadline / 1000;
 
 tl::unexpected<Error> make_arity_error(std::string_view name) {
   return make_error("ERR wrong number of arguments for '{}' command",
                     absl::AsciiStrToLower(std::string(name)));
-}
-
-Result<> check_id(std::string_view parameter, std::string_view id) {
-  if (!id.empty() && id.size() <= kMaxIdBytes) return {};
-  return make_error("ERR {} must have 1 to {} bytes, got {} bytes", parameter, kMaxIdBytes, id.size());
-}
-
-Result<> check_size(std::string_view parameter, std::string_view bytes, std::size_t max_bytes) {
-  if (bytes.size() <= max_bytes) return {};
-  return make_error("ERR {} has {} bytes, which exceeds the limit of {} bytes", parameter, bytes.size(),
-                    max_bytes);
-}
-
-Result<> parse_amount(std::string_view parameter, std::string_view text, std::int64_t min_amount,
-                      std::int64_t& amount) {
-  amount = resp::parse_integer(text).value_or(-1);
-  if (amount >= min_amount) return {};
-  return make_error("ERR {} must be an integer from {} to {}, got {}", parameter, min_amount,
-                    std::numeric_limits<std::int64_t>::max(), quote_text(text));
 }
 
 Result<> parse_id(Arguments arguments, Command& command) {
@@ -49,7 +31,7 @@ Result<> parse_id(Arguments arguments, Command& command) {
 Result<> parse_leg(Arguments leg, std::int64_t& amount) {
   if (auto checked = check_id("debit_account", leg[0]); !checked) return checked;
   if (auto checked = check_id("credit_account", leg[1]); !checked) return checked;
-  return parse_amount("amount", leg[2], 1, amount);
+  return parse_integer("amount", leg[2], 1, amount);
 }
 
 Result<> parse_payload(std::string_view payload, Command& command) {
@@ -57,19 +39,72 @@ Result<> parse_payload(std::string_view payload, Command& command) {
   return check_size("payload", payload, store::kMaxPayloadBytes);
 }
 
-Result<> parse_transfer(Arguments arguments, Command& command) {
-  if (arguments.size() > 6) return make_arity_error(arguments[0]);
+void add_only_leg(const Leg& leg, Command& command) {
+  const std::uint32_t debit_key_index = command.get_key_count();
+  command.keys.push_back(leg.debit_account);
+  if (leg.credit_account != leg.debit_account) command.keys.push_back(leg.credit_account);
+  command.legs.push_back({debit_key_index, command.get_key_count() - 1, leg.amount});
+}
+
+// Parses `id debit_account credit_account amount`.
+Result<> parse_id_and_leg(Arguments arguments, Command& command) {
   std::int64_t amount = 0;
   if (auto parsed = parse_id(arguments, command); !parsed) return parsed;
   if (auto parsed = parse_leg(arguments.subspan(2), amount); !parsed) return parsed;
-  command.keys.push_back(arguments[2]);
-  if (arguments[3] != arguments[2]) command.keys.push_back(arguments[3]);
-  command.legs.push_back({1, command.get_key_count() - 1, amount});
+  add_only_leg({arguments[2], arguments[3], amount}, command);
+  return {};
+}
+
+Result<> parse_transfer(Arguments arguments, Command& command) {
+  if (arguments.size() > 6) return make_arity_error(arguments[0]);
+  if (auto parsed = parse_id_and_leg(arguments, command); !parsed) return parsed;
   return parse_payload(arguments.size() == 6 ? arguments[5] : "", command);
+}
+
+Result<> parse_with_payload(OptionParser options, Command& command) {
+  options.take_value("PAYLOAD", [&](std::string_view value) { return parse_payload(value, command); });
+  return options.parse_options();
+}
+
+Result<> parse_reserve(Arguments arguments, Command& command) {
+  SITELOG_RETURN_IF_ERROR(parse_id_and_leg(arguments, command));
+  command.reservation_deadline_ms = -1;
+  OptionParser options(arguments.subspan(5), "DEADLINE unix_ms [PAYLOAD payload]");
+  options.take_value("DEADLINE", [&](std::string_view value) {
+    return parse_integer("DEADLINE", value, 0, command.reservation_deadline_ms, kMaxDeadlineMs);
+  });
+  SITELOG_RETURN_IF_ERROR(parse_with_payload(std::move(options), command));
+  if (command.reservation_deadline_ms < 0) return make_error("ERR TRANSFER.RESERVE needs DEADLINE unix_ms");
+  return {};
+}
+
+Result<> parse_reservation_id(Arguments arguments, Command& command) {
+  command.keys.assign(kEndIndex + 1, arguments[1]);
+  SITELOG_RETURN_IF_ERROR(check_id("id", arguments[1]));
+  return parse_with_payload({arguments.subspan(2), "[PAYLOAD payload]"}, command);
+}
+
+Result<> parse_return(Arguments arguments, Command& command) {
+  SITELOG_RETURN_IF_ERROR(parse_id(arguments, command));
+  SITELOG_RETURN_IF_ERROR(check_id("original_id", arguments[2]));
+  if (arguments[1] == arguments[2]) return make_error("ERR a return needs an id other than original_id");
+  command.keys.resize(kReturnedAmountIndex + 1, arguments[2]);
+  SITELOG_RETURN_IF_ERROR(parse_integer("amount", arguments[3], 1, command.amount));
+  return parse_with_payload({arguments.subspan(4), "[PAYLOAD payload]"}, command);
+}
+
+// A last argument FORCE is a payload if PAYLOAD precedes it in the position of a debit account.
+bool ends_with_force(Arguments arguments) {
+  const std::size_t option_count = (arguments.size() - 2) % kLegArgumentCount;
+  const bool follows_payload = option_count == 0 && arguments.size() > 2 + kLegArgumentCount &&
+                               matches_keyword(arguments.last(kLegArgumentCount)[0], "PAYLOAD");
+  return (option_count == 1 || follows_payload) && matches_keyword(arguments.back(), "FORCE");
 }
 
 Result<> parse_batch(Arguments arguments, Command& command) {
   if (auto parsed = parse_id(arguments, command); !parsed) return parsed;
+  command.is_forced = ends_with_force(arguments);
+  if (command.is_forced) arguments = arguments.first(arguments.size() - 1);
   // The argument count decides whether there is a payload, so an account may be named "PAYLOAD".
   const std::size_t leg_count = (arguments.size() - 2) / kLegArgumentCount;
   const Arguments options = arguments.subspan(2 + leg_count * kLegArgumentCount);
@@ -98,33 +133,48 @@ Result<> parse_batch(Arguments arguments, Command& command) {
   return parse_payload(options.empty() ? "" : options[1], command);
 }
 
-Result<> parse_account(Arguments arguments, Command& command) {
-  if (auto parsed = parse_id(arguments, command); !parsed) return parsed;
-  const bool is_creation = command.kind == CommandKind::kAccountCreate;
-  const auto make_syntax_error = [&](std::string_view option) {
-    return make_error("ERR syntax error at {}: expected {}", quote_text(option),
-                      is_creation ? "[BALANCE n] [OVERDRAFT n]" : "OVERDRAFT n [IFVERSION n]");
-  };
-  bool accepts_balance = is_creation;
-  bool accepts_overdraft = true;
-  bool accepts_version = !is_creation;
-  for (Arguments options = arguments.subspan(2); !options.empty(); options = options.subspan(2)) {
-    const auto take_option = [&](std::string_view name, bool& is_accepted) {
-      return options.size() >= 2 && matches_keyword(options[0], name) && std::exchange(is_accepted, false);
-    };
-    Result<> parsed;
-    if (take_option("BALANCE", accepts_balance)) {
-      parsed = parse_amount("BALANCE", options[1], 0, command.amount);
-    } else if (take_option("OVERDRAFT", accepts_overdraft)) {
-      parsed = parse_amount("OVERDRAFT", options[1], 0, command.overdraft);
-    } else if (take_option("IFVERSION", accepts_version)) {
-      parsed = parse_amount("IFVERSION", options[1], 0, command.expected_version.emplace());
-    } else {
-      return make_syntax_error(options[0]);
-    }
-    if (!parsed) return parsed;
-  }
-  if (!is_creation && accepts_overdraft) return make_syntax_error(arguments[2]);
+Result<> parse_account_get(Arguments arguments, Command& command) {
+  if (arguments.size() > 2) return make_error("ERR ACCOUNT.GET takes only an id inside MULTI");
+  return parse_id(arguments, command);
+}
+
+Result<> parse_account_create(Arguments arguments, Command& command) {
+  SITELOG_RETURN_IF_ERROR(parse_id(arguments, command));
+  OptionParser options(arguments.subspan(2), "[BALANCE n] [OVERDRAFT n] [CURRENCY code] [HISTORY]");
+  options.take_integer("BALANCE", 0, command.amount);
+  options.take_integer("OVERDRAFT", 0, command.overdraft);
+  options.take_flag("HISTORY", command.enables_history);
+  options.take_value("CURRENCY", [&](std::string_view code) -> Result<> {
+    command.currency = parse_currency(code).value_or(Currency::kNone);
+    if (command.currency != Currency::kNone) return {};
+    return make_error("ERR CURRENCY must be 1 to {} uppercase letters or digits, got {}", kMaxCurrencyBytes,
+                      quote_text(code));
+  });
+  return options.parse_options();
+}
+
+void take_block(OptionParser& options, std::string_view name, std::optional<bool>& is_blocked) {
+  options.take_value(name, [name, &is_blocked](std::string_view value) -> Result<> {
+    is_blocked = matches_keyword(value, "BLOCKED");
+    if (*is_blocked || matches_keyword(value, "ALLOWED")) return {};
+    return make_error("ERR {} must be BLOCKED or ALLOWED, got {}", name, quote_text(value));
+  });
+}
+
+Result<> parse_account_update(Arguments arguments, Command& command) {
+  SITELOG_RETURN_IF_ERROR(parse_id(arguments, command));
+  OptionParser options(arguments.subspan(2),
+                       "one or more of OVERDRAFT n, DEBITS BLOCKED|ALLOWED, CREDITS BLOCKED|ALLOWED and "
+                       "HISTORY, and [IFVERSION n]");
+  options.take_integer("OVERDRAFT", 0, command.overdraft);
+  options.take_integer("IFVERSION", 0, command.expected_version);
+  options.take_flag("HISTORY", command.enables_history);
+  take_block(options, "DEBITS", command.blocks_debits);
+  take_block(options, "CREDITS", command.blocks_credits);
+  SITELOG_RETURN_IF_ERROR(options.parse_options());
+  const bool has_change = command.overdraft || command.enables_history || command.blocks_debits.has_value() ||
+                          command.blocks_credits.has_value();
+  if (!has_change) return options.make_syntax_error(arguments[2]);
   return {};
 }
 
@@ -184,7 +234,6 @@ Result<> parse_check(Arguments arguments, Command& command) {
 }
 
 Result<> parse_before(Arguments arguments, Command& command) {
-  constexpr std::int64_t kMaxDeadlineMs = kNoDeadline / 1000;
   const std::int64_t deadline_ms = resp::parse_integer(arguments[1]).value_or(-1);
   if (deadline_ms < 0 || deadline_ms > kMaxDeadlineMs) {
     return make_error("ERR the deadline of BEFORE must be Unix milliseconds from 0 to {}, got {}",
@@ -219,11 +268,16 @@ constexpr CommandSpec kCommandSpecs[] = {
     {"TRANSFER", CommandKind::kTransfer, true, -5, 1, 1, parse_transfer},
     {"BEFORE", CommandKind::kSet, true, -3, 0, 0, parse_before},  // It takes the kind of its write.
     {"TRANSFER.GET", CommandKind::kTransferGet, false, 2, 1, 1, parse_id},
+    {"TRANSFER.RESERVE", CommandKind::kTransferReserve, true, -7, 1, 1, parse_reserve},
+    {"TRANSFER.SETTLE", CommandKind::kTransferSettle, true, -2, 1, 1, parse_reservation_id},
+    {"TRANSFER.RELEASE", CommandKind::kTransferRelease, true, -2, 1, 1, parse_reservation_id},
+    {"TRANSFER.RETURN", CommandKind::kTransferReturn, true, -4, 1, 1, parse_return},
+    {"RESERVATION.GET", CommandKind::kReservationGet, false, 2, 1, 1, parse_reservation_id},
     {"TRANSFER.BATCH", CommandKind::kTransferBatch, true, -5, 1, 1, parse_batch},
     {"TRANSFER.RESOLVE", CommandKind::kTransferResolve, true, 2, 1, 1, parse_id},
-    {"ACCOUNT.GET", CommandKind::kAccountGet, false, 2, 1, 1, parse_id},
-    {"ACCOUNT.CREATE", CommandKind::kAccountCreate, true, -2, 1, 1, parse_account},
-    {"ACCOUNT.UPDATE", CommandKind::kAccountUpdate, true, -4, 1, 1, parse_account},
+    {"ACCOUNT.GET", CommandKind::kAccountGet, false, -2, 1, 1, parse_account_get},
+    {"ACCOUNT.CREATE", CommandKind::kAccountCreate, true, -2, 1, 1, parse_account_create},
+    {"ACCOUNT.UPDATE", CommandKind::kAccountUpdate, true, -3, 1, 1, parse_account_update},
     {"GET", CommandKind::kGet, false, 2, 1, 1, parse_keys},
     {"SET", CommandKind::kSet, true, -3, 1, 1, parse_set},
     {"INCRBY", CommandKind::kIncrement, true, 3, 1, 1, parse_increment},
@@ -253,20 +307,54 @@ store::ReadSet::Need get_key_need(CommandKind kind) {
 
 }  // namespace
 
+bool Command::is_decided_by_id() const {
+  return is_write && !is_key_value_command() && kind != CommandKind::kAccountUpdate;
+}
+
+bool Command::adopt_accounts(std::optional<std::string_view> transfer_value) {
+  const std::optional<Transfer> transfer = decode_transfer_start(transfer_value.value_or(""));
+  if (!transfer || transfer->legs.size() != 1 || transfer->type == TransferType::kReturn) return false;
+  Leg leg = transfer->legs.front();
+  if (kind == CommandKind::kTransferReturn) leg = {leg.credit_account, leg.debit_account, amount};
+  if (!legs.empty() && get_leg(0) == leg) return false;
+  adopted_names = std::make_shared<std::string>(std::string(leg.debit_account).append(leg.credit_account));
+  const std::string_view names = *adopted_names;
+  keys.resize(get_first_account_index());
+  legs.clear();
+  add_only_leg({names.substr(0, leg.debit_account.size()), names.substr(leg.debit_account.size()), leg.amount},
+               *this);
+  return true;
+}
+
 store::Key Command::get_key(std::uint32_t index) const {
+  using enum store::KeySpace;
+  constexpr store::KeySpace kReturnSpaces[] = {kTransfer, kTransfer, kReservationEnd, kReturnedAmount};
   switch (kind) {
     case CommandKind::kTransfer:
     case CommandKind::kTransferBatch:
+    case CommandKind::kTransferReserve:
     case CommandKind::kTransferGet:
     case CommandKind::kTransferResolve:
-      return {index == 0 ? store::KeySpace::kTransfer : store::KeySpace::kAccount, keys[index]};
+      return {index == kIdIndex ? kTransfer : kAccount, keys[index]};
+    case CommandKind::kTransferReturn:
+      return {index <= kReturnedAmountIndex ? kReturnSpaces[index] : kAccount, keys[index]};
+    case CommandKind::kTransferSettle:
+    case CommandKind::kTransferRelease:
+    case CommandKind::kReservationExpire:
+    case CommandKind::kReservationGet:
+      if (index == kEndIndex) return {kReservationEnd, keys[index]};
+      return {index == kIdIndex ? kTransfer : kAccount, keys[index]};
     case CommandKind::kAccountCreate:
     case CommandKind::kAccountUpdate:
     case CommandKind::kAccountGet:
-      return {store::KeySpace::kAccount, keys[index]};
+      return {kAccount, keys[index]};
     default:
-      return {store::KeySpace::kKeyValue, keys[index]};
+      return {kKeyValue, keys[index]};
   }
+}
+
+Command make_expiry_command(std::string_view id) {
+  return {.kind = CommandKind::kReservationExpire, .is_write = true, .keys = {id, id}};
 }
 
 store::ReadSet::Index Command::add_keys(store::ReadSet& read_set) const {

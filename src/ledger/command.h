@@ -9,6 +9,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -28,12 +29,18 @@ inline constexpr std::int64_t kNoDeadline = INT64_MAX;
 enum class CommandKind : std::uint8_t {
   kTransfer,
   kTransferBatch,
+  kTransferReserve,
+  kTransferReturn,
+  kTransferSettle,
+  kTransferRelease,
+  kReservationExpire,  // Only the primary issues it.
   kTransferGet,
+  kReservationGet,
   kTransferResolve,
   kAccountCreate,
   kAccountUpdate,
   kAccountGet,
-  kGet,
+  kGet,  // This kind and the later ones use KeySpace::kKeyValue.
   kMultiGet,
   kExists,
   kSet,  // Also MSET.
@@ -44,6 +51,14 @@ enum class CommandKind : std::uint8_t {
   kDelete,
   kIncrement,  // INCR, INCRBY, DECR and DECRBY.
 };
+
+// Indexes in Command::keys. A ledger command's accounts follow these.
+inline constexpr std::uint32_t kIdIndex = 0;
+inline constexpr std::uint32_t kEndIndex = 1;  // Of a command on an existing reservation.
+// Of a return.
+inline constexpr std::uint32_t kOriginalIndex = 1;
+inline constexpr std::uint32_t kOriginalEndIndex = 2;
+inline constexpr std::uint32_t kReturnedAmountIndex = 3;
 
 // A validated request. It points into the request's bytes, which must stay valid until its transaction is
 // committed or aborted, but not into the argument array. A TRANSFER needs no heap memory.
@@ -56,23 +71,54 @@ struct Command {
 
   CommandKind kind = CommandKind::kGet;
   bool is_write = false;
+  bool is_forced = false;  // It ignores blocks.
+  // The options of ACCOUNT.CREATE and ACCOUNT.UPDATE, with `overdraft` and `currency`.
+  bool enables_history = false;
+  std::optional<bool> blocks_debits;
+  std::optional<bool> blocks_credits;
   std::optional<PayloadHash> payload_hash;
   absl::InlinedVector<std::string_view, 3> keys;  // For a transfer: its id, then each distinct account.
   absl::InlinedVector<IndexedLeg, 1> legs;
   store::Payload payload;
   absl::InlinedVector<std::string_view, 1> values;  // One for each key of a SET or MSET.
-  std::int64_t amount = 0;                          // An opening balance or an increment.
-  std::int64_t overdraft = 0;
+  std::int64_t amount = 0;                          // An opening balance, a return's amount or an increment.
+  std::optional<std::int64_t> overdraft;
+  Currency currency = Currency::kNone;
+  std::int64_t reservation_deadline_ms = 0;
   std::int64_t deadline_us = kNoDeadline;  // BEFORE: the write is valid while log time is lower.
   // IFEQ, or the value of a CHECK. Without one, a CHECK expects an absent key.
   std::optional<std::string_view> expected_value;
   std::optional<std::int64_t> expected_version;  // IFVERSION.
+  std::shared_ptr<const std::string> adopted_names;  // The accounts in `keys`, after adopt_accounts.
+
+  bool is_key_value_command() const { return kind >= CommandKind::kGet; }
+  // True if its first outcome is permanent, so that a repetition has no effect.
+  bool is_decided_by_id() const;
+  // True if its accounts are those of the transfer whose key has get_referenced_index().
+  bool refers_to_transfer() const {
+    return kind >= CommandKind::kTransferReturn && kind <= CommandKind::kReservationExpire;
+  }
+  std::uint32_t get_referenced_index() const {
+    return kind == CommandKind::kTransferReturn ? kOriginalIndex : kIdIndex;
+  }
+  // Takes the accounts and the leg from that transfer's stored value. Returns whether the keys changed.
+  bool adopt_accounts(std::optional<std::string_view> transfer_value);
+  std::uint32_t get_first_account_index() const {
+    if (!refers_to_transfer()) return kIdIndex + 1;
+    return (kind == CommandKind::kTransferReturn ? kReturnedAmountIndex : kEndIndex) + 1;
+  }
+  Leg get_leg(std::size_t index) const {
+    return {keys[legs[index].debit_key_index], keys[legs[index].credit_key_index], legs[index].amount};
+  }
 
   std::uint32_t get_key_count() const { return static_cast<std::uint32_t>(keys.size()); }
   store::Key get_key(std::uint32_t index) const;
   // Adds every key, in order, and returns the index of the first.
   store::ReadSet::Index add_keys(store::ReadSet& read_set) const;
 };
+
+// Ends the reservation `id`, which must be due. It points into `id`.
+Command make_expiry_command(std::string_view id);
 
 // `arity` and the key fields have the meanings of the Redis COMMAND reply.
 struct CommandSpec {

@@ -10,7 +10,15 @@ Reply dispatch_command(const Command& command, Execution& execution, std::size_t
   switch (command.kind) {
     case CommandKind::kTransfer:
     case CommandKind::kTransferBatch:
+    case CommandKind::kTransferReserve:
+    case CommandKind::kTransferReturn:
       return execute_transfer(command, execution);
+    case CommandKind::kTransferSettle:
+    case CommandKind::kTransferRelease:
+    case CommandKind::kReservationExpire:
+      return end_reservation(command, execution);
+    case CommandKind::kReservationGet:
+      return get_reservation(execution);
     case CommandKind::kTransferGet:
       return get_transfer(execution);
     case CommandKind::kTransferResolve:
@@ -42,28 +50,47 @@ Reply dispatch_command(const Command& command, Execution& execution, std::size_t
   fail_check(__FILE__, __LINE__, "command.kind", "not a CommandKind");
 }
 
-// Returns nullopt for the retry of a decided id, which gets its first outcome at any time.
-std::optional<Reply> expire_write(const Command& command, Execution& execution, std::int64_t log_time_us) {
-  using enum CommandKind;
-  const bool is_transfer = command.kind == kTransfer || command.kind == kTransferBatch;
-  const bool has_id = is_transfer || command.kind == kTransferResolve || command.kind == kAccountCreate;
-  if (has_id && execution.get_version(0).value) return std::nullopt;
-  if (is_transfer) return decline_expired_transfer(command, execution);
-  return Reply{Error{fmt::format("EXPIRED the deadline {} has passed: log time is {}",
-                                 command.deadline_us / 1000, log_time_us / 1000)},
-               Effect::kExpired};
+// For a command whose deadline has passed. The retry of a decided id gets its first outcome at any time.
+bool is_refused_as_expired(const Command& command, Execution& execution) {
+  if (!command.is_decided_by_id()) return true;
+  const bool checks_deadline_itself = command.kind <= CommandKind::kReservationExpire;
+  return !checks_deadline_itself && !execution.get_version(kIdIndex).value;
 }
 
 }  // namespace
 
-std::optional<Reply> execute_command(const Command& command, const store::ReadSet& keys,
+Reply make_expired_reply(const Command& command, const Execution& execution) {
+  return {Error{fmt::format("EXPIRED the deadline {} has passed: log time is {}", command.deadline_us / 1000,
+                            execution.get_log_time_us() / 1000)},
+          Effect::kExpired};
+}
+
+Reply Execution::make_row_reply(std::uint32_t index, RowReply::Kind kind, std::size_t field_bytes,
+                                Effect effect) {
+  const store::Version version = get_version(index);
+  auto reply = std::make_unique<RowReply>(RowReply{kind, std::string(*version.value), field_bytes});
+  if (kind == RowReply::Kind::kOpenReservation) return {std::move(reply), effect, version.position};
+  if (version.position != store::kPendingPosition) {
+    reply->reference = version.payload;
+  } else if (const store::Payload payload = transaction_->get_pending_payload(get_key(index));
+             !payload.bytes.empty()) {
+    reply->payload = payload.bytes;
+  }
+  return {std::move(reply), effect, version.position};
+}
+
+std::optional<Reply> execute_command(Command& command, const store::ReadSet& keys,
                                      store::ReadSet::Index first_index, store::Transaction& transaction,
                                      std::size_t max_reply_bytes, std::int64_t log_time_us) {
-  Execution execution(keys, first_index, &transaction);
-  std::optional<Reply> reply;
-  if (log_time_us >= command.deadline_us) [[unlikely]]
-    reply = expire_write(command, execution, log_time_us);
-  if (!reply) reply.emplace(dispatch_command(command, execution, max_reply_bytes));
+  Execution execution(keys, first_index, &transaction, log_time_us);
+  // This does not depend on the command's outcome, so one run of a long EXEC finds the keys of all its steps.
+  if (command.refers_to_transfer() &&
+      command.adopt_accounts(execution.get_version(command.get_referenced_index()).value)) {
+    return std::nullopt;
+  }
+  std::optional<Reply> reply(execution.has_passed(command.deadline_us) && is_refused_as_expired(command, execution)
+                                 ? make_expired_reply(command, execution)
+                                 : dispatch_command(command, execution, max_reply_bytes));
   if (execution.is_stale()) reply.reset();
   return reply;
 }

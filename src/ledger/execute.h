@@ -14,9 +14,10 @@ namespace sitelog::ledger {
 // declined transfer records its outcome. The caller commits if the transaction has writes.
 // Returns nullopt if the prefetch is stale: abort, prefetch again and repeat the whole transaction.
 // An MGET whose values exceed `max_reply_bytes` returns an OversizedReply. `log_time_us` is that of the frame
-// that will hold the transaction; only a command with a deadline needs it.
+// that will hold the transaction; a key-value command needs it only with a deadline.
+// If `command.refers_to_transfer()`, the call may change its keys, and then returns nullopt.
 [[nodiscard]] std::optional<Reply> execute_command(
-    const Command& command, const store::ReadSet& keys, store::ReadSet::Index first_index,
+    Command& command, const store::ReadSet& keys, store::ReadSet::Index first_index,
     store::Transaction& transaction, std::size_t max_reply_bytes = store::ReadSet::kMaxValueByteCount,
     std::int64_t log_time_us = 0);
 

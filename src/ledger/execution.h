@@ -6,7 +6,9 @@
 #include <utility>
 
 #include "ledger/command.h"
+#include "ledger/history_rows.h"
 #include "ledger/reply.h"
+#include "ledger/reservation_rows.h"
 #include "store/transaction.h"
 
 namespace sitelog::ledger {
@@ -15,8 +17,12 @@ namespace sitelog::ledger {
 class Execution {
  public:
   // A null `transaction` reads the committed versions in `keys`, and permits no write.
-  Execution(const store::ReadSet& keys, store::ReadSet::Index first_index, store::Transaction* transaction)
-      : keys_(keys), first_index_(first_index), transaction_(transaction) {}
+  Execution(const store::ReadSet& keys, store::ReadSet::Index first_index, store::Transaction* transaction,
+            std::int64_t log_time_us = 0)
+      : keys_(keys), first_index_(first_index), transaction_(transaction), log_time_us_(log_time_us) {}
+
+  std::int64_t get_log_time_us() const { return log_time_us_; }
+  bool has_passed(std::int64_t deadline_us) const { return log_time_us_ >= deadline_us; }
 
   store::Key get_key(std::uint32_t index) const { return keys_.get_key(first_index_ + index); }
 
@@ -33,18 +39,41 @@ class Execution {
   }
   bool is_stale() const { return is_stale_; }
 
-  store::Payload get_pending_payload(std::uint32_t index) const {
-    return transaction_->get_pending_payload(get_key(index));
+  // Returns nullopt inside the Result if the key is absent.
+  template <class Value>
+  Result<std::optional<Value>> load_value(std::uint32_t index, std::optional<Value> (*decode)(std::string_view)) {
+    const store::Version version = get_version(index);
+    if (!version.value) return std::nullopt;
+    std::optional<Value> value = decode(*version.value);
+    if (!value) return tl::unexpected(make_corruption_error(get_key(index)));
+    return value;
   }
+
+  // The key must be present.
+  Reply make_row_reply(std::uint32_t index, RowReply::Kind kind, std::size_t field_bytes, Effect effect);
+
   void put_value(std::uint32_t index, std::string_view value, store::Payload payload = {}) {
     transaction_->put(keys_, first_index_ + index, value, payload);
   }
   void remove_value(std::uint32_t index) { transaction_->remove(keys_, first_index_ + index); }
 
+  // No command reads these rows, so they have no index.
+  void put_history_row(const HistoryKey& key, std::string_view value) {
+    HistoryBuffer buffer;
+    transaction_->put({store::KeySpace::kHistory, encode_history_key(key, buffer)}, value);
+  }
+  void put_deadline_row(std::int64_t deadline_ms, std::string_view id) {
+    transaction_->put({store::KeySpace::kDeadline, make_deadline_name(deadline_ms, id)}, "");
+  }
+  void remove_deadline_row(std::int64_t deadline_ms, std::string_view id) {
+    transaction_->remove({store::KeySpace::kDeadline, make_deadline_name(deadline_ms, id)});
+  }
+
  private:
   const store::ReadSet& keys_;
   store::ReadSet::Index first_index_;
   store::Transaction* transaction_;
+  std::int64_t log_time_us_;
   bool is_stale_ = false;
 };
 
@@ -53,16 +82,30 @@ Reply make_logged_reply(Value value) {
   return {std::move(value), Effect::kLogged, store::kPendingPosition};
 }
 
-// Returns nullopt inside the Result if the account is absent. `creation_position` is filled in.
-Result<std::optional<Account>> load_account(Execution& execution, std::uint32_t index);
+Reply make_expired_reply(const Command& command, const Execution& execution);
+
+inline Result<std::optional<Account>> load_account(Execution& execution, std::uint32_t index) {
+  return decode_account_version(execution.get_key(index), execution.get_version(index));
+}
 void store_account(Execution& execution, std::uint32_t index, const Account& account);
+// The same after a change that no history entry describes.
+void store_account_state(Execution& execution, std::uint32_t index, Account account);
 
 Reply create_account(const Command& command, Execution& execution);
 Reply update_account(const Command& command, Execution& execution);
 Reply get_account(Execution& execution);
 
+inline constexpr std::string_view kDifferentLegs = "different accounts or amounts";
+inline constexpr std::string_view kDifferentPayload = "a different payload";
+Reply make_conflict_reply(const Command& command, std::string_view difference, Position position);
+Reply make_outcome_reply(const Transfer& transfer, Effect effect, Position position);
+bool has_equal_payload(const std::optional<PayloadHash>& first_hash, const Command& retry);
+void store_transfer(Execution& execution, const Transfer& transfer, store::Payload payload);
+
+// These two check the command's deadline themselves, and require Command::adopt_accounts.
 Reply execute_transfer(const Command& command, Execution& execution);
-Reply decline_expired_transfer(const Command& command, Execution& execution);  // Its id must be absent.
+Reply end_reservation(const Command& command, Execution& execution);
+Reply get_reservation(Execution& execution);
 Reply get_transfer(Execution& execution);
 Reply resolve_transfer(Execution& execution);
 

@@ -1,5 +1,7 @@
 #include "ledger/reply.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "resp/text.h"
 
@@ -10,12 +12,14 @@ namespace {
 constexpr std::size_t kNullBytes = 5;
 constexpr std::size_t kOkBytes = 5;
 constexpr std::size_t kLegNameBytes = 39;  // The map's header and its three field names.
-constexpr std::size_t kMaxAccountBytes = 128 + resp::kMaxPositionBytes;
-// All of a transfer's map but its legs, its reason and its payload's bytes.
-constexpr std::size_t kMaxTransferBytes = 176 + resp::kMaxPositionBytes;
+constexpr std::size_t kMaxAccountBytes = 272 + resp::kMaxPositionBytes;
+// All of a transfer's map but its legs, its reason, its original and its payload's bytes.
+constexpr std::size_t kMaxTransferBytes = 256 + resp::kMaxPositionBytes;
+constexpr std::size_t kMaxReservationBytes = 176 + resp::kMaxPositionBytes;  // The same for a reservation.
+constexpr std::size_t kReservationFieldCount = 7;
 
-bool has_expired_payload(const Transfer& transfer, std::optional<std::string_view> payload) {
-  return transfer.payload_hash && !payload;
+bool has_expired_payload(const std::optional<PayloadHash>& hash, const PayloadField& payload) {
+  return hash && !payload.bytes && !payload.is_omitted;
 }
 
 void write_optional_string(resp::Writer& writer, std::optional<std::string_view> bytes) {
@@ -23,14 +27,56 @@ void write_optional_string(resp::Writer& writer, std::optional<std::string_view>
   writer.write_bulk_string(*bytes);
 }
 
-// A null `leg` writes null values.
-void write_leg_fields(resp::Writer& writer, const Leg* leg) {
-  writer.write_bulk_string("debit");
-  leg != nullptr ? writer.write_bulk_string(leg->debit_account) : writer.write_null();
-  writer.write_bulk_string("credit");
-  leg != nullptr ? writer.write_bulk_string(leg->credit_account) : writer.write_null();
+void write_payload_fields(resp::Writer& writer, const std::optional<PayloadHash>& hash,
+                          const PayloadField& payload) {
+  write_field(writer, "payload", payload.bytes);
+  if (has_expired_payload(hash, payload)) write_field(writer, "payload_expired", 1);
+}
+
+// Writes null for an empty account name and for an amount of 0.
+void write_leg_fields(resp::Writer& writer, const Leg& leg) {
+  const auto omit_empty = [](std::string_view name) { return name.empty() ? std::nullopt : std::optional(name); };
+  write_field(writer, "debit", omit_empty(leg.debit_account));
+  write_field(writer, "credit", omit_empty(leg.credit_account));
   writer.write_bulk_string("amount");
-  leg != nullptr ? writer.write_integer(leg->amount) : writer.write_null();
+  leg.amount != 0 ? writer.write_integer(leg.amount) : writer.write_null();
+}
+
+std::size_t count_leg_bytes(const Leg& leg) {
+  return kLegNameBytes + resp::count_bulk_string_bytes(leg.debit_account.size()) +
+         resp::count_bulk_string_bytes(leg.credit_account.size()) + resp::count_number_bytes(leg.amount);
+}
+
+void write_state_fields(resp::Writer& writer, std::string_view state, const ReservationEnd& fields,
+                        const PayloadField& payload) {
+  write_field(writer, "state", state);
+  write_field(writer, "deadline", fields.deadline_ms);
+  write_leg_fields(writer, fields.leg);
+  write_payload_fields(writer, fields.payload_hash, payload);
+  write_field(writer, "time", fields.time_us);
+}
+
+bool has_deadline_field(const Transfer& transfer) {
+  return transfer.type == TransferType::kReservation && transfer.outcome != Outcome::kVoided;
+}
+
+// Writes all of the map but `position`.
+void write_row(resp::Writer& writer, const RowReply& reply) {
+  const PayloadField payload{reply.payload};
+  if (reply.kind == RowReply::Kind::kEndedReservation) {
+    const ReservationEnd end = decode_reservation_end(reply.value).value();
+    writer.write_map_header(count_reservation_fields(end, payload) + 1);
+    return write_reservation_fields(writer, end, payload);
+  }
+  const Transfer transfer = decode_transfer(reply.value).value();
+  if (reply.kind == RowReply::Kind::kTransfer) {
+    writer.write_map_header(count_transfer_fields(transfer, payload) + 1);
+    return write_transfer_fields(writer, transfer, payload);
+  }
+  writer.write_map_header(kReservationFieldCount + 1);
+  write_state_fields(writer, "open",
+                     {.time_us = transfer.time_us, .deadline_ms = transfer.deadline_ms, .leg = transfer.legs[0]},
+                     payload);
 }
 
 struct ReplyWriter {
@@ -53,18 +99,15 @@ struct ReplyWriter {
     for (const auto& value : values) write_optional_string(writer, value);
   }
 
-  void operator()(AccountReply account) const {
-    writer.write_map_header(kAccountFieldCount + 1);
+  void operator()(const AccountReply& account) const {
+    writer.write_map_header(count_account_fields(account) + 1);
     write_account_fields(writer, account, position);
   }
 
-  void operator()(const std::unique_ptr<TransferReply>& reply) const {
-    const auto transfer = decode_transfer(reply->value);
-    SITELOG_CHECK(transfer && reply->reference.size == 0, "transfer at {} is not loaded", position.lsn);
-    writer.write_map_header(count_transfer_fields(*transfer, reply->payload) + 1);
-    write_transfer_fields(writer, *transfer, reply->payload);
-    writer.write_bulk_string("position");
-    writer.write_position(position);
+  void operator()(const std::unique_ptr<RowReply>& reply) const {
+    SITELOG_CHECK(reply->reference.size == 0, "the payload at {} is not loaded", position.lsn);
+    write_row(writer, *reply);
+    write_field(writer, "position", position);
   }
 };
 
@@ -78,7 +121,7 @@ struct ReplySizeCounter {
   }
   std::size_t operator()(const Error& error) const { return error.message.size() + 3; }
   std::size_t operator()(OversizedReply reply) const { return reply.byte_count; }
-  std::size_t operator()(AccountReply /*account*/) const { return kMaxAccountBytes; }
+  std::size_t operator()(const AccountReply& /*account*/) const { return kMaxAccountBytes; }
 
   std::size_t operator()(const ValueList& values) const {
     std::size_t byte_count = resp::count_number_bytes(std::ssize(values));
@@ -86,7 +129,7 @@ struct ReplySizeCounter {
     return byte_count;
   }
 
-  std::size_t operator()(const std::unique_ptr<TransferReply>& reply) const {
+  std::size_t operator()(const std::unique_ptr<RowReply>& reply) const {
     return reply->field_bytes + (reply->payload ? reply->payload->size() : reply->reference.size);
   }
 };
@@ -99,14 +142,14 @@ std::size_t Reply::get_memory_bytes() const {
   if (const auto* bytes = std::get_if<std::string>(&value)) return bytes->size();
   if (const auto* values = std::get_if<ValueList>(&value))
     return values->size() * sizeof(ValueList::value_type) + get_byte_count();
-  const auto* transfer = std::get_if<std::unique_ptr<TransferReply>>(&value);
+  const auto* transfer = std::get_if<std::unique_ptr<RowReply>>(&value);
   if (transfer == nullptr) return 0;
-  const TransferReply& reply = **transfer;
+  const RowReply& reply = **transfer;
   return sizeof(reply) + reply.value.size() + (reply.payload ? reply.payload->size() : 0);
 }
 
 std::optional<store::PayloadReference> Reply::get_missing_payload() const {
-  const auto* transfer = std::get_if<std::unique_ptr<TransferReply>>(&value);
+  const auto* transfer = std::get_if<std::unique_ptr<RowReply>>(&value);
   if (transfer == nullptr || (*transfer)->reference.size == 0) return std::nullopt;
   return (*transfer)->reference;
 }
@@ -116,7 +159,7 @@ void Reply::set_payload(Result<std::optional<std::string>> payload) {
     value = Error{fmt::format("ERR cannot read the payload: {}", payload.error().message)};
     return;
   }
-  TransferReply& transfer = *std::get<std::unique_ptr<TransferReply>>(value);
+  RowReply& transfer = *std::get<std::unique_ptr<RowReply>>(value);
   transfer.payload = std::move(*payload);
   transfer.reference = {};
 }
@@ -127,65 +170,100 @@ void write_reply(resp::Writer& writer, const Reply& reply, Position record_posit
 }
 
 Error make_corruption_error(store::Key key) {
-  return {fmt::format("ERR the stored value of {} {} is corrupt or has an unsupported format version",
-                      key.space == store::KeySpace::kAccount ? "account" : "transfer",
+  std::string_view subject = key.space == store::KeySpace::kAccount ? "account" : "transfer";
+  if (key.space == store::KeySpace::kHistory) subject = "the history of account";
+  return {fmt::format("ERR the stored value of {} {} is corrupt or has an unsupported format version", subject,
                       resp::quote_text(key.name))};
 }
 
-std::size_t count_transfer_fields(const Transfer& transfer, std::optional<std::string_view> payload) {
-  return 5 + (transfer.is_declined() ? 1 : 0) + (transfer.legs.size() > 1 ? 1 : 0) +
-         (has_expired_payload(transfer, payload) ? 1 : 0);
+Result<std::optional<Account>> decode_account_version(store::Key key, const store::Version& version) {
+  if (!version.value) return std::nullopt;
+  std::optional<Account> account = decode_account(*version.value);
+  if (!account) return tl::unexpected(make_corruption_error(key));
+  if (account->creation_position == Position{}) account->creation_position = version.position;
+  return account;
 }
 
-void write_transfer_fields(resp::Writer& writer, const Transfer& transfer,
-                           std::optional<std::string_view> payload) {
-  const bool has_several_legs = transfer.legs.size() > 1;
-  writer.write_bulk_string("status");
-  writer.write_bulk_string(format_status(transfer));
-  if (transfer.is_declined()) {
-    writer.write_bulk_string("reason");
-    writer.write_bulk_string(format_decline_reason(transfer));
-  }
-  write_leg_fields(writer, transfer.legs.size() == 1 ? transfer.legs.data() : nullptr);
-  if (has_several_legs) {
+void write_field(resp::Writer& writer, std::string_view name, std::int64_t number) {
+  writer.write_bulk_string(name);
+  writer.write_integer(number);
+}
+
+void write_field(resp::Writer& writer, std::string_view name, std::optional<std::string_view> bytes) {
+  writer.write_bulk_string(name);
+  write_optional_string(writer, bytes);
+}
+
+void write_field(resp::Writer& writer, std::string_view name, Position position) {
+  writer.write_bulk_string(name);
+  writer.write_position(position);
+}
+
+std::size_t count_transfer_fields(const Transfer& transfer, const PayloadField& payload) {
+  return 5 + static_cast<std::size_t>(std::ranges::count(
+                 std::array{transfer.is_declined(), transfer.legs.size() > 1,
+                            has_expired_payload(transfer.payload_hash, payload), transfer.time_us != 0,
+                            has_deadline_field(transfer), transfer.type == TransferType::kReturn,
+                            transfer.is_forced},
+                 true));
+}
+
+void write_transfer_fields(resp::Writer& writer, const Transfer& transfer, const PayloadField& payload) {
+  write_field(writer, "status", format_status(transfer));
+  if (transfer.is_declined()) write_field(writer, "reason", format_decline_reason(transfer));
+  write_leg_fields(writer, transfer.legs.size() == 1 ? transfer.legs.front() : Leg{});
+  if (transfer.legs.size() > 1) {
     writer.write_bulk_string("legs");
     writer.write_array_header(transfer.legs.size());
     for (const Leg& leg : transfer.legs) {
       writer.write_map_header(3);
-      write_leg_fields(writer, &leg);
+      write_leg_fields(writer, leg);
     }
   }
-  writer.write_bulk_string("payload");
-  write_optional_string(writer, payload);
-  if (has_expired_payload(transfer, payload)) {
-    writer.write_bulk_string("payload_expired");
-    writer.write_integer(1);
-  }
+  write_payload_fields(writer, transfer.payload_hash, payload);
+  if (transfer.time_us != 0) write_field(writer, "time", transfer.time_us);
+  if (has_deadline_field(transfer)) write_field(writer, "deadline", transfer.deadline_ms);
+  if (transfer.type == TransferType::kReturn) write_field(writer, "original", transfer.original_id);
+  if (transfer.is_forced) write_field(writer, "forced", 1);
+}
+
+std::size_t count_reservation_fields(const ReservationEnd& end, const PayloadField& payload) {
+  return kReservationFieldCount + (has_expired_payload(end.payload_hash, payload) ? 1 : 0);
+}
+
+void write_reservation_fields(resp::Writer& writer, const ReservationEnd& end, const PayloadField& payload) {
+  write_state_fields(writer, format_state(end.cause), end, payload);
 }
 
 std::size_t compute_max_field_bytes(const Transfer& transfer) {
-  std::size_t byte_count = kMaxTransferBytes;
+  std::size_t byte_count = kMaxTransferBytes + transfer.original_id.size();
   if (transfer.is_declined())
     byte_count += resp::count_bulk_string_bytes(format_decline_reason(transfer).size());
-  for (const Leg& leg : transfer.legs) {
-    byte_count += kLegNameBytes + resp::count_bulk_string_bytes(leg.debit_account.size()) +
-                  resp::count_bulk_string_bytes(leg.credit_account.size()) +
-                  resp::count_number_bytes(leg.amount);
-  }
+  for (const Leg& leg : transfer.legs) byte_count += count_leg_bytes(leg);
   return byte_count;
 }
 
-void write_account_fields(resp::Writer& writer, AccountReply account, std::optional<Position> position) {
-  writer.write_bulk_string("balance");
-  writer.write_integer(account.balance);
-  writer.write_bulk_string("overdraft");
-  writer.write_integer(account.overdraft);
-  if (position) {
-    writer.write_bulk_string("position");
-    writer.write_position(*position);
-  }
-  writer.write_bulk_string("version");
-  writer.write_integer(account.version);
+std::size_t compute_max_field_bytes(const Leg& reservation_leg) {
+  return kMaxReservationBytes + count_leg_bytes(reservation_leg);
+}
+
+std::size_t count_account_fields(const AccountReply& account) {
+  return 4 + static_cast<std::size_t>(
+                 std::ranges::count(std::array{account.currency != Currency::kNone, account.is_debit_blocked,
+                                               account.is_credit_blocked, account.has_history},
+                                    true));
+}
+
+void write_account_fields(resp::Writer& writer, const AccountReply& account, std::optional<Position> position) {
+  write_field(writer, "balance", account.balance);
+  write_field(writer, "overdraft", account.overdraft);
+  if (position) write_field(writer, "position", *position);
+  write_field(writer, "version", account.version);
+  write_field(writer, "reserved", account.reserved);
+  if (account.currency != Currency::kNone) write_field(writer, "currency", format_currency(account.currency));
+  if (account.is_debit_blocked) write_field(writer, "debits_blocked", 1);
+  if (account.is_credit_blocked) write_field(writer, "credits_blocked", 1);
+  if (account.has_history) write_field(writer, "history", 1);
 }
 
 }  // namespace sitelog::ledger

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "ledger/reservation_rows.h"
 #include "ledger/values.h"
 #include "resp/writer.h"
 #include "store/model/change.h"
@@ -37,13 +38,26 @@ struct AccountReply {
   std::int64_t balance = 0;
   std::int64_t overdraft = 0;
   std::int64_t version = 0;
+  std::int64_t reserved = 0;
+  Currency currency = Currency::kNone;
+  bool is_debit_blocked = false;
+  bool is_credit_blocked = false;
+  bool has_history = false;
 };
 
-struct TransferReply {
+// A map that describes a stored row, which may have a payload.
+struct RowReply {
+  enum class Kind : std::uint8_t {
+    kTransfer,
+    kOpenReservation,   // `value` is a Transfer, whose payload the map leaves out.
+    kEndedReservation,  // `value` is a ReservationEnd.
+  };
+
+  Kind kind = Kind::kTransfer;
   std::string value;                  // Encoded, and known to decode.
+  std::size_t field_bytes = 0;        // From compute_max_field_bytes.
   store::PayloadReference reference;  // Empty once `payload` is final.
   std::optional<std::string> payload;
-  std::size_t field_bytes = 0;  // From compute_max_field_bytes.
 };
 
 // Stands for values that were not copied, because they exceed the caller's limit.
@@ -57,7 +71,7 @@ using ValueList = std::vector<std::optional<std::string>>;
 struct Reply {
   // An Error's message is the whole error line.
   std::variant<NullReply, OkReply, PositionReply, std::int64_t, std::string, ValueList, AccountReply,
-               std::unique_ptr<TransferReply>, OversizedReply, Error>
+               std::unique_ptr<RowReply>, OversizedReply, Error>
       value;
   Effect effect = Effect::kReadOnly;
   // Of the record that the reply reports. store::kPendingPosition means this command's own transaction.
@@ -79,19 +93,36 @@ void write_reply(resp::Writer& writer, const Reply& reply, Position record_posit
 // Returns the error for a stored value that does not decode.
 Error make_corruption_error(store::Key key);
 
-// The fields of a transfer's map other than `position`, shared by TRANSFER.GET and LOG.READ.
-// An unset `payload` is absent or has expired.
-std::size_t count_transfer_fields(const Transfer& transfer, std::optional<std::string_view> payload);
-void write_transfer_fields(resp::Writer& writer, const Transfer& transfer,
-                           std::optional<std::string_view> payload);
-// Returns at least the serialized size of a transfer's map, without the bytes of its payload.
-std::size_t compute_max_field_bytes(const Transfer& transfer);
+// Returns nullopt inside the Result if the account is absent. `creation_position` is filled in.
+Result<std::optional<Account>> decode_account_version(store::Key key, const store::Version& version);
 
-// The fields of an account's map. kAccountFieldCount leaves out `position`, which only some maps have.
-inline constexpr std::size_t kAccountFieldCount = 3;
+// Each writes one name and value of a map.
+void write_field(resp::Writer& writer, std::string_view name, std::int64_t number);
+void write_field(resp::Writer& writer, std::string_view name, std::optional<std::string_view> bytes);
+void write_field(resp::Writer& writer, std::string_view name, Position position);
+
+// The payload that a map reports.
+struct PayloadField {
+  std::optional<std::string_view> bytes;  // Unset if there is none, or it has expired or is omitted.
+  bool is_omitted = false;
+};
+
+// The fields of a transfer's map other than `position`, shared by TRANSFER.GET and LOG.READ.
+std::size_t count_transfer_fields(const Transfer& transfer, const PayloadField& payload);
+void write_transfer_fields(resp::Writer& writer, const Transfer& transfer, const PayloadField& payload);
+// The same for an ended reservation.
+std::size_t count_reservation_fields(const ReservationEnd& end, const PayloadField& payload);
+void write_reservation_fields(resp::Writer& writer, const ReservationEnd& end, const PayloadField& payload);
+// These return at least the serialized size of the map, without the bytes of its payload.
+std::size_t compute_max_field_bytes(const Transfer& transfer);
+std::size_t compute_max_field_bytes(const Leg& reservation_leg);
+
+// The fields of an account's map. The count leaves out `position`, which only some maps have.
 inline AccountReply make_account_reply(const Account& account) {
-  return {account.balance, account.overdraft, account.version};
+  return {account.balance,  account.overdraft,        account.version,           account.reserved,
+          account.currency, account.is_debit_blocked, account.is_credit_blocked, account.has_history};
 }
-void write_account_fields(resp::Writer& writer, AccountReply account, std::optional<Position> position);
+std::size_t count_account_fields(const AccountReply& account);
+void write_account_fields(resp::Writer& writer, const AccountReply& account, std::optional<Position> position);
 
 }  // namespace sitelog::ledger

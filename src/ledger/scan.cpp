@@ -27,8 +27,10 @@ Result<> parse_scan_option(std::string_view name, std::string_view value, ScanRe
     request.pattern = value;
   } else if (resp::matches_keyword(name, "FROM")) {
     request.min_name = value;
+  } else if (resp::matches_keyword(name, "TO")) {
+    request.max_name = value;
   } else {
-    return make_error("ERR syntax error at {}: expected COUNT, MATCH or FROM", resp::quote_text(name));
+    return make_error("ERR syntax error at {}: expected COUNT, MATCH, FROM or TO", resp::quote_text(name));
   }
   return {};
 }
@@ -40,10 +42,10 @@ Result<> write_row(resp::Writer& writer, const store::Row& row) {
   }
   const auto account = decode_account(row.version.value.value_or(""));
   if (!account) return tl::unexpected(make_corruption_error(row.key));
-  writer.write_map_header(kAccountFieldCount + 2);
-  writer.write_bulk_string("id");
-  writer.write_bulk_string(row.key.name);
-  write_account_fields(writer, make_account_reply(*account), row.version.position);
+  const AccountReply fields = make_account_reply(*account);
+  writer.write_map_header(count_account_fields(fields) + 2);
+  write_field(writer, "id", row.key.name);
+  write_account_fields(writer, fields, row.version.position);
   return {};
 }
 
@@ -76,6 +78,7 @@ Result<ScanPage> read_scan_page(const store::Snapshot& snapshot, const ScanReque
   Result<> written;
   start_name = std::max<std::string_view>(start_name, request.min_name);
   const Result<> scanned = snapshot.scan({request.space, start_name}, [&](const store::Row& row) {
+    if (request.max_name && row.key.name > *request.max_name) return false;
     if (row_count++ == request.row_count || key_bytes >= kMaxPageKeyBytes) {
       page.next_name = row.key.name;
       return false;

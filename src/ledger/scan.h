@@ -19,6 +19,7 @@ struct ScanRequest {
   std::size_t row_count = 0;
   std::optional<std::string> pattern;
   std::string min_name;  // The page skips the rows before this name.
+  std::optional<std::string> max_name;  // The scan ends before the first row after this name.
 };
 
 // `space` is kAccount for ACCOUNT.SCAN and kKeyValue for SCAN. An error's message is the whole error line.

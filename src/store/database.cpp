@@ -95,6 +95,15 @@ Result<std::optional<PayloadExpiry>> Database::read_payload_expiry(IoMode mode) 
   });
 }
 
+Result<Lsn> Database::scan_applied_rows(KeySpace space, const KeyRange& range, const RowVisitor& visit) const {
+  const auto [base, lsn] = [&] {
+    const Tail::Reader reader(*tail_);
+    return std::pair(reader.get_base(), reader.get_applied_mark().position.lsn);
+  }();
+  SITELOG_RETURN_IF_ERROR(base->scan_range(space, range, visit));
+  return lsn;
+}
+
 std::shared_ptr<const Snapshot> Database::create_snapshot(std::optional<KeySpace> space) const {
   const auto lock = tail_->lock_applied_mark();
   return make_snapshot(*tail_, get_visible_lsn(), space);

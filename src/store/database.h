@@ -69,6 +69,9 @@ class Database {
   // Returns the newest visible expiry, or nullopt if the read would block.
   Result<std::optional<PayloadExpiry>> read_payload_expiry(IoMode mode) const;
 
+  // Visits the applied rows, which trail the visible ones by about a second, and returns their LSN. Blocks.
+  Result<Lsn> scan_applied_rows(KeySpace space, const KeyRange& range, const RowVisitor& visit) const;
+
   // Returns the state of `space` (default: of all) at the visible position. For worker threads: it copies the
   // unapplied versions of that space.
   std::shared_ptr<const Snapshot> create_snapshot(std::optional<KeySpace> space = std::nullopt) const;

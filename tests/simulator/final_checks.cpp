@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/check.h"
-#include "ledger/money_totals.h"
+#include "ledger/ledger_check.h"
 #include "simulator/trace.h"
 
 namespace sitelog::simulator {
@@ -134,15 +134,16 @@ void check_replicas(const World& world, const Cluster& cluster) {
   std::set<std::string> hashes;
   for (SimulatedNode* node : get_members(world, cluster)) {
     set_trace_context(world.scheduler.get_time(), node->get_name());
-    ledger::MoneyTotals totals;
+    ledger::LedgerCheck ledger_check;
     const auto add_row = [&](const store::Row& row) {
-      totals.add_row(row);
+      ledger_check.add_row(row);
       return true;
     };
     hashes.insert(
         get_or_throw(store::compute_digest(*node->get_storage().get_database().create_snapshot(), add_row))
             .hash);
-    SITELOG_CHECK(totals.is_conserved(), "money is not conserved on {}", node->get_name());
+    const Result<> checked = ledger_check.check_invariants();
+    SITELOG_CHECK(checked.has_value(), "on {}, {}", node->get_name(), checked.error().message);
     // A payload may be unreadable only in a segment whose damage no member can repair.
     const log::Log& log = node->get_storage().get_log();
     const auto may_be_unreadable = [&](Lsn address) {

@@ -82,13 +82,13 @@ void InMemoryLedger::apply_log() {
   }
 }
 
-ledger::MoneyTotals InMemoryLedger::compute_totals() const {
-  ledger::MoneyTotals totals;
+ledger::LedgerCheck InMemoryLedger::check_ledger() const {
+  ledger::LedgerCheck ledger_check;
   get_or_throw(store::compute_digest(*database_.create_snapshot(), [&](const store::Row& row) {
-    totals.add_row(row);
+    ledger_check.add_row(row);
     return true;
   }));
-  return totals;
+  return ledger_check;
 }
 
 void InMemoryLedger::commit_transaction() {

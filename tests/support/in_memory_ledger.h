@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "ledger/execute.h"
-#include "ledger/money_totals.h"
+#include "ledger/ledger_check.h"
 #include "store/database.h"
 #include "support/memory_storage.h"
 #include "support/simulated_file_system.h"
@@ -34,7 +34,7 @@ class InMemoryLedger {
   void expire_payloads();
   void apply_log();  // Moves the committed state from the tail to the storage.
 
-  ledger::MoneyTotals compute_totals() const;
+  ledger::LedgerCheck check_ledger() const;
 
   store::Database& get_database() { return database_; }
   SimulatedFileSystem& get_file_system() { return file_system_; }

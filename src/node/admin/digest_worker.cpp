@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/scheduling.h"
-#include "ledger/money_totals.h"
+#include "ledger/ledger_check.h"
 #include "node/storage/segment_check.h"
 #include "store/payload_verifier.h"
 
@@ -127,16 +127,17 @@ Result<NodeResponse> DigestWorker::compute_digests(const store::Snapshot& snapsh
   const Result<std::uint64_t> log_digest =
       compute_log_digest(log_, Lsn{request_.log_start_lsn()}, Lsn{request_.lsn()}, stop_token);
   SITELOG_RETURN_IF_ERROR(log_digest);
-  ledger::MoneyTotals totals;
+  ledger::LedgerCheck ledger_check;
   store::PayloadVerifier payloads(database_, snapshot.get_position().lsn);
   const Result<store::StateDigest> state_digest = store::compute_digest(snapshot, [&](const store::Row& row) {
-    totals.add_row(row);
+    ledger_check.add_row(row);
     payloads.add_reference(row.version.payload);
     return !stop_token.stop_requested();
   });
   SITELOG_RETURN_IF_ERROR(state_digest);
-  if (totals.corrupt_row_count > 0)
-    return make_error("{} accounts or transfers are corrupt", totals.corrupt_row_count);
+  // The report names a node whose two sums differ as unbalanced.
+  if (ledger_check.get_balance_sum() == ledger_check.get_opening_balance_sum() || ledger_check.has_corrupt_row())
+    SITELOG_RETURN_IF_ERROR(ledger_check.check_invariants());
   const Result<std::uint64_t> payload_count = payloads.verify_payloads(stop_token);
   SITELOG_RETURN_IF_ERROR(payload_count);
   // The scans above may have read caches, and removed files that are still open.
@@ -148,10 +149,10 @@ Result<NodeResponse> DigestWorker::compute_digests(const store::Snapshot& snapsh
   digest.set_log_digest(fmt::format("{:016x}", *log_digest));
   digest.set_state_digest(state_digest->hash);
   digest.set_key_count(state_digest->row_count);
-  digest.set_account_count(totals.account_count);
+  digest.set_account_count(ledger_check.get_account_count());
   digest.set_payload_count(*payload_count);
-  digest.set_balance_sum(fmt::to_string(totals.balance_sum));
-  digest.set_opening_balance_sum(fmt::to_string(totals.opening_balance_sum));
+  digest.set_balance_sum(fmt::to_string(ledger_check.get_balance_sum()));
+  digest.set_opening_balance_sum(fmt::to_string(ledger_check.get_opening_balance_sum()));
   return response;
 }
 

@@ -19,8 +19,17 @@ inline constexpr std::size_t kMaxPayloadBytes = 1 * kMiB;
 inline constexpr std::size_t kMaxTransactionBytes = 16 * kMiB;
 
 // The numbers are part of the record format.
-enum class KeySpace : std::uint8_t { kMeta = 0, kAccount = 1, kTransfer = 2, kKeyValue = 3 };
-inline constexpr std::size_t kKeySpaceCount = 4;
+enum class KeySpace : std::uint8_t {
+  kMeta = 0,
+  kAccount = 1,
+  kTransfer = 2,
+  kKeyValue = 3,
+  kReservationEnd = 4,
+  kReturnedAmount = 5,
+  kDeadline = 6,
+  kHistory = 7,
+};
+inline constexpr std::size_t kKeySpaceCount = 8;
 
 struct Key {
   KeySpace space = KeySpace::kMeta;

@@ -13,6 +13,7 @@
 
 #include "base/result.h"
 #include "store/model/change.h"
+#include "store/model/key_ranges.h"
 
 namespace sitelog::store {
 
@@ -73,8 +74,9 @@ class StorageSnapshot {
   virtual Result<> get_versions(std::span<const Key> keys, IoMode mode,
                                 const VersionVisitor& visit) const = 0;
 
-  // Visits the rows of `start.space` whose name is at least `start.name`, in ascending order.
-  virtual Result<> scan(Key start, const RowVisitor& visit) const = 0;
+  // Visits the rows in ascending order. It spends no time on deleted rows beyond the end of `range`.
+  virtual Result<> scan_range(KeySpace space, const KeyRange& range, const RowVisitor& visit) const = 0;
+  Result<> scan(Key start, const RowVisitor& visit) const { return scan_range(start.space, {start.name}, visit); }
 };
 
 // By a number that is larger for newer files.

@@ -177,6 +177,10 @@ Schema make_schema(const RocksDbOptions& options) {
            {kAccountFamilyName, make_account_options(rows)},
            {kTransferFamilyName, make_tiered_options(rows, kTransferMerges)},
            {"key_value", make_key_value_options(rows, block_cache)},
+           {"reservation_end", make_tiered_options(rows, kTransferMerges)},
+           {"returned_amount", rows},
+           {"deadline", rows},
+           {"history", make_tiered_options(rows, kTransferMerges)},
            {"payload", make_payload_options(rows)},
            {rocksdb::kDefaultColumnFamilyName, rows}}};
 }

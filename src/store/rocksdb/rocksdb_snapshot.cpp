@@ -136,13 +136,15 @@ Result<Version> RocksDbSnapshot::decode_lookup(const rocksdb::Status& status,
   return decode_version(value.ToStringView());
 }
 
-Result<> RocksDbSnapshot::scan(Key start, const RowVisitor& visit) const {
-  const rocksdb::ReadOptions options = make_scan_options(read_options_.snapshot);
-  const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options, get_family(start.space)));
-  for (iterator->Seek(start.name); iterator->Valid(); iterator->Next()) {
+Result<> RocksDbSnapshot::scan_range(KeySpace space, const KeyRange& range, const RowVisitor& visit) const {
+  rocksdb::ReadOptions options = make_scan_options(read_options_.snapshot);
+  const rocksdb::Slice end_name(range.end_name.value_or(""));
+  if (range.end_name) options.iterate_upper_bound = &end_name;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options, get_family(space)));
+  for (iterator->Seek(range.start_name); iterator->Valid(); iterator->Next()) {
     const Result<Version> version = decode_version(iterator->value().ToStringView());
     if (!version) return tl::unexpected(version.error());
-    if (!visit({{start.space, iterator->key().ToStringView()}, *version})) break;
+    if (!visit({{space, iterator->key().ToStringView()}, *version})) break;
   }
   return convert_read_status(iterator->status(), "scan", on_corruption_);
 }

@@ -21,7 +21,7 @@ class RocksDbSnapshot final : public StorageSnapshot {
                   const CorruptionHandler& on_corruption);
 
   Result<> get_versions(std::span<const Key> keys, IoMode mode, const VersionVisitor& visit) const override;
-  Result<> scan(Key start, const RowVisitor& visit) const override;
+  Result<> scan_range(KeySpace space, const KeyRange& range, const RowVisitor& visit) const override;
 
  private:
   using KeyIndexes = absl::InlinedVector<std::size_t, 32>;

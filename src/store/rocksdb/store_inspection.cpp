@@ -27,6 +27,16 @@ Result<std::unique_ptr<rocksdb::DB>> open_for_reading(const std::filesystem::pat
   Schema schema = make_schema({.directory = directory, .memory_bytes = kMemoryBytes});
   schema.database.create_if_missing = false;
   schema.database.listeners.push_back(make_read_error_listener(on_read_error));
+  // A store of an earlier release lacks the newer key spaces until it is opened for writing.
+  std::vector<std::string> stored_names;
+  SITELOG_RETURN_IF_ERROR(convert_inspection_status(
+      rocksdb::DB::ListColumnFamilies(schema.database, directory, &stored_names), directory));
+  const auto newer_end = schema.families.begin() + kKeySpaceCount;
+  schema.families.erase(std::remove_if(schema.families.begin() + kKeyValueFamilyIndex + 1, newer_end,
+                                       [&](const rocksdb::ColumnFamilyDescriptor& family) {
+                                         return std::ranges::count(stored_names, family.name) == 0;
+                                       }),
+                        newer_end);
   std::vector<rocksdb::ColumnFamilyHandle*> families;
   rocksdb::DB* opened = nullptr;
   SITELOG_RETURN_IF_ERROR(convert_inspection_status(

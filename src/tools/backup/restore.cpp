@@ -9,7 +9,7 @@
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/record.h"
 #include "copy/copy_check.h"
-#include "ledger/money_totals.h"
+#include "ledger/ledger_check.h"
 #include "node/storage/data_directory.h"
 #include "node/storage/identity_file.h"
 #include "node/storage/payload_coverage.h"
@@ -122,19 +122,16 @@ consensus::ClusterRecord make_restored_record(const config::Config& config, cons
 }
 
 store::StateDigest verify_state(const store::Database& database) {
-  ledger::MoneyTotals totals;
+  ledger::LedgerCheck ledger_check;
   store::PayloadVerifier payloads(database, database.get_visible_lsn());
   store::StateDigest digest =
       get_or_throw(store::compute_digest(*database.create_snapshot(), [&](const store::Row& row) {
-        totals.add_row(row);
+        ledger_check.add_row(row);
         payloads.add_reference(row.version.payload);
         return true;
       }));
-  if (!totals.is_conserved()) {
-    throw std::runtime_error(
-        fmt::format("the restored ledger has {} corrupt rows, and balances of {}; expected {}",
-                    totals.corrupt_row_count, totals.balance_sum, totals.opening_balance_sum));
-  }
+  if (const Result<> checked = ledger_check.check_invariants(); !checked)
+    throw std::runtime_error("the restored ledger is inconsistent: " + checked.error().message);
   const Result<> verified =
       payloads.verify_payloads({}).and_then([&](std::uint64_t) { return payloads.verify_logged_payloads(); });
   if (!verified) throw std::runtime_error("the restored data is damaged: " + verified.error().message);

@@ -1,0 +1,84 @@
+#include "execution/reservation_expirer.h"
+
+#include "base/mutation.h"
+#include "ledger/execute.h"
+#include "ledger/key_resolution.h"
+#include "ledger/reservation_rows.h"
+
+namespace sitelog::execution {
+namespace {
+
+// A transfer waits for at most one batch, which takes about 0.2 ms.
+constexpr std::size_t kMaxBatchReservationCount = 128;
+
+std::shared_ptr<ReservationExpirer::Batch> make_batch(std::string start_name, std::string end_name) {
+  auto batch = std::make_shared<ReservationExpirer::Batch>();
+  batch->start_name = std::move(start_name);
+  batch->end_name = std::move(end_name);
+  return batch;
+}
+
+}  // namespace
+
+void ReservationExpirer::Batch::load_reservations(const store::Database& database) {
+  const Result<Lsn> scanned_lsn =
+      database.scan_applied_rows(store::KeySpace::kDeadline, {start_name, end_name}, [&](const store::Row& row) {
+        if (ids.size() == kMaxBatchReservationCount) {
+          next_name = row.key.name;
+        } else {
+          ids.emplace_back(ledger::get_deadline_id(row.key.name));
+        }
+        return !next_name;
+      });
+  has_failed = !scanned_lsn;
+  if (has_failed) return;
+  applied_lsn = *scanned_lsn;
+  std::vector<ledger::Command*> unresolved_commands;
+  commands.reserve(ids.size());
+  for (const std::string& id : ids)
+    unresolved_commands.push_back(&commands.emplace_back(ledger::make_expiry_command(id)));
+  ledger::resolve_accounts(database, unresolved_commands, store::IoMode::kBlocking);
+  for (const ledger::Command& command : commands) command.add_keys(keys);
+  has_failed = !commands.empty() && database.prefetch(keys, store::IoMode::kBlocking) != store::LoadStatus::kLoaded;
+}
+
+std::shared_ptr<ReservationExpirer::Batch> ReservationExpirer::start_pass(const log::FrameHeader& next_frame) {
+  if (pass_) return nullptr;
+  const LogMark mark{next_frame.unix_time_us / 1000, next_frame.lsn};
+  pass_ = {mark};
+  if (!pending_mark_) pending_mark_ = mark;
+  return make_batch(ledger::make_deadline_name(first_deadline_ms_, ""),
+                    ledger::make_deadline_name(mark.time_ms + 1, ""));
+}
+
+std::shared_ptr<ReservationExpirer::Batch> ReservationExpirer::execute_batch(
+    Batch& batch, store::Transaction& transaction, std::int64_t log_time_us,
+    const std::function<void()>& commit_transaction) {
+  if (batch.has_failed) {
+    abandon_pass();
+    return nullptr;
+  }
+  // Otherwise: a reservation is due before its row is applied, and later passes start beyond its deadline.
+  if (batch.applied_lsn < pending_mark_->lsn && !is_mutated("skip_unapplied_deadline")) pass_->covers_mark = false;
+  store::ReadSet::Index key_index = 0;
+  for (ledger::Command& command : batch.commands) {
+    const store::ReadSet::Index first_index = std::exchange(key_index, key_index + command.get_key_count());
+    const bool is_stale = !ledger::execute_command(command, batch.keys, first_index, transaction,
+                                                   store::ReadSet::kMaxValueByteCount, log_time_us);
+    if (is_stale) {
+      pass_->covers_mark = false;
+    } else if (transaction.has_writes()) {
+      commit_transaction();
+    }
+    transaction.abort();
+  }
+  if (batch.next_name) return make_batch(std::move(*batch.next_name), std::move(batch.end_name));
+  if (pass_->covers_mark) {
+    first_deadline_ms_ = pending_mark_->time_ms + 1;
+    pending_mark_ = pass_->start_mark;
+  }
+  pass_.reset();
+  return nullptr;
+}
+
+}  // namespace sitelog::execution

@@ -1,0 +1,74 @@
+#include "ledger/booking.h"
+
+namespace sitelog::ledger {
+
+Result<> Booking::load_accounts() {
+  accounts_.reserve(command_.get_key_count() - first_index_);
+  for (std::uint32_t index = first_index_; index < command_.get_key_count(); ++index) {
+    const auto account = load_account(execution_, index);
+    SITELOG_RETURN_IF_ERROR(account);
+    accounts_.push_back(*account);
+  }
+  return {};
+}
+
+Outcome Booking::check_leg(const IndexedLeg& leg) const {
+  const std::optional<Account>& debit = get_account(leg.debit_key_index);
+  const std::optional<Account>& credit = get_account(leg.credit_key_index);
+  if (!debit) return Outcome::kUnknownDebitAccount;
+  if (!credit) return Outcome::kUnknownCreditAccount;
+  if (debit->currency != credit->currency) return Outcome::kCurrencyMismatch;
+  if (debit->is_debit_blocked && !command_.is_forced) return Outcome::kDebitBlocked;
+  if (credit->is_credit_blocked && !command_.is_forced) return Outcome::kCreditBlocked;
+  std::int64_t remaining_funds = 0;
+  if (__builtin_sub_overflow(debit->balance - debit->reserved, leg.amount, &remaining_funds) ||
+      remaining_funds < -debit->overdraft) {
+    return Outcome::kInsufficientFunds;
+  }
+  return Outcome::kCommitted;
+}
+
+Outcome Booking::move_money(const IndexedLeg& leg, std::uint32_t leg_index) {
+  if (leg.credit_key_index != leg.debit_key_index &&
+      get_account(leg.credit_key_index)->balance > INT64_MAX - leg.amount) {
+    return Outcome::kOverflow;
+  }
+  add_amount(leg.debit_key_index, leg.credit_key_index, -leg.amount, leg_index);
+  add_amount(leg.credit_key_index, leg.debit_key_index, leg.amount, leg_index);
+  return Outcome::kCommitted;
+}
+
+Outcome Booking::reserve_money(const IndexedLeg& leg) {
+  Account& debit = *get_account(leg.debit_key_index);
+  if (debit.reserved > INT64_MAX - leg.amount) return Outcome::kReservedOverflow;
+  debit.reserved += leg.amount;
+  return Outcome::kCommitted;
+}
+
+void Booking::add_amount(std::uint32_t key_index, std::uint32_t counterparty_index, std::int64_t amount,
+                         std::uint32_t leg_index) {
+  Account& account = *get_account(key_index);
+  account.balance += amount;
+  if (!account.has_history) return;
+  entries_.push_back({key_index,
+                      ++account.entry_count,
+                      {.time_us = execution_.get_log_time_us(),
+                       .id = command_.keys[kIdIndex],
+                       .leg_number = leg_index + 1,
+                       .counterparty = command_.keys[counterparty_index],
+                       .amount = amount,
+                       .balance = account.balance,
+                       .reserved = account.reserved}});
+}
+
+void Booking::store_accounts() {
+  for (std::uint32_t index = first_index_; index < command_.get_key_count(); ++index)
+    store_account(execution_, index, *get_account(index));
+  for (const auto& [key_index, sequence, entry] : entries_) {
+    HistoryBuffer buffer;
+    execution_.put_history_row({command_.keys[key_index], HistorySeries::kEntry, sequence},
+                               encode_history_entry(entry, buffer));
+  }
+}
+
+}  // namespace sitelog::ledger

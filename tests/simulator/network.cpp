@@ -1,11 +1,13 @@
 #include "simulator/network.h"
 
+#include <bitset>
 #include <memory>
 
 namespace sitelog::simulator {
 namespace {
 
 constexpr Duration kSessionTimeout = 1500ms;
+constexpr Duration kFlowTimeout = 5500ms;
 constexpr Duration kMaxLateness = 4s;
 
 }  // namespace
@@ -41,7 +43,12 @@ Duration Network::draw_delay(const Link& link, TimePoint& last_arrival_time, Tim
 void Network::send_message(const Process& sender, const std::string& peer,
                            const consensus::PeerMessage& message) {
   Link* link = find_open_link(sender, peer);
-  if (link == nullptr) return;
+  if (link == nullptr || link->message_block_time) return;
+  if (link->packet_limit.message_bytes != SIZE_MAX &&
+      message.ByteSizeLong() > link->packet_limit.message_bytes) {
+    link->message_block_time = scheduler_.get_time();
+    return;
+  }
   const Scheduler::Action deliver = [link, message = std::make_shared<consensus::PeerMessage>(message)] {
     link->receiver->run_step(
         [link, message] { link->receiver->handle_message(link->sender->get_name(), *message); });
@@ -88,20 +95,31 @@ void Network::remove_bottleneck(test_support::BandwidthModel::Handle handle) {
 
 void Network::deliver_chunks(Link& link) {
   std::erase_if(link.held_chunks, [&](const Chunk& chunk) { return chunk.session != link.current_session; });
+  if (link.held_chunks.empty()) link.chunk_block_time.reset();
   if (link.held_chunks.empty() || link.cut_count != 0) return;
   const Link& reverse_link = get_link(*link.receiver, *link.sender);
   if (reverse_link.state != PeerState::kConnected || reverse_link.session != link.current_session ||
       reverse_link.sender_generation != link.receiver->get_generation()) {
     return;
   }
+  std::bitset<kFlowCount> blocked_flows;
   for (Chunk& chunk : std::exchange(link.held_chunks, {})) {
+    if (blocked_flows[chunk.flow_index] || chunk.bytes.size() > link.packet_limit.chunk_bytes) {
+      blocked_flows.set(chunk.flow_index);
+      link.held_chunks.push_back(std::move(chunk));
+      continue;
+    }
     link.receiver->schedule_step(0ms, [&link, chunk = std::move(chunk)] {
       link.receiver->handle_chunk(link.sender->get_name(), chunk.flow_index, chunk.bytes);
     });
   }
+  link.chunk_block_time = blocked_flows.any()
+                              ? std::optional(link.chunk_block_time.value_or(scheduler_.get_time()))
+                              : std::nullopt;
 }
 
 void Network::end_session(Link& link) {
+  link.message_block_time = link.chunk_block_time = std::nullopt;
   if (link.state == PeerState::kConnected && link.session == link.current_session)
     get_link(*link.receiver, *link.sender).current_session = ++link.current_session;
 }
@@ -123,6 +141,13 @@ test_support::BandwidthModel::Handle Network::add_ingress_bottleneck(const Proce
   return bandwidth_.add_bottleneck(
       {bytes_per_second,
        [index = indexes_.at(receiver.get_name())](const auto& flow) { return flow.receiver == index; }});
+}
+
+test_support::BandwidthModel::Handle Network::add_egress_bottleneck(const Process& sender,
+                                                                    double bytes_per_second) {
+  return bandwidth_.add_bottleneck(
+      {bytes_per_second,
+       [index = indexes_.at(sender.get_name())](const auto& flow) { return flow.sender == index; }});
 }
 
 void Network::update_sessions() {
@@ -152,6 +177,10 @@ void Network::update_session(Link& link, const Link& reverse_link) {
     if (has_timed_out) report_state(link, PeerState::kDisconnected);
     return;
   }
+  // The receiver's timeout ends a session with a blocked connection, and the next handshake passes.
+  if (now - link.message_block_time.value_or(now) > kSessionTimeout ||
+      now - link.chunk_block_time.value_or(now) > kFlowTimeout)
+    return report_state(link, PeerState::kDisconnected);
   if (link.receiver_generation != link.receiver->get_generation() ||
       (link.state == PeerState::kConnected && link.session != link.current_session))
     report_state(link, PeerState::kDisconnected);

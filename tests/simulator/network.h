@@ -2,14 +2,24 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "replication/chunk.h"
 #include "simulator/process.h"
 #include "support/bandwidth_model.h"
 
 namespace sitelog::simulator {
+
+// The largest chunk and control message that a link delivers. A larger one blocks its connection.
+struct PacketLimit {
+  std::size_t chunk_bytes = SIZE_MAX;
+  std::size_t message_bytes = SIZE_MAX;
+};
+// Control messages and the chunks without data pass, and log does not.
+inline constexpr PacketLimit kNoLogPackets{.chunk_bytes = sizeof(replication::ChunkHeader)};
 
 // Sessions like those of net::Transport. Control messages get worse treatment than TCP gives them: they
 // can be lost, duplicated, and delivered seconds late to a later incarnation.
@@ -35,6 +45,9 @@ class Network {
   void set_extra_delay(const Process& sender, const Process& receiver, Duration delay) {
     get_link(sender, receiver).extra_delay = delay;
   }
+  void set_packet_limit(const Process& sender, const Process& receiver, PacketLimit limit) {
+    get_link(sender, receiver).packet_limit = limit;
+  }
   // Messages wait in an unbounded queue for their turn, as in a TCP connection.
   void set_message_rate(const Process& sender, const Process& receiver, double bytes_per_second) {
     get_link(sender, receiver).message_bytes_per_second = bytes_per_second;
@@ -43,6 +56,7 @@ class Network {
   test_support::BandwidthModel::Handle add_random_bottleneck(const Process& process);
   test_support::BandwidthModel::Handle add_ingress_bottleneck(const Process& receiver,
                                                               double bytes_per_second);
+  test_support::BandwidthModel::Handle add_egress_bottleneck(const Process& sender, double bytes_per_second);
   void remove_bottleneck(test_support::BandwidthModel::Handle handle);
   void set_message_fault_percent(unsigned percent) { message_fault_percent_ = percent; }
 
@@ -57,6 +71,9 @@ class Network {
     Process* receiver = nullptr;
     int cut_count = 0;
     int rejection_count = 0;
+    PacketLimit packet_limit;
+    std::optional<TimePoint> message_block_time;  // Since when a large message blocks the sender's session.
+    std::optional<TimePoint> chunk_block_time;    // The same for a chunk in `held_chunks`.
     Duration extra_delay{};
     double message_bytes_per_second = 0;  // 0 is unlimited.
     TimePoint message_departure_time;

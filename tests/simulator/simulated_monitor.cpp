@@ -88,14 +88,17 @@ void SimulatedMonitor::read_etcd(consensus::ReadOrder /*order*/) {
   });
 }
 
+void SimulatedMonitor::fail_write() {
+  schedule_step(world_.etcd.call_timeout,
+                [this] { monitor_.value().handle_etcd_write(get_time(), std::nullopt); });
+}
+
 void SimulatedMonitor::start_write(std::function<bool()> compare_and_swap) {
   Random& random = world_.random;
   if (!can_reach_etcd() || draw_call_fault()) {
     if (can_reach_etcd() && random.draw_percent(70))
       world_.scheduler.schedule(random.draw_duration(0ms, 4s), compare_and_swap);
-    schedule_step(world_.etcd.call_timeout,
-                  [this] { monitor_.value().handle_etcd_write(get_time(), std::nullopt); });
-    return;
+    return fail_write();
   }
   world_.scheduler.schedule(
       world_.etcd.call_delay + random.draw_duration(1ms, 8ms),
@@ -117,6 +120,7 @@ void SimulatedMonitor::write_record(const consensus::ClusterRecord& record, std:
   if (const auto& old_record = world_.etcd.contents.record;
       old_record && world_.etcd.contents.record_revision == expected_revision)
     world_.rule_oracle.observe_write(get_name(), *old_record, record);
+  if (etcd_write_fault_count_ != 0) return fail_write();
   start_write([this, record, expected_revision] {
     consensus::EtcdSnapshot& contents = world_.etcd.contents;
     const bool skips_comparison =

@@ -23,6 +23,8 @@ class SimulatedMonitor final : public Process, private consensus::MonitorHost {
   }
   // Overlapping cuts between this monitor and etcd are counted.
   void add_etcd_cut(int count) { etcd_cut_count_ += count; }
+  // As a cut, but only for the calls that carry the record to etcd. Reads and lease renewals pass.
+  void add_etcd_write_fault(int count) { etcd_write_fault_count_ += count; }
 
   void handle_message(const std::string& peer, const consensus::PeerMessage& message) override;
   void handle_peer_state(const std::string& peer, PeerState state) override;
@@ -47,6 +49,7 @@ class SimulatedMonitor final : public Process, private consensus::MonitorHost {
   bool draw_call_fault();
   // `compare_and_swap` runs at the moment the write takes effect, which can be long after it timed out.
   void start_write(std::function<bool()> compare_and_swap);
+  void fail_write();
   void renew_lease();
 
   World& world_;
@@ -55,6 +58,7 @@ class SimulatedMonitor final : public Process, private consensus::MonitorHost {
   Lsn checked_start_lsn_;  // From the dry run of the last request that was not refused.
   bool is_campaigning_ = true;
   int etcd_cut_count_ = 0;
+  int etcd_write_fault_count_ = 0;
 };
 
 }  // namespace sitelog::simulator

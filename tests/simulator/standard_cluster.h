@@ -125,6 +125,26 @@ class StandardClusterTest : public testing::TestWithParam<std::uint64_t> {
     add_one_way_cut(second, first, count);
   }
 
+  // Drops every packet between each process of `target` and the other processes or etcd.
+  void add_isolation(const std::string& target, int count = 1) {
+    add_cut(target, "all", count);
+    for (Process* process : find_processes(target)) {
+      if (auto* monitor = dynamic_cast<SimulatedMonitor*>(process)) monitor->add_etcd_cut(count);
+    }
+  }
+  // No peer sees a reset or a refusal. `add_isolation(target, -1)` must precede the next start.
+  void cut_power_silently(const std::string& target) {
+    add_isolation(target);
+    cut_power(target);
+  }
+  // Applies to the direction from `source` to `target`. An empty `limit` removes the fault.
+  void set_packet_limit(const std::string& source, const std::string& target, PacketLimit limit) {
+    for (const Process* sender : find_processes(source)) {
+      for (const Process* receiver : find_processes(target))
+        world_.network.set_packet_limit(*sender, *receiver, limit);
+    }
+  }
+
   void run_for(Duration duration) { world_.scheduler.run_for(duration); }
 
   template <class Predicate>

@@ -201,12 +201,25 @@ void add_disk_command(CLI::App& parent) {
   command.add_flag("--heal", *is_healed, "Remove the fault");
 }
 
+// Adds a subcommand that calls `run_command` with its targets and the value of the flag `flag_name`.
+void add_flag_command(CLI::App& parent, const std::string& name, const std::string& description,
+                      const std::string& flag_name, const std::string& flag_description,
+                      void (*run_command)(const Cluster&, const Values& targets, bool has_flag)) {
+  const auto targets = std::make_shared<Values>();
+  const auto has_flag = std::make_shared<bool>();
+  CLI::App& command = *add_directory_command(parent, name, description, [=](const Directory& directory) {
+    run_command(Cluster(directory), *targets, *has_flag);
+  });
+  add_target_option(command, *targets);
+  command.add_flag(flag_name, *has_flag, flag_description);
+}
+
 void change_link(const Directory& directory, local_cluster::LinkChange change) {
   if (change.is_empty()) {
     if (!change.is_one_way)
       throw std::runtime_error(
           "expected --rtt-ms, --jitter-ms, --loss-percent, --bandwidth-mbit, --egress-mbit, --queue-ms, "
-          "--flow-mbit, --cut, --one-way or --heal");
+          "--flow-mbit, --max-packet-bytes, --cut, --one-way or --heal");
     change.is_cut = true;
   }
   Cluster(directory).change_link(change);
@@ -237,9 +250,13 @@ void add_link_command(CLI::App& parent) {
   command.add_option("--flow-offset", change->flow_offset, "Which of N connections is capped (default 0)")
       ->needs(flow_period);
   command.add_option("--jitter-ms", change->jitter_ms, "Maximum random extra delay in each direction");
+  command
+      .add_option("--max-packet-bytes", change->max_packet_bytes,
+                  "Lose larger packets, which blocks their connections; 0 is unlimited")
+      ->check(CLI::Range(0, 65535));
   CLI::Option* cut = command.add_flag("--cut", change->is_cut, "Stop all traffic, without a reset");
   command.add_flag("--one-way", change->is_one_way, "Change only the direction from A to B; alone, cut it");
-  command.add_flag("--heal", change->is_healed, "Remove the cut, the loss, the jitter and the caps")
+  command.add_flag("--heal", change->is_healed, "Remove the cut, the loss, the jitter and the limits")
       ->excludes(cut);
 }
 
@@ -249,7 +266,9 @@ nlohmann::ordered_json describe_process(const Cluster& cluster, const local_clus
       {"site", process.site}, {"state", "stopped"},
       {"pid", nullptr},       {"log", cluster.get_directory().get_log_path(process.name).string()}};
   if (const auto handle = cluster.find_process(process)) {
-    description["state"] = handle->is_paused() ? "paused" : "running";
+    description["state"] = cluster.is_powered_off(process) ? "off"
+                           : handle->is_paused()           ? "paused"
+                                                           : "running";
     description["pid"] = handle->get_pid();
   }
   for (const auto& [key, port] : {std::pair{"client_address", process.client_port},
@@ -303,9 +322,19 @@ void add_cluster_commands(CLI::App& application) {
     print_processes(Cluster(directory), *is_json);
   })->add_flag("--json", *is_json, "Print JSON");
   add_target_command(parent, "kill", "Send SIGKILL; nothing restarts by itself", &Cluster::kill_targets);
-  add_target_command(parent, "power-loss",
-                     "Kill processes and delete the boot pages of nodes, as a reboot does",
-                     &Cluster::cut_power_of_targets);
+  add_flag_command(parent, "power-loss",
+                   "Kill processes and delete the boot pages of nodes, as a reboot does", "--silent",
+                   "Close, reset and refuse no connection until the next start",
+                   [](const Cluster& cluster, const Values& targets, bool is_silent) {
+                     is_silent ? cluster.cut_power_silently(targets) : cluster.cut_power_of_targets(targets);
+                   });
+  add_flag_command(
+      parent, "isolate",
+      "Drop all packets of running processes, also those of clients; needs `up --intra-site-links`", "--heal",
+      "Remove that and every other link fault of the processes",
+      [](const Cluster& cluster, const Values& targets, bool is_healed) {
+        cluster.set_isolated(targets, !is_healed);
+      });
   add_pause_commands(parent);
   add_target_command(parent, "resume", "Send SIGCONT", &Cluster::resume_targets);
   add_target_command(parent, "start", "Start stopped processes", &Cluster::start_targets);

@@ -11,6 +11,7 @@
 #include "net/tls/tls.h"
 #include "tools/local_cluster/link_emulator.h"
 #include "tools/local_cluster/link_process.h"
+#include "tools/local_cluster/packet_filter.h"
 #include "tools/local_cluster/text_file.h"
 
 namespace sitelog::local_cluster {
@@ -109,6 +110,7 @@ void Cluster::start_cluster() const {
     return status.has_value();
   };
   try {
+    for (const ProcessSpec& process : processes) drop_packets(process, false);
     signal_processes(processes, SIGCONT);
     reload_links();
     if (layout_.topology.has_slow_disks) change_disks({"nodes"}, {});
@@ -174,6 +176,8 @@ void Cluster::start_targets(const Targets& targets) const {
 }
 
 void Cluster::start_processes(Processes processes) const {
+  for (const ProcessSpec& process : processes)
+    if (is_powered_off(process)) kill_processes({process});
   if (std::ranges::any_of(processes, is_etcd_member) && etcd_.is_majority_wiped())
     restart_etcd_generation(processes);
   Processes link, intact_processes, wiped_members;
@@ -231,6 +235,8 @@ void Cluster::spawn_processes(const Processes& processes) const {
     for (const ProcessSpec& process : processes) {
       if (find_process(process)) continue;
       check_ports(layout_, process);
+      remove(directory_.get_power_off_path(process.name));
+      remove(directory_.get_isolation_path(process.name));
       ProcessCommand command = make_command(process);
       command.is_session_shared = is_session_shared_;
       Process::start(command, directory_.get_pid_path(process.name));
@@ -283,7 +289,8 @@ void Cluster::check_running(const Processes& processes) const {
       throw make_log_error(process.name + " exited", directory_.get_log_path(process.name));
 }
 
-// Looks up all processes first, so that the signals follow each other within microseconds.
+// Looks up all processes first, so that the signals follow each other within microseconds. A process that has
+// lost its power never runs again.
 std::vector<Process> Cluster::signal_processes(const Processes& processes, int signal_number) const {
   std::vector<Process> handles;
   for (const ProcessSpec& process : processes) {
@@ -291,6 +298,7 @@ std::vector<Process> Cluster::signal_processes(const Processes& processes, int s
       pauser->send_signal(SIGKILL);
       pauser->wait_for_exit(kExitTimeout);
     }
+    if (signal_number != SIGKILL && is_powered_off(process)) continue;
     if (auto handle = find_process(process)) handles.push_back(std::move(*handle));
   }
   for (const Process& handle : handles) handle.send_signal(signal_number);
@@ -298,6 +306,8 @@ std::vector<Process> Cluster::signal_processes(const Processes& processes, int s
 }
 
 void Cluster::kill_processes(const Processes& processes) const {
+  // Otherwise the closed sockets would linger, and hide from their peers that the process has ended.
+  for (const ProcessSpec& process : processes) drop_packets(process, false);
   for (const Process& handle : signal_processes(processes, SIGKILL)) {
     if (!handle.wait_for_exit(kExitTimeout))
       throw std::runtime_error(
@@ -306,6 +316,8 @@ void Cluster::kill_processes(const Processes& processes) const {
 }
 
 void Cluster::terminate_processes(const Processes& processes) const {
+  for (const ProcessSpec& process : processes)
+    if (is_powered_off(process)) kill_processes({process});
   signal_processes(processes, SIGTERM);
   signal_processes(processes, SIGCONT);
   if (wait_until([&] { return select_running(processes).empty(); }, kExitTimeout)) return;
@@ -320,6 +332,50 @@ void Cluster::cut_power_of_targets(const Targets& targets) const { cut_power(sel
 
 void Cluster::cut_power(const Processes& processes) const {
   kill_processes(processes);
+  remove_boot_pages(processes);
+}
+
+// The kernel would refuse connections to the ports of a killed process, so this one stays stopped.
+void Cluster::cut_power_silently(const Targets& targets) const {
+  pause_targets(targets);
+  const Processes processes = select_targets(targets);
+  for (const ProcessSpec& process : select_running(processes)) {
+    write_text_file(directory_.get_power_off_path(process.name), "");
+    drop_packets(process, true);
+  }
+  remove_boot_pages(processes);
+}
+
+bool Cluster::is_powered_off(const ProcessSpec& process) const {
+  return exists(directory_.get_power_off_path(process.name)) && find_process(process);
+}
+
+void Cluster::drop_packets(const ProcessSpec& process, bool are_dropped) const {
+  const std::filesystem::path path = directory_.get_isolation_path(process.name);
+  if (!are_dropped && !exists(path)) return;
+  if (const auto handle = find_process(process)) set_packets_dropped(*handle, are_dropped);
+  are_dropped ? write_text_file(path, "") : static_cast<void>(remove(path));
+}
+
+// The emulator holds the connections that a target dials later.
+void Cluster::set_isolated(const Targets& targets, bool is_isolated) const {
+  if (!layout_.topology.has_intra_site_links) {
+    throw std::runtime_error(
+        "the traffic inside a site bypasses the emulator; create the cluster with `cluster up "
+        "--intra-site-links`");
+  }
+  Processes processes = select_targets(targets);
+  std::erase_if(processes, [](const ProcessSpec& process) { return process.site.empty(); });
+  if (processes.empty())
+    throw std::runtime_error(
+        fmt::format("{} selects no node, monitor or etcd member", fmt::join(targets, " ")));
+  for (const ProcessSpec& process : processes) {
+    change_link({.source = process.name, .target = "all", .is_cut = is_isolated, .is_healed = !is_isolated});
+    if (!is_powered_off(process)) drop_packets(process, is_isolated);
+  }
+}
+
+void Cluster::remove_boot_pages(const Processes& processes) const {
   // A cluster whose configuration file has become invalid can still be stopped.
   const config::Config config = config::load_config(directory_.get_config_path()).value_or(config::Config{});
   for (const ProcessSpec& process : processes) {

@@ -47,6 +47,9 @@ class Cluster {
   void kill_targets(const Targets& targets) const;
   // Kills the processes and deletes the nodes' boot pages. Their unsynced writes are not undone.
   void cut_power_of_targets(const Targets& targets) const;
+  // The same, but no connection is closed, reset or refused until the process is started or killed.
+  void cut_power_silently(const Targets& targets) const;
+  bool is_powered_off(const ProcessSpec& process) const;
   void pause_targets(const Targets& targets) const;
   // Starts a background process for each target. Any later signal from this class ends its schedule.
   void schedule_pauses(const Targets& targets, const StallSchedule& schedule) const;
@@ -56,6 +59,10 @@ class Cluster {
 
   // Returns when the emulator has applied `change`.
   void change_link(const LinkChange& change) const;
+
+  // Drops every packet between each running target and any other process or client. Ending that also removes
+  // the targets' other link faults.
+  void set_isolated(const Targets& targets, bool is_isolated) const;
 
   // Applies to the nodes among `targets`.
   void change_disks(const Targets& targets, const DiskFault& fault) const;
@@ -86,6 +93,8 @@ class Cluster {
   std::filesystem::path get_pauser_pid_path(const ProcessSpec& process) const;
   void kill_processes(const Processes& processes) const;
   void cut_power(const Processes& processes) const;
+  void remove_boot_pages(const Processes& processes) const;
+  void drop_packets(const ProcessSpec& process, bool are_dropped) const;
   void terminate_processes(const Processes& processes) const;
   void reload_links() const;
   void initialize_record(const Processes& processes) const;

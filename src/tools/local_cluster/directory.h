@@ -27,6 +27,13 @@ class Directory {
   std::filesystem::path get_pid_path(const std::string& name) const {
     return get_run_directory() / (name + ".pid");
   }
+  // These files exist while the process has that fault.
+  std::filesystem::path get_isolation_path(const std::string& name) const {
+    return get_run_directory() / (name + ".isolated");
+  }
+  std::filesystem::path get_power_off_path(const std::string& name) const {
+    return get_run_directory() / (name + ".powered-off");
+  }
 
  private:
   std::filesystem::path root_;

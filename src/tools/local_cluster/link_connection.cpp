@@ -102,7 +102,7 @@ void LinkConnection::receive_chunk(Stream& stream) {
   const auto receive_next_chunk = [this, &stream] { receive_chunk(stream); };
   stream.is_receive_blocked = stream.queued_bytes >= kMaxQueuedBytes;
   if (stream.is_receive_blocked) return;
-  if (stream.model.is_cut()) {
+  if (stream.model.is_blocked(stream.chunks.empty() ? 0 : stream.chunks.front().bytes.get_size())) {
     if (has_event(stream.sender, POLLIN)) {
       run_at(stream.receive_timer, Clock::now() + kRetransmissionInterval, receive_next_chunk);
     } else {
@@ -151,7 +151,7 @@ void LinkConnection::schedule_delivery(Stream& stream) {
 
 void LinkConnection::deliver_chunk(Stream& stream) {
   Chunk& chunk = stream.chunks.front();
-  if (stream.model.is_cut()) {
+  if (stream.model.is_blocked(chunk.bytes.get_size())) {
     chunk.delivery_time = Clock::now() + kRetransmissionInterval;
     schedule_delivery(stream);
   } else if (chunk.kind == ChunkKind::kReset) {

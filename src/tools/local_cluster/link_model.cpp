@@ -50,7 +50,8 @@ std::size_t LinkModel::get_max_chunk_bytes(const Flow& flow) const {
   std::size_t byte_count = is_capped(flow) ? compute_chunk_bytes(conditions_.flow_mbit) : kMaxChunkBytes;
   for (const SharedCap& cap : shared_caps_)
     byte_count = std::min(byte_count, compute_chunk_bytes(cap.rate_mbit));
-  return byte_count;
+  // Otherwise a cap would split a large write into chunks that pass.
+  return std::max(byte_count, std::min(conditions_.max_packet_bytes + 1, kMaxChunkBytes));
 }
 
 // A chunk enters all queues on its path at once and leaves with the slowest, as its packets would pipeline

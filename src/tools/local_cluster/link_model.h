@@ -58,6 +58,10 @@ class LinkModel {
   void set_conditions(const LinkConditions& conditions, BottleneckTable& bottlenecks);
 
   bool is_cut() const { return conditions_.is_cut || conditions_.loss_percent >= 100; }
+  // Whether a chunk of `byte_count` bytes is lost at every retransmission.
+  bool is_blocked(std::size_t byte_count) const {
+    return is_cut() || (conditions_.max_packet_bytes != 0 && byte_count > conditions_.max_packet_bytes);
+  }
   Duration get_delay() const { return from_seconds(conditions_.delay_ms / 1e3); }
   std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 

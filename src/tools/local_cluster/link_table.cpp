@@ -37,6 +37,7 @@ void update_conditions(const LinkChange& change, const std::string& bandwidth_gr
   if (change.jitter_ms) conditions.jitter_ms = *change.jitter_ms;
   if (change.loss_percent) conditions.loss_percent = *change.loss_percent;
   if (change.queue_ms) conditions.queue_ms = *change.queue_ms;
+  if (change.max_packet_bytes) conditions.max_packet_bytes = *change.max_packet_bytes;
   if (change.bandwidth_mbit) {
     conditions.bandwidth_mbit = *change.bandwidth_mbit;
     conditions.bandwidth_group = bandwidth_group;

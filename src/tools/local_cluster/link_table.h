@@ -29,10 +29,12 @@ struct LinkConditions {
   double flow_mbit = 0;  // The cap of each connection whose index modulo flow_period is flow_offset.
   std::size_t flow_period = 1;
   std::size_t flow_offset = 0;
+  std::size_t max_packet_bytes = 0;  // Larger packets are lost. 0 is unlimited.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkConditions, delay_ms, loss_percent, bandwidth_mbit,
                                                 bandwidth_group, is_cut, jitter_ms, egress_mbit, egress_group,
-                                                queue_ms, flow_mbit, flow_period, flow_offset)
+                                                queue_ms, flow_mbit, flow_period, flow_offset,
+                                                max_packet_bytes)
 
 // Indexed by the sending process, then by the receiving process. A missing pair has no impairment.
 using LinkTable = std::map<std::string, std::map<std::string, LinkConditions>>;
@@ -57,10 +59,11 @@ struct LinkChange {
   std::optional<double> flow_mbit;
   std::size_t flow_period = 1;  // This and flow_offset apply only together with flow_mbit.
   std::size_t flow_offset = 0;
+  std::optional<std::size_t> max_packet_bytes;
 
   bool is_empty() const {
     return !round_trip_ms && !loss_percent && !bandwidth_mbit && !is_cut && !is_healed && !jitter_ms &&
-           !egress_mbit && !queue_ms && !flow_mbit;
+           !egress_mbit && !queue_ms && !flow_mbit && !max_packet_bytes;
   }
 };
 

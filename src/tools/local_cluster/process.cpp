@@ -74,15 +74,19 @@ pid_t spawn_process(const ProcessCommand& command) {
   return pid;
 }
 
+std::shared_ptr<const int> own_descriptor(int descriptor) {
+  return {new int(descriptor), [](const int* value) {
+            if (*value >= 0) close(*value);
+            delete value;
+          }};
+}
+
 std::shared_ptr<const int> open_process_descriptor(pid_t pid) {
   const auto descriptor = static_cast<int>(syscall(SYS_pidfd_open, pid, 0));
   // EINVAL and ENOENT: the pid now belongs to a thread of another process.
   if (descriptor < 0 && errno != ESRCH && errno != EINVAL && errno != ENOENT)
     throw std::system_error(errno, std::generic_category(), fmt::format("cannot open pid {}", pid));
-  return {new int(descriptor), [](const int* value) {
-            if (*value >= 0) close(*value);
-            delete value;
-          }};
+  return own_descriptor(descriptor);
 }
 
 }  // namespace
@@ -115,6 +119,21 @@ bool Process::is_paused() const { return read_stat_field(pid_, kStateField) == "
 void Process::send_signal(int signal_number) const {
   if (syscall(SYS_pidfd_send_signal, *descriptor_, signal_number, nullptr, 0) != 0 && errno != ESRCH)
     throw std::system_error(errno, std::generic_category(), fmt::format("cannot signal pid {}", pid_));
+}
+
+void Process::visit_sockets(const std::function<void(int descriptor)>& visit) const {
+  std::error_code error;  // The process can close a descriptor or exit at any time.
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid_), error), end; entry != end;
+       entry.increment(error)) {
+    if (!entry->is_socket(error)) continue;
+    const auto descriptor =
+        static_cast<int>(syscall(SYS_pidfd_getfd, *descriptor_, std::stoi(entry->path().filename()), 0));
+    if (descriptor < 0 && errno != EBADF && errno != ESRCH) {
+      throw std::system_error(errno, std::generic_category(),
+                              fmt::format("cannot open the sockets of pid {}", pid_));
+    }
+    if (const auto owner = own_descriptor(descriptor); descriptor >= 0) visit(descriptor);
+  }
 }
 
 bool Process::wait_for_exit(Duration timeout) const {

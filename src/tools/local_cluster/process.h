@@ -34,6 +34,9 @@ class Process {
   pid_t get_pid() const { return pid_; }
   bool is_paused() const;
   void send_signal(int signal_number) const;
+  // Calls `visit` with a temporary duplicate of each socket. It needs the permission to trace
+  // the process.
+  void visit_sockets(const std::function<void(int descriptor)>& visit) const;
 
   // Returns true once every thread has exited, so that the ports and file locks are free.
   bool wait_for_exit(Duration timeout) const;

@@ -49,6 +49,47 @@ def measure_write_seconds(client):
     return time.monotonic() - start_time
 
 
+def assert_is_silent(cluster, name, connection):
+    connection.sendall(b"PING\r\n")
+    with pytest.raises(TimeoutError):
+        connection.recv(1)
+    with pytest.raises(TimeoutError):
+        connect_socket(cluster, name)
+
+
+def connect_socket(cluster, name):
+    host, port = cluster.list_processes()[name]["client_address"].split(":")
+    return socket.create_connection((host, int(port)), timeout=0.5)
+
+
+def open_served_connection(cluster, name):
+    connection = connect_socket(cluster, name)
+    connection.settimeout(30)
+    connection.sendall(b"PING\r\n")
+    assert connection.recv(7) == b"+PONG\r\n"
+    connection.settimeout(0.5)
+    return connection
+
+
+def test_isolation_and_silent_power_loss_send_no_reset(make_cluster):
+    cluster = make_cluster("--intra-site-links")
+    with open_served_connection(cluster, "main3") as connection:
+        cluster.run_cluster_command("isolate", "main3", "etcd2")
+        assert_is_silent(cluster, "main3", connection)
+        cluster.run_cluster_command("isolate", "main3", "etcd2", "--heal")
+        connection.settimeout(30)
+        assert connection.recv(7) == b"+PONG\r\n"
+    with open_served_connection(cluster, "main4") as connection:
+        old_pid = cluster.list_processes()["main4"]["pid"]
+        cluster.run_cluster_command("power-loss", "main4", "--silent")
+        cluster.run_cluster_command("resume", "main4")
+        assert cluster.list_processes()["main4"]["state"] == "off"
+        assert_is_silent(cluster, "main4", connection)
+    cluster.run_cluster_command("start", "main4")
+    assert cluster.list_processes()["main4"]["pid"] != old_pid
+    open_served_connection(cluster, "main4").close()
+
+
 def test_slow_disks_and_scheduled_pauses(make_cluster):
     cluster = make_cluster("--slow-disks", "--intra-site-links", has_disk_faults=True)
     client = cluster.connect_primary()

@@ -155,6 +155,21 @@ TEST_F(LinkEmulatorTest, HoldsDataAndCloseDuringCut) {
   EXPECT_EQ(receive_error(target_), asio::error::eof);
 }
 
+TEST_F(LinkEmulatorTest, HoldsLargeWriteAndLaterBytesUnderPacketLimit) {
+  set_conditions({.bandwidth_mbit = 8, .max_packet_bytes = 1448}, {});
+  connect_sockets();
+  send_text(source_, "small");
+  EXPECT_EQ(receive_text(target_, 5), "small");
+  const std::string text = make_random_text(2000);
+  send_text(source_, text);
+  send_text(source_, "later");
+  send_text(target_, text);
+  EXPECT_EQ(receive_text(source_, text.size()), text);
+  EXPECT_TRUE(is_silent(target_.native_handle()));
+  set_conditions({}, {});
+  EXPECT_EQ(receive_text(target_, text.size() + 5), text + "later");
+}
+
 TEST_F(LinkEmulatorTest, OneWayCutKeepsReverseDirection) {
   connect_sockets();
   set_conditions({.is_cut = true}, {});

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "monitor/monitor_rpc.pb.h"
+#include "net/address.h"
 
 namespace sitelog::admin {
 namespace {
@@ -54,6 +55,8 @@ Result<ClusterClient> ClusterClient::create(config::Config config) {
 }
 
 Result<ClusterClient> ClusterClient::create_as(config::Config config, const std::string& caller_name) {
+  for (const config::ProcessConfig& process : config.list_processes())
+    net::prefetch_address(process.peer_address);
   return net::load_rpc_credentials(config, caller_name).map([&](net::RpcTarget credentials) {
     return ClusterClient(std::move(config), std::move(credentials));
   });

@@ -7,18 +7,14 @@
 namespace sitelog::frontend {
 namespace {
 
-constexpr int kKeepAliveIdleSeconds = 300;
 // Clients that do not read must not use up the kernel's TCP memory, which the peers' sockets share.
 constexpr int kMaxUnsentSocketBytes = 256 * kKiB;
 
-// Accepted sockets inherit the keep-alive, which eventually closes the connection of a client whose host
-// died.
-asio::ip::tcp::acceptor open_acceptor(asio::io_context& io_context, std::string_view address) {
-  asio::ip::tcp::acceptor acceptor = get_or_throw(net::open_listener(io_context, address));
-  acceptor.set_option(asio::socket_base::keep_alive(true));
-  setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, &kKeepAliveIdleSeconds, sizeof(int));
-  setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSocketBytes, sizeof(int));
-  return acceptor;
+net::Acceptors open_acceptors(asio::io_context& io_context, std::string_view address) {
+  net::Acceptors acceptors = get_or_throw(net::open_listener(io_context, address));
+  for (asio::ip::tcp::acceptor& acceptor : acceptors)
+    setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSocketBytes, sizeof(int));
+  return acceptors;
 }
 
 // Connection ids start at this number, so that CLIENT KILL with an id from before a restart finds nothing. It
@@ -37,7 +33,7 @@ Listener::Listener(asio::io_context& io_context, std::string_view address,
       on_accepted_(std::move(on_accepted)),
       tls_(get_or_throw(net::TlsContext::create(tls, net::TlsMode::kServer, context.process_name))),
       base_connection_id_(get_unix_microseconds()),
-      accept_loop_(std::in_place, open_acceptor(io_context, address),
+      accept_loop_(std::in_place, open_acceptors(io_context, address),
                    [this](asio::ip::tcp::socket socket) { admit_connection(std::move(socket)); }) {}
 
 void Listener::add_metrics(SessionMetrics& total) const {

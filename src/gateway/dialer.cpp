@@ -2,13 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <asio/connect.hpp>
 #include <asio/steady_timer.hpp>
 #include <asio/write.hpp>
 
 #include "config/address.h"
 #include "net/authenticator.h"
-#include "net/resolver_service.h"
+#include "net/connector.h"
 #include "resp/reply_parser.h"
 #include "resp/writer.h"
 
@@ -62,7 +61,6 @@ class Dialer::Exchange : public std::enable_shared_from_this<Exchange> {
         output_(dialer.login_command_ + commands),
         reply_count_(command_count + (dialer.login_command_.empty() ? 0 : 1)),
         handler_(std::move(handler)),
-        socket_(dialer.io_context_),
         timer_(dialer.io_context_, kExchangeTimeout) {}
 
   void start(const std::string& address);
@@ -77,15 +75,14 @@ class Dialer::Exchange : public std::enable_shared_from_this<Exchange> {
     };
   }
 
-  void start_handshake(const std::string& address);
+  void start_handshake(net::Stream::Socket socket, const std::string& address);
   void read_replies();
 
   void finish(const Result<std::vector<resp::ReplyToken>>& result) {
     if (!handler_) return;
     std::exchange(handler_, nullptr)(result, stream_);
     timer_.cancel();
-    asio::error_code ignored;
-    socket_.close(ignored);
+    connector_->cancel();
     if (stream_) stream_->close();
   }
 
@@ -93,29 +90,28 @@ class Dialer::Exchange : public std::enable_shared_from_this<Exchange> {
   const std::string output_;
   const std::size_t reply_count_;
   Handler handler_;  // Null once it has run.
-  net::Stream::Socket socket_;
+  std::shared_ptr<net::Connector> connector_;
   asio::steady_timer timer_;
   std::unique_ptr<net::Stream> stream_;
   std::string input_;
   std::array<char, 4 * kKiB> buffer_{};
 };
 
+// A lookup that outlasts the timeout continues, and a later exchange uses its result.
 void Dialer::Exchange::start(const std::string& address) {
   timer_.async_wait([self = shared_from_this()](const asio::error_code&) {
-    self->finish(make_error("the connection timed out"));
+    self->finish(make_error("the {} timed out",
+                            self->connector_->get_connect_start_time() ? "connection" : "name lookup"));
   });
-  asio::use_service<net::ResolverService>(dialer_.io_context_)
-      .start_lookup(
-          address, weak_from_this(), [this, address](const net::ResolverService::Endpoints& endpoints) {
-            if (!endpoints || !handler_)
-              return finish(make_error("{}", endpoints ? "" : endpoints.error().message));
-            asio::async_connect(socket_, *endpoints,
-                                bind_step([this, address](const auto&) { start_handshake(address); }));
-          });
+  connector_ =
+      net::Connector::start(dialer_.io_context_, address, [this, address](net::Connector::Outcome outcome) {
+        outcome ? start_handshake(std::move(*outcome), address)
+                : finish(make_error("{}", outcome.error().reason));
+      });
 }
 
-void Dialer::Exchange::start_handshake(const std::string& address) {
-  stream_ = std::make_unique<net::Stream>(std::move(socket_), dialer_.tls_.get(), net::Stream::Side::kClient);
+void Dialer::Exchange::start_handshake(net::Stream::Socket socket, const std::string& address) {
+  stream_ = std::make_unique<net::Stream>(std::move(socket), dialer_.tls_.get(), net::Stream::Side::kClient);
   stream_->require_host(config::parse_address(address)->host);
   stream_->async_handshake(bind_step([this] {
     asio::async_write(*stream_, asio::buffer(output_), bind_step([this](std::size_t) { read_replies(); }));

@@ -6,6 +6,7 @@
 
 #include "base/system.h"
 #include "monitor/etcd_http.h"
+#include "net/address.h"
 
 namespace sitelog::monitor {
 namespace {
@@ -30,7 +31,7 @@ EndpointResult describe_failure(httplib::Error error) {
 
 }  // namespace
 
-// cpp-httplib's own stop() waits for a connect or a TLS handshake, so this keeps a duplicate of the socket.
+// cpp-httplib's own stop() waits for a TLS handshake, so this keeps a duplicate of the socket.
 class EtcdEndpoints::Connection {
  public:
   Connection(const EtcdEndpoints& owner, const std::string& address) : owner_(owner), address_(address) {}
@@ -45,6 +46,7 @@ class EtcdEndpoints::Connection {
 
   // Thread-safe.
   void interrupt_request() {
+    stop_source_.request_stop();
     const std::lock_guard lock(mutex_);
     if (socket_ >= 0) shutdown(socket_, SHUT_RDWR);
   }
@@ -58,7 +60,7 @@ class EtcdEndpoints::Connection {
     const auto address = config::parse_address(address_);
     SITELOG_RETURN_IF_ERROR(address);
     tls_context_ = context;
-    client_ = make_etcd_http_client(*address, context.get());
+    client_ = make_etcd_http_client(*address, context.get(), stop_source_.get_token());
     client_->set_connection_timeout(owner_.timeout_ * 2 / 3);  // The caller still learns of the failure.
     client_->set_write_timeout(owner_.timeout_);
     client_->set_read_timeout(owner_.timeout_);
@@ -76,6 +78,7 @@ class EtcdEndpoints::Connection {
   const std::string& address_;
   std::shared_ptr<SSL_CTX> tls_context_;  // Of `client_`.
   std::unique_ptr<httplib::ClientImpl> client_;
+  std::stop_source stop_source_;
   std::mutex mutex_;
   int socket_ = -1;  // Guarded by `mutex_`.
 };
@@ -95,7 +98,7 @@ EtcdEndpoints::EtcdEndpoints(const config::Config& config, const config::Process
       timeout_(timeout),
       idle_connections_(config.etcd.endpoints.size()) {
   for (const std::string& endpoint : config.etcd.endpoints)
-    addresses_.push_back(self.resolve_route(endpoint));
+    net::prefetch_address(addresses_.emplace_back(self.resolve_route(endpoint)));
 }
 
 EtcdEndpoints::~EtcdEndpoints() {

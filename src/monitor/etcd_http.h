@@ -3,6 +3,7 @@
 #include <httplib.h>
 
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -13,7 +14,9 @@ namespace sitelog::monitor {
 
 // Returns a keep-alive HTTP client for one etcd member. Unless `tls` is null, it presents that context's
 // certificate, and verifies the member's against its CA, its revocation list and `address.host`.
-std::unique_ptr<httplib::ClientImpl> make_etcd_http_client(const config::Address& address, SSL_CTX* tls);
+// `stop_token` interrupts its lookups and connects.
+std::unique_ptr<httplib::ClientImpl> make_etcd_http_client(const config::Address& address, SSL_CTX* tls,
+                                                           const std::stop_token& stop_token = {});
 
 struct EtcdResponse {
   int status = 0;

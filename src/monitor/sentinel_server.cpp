@@ -75,9 +75,6 @@ void SentinelServer::publish_discovery(Discovery discovery) {
 
 void SentinelServer::accept_client(tcp::socket socket) {
   if (clients_.size() >= max_client_count_) return;
-  asio::error_code error;
-  socket.set_option(asio::socket_base::keep_alive(true), error);
-  if (error) return;
   const std::int64_t id = next_client_id_++;
   const ClientPointer client(
       new Client{id, net::Stream(std::move(socket), tls_.get(), net::Stream::Side::kServer),

@@ -14,14 +14,14 @@ struct AcceptLoop::State {
   asio::steady_timer retry_timer{acceptor.get_executor()};
 };
 
-AcceptLoop::AcceptLoop(tcp::acceptor acceptor, std::function<void(tcp::socket)> on_accepted)
-    : state_(new State{std::move(acceptor), std::move(on_accepted)}) {
-  start_accept(state_);
+AcceptLoop::AcceptLoop(Acceptors acceptors, const std::function<void(tcp::socket)>& on_accepted) {
+  for (tcp::acceptor& acceptor : acceptors)
+    start_accept(states_.emplace_back(new State{std::move(acceptor), on_accepted}));
 }
 
 AcceptLoop::~AcceptLoop() {
   asio::error_code ignored;
-  state_->acceptor.close(ignored);
+  for (const auto& state : states_) state->acceptor.close(ignored);
 }
 
 void AcceptLoop::start_accept(const std::shared_ptr<State>& state) {

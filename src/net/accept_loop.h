@@ -3,6 +3,9 @@
 #include <asio/ip/tcp.hpp>
 #include <functional>
 #include <memory>
+#include <vector>
+
+#include "net/address.h"
 
 namespace sitelog::net {
 
@@ -10,7 +13,7 @@ namespace sitelog::net {
 // Not thread-safe. No callback runs after the destructor, which closes the port.
 class AcceptLoop {
  public:
-  AcceptLoop(asio::ip::tcp::acceptor acceptor, std::function<void(asio::ip::tcp::socket)> on_accepted);
+  AcceptLoop(Acceptors acceptors, const std::function<void(asio::ip::tcp::socket)>& on_accepted);
   AcceptLoop(const AcceptLoop&) = delete;
   AcceptLoop& operator=(const AcceptLoop&) = delete;
   ~AcceptLoop();
@@ -19,7 +22,7 @@ class AcceptLoop {
   struct State;
   static void start_accept(const std::shared_ptr<State>& state);
 
-  std::shared_ptr<State> state_;
+  std::vector<std::shared_ptr<State>> states_;  // One for each acceptor.
 };
 
 }  // namespace sitelog::net

@@ -5,6 +5,7 @@
 #include "base/system.h"
 #include "base/text.h"
 #include "monitor/etcd_client.h"
+#include "net/address.h"
 
 namespace sitelog::admin {
 namespace {
@@ -17,6 +18,7 @@ struct EndpointState {
 };
 
 Result<EndpointState> probe_endpoint(config::Config config, const std::string& endpoint) {
+  SITELOG_RETURN_IF_ERROR(net::resolve_address(endpoint));  // It can take longer than a call may.
   config.etcd.endpoints = {endpoint};
   monitor::EtcdClient client(config, {.name = select_caller_name(config)});
   const TimePoint start_time = get_time();

@@ -58,14 +58,15 @@ Findings check_links(const ClusterState& state, const std::vector<consensus::Nod
 
 bool is_on_this_host(const config::ProcessConfig& process) {
   const auto endpoints = net::resolve_address(process.peer_address);
-  if (!endpoints) return false;
-  const asio::ip::udp::endpoint endpoint(endpoints->begin()->endpoint().address(), 0);
   asio::io_context io_context;
-  asio::ip::udp::socket socket(io_context);
-  asio::error_code error;
-  socket.open(endpoint.protocol(), error);
-  socket.bind(endpoint, error);
-  return !error;
+  return endpoints && std::ranges::any_of(*endpoints, [&](const asio::ip::tcp::endpoint& entry) {
+           const asio::ip::udp::endpoint endpoint(entry.address(), 0);
+           asio::ip::udp::socket socket(io_context);
+           asio::error_code error;
+           socket.open(endpoint.protocol(), error);
+           socket.bind(endpoint, error);
+           return !error;
+         });
 }
 
 Findings check_processes(const config::Config& config) {

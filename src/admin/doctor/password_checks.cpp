@@ -1,12 +1,11 @@
-#include <asio/connect.hpp>
 #include <asio/read_until.hpp>
 #include <asio/write.hpp>
 
 #include "admin/cluster_client.h"
 #include "admin/doctor/doctor.h"
 #include "config/address.h"
-#include "net/address.h"
 #include "net/authenticator.h"
+#include "net/connector.h"
 #include "net/stream.h"
 #include "resp/writer.h"
 
@@ -16,9 +15,9 @@ namespace {
 // Returns the first line of the reply to `request`, or nullopt if there is none within kProbeTimeout.
 std::optional<std::string> exchange_line(const std::string& address, net::TlsContext* tls,
                                          const std::string& request) {
-  const auto endpoints = net::resolve_address(address);
-  if (!endpoints) return std::nullopt;
   asio::io_context io_context;
+  Result<net::ConnectedSocket> connected = net::connect_blocking(io_context, address, kProbeTimeout);
+  if (!connected) return std::nullopt;
   bool has_succeeded = false;
   const auto complete_step = [&](const asio::error_code& error, const auto&...) { has_succeeded = !error; };
   const auto wait_for_step = [&] {
@@ -26,10 +25,7 @@ std::optional<std::string> exchange_line(const std::string& address, net::TlsCon
     io_context.run_for(kProbeTimeout);
     return std::exchange(has_succeeded, false);
   };
-  net::Stream::Socket socket(io_context);
-  asio::async_connect(socket, *endpoints, complete_step);
-  if (!wait_for_step()) return std::nullopt;
-  net::Stream stream(std::move(socket), tls, net::Stream::Side::kClient);
+  net::Stream stream(std::move(connected->socket), tls, net::Stream::Side::kClient);
   if (tls != nullptr) stream.require_host(config::parse_address(address).value().host);
   stream.async_handshake(complete_step);
   if (!wait_for_step()) return std::nullopt;

@@ -7,7 +7,8 @@ namespace {
 
 using consensus::Member;
 
-constexpr Duration kConnectionProbeTimeout = 5s;  // Exceeds the node's own timeout for the attempt.
+// Exceeds the node's own timeout for the attempt, after a lookup that waits for two lost name servers.
+constexpr Duration kConnectionProbeTimeout = 15s;
 
 bool has_same_addresses(const Member& left, const Member& right) {
   return left.peer_address() == right.peer_address() && left.client_address() == right.client_address();

@@ -156,6 +156,7 @@ Result<> issue_certificates(const config::TlsConfig& tls, const std::vector<Cert
                             std::chrono::days validity) try {
   if (fs::create_directories(tls.directory)) fs::permissions(tls.directory, fs::perms::owner_all);
   const Identity authority = read_or_create_authority(tls);
+  write_der_revocation_list(tls, authority);  // Releases before 0.4.0 wrote none.
   for (const CertificateSubject& subject : subjects) issue_certificate(tls, authority, subject, validity);
   return {};
 } catch (const std::runtime_error& error) {

@@ -61,6 +61,13 @@ void extend_revocation_list(const config::TlsConfig& tls, const Identity& author
       "sign the revocation list");
   write_pem_file(get_revocation_list_path(tls), kPublicFileMode,
                  [&](BIO* file) { return PEM_write_bio_X509_CRL(file, list.get()); });
+  write_der_revocation_list(tls, authority);
+}
+
+void write_der_revocation_list(const config::TlsConfig& tls, const Identity& authority) {
+  const RevocationList list = read_or_make_revocation_list(tls, authority);
+  write_pem_file(get_der_revocation_list_path(tls), kPublicFileMode,
+                 [&](BIO* file) { return i2d_X509_CRL_bio(file, list.get()); });
 }
 
 std::vector<Certificate> list_issued_certificates(const config::TlsConfig& tls, const std::string& name) {

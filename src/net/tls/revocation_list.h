@@ -15,6 +15,9 @@ namespace sitelog::net {
 void extend_revocation_list(const config::TlsConfig& tls, const Identity& authority,
                             const std::vector<Certificate>& certificates);
 
+// Replaces etcd's copy of the list, which must exist. extend_revocation_list calls it too.
+void write_der_revocation_list(const config::TlsConfig& tls, const Identity& authority);
+
 // Call it before the certificate of `name` is replaced. A renewal keeps the key, so whoever steals that key
 // can use each earlier certificate until it expires.
 void save_replaced_certificates(const config::TlsConfig& tls, const std::string& name);

@@ -87,6 +87,10 @@ std::filesystem::path get_revocation_list_path(const config::TlsConfig& tls) {
   return tls.directory / fmt::format("{}.crl", kAuthorityName);
 }
 
+std::filesystem::path get_der_revocation_list_path(const config::TlsConfig& tls) {
+  return get_revocation_list_path(tls).concat(".der");
+}
+
 Result<> load_revocation_list(X509_STORE& store, const config::TlsConfig& tls) {
   const auto path = get_revocation_list_path(tls);
   X509_LOOKUP* const lookup = X509_STORE_add_lookup(&store, X509_LOOKUP_file());

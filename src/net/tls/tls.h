@@ -23,6 +23,8 @@ inline constexpr std::string_view kEtcdName = "etcd";
 std::filesystem::path get_certificate_path(const config::TlsConfig& tls, std::string_view name);
 std::filesystem::path get_key_path(const config::TlsConfig& tls, std::string_view name);
 std::filesystem::path get_revocation_list_path(const config::TlsConfig& tls);
+// The same list for etcd, which reads only DER since release 3.6.
+std::filesystem::path get_der_revocation_list_path(const config::TlsConfig& tls);
 
 // Makes `store` reject the certificates in the revocation list. A missing list is an error.
 Result<> load_revocation_list(X509_STORE& store, const config::TlsConfig& tls);

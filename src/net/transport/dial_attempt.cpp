@@ -1,9 +1,7 @@
 #include "net/transport/dial_attempt.h"
 
 #include <algorithm>
-#include <asio/connect.hpp>
-
-#include "net/resolver_service.h"
+#include <sstream>
 
 namespace sitelog::net {
 namespace {
@@ -14,6 +12,7 @@ static_assert(kMaxAgeForRefusal < kAcceptTimeoutTicks * kTickInterval);
 // With the longest step timeout, a flow's connect gets at least as long as the first connection's.
 constexpr unsigned kConnectsPerStep = 3;
 static_assert(kMaxStepTimeoutTicks / kConnectsPerStep > kConnectTimeoutTicks);
+static_assert(Connector::kMaxStartDelay < kConnectTimeoutTicks * kTickInterval);
 
 }  // namespace
 
@@ -26,50 +25,47 @@ DialAttempt::DialAttempt(asio::io_context& io_context, asio::thread_pool& handsh
       hello_(std::move(hello)),
       on_outcome_(std::move(on_outcome)),
       io_context_(io_context),
-      sockets_(hello_.connection_count()),
+      connectors_(hello_.connection_count()),
       connections_(hello_.connection_count()),
       is_accepted_(hello_.connection_count()) {}
 
-void DialAttempt::start(const std::string& address) {
-  asio::use_service<ResolverService>(io_context_)
-      .start_lookup(address, weak_from_this(), [this](const ResolverService::Endpoints& endpoints) {
-        if (!on_outcome_) return;
-        if (!endpoints) return finish(tl::unexpected(DialFailure{.reason = endpoints.error().message}));
-        endpoints_ = *endpoints;
-        connect_socket(0);
+void DialAttempt::start(const std::string& address) { connect_socket(0, address); }
+
+void DialAttempt::connect_socket(std::size_t index, const std::string& address) {
+  connectors_[index] =
+      Connector::start(io_context_, address, [weak = weak_from_this(), index](Connector::Outcome outcome) {
+        if (const auto self = weak.lock()) self->handle_connect_outcome(index, std::move(outcome));
       });
 }
 
-void DialAttempt::connect_socket(std::size_t index) {
-  const auto socket = sockets_[index] = std::make_shared<Stream::Socket>(io_context_);
-  asio::async_connect(
-      *socket, endpoints_,
-      [this, self = shared_from_this(), index, socket](const asio::error_code& error, const auto&) {
-        if (sockets_[index] != socket) return;  // It has been replaced.
-        if (error || !on_outcome_) return fail_with_socket_error(error);
-        idle_ticks_ = 0;
-        sockets_[index].reset();
-        connections_[index] = std::make_shared<Connection>(
-            Stream(std::move(*socket), tls_.get(), Stream::Side::kClient), *this);
-        connections_[index]->start(handshake_pool_);
-      });
+void DialAttempt::handle_connect_outcome(std::size_t index, Connector::Outcome outcome) {
+  const auto connector = std::exchange(connectors_[index], nullptr);
+  if (index == 0) connect_start_time_ = connector->get_connect_start_time();
+  if (!outcome) return fail(outcome.error().reason, outcome.error().is_refused);
+  if (index == 0) {
+    asio::error_code ignored;  // If the peer has closed the connection, its handshake fails.
+    flow_address_ = (std::ostringstream() << outcome->remote_endpoint(ignored)).str();
+  }
+  idle_ticks_ = 0;
+  connections_[index] =
+      std::make_shared<Connection>(Stream(std::move(*outcome), tls_.get(), Stream::Side::kClient), *this);
+  connections_[index]->start(handshake_pool_);
 }
 
 // A bonded or ECMP link selects a path by the source port, so only a new socket can avoid a failed path.
 void DialAttempt::repeat_flow_connects() {
   if (++flow_connect_ticks_ < step_timeout_ticks_ / kConnectsPerStep) return;
   flow_connect_ticks_ = 0;
-  for (std::size_t index = 1; index < sockets_.size(); ++index) {
-    if (!sockets_[index]) continue;
-    asio::error_code ignored;
-    sockets_[index]->close(ignored);
-    connect_socket(index);
+  for (std::size_t index = 1; index < connectors_.size(); ++index) {
+    if (!connectors_[index]) continue;
+    connectors_[index]->cancel();
+    connect_socket(index, flow_address_);
   }
 }
 
 // The resolver has its own timeout, and a second lookup would only queue behind the first.
 void DialAttempt::handle_tick() {
-  if (endpoints_.empty()) return;
+  if (connectors_.front() && !connectors_.front()->get_connect_start_time()) return;
   const bool is_connected = connections_.front() != nullptr;
   if (++idle_ticks_ > (is_connected ? step_timeout_ticks_ : kConnectTimeoutTicks)) {
     finish(tl::unexpected(DialFailure{.reason = "the handshake timed out", .is_step_timeout = is_connected}));
@@ -90,7 +86,7 @@ void DialAttempt::on_ready(Connection& connection) {
   // accepts connections. Closing a connection blocks this thread until its handshake step has ended.
   if (index != 0) return;
   flow_connect_ticks_ = 0;
-  for (std::size_t next = 1; next < sockets_.size(); ++next) connect_socket(next);
+  for (std::size_t next = 1; next < connectors_.size(); ++next) connect_socket(next, flow_address_);
 }
 
 void DialAttempt::on_frame(Connection& connection, FrameKind kind, SharedBytes body) {
@@ -107,14 +103,15 @@ void DialAttempt::on_frame(Connection& connection, FrameKind kind, SharedBytes b
 }
 
 void DialAttempt::on_closed(Connection& /*connection*/, const asio::error_code& error) {
-  fail_with_socket_error(error);
+  fail(error.message(), error == asio::error::eof || error == asio::error::connection_reset ||
+                            error == asio::error::broken_pipe);
 }
 
-void DialAttempt::fail_with_socket_error(const asio::error_code& error) {
-  const bool is_closed_by_host = error == asio::error::connection_refused || error == asio::error::eof ||
-                                 error == asio::error::connection_reset || error == asio::error::broken_pipe;
-  const bool is_prompt = std::chrono::steady_clock::now() - start_time_ < kMaxAgeForRefusal;
-  finish(tl::unexpected(DialFailure{is_closed_by_host && is_prompt, error.message()}));
+// The age excludes the lookup. Otherwise a lost name server would hide the primary's crash.
+void DialAttempt::fail(std::string reason, bool is_closed_by_host) {
+  const bool is_prompt =
+      connect_start_time_ && std::chrono::steady_clock::now() - *connect_start_time_ < kMaxAgeForRefusal;
+  finish(tl::unexpected(DialFailure{is_closed_by_host && is_prompt, std::move(reason)}));
 }
 
 void DialAttempt::finish(Outcome outcome) {
@@ -126,9 +123,8 @@ void DialAttempt::finish(Outcome outcome) {
 
 void DialAttempt::cancel() {
   on_outcome_ = nullptr;
-  asio::error_code ignored;
-  for (const auto& socket : sockets_) {
-    if (socket) socket->close(ignored);
+  for (const auto& connector : connectors_) {
+    if (connector) connector->cancel();
   }
   for (const auto& connection : connections_) {
     if (connection) connection->close();

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "net/connector.h"
 #include "net/transport/session.h"
 
 namespace sitelog::net {
@@ -20,7 +21,7 @@ struct DialFailure {
 };
 
 // Opens `hello.connection_count()` connections to one address and completes their handshakes.
-// Not thread-safe. Pending socket operations keep it alive.
+// Not thread-safe. Its owner must keep it until it has finished or been cancelled.
 class DialAttempt final : public ConnectionListener, public std::enable_shared_from_this<DialAttempt> {
  public:
   // The receiver must give each connection a new listener, or close it.
@@ -38,23 +39,24 @@ class DialAttempt final : public ConnectionListener, public std::enable_shared_f
   std::optional<std::uint64_t> get_responder_id() const { return responder_id_; }
 
  private:
-  void connect_socket(std::size_t index);
+  void connect_socket(std::size_t index, const std::string& address);
+  void handle_connect_outcome(std::size_t index, Connector::Outcome outcome);
   void repeat_flow_connects();
   void on_ready(Connection& connection) override;
   void on_frame(Connection& connection, FrameKind kind, SharedBytes body) override;
   void on_closed(Connection& connection, const asio::error_code& error) override;
-  void fail_with_socket_error(const asio::error_code& error);
+  void fail(std::string reason, bool is_closed_by_host);
   void finish(Outcome outcome);
 
   asio::thread_pool& handshake_pool_;
   const std::shared_ptr<TlsContext> tls_;
-  const TimePoint start_time_ = std::chrono::steady_clock::now();
   const unsigned step_timeout_ticks_;
   Hello hello_;
   std::function<void(Outcome)> on_outcome_;  // Empty once finished or cancelled.
   asio::io_context& io_context_;
-  asio::ip::tcp::resolver::results_type endpoints_;       // Empty until the address is resolved.
-  std::vector<std::shared_ptr<Stream::Socket>> sockets_;  // Set while the TCP connect is pending.
+  std::optional<TimePoint> connect_start_time_;  // Of the first connection, once its connect has ended.
+  std::string flow_address_;                     // The IP address that accepted the first connection.
+  std::vector<std::shared_ptr<Connector>> connectors_;  // Set while the lookup or the TCP connect is pending.
   ConnectionList connections_;
   std::vector<bool> is_accepted_;
   std::optional<std::uint64_t> responder_id_;

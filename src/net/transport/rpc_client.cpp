@@ -3,9 +3,8 @@
 #include <poll.h>
 
 #include <array>
-#include <asio/connect.hpp>
 
-#include "net/address.h"
+#include "net/connector.h"
 #include "net/transport/transport.h"
 #include "net/transport/wire.h"
 
@@ -26,25 +25,20 @@ RpcClient::RpcClient(const RpcTarget& target)
 
 Result<std::unique_ptr<RpcClient>> RpcClient::connect(const RpcTarget& target, Duration timeout) {
   std::unique_ptr<RpcClient> client(new RpcClient(target));
-  client->deadline_ = Clock::now() + timeout;
-  const auto result = client->open_stream(target).and_then([&] { return client->exchange_hello(target); });
+  const auto result =
+      client->open_stream(target, timeout).and_then([&] { return client->exchange_hello(target); });
   if (!result)
     return make_error(result.error().code, "cannot connect to {}: {}", client->description_,
                       result.error().message);
   return client;
 }
 
-Result<> RpcClient::open_stream(const RpcTarget& target) {
-  const auto endpoints = resolve_address(target.address);
-  if (!endpoints) return tl::unexpected(endpoints.error());
-  Stream::Socket socket(io_context_);
-  asio::error_code error = asio::error::timed_out;
-  asio::async_connect(socket, *endpoints,
-                      [&](const asio::error_code& result, const auto&) { error = result; });
-  io_context_.run_until(deadline_);  // It never runs again, so a pending handler is only destroyed.
-  if (error) return make_error("{}", error.message());
-
-  stream_.emplace(std::move(socket), target.tls.get(), Stream::Side::kClient);
+Result<> RpcClient::open_stream(const RpcTarget& target, Duration timeout) {
+  Result<ConnectedSocket> connected = connect_blocking(io_context_, target.address, timeout);
+  SITELOG_RETURN_IF_ERROR(connected);
+  deadline_ = connected->deadline;
+  stream_.emplace(std::move(connected->socket), target.tls.get(), Stream::Side::kClient);
+  asio::error_code error;
   for (stream_->continue_handshake(error); error; stream_->continue_handshake(error)) {
     if (auto result = wait_after_error(error, stream_->get_read_wait_type()); !result) return result;
   }

@@ -32,6 +32,7 @@ Result<RpcTarget> load_rpc_credentials(const config::Config& config, const std::
 // One blocking connection for calls to TransportHandler::on_rpc. Only cancel() is thread-safe.
 class RpcClient {
  public:
+  // `timeout` excludes the name lookup.
   static Result<std::unique_ptr<RpcClient>> connect(const RpcTarget& target, Duration timeout);
 
   // After an error the request may or may not have been executed, and every later call fails.
@@ -54,7 +55,7 @@ class RpcClient {
 
  private:
   explicit RpcClient(const RpcTarget& target);
-  Result<> open_stream(const RpcTarget& target);
+  Result<> open_stream(const RpcTarget& target, Duration timeout);
   Result<> exchange_hello(const RpcTarget& target);
   Result<std::string> exchange_frames(FrameKind kind, std::string_view body, FrameKind expected_kind);
   Result<> read_exactly(asio::mutable_buffer buffer);

@@ -16,11 +16,10 @@ constexpr ConnectionLimits kRpcLimits{kMaxMessageBytes, kMaxRpcBytes + kKiB, 64 
 constexpr std::chrono::milliseconds kRevocationCheckInterval{200};
 
 // Releases the connection of a caller whose host has vanished, after about 30 s.
-void enable_tcp_keepalive(int descriptor) {
+void shorten_keepalive(int descriptor) {
   const auto set_option = [descriptor](int level, int name, int value) {
     setsockopt(descriptor, level, name, &value, sizeof(value));
   };
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 30'000);
@@ -43,7 +42,7 @@ RpcServer::~RpcServer() {
 }
 
 void RpcServer::adopt_stream(Stream stream, Hello caller) {
-  enable_tcp_keepalive(stream.get_socket().native_handle());
+  shorten_keepalive(stream.get_socket().native_handle());
   stream.move_to_context(*io_context_);
   ConnectionListener& listener = *this;
   auto connection = std::make_shared<Connection>(std::move(stream), listener);

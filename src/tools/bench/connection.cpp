@@ -1,9 +1,8 @@
 #include "tools/bench/connection.h"
 
-#include <asio/connect.hpp>
 #include <cstring>
 
-#include "net/address.h"
+#include "config/address.h"
 #include "resp/writer.h"
 
 namespace sitelog::bench {
@@ -18,28 +17,22 @@ constexpr std::size_t kMaxReplyBytes = 64 * kMiB;
 std::shared_ptr<Connection> Connection::open(asio::io_context& io_context, const std::string& address,
                                              const Credentials& credentials, Listener& listener) {
   auto connection = std::make_shared<Connection>(io_context, credentials, listener);
-  connection->connect_socket(address);
+  connection->connect_socket(io_context, address);
   return connection;
 }
 
 Connection::Connection(asio::io_context& io_context, const Credentials& credentials, Listener& listener)
-    : credentials_(credentials),
-      listener_(&listener),
-      socket_(io_context),
-      executor_(io_context.get_executor()) {}
+    : credentials_(credentials), listener_(&listener), executor_(io_context.get_executor()) {}
 
-void Connection::connect_socket(const std::string& address) {
-  const auto endpoints = net::resolve_address(address);
-  if (!endpoints) return post_failure(endpoints.error().message);
-  asio::async_connect(socket_, *endpoints,
-                      [this, self = shared_from_this(), host = endpoints->begin()->host_name()](
-                          asio::error_code error, const auto& /*endpoint*/) {
-                        if (error || listener_ == nullptr) return report_failure(error.message());
-                        stream_.emplace(std::move(socket_), credentials_.tls.get(),
-                                        net::Stream::Side::kClient);
-                        stream_->require_host(host);
-                        stream_->is_tls() ? start_handshake() : start_session();
-                      });
+void Connection::connect_socket(asio::io_context& io_context, const std::string& address) {
+  connector_ = net::Connector::start(
+      io_context, address, [this, self = shared_from_this(), address](net::Connector::Outcome outcome) {
+        connector_.reset();
+        if (!outcome) return report_failure(outcome.error().reason);
+        stream_.emplace(std::move(*outcome), credentials_.tls.get(), net::Stream::Side::kClient);
+        stream_->require_host(config::parse_listen_address(address)->host);
+        stream_->is_tls() ? start_handshake() : start_session();
+      });
 }
 
 void Connection::start_handshake() {
@@ -135,8 +128,8 @@ void Connection::close() {
   listener_ = nullptr;
   is_accepted_ = false;
   handshake_.wait_for_pool();
-  asio::error_code ignored_error;
-  stream_ ? stream_->close() : static_cast<void>(socket_.close(ignored_error));
+  if (stream_) stream_->close();
+  if (connector_) std::exchange(connector_, nullptr)->cancel();
 }
 
 }  // namespace sitelog::bench

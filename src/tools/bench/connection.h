@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "net/connector.h"
 #include "net/pooled_handshake.h"
 #include "net/stream.h"
 #include "tools/bench/request.h"
@@ -48,7 +49,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close();  // Must precede the destruction of the io_context.
 
  private:
-  void connect_socket(const std::string& address);
+  void connect_socket(asio::io_context& io_context, const std::string& address);
   void start_handshake();
   void start_session();
   void read_input();
@@ -57,8 +58,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void report_failure(std::string_view reason);
 
   const Credentials& credentials_;
-  Listener* listener_;          // Null once closed.
-  net::Stream::Socket socket_;  // Moves into stream_ once connected.
+  Listener* listener_;                         // Null once closed.
+  std::shared_ptr<net::Connector> connector_;  // Set until it has finished.
   asio::io_context::executor_type executor_;
   std::optional<net::Stream> stream_;
   net::PooledHandshake handshake_;

@@ -43,12 +43,12 @@ void run_certificates(const CertificateOptions& options) {
   for (const net::CertificateSubject& subject : subjects) {
     fmt::print("Issued {}\n", net::get_certificate_path(*config.tls, subject.name).string());
   }
-  fmt::print(
-      "{}\n",
-      options.revoked_names.empty()
-          ? "Copy ca.crt, ca.crl and a process's own .crt and .key to its host. Keep ca.key off those hosts."
-          : "Copy each new .crt and .key to its host, and then ca.crl to every host and etcd member. "
-            "etcd keeps the key's open connections until its members restart.");
+  fmt::print("{}\n", options.revoked_names.empty()
+                         ? "Copy ca.crt, ca.crl and a process's own .crt and .key to its host, and "
+                           "ca.crl.der to each etcd member. Keep ca.key off those hosts."
+                         : "Copy each new .crt and .key to its host, and then ca.crl to every host and "
+                           "ca.crl.der to each etcd member. "
+                           "etcd keeps the key's open connections until its members restart.");
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "etcd_fixture.h"
 #include "net/address.h"
+#include "support/fake_name_server.h"
 
 // Two mock servers share cpp-httplib's function-local statics, whose guards ThreadSanitizer cannot see.
 // NOLINTNEXTLINE(readability-identifier-naming)
@@ -79,7 +80,7 @@ class EtcdClientTest : public EtcdFixture {
   const test_support::ReservedAddress silent_address_;
   asio::io_context io_context_;
   asio::ip::tcp::acceptor silent_listener_ =
-      get_or_throw(net::open_listener(io_context_, silent_address_.get_text()));
+      std::move(get_or_throw(net::open_listener(io_context_, silent_address_.get_text())).front());
 };
 
 TEST_F(EtcdClientTest, SkipsRefusingAndSilentEndpointsAndKeepsTheWorkingOne) {
@@ -93,6 +94,20 @@ TEST_F(EtcdClientTest, SkipsRefusingAndSilentEndpointsAndKeepsTheWorkingOne) {
   for (asio::error_code error; !error; ++connection_count) silent_listener_.accept(error);
   EXPECT_GE(connection_count, 1);
   EXPECT_LT(connection_count, kReadCount / 2) << "only a slow read may try the silent endpoint again";
+}
+
+TEST_F(EtcdClientTest, ConnectsDespiteSilentFirstAddressAndLostNameServers) {
+  test_support::FakeNameServer name_server;
+  name_server.set_addresses("etcd.test", {"127.0.0.2", "127.0.0.1"});
+  const auto listener =
+      test_support::open_silent_listener(io_context_, "127.0.0.2", client_address_.get_port());
+  name_server.block_lookups("lost.test");  // The client's destructor must not wait for this lookup.
+  config_.etcd.endpoints = {"lost.test:1", fmt::format("etcd.test:{}", client_address_.get_port())};
+  for (int index = 0; index < 2; ++index) {
+    EtcdClient client = make_client();
+    EXPECT_EQ(read_record(client).value, "record");
+    name_server.block_lookups("etcd.test");
+  }
 }
 
 TEST_F(EtcdClientTest, WriteSucceedsAlthoughThePreferredEndpointHangs) {

@@ -1,3 +1,5 @@
+#include <openssl/x509.h>
+
 #include <fstream>
 
 #include "net/authenticator.h"
@@ -165,6 +167,22 @@ TEST_F(SecurityTest, RevocationClosesOnlyTheOpenConnectionsOfThatKey) {
   EXPECT_TRUE(run_until([&] { return acceptor_.states.size() > 1; }));
   get_or_throw(issue_certificates(*config_.tls, {{"a"}}));
   EXPECT_TRUE(run_until_connected());
+}
+
+TEST_F(SecurityTest, RevocationListForEtcdIsDerAndCurrent) {
+  const fs::path path = get_der_revocation_list_path(*config_.tls);
+  const auto count_revocations = [&] {
+    const std::string bytes = read_file(path);
+    const auto* data = reinterpret_cast<const unsigned char*>(bytes.data());
+    const std::shared_ptr<X509_CRL> list(d2i_X509_CRL(nullptr, &data, std::ssize(bytes)), X509_CRL_free);
+    return list ? std::max(0, sk_X509_REVOKED_num(X509_CRL_get_REVOKED(list.get()))) : -1;
+  };
+  EXPECT_EQ(count_revocations(), 0);
+  get_or_throw(revoke_certificates(*config_.tls, "c"));
+  EXPECT_EQ(count_revocations(), 1);
+  fs::remove(path);  // As in a directory of release 0.3.0.
+  get_or_throw(issue_certificates(*config_.tls, {{"a"}}));
+  EXPECT_EQ(count_revocations(), 1);
 }
 
 TEST_F(SecurityTest, CallerRejectsRevokedServer) {

@@ -42,6 +42,29 @@ TEST_P(SiteLossRuleTest, SiteThatOnlyTheMonitorCannotReachIsNotLost) {
   EXPECT_TRUE(wait_for_confirmation(1s));
 }
 
+// Catches: weaken_on_old_status
+TEST_P(SiteLossRuleTest, EpochThatWasClaimedEarlierWaitsUntilEachReporterHasMeasuredTheTimeout) {
+  config_.timeouts.site_loss_timeout = 1s;
+  start_cluster();
+  for (const char* site : {"dr", "witness"}) add_cut("main", site);
+  // A switchover needs a commit set, so its claim stays open without main.
+  consensus::Operation operation;
+  operation.set_primary("dr2");
+  get_cluster().submit_operation(operation);
+  run_for(850ms);
+  ASSERT_GT(get_record().fence_epoch(), get_record().epoch());
+
+  // The monitor's last status from dr1 is older than this contact when the timeout ends.
+  add_one_way_cut("dr1", "monitor3");
+  add_one_way_cut("main", "dr1", -1);
+  EXPECT_FALSE(wait_for_weak_rule(250ms));
+  add_one_way_cut("dr1", "monitor3", -1);
+  add_one_way_cut("main", "dr1");
+  EXPECT_FALSE(wait_for_weak_rule(800ms));
+  EXPECT_TRUE(wait_for_weak_rule(10s));
+  EXPECT_TRUE(wait_for_confirmation(1s));
+}
+
 TEST_P(SiteLossRuleTest, NodeThatHasJustStartedIsNoEvidence) {
   start_cluster();
   kill_processes("monitor1");

@@ -148,7 +148,7 @@ void PeerTable::add_silences(MonitorStatus& status) const {
 
 // A copy can take hours, so a node that returns empty or with old data is no better than one that stays away.
 // Before it has registered, an empty node may belong to a new cluster.
-bool PeerTable::is_node_lost(const std::string& name) const {
+bool PeerTable::is_node_lost(const std::string& name, const NameList& observers) const {
   const Peer* peer = find_peer(name);
   if (peer == nullptr) return true;
   const NodeStatus* status = find_node(name);
@@ -157,18 +157,27 @@ bool PeerTable::is_node_lost(const std::string& name) const {
   // The node can have acknowledged writes for one more interval after its last periodic message.
   const TimePoint last_time =
       lacks_data ? peer->data_time + timeouts_.heartbeat_interval : peer->contact_time;
-  return now_ - last_time >= timeouts_.site_loss_timeout;
+  if (now_ - last_time < timeouts_.site_loss_timeout) return false;
+  const auto is_recent_contact = [&](const Silence& silence) {
+    return silence.node() == name && (!lacks_data || silence.has_data_duration_ms()) &&
+           (lacks_data ? silence.data_duration_ms() : silence.duration_ms()) <
+               to_milliseconds(timeouts_.site_loss_timeout);
+  };
+  return is_mutated("weaken_on_own_view") ||
+         std::ranges::none_of(observers, [&](const std::string& observer) {
+           return std::ranges::any_of(find_node(observer)->member_silences(), is_recent_contact);
+         });
 }
 
-rule::NodeSet PeerTable::find_lost_sites(const Membership& membership) const {
+rule::NodeSet PeerTable::find_lost_sites(const Membership& membership, const NameList& observers) const {
   if (now_ - timer_start_time_ < timeouts_.site_loss_timeout) return 0;
-  const rule::NodeSet surviving_nodes =
-      membership.select_nodes([&](std::size_t index) { return !is_node_lost(membership[index].name); });
+  const rule::NodeSet surviving_nodes = membership.select_nodes(
+      [&](std::size_t index) { return !is_node_lost(membership[index].name, observers); });
   return membership.get_all_nodes() & ~membership.get_quorum_rules().expand_to_sites(surviving_nodes);
 }
 
-bool PeerTable::is_required_site_lost(const Membership& membership) const {
-  const rule::NodeSet lost_nodes = find_lost_sites(membership);
+bool PeerTable::is_required_site_lost(const Membership& membership, const NameList& observers) const {
+  const rule::NodeSet lost_nodes = find_lost_sites(membership, observers);
   // Otherwise the loss of a site that the rule does not need would weaken it at the next failure of a node.
   if (lost_nodes == 0 || is_mutated("weaken_for_any_site")) return lost_nodes != 0;
   const rule::NodeSet remaining_nodes = membership.get_all_nodes() & ~lost_nodes;

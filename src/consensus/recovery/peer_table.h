@@ -63,9 +63,11 @@ class PeerTable {
   // Returns the members of the lost sites. A site is lost once each of its nodes is: for `site_loss_timeout`,
   // neither this monitor nor any node or monitor that it hears has had a message from the node. While a node
   // is empty or behind since its start, only its data contacts count.
-  rule::NodeSet find_lost_sites(const Membership& membership) const;
+  // A silence is assumed to continue after the status that reported it, except for the reachable nodes in
+  // `observers`: the last status of each of those must show the whole timeout.
+  rule::NodeSet find_lost_sites(const Membership& membership, const NameList& observers = {}) const;
   // Whether the normal rule cannot be met without the lost sites, whichever member is the primary.
-  bool is_required_site_lost(const Membership& membership) const;
+  bool is_required_site_lost(const Membership& membership, const NameList& observers = {}) const;
 
  private:
   struct Peer {
@@ -83,7 +85,7 @@ class PeerTable {
 
   void record_silence(const Silence& silence, const NameList& connected_nodes);
   bool is_reachable(const Peer& peer) const;
-  bool is_node_lost(const std::string& name) const;
+  bool is_node_lost(const std::string& name, const NameList& observers) const;
   const Peer* find_peer(const std::string& name) const;
 
   const config::TimeoutConfig& timeouts_;

@@ -25,12 +25,24 @@ constexpr Duration kCopyStallTimeout = 2 * kLinkStallTimeout;
 // How long an operator's request may keep a cluster fenced that could confirm writes without it.
 constexpr Duration kMaxOperationCopyTime = 4s;
 
+bool starts_site_loss_rule(const RecoveryContext& context, const RecoveryPlan& plan) {
+  return plan.membership.get_configuration().is_site_loss_rule_active() &&
+         !context.record.configuration().is_site_loss_rule_active();
+}
+
+// Whether each reporter has itself measured `site_loss_timeout`. The answers to a claim that followed the
+// timeout always show that.
+bool have_reporters_lost_site(const RecoveryContext& context, const NodeReports& reports) {
+  const Membership& membership = context.membership;
+  return context.peers.is_required_site_lost(
+      membership, membership.get_names(MemberReports(membership, reports).get_reporters()));
+}
+
 // Whether `plan` starts `site_loss_rule` beside a restarted node, whose copy may be short enough to avoid
 // that.
 bool may_avoid_site_loss_rule(const RecoveryContext& context, const RecoveryPlan& plan,
                               const NodeReports& reports) {
-  return plan.membership.get_configuration().is_site_loss_rule_active() &&
-         !context.record.configuration().is_site_loss_rule_active() &&
+  return starts_site_loss_rule(context, plan) &&
          std::ranges::any_of(plan.membership.get_names(plan.ready_nodes & ~plan.holders),
                              [&](const std::string& name) {
                                const NodeStatus& status = *reports.at(name).status;
@@ -151,6 +163,11 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
   send_fetch_orders(context, *plan, reports);
   if (!can_activate(*plan, now) || is_awaiting_reports(context, *plan, reports)) return std::nullopt;
   if (!plan_timer_.has_held_for(kCommitSetWait) && may_avoid_site_loss_rule(context, *plan, reports))
+    return std::nullopt;
+  // Otherwise: the epoch is claimed before the timeout, a reporter hears the site after its last status, and
+  // the monitor counts that time as silence.
+  if (starts_site_loss_rule(context, *plan) && !have_reporters_lost_site(context, reports) &&
+      !is_mutated("weaken_on_old_status"))
     return std::nullopt;
   result_ = make_operation_result(context, reports, *plan);
   return make_activation(context, *plan, reports);

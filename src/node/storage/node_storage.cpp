@@ -229,11 +229,15 @@ std::string NodeStorage::find_reset_reason(Position applied_position) const {
   if (initial_state_.owner().cluster_id() == 0) return "nothing showed which cluster its log belongs to";
   if (end_position_.epoch == Epoch{}) return "nothing showed which epoch its log belongs to";
   const consensus::ClusterRecord& record = initial_state_.record();
-  if (consensus::is_cut_by_force(record, end_position_) &&
-      consensus::History(record).get_cut_lsn(end_position_.epoch) < applied_position.lsn) {
+  if (!consensus::is_cut_by_force(record, end_position_)) return "";
+  const Lsn cut_lsn = consensus::History(record).get_cut_lsn(end_position_.epoch);
+  if (cut_lsn < applied_position.lsn) {
     return fmt::format("a forced promotion voided log that its store had applied, up to {}",
                        format_position(applied_position));
   }
+  // Otherwise: the store is corrupt, so it shows no applied LSN, and every start fails at the truncation.
+  if (cut_lsn < get_start_lsn() && !is_mutated("truncate_trimmed_log"))
+    return fmt::format("a forced promotion voided log that it had trimmed, up to LSN {}", get_start_lsn());
   return "";
 }
 

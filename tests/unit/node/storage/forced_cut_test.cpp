@@ -25,7 +25,7 @@ class ForcedCutTest : public testing::Test {
 
   NodeStorage::OpenResult open_storage() {
     return get_or_throw(
-        NodeStorage::open(file_system_, store_,
+        NodeStorage::open(file_system_, store_result_,
                           {.directory = "/data", .node_name = "dr2", .log = {.segment_bytes = 64 * kKiB}}));
   }
 
@@ -66,6 +66,7 @@ class ForcedCutTest : public testing::Test {
 
   test_support::SimulatedFileSystem file_system_;
   test_support::MemoryStorage store_;
+  NodeStorage::StoreResult store_result_ = std::ref<store::Storage>(store_);
   std::unique_ptr<NodeStorage> storage_;
   consensus::DurableState state_;
   Lsn first_frame_end_lsn_;
@@ -88,6 +89,23 @@ TEST_F(ForcedCutTest, TruncatesUnappliedTailAndKeepsStoreAndCopyOfTail) {
 TEST_F(ForcedCutTest, ResetsStoreThatAppliedVoidLog) {
   apply_log();
   EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(reopen_after_forced_cut()));
+}
+
+// Catches: truncate_trimmed_log
+TEST_F(ForcedCutTest, ResetsNodeWithCorruptStoreThatTrimmedVoidLog) {
+  while (storage_->get_log().list_segments().size() < 2) append_committed_frame();
+  append_committed_frame();
+  get_or_throw(storage_->get_log().trim(storage_->get_end_lsn()));
+  ASSERT_GT(storage_->get_start_lsn(), first_frame_end_lsn_);
+  store_result_ = make_error(ErrorCode::kCorruption, "injected damage");
+  EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(reopen_after_forced_cut()));
+}
+
+TEST_F(ForcedCutTest, KeepsUntrimmedLogOfNodeWithCorruptStore) {
+  store_result_ = make_error(ErrorCode::kCorruption, "injected damage");
+  const NodeStorage::OpenResult result = reopen_after_forced_cut();
+  ASSERT_FALSE(std::holds_alternative<NodeStorage::NeedsReset>(result));
+  EXPECT_EQ(std::get<0>(result)->get_end_lsn(), first_frame_end_lsn_);
 }
 
 }  // namespace

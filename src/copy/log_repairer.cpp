@@ -145,7 +145,8 @@ void LogRepairer::start_repair() {
   // has. The node never reports that one again, and only a forced promotion that gives it up ends the wait.
   const Damage& damage = next->second;
   const bool skips_applied_frames = damage.missing_lsn && damage.lsn < applied_lsn_ &&
-                                    applied_lsn_ < damage.end_lsn && damage.failure_count % 2 == 1;
+                                    applied_lsn_ < damage.end_lsn && damage.failure_count % 2 == 1 &&
+                                    !is_mutated("repair_only_first_bad_frame");
   const Lsn lsn = skips_applied_frames ? applied_lsn_ : damage.lsn;
   const Lsn end_lsn = log_.find_segment(lsn).value_or(log::SegmentInfo{}).end_lsn;
   if (lsn >= end_lsn || next->second.truncation_count != log_.get_truncation_count())

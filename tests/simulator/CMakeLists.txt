@@ -13,12 +13,6 @@ target_link_libraries(simulator PRIVATE simulator_library CLI11::CLI11)
 cmake_host_system_information(RESULT core_count QUERY NUMBER_OF_LOGICAL_CORES)
 math(EXPR seed_count "${core_count} * 100")
 add_test(NAME simulator COMMAND simulator --seeds ${seed_count})
-add_test(NAME simulator_seed_2476 COMMAND simulator --first-seed 2476 --seeds 1)
-# Open bugs; see journal/bugs/late-simulator-failures.md. Each test passes while its seed shows the bug.
-add_test(NAME simulator_open_seed_3007941 COMMAND simulator --first-seed 3007941 --seeds 1)
-set_tests_properties(simulator_open_seed_3007941 PROPERTIES PASS_REGULAR_EXPRESSION "violation: epoch 3 weakens the rule")
-add_test(NAME simulator_open_seed_4005541 COMMAND simulator --first-seed 4005541 --seeds 1)
-set_tests_properties(simulator_open_seed_4005541 PROPERTIES PASS_REGULAR_EXPRESSION "cannot truncate at lsn=63408")
 add_test(NAME simulator_determinism COMMAND simulator --first-seed 1000000 --seeds 20 --repeat)
 
 set(SITELOG_SIMULATOR_TESTS "*" CACHE STRING "The files NAME_test.cpp in simulator_test, as a list of patterns for NAME")

@@ -171,6 +171,27 @@ TEST_P(FaultyRangeTest, RunningNodeLowersItsVerifiedLsnWhileNoMemberSuppliesTheF
   expect_catch_up("dr1");
 }
 
+// Catches: repair_only_first_bad_frame
+TEST_P(FaultyRangeTest, UnappliedFrameIsRepairedAfterAnAppliedOneThatHasNoCopy) {
+  world_.scenario.storage.log.segment_bytes = kUnappliedBytes / 4;
+  start_cluster();
+  write_unapplied_log("dr1");
+  node::NodeStorage& storage = get_node("dr1").get_storage();
+  log::Log& log = storage.get_log();
+  const Lsn applied_lsn = storage.get_applied_lsn();
+  const Lsn lost_lsn = get_or_throw(log.find_frame(Lsn{applied_lsn - Lsn{1}})).get_lsn();
+  ASSERT_LE(log.find_segment(applied_lsn).value().start_lsn, lost_lsn);
+  for (SimulatedNode* node : find_nodes("all"))
+    node->get_disk().flip_log_bit(node->get_storage().get_log(), lost_lsn);
+  get_node("dr1").get_disk().flip_log_bit(log, applied_lsn);
+  log.report_damage(lost_lsn);
+  ASSERT_TRUE(wait_until(20s, [&] { return storage.get_verified_lsn() == applied_lsn; }));
+
+  EXPECT_TRUE(wait_until(20s, [&] { return storage.get_verified_lsn() > applied_lsn; }));
+  EXPECT_TRUE(log.verify_frames(applied_lsn, 1).has_value());
+  EXPECT_FALSE(log.verify_frames(lost_lsn, 1).has_value());
+}
+
 // Catches: keep_damaged_primary
 TEST_P(FaultyRangeTest, PrimaryRestartsOnlyForDamageThatIsNotCommitted) {
   start_cluster();

@@ -25,7 +25,7 @@ int compute_timeout_ms(TimePoint deadline) {
 Poller::Poller()
     : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
       event_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  if (!add_descriptor(event_descriptor_, EPOLLIN | EPOLLET, nullptr)) {
+  if (!add_descriptor(event_descriptor_, EPOLLIN | EPOLLET, kWakeTag)) {
     throw std::system_error(errno, std::system_category(), "cannot create an epoll instance");
   }
 }
@@ -35,13 +35,13 @@ Poller::~Poller() {
   close(epoll_descriptor_);
 }
 
-bool Poller::add_descriptor(int descriptor, std::uint32_t events, void* tag) {
-  epoll_event event{.events = events, .data = {.ptr = tag}};
+bool Poller::add_descriptor(int descriptor, std::uint32_t events, Tag tag) {
+  epoll_event event{.events = events, .data = {.u64 = tag}};
   return epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
-void Poller::set_events(int descriptor, std::uint32_t events, void* tag) {
-  epoll_event event{.events = events, .data = {.ptr = tag}};
+void Poller::set_events(int descriptor, std::uint32_t events, Tag tag) {
+  epoll_event event{.events = events, .data = {.u64 = tag}};
   const int result = epoll_ctl(epoll_descriptor_, EPOLL_CTL_MOD, descriptor, &event);
   SITELOG_CHECK(result == 0, "epoll_ctl failed: descriptor={} errno={}", descriptor, errno);
 }

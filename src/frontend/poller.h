@@ -16,18 +16,21 @@ namespace sitelog::frontend {
 // thread-safe.
 class Poller {
  public:
+  using Tag = std::uint64_t;  // An event has it in `data.u64`.
+  static constexpr Tag kWakeTag = UINT64_MAX;
+
   Poller();  // Throws if the process has no free descriptors.
   ~Poller();
   Poller(const Poller&) = delete;
   Poller& operator=(const Poller&) = delete;
 
-  // `tag` must not be null. Closing a descriptor removes it. Returns false if the kernel refuses.
-  [[nodiscard]] bool add_descriptor(int descriptor, std::uint32_t events, void* tag);
-  void set_events(int descriptor, std::uint32_t events, void* tag);
+  // Closing a descriptor removes it. Returns false if the kernel refuses.
+  [[nodiscard]] bool add_descriptor(int descriptor, std::uint32_t events, Tag tag);
+  void set_events(int descriptor, std::uint32_t events, Tag tag);
   void remove_descriptor(int descriptor);
 
   // Blocks until a descriptor is ready, `deadline` passes, or wake is called; a wake since the last return
-  // counts. The result is valid until the next call, and a wake-up appears in it with a null tag.
+  // counts. The result is valid until the next call, and a wake-up appears in it with kWakeTag.
   std::span<const epoll_event> wait_for_events(TimePoint deadline);
 
   // Makes a system call only if the thread is blocked in wait_for_events.

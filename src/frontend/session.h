@@ -25,6 +25,8 @@ class Session {
   std::optional<TimePoint> get_deadline() const { return is_closed() ? std::nullopt : deadline_; }
   // Closes the connection, or extends the deadline if the client has not received its last replies.
   void handle_deadline(TimePoint now);
+  // Frees memory without closing the connection. Returns false if that is not possible.
+  virtual bool drop_largest_replies() { return false; }
 
  protected:
   enum class Phase : std::uint8_t {

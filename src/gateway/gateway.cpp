@@ -42,7 +42,7 @@ class Gateway::Process {
   Process(const config::Config& config, const std::string& listen_address)
       : settings_(resolve_settings(config)),
         connections_([this] {
-          for (const auto& thread : threads_) thread->notify_kill();
+          for (const auto& thread : threads_) thread->wake();
         }),
         server_{.process_name = std::string(config::kGatewayName),
                 .connections = connections_,

@@ -63,9 +63,9 @@ void NodeLinks::adopt_links(std::uint32_t node_index, Dialer::OpenLinks& links) 
         Link{frontend::Connection(std::move(*links.at(lane).stream)), links.at(lane).connection_id, EPOLLIN});
     added.connection.retain_buffers();
     credentials_.write_logins(added.connection.get_output(), /*are_pending=*/false);
-    node.tags.at(lane) = {true, static_cast<std::uint32_t>(node_index * link::kLaneCount + lane)};
     is_polled &=
-        dependencies_.poller.add_descriptor(added.connection.get_descriptor(), EPOLLIN, &node.tags.at(lane));
+        dependencies_.poller.add_descriptor(added.connection.get_descriptor(), EPOLLIN,
+                                            dependencies_.first_tag + node_index * link::kLaneCount + lane);
   }
   is_polled ? send_pings(node) : abandon_node(node_index, "epoll refuses its sockets");
 }
@@ -110,14 +110,15 @@ void NodeLinks::check_node(std::uint32_t node_index) {
   } else if (!node.deposition_time) {
     node.deposition_time = now;
   } else if (now >= *node.deposition_time + kDepositionTimeout) {
-    for (const EventTag& tag : node.tags) handle_event(tag.index);  // Its report may be waiting.
+    for (std::uint32_t lane = 0; lane < link::kLaneCount; ++lane)
+      handle_event(node_index * link::kLaneCount + lane);  // Its report may be waiting.
     if (routes_.is_deposed(node_index))
       abandon_node(node_index, "a newer epoch has replaced it as the primary");
     node.failure_time = now;
   }
   for (std::size_t lane = 0; lane < node.links.size(); ++lane) {
     if (!is_silent(node_index, lane)) continue;
-    handle_event(node.tags.at(lane).index);  // This process may have been paused instead.
+    handle_event(node_index * link::kLaneCount + lane);  // This process may have been paused instead.
     if (!node.links.empty() && is_silent(node_index, lane)) abandon_node(node_index, "it does not answer");
   }
 }
@@ -161,13 +162,15 @@ void NodeLinks::send_cancel(const Route& route, std::uint32_t client_index) {
 }
 
 void NodeLinks::flush_links() {
-  for (Node& node : nodes_) {
+  for (std::size_t node_index = 0; node_index < nodes_.size(); ++node_index) {
+    Node& node = nodes_[node_index];
     for (std::size_t lane = 0; lane < node.links.size(); ++lane) {
       Link& flushed = node.links[lane];
       flushed.connection.send_output();  // After an error, the socket's next event abandons the node.
       const std::uint32_t events = flushed.connection.get_awaited_events(/*should_read=*/true);
       if (std::exchange(flushed.awaited_events, events) != events)
-        dependencies_.poller.set_events(flushed.connection.get_descriptor(), events, &node.tags.at(lane));
+        dependencies_.poller.set_events(flushed.connection.get_descriptor(), events,
+                                        dependencies_.first_tag + node_index * link::kLaneCount + lane);
     }
   }
 }

@@ -13,12 +13,6 @@
 
 namespace sitelog::gateway {
 
-// What a Poller's tag points to.
-struct EventTag {
-  bool is_link = false;
-  std::uint32_t index = 0;  // A client's index, or a link's among all lanes of all nodes.
-};
-
 // One thread's links to every node: opens them, detects their failure, and exchanges frames. The links to one
 // node are opened and abandoned together, so that a client's later write on another lane also follows the
 // fence. Not thread-safe.
@@ -28,6 +22,7 @@ class NodeLinks final : public QueueHost {
     Dialer& dialer;
     std::atomic<std::uint64_t>& cluster_id;  // Set once for the process, by any thread.
     frontend::Poller& poller;
+    frontend::Poller::Tag first_tag = 0;  // Of the link with index 0.
     std::span<char, frontend::Connection::kScratchBytes> scratch;
     const TimePoint& now;
     GatewayMetrics& counters;
@@ -83,7 +78,6 @@ class NodeLinks final : public QueueHost {
     ClusterClaim claim;
     TimePoint failure_time;
     std::optional<TimePoint> deposition_time;
-    std::array<EventTag, link::kLaneCount> tags;
     std::vector<Link> links;  // By lane; empty while the node is not connected.
   };
 

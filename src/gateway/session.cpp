@@ -29,18 +29,14 @@ std::string format_command(resp::Arguments arguments) {
 
 }  // namespace
 
-Session::Session(const ThreadContext& context, net::Stream stream, frontend::ConnectionInfo info,
-                 std::uint32_t client_index)
+Session::Session(const ThreadContext& context, net::Stream stream, frontend::ConnectionInfo info)
     : frontend::Session(context.server, std::move(stream), std::move(info), context.now),
-      bookkeeping{.tag = {false, client_index}},
       context_(&context),
-      queue_(context.links, client_index) {}
+      queue_(context.links, /*client_index=*/0) {}
 
-void Session::set_thread(const ThreadContext& context, std::uint32_t client_index) {
+void Session::set_thread(const ThreadContext& context) {
   context_ = &context;
   interpreter_.set_context(context.server);
-  queue_.set_host(context.links, client_index);
-  bookkeeping = {.tag = {false, client_index}};
   fence_number_ = 0;
 }
 
@@ -154,7 +150,7 @@ void Session::send_requests() {
   end_failed_pipeline();
 }
 
-void Session::send_replies() {
+void Session::process_output() {
   if (!is_closed()) {
     queue_.take_replies(connection_.get_output());
     if (queue_.is_rejected()) start_closing();
@@ -208,8 +204,10 @@ std::uint32_t Session::get_awaited_events() const {
   return connection_.get_awaited_events(should_read) | (!should_read && queue_.can_hold() ? EPOLLRDHUP : 0U);
 }
 
-std::size_t Session::get_buffer_bytes() const {
-  return is_closed() ? 0 : get_buffered_bytes() + transaction_commands_.capacity() + queue_.get_reply_bytes();
+Session::Usage Session::get_usage() const {
+  return {
+      get_request_bytes(),
+      is_closed() ? 0 : get_buffered_bytes() + transaction_commands_.capacity() + queue_.get_reply_bytes()};
 }
 
 bool Session::is_finished() const {

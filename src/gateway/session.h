@@ -1,5 +1,6 @@
 #pragma once
 
+#include "frontend/bookkeeping.h"
 #include "frontend/session.h"
 #include "gateway/node_links.h"
 
@@ -20,30 +21,31 @@ struct ThreadContext {
 // writes can execute.
 class Session final : public frontend::Session {
  public:
-  // What the IoThread has recorded about this session.
-  struct Bookkeeping {
-    EventTag tag;
-    bool is_scheduled = false;
-    bool is_waiting = false;
-    std::uint32_t awaited_events = 0;
+  struct Usage {
     std::size_t request_bytes = 0;
     std::size_t buffer_bytes = 0;
+
+    void replace_part(const Usage& old_part, const Usage& part) {
+      request_bytes += part.request_bytes - old_part.request_bytes;
+      buffer_bytes += part.buffer_bytes - old_part.buffer_bytes;
+    }
   };
 
-  Session(const ThreadContext& context, net::Stream stream, frontend::ConnectionInfo info,
-          std::uint32_t client_index);
+  Session(const ThreadContext& context, net::Stream stream, frontend::ConnectionInfo info);
 
   // A session with a large request or reply belongs on the bulk thread, where its copies delay no payment.
   // Until it has moved, it starts no request.
   bool can_change_thread() const { return needs_other_thread() && queue_.get_route() == nullptr; }
-  void set_thread(const ThreadContext& context, std::uint32_t client_index);
+  void set_thread(const ThreadContext& context);
+  // Call it once the session has its index on a thread, and before any request.
+  void start_on_thread() { queue_.set_host(context_->links, bookkeeping.index); }
 
   // Reads once, unless a limit forbids it, and parses one turn's worth of the input.
   void process_input();
   // The client has ended its input, of which some may be unread.
   void handle_input_end() { queue_.stop_holding(); }
   void send_requests();
-  void send_replies();
+  void process_output();
   void handle_link_loss();
 
   ClientQueue& get_queue() { return queue_; }
@@ -57,11 +59,11 @@ class Session final : public frontend::Session {
   std::size_t get_request_bytes() const override {
     return queue_.get_request_bytes() + (deferral_ ? deferral_->byte_count : 0);
   }
-  std::size_t get_buffer_bytes() const;
+  Usage get_usage() const;
   bool has_sent_last_reply() const { return is_closed() || get_phase() == Phase::kLingering; }
   bool is_finished() const;
 
-  Bookkeeping bookkeeping;
+  frontend::Bookkeeping<Usage> bookkeeping;
 
  private:
   // A command that must wait, and before which no other is parsed.

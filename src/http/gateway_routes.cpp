@@ -2,6 +2,7 @@
 
 #include "http/metric_set.h"
 #include "http/process_metrics.h"
+#include "http/session_metrics.h"
 
 namespace sitelog::http {
 namespace {
@@ -13,20 +14,11 @@ void add_gateway_metrics(const gateway::GatewayStatus& status, MetricSet& metric
   metrics.add_gauge("gateway_primary_epoch", "The epoch of the primary in use, or 0 without one.",
                     get_number(status.primary_epoch.value_or(Epoch{})));
   metrics.add_gauge("gateway_read_standbys", "The standbys that get reads.", status.standby_count);
-  metrics.add_gauge("gateway_connections", "Open client connections.", counts.open_connection_count);
+  add_session_metrics(counts, "gateway_", "gateway_", metrics);
   metrics.add_gauge("gateway_held_connections", "Client connections whose requests wait for a node.",
                     counts.held_connection_count);
   metrics.add_gauge("gateway_request_bytes", "The memory of the requests without a reply.",
                     counts.request_bytes);
-  metrics.add_counter("gateway_connections_accepted_total", "Accepted client connections.",
-                      counts.accepted_connection_count);
-  metrics.add_counter("gateway_connections_rejected_total", "Client connections refused at the limit.",
-                      counts.rejected_connection_count);
-  metrics.add_counter("gateway_commands_total", "Client commands.", counts.command_count);
-  metrics.add_counter("gateway_protocol_errors_total", "Requests that were not RESP.",
-                      counts.protocol_error_count);
-  metrics.add_counter("gateway_authentication_failures_total", "Failed client logins.",
-                      counts.authentication_failure_count);
   for (const auto& [kind, count] : {std::pair{"write", counts.write_count},
                                     {"primary_read", counts.primary_read_count},
                                     {"standby_read", counts.standby_read_count}}) {

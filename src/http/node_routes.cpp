@@ -9,6 +9,7 @@
 #include "http/core_query.h"
 #include "http/metric_set.h"
 #include "http/process_metrics.h"
+#include "http/session_metrics.h"
 
 namespace sitelog::http {
 namespace {
@@ -52,17 +53,9 @@ prometheus::ClientMetric::Histogram make_latency_histogram(const ClientMetrics& 
 }
 
 void add_client_metrics(const ClientMetrics& clients, MetricSet& metrics) {
-  metrics.add_gauge("client_connections", "Open client connections.", clients.open_connection_count);
-  metrics.add_counter("client_connections_accepted_total", "Accepted client connections.",
-                      clients.accepted_connection_count);
-  metrics.add_counter("client_connections_rejected_total", "Client connections refused at the limit.",
-                      clients.rejected_connection_count);
-  metrics.add_counter("commands_total", "Client commands.", clients.command_count);
+  add_session_metrics(clients, "client_", "", metrics);
   metrics.add_counter("reads_total", "Client reads.", clients.read_count);
   metrics.add_counter("redirects_total", "Reads that this node could not serve.", clients.redirect_count);
-  metrics.add_counter("protocol_errors_total", "Requests that were not RESP.", clients.protocol_error_count);
-  metrics.add_counter("authentication_failures_total", "Failed client logins.",
-                      clients.authentication_failure_count);
   metrics.add_counter("client_connection_moves_total", "Moves of a connection between I/O threads.",
                       clients.connection_move_count);
   metrics.add_counter("cold_prefetches_total", "Requests whose keys were read from disk.",

@@ -1,11 +1,7 @@
 #include "node/client/io_thread.h"
 
-#include <pthread.h>
-#include <spdlog/spdlog.h>
-
 #include <asio/post.hpp>
 
-#include "base/scheduling.h"
 #include "node/client/executor_driver.h"
 #include "node/client/limits.h"
 
@@ -22,7 +18,6 @@ constexpr std::size_t kMaxWorkerReplyBytes = 1 * kMiB;
 constexpr std::size_t kMaxBulkWorkerJobCount = 4;
 constexpr std::ptrdiff_t kMaxUnpublishedBytes = 1 * kMiB;
 constexpr std::array kThreadNames{"client-write", "client-read", "client-bulk", "client-tls"};
-constexpr Duration kExpiryCheckInterval = std::chrono::milliseconds(500);
 
 // Runs `requests` in order until one is not done. Returns how many are.
 std::size_t run_blocking_reads(const Reader& reader, const std::vector<Request*>& requests,
@@ -53,17 +48,8 @@ IoThread::IoThread(std::uint32_t index, ThreadRole role, ThreadGroups& groups, c
                          request.stage = request.keys ? Stage::kQueued : Stage::kDone;
                          schedule_owner(request);
                        },
-                   .post_task = [this](std::function<void()> task) { post_task(std::move(task)); }}),
-      thread_([this](const std::stop_token& stop_token) {
-        pthread_setname_np(pthread_self(), kThreadNames[static_cast<std::size_t>(role_)]);
-        if (role_ >= ThreadRole::kBulk) lower_thread_priority();
-        const std::stop_callback wake_on_stop(stop_token, [this] { poller_.wake(); });
-        while (!stop_token.stop_requested()) run_pass();
-      }) {}
-
-void IoThread::stop() {
-  thread_.request_stop();
-  thread_.join();
+                   .post_task = [this](std::function<void()> task) { post_task(std::move(task)); }}) {
+  start_thread(kThreadNames.at(static_cast<std::size_t>(role)), /*is_background=*/role >= ThreadRole::kBulk);
 }
 
 void IoThread::add_connection(net::Stream stream, frontend::ConnectionInfo info,
@@ -80,54 +66,37 @@ void IoThread::add_connection(net::Stream stream, frontend::ConnectionInfo info,
 }
 
 void IoThread::adopt_session(std::unique_ptr<Session> owner, std::uint32_t session_number) {
-  Session& session = *owner;
-  session.set_thread(*this);
-  session.bookkeeping = {.number = session_number};
-  session.bookkeeping.awaited_events = session.get_awaited_events();
-  if (!poller_.add_descriptor(session.get_descriptor(), session.bookkeeping.awaited_events, &session))
-    session.close();
-  if (*session.get_info().is_killed) session.close();
-  sessions_.emplace(&session, std::move(owner));
+  owner->set_thread(*this, session_number);
+  Session& session = add_session(std::move(owner));
   if (session.get_demotion_count() < handled_demotion_count_ && !session.is_link()) session.start_closing();
-  schedule_session(session);
 }
 
-// `session` must not be in scheduled_sessions_.
-void IoThread::move_session(Session& session) {
+void IoThread::release_session(std::unique_ptr<Session> session) {
+  if (session->is_finished()) return groups_[role_].remove_session();
   ++counters_.connection_move_count;
-  poller_.remove_descriptor(session.get_descriptor());
-  waiting_sessions_.erase(&session);
-  sessions_with_deadline_.erase(&session);
-  record_usage(session, {});
-  ThreadGroup& group = groups_[session.get_role()];
-  std::uint32_t number = session.bookkeeping.number;
-  if (session.get_role() != role_) {
+  ThreadGroup& group = groups_[session->get_role()];
+  std::uint32_t number = session->get_number();
+  if (session->get_role() != role_) {
     groups_[role_].remove_session();
     number = group.add_session();
   }
   IoThread& target =
-      group.get_thread(number, session.is_link() ? group.get_thread_count() : group.get_used_count());
-  auto owner = std::make_shared<std::unique_ptr<Session>>(std::move(sessions_.extract(&session).mapped()));
-  target.post_task(
-      [&target, number, owner = std::move(owner)] { target.adopt_session(std::move(*owner), number); });
+      group.get_thread(number, session->is_link() ? group.get_thread_count() : group.get_used_count());
+  target.post_task([&target, number, owner = std::make_shared<std::unique_ptr<Session>>(std::move(session))] {
+    target.adopt_session(std::move(*owner), number);
+  });
 }
 
 void IoThread::return_requests(std::vector<Request*>& requests) {
-  if (returned_requests_.push_items(requests)) poller_.wake();
-}
-
-void IoThread::post_task(std::function<void()> task) {
-  std::vector<std::function<void()>> tasks;
-  tasks.push_back(std::move(task));
-  if (tasks_.push_items(tasks)) poller_.wake();
+  if (returned_requests_.push_items(requests)) wake();
 }
 
 void IoThread::notify_barrier_completed() {
-  if (is_awaiting_barrier_) poller_.wake();
+  if (is_awaiting_barrier_) wake();
 }
 
 void IoThread::notify_visible_lsn(Lsn visible_lsn) {
-  if (visible_lsn.get_offset() >= awaited_offset_) poller_.wake();
+  if (visible_lsn.get_offset() >= awaited_offset_) wake();
 }
 
 void IoThread::add_metrics(ClientMetrics& total) const {
@@ -137,13 +106,13 @@ void IoThread::add_metrics(ClientMetrics& total) const {
 
 void IoThread::prefetch_write(Request& request) {
   request.stage = Stage::kPrefetching;
-  prefetcher_.add_request(request, now_);
+  prefetcher_.add_request(request, get_time());
 }
 
 void IoThread::execute_write(Request& request) {
   request.stage = Stage::kExecuting;
   request.thread_index = index_;
-  request.queue_time = now_;
+  request.queue_time = get_time();
   write_batch_.push_back(&request);
 }
 
@@ -192,38 +161,43 @@ void IoThread::count_reply(const Request& request) {
   if (request.read) {
     ++counters_.read_count;
   } else if (request.kind == Request::Kind::kWrite || request.kind == Request::Kind::kLoadPayloads) {
-    counters_.add_confirmed_write(now_ - request.arrival_time);
+    counters_.add_confirmed_write(get_time() - request.arrival_time);
   }
 }
 
 void IoThread::run_pass() {
-  const std::span<const epoll_event> events = poller_.wait_for_events(publish_waits());
-  now_ = std::chrono::steady_clock::now();
+  const std::span<const epoll_event> events = wait_for_events(publish_waits());
   used_thread_count_ = groups_[role_].get_used_count();
   publish_usage();
-  receive_messages();
+  receive_requests();
+  run_tasks();
   refresh_state();
   if (state_.demotion_count != handled_demotion_count_) close_demoted_sessions();
-  if (context_.server.connections.get_kill_count() != handled_kill_count_) close_killed_sessions();
+  close_killed_sessions(context_.server.connections.get_kill_count());
   for (const epoll_event& event : events) {
-    if (event.data.ptr != nullptr) handle_socket_event(*static_cast<Session*>(event.data.ptr), event.events);
+    if (event.data.u64 >= kFirstFreeTag) continue;
+    handle_session_event(event);
+    if (prefetcher_.get_batch_size() < kFullBatchRequestCount) continue;
+    prefetcher_.flush_batch(get_time());
+    dispatch_requests(get_scheduled_sessions());
   }
-  prefetcher_.flush_batch(now_);
+  prefetcher_.flush_batch(get_time());
   if (is_any_wait_over()) schedule_ready_reads();
   close_expired_sessions();
   close_largest_sessions();
   process_scheduled_sessions();
   publish_usage();
-  context_.write_admission.add_sample(write_sample_, now_);
-  const std::optional<Duration> delay = delay_meter_.record_pass(now_, std::chrono::steady_clock::now());
-  if (delay) groups_[role_].record_delay(*delay, now_);
+  context_.write_admission.add_sample(write_sample_, get_time());
+  const std::optional<Duration> delay =
+      delay_meter_.record_pass(get_time(), std::chrono::steady_clock::now());
+  if (delay) groups_[role_].record_delay(*delay, get_time());
 
   counters_.cold_prefetch_count = prefetcher_.get_cold_request_count();
   const std::scoped_lock lock(metrics_mutex_);
   published_counters_ = counters_;
 }
 
-void IoThread::receive_messages() {
+void IoThread::receive_requests() {
   returned_requests_.take_items(received_requests_);
   for (Request* request : received_requests_) {
     request->stage = Stage::kDone;
@@ -235,44 +209,15 @@ void IoThread::receive_messages() {
     }
     schedule_owner(*request);
   }
-  tasks_.take_items(received_tasks_);
-  for (const auto& task : received_tasks_) task();
-  received_tasks_.clear();
-}
-
-void IoThread::handle_socket_event(Session& session, std::uint32_t events) {
-  // Both directions have ended, so no reply can be delivered.
-  if ((events & (EPOLLERR | EPOLLHUP)) != 0) session.close();
-  if ((events & EPOLLRDHUP) != 0) session.handle_input_end();
-  session.process_input();
-  update_memory_usage(session);
-  schedule_session(session);
-  if (prefetcher_.get_batch_size() >= kFullBatchRequestCount) {
-    prefetcher_.flush_batch(now_);
-    dispatch_scheduled_writes();
-  }
 }
 
 void IoThread::close_demoted_sessions() {
   handled_demotion_count_ = state_.demotion_count;
-  for (const auto& [session, owner] : sessions_) {
-    if (session->get_demotion_count() >= handled_demotion_count_ || session->is_link()) continue;
-    session->start_closing();
-    schedule_session(*session);
+  for (Session& session : list_sessions()) {
+    if (session.get_demotion_count() >= handled_demotion_count_ || session.is_link()) continue;
+    session.start_closing();
+    schedule_session(session);
   }
-}
-
-void IoThread::close_killed_sessions() {
-  handled_kill_count_ = context_.server.connections.get_kill_count();
-  for (const auto& [session, owner] : sessions_) {
-    if (!*session->get_info().is_killed) continue;
-    session->close();
-    schedule_session(*session);
-  }
-}
-
-void IoThread::schedule_session(Session& session) {
-  if (!std::exchange(session.bookkeeping.is_scheduled, true)) scheduled_sessions_.push_back(&session);
 }
 
 void IoThread::schedule_owner(const Request& request) {
@@ -282,14 +227,14 @@ void IoThread::schedule_owner(const Request& request) {
 }
 
 bool IoThread::is_any_wait_over() const {
-  return !waiting_sessions_.empty() && wait_summary_.is_any_over(context_, state_, now_);
+  return !get_waiting_sessions().empty() && wait_summary_.is_any_over(context_, state_, get_time());
 }
 
 void IoThread::schedule_ready_reads() {
   wait_summary_ = {};
-  for (Session* session : waiting_sessions_) {
+  for (Session* session : get_waiting_sessions()) {
     const std::optional<WaitSummary> waits = session->get_waits();
-    if (!waits || waits->is_any_over(context_, state_, now_)) {
+    if (!waits || waits->is_any_over(context_, state_, get_time())) {
       schedule_session(*session);
     } else {
       wait_summary_.add_waits(*waits);
@@ -298,7 +243,7 @@ void IoThread::schedule_ready_reads() {
 }
 
 TimePoint IoThread::publish_waits() {
-  if (waiting_sessions_.empty()) wait_summary_ = {};
+  if (get_waiting_sessions().empty()) wait_summary_ = {};
   const std::uint64_t awaited_offset = wait_summary_.visible_lsn.get_offset();
   const bool is_awaiting_barrier = wait_summary_.barrier_ticket != WaitSummary{}.barrier_ticket;
   if (awaited_offset != awaited_offset_ || is_awaiting_barrier != is_awaiting_barrier_) {
@@ -306,80 +251,29 @@ TimePoint IoThread::publish_waits() {
     is_awaiting_barrier_ = is_awaiting_barrier;
     std::atomic_thread_fence(std::memory_order_seq_cst);  // Either the notifier or the check below sees it.
   }
-  if (!scheduled_sessions_.empty() || is_any_wait_over()) return now_;
-  return std::min({wait_summary_.deadline, prefetcher_.get_next_start_time(),
-                   sessions_with_deadline_.empty() ? TimePoint::max() : next_expiry_check_time_});
+  return is_any_wait_over() ? get_time()
+                            : std::min(wait_summary_.deadline, prefetcher_.get_next_start_time());
 }
 
-void IoThread::close_expired_sessions() {
-  if (now_ < next_expiry_check_time_) return;
-  next_expiry_check_time_ = now_ + kExpiryCheckInterval;
-  for (Session* session : sessions_with_deadline_) {
-    if (now_ < session->get_deadline().value_or(TimePoint::max())) continue;
-    session->handle_deadline(now_);
-    schedule_session(*session);
-  }
+void IoThread::dispatch_requests(std::span<Session* const> sessions) {
+  for (Session* session : sessions) session->dispatch_writes();
+  if (!write_batch_.empty()) executor_.submit_requests(write_batch_);
+  if (barrier_ticket_ != 0) executor_.request_barrier(std::exchange(barrier_ticket_, 0));
 }
 
-void IoThread::dispatch_scheduled_writes() {
-  for (Session* session : scheduled_sessions_) session->dispatch_writes();
-  submit_batch();
-}
-
-void IoThread::process_scheduled_sessions() {
-  // The executor starts on the writes before this thread spends time on sending replies.
-  dispatch_scheduled_writes();
-  current_sessions_.swap(scheduled_sessions_);
-  for (Session* session : current_sessions_) {
-    session->process_output();
-    const bool has_pending_work = session->has_pending_work();
-    if (has_pending_work) session->process_input();
-    session->bookkeeping.is_scheduled = false;
-    if (has_pending_work) schedule_session(*session);
-    update_bookkeeping(*session);
-  }
-  current_sessions_.clear();
-  submit_batch();
-}
-
-// Destroys `session` if it is finished.
-void IoThread::update_bookkeeping(Session& session) {
-  Session::Bookkeeping& recorded = session.bookkeeping;
-  const auto update_membership = [&](absl::flat_hash_set<Session*>& set, bool& is_member,
-                                     bool should_be_member) {
-    if (std::exchange(is_member, should_be_member) == should_be_member) return;
-    should_be_member ? static_cast<void>(set.insert(&session)) : static_cast<void>(set.erase(&session));
-  };
+bool IoThread::record_waits(Session& session) {
   const std::optional<WaitSummary> waits = session.get_waits();
   if (waits) wait_summary_.add_waits(*waits);
-  update_membership(waiting_sessions_, recorded.is_waiting, waits.has_value());
-  update_membership(sessions_with_deadline_, recorded.has_deadline, session.get_deadline().has_value());
-  update_memory_usage(session);
-
-  if (session.is_finished() && !recorded.is_scheduled) {
-    groups_[role_].remove_session();
-    sessions_.erase(&session);
-  } else if (!recorded.is_scheduled && session.can_change_thread()) {
-    move_session(session);
-  } else if (!session.is_closed() && session.get_awaited_events() != recorded.awaited_events) {
-    recorded.awaited_events = session.get_awaited_events();
-    poller_.set_events(session.get_descriptor(), recorded.awaited_events, &session);
-  }
+  return waits.has_value();
 }
 
-void IoThread::update_memory_usage(Session& session) {
-  record_usage(session, session.get_usage());
-  if (std::max(unpublished_request_bytes_, unpublished_buffer_bytes_) > kMaxUnpublishedBytes) publish_usage();
-}
-
-void IoThread::record_usage(Session& session, Session::Usage usage) {
-  const Session::Usage old_usage = std::exchange(session.bookkeeping.usage, usage);
-  buffer_bytes_ += usage.buffer_bytes - old_usage.buffer_bytes;
+void IoThread::handle_usage_change(const Usage& old_usage, const Usage& usage) {
   unpublished_buffer_bytes_ += static_cast<std::ptrdiff_t>(usage.buffer_bytes - old_usage.buffer_bytes);
   unpublished_request_bytes_ += static_cast<std::ptrdiff_t>(usage.request_bytes - old_usage.request_bytes);
   unpublished_active_session_count_ += int{usage.request_bytes > 0} - int{old_usage.request_bytes > 0};
   if (usage.deep_count != old_usage.deep_count)
     context_.write_admission.add_deep_connections(usage.deep_count - old_usage.deep_count);
+  if (std::max(unpublished_request_bytes_, unpublished_buffer_bytes_) > kMaxUnpublishedBytes) publish_usage();
 }
 
 void IoThread::publish_usage() {
@@ -399,24 +293,11 @@ void IoThread::publish_usage() {
 // If the group is over its limit, at least one of its threads is over an equal share.
 void IoThread::close_largest_sessions() {
   const ThreadGroup& group = groups_[role_];
-  while (group.has_too_many_buffers() && buffer_bytes_ > kMaxTotalBufferBytes / group.get_thread_count()) {
-    Session& largest = *std::ranges::max_element(sessions_, {}, [](const auto& entry) {
-                          return entry.first->bookkeeping.usage.buffer_bytes;
-                        })->first;
-    if (!largest.drop_largest_replies()) {
-      spdlog::warn("closing client {}: it holds {} bytes of buffers, and the limit of {} for all is exceeded",
-                   largest.get_info().address, largest.bookkeeping.usage.buffer_bytes, kMaxTotalBufferBytes);
-      largest.close();
-    }
-    schedule_session(largest);
-    record_usage(largest, largest.get_usage());
+  while (group.has_too_many_buffers() &&
+         get_usage().buffer_bytes > kMaxTotalBufferBytes / group.get_thread_count()) {
+    close_largest_session(kMaxTotalBufferBytes);
     publish_usage();
   }
-}
-
-void IoThread::submit_batch() {
-  if (!write_batch_.empty()) executor_.submit_requests(write_batch_);
-  if (barrier_ticket_ != 0) executor_.request_barrier(std::exchange(barrier_ticket_, 0));
 }
 
 }  // namespace sitelog::node

@@ -80,7 +80,8 @@ bool Session::has_pending_work() const {
   return has_pending_input();
 }
 
-void Session::set_thread(IoThread& thread) {
+void Session::set_thread(IoThread& thread, std::uint32_t number) {
+  number_ = number;
   thread_ = &thread;
   pipeline_.set_thread(thread);
   if (link_) link_->set_thread(thread);
@@ -128,7 +129,7 @@ void Session::update_role() {
 }
 
 bool Session::needs_other_thread() const {
-  return role_ != thread_->get_role() || !thread_->is_assigned(bookkeeping.number, is_link());
+  return role_ != thread_->get_role() || !thread_->is_assigned(number_, is_link());
 }
 
 // Input that cannot be admitted soon stays in the socket, where it slows the client and costs no copy.

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "frontend/bookkeeping.h"
 #include "frontend/session.h"
 #include "node/client/gateway_link.h"
 #include "node/client/pipeline.h"
@@ -15,16 +16,6 @@ namespace sitelog::node {
 class Session final : public frontend::Session {
  public:
   using Usage = Pipeline::Usage;
-
-  // What the IoThread has recorded about this session.
-  struct Bookkeeping {
-    std::uint32_t number = 0;  // In its ThreadGroup.
-    bool is_scheduled = false;
-    bool is_waiting = false;
-    bool has_deadline = false;
-    std::uint32_t awaited_events = 0;
-    Usage usage;
-  };
 
   Session(IoThread& thread, net::Stream stream, frontend::ConnectionInfo info, std::uint64_t demotion_count);
 
@@ -45,7 +36,8 @@ class Session final : public frontend::Session {
   bool can_change_thread() const {
     return needs_other_thread() && !is_closed() && !pipeline_.has_referenced_request();
   }
-  void set_thread(IoThread& thread);  // Requires can_change_thread().
+  void set_thread(IoThread& thread, std::uint32_t number);  // Requires can_change_thread().
+  std::uint32_t get_number() const { return number_; }      // In its ThreadGroup.
 
   // The client has ended its input, of which some may be unread.
   void handle_input_end() { pipeline_.stop_blocking(); }
@@ -58,10 +50,10 @@ class Session final : public frontend::Session {
   bool is_link() const { return link_ != nullptr; }
   // Closing a link would cost all its clients their writes in flight, so this comes first. Returns false if
   // it frees nothing.
-  bool drop_largest_replies() { return link_ && link_->drop_largest_replies(); }
+  bool drop_largest_replies() override { return link_ && link_->drop_largest_replies(); }
   Usage get_usage() const;
 
-  Bookkeeping bookkeeping;
+  frontend::Bookkeeping<Usage> bookkeeping;
 
  private:
   // A move between threads costs about as much as two reads.
@@ -86,6 +78,7 @@ class Session final : public frontend::Session {
   std::unique_ptr<GatewayLink> link_;   // Once it is set, it takes all input, and pipeline_ is empty.
   const std::uint64_t demotion_count_;  // When the connection was accepted.
   ThreadRole role_;
+  std::uint32_t number_ = 0;
   std::uint64_t command_count_since_write_ = kMinReadOnlyCommandCount;
   TimePoint bulk_end_time_;
   bool is_paging_ = false;  // The last request was a scan or a log read, so the next probably is one too.

@@ -48,7 +48,7 @@ function applyTransactions(state, transactions) {
   const totals = new Map(state.totals);
   const addAmount = (account, amount) => totals.set(account, String(BigInt(totals.get(account) ?? 0) + amount));
   for (const change of transactions.flatMap((transaction) => transaction.changes.map(parseMap))) {
-    if (change.type !== "transfer" || change.status !== "committed") continue;
+    if (change.status !== "committed" && change.state !== "settled") continue;
     for (const leg of change.legs?.map(parseMap) ?? [change]) {
       addAmount(encodeId(leg.debit), -BigInt(leg.amount));
       addAmount(encodeId(leg.credit), BigInt(leg.amount));

@@ -37,7 +37,7 @@ def store_next_transactions() -> None:
     (position,) = database.execute("SELECT position FROM progress").fetchone()
     for transaction in map(parse_map, client.execute_command("LOG.READ", position, "BLOCK", 1000)):
         for change in map(parse_map, transaction["changes"]):
-            if change["type"] != b"transfer" or change["status"] != b"committed":
+            if change.get("status") != b"committed" and change.get("state") != b"settled":
                 continue
             for leg in map(parse_map, change["legs"]) if "legs" in change else [change]:
                 database.execute("INSERT INTO statement VALUES (?, ?, ?, ?)",

@@ -1,59 +1,58 @@
-# Ledger commands: shape, formats and open cases
+# Reservations, controls, history and returns
 
-## Problem
+## The problem
 
-One core thread executes every write, with a budget of about 1 us per transfer at 1,000,000/s. A reply cannot
-be formatted there: the position is unknown until the record is appended, and several commands share one
-record in `EXEC`. The interface also leaves several cases open.
+A model-labelled trial of 0.3.0 as a clearing house's ledger found that a client cannot enforce a deadline: about 1,100 of 22,500 payments settled late during one failover.
+One statement took 39 s, a euro account paid a yen account, and a payment of 100 was returned twice for 120. A plain transfer may lose at most 2% of its peak to the remedy.
 
-## Three stages
+## Invariants
 
-| Stage | Thread | Work |
-|---|---|---|
-| `parse_command` | I/O | Validation, both payload hashes, and a batch's distinct accounts, so execution needs no map |
-| `execute_command` | Core | Three reads and three writes, in inline buffers |
-| `write_reply` | I/O | RESP, with the position filled in |
+1. A transfer's row is immutable, so a standby answers `TRANSFER.GET` at once. What changes later has its own key space.
+2. A reservation has either a deadline row or an end row. The end row is immutable too.
+3. The write that ends a reservation compares log time with the deadline. No answer depends on the expiry job.
+4. `balance - reserved` never falls below the highest overdraft that the account has had, so a settlement needs no funds check.
+5. An account holds the lengths of its history series, so a write never reads history.
 
-CPU time per `TRANSFER` from `ledger_benchmark`: three repetitions, warm caches, on a 32-vCPU machine with a
-load average near 80, so the figures are probably pessimistic.
+`LedgerCheck` verifies 2 and 5, and the sums, in the scan of `verify`. It adds and subtracts hashes, so it needs no memory for each account.
 
-| Stage | No payload | 1,850 bytes |
-|---|---|---|
-| Parse RESP and validate | 197-201 ns | 711-724 ns |
-| Execute, without commit | 588-611 ns | 615-619 ns |
-| Write the reply | 49-50 ns | the same code |
+## A command that does not name its accounts
 
-The execution profile is flat: about 40% is the ledger (17% is the account codec) and the rest is
-`Transaction::get` and `put`. It was not tuned, because a closed loop on the real cluster was limited elsewhere:
-87% of the primary's samples were in the thread that applies to RocksDB. The next steps here would be to patch
-the balance in place instead of re-encoding the account, and to let `put` reuse the hash that the `ReadSet`
-has (6%). Neither was tried.
+`TRANSFER.SETTLE id` names only the id, but the executor never blocks, so every key must be prefetched.
 
-A handler does not check each read for a stale prefetch. The key reads as absent, a flag is set, and the caller
-discards the reply and the transaction. That removes an error path from every handler.
+| Option | Verdict |
+|---|---|
+| The executor finds the accounts, and repeats the prefetch | Correct, and kept as the fallback for a pipelined or transactional `RESERVE`. Alone, it runs each settlement twice on the serial thread, and a cold account stalls the whole queue |
+| Keep open reservations in memory | Rejected: unbounded, and a failover must load them |
+| The I/O thread first reads the committed row | Chosen. A client normally settles after the confirmation, so the row is visible |
 
-## Payload identity
+The first draft looked for the accounts only when the command got that far. A `MULTI` of 7,000 pairs of `RESERVE` and `SETTLE` would then have run 7,000 times, for about a minute (calculated).
+Now the lookup comes first and depends on no outcome, and a run continues past a step that lacks its accounts, so the second run is the last.
+For the same reason these commands decode only two legs of the row: 15,000 returns of one large batch would have decoded 2 MB each.
 
-The store already keeps a 64-bit checksum of each payload. Reusing it for `CONFLICT` would save part of the
-500 ns that the two hashes cost (2% of one I/O thread at 40,000/s) and 16 bytes per transfer. A separate
-128-bit hash was kept: a collision would report success for a payload that was never stored. XXH3 is not
-cryptographic. It guards against mistakes, not against a writer who constructs a collision with its own id.
+## Expiry
 
-## The creation position of an account
+| Option | Verdict |
+|---|---|
+| A heap of timers on the primary | Rejected: memory for each open reservation, and a load at each failover |
+| Scan a snapshot that includes the tail | Rejected: it copies up to 128 MiB of tail under a lock, five times a second, even if nobody reserves |
+| Scan the applied deadline rows | Chosen. It costs up to 1.5 s of delay for a deadline of under a second |
 
-A retried `ACCOUNT.CREATE` must return its first position, but the version's position changes with every
-transfer, and the creating record cannot contain its own position. A second key per account would double the
-rows for 100 million accounts. Instead the creating record stores 0-0, meaning "this version's position", and
-the first later change copies the real one into the value. The opening balance beside it also gives `verify` its
-conservation check without a global counter.
+Each settled reservation leaves a tombstone. Without an upper bound the iterator would skip all those with a future deadline in each pass, so `StorageSnapshot` gained `scan_range`.
+The lower bound may pass a time only once every reservation that was logged before that time is applied. The expirer proves that with a pair of log time and LSN; the store's own log time would do, but it stands still on an idle cluster.
 
-## Open cases
+## History
 
-| Case | Choice | Reason |
-|---|---|---|
-| Debit account equals credit account | Commits, with a funds check | The interface lists no such error, and an `ERR` is not final, so a client would retry forever |
-| Legs of a batch | Checked in order, not netted | A decline can then name one leg, and a batch equals its transfers in sequence |
-| One-leg batch against `TRANSFER` with one id | The same transfer | The stored value holds arguments, not the command's name |
-| `ACCOUNT.UPDATE` of an absent account | `ERR` | `DECLINED` promises a durable outcome, and there is no id to store it under |
-| `position` in `ACCOUNT.GET` | The account's last change | It is equal on every replica |
-| Oversized request | Refused from its header, then skipped | Closing would fail a pipeline's other requests. The skip verifies each CRLF, so a payload with a wrong length cannot run as commands |
+Entries and other changes are two series. With one, a page of a statement could have to skip a million reservations and releases. An entry holds `reserved` too, so a settlement needs no second row.
+A page reads the applied rows with one iterator, and the rest from the tail by key. Positions are found by binary search.
+
+A query from before the history was turned on is an error. Returning the entries that exist would be a statement that silently lacks some.
+
+`LOG.POSITION` searches the frames. A logged time index would outlive a trimmed log, but would put a record into every consumer's feed each second; with an archive, no log is lost.
+
+## Decisions on the interface
+
+- A reservation's `status` is `reserved`. As `committed`, existing consumers of the feed would book money that has not moved.
+- A lowercase currency is refused. It is immutable, and `eur` would never match `EUR`.
+- `FORCE` is not part of a batch's identity, like `BEFORE`. It is stored, for auditors.
+- A return cannot be returned, and an open reservation is `not returnable`.
+- `ERR unknown reservation` and `ERR unknown transfer` are not permanent. So a gateway's resend of a `SETTLE` that was pipelined *before* its `RESERVE` can succeed.

@@ -51,6 +51,9 @@ void Executor::set_serving_state(std::shared_ptr<const consensus::ServingState> 
     refuse_queued_requests(TimePoint::max(), Outcome::kReadOnly, format_read_only_error(*state_));
     flush_returned_requests();
     payload_expiry_.reset();
+    expirer_ = {};
+    loading_reservations_ = due_reservations_ = nullptr;
+    is_empty_frame_due_ = false;
     started_barriers_.clear();
     completed_sequence_ = 0;
     started_ticket_ = dependencies_.published_state.get_completed_ticket();
@@ -77,10 +80,37 @@ void Executor::complete_barrier(std::uint64_t sequence) {
   if (requested_ticket_ > started_ticket_) dependencies_.host.schedule_run();
 }
 
+void Executor::start_prefetch(const std::shared_ptr<store::ReadSet>& keys, PrefetchHandler on_loaded) {
+  const auto status = std::make_shared<Result<store::LoadStatus>>();
+  dependencies_.host.start_job([&database = dependencies_.database, keys,
+                                status] { *status = database.prefetch(*keys, store::IoMode::kBlocking); },
+                               [handler = std::move(on_loaded), status] { handler(*status); });
+}
+
+void Executor::handle_tick(TimePoint now) {
+  if (now < next_tick_time_ || !state_->is_primary || !state_->write_refusal.empty()) return;
+  next_tick_time_ = now + kTickInterval;
+  const log::FrameHeader next_frame = dependencies_.port.make_frame_header();
+  dependencies_.published_state.set_log_time_us(next_frame.unix_time_us);
+  load_due_reservations(expirer_.start_pass(next_frame));
+  is_empty_frame_due_ |= dependencies_.published_state.take_frame_request();
+  if (is_empty_frame_due_) dependencies_.host.schedule_run();
+}
+
+void Executor::load_due_reservations(const std::shared_ptr<ReservationExpirer::Batch>& batch) {
+  if (!batch) return;
+  loading_reservations_ = batch;
+  dependencies_.host.start_job(
+      [&database = dependencies_.database, batch] { batch->load_reservations(database); },
+      [this, batch] {
+        if (batch == loading_reservations_) due_reservations_ = std::move(loading_reservations_);
+      });
+}
+
 void Executor::expire_payloads(Lsn lsn) {
   auto keys = std::make_shared<store::ReadSet>();
   keys->add_key(store::kPayloadExpiryKey);
-  dependencies_.host.start_prefetch(keys, [this, keys, lsn](const auto& status) {
+  start_prefetch(keys, [this, keys, lsn](const auto& status) {
     if (status && state_->is_primary) payload_expiry_ = {keys, lsn};
   });
 }
@@ -93,7 +123,7 @@ void Executor::run(TimePoint now) {
   refuse_queued_requests(now_ - dependencies_.config.timeouts.max_queue_delay, Outcome::kBusy,
                          kQueueDelayError);
   if (can_run_slice()) sliced_write_.run_slice(queue_);
-  if (!queue_.empty() || payload_expiry_) execute_batch();
+  if (!queue_.empty() || has_own_work()) execute_batch();
   if (can_run_slice()) dependencies_.host.schedule_run();
   start_requested_barrier();
   release_replies();
@@ -124,7 +154,7 @@ std::uint64_t Executor::get_batch_budget() {
 void Executor::execute_batch() {
   const std::uint64_t budget = get_batch_budget();
   if (budget == 0) return;
-  if (payload_expiry_) execute_payload_expiry();
+  if (has_own_work()) execute_own_work();
   batch_work_bytes_ = 0;
   for (std::size_t count = 0; count < kMaxBatchRequestCount && !queue_.empty(); ++count) {
     if (frame_builder_.is_open() && frame_builder_.get_byte_count() >= budget) break;
@@ -164,6 +194,23 @@ void Executor::hint_next_requests() const {
         prefetch_for_writing(std::span(&request, 1));
     }
   }
+}
+
+void Executor::execute_own_work() {
+  if (payload_expiry_) execute_payload_expiry();
+  const auto batch = std::exchange(due_reservations_, nullptr);
+  const bool needs_frame = std::exchange(is_empty_frame_due_, false);
+  if (!state_->write_refusal.empty()) {
+    if (batch) expirer_.abandon_pass();
+    return;
+  }
+  if (needs_frame || (batch && !batch->commands.empty())) open_frame();
+  is_frame_awaited_ |= needs_frame;
+  if (!batch) return;
+  load_due_reservations(expirer_.execute_batch(*batch, transaction_, frame_header_.unix_time_us, [this] {
+    const Result<Position> position = commit_transaction(transaction_);
+    SITELOG_CHECK(position.has_value(), "reservation expiry failed: {}", position.error().message);
+  }));
 }
 
 void Executor::execute_payload_expiry() {
@@ -295,7 +342,7 @@ bool Executor::repeat_prefetch(Request& request) {
   const std::uint64_t prefetch_id = pending_prefetch_id_ = ++last_prefetch_id_;
   const auto worker_keys = std::make_shared<store::ReadSet>(*keys);
   worker_keys->set_max_value_bytes(store::ReadSet::kMaxValueByteCount);
-  dependencies_.host.start_prefetch(worker_keys, [this, prefetch_id, worker_keys](const auto& status) {
+  start_prefetch(worker_keys, [this, prefetch_id, worker_keys](const auto& status) {
     if (pending_prefetch_id_ != prefetch_id) return;
     pending_prefetch_id_ = 0;
     Request& head = *queue_.front();
@@ -308,7 +355,7 @@ bool Executor::repeat_prefetch(Request& request) {
 }
 
 std::int64_t Executor::find_log_time(const Request& request) {
-  if (request.get_earliest_deadline_us() == ledger::kNoDeadline || !state_->write_refusal.empty()) return -1;
+  if (!request.needs_log_time() || !state_->write_refusal.empty()) return -1;
   open_frame();
   return frame_header_.unix_time_us;
 }

@@ -10,6 +10,7 @@
 #include "execution/primary_port.h"
 #include "execution/published_state.h"
 #include "execution/reply_gate.h"
+#include "execution/reservation_expirer.h"
 #include "execution/sliced_write.h"
 #include "execution/transaction_runner.h"
 #include "store/database.h"
@@ -19,14 +20,12 @@ namespace sitelog::execution {
 // The Executor's actions. No call may call back into the Executor before it returns.
 class ExecutorHost {
  public:
-  using PrefetchHandler = std::function<void(const Result<store::LoadStatus>&)>;
-
   virtual ~ExecutorHost() = default;
 
   virtual void schedule_run() = 0;      // Calls Executor::run soon.
   virtual void await_tail_space() = 0;  // Schedules a run once the tail may have shrunk.
-  // Loads `keys` with IoMode::kBlocking elsewhere, and then calls `on_loaded` and Executor::run.
-  virtual void start_prefetch(std::shared_ptr<store::ReadSet> keys, PrefetchHandler on_loaded) = 0;
+  // Calls `job`, which may block, on another thread, and then `on_done` and Executor::run on this one.
+  virtual void start_job(std::function<void()> job, std::function<void()> on_done) = 0;
   // Takes the answered requests with that Request::thread_index out of the vector.
   virtual void return_requests(std::size_t thread_index, std::vector<Request*>& requests) = 0;
   virtual void notify_barrier_completed() = 0;
@@ -48,6 +47,7 @@ class Executor {
   };
 
   static constexpr Duration kTimeoutCheckInterval = std::chrono::milliseconds(50);
+  static constexpr Duration kTickInterval = std::chrono::milliseconds(200);
 
   explicit Executor(Dependencies dependencies, std::size_t frame_buffer_bytes = 2 * kMiB);
 
@@ -58,13 +58,16 @@ class Executor {
   // Asks for a barrier for `ticket`, as soon as this node is the primary, unless one has started.
   void request_barrier(std::uint64_t ticket) { requested_ticket_ = std::max(requested_ticket_, ticket); }
 
-  // Seals at most one frame. No other method calls the PrimaryPort or writes to the tail.
+  // Seals at most one frame. No other method appends to the log or writes to the tail.
   void run(TimePoint now);
   TimePoint get_next_frame_time() const { return next_frame_time_; }  // The host delays a run until then.
 
   // While this is true, the host calls expire_replies and run every kTimeoutCheckInterval.
   bool has_waiting_requests() const { return !queue_.empty() || !reply_gate_.is_empty(); }
   void expire_replies(TimePoint now);
+
+  // Starts the work that time alone causes. Call it more often than kTickInterval.
+  void handle_tick(TimePoint now);
 
   // See node::ClientService.
   void set_serving_state(std::shared_ptr<const consensus::ServingState> state);
@@ -73,6 +76,8 @@ class Executor {
   void expire_payloads(Lsn lsn);
 
  private:
+  using PrefetchHandler = std::function<void(const Result<store::LoadStatus>&)>;
+
   struct StartedBarrier {
     std::uint64_t sequence = 0;
     std::uint64_t ticket = 0;
@@ -88,11 +93,15 @@ class Executor {
     std::uint32_t byte_count = 0;
   };
 
+  void start_prefetch(const std::shared_ptr<store::ReadSet>& keys, PrefetchHandler on_loaded);
+  void load_due_reservations(const std::shared_ptr<ReservationExpirer::Batch>& batch);
   void start_requested_barrier();
   std::uint64_t get_batch_budget();
   bool can_run_slice() const { return sliced_write_.is_running() && pending_prefetch_id_ == 0; }
   void execute_batch();
   void hint_next_requests() const;
+  bool has_own_work() const { return payload_expiry_ || due_reservations_ || is_empty_frame_due_; }
+  void execute_own_work();
   void execute_payload_expiry();
   // Returns false if `request`, the head of the queue, must wait for a worker to repeat its prefetch.
   bool execute_request(Request& request);
@@ -102,7 +111,7 @@ class Executor {
   void finish_without_record(Request& request, const RunSummary& summary,
                              const store::Transaction& transaction);
   bool repeat_prefetch(Request& request);
-  // Returns the log time of the open frame, which it opens, if `request` may be logged and has a deadline.
+  // Returns the log time of the open frame, which it opens, if `request` may be logged and needs it.
   // Otherwise returns -1, which precedes every deadline.
   std::int64_t find_log_time(const Request& request);
   void open_frame();
@@ -127,6 +136,11 @@ class Executor {
   std::uint64_t pending_prefetch_id_ = 0;
   std::uint64_t last_prefetch_id_ = 0;
   std::optional<PayloadExpiry> payload_expiry_;
+  TimePoint next_tick_time_;
+  ReservationExpirer expirer_;
+  std::shared_ptr<ReservationExpirer::Batch> loading_reservations_;
+  std::shared_ptr<ReservationExpirer::Batch> due_reservations_;
+  bool is_empty_frame_due_ = false;
   store::Transaction transaction_;
   SlicedWrite sliced_write_{dependencies_.database};
   log::FrameBuilder frame_builder_;

@@ -78,8 +78,9 @@ Result<LogPage> read_log_page(const log::Log& log, const consensus::History& his
         page.is_full = record.end_lsn > max_lsn;
         if (page.is_full) return page;
         page.last_position = {header.epoch, record.end_lsn};
-        const Result<bool> has_expired_payload = ledger::write_log_transaction(
-            writer, record.bytes, page.last_position, header.unix_time_us, payload_expiry_lsn, request.omits_payloads);
+        const Result<bool> has_expired_payload =
+            ledger::write_log_transaction(writer, record.bytes, page.last_position, header.unix_time_us,
+                                          payload_expiry_lsn, request.omits_payloads);
         if (!has_expired_payload) return tl::unexpected(has_expired_payload.error());
         page.has_expired_payload |= *has_expired_payload;
         page.is_full = ++page.record_count == request.record_count || page.records.size() >= kFullPageBytes;
@@ -103,11 +104,12 @@ Result<LogPage> read_log_page(const log::Log& log, const consensus::History& his
 // A binary search, in which a trimmed LSN has the time of the next frame that is kept.
 Result<std::optional<Position>> find_position_at_time(const log::Log& log, const consensus::History& history,
                                                       std::int64_t time_us, Lsn commit_lsn) {
-  Position position;       // No frame below it is later than `time_us`.
+  Position position;      // No frame below it is later than `time_us`.
   Lsn high = commit_lsn;  // Every frame from here on is later.
   while (position.lsn < high) {
     // The last frame is first, because it is cached and decides whether there is an answer.
-    const Lsn middle = position.lsn + (high == commit_lsn ? high - position.lsn - 1 : (high - position.lsn) / 2);
+    const Lsn middle =
+        position.lsn + (high == commit_lsn ? high - position.lsn - 1 : (high - position.lsn) / 2);
     const std::optional<log::SegmentInfo> next_segment =
         is_trimmed(log, middle) ? log.find_segment_from(middle) : std::nullopt;
     const Lsn lsn = next_segment ? next_segment->start_lsn : middle;

@@ -18,9 +18,9 @@ struct LogPage {
   bool is_full = false;  // It ends at a limit of the page, so further commits would not change it.
 };
 
-// Blocks. Returns the transactions that `request` asks for and that end at or below `commit_lsn`, a frame end.
-// The page is shorter if it is large or reaches trimmed log, and empty only if there is no such transaction.
-// The request's positions must be on `history`. An error's message is the whole error line.
+// Blocks. Returns the transactions that `request` asks for and that end at or below `commit_lsn`, a frame
+// end. The page is shorter if it is large or reaches trimmed log, and empty only if there is no such
+// transaction. The request's positions must be on `history`. An error's message is the whole error line.
 Result<LogPage> read_log_page(const log::Log& log, const consensus::History& history,
                               const ReadState::LogRead& request, Lsn commit_lsn, Lsn payload_expiry_lsn,
                               resp::Version version);

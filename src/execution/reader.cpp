@@ -298,7 +298,8 @@ std::optional<ReadStatus> Reader::await_whole_state(Request& request, const Stat
 ReadStatus Reader::read_history(Request& request, const StateSnapshot& state, store::IoMode mode) const {
   const ledger::HistoryQuery& query = *request.read->history;
   for (const std::optional<Position>& position : {query.after, query.until}) {
-    if (const auto status = position ? await_position(request, state, *position) : std::nullopt) return *status;
+    if (const auto status = position ? await_position(request, state, *position) : std::nullopt)
+      return *status;
   }
   if (const auto status = query.until ? std::nullopt : await_whole_state(request, state)) return *status;
   if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
@@ -311,7 +312,8 @@ ReadStatus Reader::read_history(Request& request, const StateSnapshot& state, st
   return ReadStatus::kDone;
 }
 
-ReadStatus Reader::read_position_at_time(Request& request, const StateSnapshot& state, store::IoMode mode) const {
+ReadStatus Reader::read_position_at_time(Request& request, const StateSnapshot& state,
+                                         store::IoMode mode) const {
   if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
   const consensus::ServingState& serving = *state.serving;
   const std::int64_t time_us = *request.read->position_time_us;
@@ -395,7 +397,8 @@ ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store:
     if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
     const auto expiry = database_.read_payload_expiry(mode);
     if (!expiry) return redirect_read(request, *state.serving, expiry.error().message);
-    auto result = read_log_page(log_, state.serving->history, log_read, visible_lsn, expiry->value().lsn, request.version);
+    auto result = read_log_page(log_, state.serving->history, log_read, visible_lsn, expiry->value().lsn,
+                                request.version);
     if (!result) return fail_log_read(request, state, result.error().message);
     page = std::move(*result);
     if (page.has_expired_payload) request.expiry_position = expiry->value().position;

@@ -47,7 +47,8 @@ std::int64_t Request::get_earliest_deadline_us() const {
 bool Request::needs_log_time() const {
   return std::ranges::any_of(steps, [](const Step& step) {
     const ledger::Command& command = step.command;
-    return command.is_write && (!command.is_key_value_command() || command.deadline_us != ledger::kNoDeadline);
+    return command.is_write &&
+           (!command.is_key_value_command() || command.deadline_us != ledger::kNoDeadline);
   });
 }
 

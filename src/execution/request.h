@@ -82,8 +82,8 @@ struct ReadState {
   std::optional<TimePoint> first_wait_time;
 };
 
-// Owned by its connection. While `stage` is kExecuting the core thread, and while it is kOnWorker a worker
-// thread, has exclusive use of every member but `stage`, `client` and the two byte counts.
+// Owned by its connection. While `stage` is kExecuting the core thread, and while it is kPrefetching or
+// kOnWorker a worker thread, has exclusive use of every member but `stage`, `client` and the two byte counts.
 struct Request {
   enum class Kind : std::uint8_t {
     kReply,     // Answered when it was parsed.

@@ -21,8 +21,8 @@ std::shared_ptr<ReservationExpirer::Batch> make_batch(std::string start_name, st
 }  // namespace
 
 void ReservationExpirer::Batch::load_reservations(const store::Database& database) {
-  const Result<Lsn> scanned_lsn =
-      database.scan_applied_rows(store::KeySpace::kDeadline, {start_name, end_name}, [&](const store::Row& row) {
+  const Result<Lsn> scanned_lsn = database.scan_applied_rows(
+      store::KeySpace::kDeadline, {start_name, end_name}, [&](const store::Row& row) {
         if (ids.size() == kMaxBatchReservationCount) {
           next_name = row.key.name;
         } else {
@@ -39,10 +39,12 @@ void ReservationExpirer::Batch::load_reservations(const store::Database& databas
     unresolved_commands.push_back(&commands.emplace_back(ledger::make_expiry_command(id)));
   ledger::resolve_accounts(database, unresolved_commands, store::IoMode::kBlocking);
   for (const ledger::Command& command : commands) command.add_keys(keys);
-  has_failed = !commands.empty() && database.prefetch(keys, store::IoMode::kBlocking) != store::LoadStatus::kLoaded;
+  has_failed =
+      !commands.empty() && database.prefetch(keys, store::IoMode::kBlocking) != store::LoadStatus::kLoaded;
 }
 
-std::shared_ptr<ReservationExpirer::Batch> ReservationExpirer::start_pass(const log::FrameHeader& next_frame) {
+std::shared_ptr<ReservationExpirer::Batch> ReservationExpirer::start_pass(
+    const log::FrameHeader& next_frame) {
   if (pass_) return nullptr;
   const LogMark mark{next_frame.unix_time_us / 1000, next_frame.lsn};
   pass_ = {mark};
@@ -59,7 +61,8 @@ std::shared_ptr<ReservationExpirer::Batch> ReservationExpirer::execute_batch(
     return nullptr;
   }
   // Otherwise: a reservation is due before its row is applied, and later passes start beyond its deadline.
-  if (batch.applied_lsn < pending_mark_->lsn && !is_mutated("skip_unapplied_deadline")) pass_->covers_mark = false;
+  if (batch.applied_lsn < pending_mark_->lsn && !is_mutated("skip_unapplied_deadline"))
+    pass_->covers_mark = false;
   store::ReadSet::Index key_index = 0;
   for (ledger::Command& command : batch.commands) {
     const store::ReadSet::Index first_index = std::exchange(key_index, key_index + command.get_key_count());

@@ -40,12 +40,14 @@ class ReservationExpirer {
 
   // Runs a loaded batch at `log_time_us`, and calls `commit_transaction` for each expiry. Returns the next
   // batch, or null at the end of the pass.
-  std::shared_ptr<Batch> execute_batch(Batch& batch, store::Transaction& transaction, std::int64_t log_time_us,
+  std::shared_ptr<Batch> execute_batch(Batch& batch, store::Transaction& transaction,
+                                       std::int64_t log_time_us,
                                        const std::function<void()>& commit_transaction);
   void abandon_pass() { pass_.reset(); }
 
  private:
-  // Every reservation with a deadline of at most `time_ms` is logged below `lsn`, as log time never decreases.
+  // Every reservation with a deadline of at most `time_ms` is logged below `lsn`, as log time never
+  // decreases.
   struct LogMark {
     std::int64_t time_ms = 0;
     Lsn lsn;

@@ -40,9 +40,9 @@ void SlicedWrite::run_slice(std::deque<Request*>& queue) {
   Step& step = request.steps.front();
   const std::uint32_t begin_index = executed_key_count_;
   executed_key_count_ = std::min(begin_index + kSliceKeyCount, request.key_count);
+  ledger::Command slice = make_slice(step.command, begin_index, executed_key_count_);
   std::optional<ledger::Reply> reply =
-      ledger::execute_command(make_slice(step.command, begin_index, executed_key_count_), *request.keys,
-                              request.first_key_index + begin_index, transaction_);
+      ledger::execute_command(slice, *request.keys, request.first_key_index + begin_index, transaction_);
   if (!reply) {
     request.slicing = Request::Slicing::kStale;
     return restore_requests(queue);

@@ -53,7 +53,8 @@ std::optional<RunSummary> run_request(Request& request, store::Transaction& tran
       summary.reply_bytes += step.count_reply_bytes();
       continue;
     }
-    const store::ReadSet::Index first_index = std::exchange(key_index, key_index + step.command.get_key_count());
+    const store::ReadSet::Index first_index =
+        std::exchange(key_index, key_index + step.command.get_key_count());
     std::optional<ledger::Reply> reply =
         ledger::execute_command(step.command, *request.keys, first_index, transaction,
                                 max_reply_bytes - summary.reply_bytes, log_time_us);

@@ -64,10 +64,12 @@ Step make_constant_step(std::string_view reply) {
   return step;
 }
 
-Result<std::int64_t> parse_log_read_number(std::string_view name, std::string_view text, std::int64_t minimum) {
+Result<std::int64_t> parse_log_read_number(std::string_view name, std::string_view text,
+                                           std::int64_t minimum) {
   const std::optional<std::int64_t> number = resp::parse_integer(text);
   if (number && *number >= minimum) return *number;
-  return make_error("ERR {} must be an integer of at least {}, got {}", name, minimum, resp::quote_text(text));
+  return make_error("ERR {} must be an integer of at least {}, got {}", name, minimum,
+                    resp::quote_text(text));
 }
 
 Result<ReadState::LogRead> parse_log_read(resp::Arguments arguments) {
@@ -77,8 +79,9 @@ Result<ReadState::LogRead> parse_log_read(resp::Arguments arguments) {
   ledger::OptionParser options(arguments.subspan(2),
                                "LOG.READ position [COUNT n] [BLOCK ms] [UNTIL position] [NOPAYLOAD]");
   options.take_value("COUNT", [&](std::string_view text) {
-    return parse_log_read_number("COUNT", text, 1).map(
-        [&](std::int64_t count) { log_read.record_count = static_cast<std::size_t>(count); });
+    return parse_log_read_number("COUNT", text, 1).map([&](std::int64_t count) {
+      log_read.record_count = static_cast<std::size_t>(count);
+    });
   });
   options.take_value("BLOCK", [&](std::string_view text) {
     return parse_log_read_number("BLOCK", text, 0).map([&](std::int64_t block_ms) {
@@ -158,7 +161,8 @@ Output Interpreter::reject_request(resp::Arguments arguments, std::string& reply
   return answer_error(reply, error_line);
 }
 
-Result<> Interpreter::parse_permitted_step(const ledger::CommandSpec& spec, const Input& input, Step& step) const {
+Result<> Interpreter::parse_permitted_step(const ledger::CommandSpec& spec, const Input& input,
+                                           Step& step) const {
   SITELOG_RETURN_IF_ERROR(parse_step(spec, input.arguments, *context_, step));
   if (!step.command.is_forced || settings_.role >= config::Role::kAdmin) return {};
   return make_error("NOPERM FORCE needs the admin role, which user {} does not have",
@@ -275,7 +279,8 @@ Output Interpreter::interpret_scan(store::KeySpace space, const Input& input) {
   Result<ledger::ScanRequest> scan = ledger::parse_scan(space, input.arguments);
   if (!scan) return answer_error(input.reply, scan.error().message);
   auto request = make_request(Request::Kind::kScan);
-  request->byte_count += scan->min_name.size() + (scan->pattern ? scan->pattern->size() : 0) + (scan->max_name ? scan->max_name->size() : 0);
+  request->byte_count += scan->min_name.size() + (scan->pattern ? scan->pattern->size() : 0) +
+                         (scan->max_name ? scan->max_name->size() : 0);
   request->read->scan = std::move(*scan);
   return {std::move(request)};
 }

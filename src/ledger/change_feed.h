@@ -13,6 +13,7 @@ namespace sitelog::ledger {
 // addresses below `payload_expiry_lsn` are reported as expired; returns whether there was one. After an
 // error, whose message is the whole error line, discard the writer's output.
 Result<bool> write_log_transaction(resp::Writer& writer, std::string_view record, Position position,
-                                   std::int64_t unix_time_us, Lsn payload_expiry_lsn, bool omits_payloads = false);
+                                   std::int64_t unix_time_us, Lsn payload_expiry_lsn,
+                                   bool omits_payloads = false);
 
 }  // namespace sitelog::ledger

@@ -321,8 +321,8 @@ bool Command::adopt_accounts(std::optional<std::string_view> transfer_value) {
   const std::string_view names = *adopted_names;
   keys.resize(get_first_account_index());
   legs.clear();
-  add_only_leg({names.substr(0, leg.debit_account.size()), names.substr(leg.debit_account.size()), leg.amount},
-               *this);
+  add_only_leg(
+      {names.substr(0, leg.debit_account.size()), names.substr(leg.debit_account.size()), leg.amount}, *this);
   return true;
 }
 

@@ -88,7 +88,7 @@ struct Command {
   std::int64_t deadline_us = kNoDeadline;  // BEFORE: the write is valid while log time is lower.
   // IFEQ, or the value of a CHECK. Without one, a CHECK expects an absent key.
   std::optional<std::string_view> expected_value;
-  std::optional<std::int64_t> expected_version;  // IFVERSION.
+  std::optional<std::int64_t> expected_version;      // IFVERSION.
   std::shared_ptr<const std::string> adopted_names;  // The accounts in `keys`, after adopt_accounts.
 
   bool is_key_value_command() const { return kind >= CommandKind::kGet; }

@@ -88,7 +88,8 @@ std::optional<Reply> execute_command(Command& command, const store::ReadSet& key
       command.adopt_accounts(execution.get_version(command.get_referenced_index()).value)) {
     return std::nullopt;
   }
-  std::optional<Reply> reply(execution.has_passed(command.deadline_us) && is_refused_as_expired(command, execution)
+  std::optional<Reply> reply(execution.has_passed(command.deadline_us) &&
+                                     is_refused_as_expired(command, execution)
                                  ? make_expired_reply(command, execution)
                                  : dispatch_command(command, execution, max_reply_bytes));
   if (execution.is_stale()) reply.reset();

@@ -41,7 +41,8 @@ class Execution {
 
   // Returns nullopt inside the Result if the key is absent.
   template <class Value>
-  Result<std::optional<Value>> load_value(std::uint32_t index, std::optional<Value> (*decode)(std::string_view)) {
+  Result<std::optional<Value>> load_value(std::uint32_t index,
+                                          std::optional<Value> (*decode)(std::string_view)) {
     const store::Version version = get_version(index);
     if (!version.value) return std::nullopt;
     std::optional<Value> value = decode(*version.value);

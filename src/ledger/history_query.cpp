@@ -29,7 +29,8 @@ class HistoryReader {
       : database_(database), id_(id), account_(account) {}
 
   // Returns the rows with a sequence in [begin, end). One iterator reads the applied ones.
-  Result<std::vector<StoredRow>> read_rows(HistorySeries series, std::uint64_t begin, std::uint64_t end) const {
+  Result<std::vector<StoredRow>> read_rows(HistorySeries series, std::uint64_t begin,
+                                           std::uint64_t end) const {
     std::vector<StoredRow> rows;
     HistoryBuffer buffers[2];
     if (end > begin + 1) {
@@ -143,7 +144,8 @@ Result<> write_statement(const HistoryReader& reader, const Account& account, co
   SITELOG_RETURN_IF_ERROR(earlier_count);
   const Result<std::uint64_t> last_sequence = count_entries(query.until, account.entry_count);
   SITELOG_RETURN_IF_ERROR(last_sequence);
-  const std::uint64_t begin = std::min(std::max(*earlier_count + 1, query.first_sequence), *last_sequence + 1);
+  const std::uint64_t begin =
+      std::min(std::max(*earlier_count + 1, query.first_sequence), *last_sequence + 1);
   const std::uint64_t end = std::min(begin + query.entry_count, *last_sequence + 1);
   const auto opening = reader.read_account(1, begin - 1);
   SITELOG_RETURN_IF_ERROR(opening);
@@ -205,7 +207,8 @@ Result<Position> answer_history_query(const store::Database& database, const His
     return keys.get_position();
   }
   if (!account) return make_error("ERR unknown account {}", resp::quote_text(query.account));
-  if (!account->has_history) return make_error("ERR account has no history: {}", resp::quote_text(query.account));
+  if (!account->has_history)
+    return make_error("ERR account has no history: {}", resp::quote_text(query.account));
 
   const HistoryReader reader(database, query.account, *account);
   SITELOG_RETURN_IF_ERROR(reader.check_coverage(query.after ? query.after : query.until));

@@ -26,8 +26,8 @@ struct HistoryQuery {
 Result<HistoryQuery> parse_statement(resp::Arguments arguments);
 Result<HistoryQuery> parse_past_account(resp::Arguments arguments);
 
-// Blocks. The query's positions must be visible and on the cluster's history. Writes the reply and returns the
-// position of the state that it read. After an error, whose message is the whole error line, discard the
+// Blocks. The query's positions must be visible and on the cluster's history. Writes the reply and returns
+// the position of the state that it read. After an error, whose message is the whole error line, discard the
 // writer's output. Only a failed read has a code other than ErrorCode::kOther.
 Result<Position> answer_history_query(const store::Database& database, const HistoryQuery& query,
                                       resp::Writer& writer);

@@ -2,22 +2,16 @@
 
 namespace sitelog::ledger {
 
-std::vector<Command*> resolve_accounts(const store::Database& database, std::span<Command* const> commands,
-                                       store::IoMode mode) {
-  std::vector<Command*> unread_commands;
-  if (commands.empty()) return unread_commands;
+void resolve_accounts(const store::Database& database, std::span<Command* const> commands,
+                      store::IoMode mode) {
+  if (commands.empty()) return;
   store::ReadSet keys;
   for (const Command* command : commands) keys.add_key(command->get_key(command->get_referenced_index()));
   keys.set_max_value_bytes(store::kMaxValueBytes + commands.size() * sizeof(TransferBuffer));
-  const bool has_failed = !database.read(keys, mode);
+  if (!database.read(keys, mode)) return;  // The prefetch reports the error.
   for (store::ReadSet::Index index = 0; index < commands.size(); ++index) {
-    if (has_failed || !keys.is_loaded(index)) {
-      unread_commands.push_back(commands[index]);
-      continue;
-    }
-    commands[index]->adopt_accounts(keys.get_version(index).value);
+    if (keys.is_loaded(index)) commands[index]->adopt_accounts(keys.get_version(index).value);
   }
-  return unread_commands;
 }
 
 }  // namespace sitelog::ledger

@@ -9,9 +9,9 @@
 namespace sitelog::ledger {
 
 // Reads the committed transfers that `commands` refer to, and adds their accounts to the commands' keys. Any
-// thread. It is only an optimization: execute_command does the same for a transfer that was not found, and then
-// asks for another prefetch. Returns the commands whose transfer could not be read in `mode`.
-std::vector<Command*> resolve_accounts(const store::Database& database, std::span<Command* const> commands,
-                                       store::IoMode mode);
+// thread. It is only an optimization: execute_command does the same for a transfer that was not found, and
+// then asks for another prefetch.
+void resolve_accounts(const store::Database& database, std::span<Command* const> commands,
+                      store::IoMode mode);
 
 }  // namespace sitelog::ledger

@@ -12,10 +12,12 @@ namespace {
 constexpr std::size_t kNullBytes = 5;
 constexpr std::size_t kOkBytes = 5;
 constexpr std::size_t kLegNameBytes = 39;  // The map's header and its three field names.
-constexpr std::size_t kMaxAccountBytes = 272 + resp::kMaxPositionBytes;
+constexpr std::size_t kMaxAccountBytes = 256 + resp::kMaxPositionBytes;
 // All of a transfer's map but its legs, its reason, its original and its payload's bytes.
-constexpr std::size_t kMaxTransferBytes = 256 + resp::kMaxPositionBytes;
-constexpr std::size_t kMaxReservationBytes = 176 + resp::kMaxPositionBytes;  // The same for a reservation.
+constexpr std::size_t kMaxTransferBytes = 176 + resp::kMaxPositionBytes;
+constexpr std::size_t kMaxDetailFieldBytes = 37;  // Of each field that count_detail_fields counts.
+constexpr std::size_t kMaxReservationBytes =
+    176 + resp::kMaxPositionBytes;  // But its leg and payload's bytes.
 constexpr std::size_t kReservationFieldCount = 7;
 
 bool has_expired_payload(const std::optional<PayloadHash>& hash, const PayloadField& payload) {
@@ -35,7 +37,9 @@ void write_payload_fields(resp::Writer& writer, const std::optional<PayloadHash>
 
 // Writes null for an empty account name and for an amount of 0.
 void write_leg_fields(resp::Writer& writer, const Leg& leg) {
-  const auto omit_empty = [](std::string_view name) { return name.empty() ? std::nullopt : std::optional(name); };
+  const auto omit_empty = [](std::string_view name) {
+    return name.empty() ? std::nullopt : std::optional(name);
+  };
   write_field(writer, "debit", omit_empty(leg.debit_account));
   write_field(writer, "credit", omit_empty(leg.credit_account));
   writer.write_bulk_string("amount");
@@ -60,6 +64,15 @@ bool has_deadline_field(const Transfer& transfer) {
   return transfer.type == TransferType::kReservation && transfer.outcome != Outcome::kVoided;
 }
 
+std::size_t count_true(std::initializer_list<bool> conditions) {
+  return static_cast<std::size_t>(std::ranges::count(conditions, true));
+}
+
+std::size_t count_detail_fields(const Transfer& transfer) {
+  return count_true({transfer.time_us != 0, has_deadline_field(transfer),
+                     transfer.type == TransferType::kReturn, transfer.is_forced});
+}
+
 // Writes all of the map but `position`.
 void write_row(resp::Writer& writer, const RowReply& reply) {
   const PayloadField payload{reply.payload};
@@ -74,9 +87,9 @@ void write_row(resp::Writer& writer, const RowReply& reply) {
     return write_transfer_fields(writer, transfer, payload);
   }
   writer.write_map_header(kReservationFieldCount + 1);
-  write_state_fields(writer, "open",
-                     {.time_us = transfer.time_us, .deadline_ms = transfer.deadline_ms, .leg = transfer.legs[0]},
-                     payload);
+  write_state_fields(
+      writer, "open",
+      {.time_us = transfer.time_us, .deadline_ms = transfer.deadline_ms, .leg = transfer.legs[0]}, payload);
 }
 
 struct ReplyWriter {
@@ -172,8 +185,8 @@ void write_reply(resp::Writer& writer, const Reply& reply, Position record_posit
 Error make_corruption_error(store::Key key) {
   std::string_view subject = key.space == store::KeySpace::kAccount ? "account" : "transfer";
   if (key.space == store::KeySpace::kHistory) subject = "the history of account";
-  return {fmt::format("ERR the stored value of {} {} is corrupt or has an unsupported format version", subject,
-                      resp::quote_text(key.name))};
+  return {fmt::format("ERR the stored value of {} {} is corrupt or has an unsupported format version",
+                      subject, resp::quote_text(key.name))};
 }
 
 Result<std::optional<Account>> decode_account_version(store::Key key, const store::Version& version) {
@@ -200,12 +213,9 @@ void write_field(resp::Writer& writer, std::string_view name, Position position)
 }
 
 std::size_t count_transfer_fields(const Transfer& transfer, const PayloadField& payload) {
-  return 5 + static_cast<std::size_t>(std::ranges::count(
-                 std::array{transfer.is_declined(), transfer.legs.size() > 1,
-                            has_expired_payload(transfer.payload_hash, payload), transfer.time_us != 0,
-                            has_deadline_field(transfer), transfer.type == TransferType::kReturn,
-                            transfer.is_forced},
-                 true));
+  return 5 + count_detail_fields(transfer) +
+         count_true({transfer.is_declined(), transfer.legs.size() > 1,
+                     has_expired_payload(transfer.payload_hash, payload)});
 }
 
 void write_transfer_fields(resp::Writer& writer, const Transfer& transfer, const PayloadField& payload) {
@@ -236,7 +246,8 @@ void write_reservation_fields(resp::Writer& writer, const ReservationEnd& end, c
 }
 
 std::size_t compute_max_field_bytes(const Transfer& transfer) {
-  std::size_t byte_count = kMaxTransferBytes + transfer.original_id.size();
+  std::size_t byte_count =
+      kMaxTransferBytes + transfer.original_id.size() + count_detail_fields(transfer) * kMaxDetailFieldBytes;
   if (transfer.is_declined())
     byte_count += resp::count_bulk_string_bytes(format_decline_reason(transfer).size());
   for (const Leg& leg : transfer.legs) byte_count += count_leg_bytes(leg);
@@ -248,13 +259,12 @@ std::size_t compute_max_field_bytes(const Leg& reservation_leg) {
 }
 
 std::size_t count_account_fields(const AccountReply& account) {
-  return 4 + static_cast<std::size_t>(
-                 std::ranges::count(std::array{account.currency != Currency::kNone, account.is_debit_blocked,
-                                               account.is_credit_blocked, account.has_history},
-                                    true));
+  return 4 + count_true({account.currency != Currency::kNone, account.is_debit_blocked,
+                         account.is_credit_blocked, account.has_history});
 }
 
-void write_account_fields(resp::Writer& writer, const AccountReply& account, std::optional<Position> position) {
+void write_account_fields(resp::Writer& writer, const AccountReply& account,
+                          std::optional<Position> position) {
   write_field(writer, "balance", account.balance);
   write_field(writer, "overdraft", account.overdraft);
   if (position) write_field(writer, "position", *position);

@@ -123,6 +123,7 @@ inline AccountReply make_account_reply(const Account& account) {
           account.currency, account.is_debit_blocked, account.is_credit_blocked, account.has_history};
 }
 std::size_t count_account_fields(const AccountReply& account);
-void write_account_fields(resp::Writer& writer, const AccountReply& account, std::optional<Position> position);
+void write_account_fields(resp::Writer& writer, const AccountReply& account,
+                          std::optional<Position> position);
 
 }  // namespace sitelog::ledger

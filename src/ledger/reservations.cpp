@@ -35,10 +35,11 @@ Reply end_absent_reservation(const Command& command, Execution& execution) {
   if (command.kind != CommandKind::kTransferRelease)
     return {Error{fmt::format("ERR unknown reservation {}", resp::quote_text(command.keys[kIdIndex]))}};
   // Otherwise: a delayed RESERVE arrives after its RELEASE, and holds the funds until its deadline.
-  store_transfer(
-      execution,
-      {.outcome = Outcome::kVoided, .type = TransferType::kReservation, .time_us = execution.get_log_time_us()},
-      {});
+  store_transfer(execution,
+                 {.outcome = Outcome::kVoided,
+                  .type = TransferType::kReservation,
+                  .time_us = execution.get_log_time_us()},
+                 {});
   return make_logged_reply(PositionReply{});
 }
 
@@ -76,7 +77,8 @@ Reply end_open_reservation(const Command& command, Execution& execution, std::in
 Reply end_reservation(const Command& command, Execution& execution) {
   const auto end = execution.load_value(kEndIndex, decode_reservation_end);
   if (!end) return {end.error()};
-  if (*end) return make_end_reply(command, **end, Effect::kImmutable, execution.get_version(kEndIndex).position);
+  if (*end)
+    return make_end_reply(command, **end, Effect::kImmutable, execution.get_version(kEndIndex).position);
 
   const auto loaded = execution.load_value(kIdIndex, decode_transfer_start);
   if (!loaded) return {loaded.error()};

@@ -18,7 +18,7 @@ struct ScanRequest {
   std::uint64_t cursor = 0;  // 0 starts a scan.
   std::size_t row_count = 0;
   std::optional<std::string> pattern;
-  std::string min_name;  // The page skips the rows before this name.
+  std::string min_name;                 // The page skips the rows before this name.
   std::optional<std::string> max_name;  // The scan ends before the first row after this name.
 };
 

@@ -21,7 +21,8 @@ Transfer make_transfer(const Command& command, const Execution& execution) {
     transfer.deadline_ms = command.reservation_deadline_ms;
   }
   transfer.legs.reserve(command.legs.size());
-  for (std::size_t index = 0; index < command.legs.size(); ++index) transfer.legs.push_back(command.get_leg(index));
+  for (std::size_t index = 0; index < command.legs.size(); ++index)
+    transfer.legs.push_back(command.get_leg(index));
   return transfer;
 }
 
@@ -29,7 +30,8 @@ Transfer make_transfer(const Command& command, const Execution& execution) {
 std::string_view describe_difference(const Transfer& first, const Transfer& retry) {
   if (first.type != retry.type) return "a different command";
   if (first.type == TransferType::kReturn) {
-    const bool is_equal = first.original_id == retry.original_id && first.legs[0].amount == retry.legs[0].amount;
+    const bool is_equal =
+        first.original_id == retry.original_id && first.legs[0].amount == retry.legs[0].amount;
     return is_equal ? "" : "a different original or amount";
   }
   if (first.legs != retry.legs) return kDifferentLegs;

@@ -135,6 +135,7 @@ void Node::handle_tick() {
   supervise_store();
   const auto expiry_lsn = maintenance_.take_payload_expiry(replica_.get_config().storage.payload_retention);
   if (expiry_lsn && is_primary_) clients_.expire_payloads(*expiry_lsn);
+  clients_.handle_tick(get_time());
 }
 
 void Node::supervise_store() {

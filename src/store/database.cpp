@@ -95,7 +95,8 @@ Result<std::optional<PayloadExpiry>> Database::read_payload_expiry(IoMode mode) 
   });
 }
 
-Result<Lsn> Database::scan_applied_rows(KeySpace space, const KeyRange& range, const RowVisitor& visit) const {
+Result<Lsn> Database::scan_applied_rows(KeySpace space, const KeyRange& range,
+                                        const RowVisitor& visit) const {
   const auto [base, lsn] = [&] {
     const Tail::Reader reader(*tail_);
     return std::pair(reader.get_base(), reader.get_applied_mark().position.lsn);

@@ -55,9 +55,8 @@ void run_input(std::string_view input) {
     get_or_throw(ledger::write_log_transaction(writer, (*frame.begin()).bytes, {}, 0, {}));
     check_reply(bytes);
   }
-  const ledger::LedgerCheck ledger_check = ledger.check_ledger();
-  SITELOG_CHECK(totals.is_conserved(), "balance_sum={} opening_balance_sum={}", totals.balance_sum,
-                totals.opening_balance_sum);
+  const Result<> checked = ledger.check_ledger().check_invariants();
+  SITELOG_CHECK(checked.has_value(), "{}", checked.error().message);
 }
 
 std::vector<std::string> make_seed_inputs() {

@@ -54,12 +54,12 @@ void SimulatedClients::handle_tick() {
   schedule_run();
 }
 
-void SimulatedClients::start_prefetch(std::shared_ptr<store::ReadSet> keys, PrefetchHandler on_loaded) {
-  process_.schedule_step(world_.random.draw_skewed_duration(10ms),
-                         [on_loaded, status = database_.prefetch(*keys, store::IoMode::kBlocking), this] {
-                           on_loaded(status);
-                           executor_.run(get_time());
-                         });
+void SimulatedClients::start_job(std::function<void()> job, std::function<void()> on_done) {
+  job();
+  process_.schedule_step(world_.random.draw_skewed_duration(10ms), [on_done, this] {
+    on_done();
+    executor_.run(get_time());
+  });
 }
 
 void SimulatedClients::return_requests(std::size_t /*thread_index*/, std::vector<Request*>& requests) {

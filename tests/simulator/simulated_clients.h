@@ -54,7 +54,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
 
   // ExecutorHost.
   void await_tail_space() override {}  // Every tick runs the executor while requests wait.
-  void start_prefetch(std::shared_ptr<store::ReadSet> keys, PrefetchHandler on_loaded) override;
+  void start_job(std::function<void()> job, std::function<void()> on_done) override;
   void return_requests(std::size_t thread_index, std::vector<execution::Request*>& requests) override;
   void notify_barrier_completed() override {}  // Every step ends with release_replies.
 

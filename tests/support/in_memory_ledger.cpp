@@ -1,6 +1,7 @@
 #include "support/in_memory_ledger.h"
 
 #include "base/check.h"
+#include "ledger/history_query.h"
 #include "resp/reply_parser.h"
 
 namespace sitelog::test_support {
@@ -37,18 +38,19 @@ InMemoryLedger::InMemoryLedger(resp::Version version, std::uint64_t tail_bytes)
 std::vector<InMemoryLedger::Answer> InMemoryLedger::run_transaction(const std::vector<Request>& requests) {
   std::vector<ledger::Reply> replies;
   for (const Request& request : requests) {
-    const auto command = parse_request(request);
-    if (!command) {
-      replies.push_back({command.error()});
-      continue;
+    auto command = parse_request(request);
+    std::optional<ledger::Reply> reply;
+    if (!command) reply = {command.error()};
+    // The first run may only find the accounts, and writes nothing then.
+    for (int count = 0; count < 2 && !reply; ++count) {
+      store::ReadSet keys;
+      keys.add_key(store::kPayloadExpiryKey);  // Makes the command's first index nonzero.
+      const auto first_index = command->add_keys(keys);
+      get_or_throw(database_.prefetch(keys, store::IoMode::kBlocking));
+      reply = ledger::execute_command(*command, keys, first_index, transaction_,
+                                      store::ReadSet::kMaxValueByteCount, log_time_us_);
     }
-    store::ReadSet keys;
-    keys.add_key(store::kPayloadExpiryKey);  // Makes the command's first index nonzero.
-    const auto first_index = command->add_keys(keys);
-    get_or_throw(database_.prefetch(keys, store::IoMode::kBlocking));
-    replies.push_back(ledger::execute_command(*command, keys, first_index, transaction_,
-                                              store::ReadSet::kMaxValueByteCount, log_time_us_)
-                          .value());
+    replies.push_back(std::move(reply).value());
   }
   commit_transaction();
   std::vector<Answer> answers;
@@ -57,6 +59,17 @@ std::vector<InMemoryLedger::Answer> InMemoryLedger::run_transaction(const std::v
 }
 
 InMemoryLedger::Answer InMemoryLedger::run_request(const Request& request) {
+  const bool is_statement = request.at(0) == "ACCOUNT.HISTORY" && request.size() > 1;
+  if (is_statement || (request[0] == "ACCOUNT.GET" && request.size() > 2)) {
+    const std::vector<std::string_view> arguments(request.begin(), request.end());
+    Answer answer;
+    resp::Writer writer(answer.bytes, version_);
+    const auto position =
+        (is_statement ? ledger::parse_statement(arguments) : ledger::parse_past_account(arguments))
+            .and_then(
+                [&](const auto& query) { return ledger::answer_history_query(database_, query, writer); });
+    return position ? answer : make_answer({position.error()});
+  }
   const auto command = parse_request(request);
   if (!command || command->is_write) return run_transaction({request}).front();
   store::ReadSet keys;

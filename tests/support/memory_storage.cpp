@@ -47,9 +47,13 @@ class MemorySnapshot final : public store::StorageSnapshot {
     return {};
   }
 
-  Result<> scan_range(store::KeySpace space, const store::KeyRange& range, const store::RowVisitor& visit) const override {
-    for (auto row = contents_->rows.lower_bound(Key{space, range.start_name}); row != contents_->rows.end(); ++row) {
-      if (row->first.space != space || !range.ends_after(row->first.name) || !visit({row->first, row->second->version})) break;
+  Result<> scan_range(store::KeySpace space, const store::KeyRange& range,
+                      const store::RowVisitor& visit) const override {
+    for (auto row = contents_->rows.lower_bound(Key{space, range.start_name}); row != contents_->rows.end();
+         ++row) {
+      if (row->first.space != space || !range.ends_after(row->first.name) ||
+          !visit({row->first, row->second->version}))
+        break;
     }
     return {};
   }

@@ -136,7 +136,8 @@ Result<NodeResponse> DigestWorker::compute_digests(const store::Snapshot& snapsh
   });
   SITELOG_RETURN_IF_ERROR(state_digest);
   // The report names a node whose two sums differ as unbalanced.
-  if (ledger_check.get_balance_sum() == ledger_check.get_opening_balance_sum() || ledger_check.has_corrupt_row())
+  if (ledger_check.get_balance_sum() == ledger_check.get_opening_balance_sum() ||
+      ledger_check.has_corrupt_row())
     SITELOG_RETURN_IF_ERROR(ledger_check.check_invariants());
   const Result<std::uint64_t> payload_count = payloads.verify_payloads(stop_token);
   SITELOG_RETURN_IF_ERROR(payload_count);

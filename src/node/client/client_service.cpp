@@ -201,6 +201,8 @@ void ClientService::notify_visible_lsn() {
   components_->executor->notify_tail_space();
 }
 
+void ClientService::handle_tick(TimePoint now) { components_->executor->get_executor().handle_tick(now); }
+
 void ClientService::expire_payloads(Lsn lsn) { components_->executor->get_executor().expire_payloads(lsn); }
 
 ClientMetrics ClientService::get_metrics() const {

@@ -59,6 +59,7 @@ class ClientService {
   // Logs that the payloads below `lsn` have expired. Best effort: nothing is logged unless this node is the
   // primary and accepts writes when the transaction's turn comes, so call it periodically.
   void expire_payloads(Lsn lsn);
+  void handle_tick(TimePoint now);  // See Executor::handle_tick.
 
   // Any thread.
   ClientMetrics get_metrics() const;

@@ -58,14 +58,14 @@ void ExecutorDriver::run() {
   start_timeout_timer();
 }
 
-void ExecutorDriver::start_prefetch(std::shared_ptr<store::ReadSet> keys, PrefetchHandler on_loaded) {
+void ExecutorDriver::start_job(std::function<void()> job, std::function<void()> on_done) {
   // ClientService joins the pool before it destroys the driver.
-  asio::post(dependencies_.prefetch_pool, [this, keys, on_loaded, weak_self = weak_from_this()] {
-    auto status = dependencies_.database.prefetch(*keys, store::IoMode::kBlocking);
-    asio::post(dependencies_.core_context, [weak_self, on_loaded, status] {
+  asio::post(dependencies_.prefetch_pool, [this, job, on_done, weak_self = weak_from_this()] {
+    job();
+    asio::post(dependencies_.core_context, [weak_self, on_done] {
       const auto self = weak_self.lock();
       if (!self) return;
-      on_loaded(status);
+      on_done();
       self->run();
     });
   });

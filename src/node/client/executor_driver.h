@@ -46,7 +46,7 @@ class ExecutorDriver final : public std::enable_shared_from_this<ExecutorDriver>
 
  private:
   void await_tail_space() override;
-  void start_prefetch(std::shared_ptr<store::ReadSet> keys, PrefetchHandler on_loaded) override;
+  void start_job(std::function<void()> job, std::function<void()> on_done) override;
   void return_requests(std::size_t thread_index, std::vector<Request*>& requests) override {
     dependencies_.return_requests(thread_index, requests);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <asio/post.hpp>
 
+#include "ledger/key_resolution.h"
 #include "node/client/execution_names.h"
 #include "node/client/limits.h"
 
@@ -21,6 +22,13 @@ std::shared_ptr<store::ReadSet> collect_keys(const std::vector<Request*>& reques
   auto keys = std::make_shared<store::ReadSet>();
   for (Request* request : requests) request->add_keys(*keys);
   return keys;
+}
+
+void resolve_accounts(const store::Database& database, const std::vector<Request*>& requests,
+                      store::IoMode mode) {
+  std::vector<ledger::Command*> commands;
+  for (Request* request : requests) request->list_unresolved_commands(commands);
+  ledger::resolve_accounts(database, commands, mode);
 }
 
 }  // namespace
@@ -75,6 +83,8 @@ void Prefetcher::flush_batch(TimePoint now) {
 }
 
 void Prefetcher::load_cached_keys(const std::vector<Request*>& requests, TimePoint now) {
+  // A transfer that is not in memory fails the prefetch too, so a worker resolves its command.
+  resolve_accounts(context_.database, requests, store::IoMode::kNonBlocking);
   const std::shared_ptr<store::ReadSet> keys = collect_keys(requests);
   keys->set_max_value_bytes(
       std::min(kMaxOrdinaryLoadBytes, kMaxSmallRequestBytes + keys->get_key_count() * kSmallValueBytes));
@@ -130,9 +140,10 @@ void Prefetcher::start_cold_jobs(TimePoint now) {
 
 void Prefetcher::start_job(std::vector<Request*> requests, bool is_large) {
   ++running_job_count_;
-  std::shared_ptr<store::ReadSet> keys = collect_keys(requests);
-  if (!is_large) keys->set_max_value_bytes(kMaxOrdinaryLoadBytes);
-  asio::post(pool_, [this, job_requests = std::move(requests), keys, is_large]() mutable {
+  asio::post(pool_, [this, job_requests = std::move(requests), is_large]() mutable {
+    resolve_accounts(context_.database, job_requests, store::IoMode::kBlocking);
+    const std::shared_ptr<store::ReadSet> keys = collect_keys(job_requests);
+    if (!is_large) keys->set_max_value_bytes(kMaxOrdinaryLoadBytes);
     const Result<store::LoadStatus> status = context_.database.prefetch(*keys, store::IoMode::kBlocking);
     callbacks_.post_task([this, loaded_requests = std::move(job_requests), keys, status, is_large] {
       finish_job(loaded_requests, keys, status, is_large);

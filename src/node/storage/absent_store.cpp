@@ -11,7 +11,8 @@ class AbsentSnapshot final : public store::StorageSnapshot {
                         const VersionVisitor& /*visit*/) const override {
     return make_absence_error();
   }
-  Result<> scan_range(store::KeySpace /*space*/, const store::KeyRange& /*range*/, const store::RowVisitor& /*visit*/) const override {
+  Result<> scan_range(store::KeySpace /*space*/, const store::KeyRange& /*range*/,
+                      const store::RowVisitor& /*visit*/) const override {
     return make_absence_error();
   }
 };

@@ -23,15 +23,14 @@ Result<LsnRanges> find_missing_payloads(store::Storage& storage, const log::Log&
   spdlog::info("searching the transfers for payloads in {} gaps of the log", gaps.size());
   LsnRanges unreferenced_gaps = gaps;
   for (const store::KeySpace space : {store::KeySpace::kTransfer, store::KeySpace::kReservationEnd}) {
-  SITELOG_RETURN_IF_ERROR(
-      storage.create_snapshot()->scan({space, ""}, [&](const store::Row& row) {
-        const store::PayloadReference& payload = row.version.payload;
-        const auto gap =
-            std::ranges::upper_bound(unreferenced_gaps, payload.address, {}, &store::LsnRange::end);
-        if (payload.size != 0 && gap != unreferenced_gaps.end() && gap->begin <= payload.address)
-          unreferenced_gaps.erase(gap);
-        return !unreferenced_gaps.empty();
-      }));
+    SITELOG_RETURN_IF_ERROR(storage.create_snapshot()->scan({space, ""}, [&](const store::Row& row) {
+      const store::PayloadReference& payload = row.version.payload;
+      const auto gap =
+          std::ranges::upper_bound(unreferenced_gaps, payload.address, {}, &store::LsnRange::end);
+      if (payload.size != 0 && gap != unreferenced_gaps.end() && gap->begin <= payload.address)
+        unreferenced_gaps.erase(gap);
+      return !unreferenced_gaps.empty();
+    }));
   }
   if (!unreferenced_gaps.empty()) {
     state.log_payload_ranges = subtract_ranges(state.log_payload_ranges, unreferenced_gaps);

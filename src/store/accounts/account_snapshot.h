@@ -14,7 +14,9 @@ class AccountSnapshot final : public StorageSnapshot {
       : table_(table), base_(std::move(base)), lsn_(lsn) {}
 
   Result<> get_versions(std::span<const Key> keys, IoMode mode, const VersionVisitor& visit) const override;
-  Result<> scan_range(KeySpace space, const KeyRange& range, const RowVisitor& visit) const override { return base_->scan_range(space, range, visit); }
+  Result<> scan_range(KeySpace space, const KeyRange& range, const RowVisitor& visit) const override {
+    return base_->scan_range(space, range, visit);
+  }
 
  private:
   AccountTable& table_;

@@ -76,7 +76,9 @@ class StorageSnapshot {
 
   // Visits the rows in ascending order. It spends no time on deleted rows beyond the end of `range`.
   virtual Result<> scan_range(KeySpace space, const KeyRange& range, const RowVisitor& visit) const = 0;
-  Result<> scan(Key start, const RowVisitor& visit) const { return scan_range(start.space, {start.name}, visit); }
+  Result<> scan(Key start, const RowVisitor& visit) const {
+    return scan_range(start.space, {start.name}, visit);
+  }
 };
 
 // By a number that is larger for newer files.

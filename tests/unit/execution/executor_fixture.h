@@ -91,9 +91,10 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
  private:
   void schedule_run() override { is_run_scheduled_ = true; }
   void await_tail_space() override {}
-  void start_prefetch(std::shared_ptr<store::ReadSet> keys, PrefetchHandler on_loaded) override {
-    run_prefetch_ = [this, keys, on_loaded] {
-      on_loaded(database_.prefetch(*keys, store::IoMode::kBlocking));
+  void start_job(std::function<void()> job, std::function<void()> on_done) override {
+    run_prefetch_ = [job, on_done] {
+      job();
+      on_done();
     };
   }
   void return_requests(std::size_t, std::vector<Request*>& requests) override {

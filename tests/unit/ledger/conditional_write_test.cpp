@@ -32,7 +32,7 @@ TEST_F(ConditionalWriteTest, SetsOnlyAnEqualValue) {
 
 TEST_F(ConditionalWriteTest, VersionCountsUpdatesButNotTransfers) {
   run_line("TRANSFER t a b 1");
-  EXPECT_THAT(run_line("ACCOUNT.GET a"), EndsWith(" version 0]"));
+  EXPECT_THAT(run_line("ACCOUNT.GET a"), EndsWith(" version 0 reserved 0]"));
   run_line("ACCOUNT.UPDATE a OVERDRAFT 5");
   run_line("TRANSFER u a b 1");
   ledger_.apply_log();
@@ -40,7 +40,8 @@ TEST_F(ConditionalWriteTest, VersionCountsUpdatesButNotTransfers) {
             "-CONFLICT account 'a' has version 1; IFVERSION expected 0");
   EXPECT_EQ(last_effect_, Effect::kReadOnly);
   const std::string position = run_line("ACCOUNT.UPDATE a ifversion 1 OVERDRAFT 7");
-  EXPECT_EQ(run_line("ACCOUNT.GET a"), "[balance 98 overdraft 7 position " + position + " version 2]");
+  EXPECT_EQ(run_line("ACCOUNT.GET a"),
+            "[balance 98 overdraft 7 position " + position + " version 2 reserved 0]");
   EXPECT_EQ(run_line("ACCOUNT.CREATE a BALANCE 100"), creation_position_);
 }
 

@@ -14,6 +14,11 @@ inline InMemoryLedger::Request split_request(const std::string& line) { return a
 
 class LedgerFixture : public testing::Test {
  protected:
+  void TearDown() override {
+    const Result<> checked = ledger_.check_ledger().check_invariants();
+    EXPECT_TRUE(checked.has_value()) << checked.error().message;
+  }
+
   // Runs a space-separated request and returns its reply as text.
   std::string run_line(const std::string& line) {
     const InMemoryLedger::Answer answer = ledger_.run_request(split_request(line));

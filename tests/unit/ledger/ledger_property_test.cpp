@@ -1,6 +1,6 @@
 #include <rapidcheck.h>
 
-#include "ledger/money_totals.h"
+#include "ledger/ledger_check.h"
 #include "ledger_fixture.h"
 
 namespace sitelog::ledger {
@@ -102,10 +102,10 @@ TEST(LedgerPropertyTest, AgreesWithTheModelAndConservesMoney) {
       const std::string reply = format_reply(ledger.run_request({"ACCOUNT.GET", name}).bytes);
       RC_ASSERT(split_request(reply)[1] == fmt::format("{}", account.balance));
     }
-    const MoneyTotals totals = ledger.compute_totals();
-    RC_ASSERT(totals.is_conserved());
-    RC_ASSERT(totals.account_count == 4U);
-    RC_ASSERT(totals.transfer_count == model.get_transfer_count());
+    const LedgerCheck check = ledger.check_ledger();
+    RC_ASSERT(check.check_invariants().has_value());
+    RC_ASSERT(check.get_account_count() == 4U);
+    RC_ASSERT(check.get_transfer_count() == model.get_transfer_count());
   }));
 }
 
@@ -122,16 +122,16 @@ TEST(LedgerPropertyTest, AccountRoundTripsAndRejectsTruncation) {
   }));
 }
 
-TEST(MoneyTotalsTest, DetectsCreatedMoneyAndCorruptRows) {
+TEST(LedgerCheckRowTest, DetectsCreatedMoneyAndCorruptRows) {
   AccountBuffer buffer;
-  MoneyTotals totals;
-  totals.add_row(
+  LedgerCheck check;
+  check.add_row(
       {{store::KeySpace::kAccount, "a"}, {encode_account({.balance = 6, .opening_balance = 5}, buffer)}});
-  EXPECT_FALSE(totals.is_conserved());
-  totals.add_row({{store::KeySpace::kAccount, "b"}, {encode_account({.balance = -1}, buffer)}});
-  EXPECT_TRUE(totals.is_conserved());
-  totals.add_row({{store::KeySpace::kTransfer, "t"}, {"corrupt"}});
-  EXPECT_FALSE(totals.is_conserved());
+  EXPECT_FALSE(check.check_invariants().has_value());
+  check.add_row({{store::KeySpace::kAccount, "b"}, {encode_account({.balance = -1}, buffer)}});
+  EXPECT_TRUE(check.check_invariants().has_value());
+  check.add_row({{store::KeySpace::kTransfer, "t"}, {"corrupt"}});
+  EXPECT_FALSE(check.check_invariants().has_value());
 }
 
 }  // namespace

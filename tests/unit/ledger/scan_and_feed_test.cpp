@@ -34,8 +34,9 @@ TEST_F(ScanAndFeedTest, AccountPagesShowOneSnapshot) {
   const std::string position = get_last_position();
   EXPECT_THAT(
       scan_pages(store::KeySpace::kAccount, {"ACCOUNT.SCAN", "0", "COUNT", "1"}),
-      ElementsAre(fmt::format("[7 {0} [[id a balance 5 overdraft 0 position {0} version 0]]]", position),
-                  fmt::format("[0 {0} [[id b balance 0 overdraft 2 position {0} version 0]]]", position)));
+      ElementsAre(
+          fmt::format("[7 {0} [[id a balance 5 overdraft 0 position {0} version 0 reserved 0]]]", position),
+          fmt::format("[0 {0} [[id b balance 0 overdraft 2 position {0} version 0 reserved 0]]]", position)));
 }
 
 TEST_F(ScanAndFeedTest, KeyPagesApplyThePattern) {
@@ -60,7 +61,7 @@ TEST_F(ScanAndFeedTest, FeedShowsEachKindOfChange) {
   resp::Writer writer(bytes);
   ASSERT_TRUE(write_log_transaction(writer, (*frame.begin()).bytes, {Epoch{1}, Lsn{9}}, 123, Lsn{}));
   EXPECT_EQ(format_reply(bytes),
-            "[position 1-9 time 123 changes [[type account id a balance 5 overdraft 0 version 0] "
+            "[position 1-9 time 123 changes [[type account id a balance 5 overdraft 0 version 0 reserved 0] "
             "[type transfer id t status committed debit a credit a amount 5 payload memo] "
             "[type set key k value v] [type del key old]]]");
   EXPECT_FALSE(write_log_transaction(writer, "\x07", {}, 0, Lsn{}));

@@ -22,7 +22,8 @@ TEST_F(TransferTest, MovesMoneyAndIsReadable) {
   const std::string position = run_line("TRANSFER t a b 30 memo");
   EXPECT_EQ(last_effect_, Effect::kLogged);
   EXPECT_EQ(position, get_last_position());
-  EXPECT_EQ(run_line("ACCOUNT.GET a"), "[balance 70 overdraft 10 position " + position + " version 0]");
+  EXPECT_EQ(run_line("ACCOUNT.GET a"),
+            "[balance 70 overdraft 10 position " + position + " version 0 reserved 0]");
   EXPECT_EQ(last_effect_, Effect::kReadOnly);
   EXPECT_EQ(get_balance("b"), "30");
   EXPECT_EQ(run_line("TRANSFER.GET t"),
@@ -153,14 +154,14 @@ TEST_F(TransferTest, CommandsInOneTransactionShareItsPosition) {
   const std::string position = get_last_position();
   EXPECT_THAT(replies, ElementsAre(position, position, StartsWith("-DECLINED"), position,
                                    HasSubstr("payload memo position " + position),
-                                   "[balance 0 overdraft 0 position " + position + " version 0]"));
+                                   "[balance 0 overdraft 0 position " + position + " version 0 reserved 0]"));
   run_line("TRANSFER v b c 1");
   EXPECT_EQ(run_line("ACCOUNT.CREATE c BALANCE 5"), position);
 }
 
 TEST_F(TransferTest, KeyThatWasNotPrefetchedYieldsNoReply) {
   const std::vector<std::string_view> arguments{"TRANSFER", "t", "x", "y", "1"};
-  const auto command = parse_command(*find_command_spec("TRANSFER"), arguments);
+  auto command = parse_command(*find_command_spec("TRANSFER"), arguments);
   store::ReadSet keys;
   store::Transaction transaction(ledger_.get_database());
   EXPECT_FALSE(execute_command(*command, keys, command->add_keys(keys), transaction));

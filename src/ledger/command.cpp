@@ -164,8 +164,8 @@ void take_block(OptionParser& options, std::string_view name, std::optional<bool
 Result<> parse_account_update(Arguments arguments, Command& command) {
   SITELOG_RETURN_IF_ERROR(parse_id(arguments, command));
   OptionParser options(arguments.subspan(2),
-                       "one or more of OVERDRAFT n, DEBITS BLOCKED|ALLOWED, CREDITS BLOCKED|ALLOWED and "
-                       "HISTORY, and [IFVERSION n]");
+                       "OVERDRAFT n, DEBITS BLOCKED|ALLOWED, CREDITS BLOCKED|ALLOWED or HISTORY, and "
+                       "[IFVERSION n]");
   options.take_integer("OVERDRAFT", 0, command.overdraft);
   options.take_integer("IFVERSION", 0, command.expected_version);
   options.take_flag("HISTORY", command.enables_history);

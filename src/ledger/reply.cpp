@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kNullBytes = 5;
 constexpr std::size_t kOkBytes = 5;
 constexpr std::size_t kLegNameBytes = 39;  // The map's header and its three field names.
-constexpr std::size_t kMaxAccountBytes = 256 + resp::kMaxPositionBytes;
+constexpr std::size_t kMaxAccountBytes = 262 + resp::kMaxPositionBytes;
 // All of a transfer's map but its legs, its reason, its original and its payload's bytes.
 constexpr std::size_t kMaxTransferBytes = 176 + resp::kMaxPositionBytes;
 constexpr std::size_t kMaxDetailFieldBytes = 37;  // Of each field that count_detail_fields counts.

@@ -325,8 +325,10 @@ ReadStatus Reader::read_position_at_time(Request& request, const StateSnapshot& 
     resp::Writer(request.reply).write_position(request.position);
     return ReadStatus::kDone;
   }
-  if (!serving.is_primary || time_us - kMaxAwaitedLogTimeUs > published_state_.get_log_time_us())
-    return redirect_read(request, serving, fmt::format("log time has not passed {} yet", time_us));
+  if (!serving.is_primary) return redirect_read(request, serving, "this node's log does not reach that time");
+  // No other node could answer either, so a gateway must not hold the request.
+  if (time_us - kMaxAwaitedLogTimeUs > published_state_.get_log_time_us())
+    return fail_read(request, fmt::format("TRYAGAIN log time has not passed {} yet", time_us));
   published_state_.request_frame();
   return start_wait(request, state, {.visible_lsn = visible_lsn + 1});
 }

@@ -31,12 +31,18 @@ def call_etcd(address: str, path: str, request: dict[str, str]) -> str:
         return str(response.read().decode())
 
 
+def find_etcd_leader(addresses: dict[str, str]) -> str:
+    for name, address in addresses.items():
+        status = json.loads(call_etcd(address, "status", {}))
+        if status.get("leader") == status["header"]["member_id"]:
+            return name
+    raise RuntimeError("etcd has no leader")
+
+
 def move_etcd_leader(addresses: dict[str, str], leader: str) -> None:
-    statuses = {name: json.loads(call_etcd(address, "status", {})) for name, address in addresses.items()}
-    target_id = statuses[leader]["header"]["member_id"]
-    for name, status in statuses.items():
-        if status["leader"] == status["header"]["member_id"] != target_id:
-            call_etcd(addresses[name], "transfer-leadership", {"targetID": target_id})
+    if (old_leader := find_etcd_leader(addresses)) != leader:
+        target_id = json.loads(call_etcd(addresses[leader], "status", {}))["header"]["member_id"]
+        call_etcd(addresses[old_leader], "transfer-leadership", {"targetID": target_id})
 
 
 def time_case(options: argparse.Namespace, case: str, directory: pathlib.Path) -> float | None:

@@ -37,6 +37,7 @@ class Case:
     bench_options: list[str]
     fault: str
     link: list[str]
+    lines_per_sample: int = 1  # Progress lines of the bench.
 
 
 @dataclass
@@ -78,6 +79,12 @@ def compute_cores(first: Sample, last: Sample) -> dict[str, dict[str, float]]:
             for node, times in last.cpu_nanoseconds.items() if node in first.cpu_nanoseconds}
 
 
+def compute_steal_percent(samples: list[Sample]) -> float:
+    first, last = samples[0], samples[-1]
+    steal_cores = (last.steal_seconds - first.steal_seconds) / (last.seconds - first.seconds)
+    return 100 * steal_cores / (os.cpu_count() or 1)
+
+
 def format_resources(samples: list[Sample], has_threads: bool) -> str:
     first, last = samples[0], samples[-1]
     seconds = last.seconds - first.seconds
@@ -89,7 +96,7 @@ def format_resources(samples: list[Sample], has_threads: bool) -> str:
     text = (f"{primary_cores:.2f}/{totals[standby]:.2f}/{primary_cores + sum(totals.values()):.2f}"
             f" {max(sample.resident_bytes for sample in samples) >> 20}"
             f" {(last.disk_flush_count - first.disk_flush_count) / seconds:.0f}"
-            f" {100 * (last.steal_seconds - first.steal_seconds) / seconds / (os.cpu_count() or 1):.1f}"
+            f" {compute_steal_percent(samples):.1f}"
             f" generator_cores={generator_cores:.2f}")
     if has_threads:
         for node in ("main1", standby):
@@ -136,24 +143,32 @@ class Runner:
         self.directory: Path = arguments.dir
         self.config = self.directory / "cluster.toml"
         self.fault_executor = ThreadPoolExecutor(max_workers=1)
+        self.progress_lines: list[str] = []  # Of the current load, one for each interval of its timeline.
 
     def run_sitelog(self, *words: str | Path) -> str:
         return subprocess.run([self.arguments.binary, *words], check=True, stdout=subprocess.PIPE,
                               text=True).stdout
 
+    def list_processes(self, kind: str) -> dict[str, Any]:
+        """Returns the entries of `cluster ps` by name."""
+        listing = json.loads(self.run_sitelog("cluster", "ps", "--dir", self.directory, "--json"))
+        return {entry["name"]: entry for entry in listing["processes"] if entry["kind"] == kind}
+
+    def run_fault_step(self, words: list[str]) -> None:
+        if words[0] == "sleep":
+            time.sleep(float(words[1]))
+        else:
+            self.run_sitelog(*(word.format(dir=self.directory, config=self.config) for word in words))
+
     def inject_fault(self, fault: str) -> None:
-        for command in fault.split("&&"):
-            words = [word.format(dir=self.directory, config=self.config) for word in shlex.split(command)]
-            if words[0] == "sleep":
-                time.sleep(float(words[1]))
-            else:
-                self.run_sitelog(*words)
+        for step in fault.split("&&"):
+            self.run_fault_step(shlex.split(step))
 
     def run_load(self, case: Case) -> tuple[dict[str, Any], list[Sample]]:
         """Returns the report, and the samples from the first to the last progress line of the bench."""
-        processes = json.loads(self.run_sitelog("cluster", "ps", "--dir", self.directory, "--json"))
-        node_pids = {entry["name"]: entry["pid"] for entry in processes["processes"]
-                     if entry["kind"] == "node"}
+        node_pids = {name: entry["pid"] for name, entry in self.list_processes("node").items()}
+        self.progress_lines = []
+        last_message = ""
         samples: list[Sample] = []
         fault = None
         report_path = self.directory / "report.json"
@@ -164,23 +179,38 @@ class Runner:
             assert bench.stderr is not None
             for line in bench.stderr:
                 if " confirmed  p50 " not in line:
+                    last_message = line.strip()
+                    continue
+                self.progress_lines.append(line)
+                if len(self.progress_lines) % case.lines_per_sample != 0:
                     continue
                 samples.append(take_sample(node_pids | {GENERATOR: bench.pid}, self.directory))
                 if case.fault and len(samples) == FAULT_AFTER_SECONDS:
                     fault = self.fault_executor.submit(self.inject_fault, case.fault)
         if fault:
             fault.result()
+        if report_path.stat().st_size == 0:
+            raise RuntimeError(f"bench exited with status {bench.returncode}: {last_message}")
         # The last progress line may cover only the drain.
         return json.loads(report_path.read_text()), samples[:max(2, len(samples) - 1)]
+
+    def prepare_cluster(self, case: Case) -> None:
+        if case.up_options != REUSE_CLUSTER:
+            self.run_sitelog("cluster", "up", "--dir", self.directory, "--base-port",
+                             self.arguments.base_port, *case.up_options)
+        if case.link:
+            self.run_sitelog("cluster", "link", "--dir", self.directory, *case.link)
+
+    def remove_cluster(self) -> None:
+        self.run_sitelog("cluster", "kill", "--dir", self.directory, "all")
+        self.run_sitelog("cluster", "down", "--dir", self.directory)
+        shutil.rmtree(self.directory)
+        subprocess.run(["sync", "--file-system", self.directory.parent], check=True)
 
     def measure_case(self, case: Case, keeps_cluster: bool) -> str:
         is_kept = False
         try:
-            if case.up_options != REUSE_CLUSTER:
-                self.run_sitelog("cluster", "up", "--dir", self.directory, "--base-port",
-                                 self.arguments.base_port, *case.up_options)
-            if case.link:
-                self.run_sitelog("cluster", "link", "--dir", self.directory, *case.link)
+            self.prepare_cluster(case)
             report, samples = self.run_load(case)
             row = f"{case.name} {format_report(report)} {format_resources(samples, self.arguments.threads)}"
             row += format_details(report, bool(case.fault), self.arguments.timeline)
@@ -191,21 +221,22 @@ class Runner:
             return row
         finally:
             if not is_kept:
-                self.run_sitelog("cluster", "kill", "--dir", self.directory, "all")
-                self.run_sitelog("cluster", "down", "--dir", self.directory)
-                shutil.rmtree(self.directory)
-                subprocess.run(["sync", "--file-system", self.directory.parent], check=True)
+                self.remove_cluster()
+
+
+def add_runner_options(parser: argparse.ArgumentParser, default_directory: str) -> None:
+    parser.add_argument("--binary", default="build/sitelog")
+    parser.add_argument("--generator", help="The build that sends the load; by default --binary")
+    parser.add_argument("--dir", type=Path, default=default_directory,
+                        help="Created on the disk under test, and removed after each case")
+    parser.add_argument("--base-port", default="7400")
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="+", type=parse_case, metavar="CASE")
-    parser.add_argument("--binary", default="build/sitelog")
-    parser.add_argument("--generator", help="The build that sends the load; by default --binary")
-    parser.add_argument("--dir", type=Path, default="/var/tmp/sitelog-benchmark",
-                        help="Created on the disk under test, and removed after each case")
-    parser.add_argument("--base-port", default="7400")
+    add_runner_options(parser, "/var/tmp/sitelog-benchmark")
     parser.add_argument("--verify", action="store_true", help="Compare the replicas after each case")
     parser.add_argument("--threads", action="store_true", help="Print the cores that each thread used")
     parser.add_argument("--timeline", action="store_true", help="Print the p99 of each second")

@@ -196,7 +196,8 @@ class Run {
     report_.timeline.push_back({to_seconds(get_time() - times.start), sum.latency.get_count(),
                                 sum.read_latency.get_count(), sum.retry_count, sum.latency.compute_summary(),
                                 context_.discovery.get_topology().primary_address,
-                                sum.read_latency.compute_summary(), sum.backlog_count, sum.connection_count});
+                                sum.read_latency.compute_summary(), sum.backlog_count, sum.connection_count,
+                                to_fractional_milliseconds(context_.gap_tracker.take_recent_max_gap())});
     if (is_whole_interval && observer_.on_interval) observer_.on_interval(report_.timeline.back());
   }
 

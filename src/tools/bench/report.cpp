@@ -64,6 +64,7 @@ Json convert_interval(const Interval& interval) {
             {"retry_count", interval.retry_count},
             {"backlog_count", interval.backlog_count},
             {"connection_count", interval.connection_count},
+            {"max_gap_ms", round_figure(interval.max_gap_ms)},
             {"read_p99_ms", round_figure(interval.read_latency.p99_ms)},
             {"primary_address", interval.primary_address}};
   add_latency(json, "", interval.latency);

@@ -29,6 +29,7 @@ struct Interval {
   LatencySummary read_latency;
   std::uint64_t backlog_count = 0;     // The writes that were due but not confirmed at the end.
   std::uint64_t connection_count = 0;  // The accepted connections for writes at the end.
+  double max_gap_ms = 0;               // The longest gap in confirmations that ended in the interval.
 };
 
 struct DisturbanceReport {

@@ -39,6 +39,7 @@ void GapTracker::record_time(TimePoint time) {
   const TimePoint previous_time = fetch_max(last_time_, time);
   if (previous_time >= time) return;
   const Duration gap = time - previous_time;
+  fetch_max(recent_max_gap_, gap);
   if (fetch_max(max_gap_, gap) < gap) max_gap_end_time_ = time;
 }
 

@@ -49,10 +49,13 @@ class GapTracker {
   void record_time(TimePoint time);
   Duration get_max_gap() const { return max_gap_; }
   TimePoint get_max_gap_end_time() const { return max_gap_end_time_; }
+  // Returns the longest gap that has ended since the previous call.
+  Duration take_recent_max_gap() { return recent_max_gap_.exchange({}); }
 
  private:
   std::atomic<TimePoint> last_time_{TimePoint::max()};
   std::atomic<Duration> max_gap_{};
+  std::atomic<Duration> recent_max_gap_{};
   std::atomic<TimePoint> max_gap_end_time_;
 };
 

@@ -71,6 +71,9 @@ TEST(GapTrackerTest, IgnoresTheWarmUpAndReorderedTimes) {
   GapTracker tracker;
   tracker.reset_start_time(TimePoint{100ms});
   for (const auto time : {1ms, 90ms, 102ms, 109ms, 103ms, 112ms}) tracker.record_time(TimePoint{time});
+  EXPECT_EQ(tracker.take_recent_max_gap(), 7ms);
+  tracker.record_time(TimePoint{114ms});
+  EXPECT_EQ(tracker.take_recent_max_gap(), 2ms);
   EXPECT_EQ(tracker.get_max_gap(), 7ms);
 }
 

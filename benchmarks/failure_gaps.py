@@ -104,15 +104,16 @@ class FaultRunner(Runner):
         row, arguments = self.row, self.arguments
         seconds = FAULT_AFTER_SECONDS - WARMUP_SECONDS + row.seconds
         seconds += arguments.extra_seconds * row.epoch_count
+        bench_options = (f"--rate {min(arguments.rate, row.max_rate)} --warmup-seconds {WARMUP_SECONDS}"
+                         f" --seconds {seconds} --drain-seconds {FAILOVER_TIMEOUT_SECONDS}"
+                         f" --interval-ms {INTERVAL_MS} {arguments.bench_options}")
         case = Case(row.name, shlex.split(f"--shared-session {row.up_options} {arguments.up_options}"),
-                    shlex.split(f"--rate {min(arguments.rate, row.max_rate)} --warmup-seconds {WARMUP_SECONDS}"
-                                f" --seconds {seconds} --drain-seconds {FAILOVER_TIMEOUT_SECONDS}"
-                                f" --interval-ms {INTERVAL_MS} {arguments.bench_options}"),
-                    self.fault, shlex.split(row.link), lines_per_sample=1000 // INTERVAL_MS)
+                    shlex.split(bench_options), self.fault, shlex.split(row.link), 1000 // INTERVAL_MS)
         try:
             self.prepare_cluster(case)
             if self.path == "gateway":
-                case.bench_options += ["--gateway", self.list_processes("gateway")["gateway"]["client_address"]]
+                gateway = self.list_processes("gateway")["gateway"]
+                case.bench_options += ["--gateway", gateway["client_address"]]
             first_epoch = self.fetch_status()["epoch"]
             report, samples = self.run_load(case)
             if row.is_during_backlog:
@@ -121,9 +122,10 @@ class FaultRunner(Runner):
             return report | {"epoch_count": self.fetch_status()["epoch"] - first_epoch,
                              "steal_percent": compute_steal_percent(samples)}
         finally:
-            if arguments.output_directory:
-                self.save_logs(arguments.output_directory / f"{row.name}-{self.path}")
-            self.remove_cluster()
+            if self.config.exists():  # `cluster up` may have rejected its options.
+                if arguments.output_directory:
+                    self.save_logs(arguments.output_directory / f"{row.name}-{self.path}")
+                self.remove_cluster()
 
     def save_logs(self, output_directory: Path) -> None:
         shutil.copytree(self.directory / "logs", output_directory, dirs_exist_ok=True)
@@ -137,7 +139,9 @@ class FaultRunner(Runner):
 
         row = self.row
         has_gateway_target = row.has_gateway_target and self.path == "gateway"
-        max_wait_ms = min(row.max_wait_ms, direct_gap_ms + MAX_GATEWAY_DELAY_MS if has_gateway_target else math.inf)
+        max_wait_ms = row.max_wait_ms
+        if has_gateway_target:
+            max_wait_ms = min(max_wait_ms, direct_gap_ms + MAX_GATEWAY_DELAY_MS)
         text = (f"{report['max_gap_ms']:.0f}{mark_miss(report['max_gap_ms'] > row.max_gap_ms)}"
                 f"/{report['max_ms']:.0f}{mark_miss(report['max_ms'] > max_wait_ms)}"
                 f"/{report['error_count']}{mark_miss(report['error_count'] > 0)}"
@@ -176,9 +180,10 @@ def print_row(arguments: argparse.Namespace, row: Row) -> int:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("patterns", nargs="*", default=["*"], metavar="ROW",
-                        help=f"Shell patterns; all by default. The rows: {' '.join(row.name for row in ROWS)}")
+                        help=f"Shell patterns, by default all, of: {' '.join(row.name for row in ROWS)}")
     add_runner_options(parser, "/dev/shm/sitelog-benchmark")
     parser.add_argument("--rate", type=int, default=150_000, help="Transfers per second")
     parser.add_argument("--path", action="append", choices=PATHS, help="Repeatable; both by default")

@@ -12,8 +12,8 @@ WAIT_FOR_FAILOVER = "wait-for-failover"
 @dataclass(frozen=True)
 class Row:
     """`fault` has the syntax of measure.py, without --dir and --config. {primary}, {monitor} and {leader} are
-    the primary, the active monitor and etcd's leader when the step runs. {silence} is a silent power loss, or a
-    pause in a release that cannot emulate one.
+    the primary, the active monitor and etcd's leader when the step runs. {silence} is a silent power loss, or
+    a pause in a release that cannot emulate one.
     """
 
     name: str
@@ -74,8 +74,11 @@ ROWS = [
     *list_standby_rows("remote", "dr1"),
     Row("three-sites", "cluster {silence} main", "--sites main=2,dr=2,east=2 --no-witness", 1000),
     make_site_loss_row("main", 1), make_site_loss_row("dr", 1), make_site_loss_row("main", 3),
-    Row("large-packets", "cluster link main1 all --max-packet-bytes 1448", INTRA_SITE_LINKS, 10_000, seconds=10),
-    Row("path-20", link="main1 dr --bandwidth-mbit 20", max_p99_ms=10, epoch_count=0, seconds=9, max_rate=40_000),
+    Row("large-packets", "cluster link main1 all --max-packet-bytes 1448", INTRA_SITE_LINKS, 10_000,
+        seconds=10),
+    Row("path-20", link="main1 dr --bandwidth-mbit 20", max_p99_ms=10, epoch_count=0, seconds=9,
+        max_rate=40_000),
     Row("change-crash", "cluster kill main1", seconds=2, has_gateway_target=True),
     Row("change-switchover", "switchover --to main2", seconds=2, has_gateway_target=True),
-    Row("change-rule", "rule set 'ANY 3 OF standbys AND ANY 1 OF remote'", seconds=2, has_gateway_target=True)]
+    Row("change-rule", "rule set 'ANY 3 OF standbys AND ANY 1 OF remote'", seconds=2,
+        has_gateway_target=True)]

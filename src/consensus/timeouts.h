@@ -9,10 +9,6 @@
 
 namespace sitelog::consensus {
 
-// A node sends nothing while it saves its state. That takes three disk calls, and a disk has no fault while
-// each takes less than kStallTimeout.
-inline constexpr Duration kStateSaveTimeout = 3 * kStallTimeout;
-
 // A longer interval between two events means that this process was paused, not that its peers were silent.
 inline Duration get_pause_threshold(const config::TimeoutConfig& timeouts) {
   return std::min(kPauseThreshold, timeouts.failure_timeout / 2);

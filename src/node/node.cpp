@@ -239,8 +239,16 @@ void Node::start_log_read(Lsn lsn, std::size_t max_bytes, std::function<void(Res
 void Node::start_state_job(std::function<void()> job, std::function<void()> on_done) {
   asio::post(state_thread_, [this, job = std::move(job), on_done = std::move(on_done)] {
     job();
-    asio::post(io_context_, on_done);
+    asio::post(io_context_, [this, on_done] {
+      on_done();
+      needs_replay_progress_ = replica_.needs_replay_progress();  // A role may have started.
+    });
   });
+}
+
+void Node::stop_state_jobs() {
+  state_thread_.stop();
+  state_thread_.join();
 }
 
 void Node::publish_members(const consensus::Configuration& configuration) {

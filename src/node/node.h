@@ -65,6 +65,7 @@ class Node final : private consensus::ReplicaHost,
   void start_log_read(Lsn lsn, std::size_t max_bytes,
                       std::function<void(Result<SharedBytes>)> handler) override;
   void start_state_job(std::function<void()> job, std::function<void()> on_done) override;
+  void stop_state_jobs() override;
   void notify_log_received() override;
   void publish_members(const consensus::Configuration& configuration) override;
   void publish_serving_state(std::shared_ptr<const consensus::ServingState> state) override;

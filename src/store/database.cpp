@@ -144,9 +144,7 @@ Result<bool> Database::apply_step(bool force) {
 
 void Database::set_commit_lsn(Lsn commit_lsn) { tail_->get_frames().set_commit_lsn(commit_lsn); }
 
-void Database::set_flushed_lsn(Lsn flushed_lsn) {
-  applier_->set_flushed_lsn(std::max(applier_->get_flushed_lsn(), flushed_lsn));
-}
+void Database::set_flushed_lsn(Lsn flushed_lsn) { applier_->set_flushed_lsn(flushed_lsn); }
 
 Result<> Database::truncate(Lsn lsn) {
   return replayer_->truncate(lsn).map(

@@ -113,13 +113,14 @@ class Database {
 
   // ---- Core thread ----
 
-  // Both ignore a lower value. The commit LSN may exceed the end of the local log, but the local log below it
+  // Ignores a lower value. The commit LSN may exceed the end of the local log, but the local log below it
   // must be part of the committed history: truncate first.
   void set_commit_lsn(Lsn commit_lsn);
   void set_flushed_lsn(Lsn flushed_lsn);
 
   // Discards every version above `lsn`, a frame end, and lowers the flushed and commit LSNs to it. Call it
-  // right AFTER Log::truncate(lsn), before any append or set_commit_lsn. Waits for a running replay_step.
+  // right AFTER Log::truncate(lsn), before any append or set_commit_lsn. Waits for a running replay_step, so
+  // another thread may call it meanwhile; the core thread then calls set_flushed_lsn again.
   // Requires replaying. Fails, changing nothing, if `lsn` is below the visible LSN (a forced promotion):
   // reopen the Database if `lsn` is at least the applied position, else rebuild the Storage.
   Result<> truncate(Lsn lsn);

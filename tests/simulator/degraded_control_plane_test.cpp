@@ -36,14 +36,14 @@ class DegradedControlPlaneTest : public StandardClusterTest {
   // Starts the stopped node `name`, and kills `main` before that node has flushed the log that it missed.
   void lose_main_after_restart(const std::string& name) {
     run_for(1s);
-    get_node(name).add_flush_stall(1);
+    get_node(name).add_log_stall(1);
     start_processes(name);
     // The step is far below a round trip, after which the node would know the end of the log and catch up.
     const auto is_registered = [&] { return get_node(name).get_replica().make_status().is_registered(); };
     for (Duration elapsed{}; elapsed < 3s && !is_registered(); elapsed += 100us) run_for(100us);
     EXPECT_TRUE(is_registered());
     kill_processes("main");
-    get_node(name).add_flush_stall(-1);
+    get_node(name).add_log_stall(-1);
     start_processes("monitor3");
   }
 

@@ -428,13 +428,13 @@ TEST_P(RestartedEvidenceTest, DelayedTruncationOfAVoidTailDoesNotBlockAFailover)
   get_node("dr1").add_full_disk(1);
   add_cut("dr1", "monitors", -1);
   run_for(2s);
-  const consensus::NodeStatus void_status = get_node("dr1").get_replica().make_status();
-  ASSERT_EQ(void_status.epoch(), get_record().epoch());
+  ASSERT_EQ(get_node("dr1").get_replica().make_status().epoch(), get_record().epoch());
+  const Lsn void_end_lsn = get_node("dr1").get_storage().get_end_lsn();
   get_node("dr1").add_full_disk(-1);
   for (const char* name : {"main2", "main3", "main4", "dr2"}) add_cut("dr1", name, -1);
   ASSERT_TRUE(wait_until(8s, [&] { return is_voter("dr1"); }));
   run_for(1s);
-  ASSERT_LT(get_node("dr1").get_replica().make_status().received_lsn(), void_status.received_lsn());
+  ASSERT_LT(get_node("dr1").get_storage().get_end_lsn(), void_end_lsn);
   kill_nodes();
   start_processes("dr");
   EXPECT_TRUE(wait_for_new_epoch(8s)) << get_view("monitor3").reason();

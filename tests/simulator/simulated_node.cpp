@@ -114,6 +114,7 @@ void SimulatedNode::handle_tick() {
   storage_->set_disk_full(full_disk_count_ != 0 || low_space_count_ != 0);
   replica_.value().record_cpu_usage(get_time(), cpu_.advance_by_tick());
   replica_.value().record_disk_probe(get_time(), update_disk_probe());
+  replica_.value().record_state_probe(get_time(), get_state_probe_call());
   replica_.value().handle_tick(get_time());
   clients_.value().handle_tick();
   copies_.handle_tick(storage_->is_disk_full());
@@ -132,6 +133,11 @@ void SimulatedNode::publish_store_health() {
 std::optional<std::uint64_t> SimulatedNode::update_disk_probe() {
   if (flush_stall_count_ == 0) progress_.probe_time = get_time() + 500ms;
   return get_time() >= progress_.probe_time ? std::optional<std::uint64_t>(1) : std::nullopt;
+}
+
+std::optional<std::uint64_t> SimulatedNode::get_state_probe_call() const {
+  if (save_delay_ == Duration{}) return std::nullopt;
+  return get_time().time_since_epoch() / (save_delay_ / 3);
 }
 
 void SimulatedNode::maintain_store() {
@@ -168,18 +174,6 @@ void SimulatedNode::finish_step() {
   report_to_oracle();
   clients_.value().release_replies();
   schedule_disk_work();
-  pause_if_state_saved();
-}
-
-void SimulatedNode::pause_if_state_saved() {
-  if (!is_open() || !get_replica().get_local_state().is_durable()) return;
-  const consensus::LocalState& state = get_replica().get_local_state();
-  const std::pair epochs(state.get_record().fence_epoch(), state.get_record().epoch());
-  if (std::exchange(saved_epochs_, epochs) == epochs || save_delay_ == Duration{}) return;
-  pause();
-  world_.scheduler.schedule(save_delay_, [this, generation = get_generation()] {
-    if (generation == get_generation()) resume();
-  });
 }
 
 void SimulatedNode::report_appended_frames() {
@@ -248,12 +242,7 @@ void SimulatedNode::send_message(const std::string& peer, const consensus::PeerM
   if (const std::uint64_t cluster_id = message.node_status().cluster_id();
       cluster_id != 0 && cluster_id != world_.log_oracle.get_record().cluster_id())
     return;
-  pause_if_state_saved();
-  if (is_paused()) {
-    run_step([this, peer, message] { world_.network.send_message(*this, peer, message); });
-  } else {
-    world_.network.send_message(*this, peer, message);
-  }
+  world_.network.send_message(*this, peer, message);
   const consensus::NodeStatus& status = message.node_status();
   check_host_config(world_, replica_.value(), status);
   CHECK_INVARIANT(!disk_->is_misplaced || !status.is_registered(),
@@ -289,7 +278,7 @@ void SimulatedNode::check_state_file(const consensus::PeerMessage& message) {
 void SimulatedNode::start_state_job(std::function<void()> job, std::function<void()> on_done) {
   const Duration delay = save_delay_ + flush_delay_ + 200us + world_.random.draw_skewed_duration(30ms);
   schedule_step(delay, [this, job = std::move(job), on_done = std::move(on_done)] {
-    if (flush_stall_count_ != 0) return start_state_job(job, on_done);
+    if (save_stall_count_ != 0) return start_state_job(job, on_done);
     job();
     schedule_step(world_.random.draw_skewed_duration(2ms), on_done);
   });

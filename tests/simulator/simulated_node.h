@@ -51,14 +51,15 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void restore_snapshot(const SimulatedDisk& snapshot);
   // Overlapping faults are counted.
   void add_flush_stall(int count) {
-    flush_stall_count_ += count;
+    save_stall_count_ += count;
+    add_log_stall(count);
     add_copy_stall(count);
   }
+  void add_log_stall(int count) { flush_stall_count_ += count; }  // As if only the volume of the log hung.
   void add_copy_stall(int count) { copy_stall_count_ += count; }  // As if only the volume of the store hung.
   void add_replay_stall(int count) { replay_stall_count_ += count; }
   void add_flush_delay(Duration delay) { flush_delay_ += delay; }
-  // The save of a fence or an epoch blocks the process for `delay`. The save of a view takes as long, but
-  // does not block.
+  // Each save of the node's state takes `delay` longer. So do three calls of the state volume's probe.
   void set_save_delay(Duration delay) { save_delay_ = delay; }
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }  // Of the wall clock.
   void add_full_disk(int count);
@@ -98,6 +99,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void start_log_read(Lsn lsn, std::size_t max_bytes,
                       std::function<void(Result<SharedBytes>)> handler) override;
   void start_state_job(std::function<void()> job, std::function<void()> on_done) override;
+  void stop_state_jobs() override {}  // The process ends in the same step.
   void notify_log_received() override {}
   void publish_members(const consensus::Configuration& /*configuration*/) override {}
   void publish_serving_state(std::shared_ptr<const consensus::ServingState> state) override;
@@ -109,13 +111,13 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   std::int64_t get_unix_time_us() override { return (get_time().time_since_epoch() + clock_offset_) / 1us; }
 
   SimulatedNode& find_node(const std::string& name) const;
-  void pause_if_state_saved();
   void check_state_file(const consensus::PeerMessage& message);
   void publish_store_health();
   void report_to_oracle();
   void report_appended_frames();
   void schedule_disk_work();
   std::optional<std::uint64_t> update_disk_probe();
+  std::optional<std::uint64_t> get_state_probe_call() const;
   void maintain_store();
 
   World& world_;
@@ -125,6 +127,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   bool reports_corrupt_store_ = false;
   bool is_store_loading_ = false;
   int flush_stall_count_ = 0;
+  int save_stall_count_ = 0;
   int copy_stall_count_ = 0;
   int replay_stall_count_ = 0;
   int full_disk_count_ = 0;
@@ -133,7 +136,6 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   Duration flush_delay_{};
   Duration save_delay_{};
   Duration clock_offset_{};
-  std::pair<std::uint64_t, std::uint64_t> saved_epochs_;  // The fence epoch and the epoch of the last save.
 
   std::unique_ptr<node::NodeStorage> storage_;
   std::optional<SimulatedClients> clients_;

@@ -1,4 +1,4 @@
-// The `dr` nodes need longer than the reachability timeout to save a fence, and send nothing meanwhile.
+// Nodes need longer than the reachability timeout to save a fence or an epoch.
 #include "simulator/standard_cluster.h"
 
 namespace sitelog::simulator {
@@ -6,33 +6,52 @@ namespace {
 
 class SlowFenceSaveTest : public StandardClusterTest {
  protected:
+  void set_save_delay(const std::string& target, Duration delay) {
+    for (SimulatedNode* node : find_nodes(target)) node->set_save_delay(delay);
+  }
+
   // Returns once the monitor has claimed an epoch to replace main1.
   void cut_primary_from_remote_site(Duration save_delay) {
     start_cluster();
     for (const char* name : {"dr1", "dr2"}) get_node(name).add_flush_delay(200ms);
     run_for(10s);
-    for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay(save_delay);
+    set_save_delay("dr", save_delay);
     add_cut("main1", "dr");
-    ASSERT_TRUE(wait_until(10s, [&] { return get_record().fence_epoch() == 2; }));
+    ASSERT_TRUE(wait_for_claim());
+  }
+
+  bool wait_for_claim() {
+    return wait_until(10s, [&] { return get_record().fence_epoch() == 2; });
   }
 
   void expect_new_primary() {
     ASSERT_TRUE(wait_for_new_epoch(5s));
     EXPECT_NE(get_record().primary(), "main1");
-    for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay({});
+    set_save_delay("dr", {});
     EXPECT_TRUE(wait_for_confirmation(10s));
+  }
+
+  bool is_reachable(const std::string& name) {
+    const consensus::ClusterView view = get_view("monitor3");
+    return std::ranges::find(view.nodes(), name, &consensus::NodeView::name)->is_reachable();
   }
 };
 
-// Catches: activate_after_last_report, ignore_saving_nodes
+// Catches: ignore_saving_nodes
+TEST_P(SlowFenceSaveTest, RecoveryWaitsBeyondTheStallTimeout) {
+  cut_primary_from_remote_site(2800ms);
+  expect_new_primary();
+}
+
 TEST_P(SlowFenceSaveTest, RecoveryWaitsBeyondTheReachabilityTimeout) {
   cut_primary_from_remote_site(1200ms);
   expect_new_primary();
 }
 
-TEST_P(SlowFenceSaveTest, RecoveryWaitsBeyondTheStallTimeout) {
-  cut_primary_from_remote_site(2800ms);
-  expect_new_primary();
+TEST_P(SlowFenceSaveTest, SavingNodesStayReachable) {
+  cut_primary_from_remote_site(4s);
+  EXPECT_FALSE(wait_until(8s, [&] { return !is_reachable("dr1") || !is_reachable("dr2"); }));
+  EXPECT_EQ(get_record().epoch(), 2U);
 }
 
 TEST_P(SlowFenceSaveTest, RecoveryDoesNotWaitForCrashedNodes) {
@@ -41,45 +60,65 @@ TEST_P(SlowFenceSaveTest, RecoveryDoesNotWaitForCrashedNodes) {
   EXPECT_TRUE(wait_for_new_epoch(1500ms));
 }
 
-TEST_P(SlowFenceSaveTest, RecoveryWaitsForSilentNodesOnlyUntilTheSaveTimeout) {
+TEST_P(SlowFenceSaveTest, RecoveryDoesNotWaitForSilentNodes) {
+  cut_primary_from_remote_site(60s);
+  pause_processes("dr");
+  EXPECT_TRUE(wait_for_new_epoch(2500ms));
+}
+
+TEST_P(SlowFenceSaveTest, RecoveryWaitsForSavingNodesOnlyUntilTheyReportAFault) {
   cut_primary_from_remote_site(60s);
   EXPECT_TRUE(wait_for_new_epoch(7s));
 }
 
-// Catches: wait_for_fast_disks
-TEST_P(SlowFenceSaveTest, RecoveryDoesNotWaitForSilentNodesWithFastDisks) {
+TEST_P(SlowFenceSaveTest, FirstRecoveryWaitsForDisksThatWereFast) {
   start_cluster();
-  for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay(60s);
-  get_node("main1").add_flush_delay(150ms);
-  ASSERT_TRUE(wait_until(10s, [&] { return get_record().fence_epoch() == 2; }));
-  EXPECT_TRUE(wait_for_new_epoch(2500ms));
-}
-
-// Catches: trust_old_flush_time
-TEST_P(SlowFenceSaveTest, RepeatedRecoveryWaitsForDisksThatWereFast) {
-  start_cluster();
-  for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay(1800ms);
+  set_save_delay("dr", 1800ms);
   add_cut("main1", "dr");
-  EXPECT_TRUE(wait_until(25s, [&] { return get_record().primary() != "main1"; }));
+  ASSERT_TRUE(wait_for_new_epoch(10s));
+  EXPECT_NE(get_record().primary(), "main1");
 }
 
 TEST_P(SlowFenceSaveTest, SwitchoverWaitsForASlowSaveOfTheFence) {
   start_cluster();
-  for (const char* name : {"dr1", "dr2"}) get_node(name).set_save_delay(2300ms);
+  set_save_delay("dr", 2300ms);
   consensus::Operation operation;
   operation.set_primary("main2");
   get_cluster().submit_operation(operation);
   ASSERT_TRUE(wait_for_new_epoch(15s));
-  if (get_record().primary() == "main1") GTEST_SKIP() << "known issue: the switchover is dropped after 2 s";
   EXPECT_EQ(get_record().primary(), "main2");
+  EXPECT_TRUE(wait_for_confirmation(3s));
 }
 
 TEST_P(SlowFenceSaveTest, RecoveryWaitsForDisksJustBelowTheStallTimeout) {
   cut_primary_from_remote_site(6500ms);  // Three calls of 1.85 s, and the rest of a flush.
   ASSERT_TRUE(wait_for_new_epoch(20s));
-  if (get_record().primary() == "main1")
-    GTEST_SKIP() << "known issue: the wait ends before the plan has changed";
   EXPECT_NE(get_record().primary(), "main1");
+  EXPECT_TRUE(wait_for_confirmation(8s));
+  EXPECT_EQ(get_record().epoch(), 2U);
+}
+
+// Each call on the volume of `state` takes 6.5 s, so `dr` reports a fault. It has to save twice.
+TEST_P(SlowFenceSaveTest, WritesResumeOnceTheNeededStandbysHaveSaved) {
+  constexpr Duration kSaveDelay = 19500ms;
+  start_cluster();
+  set_save_delay("dr", kSaveDelay);
+  kill_processes("main1");
+  EXPECT_TRUE(wait_for_confirmation(2 * kSaveDelay + 3s));
+  EXPECT_EQ(get_record().epoch(), 2U);
+}
+
+// Catches: wait_for_any_saving_node, wait_for_slow_candidate
+TEST_P(SlowFenceSaveTest, FailoverDoesNotWaitForOneSlowStandby) {
+  config_.nodes[0].priority = 2;
+  config_.nodes[1].priority = 1;
+  start_cluster();
+  set_save_delay("main2", 5s);
+  kill_processes("main1");
+  ASSERT_TRUE(wait_for_claim());
+  ASSERT_TRUE(wait_for_new_epoch(280ms));
+  EXPECT_THAT(get_record().primary(), testing::AnyOf("main3", "main4"));
+  EXPECT_TRUE(wait_for_confirmation(500ms));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowFenceSaveTest, testing::Range<std::uint64_t>(1, 3));

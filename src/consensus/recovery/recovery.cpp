@@ -10,15 +10,11 @@
 #include "consensus/record/epoch_list.h"
 #include "consensus/record/record.h"
 #include "consensus/recovery/operation_check.h"
-#include "consensus/timeouts.h"
 
 namespace sitelog::consensus {
 namespace {
 
-// How long a plan that could proceed waits for better options: for the reports of the other reachable
-// nodes, for more voters than a minimal commit set, and for a commit set instead of one remote copy.
-constexpr Duration kReportWait = 300ms;
-constexpr Duration kVoterWait = 20ms;
+// How long a plan that could proceed waits for a commit set instead of one remote copy.
 constexpr Duration kCommitSetWait = 1s;
 // Covers a faulty relay, which is dropped after kLinkStallTimeout, and a restart on a copied checkpoint.
 constexpr Duration kCopyStallTimeout = 2 * kLinkStallTimeout;
@@ -50,11 +46,15 @@ bool may_avoid_site_loss_rule(const RecoveryContext& context, const RecoveryPlan
                              });
 }
 
-// A flush_us of 0 means that the node has not flushed recently.
-bool has_fast_disk(const NodeStatus* status) {
-  constexpr std::uint64_t kMaxFastFlushUs = 100'000;
-  return status != nullptr && status->health().flush_us() != 0 &&
-         status->health().flush_us() < kMaxFastFlushUs && !is_mutated("wait_for_fast_disks");
+std::string find_expected_primary(const RecoveryContext& context, const Operation& operation) {
+  const auto plan = probe_recovery(context, operation);
+  return plan ? plan->get_primary() : "";
+}
+
+std::uint64_t compute_progress_sum(const NodeReports& reports) {
+  std::uint64_t progress_sum = reports.size();
+  for (const auto& [name, report] : reports) progress_sum += report.verified_lsn.get_offset();
+  return progress_sum;
 }
 
 // A node that is not eligible costs a write to etcd before it can vote. One that is eligible is awaited by
@@ -100,14 +100,12 @@ View make_first_view(const RecoveryContext& context, const RecoveryPlan& plan, c
 Recovery::Recovery(MonitorHost& host, Operation operation, const RecoveryContext& context)
     : host_(host),
       operation_(std::move(operation)),
-      initially_reachable_nodes_(context.peers.get_reachable_nodes()),
+      report_wait_(find_expected_primary(context, operation_)),
       claim_id_(host.make_random_id()),
       base_version_(context.record.version()),
       requests_{{.view_sequence = context.record.view().sequence(), .has_first_reports = false}},
       progress_time_(context.peers.get_time()),
-      router_(context.config.replication) {
-  if (const auto plan = probe_recovery(context, operation_)) expected_primary_ = plan->get_primary();
-}
+      router_(context.config.replication) {}
 
 Recovery::Phase Recovery::update_phase(const RecoveryContext& context) {
   const ClusterRecord& record = context.record;
@@ -119,7 +117,10 @@ Recovery::Phase Recovery::update_phase(const RecoveryContext& context) {
   } else if (record.claim_id() == claim_id_) {
     SITELOG_CHECK(record.fence_epoch() > record.epoch(), "fence_epoch={} epoch={}", record.fence_epoch(),
                   record.epoch());
-    if (phase_ == Phase::kClaiming) progress_time_ = context.peers.get_time();
+    if (phase_ == Phase::kClaiming) {
+      progress_time_ = context.peers.get_time();
+      report_wait_.record_claim(progress_time_);
+    }
     phase_ = Phase::kClaimed;
   } else if (record.version() != base_version_) {
     phase_ = Phase::kSuperseded;
@@ -142,6 +143,7 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
       !operation_.has_configuration() && now - first_plan_time_.value_or(now) >= kCommitSetWait;
   const auto plan = plan_recovery(plan_context, reports, operation_);
   plan_timer_.update(plan.has_value(), now);
+  report_wait_.update(context, operation_, plan ? &*plan : nullptr, reports);
   if (!plan) {
     blocker_ = plan.error().message;
     request_reports(context, reports);
@@ -161,7 +163,8 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
     blocker_ += fmt::format("; the remaining members do not hold the confirmed writes of {} yet",
                             plan->leaving_holder);
   send_fetch_orders(context, *plan, reports);
-  if (!can_activate(*plan, now) || is_awaiting_reports(context, *plan, reports)) return std::nullopt;
+  if (!can_activate(*plan, now) || report_wait_.is_waiting(context, operation_, *plan, reports))
+    return std::nullopt;
   if (!plan_timer_.has_held_for(kCommitSetWait) && may_avoid_site_loss_rule(context, *plan, reports))
     return std::nullopt;
   // Otherwise: the epoch is claimed before the timeout, a reporter hears the site after its last status, and
@@ -178,11 +181,16 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
 bool Recovery::is_operation_stalled(const RecoveryContext& context) const {
   const TimePoint now = context.peers.get_time();
   if (!is_stalled(now)) return false;
-  // The holder of a forced promotion's log may need seconds to save the fence.
+  const NodeReports reports = collect_fence_reports(context, requests_);
+  if (compute_progress_sum(reports) > progress_sum_) return false;  // The next step will record it.
+  const auto default_plan = plan_recovery(context, reports, {});
+  // Otherwise: a switchover is dropped while the remote site saves the fence, which any plan has to wait for.
+  if (has_pending_report(context, reports) && !(default_plan && default_plan->can_meet_rule)) return false;
+  // The holder of a forced promotion's log may need seconds to answer.
   const Duration report_timeout = operation_.accept_data_loss() ? kLinkStallTimeout : kStallTimeout;
   return (first_plan_time_ ? now - std::max(progress_time_, rebuild_progress_time_) >= kCopyStallTimeout
                            : now - progress_time_ >= report_timeout) ||
-         plan_recovery(context, collect_fence_reports(context, requests_), {}).has_value();
+         default_plan.has_value();
 }
 
 bool Recovery::is_operation_delaying_writes(const RecoveryContext& context) const {
@@ -269,12 +277,11 @@ void Recovery::request_reports(const RecoveryContext& context, const NodeReports
 }
 
 void Recovery::track_progress(const NodeReports& reports, TimePoint now) {
-  std::uint64_t progress_sum = reports.size();
   for (const auto& [name, report] : reports) {
-    progress_sum += report.verified_lsn.get_offset();
     if (report.status->catch_up().is_rebuilding() && report.status->catch_up().bytes_per_second() != 0)
       rebuild_progress_time_ = now;
   }
+  const std::uint64_t progress_sum = compute_progress_sum(reports);
   if (progress_sum <= progress_sum_) return;
   progress_sum_ = progress_sum;
   progress_time_ = now;
@@ -293,49 +300,6 @@ void Recovery::send_fetch_orders(const RecoveryContext& context, const RecoveryP
     *message.mutable_fetch_order() = order;
     host_.send_message(name, message);
   }
-}
-
-Duration Recovery::get_report_timeout(const RecoveryPlan& plan) const {
-  // What a forced promotion leaves out is lost, so it waits longer.
-  if (operation_.accept_data_loss()) return kCommitSetWait;
-  // The primary that is to be replaced may report long before its standbys have saved the fence. The longer
-  // timeout applies only if its activation would not resume writes.
-  if (plan.get_primary() == operation_.replaced_primary())
-    return plan.can_meet_rule ? kStallTimeout : kStateSaveTimeout;
-  // Once the expected primary can meet the rule, a missing report costs only a voter, which is added later.
-  return plan.can_meet_rule && plan.get_primary() == expected_primary_ ? kVoterWait : kReportWait;
-}
-
-bool Recovery::is_awaiting_reports(const RecoveryContext& context, const RecoveryPlan& plan,
-                                   const NodeReports& reports) const {
-  const bool keeps_replaced_primary = plan.get_primary() == operation_.replaced_primary();
-  // Slow reports arrive one by one, and the other statuses show a reporter as silent until it is heard again.
-  if (keeps_replaced_primary && !plan_timer_.has_held_for(kStateSaveTimeout) &&
-      context.peers.get_time() - progress_time_ < context.peers.get_reachability_timeout() / 2 &&
-      !is_mutated("activate_after_last_report"))
-    return true;
-  // Otherwise the speed of one save would choose the first primary, instead of the priority.
-  if (context.record.epoch() == 0 && !expected_primary_.empty() && !reports.contains(expected_primary_) &&
-      !context.peers.is_refusing(expected_primary_) && !plan_timer_.has_held_for(kStateSaveTimeout))
-    return true;
-  if (plan_timer_.has_held_for(get_report_timeout(plan))) return false;
-  // A disk can have become slow since its last flush, so a repeated attempt does not trust that time.
-  const auto& history = context.record.history();
-  const bool is_repeated = !history.empty() && history.rbegin()->replaced_primary() == plan.get_primary() &&
-                           !is_mutated("trust_old_flush_time");
-  return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
-    // The save of the fence can take longer than the reachability timeout.
-    const bool may_be_saving =
-        keeps_replaced_primary && !is_mutated("ignore_saving_nodes") &&
-        (is_repeated || !has_fast_disk(context.peers.find_last_status(member.name()))) &&
-        contains_name(initially_reachable_nodes_, member.name()) && !context.peers.is_refusing(member.name());
-    const NodeStatus* status = may_be_saving ? context.peers.find_last_status(member.name())
-                                             : context.peers.find_node(member.name());
-    return status != nullptr &&
-           NodeCondition(*status).find_fault({NodeFault::kDiskFault, NodeFault::kSiteConflict}) == nullptr &&
-           !reports.contains(member.name()) &&
-           !(plan.can_meet_rule && member.name() == operation_.replaced_primary());
-  });
 }
 
 bool Recovery::can_activate(const RecoveryPlan& plan, TimePoint now) {

@@ -10,6 +10,7 @@
 #include "consensus/recovery/monitor_host.h"
 #include "consensus/recovery/recovery_plan.h"
 #include "consensus/recovery/recovery_routing.h"
+#include "consensus/recovery/report_wait.h"
 
 namespace sitelog::consensus {
 
@@ -54,9 +55,6 @@ class Recovery {
   void track_progress(const NodeReports& reports, TimePoint now);
   void send_fetch_orders(const RecoveryContext& context, const RecoveryPlan& plan,
                          const NodeReports& reports);
-  bool is_awaiting_reports(const RecoveryContext& context, const RecoveryPlan& plan,
-                           const NodeReports& reports) const;
-  Duration get_report_timeout(const RecoveryPlan& plan) const;
   bool can_activate(const RecoveryPlan& plan, TimePoint now);
 
   struct SentOrder {
@@ -66,8 +64,7 @@ class Recovery {
 
   MonitorHost& host_;
   Operation operation_;
-  std::string expected_primary_;  // The probe's choice, if it had one.
-  NameList initially_reachable_nodes_;
+  ReportWait report_wait_;
   std::uint64_t claim_id_;
   std::uint64_t base_version_;  // The claim has the next version, and the activation the one after it.
   Phase phase_ = Phase::kClaiming;

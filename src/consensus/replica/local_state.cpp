@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "base/check.h"
@@ -26,11 +27,14 @@ LocalState::LocalState(std::string name, std::uint64_t incarnation, DurableState
   if (get_record().version() != 0) membership_ = Membership::load(get_record());
   if (state_.has_loss() && storage_.get_end_lsn() == Lsn{}) state_.set_has_lost_all_data(true);
   // Only a kept page has a token other than this incarnation.
-  has_new_page_ = needs_save_ = state_.token() == incarnation || state_.directory_id() == incarnation;
+  has_new_page_ = state_.token() == incarnation || state_.directory_id() == incarnation;
   spdlog::info("node {} has {} token={:016x} and directory_id={:016x}", name_,
-               needs_save_ ? "the new" : "kept its", state_.token(), state_.directory_id());
-  if (needs_save_) return;
-  writer_.record_saved_state(state_);
+               has_new_page_ ? "the new" : "kept its", state_.token(), state_.directory_id());
+  if (has_new_page_) {
+    request_work(Work::kAwaitedSave);
+    return;
+  }
+  record_saved_state(state_);
   // Otherwise: damage hides an acknowledged frame together with the evidence of its write, and the node
   // reports a log that ends before it.
   if (storage_.get_max_end_lsn() > storage_.get_end_lsn())
@@ -62,7 +66,7 @@ bool LocalState::record_log_conflict(const ClusterRecord& record) {
   if (conflict.empty()) return false;
   spdlog::critical("node {} keeps its log and leaves the cluster: {}", name_, conflict);
   state_.set_log_conflict(conflict);
-  needs_save_ = true;
+  request_work(Work::kAwaitedSave);
   return true;
 }
 
@@ -79,38 +83,39 @@ void LocalState::adopt_record(const ClusterRecord& record) {
                 record.fence_epoch(), record.epoch(), get_record().fence_epoch(), get_record().epoch());
   const bool is_new_epoch = !membership_ || record.epoch() != get_record().epoch();
   // A new view in etcd alone is not saved, so that it never delays a commit. No promise depends on it.
-  needs_save_ |= is_new_epoch || record.fence_epoch() != get_record().fence_epoch();
+  if (is_new_epoch || record.fence_epoch() != get_record().fence_epoch()) request_work(Work::kAwaitedSave);
   *state_.mutable_record() = record;
   state_.mutable_owner()->set_cluster_id(record.cluster_id());
   if (is_new_epoch || is_fenced()) offered_view_.reset();
   if (!is_new_epoch) return;
   state_.clear_view();
   // Otherwise: a fenced node reports a void tail as log of the record's epoch, and wins the recovery with it.
-  needs_truncation_ = !is_fenced() || !is_mutated("rank_by_raw_length");
+  if (!is_fenced() || !is_mutated("rank_by_raw_length")) request_work(Work::kTruncation);
   history_ = History(record);
   membership_ = Membership::load(record);
 }
 
 void LocalState::accept_record_as_current() {
-  needs_save_ |= !state_.log_conflict().empty() || state_.owner().node_name().empty();
+  if (!state_.log_conflict().empty() || state_.owner().node_name().empty()) request_work(Work::kAwaitedSave);
   state_.clear_log_conflict();
   state_.mutable_owner()->set_node_name(name_);
 }
 
 void LocalState::set_may_ack_unflushed(bool may_ack_unflushed) {
-  needs_save_ |= may_ack_unflushed != state_.may_ack_unflushed();
+  if (may_ack_unflushed == state_.may_ack_unflushed()) return;
   state_.set_may_ack_unflushed(may_ack_unflushed);
+  // A role does not wait for the flag to be cleared: a power loss before that only changes the directory id.
+  request_work(may_ack_unflushed || is_fenced() ? Work::kAwaitedSave : Work::kBackgroundSave);
 }
 
 void LocalState::record_catch_up() {
   if (!state_.has_lost_all_data() || is_mutated("weaken_after_catch_up")) return;
   state_.clear_has_lost_all_data();
-  needs_background_save_ = true;
+  request_work(Work::kBackgroundSave);
 }
 
 const View* LocalState::get_saved_view() const {
-  const View& view = writer_.get_saved_view();
-  return view.sequence() != 0 && view.epoch() == get_record().epoch() ? &view : nullptr;
+  return saved_view_.sequence() != 0 && saved_view_.epoch() == get_record().epoch() ? &saved_view_ : nullptr;
 }
 
 void LocalState::offer_view(const View& view) {
@@ -124,11 +129,10 @@ void LocalState::set_final_view(const View& view) {
                 "{} does not fit epoch={} flushed_lsn={}", format_view(view), get_record().epoch(),
                 storage_.get_flushed_lsn());
   *state_.mutable_view() = view;
-  needs_save_ = true;
 }
 
 void LocalState::update_views() {
-  SITELOG_CHECK(is_durable(), "needs_save={} needs_truncation={}", needs_save_, needs_truncation_);
+  SITELOG_CHECK(is_durable(), "pending_work={}", static_cast<int>(get_pending_work()));
   // A new page has inherited only the bound of the log, which falls when a read error ends.
   if (has_new_page_) page_.limit_inherited_lsn(storage_.get_max_end_lsn());
   // Otherwise: a lagging node saves a newer view, which excludes it from the quorums of the older one, and
@@ -136,7 +140,7 @@ void LocalState::update_views() {
   if (offered_view_ && (storage_.get_verified_lsn() >= Lsn{offered_view_->commit_lsn()} ||
                         is_mutated("save_view_before_log"))) {
     *state_.mutable_view() = *std::exchange(offered_view_, std::nullopt);
-    needs_background_save_ = true;
+    request_work(Work::kBackgroundSave);
   }
   if (!is_token_listed() && (is_listed_in(state_.view()) || is_listed_in(get_record().view()))) {
     spdlog::info("a view of epoch={} lists the token of node {}", get_record().epoch(), name_);
@@ -146,7 +150,7 @@ void LocalState::update_views() {
   state_.clear_loss();
   state_.clear_is_unnamed();
   record_catch_up();
-  needs_background_save_ = true;
+  request_work(Work::kBackgroundSave);
 }
 
 // A fallback view lists tokens without comparing their logs with the commits.
@@ -155,14 +159,70 @@ bool LocalState::is_listed_in(const View& view) const {
          storage_.get_verified_lsn() >= Lsn{view.commit_lsn()};
 }
 
-void LocalState::start_background_save(const std::function<void(const Result<>&)>& handler) {
-  if (!needs_background_save_ || writer_.is_writing()) return;
-  needs_background_save_ = false;
+LocalState::Work LocalState::get_pending_work() const {
+  // Otherwise: the node reports a promise whose save is still running, loses power, and then acknowledges
+  // writes of the deposed primary.
+  return is_mutated("trust_running_save") ? unstarted_work_ : std::max(unstarted_work_, running_work_);
+}
+
+std::optional<std::uint64_t> LocalState::get_running_save() const {
+  return running_work_ == Work::kNone ? std::nullopt : std::optional(save_count_);
+}
+
+void LocalState::start_save(const std::function<void(const Result<>&)>& handler) {
+  if (unstarted_work_ == Work::kNone || running_work_ != Work::kNone) return;
   update_commit_lsn();
-  writer_.start_write(state_, [this, handler](const Result<>& result) {
-    needs_background_save_ |= !result;
+  ++save_count_;
+  running_work_ = std::exchange(unstarted_work_, Work::kNone);
+  struct Save {
+    DurableState state;
+    bool needs_truncation = false;
+    Result<> result;
+    Result<ReplicaStorage::Truncation> truncation = ReplicaStorage::Truncation::kDone;
+  };
+  const auto save = std::make_shared<Save>(Save{state_, running_work_ == Work::kTruncation});
+  const auto run_save = [&storage = storage_, save] {
+    save->result = storage.save_state(save->state);
+    // Otherwise: the log is cut by a history that the disk lacks, the node restarts with the older record,
+    // and its shorter log passes for a loss. After a crash between the two, opening the storage truncates.
+    save->needs_truncation &= save->result.has_value() || is_mutated("truncate_before_save");
+    if (save->needs_truncation) save->truncation = storage.truncate_to_history(save->state.record());
+  };
+  host_.start_state_job(run_save, [this, save, handler] {
+    Result<> result = save->result;
+    if (save->needs_truncation) storage_.finish_truncation();
+    if (result) record_saved_state(save->state);
+    if (!save->truncation) {
+      result = tl::unexpected(save->truncation.error());
+    } else if (*save->truncation == ReplicaStorage::Truncation::kNeedsRestart) {
+      host_.request_restart();
+      result = make_error("a forced promotion voided part of its log");
+    }
+    if (!result) request_work(running_work_);
+    // Otherwise: a fence arrives while a view is being saved, and the end of that save passes for the
+    // promise.
+    if (result && is_mutated("trust_earlier_save")) unstarted_work_ = Work::kNone;
+    running_work_ = Work::kNone;
     handler(result);
   });
+}
+
+Result<> LocalState::save_for_shutdown() {
+  // Otherwise: the state of an earlier job replaces this one, which the page then claims.
+  if (!is_mutated("overwrite_newer_state")) host_.stop_state_jobs();
+  update_commit_lsn();
+  return storage_.save_state(state_).map([this] { record_saved_state(state_); });
+}
+
+void LocalState::record_saved_state(const DurableState& state) {
+  const ClusterRecord& record = state.record();
+  SITELOG_CHECK(!state.has_view() || state.view().epoch() == record.epoch(), "view_epoch={} epoch={}",
+                state.view().epoch(), record.epoch());
+  const Epoch page_epoch = page_.get_content().position.epoch;
+  const Lsn cut_lsn =
+      Epoch{record.epoch()} == page_epoch ? Lsn::max() : History(record).get_cut_lsn(page_epoch);
+  page_.record_saved_state(record.fence_epoch(), Epoch{record.epoch()}, cut_lsn, state.view().sequence());
+  saved_view_ = state.view();
 }
 
 void LocalState::update_commit_lsn() {
@@ -170,24 +230,6 @@ void LocalState::update_commit_lsn() {
   if (epoch == state_.commit_epoch() && storage_.get_commit_lsn() <= Lsn{state_.commit_lsn()}) return;
   state_.set_commit_epoch(epoch);
   state_.set_commit_lsn(storage_.get_commit_lsn().get_offset());
-}
-
-Result<> LocalState::make_durable() {
-  // After a crash between the two steps, opening the storage repeats the truncation.
-  if (needs_save_) {
-    update_commit_lsn();
-    SITELOG_RETURN_IF_ERROR(writer_.write_state(state_));
-    needs_save_ = needs_background_save_ = false;
-  }
-  if (!needs_truncation_) return {};
-  const auto truncation = storage_.truncate_to_history(get_record());
-  SITELOG_RETURN_IF_ERROR(truncation);
-  if (*truncation == ReplicaStorage::Truncation::kNeedsRestart) {
-    host_.request_restart();
-    return make_error("a forced promotion voided part of its log");
-  }
-  needs_truncation_ = false;
-  return {};
 }
 
 }  // namespace sitelog::consensus

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -10,15 +11,18 @@
 #include "consensus/record/membership.h"
 #include "consensus/replica/boot_page.h"
 #include "consensus/replica/replica_host.h"
-#include "consensus/replica/state_writer.h"
 
 namespace sitelog::consensus {
 
 // What a node keeps in its state file and its boot page: its identity, its newest record and its saved view.
 //
-// A change takes effect in memory first. Invariants:
+// A change takes effect in memory first, and is saved off the replica's thread. Invariants:
 // - The node acknowledges and reports nothing of a record or an identity until is_durable() holds again.
 // - It acknowledges only get_saved_view(), and has flushed the log below that view's commit LSN.
+// - One save runs at a time. It writes the state file, then truncates the log to the history in that file,
+// and
+//   then updates the boot page.
+// - The changes that end is_durable() occur only while the node has no role.
 class LocalState {
  public:
   // Runs decide_identity. `incarnation` also serves as a new token or directory id.
@@ -57,20 +61,30 @@ class LocalState {
   const View* get_saved_view() const;
   // `view` is from the primary of the record's epoch. update_views saves it.
   void offer_view(const View& view);
-  // Includes the last view of this node as the primary in the next make_durable.
+  // Includes the last view of this node as the primary in save_for_shutdown.
   void set_final_view(const View& view);
   // Requires is_durable(). Takes the offered view once its log is flushed, and notices a view that lists the
   // node's token, or a bound that the log has found for its damage.
   void update_views();
-  // Saves the changes that no role waits for, off this thread, unless there are none or a save is running.
-  void start_background_save(const std::function<void(const Result<>&)>& handler);
 
-  bool is_log_conforming() const { return !needs_truncation_; }  // To the record's history.
-  bool is_durable() const { return !needs_save_ && is_log_conforming(); }
-  void request_save() { needs_save_ = true; }  // Each save includes the commit LSN.
-  Result<> make_durable();                     // Blocks.
+  bool is_log_conforming() const {
+    return get_pending_work() < Work::kTruncation;
+  }  // To the record's history.
+  bool is_durable() const { return get_pending_work() < Work::kAwaitedSave; }
+  // Does nothing if no change is unsaved, or if a save is running. `handler` runs on the replica's thread.
+  void start_save(const std::function<void(const Result<>&)>& handler);
+  // Identifies the save that is running.
+  std::optional<std::uint64_t> get_running_save() const;
+  // Blocks, and saves the commit LSN too. A void tail stays until the storage is opened again.
+  Result<> save_for_shutdown();
 
  private:
+  // Each includes the ones before it.
+  enum class Work : std::uint8_t { kNone, kBackgroundSave, kAwaitedSave, kTruncation };
+
+  void request_work(Work work) { unstarted_work_ = std::max(unstarted_work_, work); }
+  Work get_pending_work() const;
+  void record_saved_state(const DurableState& state);
   void update_commit_lsn();
   bool is_listed_in(const View& view) const;
 
@@ -79,14 +93,14 @@ class LocalState {
   ReplicaHost& host_;
   ReplicaStorage& storage_;
   bool has_new_page_ = false;
-  bool needs_save_ = false;
   BootPage page_;
-  StateWriter writer_{host_, storage_, page_};
   History history_;
   std::optional<Membership> membership_;
   std::optional<View> offered_view_;
-  bool needs_background_save_ = false;
-  bool needs_truncation_ = false;
+  View saved_view_;  // In the state file and the page. Its sequence is 0 if they hold none.
+  Work unstarted_work_ = Work::kNone;
+  Work running_work_ = Work::kNone;
+  std::uint64_t save_count_ = 0;
 };
 
 }  // namespace sitelog::consensus

@@ -54,6 +54,7 @@ void Replica::handle_tick(TimePoint now) {
   advance_time(now);
   update_health();
   storage_stalls_.update(storage_, now);
+  storage_stalls_.update_save(local_state_.get_running_save(), now);
   if (is_mutated("ignore_disk_probe")) record_disk_probe(now, std::nullopt);
   const auto checkpoint_bytes =
       rebuild_status_ ? std::optional(rebuild_status_->remaining_bytes()) : std::nullopt;
@@ -192,10 +193,10 @@ void Replica::adopt_record(const ClusterRecord& record) {
   stop_serving();
 }
 
-// Clients are told before the disk is touched, because the disk may be the reason for a fence.
 void Replica::stop_serving() {
   publish_serving_state();
-  storage_.stop_executing();
+  // On a standby, this call would wait for a replay step, which may be reading from a slow disk.
+  if (std::exchange(is_storage_executing_, false)) storage_.stop_executing();
 }
 
 void Replica::end_role() {
@@ -283,8 +284,7 @@ Result<> Replica::prepare_shutdown() {
   end_role();
   if (!can_save_state()) return {};
   if (storage_.get_flushed_lsn() == storage_.get_end_lsn()) local_state_.set_may_ack_unflushed(false);
-  local_state_.request_save();
-  return local_state_.make_durable();
+  return local_state_.save_for_shutdown();
 }
 
 Result<> Replica::attest() {
@@ -315,6 +315,8 @@ std::uint64_t Replica::start_barrier(TimePoint now) {
 void Replica::reconcile_role() {
   update_contacts();
   update_local_state();
+  SITELOG_CHECK(local_state_.is_durable() || (!primary_ && !standby_),
+                "a role of epoch={} runs while its state is not durable", get_record().epoch());
   if (is_active()) {
     log_source_.set_epoch(Epoch{get_record().epoch()});
     engine_.get_sender().serve_subscriptions();
@@ -346,31 +348,24 @@ void Replica::update_local_state() {
     }
     if (standby_ && standby_->has_caught_up()) local_state_.record_catch_up();
   }
-  if (local_state_.is_durable() || !can_save_state() || now_ < next_save_time_) return;
-
-  const auto saved = local_state_.make_durable();
-  if (!saved && save_error_.empty())
-    spdlog::error("cannot update the node's state: {}", saved.error().message);
-  save_error_ = saved ? "" : saved.error().message;
-  if (saved) {
-    background_save_error_.clear();  // This save includes all that the failed one had.
-    next_status_time_ = now_;
-  } else {
-    next_save_time_ = now_ + config_.timeouts.heartbeat_interval;
-  }
+  if (!local_state_.is_durable()) start_due_save();
 }
 
-// No commit waits for these saves, so their failure is no disk fault for the primary.
 void Replica::update_views() {
   if (!is_active()) return;
   local_state_.update_views();
-  if (now_ < next_background_save_time_) return;
-  local_state_.start_background_save([this](const Result<>& result) {
-    if (!result && background_save_error_.empty())
-      spdlog::error("cannot save the node's view: {}", result.error().message);
-    background_save_error_ = result ? "" : result.error().message;
+  start_due_save();
+}
+
+void Replica::start_due_save() {
+  if (!can_save_state() || now_ < next_save_time_) return;
+  local_state_.start_save([this](const Result<>& result) {
     advance_time(host_.read_clock());
-    if (!result) next_background_save_time_ = now_ + config_.timeouts.heartbeat_interval;
+    if (!result && save_error_.empty())
+      spdlog::error("cannot save the node's state: {}", result.error().message);
+    save_error_ = result ? "" : result.error().message;
+    if (!result) next_save_time_ = now_ + config_.timeouts.heartbeat_interval;
+    if (!primary_ && !standby_) next_status_time_ = now_;
     reconcile_role();
   });
 }
@@ -427,7 +422,7 @@ void Replica::supervise_primary() {
   storage_.set_commit_lsn(storage_.get_end_lsn());
   storage_.start_executing(Epoch{get_record().epoch()});
   if (!is_mutated("forget_log_time")) primary_->resume_log_time();
-  is_executing_ = true;
+  is_executing_ = is_storage_executing_ = true;
   next_status_time_ = now_;
   spdlog::info("serving as the primary of epoch={} from lsn={}", get_record().epoch(),
                storage_.get_end_lsn());
@@ -492,7 +487,8 @@ void Replica::raise_commit_lsn(Lsn commit_lsn) {
 
 std::string Replica::find_disk_fault() const {
   if (storage_.is_disk_full()) return "its disk is full";
-  return storage_stalls_.is_flush_stalled() ? "its disk is stalled" : save_error_;
+  if (storage_stalls_.is_flush_stalled()) return "its disk is stalled";
+  return local_state_.is_durable() ? "" : save_error_;  // No commit waits for the other saves.
 }
 
 PeerState Replica::get_peer_state(const std::string& peer) const {

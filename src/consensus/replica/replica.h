@@ -29,7 +29,8 @@ namespace sitelog::consensus {
 //
 // The role follows from the record: primary if it names this incarnation, standby in any other activated
 // epoch, and neither while fenced or not joined. A role starts only once that record is durable and the
-// log conforms to it, and ends before a newer epoch or fence is saved.
+// log conforms to it, and ends before a newer epoch or fence is saved. No call but prepare_shutdown waits for
+// a disk, so keepalives and statuses continue during a save.
 class Replica {
  public:
   // `incarnation` is random and nonzero. `storage` is flushed, and conforms to the history of `state`. The
@@ -114,6 +115,7 @@ class Replica {
   void end_role();
   void stop_serving();
   void update_local_state();
+  void start_due_save();
   void start_role();
   void supervise_primary();
   void update_fetch_goal();
@@ -149,6 +151,7 @@ class Replica {
   std::optional<Primary> primary_;
   std::optional<Standby> standby_;
   bool is_executing_ = false;
+  bool is_storage_executing_ = false;  // Outlasts `is_executing_` until the executor has been told.
   bool is_replay_paused_ = false;
   bool is_store_loading_ = false;
   std::uint64_t last_barrier_ = 0;
@@ -170,8 +173,6 @@ class Replica {
   RebuildStallDetector rebuild_stall_detector_;
   std::string save_error_;
   TimePoint next_save_time_;
-  std::string background_save_error_;
-  TimePoint next_background_save_time_;
   std::optional<CatchUpStatus> rebuild_status_;
   WriteLoad write_load_;
   LogHealth log_health_;

@@ -64,10 +64,13 @@ class ReplicaStorage {
   virtual void start_executing(Epoch epoch) = 0;
   virtual void stop_executing() = 0;
 
-  // Both are durable when they return, and may be repeated after an error. Neither runs on the commit path.
-  // save_state also runs in ReplicaHost::start_state_job, but never twice at once.
+  // Both block, so they run in ReplicaHost::start_state_job, one at a time. They are durable when they
+  // return, and may be repeated after an error.
   virtual Result<> save_state(const DurableState& state) = 0;
   virtual Result<Truncation> truncate_to_history(const ClusterRecord& record) = 0;
+  // Follows each truncate_to_history, on the replica's thread. Until then the replica appends no frame and
+  // keeps the commit LSN, and get_end_position may still describe the void tail.
+  virtual void finish_truncation() = 0;
 };
 
 class ReplicaHost : public replication::EngineHost {
@@ -76,9 +79,11 @@ class ReplicaHost : public replication::EngineHost {
   // Runs Log::read_stored_range elsewhere, and then `handler` on the replica's thread.
   virtual void start_log_read(Lsn lsn, std::size_t max_bytes,
                               std::function<void(Result<SharedBytes>)> handler) = 0;
-  // Runs `job` elsewhere, and then `on_done` on the replica's thread. The job may block on the state file's
-  // volume, so nothing else waits behind it. It has ended or is dropped before the Replica is destroyed.
+  // Runs `job` elsewhere, and then `on_done` on the replica's thread. The job may block on a disk, so
+  // nothing else waits behind it. It has ended or is dropped before the Replica is destroyed.
   virtual void start_state_job(std::function<void()> job, std::function<void()> on_done) = 0;
+  // For a shutdown. Blocks until the state job has ended or is dropped. Its `on_done` does not run.
+  virtual void stop_state_jobs() = 0;
   // This node has appended log that another wrote.
   virtual void notify_log_received() = 0;
 

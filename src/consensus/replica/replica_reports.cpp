@@ -31,13 +31,13 @@ void describe_log(const ReplicaStorage& storage, const LocalState& local_state, 
                           ? Lsn::max()
                           : local_state.get_history().get_cut_lsn(storage.get_end_position().epoch);
   status.set_log_start_lsn(storage.get_start_lsn().get_offset());
-  status.set_received_lsn(storage.get_end_lsn().get_offset());
+  status.set_received_lsn(std::min(storage.get_end_lsn(), cut_lsn).get_offset());
   status.set_flushed_lsn(std::min(storage.get_flushed_lsn(), cut_lsn).get_offset());
   status.set_verified_lsn(std::min(storage.get_verified_lsn(), cut_lsn).get_offset());
   // Damage can hide frames of a later epoch than the last intact one, so `cut_lsn` does not apply.
   status.set_max_end_lsn(local_state.get_max_end_lsn().get_offset());
   status.set_has_no_store(!storage.has_store());
-  status.set_replayed_lsn(storage.get_replayed_lsn().get_offset());
+  status.set_replayed_lsn(std::min(storage.get_replayed_lsn(), cut_lsn).get_offset());
 }
 
 }  // namespace
@@ -85,9 +85,9 @@ NodeStatus Replica::make_status() const {
   const bool is_state_volume_stalled = storage_stalls_.is_state_volume_stalled();
   if (is_state_volume_stalled && status.disk_fault().empty())
     status.set_disk_fault("its state volume is stalled");
-  if (status.disk_fault().empty()) status.set_disk_fault(background_save_error_);
+  if (status.disk_fault().empty()) status.set_disk_fault(save_error_);
   status.set_is_disk_stalled(storage_stalls_.is_flush_stalled() || is_state_volume_stalled ||
-                             !save_error_.empty() || !background_save_error_.empty());
+                             !save_error_.empty());
   status.set_is_replay_stalled(storage_stalls_.is_replay_stalled() || storage_stalls_.is_store_stalled());
   for (const auto& [peer, state] : peer_states_) {
     if (state == PeerState::kConnected) status.add_connected_peers(peer);

@@ -36,6 +36,11 @@ class StorageStallDetector {
         std::exchange(state_probe_call_, pending_call) == pending_call && pending_call.has_value(),
         now - paused_duration_);
   }
+  // `running_save` identifies the unfinished save of the node's state.
+  void update_save(std::optional<std::uint64_t> running_save, TimePoint now) {
+    save_.update(std::exchange(running_save_, running_save) == running_save && running_save.has_value(),
+                 now - paused_duration_);
+  }
   // The last `duration` does not count, because this process was paused.
   void skip_pause(Duration duration) { paused_duration_ += duration; }
 
@@ -43,7 +48,9 @@ class StorageStallDetector {
     const Duration timeout = get_disk_stall_timeout(config_.timeouts);
     return flush_.is_stalled(timeout) || probe_.has_held_for(timeout);
   }
-  bool is_state_volume_stalled() const { return state_probe_.has_held_for(kStateStallTimeout); }
+  bool is_state_volume_stalled() const {
+    return state_probe_.has_held_for(kStateStallTimeout) || save_.has_held_for(kSaveStallTimeout);
+  }
   bool is_replay_stalled() const { return replay_.is_stalled(); }
   // RocksDB can pause writes for seconds under overload, so this waits longer than the other stalls.
   bool is_store_stalled() const { return apply_.is_stalled(config_.timeouts.failure_timeout); }
@@ -51,6 +58,8 @@ class StorageStallDetector {
  private:
   // No commit waits for the volume of `state`, so it may be slower than that of the log.
   static constexpr Duration kStateStallTimeout = std::chrono::seconds(5);
+  // A save takes several disk calls. This ends a recovery's wait for the node's report.
+  static constexpr Duration kSaveStallTimeout = std::chrono::seconds(10);
 
   const config::Config& config_;
   Duration paused_duration_{};
@@ -59,6 +68,8 @@ class StorageStallDetector {
   std::pair<std::optional<std::uint64_t>, Lsn> probe_progress_;
   ConditionTimer state_probe_;
   std::optional<std::uint64_t> state_probe_call_;
+  ConditionTimer save_;
+  std::optional<std::uint64_t> running_save_;
   StallDetector replay_;
   StallDetector apply_;  // Only while the tail is full.
 };

@@ -21,7 +21,7 @@ namespace sitelog::node {
 class InlineFlusher {
  public:
   static constexpr Duration kMaxFlushDuration = std::chrono::microseconds(150);
-  static constexpr Duration kTakeoverDelay = std::chrono::milliseconds(20);
+  static constexpr Duration kTakeoverDelay = std::chrono::milliseconds(10);
 
   // `on_flush` runs on the core thread after each successful inline flush. The writer retries a failed one.
   InlineFlusher(asio::io_context& core_context, log::Log& log, log::LogWriter& writer,

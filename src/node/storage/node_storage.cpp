@@ -70,7 +70,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   if (!consensus::voids_committed_log(state.record(), node->end_position_, commit_lsn))
     SITELOG_RETURN_IF_ERROR(node->drop_void_log(state.record()));
   node->history_epoch_ = Epoch{state.record().epoch()};
-  node->update_flushed_lsn();
+  node->finish_truncation();
   node->set_commit_lsn(std::min(commit_lsn, node->get_end_lsn()));
   return node;
 }
@@ -327,9 +327,15 @@ Result<> NodeStorage::drop_void_log(const consensus::ClusterRecord& record) {
   spdlog::info("dropping the void log from lsn={} to lsn={}", cut_lsn, end_position_.lsn);
   SITELOG_RETURN_IF_ERROR(log_->truncate(cut_lsn));
   SITELOG_RETURN_IF_ERROR(database_->truncate(cut_lsn));
-  end_position_ = history.get_position(cut_lsn);
-  if (unrepairable_lsn_ >= cut_lsn) unrepairable_lsn_ = Lsn::max();
+  truncated_position_ = history.get_position(cut_lsn);
   return {};
+}
+
+void NodeStorage::finish_truncation() {
+  update_flushed_lsn();  // A call during the truncation can have read the earlier LSN.
+  if (!truncated_position_) return;
+  end_position_ = *std::exchange(truncated_position_, std::nullopt);
+  if (unrepairable_lsn_ >= end_position_.lsn) unrepairable_lsn_ = Lsn::max();
 }
 
 }  // namespace sitelog::node

@@ -100,6 +100,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   void stop_executing() override { database_->stop_executing(); }
   Result<> save_state(const consensus::DurableState& state) override;
   Result<Truncation> truncate_to_history(const consensus::ClusterRecord& record) override;
+  void finish_truncation() override;
 
  private:
   NodeStorage(env::FileSystem& file_system, std::filesystem::path directory);
@@ -130,6 +131,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   std::shared_ptr<log::Log> log_;
   std::unique_ptr<store::Database> database_;
   Position end_position_;
+  std::optional<Position> truncated_position_;  // From drop_void_log, on any thread, to finish_truncation.
   Epoch history_epoch_{};  // Of the last record that the log conformed to; 0 if that is unknown.
   Lsn unrepairable_lsn_ = Lsn::max();
   std::optional<Lsn> hole_lsn_;

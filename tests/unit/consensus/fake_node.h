@@ -36,6 +36,7 @@ struct FakeNode : ReplicaHost, ReplicaStorage {
     end.lsn = std::min(end.lsn, History(record).get_cut_lsn(end.epoch));
     return Truncation::kDone;
   }
+  void finish_truncation() override {}
 
   void send_message(const std::string&, const PeerMessage&) override {}
   TimePoint read_clock() const override { return time; }
@@ -47,6 +48,7 @@ struct FakeNode : ReplicaHost, ReplicaStorage {
   }
   void start_log_read(Lsn, std::size_t, std::function<void(Result<SharedBytes>)>) override {}
   void start_state_job(std::function<void()>, std::function<void()>) override {}
+  void stop_state_jobs() override {}
   void notify_log_received() override {}
   void publish_members(const Configuration&) override {}
   void publish_serving_state(std::shared_ptr<const ServingState>) override {}

@@ -234,11 +234,12 @@ TEST_F(MonitorTest, FirstPrimaryDependsOnNeitherALoadingStoreNorASlowSave) {
   for (int round = 0; round < 200 && record_.epoch() == 0; ++round) {
     if (record_.fence_epoch() != 0) save_duration += kTickInterval;
     for (const config::NodeConfig& node : config_.nodes) {
-      if (node.name == first_name && save_duration > 0s && save_duration < 1500ms) continue;
       NodeStatus status = make_test_status(record_, node.name);
       status.set_is_store_loading(node.name == first_name);
       status.mutable_fence_report()->set_fence_epoch(record_.fence_epoch());
       status.mutable_fence_report()->set_claim_id(record_.claim_id());
+      status.set_claim_id(record_.claim_id());
+      if (node.name == first_name && save_duration < 3s) status.clear_fence_report();
       send_status(node.name, status);
     }
     run_for(kTickInterval);

@@ -315,7 +315,6 @@ TEST_F(IdentityTest, SaveOfAPromiseEndsTheFaultOfAnEarlierSave) {
   EXPECT_EQ(node_.status.disk_fault(), "");
 }
 
-// Catches: overwrite_newer_state
 TEST_F(IdentityTest, SlowSaveOfAViewDoesNotReplaceALaterPromise) {
   send_view(make_test_view(2, 1000, kFirstIncarnation));
   EXPECT_EQ(fence_node().view().sequence(), 2U);

@@ -30,6 +30,9 @@ struct RecordingNode final : FakeNode {
   void start_state_job(std::function<void()> job, std::function<void()> on_done) override {
     state_jobs.emplace_back(std::move(job), std::move(on_done));
   }
+  void stop_state_jobs() override {
+    for (const auto& [job, on_done] : std::exchange(state_jobs, {})) job();
+  }
   void send_message(const std::string& /*peer*/, const PeerMessage& message) override {
     if (message.has_ack()) ack = message.ack();
     if (message.has_node_status()) status = message.node_status();
@@ -113,6 +116,7 @@ class ReplicaFixture : public testing::Test {
     node_.ack.reset();
     replica_.emplace(config_, name, ++incarnation_, node_.saved_state, node_, node_, page_, node_.time);
     replica_->handle_tick(node_.time);
+    finish_awaited_saves();
     return *replica_;
   }
 
@@ -128,6 +132,12 @@ class ReplicaFixture : public testing::Test {
     PeerMessage message;
     *message.mutable_record() = record_;
     replica_.value().handle_message(node_.time, peer, message);
+    finish_awaited_saves();
+  }
+
+  void finish_awaited_saves() {
+    while (!are_saves_slow_ && !replica_.value().get_local_state().is_durable() && !node_.state_jobs.empty())
+      node_.run_state_jobs();
   }
 
   Heartbeat make_heartbeat(std::uint64_t end_lsn) const {
@@ -158,6 +168,7 @@ class ReplicaFixture : public testing::Test {
       node_.time += kTickInterval;
       step();
       replica_.value().handle_tick(node_.time);
+      finish_awaited_saves();
     }
   }
 
@@ -167,6 +178,7 @@ class ReplicaFixture : public testing::Test {
   ClusterRecord record_;
   RecordingNode node_;
   MemoryBootPageStorage page_;
+  bool are_saves_slow_ = false;  // The test runs the saves that a role or a report waits for, too.
   std::uint64_t incarnation_ = kFirstIncarnation - 1;
   std::optional<Replica> replica_;
 };

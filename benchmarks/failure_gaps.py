@@ -39,10 +39,10 @@ def has_command(binary: str, words: list[str]) -> bool:
         word in usage for word in words[2:] if word.startswith("--"))
 
 
-def parse_progress_count(line: str, label: str, offset: int) -> int:
-    """Returns the number at `offset` words from `label`."""
+def find_progress_word(line: str, label: str, offset: int) -> str:
+    """Returns the word at `offset` words from `label` in a progress line of the bench."""
     words = line.split()
-    return int(words[words.index(label) + offset])
+    return words[words.index(label) + offset]
 
 
 class FaultRunner(Runner):
@@ -52,6 +52,7 @@ class FaultRunner(Runner):
         super().__init__(arguments)
         self.row = row
         self.path = path
+        self.node_names: dict[str, str] = {}  # By client address.
         self.resumption_index = 0  # Of the interval in which WAIT_FOR_FAILOVER saw confirmations again.
         self.backlog_count = 0  # Just after the fault's last step.
         can_cut_power = has_command(arguments.binary, ["cluster", "power-loss", "--silent"])
@@ -70,7 +71,9 @@ class FaultRunner(Runner):
 
     def expand_placeholder(self, word: str) -> str:
         if word == "{primary}":
-            return str(self.fetch_status()["primary"])
+            return self.node_names[find_progress_word(self.progress_lines[-1], "primary", 1)]
+        if word == "{standby}":
+            return "main3" if self.expand_placeholder("{primary}") == "main2" else "main2"
         if word == "{monitor}":
             return "".join(entry["name"] for entry in self.fetch_status()["monitors"] if entry["active"])
         if word == "{leader}":
@@ -85,7 +88,7 @@ class FaultRunner(Runner):
             if index == len(self.progress_lines):
                 time.sleep(0.001)
                 continue
-            is_empty = parse_progress_count(self.progress_lines[index], "confirmed", -1) == 0
+            is_empty = find_progress_word(self.progress_lines[index], "confirmed", -1) == "0"
             if not is_empty and empty_count >= MIN_FAILOVER_INTERVAL_COUNT:
                 self.resumption_index = index
                 return
@@ -97,7 +100,7 @@ class FaultRunner(Runner):
             return self.wait_for_failover()
         location = ["--dir", "{dir}"] if words[0] == "cluster" else ["--config", "{config}"]
         super().run_fault_step([*map(self.expand_placeholder, words), *location])
-        self.backlog_count = parse_progress_count(self.progress_lines[-1], "backlog", 1)
+        self.backlog_count = int(find_progress_word(self.progress_lines[-1], "backlog", 1))
 
     def measure_row(self) -> dict[str, Any]:
         """Returns the report of the bench, with `epoch_count` and `steal_percent`."""
@@ -114,6 +117,8 @@ class FaultRunner(Runner):
             if self.path == "gateway":
                 gateway = self.list_processes("gateway")["gateway"]
                 case.bench_options += ["--gateway", gateway["client_address"]]
+            self.node_names = {entry["client_address"]: name
+                               for name, entry in self.list_processes("node").items()}
             first_epoch = self.fetch_status()["epoch"]
             report, samples = self.run_load(case)
             if row.is_during_backlog:

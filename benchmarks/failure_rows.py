@@ -12,8 +12,8 @@ WAIT_FOR_FAILOVER = "wait-for-failover"
 @dataclass(frozen=True)
 class Row:
     """`fault` has the syntax of measure.py, without --dir and --config. {primary}, {monitor} and {leader} are
-    the primary, the active monitor and etcd's leader when the step runs. {silence} is a silent power loss, or
-    a pause in a release that cannot emulate one.
+    the primary, the active monitor and etcd's leader when the step runs, and {standby} is a standby of the
+    site main. {silence} is a silent power loss, or a pause in a release that cannot emulate one.
     """
 
     name: str
@@ -70,7 +70,7 @@ def make_site_loss_row(site: str, timeout_seconds: int) -> Row:
 ROWS = [
     Row("none", epoch_count=0, seconds=2),
     *list_primary_rows(),
-    *list_standby_rows("local", "main4"),
+    *list_standby_rows("local", "{standby}"),
     *list_standby_rows("remote", "dr1"),
     Row("three-sites", "cluster {silence} main", "--sites main=2,dr=2,east=2 --no-witness", 1000),
     make_site_loss_row("main", 1), make_site_loss_row("dr", 1), make_site_loss_row("main", 3),

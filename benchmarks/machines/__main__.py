@@ -1,12 +1,12 @@
 """Run the same command on every host, each with its own --name. The hosts exchange no commands: each derives
 the same schedule from --start-time, so their clocks must agree. Each prints a JSON row for each case: the
 witness has the load generator's report, and the others their node's resource usage before any fault.
+Each removes its --dir afterwards.
 
 First run it once without --name, which creates --tls-dir, and copy that directory to every host.
 """
 
 import argparse
-import json
 import secrets
 import subprocess
 import tempfile
@@ -16,14 +16,12 @@ from pathlib import Path
 from typing import Any
 
 from ..size import get_directory_bytes, print_row, read_cpu_seconds, read_process_field
-from .host import Host
-from .layout import USER_NAME, WITNESS, Layout
+from .host import DRAIN_SECONDS, WARMUP_SECONDS, Host
+from .layout import WITNESS, Layout, add_layout_options, make_layout
 from .suites import SUITES, Case
 
 START_SECONDS = 7
-WARMUP_SECONDS = 2
 FAULT_SECONDS = WARMUP_SECONDS + 3  # After the start of the load.
-DRAIN_SECONDS = 7
 CHECK_SECONDS = 6
 REMOVAL_SECONDS = 1
 
@@ -49,15 +47,7 @@ def run_load(host: Host, case: Case, load_time: float, deadline: float, row: dic
     if case.primary:
         host.switch_over(deadline, case.primary)
     sleep_until(load_time)
-    options = (f"--warmup-seconds {WARMUP_SECONDS} --seconds {case.seconds} --drain-seconds {DRAIN_SECONDS} "
-               f"{case.bench_options} {f'--user {USER_NAME}' if case.has_tls else ''}")
-    bench = host.run_command(deadline, "bench", "--json", "--quiet", *options.split())
-    if not bench.stdout:
-        raise RuntimeError(f"bench exited with status {bench.returncode}: {bench.stderr}")
-    report = json.loads(bench.stdout)
-    row.update({key: report[key] for key in ("confirmed_count", "confirmed_per_second", "p50_ms", "p99_ms",
-                                             "max_gap_ms", "error_count", "wrong_count", "verified")})
-    row["p99_ms_by_second"] = [round(second["p99_ms"]) for second in report["timeline"]]
+    row.update(host.run_bench(deadline, case))
     if case.compares_replicas and not (case.fault or case.is_baseline):  # The baseline has no `verify`.
         row["replicas_equal"] = host.run_command(deadline, "verify").returncode == 0
 
@@ -108,15 +98,10 @@ def run_cases(host: Host, cases: list[Case], arguments: argparse.Namespace) -> N
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m benchmarks.machines", description=__doc__)
     parser.add_argument("suites", nargs="+", choices=SUITES)
-    parser.add_argument("--hosts", nargs="+", required=True, metavar="NAME=IP_ADDRESS",
-                        help=f"main1, main2, dr1, {WITNESS}, and any further nodes, each a site and a number")
+    add_layout_options(parser)
     parser.add_argument("--name", help="This host's name in --hosts")
     parser.add_argument("--start-time", type=float, default=0, help="A Unix time in the future")
-    parser.add_argument("--binary", default="build/sitelog")
     parser.add_argument("--baseline", help="An older binary, which alternates with --binary in some cases")
-    parser.add_argument("--dir", type=Path, default="/var/tmp/sitelog-machines",
-                        help="Created on the disk under test, and removed afterwards")
-    parser.add_argument("--tls-dir", type=Path, default="/var/tmp/sitelog-machines-tls")
     arguments = parser.parse_args()
     if arguments.dir.exists():
         parser.error(f"--dir {arguments.dir} already exists")
@@ -127,14 +112,14 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    layout = Layout(dict(word.split("=") for word in arguments.hosts), arguments.dir.absolute(),
-                    arguments.tls_dir.absolute())
+    layout = make_layout(arguments)
     if not arguments.name:
         create_credentials(layout, arguments.binary)
         return
     host = Host(layout, arguments.name)
     try:
-        run_cases(host, [case for suite in arguments.suites for case in SUITES[suite]()
+        run_cases(host, [replace(case, bench_options=f"{case.bench_options} {arguments.bench_options}")
+                         for suite in arguments.suites for case in SUITES[suite]()
                          if arguments.baseline or not case.is_baseline], arguments)
     finally:
         host.remove_cluster()

@@ -5,13 +5,18 @@ import shutil
 import signal
 import subprocess
 import time
+from typing import Any
 
 from ..size import evict_files
-from .layout import Layout, get_site
+from .layout import USER_NAME, Layout, get_site
 from .suites import Case
 
 POLL_SECONDS = 0.05
 RESTART_DELAY_SECONDS = 1
+WARMUP_SECONDS = 2
+DRAIN_SECONDS = 7
+REPORTED_KEYS = ("confirmed_count", "confirmed_per_second", "p50_ms", "p99_ms", "max_ms", "max_gap_ms",
+                 "error_count", "retry_counts", "wrong_count", "verified")
 
 
 class Host:
@@ -25,9 +30,13 @@ class Host:
 
     def create_cluster(self, case: Case, binary: str) -> None:
         self.layout.directory.mkdir()
+        self.open_cluster(case, binary)
+
+    def open_cluster(self, case: Case, binary: str) -> None:
+        """Starts the processes on whatever data the directory holds."""
         self.layout.write_config(case)
         self.binary = binary
-        self.commands = self.layout.make_commands(self.name, binary, case.has_tls)
+        self.commands = self.layout.make_commands(self.name, binary, case)
         self.start_processes()
 
     def remove_cluster(self) -> None:
@@ -54,8 +63,22 @@ class Host:
         while self.run_command(deadline, *words).returncode != 0:
             time.sleep(POLL_SECONDS)
 
+    def run_bench(self, deadline: float, case: Case) -> dict[str, Any]:
+        """Returns the main figures of the report."""
+        options = (f"--warmup-seconds {WARMUP_SECONDS} --seconds {case.seconds} {case.bench_options}"
+                   f" --drain-seconds {DRAIN_SECONDS} {f'--user {USER_NAME}' if case.has_tls else ''}")
+        bench = self.run_command(deadline, "bench", "--json", "--quiet", *options.split())
+        if not bench.stdout:
+            raise RuntimeError(f"bench exited with status {bench.returncode}: {bench.stderr}")
+        report = json.loads(bench.stdout)
+        return {key: report[key] for key in REPORTED_KEYS} | {
+            "p99_ms_by_second": [round(second["p99_ms"]) for second in report["timeline"]]}
+
+    def fetch_status(self, deadline: float) -> Any:
+        return json.loads(self.run_command(deadline, "status", "--json").stdout)
+
     def switch_over(self, deadline: float, node: str) -> None:
-        if json.loads(self.run_command(deadline, "status", "--json").stdout)["primary"] != node:
+        if self.fetch_status(deadline)["primary"] != node:
             self.retry_command(deadline, "switchover", "--to", node)
 
     def wait_for_log(self, deadline: float, text: str) -> None:

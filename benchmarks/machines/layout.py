@@ -1,11 +1,12 @@
 """The configuration and the process command lines of a cluster with one node on each host."""
 
+import argparse
 import json
 import string
 from dataclasses import dataclass
 from pathlib import Path
 
-from .suites import Case
+from .suites import GATEWAY_ADDRESS, Case
 
 WITNESS = "witness"  # The host without a node. It also runs the load.
 MONITOR_HOSTS = ("main2", "dr1", WITNESS)
@@ -67,7 +68,7 @@ class Layout:
                         f"{prefix}key-file={self.tls_directory}/etcd.key"]
         return command
 
-    def make_commands(self, host_name: str, binary: str, has_tls: bool) -> dict[str, list[str]]:
+    def make_commands(self, host_name: str, binary: str, case: Case) -> dict[str, list[str]]:
         """Returns the command line of each process on the host, by kind."""
         commands = {}
         options = ["--config", str(self.config_path), "--name"]
@@ -75,5 +76,22 @@ class Layout:
             commands["node"] = [binary, "node", *options, host_name]
         if host_name in MONITOR_HOSTS:
             commands["monitor"] = [binary, "monitor", *options, f"monitor-{host_name}"]
-            commands["etcd"] = self.make_etcd_command(host_name, has_tls)
+            commands["etcd"] = self.make_etcd_command(host_name, case.has_tls)
+        if host_name == WITNESS and case.has_gateway:
+            commands["gateway"] = [binary, "gateway", *options[:2], "--listen", GATEWAY_ADDRESS]
         return commands
+
+
+def add_layout_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--hosts", nargs="+", required=True, metavar="NAME=IP_ADDRESS",
+                        help=f"main1, main2, dr1, {WITNESS}, and any further nodes, each a site and a number")
+    parser.add_argument("--binary", default="build/sitelog")
+    parser.add_argument("--dir", type=Path, default="/var/tmp/sitelog-machines",
+                        help="Created on the disk under test")
+    parser.add_argument("--tls-dir", type=Path, default="/var/tmp/sitelog-machines-tls")
+    parser.add_argument("--bench-options", default="", help="Further options of `sitelog bench`")
+
+
+def make_layout(arguments: argparse.Namespace) -> Layout:
+    return Layout(dict(word.split("=") for word in arguments.hosts), arguments.dir.absolute(),
+                  arguments.tls_dir.absolute())

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field, replace
 
 RUN_COUNT = 3
 MAIN_HOSTS = ("main1", "main2", "main3", "main4")
+GATEWAY_ADDRESS = "127.0.0.1:7430"
 
 
 @dataclass(frozen=True)
@@ -13,6 +14,7 @@ class Case:
     seconds: int = 8
     settings: dict[str, object] = field(default_factory=dict)  # By dotted configuration key.
     has_tls: bool = False
+    has_gateway: bool = False  # The load's host runs a gateway, without TLS.
     is_baseline: bool = False
     compares_replicas: bool = True  # `verify` of a large database would overrun the schedule.
     reuses_cluster: bool = False  # Continues with the processes and the data of the previous case.
@@ -33,6 +35,17 @@ def list_latency_cases() -> list[Case]:
 
 def list_peak_cases() -> list[Case]:
     return pair_with_baseline(*(Case("peak", "--rate 0", primary=primary) for primary in MAIN_HOSTS))
+
+
+def list_gateway_cases() -> list[Case]:
+    """Three loads on each cluster. The direct connections come last, because they can leave a backlog."""
+    batched = Case("batched", "--connections 16 --pipeline 32", has_gateway=True, compares_replicas=False)
+    direct = replace(batched, name="direct-10000", bench_options="--connections 10000 --max-in-flight 1",
+                     reuses_cluster=True)
+    gateway = replace(direct, name="gateway-10000",
+                      bench_options=f"{direct.bench_options} --gateway {GATEWAY_ADDRESS}")
+    return [case for primary in MAIN_HOSTS[:RUN_COUNT]
+            for case in (replace(batched, primary=primary), gateway, direct)]
 
 
 def list_endurance_cases() -> list[Case]:
@@ -77,4 +90,5 @@ def list_site_cases() -> list[Case]:
 
 
 SUITES = {"latency": list_latency_cases, "peak": list_peak_cases, "endurance": list_endurance_cases,
-          "faults": list_fault_cases, "growth": list_growth_cases, "sites": list_site_cases}
+          "faults": list_fault_cases, "growth": list_growth_cases, "sites": list_site_cases,
+          "gateway": list_gateway_cases}

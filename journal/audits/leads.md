@@ -35,7 +35,6 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 | A crash of the primary between the end of a freeze and a standby's flush of the uncommitted tail can block the failover | `AmendmentAuthor` |
 | The fetch before a cut took 135 s for 11 MB at 3 Mbit/s. With equal logs, a corrupt `dr` node waits for one with a full disk | `ResetGuard` |
 | The second hold of `verify` fails a node whose disk calls take over 1 s, and the next `verify` is then often refused | `verify.cpp` |
-| A dial's limit for counting a refusal includes its name lookup, so a slow lookup of the primary's name delays the failover after a crash to `failure_timeout` | `DialAttempt` |
 | A stale monitor could make the examples close a good connection. A new ioredis client could inherit a dead shared subscription | `examples/` |
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
 | One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |

@@ -7,7 +7,7 @@
 **Cause.** Asio runs all lookups of an `io_context` on one thread, even those of IP addresses, and each lost peer always had one queued.
 Since [the acceptor probes a session's source](copy-with-same-host-name-counts-as-remote.md), a session waited in the queues of both processes.
 
-**Fix.** `ResolverService` parses an IP address at once, and resolves each other address on its own thread. Only dials used that queue; the other callers of `resolve_address` block their own thread.
+**Fix.** `ResolverService` parses an IP address at once, and resolves each other address on its own thread. Only dials used that queue; the other callers of `resolve_address` block their own thread. [A shared connector](../decisions/lookups-and-connects.md) has since replaced it.
 
 **Rejected.** A thread that a peer owns would block the event loop when the peer is removed. A thread for each lookup has no bound, because a lookup cannot be cancelled.
 

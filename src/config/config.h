@@ -54,6 +54,7 @@ struct EtcdConfig {
 
 struct TimeoutConfig {
   Duration heartbeat_interval = 100ms;
+  Duration silence_timeout = 300ms;
   Duration failure_timeout = 5s;
   Duration site_loss_timeout = 10s;
   Duration commit_timeout = 10s;
@@ -61,6 +62,8 @@ struct TimeoutConfig {
   // A write that has waited this long for its prefetch or for the executor gets BUSY. No key of the file sets
   // it.
   Duration max_queue_delay = 500ms;
+
+  bool has_fast_failover() const { return silence_timeout < failure_timeout; }
 };
 
 struct ReplicationConfig {

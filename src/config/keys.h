@@ -45,6 +45,7 @@ void visit_keys(Visitor& visitor, EtcdConfig& etcd) {
 template <class Visitor>
 void visit_keys(Visitor& visitor, TimeoutConfig& timeouts) {
   visitor.visit_key("heartbeat_interval", timeouts.heartbeat_interval, DurationCodec{10ms, 10s});
+  visitor.visit_key("silence_timeout", timeouts.silence_timeout, DurationCodec{100ms, 3600s});
   visitor.visit_key("failure_timeout", timeouts.failure_timeout, DurationCodec{100ms, 3600s});
   visitor.visit_key("site_loss_timeout", timeouts.site_loss_timeout, DurationCodec{100ms, 86400s});
   visitor.visit_key("commit_timeout", timeouts.commit_timeout, DurationCodec{10ms, 3600s});

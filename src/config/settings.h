@@ -20,10 +20,12 @@ namespace sitelog::config {
 using Settings = std::map<std::string, std::string, std::less<>>;
 
 inline constexpr std::string_view kPayloadRetentionKey = "storage.payload_retention";
+// The record of an upgraded cluster lacks it until the operator sets it, and `failure_timeout` stands in.
+inline constexpr std::string_view kSilenceTimeoutKey = "timeouts.silence_timeout";
 // Each is a duration for which a longer value is the safer one.
-inline constexpr auto kClusterKeys =
-    std::to_array<std::string_view>({kPayloadRetentionKey, "timeouts.failure_timeout",
-                                     "timeouts.heartbeat_interval", "timeouts.site_loss_timeout"});
+inline constexpr auto kClusterKeys = std::to_array<std::string_view>(
+    {kPayloadRetentionKey, "timeouts.failure_timeout", "timeouts.heartbeat_interval", kSilenceTimeoutKey,
+     "timeouts.site_loss_timeout"});
 
 bool is_cluster_key(std::string_view key);
 

@@ -20,6 +20,9 @@ constexpr Duration kCallTimeout = std::chrono::seconds(3);
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(25);
 constexpr Duration kMaxHedgeDelay = std::chrono::milliseconds(500);
 // etcd drops a request that it has forwarded to a lost leader, so the copies continue after the first round.
+// They are more frequent while an election can be in progress, because a failover may be waiting for it.
+constexpr Duration kElectionResendInterval = std::chrono::milliseconds(60);
+constexpr Duration kElectionDuration = std::chrono::milliseconds(750);
 constexpr Duration kResendInterval = std::chrono::milliseconds(200);
 // After a rejection, the other copies get this long, plus the time that the call has taken, to finish.
 constexpr Duration kRejectionGracePeriod = std::chrono::milliseconds(250);
@@ -116,7 +119,9 @@ tl::expected<void, HedgedCaller::Failure> HedgedCaller::run_call(const std::stri
       endpoints_.start_request(index, path, body);
       results.add_copy(index);
       may_send = mode != Mode::kSingleAttempt;
-      next_copy_time = now + (has_untried_endpoint() ? hedge_delay : std::max(hedge_delay, kResendInterval));
+      const Duration interval =
+          now - start_time < kElectionDuration ? kElectionResendInterval : kResendInterval;
+      next_copy_time = now + (has_untried_endpoint() ? hedge_delay : std::max(hedge_delay, interval));
     }
     const auto result = endpoints_.wait_for_result(may_send ? std::min(deadline, next_copy_time) : deadline);
     if (!result && get_time() >= deadline) break;

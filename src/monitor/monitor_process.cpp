@@ -64,7 +64,7 @@ void MonitorProcess::handle_tick() {
   dispatch_event(&Monitor::handle_tick);
   election_.set_watchdog_deadline(get_time() + kWatchdogTimeout);
   for (const config::ProcessConfig& other : config_.monitors) {
-    const bool is_lost = other.name != self_.name && monitor_->is_lost_with_primary(other.name);
+    const bool is_lost = other.name != self_.name && monitor_->may_take_lease_from(other.name);
     const bool has_changed =
         is_lost ? lost_monitors_.insert(other.name).second : lost_monitors_.erase(other.name) != 0;
     if (has_changed) election_.set_takeover_permit(other.name, is_lost);

@@ -77,7 +77,7 @@ class MonitorProcess final : private consensus::MonitorHost, private net::Transp
   std::map<std::uint64_t, net::RpcResponder> pending_operations_;
   std::uint64_t next_operation_id_ = 1;
   std::set<std::string> connected_monitors_;  // Those that have been connected since their last refusal.
-  std::set<std::string> lost_monitors_;       // See Monitor::is_lost_with_primary.
+  std::set<std::string> lost_monitors_;       // See Monitor::may_take_lease_from.
   std::set<std::string> member_names_;
   bool has_reached_member_ = false;
   bool has_recorded_messages_ = false;

@@ -61,6 +61,7 @@ void Engine::handle_chunk(const std::string& peer, std::size_t flow_index, const
   }
 
   const TimePoint now = host_.read_clock();
+  holder.chunk_time = now;
   arrived_bytes_ += data.size();
   const bool needs_ack = std::exchange(header.needs_ack, 0) != 0;
   switch (header.kind) {

@@ -25,6 +25,7 @@ class Engine {
     std::uint64_t requested_bytes = 0;  // That have not arrived.
     double bytes_per_second = 0;
     std::optional<TimePoint> sample_time;
+    TimePoint chunk_time;  // Of the last chunk of any kind.
   };
 
   // `seed` is random, so that no subscription id repeats one of an earlier process.
@@ -50,6 +51,10 @@ class Engine {
   void leave_epoch();
 
   std::uint64_t get_arrived_bytes() const { return arrived_bytes_; }
+  TimePoint get_chunk_time(const std::string& peer) const {
+    const auto entry = holders_.find(peer);
+    return entry == holders_.end() ? TimePoint{} : entry->second.chunk_time;
+  }
   EngineHost& get_host() const { return host_; }
   Scheduler& get_scheduler() { return scheduler_; }
   const Scheduler& get_scheduler() const { return scheduler_; }

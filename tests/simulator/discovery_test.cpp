@@ -149,7 +149,7 @@ TEST_P(DiscoveryTest, FailoverFromSilentPrimaryDisturbsNoOtherClient) {
 
 TEST_P(DiscoveryTest, LeaseIsTakenEarlyOnlyFromAMonitorThatIsLostWithThePrimary) {
   const auto may_take_lease = [&] {
-    return get_cluster().get_monitors()[1]->is_lost_with_primary("monitor1");
+    return get_cluster().get_monitors()[1]->may_take_lease_from("monitor1");
   };
   for (const auto& [first, second] : {std::pair{"main", "dr"}, {"monitor2", "all"}, {"monitor1", "all"}}) {
     add_cut(first, second);

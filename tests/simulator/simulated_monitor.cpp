@@ -35,6 +35,21 @@ void SimulatedMonitor::renew_lease() {
   schedule_step(world_.random.draw_duration(100ms, 400ms), [this] { renew_lease(); });
 }
 
+void SimulatedMonitor::handle_tick() {
+  monitor_.value().handle_tick(get_time());
+  if (!world_.scenario.config.timeouts.has_fast_failover()) return;
+  if (replaced_holder_ != nullptr && !may_take_lease_from(replaced_holder_->get_name()))
+    replaced_holder_ = nullptr;
+  Etcd& etcd = world_.etcd;
+  const Process* holder = etcd.lease_holder;
+  if (holder == nullptr || holder == this || holder == replaced_holder_ || !is_campaigning_ ||
+      !can_reach_etcd() || !may_take_lease_from(holder->get_name()))
+    return;
+  replaced_holder_ = std::exchange(etcd.lease_holder, this);
+  etcd.lease_deadline = get_time() + kLeaseDuration;
+  monitor_.value().handle_lease(get_time(), true);
+}
+
 void SimulatedMonitor::submit_operation(const consensus::Operation& operation) {
   world_.log_oracle.observe_operation(operation);
   run_step([this, operation] {

@@ -18,8 +18,8 @@ class SimulatedMonitor final : public Process, private consensus::MonitorHost {
   // Of the last request that this monitor answered while it was active.
   const std::optional<consensus::OperationResult>& get_operation_result() const { return operation_result_; }
   consensus::ClusterView get_view() const { return monitor_.value().get_view(); }
-  bool is_lost_with_primary(const std::string& name) const {
-    return monitor_.value().is_lost_with_primary(name);
+  bool may_take_lease_from(const std::string& name) const {
+    return monitor_.value().may_take_lease_from(name);
   }
   // Overlapping cuts between this monitor and etcd are counted.
   void add_etcd_cut(int count) { etcd_cut_count_ += count; }
@@ -32,7 +32,7 @@ class SimulatedMonitor final : public Process, private consensus::MonitorHost {
  private:
   void open() override;
   void close() override { monitor_.reset(); }
-  void handle_tick() override { monitor_.value().handle_tick(get_time()); }
+  void handle_tick() override;
 
   void send_message(const std::string& peer, const consensus::PeerMessage& message) override;
   void read_etcd(consensus::ReadOrder order) override;
@@ -55,7 +55,8 @@ class SimulatedMonitor final : public Process, private consensus::MonitorHost {
   World& world_;
   std::optional<consensus::Monitor> monitor_;
   std::optional<consensus::OperationResult> operation_result_;
-  Lsn checked_start_lsn_;  // From the dry run of the last request that was not refused.
+  Lsn checked_start_lsn_;                     // From the dry run of the last request that was not refused.
+  const Process* replaced_holder_ = nullptr;  // As in LeaseElection, a permit allows one takeover.
   bool is_campaigning_ = true;
   int etcd_cut_count_ = 0;
   int etcd_write_fault_count_ = 0;

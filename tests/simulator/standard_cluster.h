@@ -1,5 +1,5 @@
-// A fixture for directed scenarios on the layout of `sitelog cluster up`, with the default timeouts and no
-// random faults. The parameter is the seed.
+// A fixture for directed scenarios on the layout of `sitelog cluster up`, with no random faults. The
+// timeouts are the defaults, but without fast failovers. The parameter is the seed.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -28,6 +28,7 @@ class StandardClusterTest : public testing::TestWithParam<std::uint64_t> {
     config_.site_loss_rule.clear();
     config_.preferred_site = "main";
     config_.timeouts = {};
+    config_.timeouts.silence_timeout = config_.timeouts.failure_timeout;
     config_.replication = {};
     config_.storage.assume_no_rollback = false;
     world_.scenario.retained_log_bytes = kGiB;

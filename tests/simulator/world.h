@@ -69,6 +69,9 @@ struct Etcd {
 struct World {
   explicit World(std::uint64_t seed) : random(seed), scenario(make_scenario(random)) {
     scenario.has_more_full_disks = seed % 4 >= 2;
+    // Odd seeds keep the default, and so have fast failovers.
+    config::TimeoutConfig& timeouts = scenario.config.timeouts;
+    if (seed % 2 == 0) timeouts.silence_timeout = timeouts.failure_timeout;
   }
 
   Random random;

@@ -45,6 +45,7 @@ Result<Lsn> fetch_expiry_lsn(const ClusterClient& client, const ClusterState& st
 
 Report report_settings(const ClusterState& state) {
   config::Settings settings = consensus::get_cluster_settings(state.view.record().configuration());
+  settings.emplace(config::kSilenceTimeoutKey, settings["timeouts.failure_timeout"]);
   Report report;
   std::vector<TableRow> rows{{"KEY", "VALUE"}};
   for (const std::string_view key : config::kClusterKeys) {

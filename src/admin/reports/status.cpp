@@ -15,6 +15,7 @@
 #include "base/text.h"
 #include "consensus/record/cluster_settings.h"
 #include "consensus/record/record.h"
+#include "consensus/recovery/silence_detector.h"
 
 namespace sitelog::admin {
 namespace {
@@ -84,6 +85,16 @@ void add_site_loss_risk(const ClusterState& state, Json& json, std::vector<Table
   json["survives_site_loss"] = risk.empty();
   json["site_loss_risk"] = risk;
   rows.push_back({"Site loss:", risk.empty() ? "loses no confirmed write" : "AT RISK: " + risk});
+}
+
+void add_silence_timeout(const consensus::ClusterRecord& record, config::Config config, Json& json,
+                         std::vector<TableRow>& rows) {
+  consensus::apply_cluster_settings(record.configuration(), config);
+  const Duration timeout = consensus::get_silence_timeout(config.timeouts, record);
+  json["silence_timeout_ms"] = to_milliseconds(timeout);
+  if (timeout <= config.timeouts.silence_timeout) return;
+  rows.push_back({"Backoff:", fmt::format("after {} fast failovers, a silent primary is replaced after {}",
+                                          record.fast_failover_count(), format_duration(timeout))});
 }
 
 void add_warnings(const ClusterState& state, const config::Config& config, Json& json,
@@ -213,6 +224,7 @@ Report report_status(const ClusterState& state, const config::Config& config,
                                      ? "available"
                                      : "UNAVAILABLE: " + view.failover_blocker()});
   }
+  add_silence_timeout(view.record(), config, report.json, rows);
   add_latency_rows(state, rows);
   add_warnings(state, config, report.json, rows);
   report.text = format_table(rows);

@@ -164,7 +164,7 @@ Duration HealthMeter::estimate_standby_flush(const Membership& membership, std::
 
 void HealthMeter::add_commit_timing(const Membership& membership, std::size_t primary_index, TimePoint now,
                                     PrimaryStatus& status) const {
-  if (!samples_.empty()) status.set_commit_stall_ms(to_milliseconds(now - get_stall_start_time()));
+  status.set_commit_stall_ms(to_milliseconds(get_commit_stall(now)));
   const Slot total = sum_recent_samples(now);
   if (total.sample_count == 0) return;
   const Duration quorum = total.quorum_delay / total.sample_count;

@@ -33,6 +33,10 @@ class HealthMeter {
 
   Keepalive make_keepalive(TimePoint now) const;
   NodeHealth make_health(TimePoint now) const;
+  // On a primary: as `commit_stall_ms` in PrimaryStatus.
+  Duration get_commit_stall(TimePoint now) const {
+    return samples_.empty() ? Duration{} : now - get_stall_start_time();
+  }
   // Sets `commit_breakdown` and `commit_stall_ms` from the other fields of `status`.
   void add_commit_timing(const Membership& membership, std::size_t primary_index, TimePoint now,
                          PrimaryStatus& status) const;

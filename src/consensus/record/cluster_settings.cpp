@@ -12,6 +12,9 @@
 namespace sitelog::consensus {
 namespace {
 
+// A monitor must be able to tell a node that has missed a status within `silence_timeout`.
+constexpr int kHeartbeatsPerSilenceTimeout = 3;
+
 using SettingList = google::protobuf::RepeatedPtrField<Setting>;
 
 config::Settings decode_settings(const SettingList& list) {
@@ -50,12 +53,14 @@ void store_cluster_settings(const config::Settings& settings, Configuration& con
 void apply_cluster_settings(const Configuration& configuration, config::Config& config) {
   config.storage.payload_retention.reset();
   if (is_mutated("keep_file_settings")) return;
-  if (const Result<> result = config::set_cluster_settings(get_cluster_settings(configuration), config);
-      !result)
+  const config::Settings settings = get_cluster_settings(configuration);
+  if (const Result<> result = config::set_cluster_settings(settings, config); !result)
     spdlog::error("ignoring a setting of the cluster record: {}", result.error().message);
   config::TimeoutConfig& timeouts = config.timeouts;
+  if (!settings.contains(config::kSilenceTimeoutKey)) timeouts.silence_timeout = timeouts.failure_timeout;
   timeouts.heartbeat_interval =
-      std::min(timeouts.heartbeat_interval, timeouts.failure_timeout / kMissedHeartbeatLimit);
+      std::min({timeouts.heartbeat_interval, timeouts.failure_timeout / kMissedHeartbeatLimit,
+                timeouts.silence_timeout / kHeartbeatsPerSilenceTimeout});
 }
 
 FileSettings make_file_settings(const config::Config& config, const std::string& process_name) {
@@ -79,8 +84,11 @@ std::optional<ClusterRecord> migrate_cluster_settings(
     const ClusterRecord& record, const FileSettings& monitor_file,
     const std::function<const FileSettings*(const std::string& name)>& find_member_file) {
   const Configuration& configuration = record.configuration();
-  if (std::cmp_greater_equal(configuration.settings_size(), config::kClusterKeys.size()) ||
-      record.fence_epoch() != record.epoch() ||
+  const auto is_migrated = [&](std::string_view key) {
+    return key == config::kSilenceTimeoutKey ||
+           std::ranges::count(configuration.settings(), key, &Setting::key) != 0;
+  };
+  if (std::ranges::all_of(config::kClusterKeys, is_migrated) || record.fence_epoch() != record.epoch() ||
       !std::ranges::all_of(configuration.members(), find_member_file, &Member::name)) {
     return std::nullopt;
   }
@@ -93,6 +101,7 @@ std::optional<ClusterRecord> migrate_cluster_settings(
       if (config::is_shorter(longest_value, value)) longest_value = value;
     }
   }
+  longest_settings.erase(std::string(config::kSilenceTimeoutKey));
   config::Settings settings = get_cluster_settings(configuration);
   settings.merge(longest_settings);
   ClusterRecord migrated_record = record;

@@ -15,7 +15,7 @@ config::Settings get_cluster_settings(const Configuration& configuration);
 void store_cluster_settings(const config::Settings& settings, Configuration& configuration);
 
 // Overrides `config` with the cluster settings. Unless the record has a retention, no payload expires.
-// A short `failure_timeout` also shortens `heartbeat_interval`.
+// Unless it has a `silence_timeout`, that is `failure_timeout`. Either also shortens `heartbeat_interval`.
 void apply_cluster_settings(const Configuration& configuration, config::Config& config);
 
 FileSettings make_file_settings(const config::Config& config, const std::string& process_name);
@@ -24,6 +24,7 @@ config::Settings expand_file_settings(const FileSettings& file);
 
 // Returns the next version of a record that lacks a cluster setting, once `find_member_file` knows the file
 // of every member. The setting gets the longest value of any file, so no host can shorten it.
+// `silence_timeout` is never added, so that an upgrade changes no timeout.
 std::optional<ClusterRecord> migrate_cluster_settings(
     const ClusterRecord& record, const FileSettings& monitor_file,
     const std::function<const FileSettings*(const std::string& name)>& find_member_file);

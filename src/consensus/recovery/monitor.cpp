@@ -16,6 +16,8 @@ constexpr Duration kEtcdReadInterval = 250ms;
 constexpr Duration kOperationTimeout = 20s;
 // After an activation, the nodes' heartbeats of the new epoch are still on their way.
 constexpr Duration kRecheckTimeout = 500ms;
+// A monitor that still has the lease after this much silence is renewing it, and may be running a recovery.
+constexpr Duration kMaxLeaseLifetime = 6s;
 
 }  // namespace
 
@@ -227,6 +229,8 @@ void Monitor::broadcast_status() {
   PeerMessage message;
   *message.mutable_monitor_status() = make_status();
   peers_.add_silences(*message.mutable_monitor_status());
+  message.mutable_monitor_status()->set_clock_us(peers_.get_time().time_since_epoch() /
+                                                 std::chrono::microseconds(1));
   for (const config::ProcessConfig& monitor : config_.monitors) {
     if (monitor.name != name_) host_.send_message(monitor.name, message);
   }
@@ -236,12 +240,18 @@ void Monitor::broadcast_status() {
 
 void Monitor::start_due_work() {
   if (const ClusterRecord* record = etcd_.get_record();
-      record != nullptr && std::exchange(settings_version_, record->version()) != record->version())
+      record != nullptr && std::exchange(settings_version_, record->version()) != record->version()) {
     apply_cluster_settings(record->configuration(), config_);
+    // Otherwise the monitor that ran the failover would reach fewer nodes than the others, and resign.
+    if (std::exchange(fast_failover_count_, record->fast_failover_count()) < record->fast_failover_count() &&
+        !is_mutated("expire_on_one_monitor"))
+      SilenceDetector::expire_silent_nodes(config_.timeouts, peers_);
+  }
   if (etcd_.get_record() != nullptr)
     commits_.record_commit(commit_evidence_.get_known_commit_lsn(*etcd_.get_record()), peers_.get_time());
   if (etcd_.get_record() != nullptr) {
     failure_detector_.update_timers(make_context());
+    silence_detector_.update_votes(make_context());
     update_recovery();
     update_operation();
     if (is_active() && etcd_.is_current() && etcd_.is_idle() && !recovery_) start_recovery();
@@ -337,7 +347,10 @@ void Monitor::start_recovery() {
     operation = operation_->operation = result->operation;
   } else {
     operation = failure_detector_.find_needed_recovery(context);
+    if (!operation) operation = silence_detector_.find_failover(context);
     if (!operation) return;
+    if (operation->trigger() == RECOVERY_TRIGGER_FAST_FAILOVER)
+      SilenceDetector::expire_silent_nodes(config_.timeouts, peers_);
     if (operation_) finish_operation("");
   }
   spdlog::info("claiming epoch={} cause=\"{}\"", context.record.fence_epoch() + 1, operation->cause());
@@ -368,6 +381,7 @@ std::optional<ClusterRecord> Monitor::find_view_change() const {
 std::optional<ClusterRecord> Monitor::find_record_change() const {
   if (auto record = find_view_change()) return record;
   const RecoveryContext context = make_context();
+  if (auto record = silence_detector_.find_backoff_reset(context.record)) return record;
   return migrate_cluster_settings(context.record, file_settings_, [&](const std::string& name) {
     const NodeStatus* status = context.find_registered_node(name);
     return status != nullptr && status->has_file_settings() ? &status->file_settings() : nullptr;
@@ -409,6 +423,12 @@ void Monitor::start_etcd_call() {
 
 std::string Monitor::get_serving_primary() const {
   return freshness_.find_serving_primary(etcd_.get_record());
+}
+
+bool Monitor::may_take_lease_from(const std::string& name) const {
+  if (etcd_.get_record() == nullptr || peers_.get_silence(name) >= kMaxLeaseLifetime) return false;
+  return freshness_.is_lost_with_primary(name, *etcd_.get_record()) ||
+         silence_detector_.is_monitor_lost(make_context(), *config_.find_monitor(name).value());
 }
 
 std::string Monitor::find_monitor_problem() const {

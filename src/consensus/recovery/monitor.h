@@ -16,6 +16,7 @@
 #include "consensus/recovery/monitor_host.h"
 #include "consensus/recovery/peer_table.h"
 #include "consensus/recovery/recovery.h"
+#include "consensus/recovery/silence_detector.h"
 #include "replication/commit_timeline.h"
 
 namespace sitelog::consensus {
@@ -50,9 +51,7 @@ class Monitor {
   // Returns the node that discovery should name, or an empty string. Cheap enough to poll after each event.
   std::string get_serving_primary() const;
   // Whether the host should take the lease from the other monitor `name` without waiting for it to expire.
-  bool is_lost_with_primary(const std::string& name) const {
-    return freshness_.is_lost_with_primary(name, etcd_.get_record());
-  }
+  bool may_take_lease_from(const std::string& name) const;
   ClusterView get_view() const;
   const config::Config& get_config() const { return config_; }
 
@@ -93,7 +92,8 @@ class Monitor {
   config::Config config_;  // The file, overridden by the record's cluster settings.
   std::string name_;
   FileSettings file_settings_ = make_file_settings(config_, name_);
-  std::uint64_t settings_version_ = 0;  // Of the record that `config_` follows.
+  std::uint64_t settings_version_ = 0;     // Of the record that `config_` follows.
+  std::uint32_t fast_failover_count_ = 0;  // Likewise.
   MonitorHost& host_;
   PeerTable peers_;
   EtcdView etcd_;
@@ -101,6 +101,7 @@ class Monitor {
   RecordSendLimiter record_limiter_;
   replication::CommitTimeline commits_;
   FailureDetector failure_detector_;
+  SilenceDetector silence_detector_{*config_.find_monitor(name_).value()};
   MonitorFreshness freshness_{config_, peers_};
   std::optional<Recovery> recovery_;
   std::optional<PendingOperation> operation_;

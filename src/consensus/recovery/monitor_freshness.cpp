@@ -5,8 +5,6 @@ namespace {
 
 // Processes notice the loss of the primary up to this many heartbeats apart.
 constexpr int kSkewHeartbeatCount = 4;
-// A monitor that still has the lease after this much silence is renewing it, and may be running a recovery.
-constexpr Duration kMaxLeaseLifetime = 6s;
 
 }  // namespace
 
@@ -71,12 +69,10 @@ bool MonitorFreshness::is_view_partial(const ClusterRecord& record) const {
   });
 }
 
-bool MonitorFreshness::is_lost_with_primary(const std::string& name, const ClusterRecord* record) const {
-  const Duration silence = peers_.get_silence(name);
+bool MonitorFreshness::is_lost_with_primary(const std::string& name, const ClusterRecord& record) const {
   return peers_.find_monitor(name) == nullptr &&
-         silence >= config_.timeouts.heartbeat_interval * kSkewHeartbeatCount &&
-         silence < kMaxLeaseLifetime && record != nullptr && record->epoch() != 0 &&
-         peers_.find_node(record->primary()) == nullptr && !is_view_partial(*record);
+         peers_.get_silence(name) >= config_.timeouts.heartbeat_interval * kSkewHeartbeatCount &&
+         record.epoch() != 0 && peers_.find_node(record.primary()) == nullptr && !is_view_partial(record);
 }
 
 std::string MonitorFreshness::find_discovery_refusal(const ClusterRecord* record) const {

@@ -30,8 +30,8 @@ class MonitorFreshness {
   std::string find_serving_primary(const ClusterRecord* record) const;
   // Returns why clients must ask another monitor, or an empty string.
   std::string find_discovery_refusal(const ClusterRecord* record) const;
-  // Whether the other monitor `name` has just gone silent, and no reachable process hears the primary.
-  bool is_lost_with_primary(const std::string& name, const ClusterRecord* record) const;
+  // Whether the other monitor `name` has gone silent, and no reachable process hears the primary.
+  bool is_lost_with_primary(const std::string& name, const ClusterRecord& record) const;
 
  private:
   struct NewestEpoch {

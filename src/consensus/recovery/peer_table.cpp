@@ -80,7 +80,7 @@ void PeerTable::update_connection(const std::string& name, PeerState state) {
     peer.refusal_start_time = now_;
     // Otherwise the ended process's status describes its successor from the connection to its first message,
     // and a node that has returned empty is reported as a healthy voter.
-    peer.status_time = now_ - get_reachability_timeout();
+    expire_status(name);
   }
   peer.is_stopped = is_refusing;
 }

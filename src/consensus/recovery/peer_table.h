@@ -44,6 +44,10 @@ class PeerTable {
   bool update_node(const std::string& name, const NodeStatus& status);
   void update_monitor(const std::string& name, const MonitorStatus& status);
   void update_connection(const std::string& name, PeerState state);
+  // Makes `name` unreachable until its next status.
+  void expire_status(const std::string& name) {
+    peers_[name].status_time = now_ - get_reachability_timeout();
+  }
 
   // These return null unless the peer is reachable.
   const NodeStatus* find_node(const std::string& name) const;

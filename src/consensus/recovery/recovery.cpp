@@ -220,6 +220,8 @@ ClusterRecord Recovery::make_claim(const ClusterRecord& record) const {
   claim.set_version(record.version() + 1);
   claim.set_fence_epoch(record.fence_epoch() + 1);
   claim.set_claim_id(claim_id_);
+  if (operation_.trigger() == RECOVERY_TRIGGER_FAST_FAILOVER)
+    claim.set_fast_failover_count(record.fast_failover_count() + 1);
   return claim;
 }
 

@@ -32,6 +32,11 @@ class MemberContacts {
 
   // Whether this process has had a keepalive or a heartbeat from `member`.
   bool has_heard(const std::string& member) const { return heard_members_.contains(member); }
+  // Returns zero for this node itself.
+  Duration get_silence(const std::string& member, TimePoint now) const {
+    const auto entry = contact_times_.find(member);
+    return entry == contact_times_.end() ? Duration{} : now - entry->second;
+  }
   // As in NodeStatus.
   bool is_behind_since_start() const { return is_behind_since_start_; }
   void send_keepalives(ReplicaHost& host, const Keepalive& keepalive) const;

@@ -41,6 +41,7 @@ Replica::Replica(const config::Config& config, std::string name, std::uint64_t i
 void Replica::advance_time(TimePoint now) {
   const Duration interval = now - std::exchange(now_, now);
   health_.record_activity(now);
+  silence_.advance_time(now);
   if (interval <= get_pause_threshold(config_.timeouts)) return;
   contacts_.skip_pause(interval);
   storage_stalls_.skip_pause(interval);
@@ -70,11 +71,14 @@ void Replica::handle_tick(TimePoint now) {
                            : std::nullopt,
                   now);
   engine_.handle_tick();
+  send_ping_if_due();
+  update_vote();
 }
 
 void Replica::handle_message(TimePoint now, const std::string& peer, const PeerMessage& message) {
   advance_time(now);
   contacts_.record_message(peer, message, now);
+  silence_.record_message(peer, message);
   const bool is_from_monitor = !message.has_ack() && !message.has_heartbeat() && config_.find_monitor(peer);
   if (message.has_record()) return handle_record(message.record(), is_from_monitor);
   if (message.has_record_query() && is_from_monitor)  // For reports, so a node with a conflict answers too.
@@ -276,7 +280,10 @@ void Replica::handle_storage_progress(TimePoint now) {
 }
 
 void Replica::handle_engine_timer(TimePoint now) {
-  primary_ ? primary_->handle_timer(now) : engine_.handle_timer();
+  if (primary_) return primary_->handle_timer(now);
+  advance_time(now);
+  update_vote();
+  engine_.handle_timer();
 }
 
 Result<> Replica::prepare_shutdown() {
@@ -387,6 +394,7 @@ void Replica::start_role() {
   if (!index || local_state_.is_fenced() || record.epoch() == 0) return;
   engine_.join_epoch(Epoch{record.epoch()}, local_state_.get_membership().get_rule().get_members(), *index);
   if (record.primary() != name_) {
+    silence_.start_epoch(record.primary());
     standby_.emplace(config_, incarnation_, local_state_, host_, storage_, log_fetcher_, now_);
     return;
   }

@@ -20,6 +20,7 @@
 #include "consensus/replica/record_filter.h"
 #include "consensus/replica/replica_host.h"
 #include "consensus/replica/serving_state_publisher.h"
+#include "consensus/replica/silence_meter.h"
 #include "consensus/replica/standby.h"
 #include "consensus/replica/storage_stall_detector.h"
 
@@ -131,6 +132,8 @@ class Replica {
   // In replica_reports.cpp, with make_status.
   void publish_serving_state();
   void send_status_if_due();
+  void send_ping_if_due();
+  void update_vote();
 
   config::Config config_;  // The file, overridden by the record's cluster settings.
   std::string name_;
@@ -166,6 +169,8 @@ class Replica {
   std::optional<TimePoint> active_monitor_time_;
   std::optional<TimePoint> etcd_answer_time_;
   MemberContacts contacts_{config_, now_};
+  SilenceMeter silence_{config_, now_};
+  TimePoint next_ping_time_;
   HealthMeter health_;
   OutageMeter outages_;
   TimePoint next_keepalive_time_;

@@ -69,6 +69,37 @@ void Replica::send_status_if_due() {
   }
 }
 
+void Replica::send_ping_if_due() {
+  const Duration timeout = config_.timeouts.silence_timeout;
+  if (!primary_ || !config_.timeouts.has_fast_failover() || now_ < next_ping_time_) return;
+  next_ping_time_ = now_ + timeout / kMissedHeartbeatLimit;
+  const Membership& membership = local_state_.get_membership();
+  PeerMessage message;
+  Ping& ping = *message.mutable_ping();
+  if (is_executing_ &&
+      (health_.get_commit_stall(now_) >= timeout || !primary_->get_write_refusal().empty())) {
+    ping.set_is_blocked(true);
+    ping.set_is_flush_stalled(storage_stalls_.is_flush_stalled_for(timeout));
+    ping.set_unreachable_nodes(membership.select_nodes(
+        [&](std::size_t index) { return contacts_.get_silence(membership[index].name, now_) >= timeout; }));
+  }
+  for (const Member& member : get_record().configuration().members()) {
+    if (member.name() != name_) host_.send_message(member.name(), message);
+  }
+}
+
+void Replica::update_vote() {
+  if (!standby_) return;
+  silence_.record_contact(engine_.get_chunk_time(get_record().primary()));
+  if (silence_.take_due_vote()) {
+    next_status_time_ = now_;
+    send_status_if_due();
+  }
+  // The engine shares this timer, and repeats its own request at the next tick.
+  const TimePoint vote_time = silence_.get_vote_time();
+  if (vote_time < now_ + kTickInterval) host_.set_engine_timer(vote_time);
+}
+
 NodeStatus Replica::make_status() const {
   NodeStatus status;
   describe_local_state(local_state_, status);
@@ -102,6 +133,13 @@ NodeStatus Replica::make_status() const {
   status.set_primary_silence_ms(standby_ && contacts_.has_heard(get_record().primary())
                                     ? to_milliseconds(standby_->get_primary_silence(now_))
                                     : UINT32_MAX);
+  // Otherwise standbys that restart together would vote before they have connected to the primary.
+  if (standby_ && config_.timeouts.has_fast_failover() &&
+      (contacts_.has_heard(get_record().primary()) || is_mutated("vote_before_first_contact"))) {
+    *status.mutable_vote() = silence_.make_vote(engine_.get_chunk_time(get_record().primary()));
+    status.mutable_vote()->set_is_flush_stalled(
+        storage_stalls_.is_flush_stalled_for(config_.timeouts.silence_timeout));
+  }
   if (standby_ && standby_->get_write_refusal())
     *status.mutable_primary_write_refusal() = standby_->get_write_refusal().value();
   status.set_is_primary_refusing(get_peer_state(get_record().primary()) == PeerState::kRefused);

@@ -44,8 +44,8 @@ class StorageStallDetector {
   // The last `duration` does not count, because this process was paused.
   void skip_pause(Duration duration) { paused_duration_ += duration; }
 
-  bool is_flush_stalled() const {
-    const Duration timeout = get_disk_stall_timeout(config_.timeouts);
+  bool is_flush_stalled() const { return is_flush_stalled_for(get_disk_stall_timeout(config_.timeouts)); }
+  bool is_flush_stalled_for(Duration timeout) const {
     return flush_.is_stalled(timeout) || probe_.has_held_for(timeout);
   }
   bool is_state_volume_stalled() const {

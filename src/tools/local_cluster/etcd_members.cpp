@@ -16,6 +16,7 @@ using nlohmann::json;
 
 constexpr std::chrono::seconds kRequestTimeout{2};
 constexpr std::chrono::seconds kReplaceTimeout{20};
+constexpr std::chrono::seconds kDefaultElectionTimeout{1};
 
 }  // namespace
 
@@ -130,6 +131,11 @@ ProcessCommand EtcdMembers::make_command(const ProcessSpec& member) const {
                     "--auto-compaction-retention=10000", "--logger=zap", "--log-level=warn"},
       .working_directory = directory_.get_run_directory() / member.name,
       .log_path = directory_.get_log_path(member.name)};
+  // An election must not outlast a fast failover by much. Otherwise etcd's defaults tolerate a busier
+  // machine.
+  const auto config = config::load_config(directory_.get_config_path());
+  if (config && config->timeouts.silence_timeout < kDefaultElectionTimeout)
+    command.arguments.insert(command.arguments.end(), {"--heartbeat-interval=25", "--election-timeout=250"});
   if (tls_) std::ranges::copy(monitor::make_etcd_tls_arguments(*tls_), std::back_inserter(command.arguments));
   return command;
 }

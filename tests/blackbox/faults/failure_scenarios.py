@@ -46,15 +46,22 @@ def pause_primary(injector: Injector) -> None:
 
 
 def pause_primary_briefly(injector: Injector) -> None:
-    """A primary is replaced during its second stall, so the pause must be the first of its process."""
+    """The pause causes one failover if it exceeds the silence timeout in force, and otherwise none.
+
+    A primary is replaced during its second stall, so the pause must be the first of its process.
+    """
     while injector.has_recent_stall(injector.primary):
         restart_primary(injector)
         injector.restore_health()
-    epoch = injector.epoch
+    status = injector.cluster.command_line.get_status()
+    is_replaceable = injector.layout.rule.has_commit_set(NODES - {injector.primary})
+    has_short_timeout = status is not None and status["silence_timeout_ms"] < 2000
+    expected_epoch = injector.epoch + (is_replaceable and has_short_timeout)
     injector.pause_targets(injector.primary)
     injector.sleep_between(2, 3)
     injector.restore_health()
-    injector.record_probe("brief_pause", injector.epoch == epoch, f"epoch {epoch} became {injector.epoch}")
+    injector.record_probe("brief_pause", injector.epoch == expected_epoch,
+                          f"the epoch is {injector.epoch}, expected {expected_epoch}")
 
 
 def fail_random_nodes(injector: Injector) -> None:

@@ -18,7 +18,8 @@ def test_idle_connections_stop_neither_writes_nor_administration(stopped_cluster
     cluster = stopped_cluster
     subprocess.run(["prlimit", f"--nofile={DESCRIPTOR_LIMIT}", BINARY, "cluster", "up", "--dir",
                     cluster.directory, "--base-port", str(cluster.base_port), "--sites", "main=2,dr=1",
-                    "--set=storage.memory_bytes=256MiB", "--set=storage.segment_bytes=1MiB"], check=True)
+                    "--set=storage.memory_bytes=256MiB", "--set=storage.segment_bytes=1MiB",
+                    "--set=timeouts.silence_timeout=5s"], check=True)
     cluster.wait_until_healthy()
     primary, monitor = cluster.get_status()["primary"], cluster.find_active_monitor()
     client = cluster.open_connection(primary)

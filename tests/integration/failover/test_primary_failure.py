@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from ..support.cluster import STANDBYS
+from ..support.cluster import FAST_FAILOVER_SETTINGS, STANDBYS
 from ..support.load import read_available_reply
 from ..support.http import fetch_metrics
 from ..support.polling import wait_until
@@ -48,6 +48,20 @@ def test_short_pause_causes_no_failover(cluster, load):
     cluster.resume_processes("main1")
     load.assert_writes_flow(seconds=7)
     assert cluster.get_status()["epoch"] == old_status["epoch"]
+    load.finish_and_verify()
+
+
+def test_short_pause_causes_one_failover_with_the_default_timeout(make_cluster, start_load):
+    cluster = make_cluster(settings=FAST_FAILOVER_SETTINGS)
+    load = start_load(cluster)
+    old_status = cluster.get_status()
+    cluster.pause_processes(old_status["primary"])
+    time.sleep(3)
+    cluster.resume_processes(old_status["primary"])
+    load.assert_writes_flow(seconds=3)
+    status = cluster.wait_until_healthy()
+    assert status["epoch"] == old_status["epoch"] + 1
+    assert status["primary"] != old_status["primary"]
     load.finish_and_verify()
 
 

@@ -23,6 +23,8 @@ NODES = (*MAIN_NODES, *DR_NODES)
 DEFAULT_RULE = "ANY 2 OF standbys AND ANY 1 OF remote"
 # Several clusters fit on a small machine, and short tests cross segment boundaries.
 DEFAULT_SETTINGS = {"storage.memory_bytes": "256MiB", "storage.segment_bytes": "8MiB"}
+# For the tests of fast failovers. The others get `failure_timeout`, so that a busy machine causes none.
+FAST_FAILOVER_SETTINGS = {"timeouts.silence_timeout": "300ms"}
 COMMAND_TIMEOUT = 180
 
 
@@ -64,6 +66,8 @@ class Cluster:
 
     def start_cluster(self, *options, settings=None):
         settings = DEFAULT_SETTINGS | (settings or {})
+        if not self.config_path.exists():
+            settings.setdefault("timeouts.silence_timeout", settings.get("timeouts.failure_timeout", "5s"))
         overrides = [f"--set={key}={value}" for key, value in settings.items()]
         self.run_cluster_command("up", "--base-port", self.base_port, *options, *overrides)
 

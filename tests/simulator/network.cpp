@@ -150,6 +150,14 @@ test_support::BandwidthModel::Handle Network::add_egress_bottleneck(const Proces
        [index = indexes_.at(sender.get_name())](const auto& flow) { return flow.sender == index; }});
 }
 
+test_support::BandwidthModel::Handle Network::add_site_bottleneck(const std::string& site,
+                                                                  double bytes_per_second) {
+  return bandwidth_.add_bottleneck({bytes_per_second, [this, site](const auto& flow) {
+                                      const Link& link = links_[flow.sender][flow.receiver];
+                                      return link.sender->get_site() != site && link.receiver->get_site() == site;
+                                    }});
+}
+
 void Network::update_sessions() {
   for (std::size_t sender = 0; sender < links_.size(); ++sender) {
     for (std::size_t receiver = 0; receiver < links_.size(); ++receiver) {

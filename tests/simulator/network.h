@@ -57,6 +57,8 @@ class Network {
   test_support::BandwidthModel::Handle add_ingress_bottleneck(const Process& receiver,
                                                               double bytes_per_second);
   test_support::BandwidthModel::Handle add_egress_bottleneck(const Process& sender, double bytes_per_second);
+  // One queue for all chunks from other sites to `site`.
+  test_support::BandwidthModel::Handle add_site_bottleneck(const std::string& site, double bytes_per_second);
   void remove_bottleneck(test_support::BandwidthModel::Handle handle);
   void set_message_fault_percent(unsigned percent) { message_fault_percent_ = percent; }
 

@@ -31,6 +31,7 @@ void ClientQueue::set_host(QueueHost& host, std::uint32_t client_index) {
   host_ = &host;
   client_index_ = client_index;
   retry_time_ = {};
+  fence_number_ = 0;
   for (Operation& operation : operations_) operation.tried_node_mask = 0;
 }
 
@@ -117,14 +118,15 @@ void ClientQueue::send_attempt(Operation& operation, const Route& route, TimePoi
     is_probing_ = operation.is_probe();
   }
   reply_window_.start_attempt(operation);
-  link::Request header{.epoch = route.epoch,
-                       .min_position = operation.unconfirmed_position.value_or(
-                           operation.needs_min_position ? min_position_ : Position{}),
-                       .credential_index = operation.credential_index,
-                       .client_index = client_index_,
-                       .max_reply_bytes = operation.max_reply_bytes,
-                       .is_resp3 = operation.version == resp::Version::kResp3,
-                       .allows_standby = operation.allows_standby};
+  link::Request header{
+      .epoch = route.epoch,
+      .min_position = operation.unconfirmed_position.value_or(
+          operation.needs_min_position && !is_mutated("omit_min_position") ? min_position_ : Position{}),
+      .credential_index = operation.credential_index,
+      .client_index = client_index_,
+      .max_reply_bytes = operation.max_reply_bytes,
+      .is_resp3 = operation.version == resp::Version::kResp3,
+      .allows_standby = operation.allows_standby};
   operation.stage = Stage::kSent;
   GatewayMetrics& counters = host_->get_counters();
   if (is_write) {
@@ -197,6 +199,9 @@ void ClientQueue::handle_reply(const link::Reply& reply, std::string_view body, 
 }
 
 void ClientQueue::handle_link_loss(TimePoint now) {
+  // Otherwise: CLIENT KILL replies, and a write of the killed connection then leaves the old link's socket.
+  if (sent_write_bytes_ > 0 && !is_mutated("release_client_before_fence"))
+    fence_number_ = host_->get_fences().get_last_number();
   while (sent_count_ > 0) {
     Operation& operation = end_attempt(now);
     if (operation.is_write_attempt()) {
@@ -244,6 +249,8 @@ void ClientQueue::handle_write_reply(Operation& operation, const link::Reply& re
 }
 
 void ClientQueue::handle_unknown_outcome(Operation& operation, std::string_view reason) {
+  // Otherwise: an INCR commits, its link ends before the reply, and the resend increments again.
+  if (is_mutated("forget_lost_attempt")) return;
   operation.may_have_effect = true;
   if (!operation.is_idempotent) fail_operation(operation, fmt::format("UNKNOWN {}", reason));
 }
@@ -307,7 +314,8 @@ bool ClientQueue::is_cursor_lost(const Operation& operation) const {
 }
 
 void ClientQueue::handle_probe_reply(Operation& operation, const link::Reply& reply) {
-  if (reply.verdict == Verdict::kAnswered) {
+  // Otherwise: a demoted primary reports a record that the next epoch has discarded, and the client gets OK.
+  if (reply.verdict == Verdict::kAnswered || is_mutated("trust_unconfirmed_reply")) {
     const std::string body = std::move(operation.reply);
     return answer_operation(operation, {.position = *operation.unconfirmed_position, .is_latest_position = 1},
                             body);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "execution/write_admission.h"
+#include "gateway/fence_list.h"
 #include "gateway/gateway_metrics.h"
 #include "gateway/reply_window.h"
 #include "gateway/route_table.h"
@@ -15,6 +16,7 @@ class QueueHost {
   virtual ~QueueHost() = default;
 
   virtual const RouteTable& get_routes() const = 0;
+  virtual const FenceList& get_fences() const = 0;
   virtual Duration get_hold_timeout() const = 0;
   virtual GatewayMetrics& get_counters() = 0;
   // Sets `header.number` to a new one, which it returns. Each attempt later gets handle_reply or
@@ -43,7 +45,7 @@ class ClientQueue {
  public:
   ClientQueue(QueueHost& host, std::uint32_t client_index) : host_(&host), client_index_(client_index) {}
 
-  // Requires that no attempt is in flight, and that the old host has fenced every link that the queue lost.
+  // Requires that no attempt is in flight, and is_fenced().
   void set_host(QueueHost& host, std::uint32_t client_index);
 
   void add_operation(Operation operation);
@@ -57,7 +59,7 @@ class ClientQueue {
   void take_replies(std::string& output);
 
   void handle_reply(const link::Reply& reply, std::string_view body, TimePoint now);
-  // The link of get_route() has ended, and will be fenced.
+  // The link of get_route() has ended. If it has carried a write, it is in the host's FenceList.
   void handle_link_loss(TimePoint now);
 
   // Makes LOG.READ BLOCK return at once, from now on.
@@ -76,7 +78,11 @@ class ClientQueue {
   std::size_t get_reply_bytes() const { return reply_bytes_; }
   // The route of the attempts in flight, or null.
   const Route* get_route() const { return sent_count_ > 0 ? &route_ : nullptr; }
-  bool has_write_in_flight() const { return sent_write_bytes_ > 0; }
+  bool is_using_node(std::uint32_t node_index) const {
+    return sent_count_ > 0 && route_.node_index == node_index;
+  }
+  // True if none of the client's writes can execute on a link that has ended.
+  bool is_fenced() const { return host_->get_fences().is_fenced(fence_number_); }
   // True if the first operation waits for a change of the routes, or for get_retry_time().
   bool is_held() const { return is_held_; }
   TimePoint get_retry_time() const { return retry_time_; }
@@ -132,6 +138,7 @@ class ClientQueue {
   std::size_t sent_write_bytes_ = 0;
   std::size_t diverted_count_ = 0;  // Reads for a standby that followed other attempts to the primary.
   std::uint64_t last_write_number_ = 0;
+  std::uint64_t fence_number_ = 0;  // Of the last link that ended with one of the writes.
   std::size_t window_bytes_ = execution::WriteAdmission::kMinDeepBytes;
   ReplyWindow reply_window_;
   TimePoint progress_time_;  // When an attempt last ended, or the first was sent.

@@ -3,7 +3,6 @@
 namespace sitelog::gateway {
 namespace {
 
-constexpr Duration kTickInterval = std::chrono::milliseconds(10);
 // Each tick checks this fraction of the sessions, so that no pass visits all of them.
 constexpr std::size_t kTicksPerSessionCheck = 50;
 // Partial requests, MULTI queues, watches and unsent replies of one thread. Beyond this, the connection that
@@ -17,16 +16,18 @@ constexpr std::size_t kFullBatchSessionCount = 64;
 IoThread::IoThread(frontend::ServerContext server, const config::GatewayConfig& config, Dialer& dialer,
                    std::atomic<std::uint64_t>& cluster_id, IoThread* bulk_thread)
     : bulk_thread_(bulk_thread),
-      links_({.dialer = dialer,
+      sockets_({.links = links_,
+                .dialer = dialer,
+                .poller = get_poller(),
+                .first_tag = kFirstFreeTag,
+                .scratch = get_scratch_buffer(),
+                .post_task = std::bind_front(&IoThread::post_task, this)}),
+      links_({.transport = sockets_,
               .cluster_id = cluster_id,
-              .poller = get_poller(),
-              .first_tag = kFirstFreeTag,
-              .scratch = get_scratch_buffer(),
               .now = get_time(),
               .counters = counters_,
               .hold_timeout = config.hold_timeout,
               .should_log = bulk_thread == nullptr,
-              .post_task = std::bind_front(&IoThread::post_task, this),
               .on_reply = std::bind_front(&IoThread::handle_reply, this),
               .on_node_lost = std::bind_front(&IoThread::handle_node_loss, this)}),
       server_(std::move(server)),
@@ -81,7 +82,7 @@ void IoThread::run_pass() {
   for (const epoll_event& event : events) {
     if (event.data.u64 == frontend::Poller::kWakeTag) continue;
     if (event.data.u64 >= kFirstFreeTag) {
-      links_.handle_event(static_cast<std::uint32_t>(event.data.u64 - kFirstFreeTag));
+      sockets_.handle_event(event.data.u64);
     } else {
       handle_session_event(event);
       if (get_scheduled_sessions().size() < sent_session_count + kFullBatchSessionCount) continue;
@@ -89,7 +90,8 @@ void IoThread::run_pass() {
     }
     sent_session_count = get_scheduled_sessions().size();
   }
-  if (get_time() >= next_tick_time_) run_timers();
+  if (get_time() >= next_tick_time_ || links_.get_routes().get_version() != handled_route_version_)
+    run_timers();
   schedule_waiting_sessions();
   close_expired_sessions();
   while (get_usage().buffer_bytes > kMaxBufferBytes) close_largest_session(kMaxBufferBytes);
@@ -98,7 +100,7 @@ void IoThread::run_pass() {
 
 void IoThread::start_session(std::unique_ptr<Session> owner) {
   Session& session = add_session(std::move(owner));
-  session.start_on_thread();
+  session.set_thread(context_);
   session.process_input();  // TLS may have read input with the handshake.
   if (is_draining_) session.start_closing();
 }
@@ -119,8 +121,7 @@ void IoThread::release_session(std::unique_ptr<Session> session) {
 
 bool IoThread::handle_reply(std::uint32_t node_index, const link::Reply& reply, std::string_view body) {
   Session* const session = find_session(reply.client_index);
-  const Route* route = session != nullptr ? session->get_queue().get_route() : nullptr;
-  if (route == nullptr || route->node_index != node_index) return false;
+  if (session == nullptr || !session->get_queue().is_using_node(node_index)) return false;
   session->get_queue().handle_reply(reply, body, get_time());
   schedule_session(*session);
   return true;
@@ -128,9 +129,8 @@ bool IoThread::handle_reply(std::uint32_t node_index, const link::Reply& reply, 
 
 void IoThread::handle_node_loss(std::uint32_t node_index) {
   for (Session& session : list_sessions()) {
-    const Route* route = session.get_queue().get_route();
-    if (route == nullptr || route->node_index != node_index) continue;
-    session.handle_link_loss();
+    if (!session.get_queue().is_using_node(node_index)) continue;
+    session.get_queue().handle_link_loss(get_time());
     schedule_session(session);
   }
 }
@@ -154,7 +154,7 @@ void IoThread::schedule_waiting_sessions() {
 
 void IoThread::dispatch_requests(std::span<Session* const> sessions) {
   for (Session* session : sessions) session->send_requests();
-  links_.flush_links();
+  sockets_.flush_links();
 }
 
 bool IoThread::record_waits(Session& session) {
@@ -164,7 +164,7 @@ bool IoThread::record_waits(Session& session) {
 }
 
 void IoThread::run_timers() {
-  next_tick_time_ = get_time() + kTickInterval;
+  next_tick_time_ = get_time() + NodeLinks::kTickInterval;
   links_.run_timers();
   for (std::size_t count = 0; count * kTicksPerSessionCheck < get_index_count(); ++count) {
     if (Session* session = find_session(next_checked_index_++ % get_index_count())) check_session(*session);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "frontend/session_loop.h"
+#include "gateway/link_sockets.h"
 #include "gateway/session.h"
 
 namespace sitelog::gateway {
@@ -54,6 +55,7 @@ class IoThread final : public frontend::SessionLoop<Session> {
   Report report_;  // Guarded by report_mutex_.
 
   GatewayMetrics counters_;
+  LinkSockets sockets_;
   NodeLinks links_;
   frontend::ServerContext server_;
   const ThreadContext context_;

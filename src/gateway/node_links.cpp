@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
+#include "base/mutation.h"
 #include "config/address.h"
 
 namespace sitelog::gateway {
@@ -18,6 +20,8 @@ constexpr Duration kStandbySilenceTimeout = 300ms;
 constexpr Duration kBulkSilenceTimeout = 30s;  // The node serves that lane at a low priority.
 // A primary that knows of its demotion reports where its unconfirmed writes are within this time.
 constexpr Duration kDepositionTimeout = 20ms;
+// A replaced primary that has been silent for this long is left at once.
+constexpr Duration kDeposedSilenceTimeout = 100ms;
 constexpr Duration kRedialDelay = 250ms;
 constexpr Duration kUrgentRedialDelay = 20ms;  // While there is no primary.
 
@@ -42,32 +46,18 @@ void NodeLinks::add_member(std::string_view address) {
   node->is_member = true;
 }
 
-void NodeLinks::dial_node(std::uint32_t node_index) {
-  nodes_[node_index].is_dialing = true;
-  dependencies_.dialer.open_links(
-      nodes_[node_index].address, [this, node_index](std::shared_ptr<Dialer::OpenLinks> links) {
-        dependencies_.post_task([this, node_index, opened_links = std::move(links)] {
-          nodes_[node_index].is_dialing = false;
-          nodes_[node_index].failure_time = dependencies_.now;
-          nodes_[node_index].claim = {.is_settled = !opened_links};
-          if (opened_links) adopt_links(node_index, *opened_links);
-        });
-      });
-}
-
-void NodeLinks::adopt_links(std::uint32_t node_index, Dialer::OpenLinks& links) {
+void NodeLinks::finish_dial(std::uint32_t node_index, const std::optional<ConnectionIds>& connection_ids) {
   Node& node = nodes_[node_index];
-  bool is_polled = true;
-  for (std::uint32_t lane = 0; lane < link::kLaneCount; ++lane) {
-    Link& added = node.links.emplace_back(
-        Link{frontend::Connection(std::move(*links.at(lane).stream)), links.at(lane).connection_id, EPOLLIN});
-    added.connection.retain_buffers();
-    credentials_.write_logins(added.connection.get_output(), /*are_pending=*/false);
-    is_polled &=
-        dependencies_.poller.add_descriptor(added.connection.get_descriptor(), EPOLLIN,
-                                            dependencies_.first_tag + node_index * link::kLaneCount + lane);
+  SITELOG_CHECK(node.is_dialing && node.links.empty(), "address={}", node.address);
+  node.is_dialing = false;
+  node.failure_time = dependencies_.now;
+  node.claim = {.is_settled = !connection_ids};
+  if (!connection_ids) return;
+  for (std::size_t lane = 0; lane < link::kLaneCount; ++lane) {
+    node.links.push_back({connection_ids->at(lane)});
+    credentials_.write_logins(dependencies_.transport.get_output(node_index, lane), /*are_pending=*/false);
   }
-  is_polled ? send_pings(node) : abandon_node(node_index, "epoll refuses its sockets");
+  send_pings(node_index);
 }
 
 void NodeLinks::abandon_node(std::uint32_t node_index, std::string_view reason) {
@@ -76,10 +66,13 @@ void NodeLinks::abandon_node(std::uint32_t node_index, std::string_view reason) 
   if (dependencies_.should_log) spdlog::warn("closing the links to {}: {}", node.address, reason);
   ++dependencies_.counters.abandoned_node_count;
   for (const Link& abandoned : node.links) {
-    if (abandoned.write_epoch) fences_.add_link(*abandoned.write_epoch, abandoned.connection_id);
+    if (abandoned.write_epoch && !is_mutated("forget_abandoned_link"))
+      fences_.add_link(*abandoned.write_epoch, abandoned.connection_id);
   }
   dependencies_.on_node_lost(node_index);
+  dependencies_.transport.close_links(node_index);
   node.links.clear();
+  node.is_used_as_primary = false;
   node.deposition_time.reset();
   routes_.remove_node(node_index);
   update_login_node();
@@ -90,7 +83,7 @@ void NodeLinks::run_timers() {
   if (dependencies_.now < next_ping_time_) return;
   next_ping_time_ = dependencies_.now + kPingInterval;
   routes_.measure_lag();
-  for (Node& node : nodes_) send_pings(node);
+  for (std::uint32_t index = 0; index < nodes_.size(); ++index) send_pings(index);
   // CLIENT KILL waits for the fences, even if no write follows.
   if (const link::Status* status = get_primary_status())
     send_fences(get_output(*routes_.get_primary_index(), link::Lane::kWrite), status->epoch);
@@ -104,40 +97,59 @@ void NodeLinks::check_node(std::uint32_t node_index) {
     if (!node.is_dialing) node.address.clear();
   } else if (node.links.empty()) {
     const Duration delay = routes_.get_primary_index() ? kRedialDelay : kUrgentRedialDelay;
-    if (!node.is_dialing && now >= node.failure_time + delay) dial_node(node_index);
-  } else if (!routes_.is_deposed(node_index)) {
+    if (node.is_dialing || now < node.failure_time + delay) return;
+    node.is_dialing = true;
+    dependencies_.transport.dial_node(node_index, node.address);
+  } else if (routes_.is_deposed(node_index) &&
+             (node.is_used_as_primary || is_mutated("abandon_unused_primary"))) {
+    // Its next links stay open, because no request for the primary selects them.
+    check_deposed_node(node_index);
+  } else {
     node.deposition_time.reset();
-  } else if (!node.deposition_time) {
-    node.deposition_time = now;
-  } else if (now >= *node.deposition_time + kDepositionTimeout) {
-    for (std::uint32_t lane = 0; lane < link::kLaneCount; ++lane)
-      handle_event(node_index * link::kLaneCount + lane);  // Its report may be waiting.
-    if (routes_.is_deposed(node_index))
-      abandon_node(node_index, "a newer epoch has replaced it as the primary");
-    node.failure_time = now;
   }
   for (std::size_t lane = 0; lane < node.links.size(); ++lane) {
-    if (!is_silent(node_index, lane)) continue;
-    handle_event(node_index * link::kLaneCount + lane);  // This process may have been paused instead.
-    if (!node.links.empty() && is_silent(node_index, lane)) abandon_node(node_index, "it does not answer");
+    const auto has_failed = [&] {
+      return is_silent(node.links[lane], get_silence_timeout(node_index, lane));
+    };
+    if (!has_failed()) continue;
+    dependencies_.transport.receive_frames(node_index, lane);  // This process may have been paused instead.
+    if (!node.links.empty() && has_failed()) abandon_node(node_index, "it does not answer");
   }
 }
 
-bool NodeLinks::is_silent(std::uint32_t node_index, std::size_t lane) const {
-  const Link& checked = nodes_[node_index].links[lane];
-  if (!checked.ping_time) return false;
-  const link::Status* status = routes_.get_status(node_index);
-  Duration timeout =
-      status == nullptr || status->is_primary != 0 ? kPrimarySilenceTimeout : kStandbySilenceTimeout;
-  if (static_cast<link::Lane>(lane) == link::Lane::kBulk) timeout = kBulkSilenceTimeout;
-  return dependencies_.now >= std::max(*checked.ping_time, checked.input_time) + timeout;
+void NodeLinks::check_deposed_node(std::uint32_t node_index) {
+  Node& node = nodes_[node_index];
+  if (!node.deposition_time) node.deposition_time = dependencies_.now;
+  const auto is_overdue = [&] {
+    return dependencies_.now >= *node.deposition_time + kDepositionTimeout ||
+           std::ranges::all_of(
+               node.links, [&](const Link& checked) { return is_silent(checked, kDeposedSilenceTimeout); });
+  };
+  if (!is_overdue()) return;
+  for (std::size_t lane = 0; lane < node.links.size(); ++lane)
+    dependencies_.transport.receive_frames(node_index, lane);  // Its report may be waiting.
+  if (routes_.is_deposed(node_index) && is_overdue())
+    abandon_node(node_index, "a newer epoch has replaced it as the primary");
+  node.failure_time = dependencies_.now;
 }
 
-void NodeLinks::send_pings(Node& node) {
-  for (Link& pinged : node.links) {
-    if (pinged.ping_time) continue;
-    pinged.ping_time = dependencies_.now;
-    link::write_frame(pinged.connection.get_output(), link::Ping{++last_request_number_});
+bool NodeLinks::is_silent(const Link& checked, Duration timeout) const {
+  return checked.ping_time && dependencies_.now >= std::max(*checked.ping_time, checked.input_time) + timeout;
+}
+
+Duration NodeLinks::get_silence_timeout(std::uint32_t node_index, std::size_t lane) const {
+  if (static_cast<link::Lane>(lane) == link::Lane::kBulk) return kBulkSilenceTimeout;
+  const link::Status* status = routes_.get_status(node_index);
+  return status == nullptr || status->is_primary != 0 ? kPrimarySilenceTimeout : kStandbySilenceTimeout;
+}
+
+void NodeLinks::send_pings(std::uint32_t node_index) {
+  std::vector<Link>& links = nodes_[node_index].links;
+  for (std::size_t lane = 0; lane < links.size(); ++lane) {
+    if (links[lane].ping_time) continue;
+    links[lane].ping_time = dependencies_.now;
+    link::write_frame(dependencies_.transport.get_output(node_index, lane),
+                      link::Ping{++last_request_number_});
   }
 }
 
@@ -147,13 +159,16 @@ void NodeLinks::send_fences(std::string& output, Epoch epoch) const {
 }
 
 std::uint64_t NodeLinks::send_request(const Route& route, link::Request header, const Operation& operation) {
-  Link& target = nodes_[route.node_index].links[static_cast<std::size_t>(route.lane)];
+  Node& node = nodes_[route.node_index];
+  SITELOG_CHECK(!node.links.empty(), "address={}", node.address);
+  node.is_used_as_primary |= route.is_primary;
+  std::string& output = get_output(route.node_index, route.lane);
   if (operation.is_write_attempt()) {
-    send_fences(target.connection.get_output(), route.epoch);
-    target.write_epoch = route.epoch;
+    if (!is_mutated("write_before_link_fence")) send_fences(output, route.epoch);  // See FenceList.
+    node.links[static_cast<std::size_t>(route.lane)].write_epoch = route.epoch;
   }
   header.number = ++last_request_number_;
-  write_request_frame(target.connection.get_output(), header, operation);
+  write_request_frame(output, header, operation);
   return header.number;
 }
 
@@ -161,40 +176,15 @@ void NodeLinks::send_cancel(const Route& route, std::uint32_t client_index) {
   link::write_frame(get_output(route.node_index, route.lane), link::Cancel{client_index});
 }
 
-void NodeLinks::flush_links() {
-  for (std::size_t node_index = 0; node_index < nodes_.size(); ++node_index) {
-    Node& node = nodes_[node_index];
-    for (std::size_t lane = 0; lane < node.links.size(); ++lane) {
-      Link& flushed = node.links[lane];
-      flushed.connection.send_output();  // After an error, the socket's next event abandons the node.
-      const std::uint32_t events = flushed.connection.get_awaited_events(/*should_read=*/true);
-      if (std::exchange(flushed.awaited_events, events) != events)
-        dependencies_.poller.set_events(flushed.connection.get_descriptor(), events,
-                                        dependencies_.first_tag + node_index * link::kLaneCount + lane);
-    }
+Result<> NodeLinks::handle_input(std::uint32_t node_index, std::size_t lane, std::span<char>& input) {
+  Link& source = nodes_[node_index].links[lane];
+  source.input_time = dependencies_.now;
+  while (true) {
+    const Result<std::optional<link::Frame>> frame = link::take_frame(input, link::kMaxReplyFrameBytes);
+    if (!frame) return tl::unexpected(frame.error());
+    if (!*frame) return {};
+    SITELOG_RETURN_IF_ERROR(handle_frame(node_index, source, **frame));
   }
-}
-
-void NodeLinks::handle_event(std::uint32_t link_index) {
-  const auto node_index = static_cast<std::uint32_t>(link_index / link::kLaneCount);
-  if (nodes_[node_index].links.empty()) return;
-  Link& source = nodes_[node_index].links[link_index % link::kLaneCount];
-  frontend::Connection& connection = source.connection;
-  do {
-    const std::size_t old_byte_count = connection.get_unparsed_bytes();
-    std::span<char> input = connection.receive_input(dependencies_.scratch, frontend::Connection::kReadBytes);
-    if (input.size() > old_byte_count) source.input_time = dependencies_.now;
-    while (true) {
-      const Result<std::optional<link::Frame>> frame = link::take_frame(input, link::kMaxReplyFrameBytes);
-      if (frame && !*frame) break;
-      const Result<> handled =
-          frame ? handle_frame(node_index, source, **frame) : tl::unexpected(frame.error());
-      if (!handled) return abandon_node(node_index, handled.error().message);
-    }
-    connection.keep_input(input);
-  } while (connection.has_decrypted_input());
-  if (connection.is_broken() || connection.is_input_ended())
-    abandon_node(node_index, "the connection has ended");
 }
 
 Result<> NodeLinks::handle_frame(std::uint32_t node_index, Link& source, link::Frame frame) {
@@ -297,9 +287,9 @@ void NodeLinks::adopt_credentials(const CredentialCache::Credentials& credential
 }
 
 void NodeLinks::broadcast_login(std::uint64_t credential_index) {
-  for (Node& node : nodes_) {
-    for (Link& target : node.links)
-      credentials_.write_login(target.connection.get_output(), credential_index);
+  for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
+    for (std::size_t lane = 0; lane < nodes_[index].links.size(); ++lane)
+      credentials_.write_login(dependencies_.transport.get_output(index, lane), credential_index);
   }
 }
 

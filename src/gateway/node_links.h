@@ -4,45 +4,42 @@
 #include <deque>
 #include <functional>
 
-#include "frontend/connection.h"
-#include "frontend/poller.h"
 #include "gateway/client_queue.h"
 #include "gateway/credential_cache.h"
-#include "gateway/dialer.h"
 #include "gateway/fence_list.h"
+#include "gateway/link_transport.h"
 
 namespace sitelog::gateway {
 
 // One thread's links to every node: opens them, detects their failure, and exchanges frames. The links to one
 // node are opened and abandoned together, so that a client's later write on another lane also follows the
-// fence. Not thread-safe.
+// fence. No I/O, no clock. Not thread-safe.
 class NodeLinks final : public QueueHost {
  public:
   struct Dependencies {
-    Dialer& dialer;
+    LinkTransport& transport;
     std::atomic<std::uint64_t>& cluster_id;  // Set once for the process, by any thread.
-    frontend::Poller& poller;
-    frontend::Poller::Tag first_tag = 0;  // Of the link with index 0.
-    std::span<char, frontend::Connection::kScratchBytes> scratch;
     const TimePoint& now;
     GatewayMetrics& counters;
     Duration hold_timeout;
-    bool should_log = false;                               // Every thread sees the same changes.
-    std::function<void(std::function<void()>)> post_task;  // From any thread to this one.
+    bool should_log = false;  // Every thread sees the same changes.
     // Returns false if the client has no attempt in flight on that link.
     std::function<bool(std::uint32_t node_index, const link::Reply& reply, std::string_view body)> on_reply;
     std::function<void(std::uint32_t node_index)> on_node_lost;
   };
 
+  static constexpr Duration kTickInterval = std::chrono::milliseconds(10);
+
   explicit NodeLinks(Dependencies dependencies) : dependencies_(std::move(dependencies)) {}
 
   // Keeps links to these nodes, to the primary, and to any node that another names as the primary.
   void set_members(const std::vector<std::string>& addresses);
-  void handle_event(std::uint32_t link_index);
-  // Call it every few milliseconds.
+  // `connection_ids` is unset if the dial has failed.
+  void finish_dial(std::uint32_t node_index, const std::optional<ConnectionIds>& connection_ids);
+  // Handles the complete frames of `input`, which has new bytes, and removes them from it.
+  Result<> handle_input(std::uint32_t node_index, std::size_t lane, std::span<char>& input);
+  // Call it every kTickInterval, and as soon as get_routes().get_version() has changed.
   void run_timers();
-  // Sends the frames that have accumulated since the last call.
-  void flush_links();
   void abandon_node(std::uint32_t node_index, std::string_view reason);
 
   // Starts the check of a password that get_credentials() lacks. Returns its index.
@@ -51,11 +48,11 @@ class NodeLinks final : public QueueHost {
   CredentialCache& get_credentials() { return credentials_; }
   // Changes whenever a node has answered a login.
   std::uint64_t get_login_result_count() const { return login_result_count_; }
-  const FenceList& get_fences() const { return fences_; }
   // Null if there is no primary.
   const link::Status* get_primary_status() const;
 
   const RouteTable& get_routes() const override { return routes_; }
+  const FenceList& get_fences() const override { return fences_; }
   Duration get_hold_timeout() const override { return dependencies_.hold_timeout; }
   GatewayMetrics& get_counters() override { return dependencies_.counters; }
   std::uint64_t send_request(const Route& route, link::Request header, const Operation& operation) override;
@@ -63,9 +60,7 @@ class NodeLinks final : public QueueHost {
 
  private:
   struct Link {
-    frontend::Connection connection;
     std::uint64_t connection_id = 0;
-    std::uint32_t awaited_events = 0;
     std::optional<Epoch> write_epoch;    // Of the last write.
     std::optional<TimePoint> ping_time;  // Of the Ping that has no answer yet.
     TimePoint input_time;
@@ -75,6 +70,7 @@ class NodeLinks final : public QueueHost {
     bool is_member = false;
     bool is_dialing = false;
     bool is_foreign_logged = false;
+    bool is_used_as_primary = false;  // Its present links have carried a request for the primary.
     ClusterClaim claim;
     TimePoint failure_time;
     std::optional<TimePoint> deposition_time;
@@ -88,11 +84,12 @@ class NodeLinks final : public QueueHost {
   };
 
   void add_member(std::string_view address);
-  void dial_node(std::uint32_t node_index);
-  void adopt_links(std::uint32_t node_index, Dialer::OpenLinks& links);
   void check_node(std::uint32_t node_index);
-  bool is_silent(std::uint32_t node_index, std::size_t lane) const;
-  void send_pings(Node& node);
+  void check_deposed_node(std::uint32_t node_index);
+  // True if the link has had an unanswered Ping, and no input, for `timeout`.
+  bool is_silent(const Link& checked, Duration timeout) const;
+  Duration get_silence_timeout(std::uint32_t node_index, std::size_t lane) const;
+  void send_pings(std::uint32_t node_index);
   void send_fences(std::string& output, Epoch epoch) const;
   Result<> handle_frame(std::uint32_t node_index, Link& source, link::Frame frame);
   // Returns false if the node may not be used.
@@ -103,8 +100,8 @@ class NodeLinks final : public QueueHost {
   void handle_login_result(std::uint32_t node_index, const link::LoginResult& result);
   // Sends the logins again if the node that checks them has changed.
   void update_login_node();
-  std::string& get_output(std::uint32_t node_index, link::Lane lane) {
-    return nodes_[node_index].links[static_cast<std::size_t>(lane)].connection.get_output();
+  std::string& get_output(std::uint32_t node_index, link::Lane lane) const {
+    return dependencies_.transport.get_output(node_index, static_cast<std::size_t>(lane));
   }
 
   const Dependencies dependencies_;

@@ -1,5 +1,7 @@
 #include "gateway/session.h"
 
+#include <sys/epoll.h>
+
 #include "execution/limits.h"
 #include "frontend/limits.h"
 
@@ -37,7 +39,7 @@ Session::Session(const ThreadContext& context, net::Stream stream, frontend::Con
 void Session::set_thread(const ThreadContext& context) {
   context_ = &context;
   interpreter_.set_context(context.server);
-  fence_number_ = 0;
+  queue_.set_host(context.links, bookkeeping.index);
 }
 
 // Otherwise: the first 4 MiB of a pipeline expire, the rest is read after the outage, and its transfers are
@@ -57,7 +59,7 @@ void Session::update_thread_kind() {
 // Another thread's links would not carry the fence for a write that this one has lost.
 bool Session::needs_other_thread() const {
   return needs_bulk_thread_ != context_->is_bulk && !is_closed() && get_phase() == Phase::kOpen &&
-         !deferral_ && context_->links.get_fences().is_fenced(fence_number_);
+         !deferral_ && queue_.is_fenced();
 }
 
 void Session::process_input() {
@@ -154,19 +156,13 @@ void Session::process_output() {
   if (!is_closed()) {
     queue_.take_replies(connection_.get_output());
     if (queue_.is_rejected()) start_closing();
-    if (!queue_.has_writes() && context_->links.get_fences().is_fenced(fence_number_))
-      interpreter_.remove_previous_users();
+    if (!queue_.has_writes() && queue_.is_fenced()) interpreter_.remove_previous_users();
     connection_.send_output();
     continue_closing(context_->now);
   }
   if (!is_closed()) return;
   connection_.close();
   send_requests();
-}
-
-void Session::handle_link_loss() {
-  if (queue_.has_write_in_flight()) fence_number_ = context_->links.get_fences().get_last_number();
-  queue_.handle_link_loss(context_->now);
 }
 
 // Replies that the client does not read are fetched only if a write or further input waits behind them.
@@ -211,8 +207,7 @@ Session::Usage Session::get_usage() const {
 }
 
 bool Session::is_finished() const {
-  return is_closed() && queue_.is_empty() && !deferral_ &&
-         context_->links.get_fences().is_fenced(fence_number_);
+  return is_closed() && queue_.is_empty() && !deferral_ && queue_.is_fenced();
 }
 
 }  // namespace sitelog::gateway

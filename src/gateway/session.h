@@ -36,9 +36,8 @@ class Session final : public frontend::Session {
   // A session with a large request or reply belongs on the bulk thread, where its copies delay no payment.
   // Until it has moved, it starts no request.
   bool can_change_thread() const { return needs_other_thread() && queue_.get_route() == nullptr; }
+  // Call it when the session leaves a thread, and again when it has its index on the next one.
   void set_thread(const ThreadContext& context);
-  // Call it once the session has its index on a thread, and before any request.
-  void start_on_thread() { queue_.set_host(context_->links, bookkeeping.index); }
 
   // Reads once, unless a limit forbids it, and parses one turn's worth of the input.
   void process_input();
@@ -46,7 +45,6 @@ class Session final : public frontend::Session {
   void handle_input_end() { queue_.stop_holding(); }
   void send_requests();
   void process_output();
-  void handle_link_loss();
 
   ClientQueue& get_queue() { return queue_; }
   // True if the session has work that no event will announce.
@@ -93,7 +91,6 @@ class Session final : public frontend::Session {
   ClientQueue queue_;
   std::string transaction_commands_;  // The RESP text of what MULTI has queued.
   std::unique_ptr<Deferral> deferral_;
-  std::uint64_t fence_number_ = 0;  // Of the last link that was abandoned with one of its writes.
   TimePoint bulk_end_time_;
   bool needs_bulk_thread_ = false;
   bool has_failed_write_ =

@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cpp$")
 add_library(simulator_library STATIC ${sources})
-target_link_libraries(simulator_library PUBLIC sitelog_node test_support)
+target_link_libraries(simulator_library PUBLIC sitelog_node sitelog_gateway test_support)
 use_precompiled_headers(simulator_library base)
 if(NOT SITELOG_SANITIZER)
   target_link_libraries(simulator_library PUBLIC PkgConfig::jemalloc)  # Copying messages dominates a run.

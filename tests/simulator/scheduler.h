@@ -46,7 +46,7 @@ class Scheduler {
  public:
   using Action = std::function<void()>;
 
-  TimePoint get_time() const { return now_; }
+  const TimePoint& get_time() const { return now_; }
   std::uint64_t get_step_count() const { return step_count_; }
 
   void schedule(Duration delay, Action action) {

@@ -75,6 +75,7 @@ void SimulatedClients::append_frame(log::Frame frame) {
   for (const auto& [position, call] : executed_calls)
     world_.ledger_oracle.observe_execution(state_.serving->history, call->write.value(),
                                            get_answer(call->request));
+  links_.report_executions();
   replica_.value().append_frame(get_time(), std::move(frame));
 }
 
@@ -162,8 +163,7 @@ void SimulatedClients::submit_read() {
   if (read.allows_standby && call.replayed_lsn != Lsn{}) submit_scan_and_log_read();
 }
 
-void SimulatedClients::advance_read(Call& call) {
-  Request& request = call.request;
+void SimulatedClients::advance_read(Request& request, TimePoint deadline) {
   const execution::ReadState& read = *request.read;
   if (!read.wait || reader_.is_wait_over(read, state_)) {
     if (reader_.attempt_read(request, state_, store::IoMode::kBlocking) == execution::ReadStatus::kDone) {
@@ -172,15 +172,16 @@ void SimulatedClients::advance_read(Call& call) {
       executor_.request_barrier(read.barrier_ticket);
       schedule_run();
     }
-  } else if (get_time() >= call.deadline) {
+  } else if (get_time() >= deadline) {
     reader_.expire_read(request, state_);
     request.stage = Request::Stage::kDone;
   }
 }
 
 void SimulatedClients::release_replies() {
+  links_.send_replies();
   for (auto call = calls_.begin(); call != calls_.end();) {
-    if (call->request.read) advance_read(*call);
+    if (call->request.read) advance_read(call->request, call->deadline);
     if (call->request.stage == Request::Stage::kDone) {
       check_reply(*call);
       call = calls_.erase(call);

@@ -9,6 +9,7 @@
 #include "execution/executor.h"
 #include "execution/reader.h"
 #include "node/storage/node_storage.h"
+#include "simulator/simulated_links.h"
 #include "simulator/world.h"
 
 namespace sitelog::simulator {
@@ -40,6 +41,14 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   void check_write_is_stored(const Write& write, LedgerOracle::Answer answer,
                              const std::function<bool(Lsn)>& may_be_unreadable);
 
+  // For the requests that a gateway forwards.
+  SimulatedLinks& get_links() { return links_; }
+  const execution::StateSnapshot& get_state() const { return state_; }
+  Position get_visible_position() const { return database_.get_visible_position(); }
+  std::uint64_t get_next_ticket() const { return published_state_.get_next_ticket(); }
+  void submit_to_executor(std::vector<execution::Request*> requests);
+  void advance_read(execution::Request& request, TimePoint deadline);
+
  private:
   struct Call {
     std::vector<std::string> arguments;  // `request` points into them.
@@ -69,9 +78,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   Call& add_call(execution::Request::Kind kind, std::vector<std::string> arguments);
   Call& add_read(execution::Request::Kind kind, std::vector<std::string> arguments);
   void submit_scan_and_log_read();
-  void submit_to_executor(std::vector<execution::Request*> requests);
   void expire_payloads();
-  void advance_read(Call& call);
   void check_reply(const Call& call);
   void check_account_read(const Call& call, bool is_excused);
 
@@ -87,6 +94,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   execution::Reader reader_;
   execution::Executor executor_;
   std::list<Call> calls_;
+  SimulatedLinks links_{world_, *this};
   bool is_run_scheduled_ = false;
 };
 

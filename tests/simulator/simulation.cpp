@@ -8,6 +8,7 @@
 #include "simulator/cluster.h"
 #include "simulator/fault_injector.h"
 #include "simulator/final_checks.h"
+#include "simulator/gateway_scenario.h"
 #include "simulator/trace.h"
 #include "simulator/violation.h"
 
@@ -22,11 +23,13 @@ class Simulation {
     world_.scenario.has_differing_files = seed % 4 == 0;
     if (seed % 8 == 1)
       world_.etcd.contents.record.value().mutable_configuration()->clear_settings();  // To migrate.
+    if (seed % 5 < 2) gateway_.emplace(world_, cluster_);
   }
 
   Statistics run(bool checks_progress) {
     try {
       run_phases(checks_progress);
+      if (gateway_) gateway_->check_history();
     } catch (const EveryCopyLost& loss) {
       spdlog::info("{}", loss.what());
       ++world_.statistics.total_loss_count;
@@ -44,6 +47,7 @@ class Simulation {
     if (!world_.etcd.contents.record && !rebuild_records()) return;
     if (!checks_progress) return world_.scheduler.run_for(4s);
     check_writes_resume();
+    if (gateway_) gateway_->check_progress([this](const auto& predicate) { return wait_until(predicate); });
     if (world_.random.draw_percent(50)) check_takeover();
     cluster_.stop_load();
     SITELOG_CHECK(wait_until([this] { return have_replicas_converged(world_, cluster_); }),
@@ -228,6 +232,7 @@ class Simulation {
   World world_;
   Cluster cluster_{world_};
   FaultInjector faults_{world_, cluster_};
+  std::optional<GatewayScenario> gateway_;
 };
 
 }  // namespace

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "frontend/link_reply.h"
 #include "node/client/io_thread.h"
 #include "node/client/limits.h"
-#include "node/client/link_reply.h"
 #include "node/client/session.h"
 
 namespace sitelog::node {
@@ -165,7 +165,7 @@ void Pipeline::finish_request(Request& request, std::string& output) {
     if (request.kind == Kind::kReply) {
       output += request.reply;
     } else {
-      write_link_reply(output, header, request, *thread_->get_state().serving);
+      frontend::write_link_reply(output, header, request, *thread_->get_state().serving);
     }
   } else {
     request.write_reply(output, position_);

@@ -59,6 +59,7 @@ class QueueSimulation final : private QueueHost {
   };
 
   const RouteTable& get_routes() const override { return routes_; }
+  const FenceList& get_fences() const override { return fences_; }
   Duration get_hold_timeout() const override { return hold_timeout_; }
   GatewayMetrics& get_counters() override { return counters_; }
   void send_cancel(const Route& /*route*/, std::uint32_t /*client_index*/) override {}

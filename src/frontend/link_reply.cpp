@@ -1,9 +1,13 @@
-#include "node/client/link_reply.h"
+#include "frontend/link_reply.h"
 
-namespace sitelog::node {
+#include <algorithm>
+
+namespace sitelog::frontend {
 namespace {
 
-using frontend::link::Verdict;
+using execution::Request;
+using execution::Step;
+using link::Verdict;
 
 Verdict classify_request(const Request& request, const consensus::ServingState& state) {
   if (request.outcome == Request::Outcome::kSucceeded || request.outcome == Request::Outcome::kAborted)
@@ -45,16 +49,16 @@ Verdict classify_refusal(Request::Outcome outcome, const consensus::ServingState
   return Verdict::kFailed;
 }
 
-void write_link_reply(std::string& output, frontend::link::Reply header, Request& request,
+void write_link_reply(std::string& output, link::Reply header, Request& request,
                       const consensus::ServingState& state) {
   header.verdict = classify_request(request, state);
   if (header.verdict == Verdict::kUnconfirmed) {
     header.position = request.position = request.unconfirmed_position;
     request.reply.clear();
   }
-  const std::size_t offset = frontend::link::start_frame(output, header);
+  const std::size_t offset = link::start_frame(output, header);
   request.write_reply(output, header.position);
-  frontend::link::finish_frame(output, offset);
+  link::finish_frame(output, offset);
 }
 
-}  // namespace sitelog::node
+}  // namespace sitelog::frontend

@@ -52,6 +52,7 @@ void GatewayScenario::inject_fault() {
   if (choice == 0) {
     announce_fault("kill");
     gateway_->kill();
+    ++world_.statistics.gateway_crash_count;
     world_.scheduler.schedule(duration, [this] {
       if (!is_stopped_) gateway_->start();
     });
@@ -87,6 +88,12 @@ void GatewayScenario::check_progress(const Waiter& wait_until) {
   gateway_->kill();
 }
 
-void GatewayScenario::check_history() { gateway_->get_oracle().check_connections(world_.log_oracle); }
+void GatewayScenario::check_history() {
+  gateway_->get_oracle().check_connections(world_.log_oracle);
+  Statistics& statistics = world_.statistics;
+  statistics.gateway_transfer_count = gateway_->get_decided_transfer_count();
+  statistics.gateway_resend_count = gateway_->get_counters().resend_count;
+  statistics.gateway_unknown_count = gateway_->get_counters().unknown_count;
+}
 
 }  // namespace sitelog::simulator

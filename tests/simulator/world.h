@@ -47,6 +47,10 @@ struct Statistics {
   std::uint64_t damage_wait_count = 0;      // The same, after damage to logs alone.
   std::uint64_t torn_write_wait_count = 0;  // The same, although no fault destroyed flushed log.
   std::uint64_t total_loss_count = 0;       // Runs that ended with EveryCopyLost.
+  std::uint64_t gateway_transfer_count = 0;
+  std::uint64_t gateway_resend_count = 0;
+  std::uint64_t gateway_unknown_count = 0;
+  std::uint64_t gateway_crash_count = 0;
   bool operator==(const Statistics&) const = default;
 };
 

@@ -28,10 +28,10 @@ from .recorder.connection import Security
 from .recorder.recorder import Recorder
 
 
-def create_load(arguments: argparse.Namespace) -> Load:
+def create_load(arguments: argparse.Namespace, has_gateway: bool = True) -> Load:
     return Load(arguments.clients, arguments.client_rate, arguments.bench_rate, arguments.bench_payload_bytes,
                 tuple(arguments.bench_arguments), arguments.burst_rate, arguments.burst_probability,
-                arguments.max_reference_lag_bytes)
+                arguments.max_reference_lag_bytes, arguments.gateway_rate if has_gateway else 0)
 
 
 def create_security(arguments: argparse.Namespace) -> Security:
@@ -82,7 +82,8 @@ def record_external(arguments: argparse.Namespace) -> bool:
     if (arguments.history / "run.jsonl").exists():
         sys.exit(f"--history {arguments.history} already has a run")
     recorder = Recorder(CommandLine(arguments.binary, arguments.config), create_security(arguments),
-                        arguments.history, arguments.seed, create_load(arguments), not arguments.hosts)
+                        arguments.history, arguments.seed, create_load(arguments, bool(arguments.gateway)),
+                        not arguments.hosts, arguments.gateway)
     if arguments.hosts:
         recorder.record_deployment()
     recorder.start_recording()
@@ -113,6 +114,7 @@ def parse_arguments() -> argparse.Namespace:
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--clients", type=int, default=Load.client_count, help="client processes")
     load.add_argument("--client-rate", type=int, default=Load.client_rate, help="actions/s of each client")
+    load.add_argument("--gateway-rate", type=int, default=60, help="further actions/s through the gateway")
     load.add_argument("--bench-rate", type=int, default=Load.bench_rate, help="background transfers/s")
     load.add_argument("--bench-payload-bytes", type=int, default=Load.bench_payload_bytes)
     load.add_argument("--bench-arguments", type=shlex.split, default=[], help="passed to `sitelog bench`")
@@ -151,6 +153,7 @@ def parse_arguments() -> argparse.Namespace:
     record = commands.add_parser("record", parents=[common, load, external],
                                  help="check a cluster on other machines")
     record.add_argument("--minimum-epochs", type=int, default=2, help="fail if fewer epochs have writes")
+    record.add_argument("--gateway", default="", metavar="HOST:PORT", help="gets the load of --gateway-rate")
     record.add_argument("--hosts", action="store_true",
                         help="`host` records the nodes' logs; merge the histories and run `check`")
     record.set_defaults(handler=record_external)

@@ -16,6 +16,8 @@ Command = list[str]
 
 # The recorder's error code for a request that was sent, after which the connection closed or timed out.
 NO_REPLY = "NOREPLY"
+# The process name of the gateway, and the `node` of the operations that were sent to it.
+GATEWAY = "gateway"
 EXPIRED_DIGEST = "expired"
 TIME_FIELDS = frozenset(["time", "start_time", "end_time", "return_time"])
 

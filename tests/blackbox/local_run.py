@@ -49,7 +49,8 @@ def record_local_run(binary: Path, directory: Path, seed: int, layout: Layout, l
         cluster.start_all()
         if {*SHORT_RETENTION_SETTINGS, BLOB_PAYLOAD_SETTING} <= set(layout.settings):
             cluster.trim_log_start()
-        recorder = Recorder(cluster.command_line, cluster.get_security(), history_directory, seed, load)
+        recorder = Recorder(cluster.command_line, cluster.get_security(), history_directory, seed, load,
+                            gateway_address=cluster.get_gateway_address() if load.gateway_rate else "")
         recorder.start_recording()
         injector = Injector(cluster, random.Random(seed), recorder)
         try:

@@ -39,7 +39,7 @@ def run_scenario(scenario, rule=RULES[0], received_nodes=(), causes=(), get_over
     cluster.command_line.get_status = get_status
     cluster.command_line.get_epochs.return_value = [
         {"epoch": 2, "time": "1970-01-01T00:00:00Z", "cause": cause} for cause in causes]
-    recorder = Mock(get_confirmed_time=lambda: float("inf"))
+    recorder = Mock(get_confirmed_time=lambda: float("inf"), get_gateway_confirmed_time=lambda: float("inf"))
     injector = Injector(cluster, random.Random(1), recorder)
     for command, exit_code in commands:
         cluster.command_line.run_with_config.return_value = Mock(returncode=exit_code, stderr="")

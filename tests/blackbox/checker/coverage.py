@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from ..history import History, Operation
+from ..history import GATEWAY, History, Operation
 from ..replies import TRANSFER_COMMANDS, get_error_code, is_result, parse_position
 from .reference_log import ReferenceLog
 from .rejoin_check import measure_undisturbed_seconds
@@ -84,6 +84,8 @@ def count_events(history: History, log: ReferenceLog, replay: Replay) -> Counter
     counts["member samples"] = len(history.member_samples)
     counts["undisturbed seconds"] = int(measure_undisturbed_seconds(history.member_samples))
     counts["operations"] = len(history.operations)
+    counts["operations through the gateway"] = sum(
+        operation.node == GATEWAY and is_result(operation.reply) for operation in history.operations)
     counts["audits"] = len(history.audits)
     counts["backups"], counts["restored reads"] = len(history.backups), len(history.restored_reads)
     counts["reads of expired payloads"] = sum(map(bool, map(get_expired_transfers, history.operations)))

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from ..history import History
+from ..history import GATEWAY, History
 from ..replies import parse_position
 from .reference_log import ReferenceLog
 from .replay import Replay
@@ -21,7 +21,7 @@ def check_epoch_history(history: History, log: ReferenceLog, replay: Replay) -> 
                                              f"{end_lsns.get(epoch)}")
     for index, origin in get_confirmations(replay):
         listed_epoch = epochs.get(log.get_epoch(index))
-        if listed_epoch and listed_epoch.primary != origin.node and replay.is_only_attempt(origin):
+        if listed_epoch and origin.node not in (listed_epoch.primary, GATEWAY) and replay.is_only_attempt(origin):
             yield Violation("epoch_history", f"{describe_operation(origin)} succeeded in {listed_epoch}")
 
 

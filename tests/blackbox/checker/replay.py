@@ -86,6 +86,9 @@ class Replay:
         requests = self._requests[get_request_token(operation)]
         return len(requests) == 1 or requests[1].invoke_time > operation.return_time
 
+    def is_only_request(self, operation: Operation) -> bool:
+        return len(self._requests[get_request_token(operation)]) == 1
+
     def _replay_entry(self, index: int) -> Iterator[Violation]:
         log = self._log
         entry = f"entry {log.positions[index]} {str(log.changes[index])[:600]}"

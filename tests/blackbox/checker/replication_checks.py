@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import accumulate, pairwise
 
-from ..history import EXPIRED_DIGEST, History, Interval, Operation
+from ..history import EXPIRED_DIGEST, GATEWAY, History, Interval, Operation
 from ..replies import is_result, parse_position
 from .reference_log import ReferenceLog
 from .replay import Replay, get_request_token, may_have_written
@@ -57,7 +57,8 @@ def check_deposed_primaries(history: History, log: ReferenceLog, replay: Replay)
             yield Violation("deposed_primary", f"{describe_operation(origin)} succeeded in epoch {epoch}, "
                                                f"but was sent after epoch {known_epoch} began")
         # With several attempts, a node may repeat the outcome that another node logged.
-        if replay.is_only_attempt(origin) and primaries.setdefault(epoch, origin.node) != origin.node:
+        is_logged_by_node = origin.node != GATEWAY and replay.is_only_attempt(origin)
+        if is_logged_by_node and primaries.setdefault(epoch, origin.node) != origin.node:
             yield Violation("deposed_primary", f"{describe_operation(origin)} succeeded in epoch {epoch}, "
                                                f"whose primary is {primaries[epoch]}")
 
@@ -80,8 +81,8 @@ def check_rule_unmet(history: History) -> Iterator[Violation]:
 
 
 def measure_gaps(history: History, replay: Replay) -> list[tuple[Interval, float]]:
-    """Returns the longest time without a confirmed new write in each "available" interval."""
-    times = sorted(origin.return_time for _, origin in get_confirmations(replay))
+    """Returns the longest time without a directly confirmed new write in each "available" interval."""
+    times = sorted(origin.return_time for _, origin in get_confirmations(replay) if origin.node != GATEWAY)
     gaps = []
     for interval in history.intervals:
         if interval.expectation == "available":

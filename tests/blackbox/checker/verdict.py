@@ -8,6 +8,7 @@ from itertools import islice
 from ..history import History
 from .coverage import check_coverage, count_events, has_complete_log
 from .epoch_checks import check_epoch_expectations
+from .gateway_checks import check_gateway_errors, check_gateway_order
 from .host_intervals import derive_host_intervals
 from .ledger_checks import check_conservation, check_error_codes, check_single_outcome
 from .load_summary import summarize_load
@@ -65,6 +66,7 @@ def check_history(history: History) -> Verdict:
         check_payload_expiry(history, log, replay), check_backups(history, log),
         check_rule_changes(history), check_epoch_expectations(history), check_expiry_in_log_reads(history),
         check_log_time(history, log, replay), check_rejoin_under_faults(history),
+        check_gateway_errors(history), check_gateway_order(history, replay),
         check_coverage(history, log, counts)]
     violations = [violation for group in groups for violation in islice(group, MAXIMUM_VIOLATIONS_PER_GROUP)]
     gaps = sorted(measure_gaps(history, replay), key=lambda item: item[1])

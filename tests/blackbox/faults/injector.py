@@ -57,6 +57,7 @@ class Injector:
         self.writer = recorder.writer
         self.get_confirmed_position = recorder.get_confirmed_position
         self._get_confirmed_time = recorder.get_confirmed_time
+        self._get_gateway_confirmed_time = recorder.get_gateway_confirmed_time
         self._revert_commands: list[tuple[str, ...]] = []
         self._healthy_time = time.monotonic()
         self._stall_end_times: dict[str, float] = {}
@@ -209,6 +210,7 @@ class Injector:
         """Reverts all faults and waits until every standby is a successor that has caught up."""
         self.revert_faults()
         self.expect_available(hold_seconds=0)
+        self._expect_gateway_available()
         start_time = time.monotonic()
         has_rejoined, status = self._wait_for_rejoin(REJOIN_TIMEOUT_SECONDS)
         if has_rejoined:
@@ -222,6 +224,15 @@ class Injector:
 
     def choose_standby(self) -> str:
         return self.generator.choice(sorted(NODES - {self.primary}))
+
+    def _expect_gateway_available(self) -> None:
+        start_time = time.monotonic()
+        while self._get_gateway_confirmed_time() < start_time:
+            if time.monotonic() > start_time + WRITE_TIMEOUT_SECONDS:
+                self.record_probe("gateway_availability", False,
+                                  f"the gateway confirmed no transfer for {WRITE_TIMEOUT_SECONDS} s")
+                return
+            time.sleep(0.05)
 
     def _wait_for_rejoin(self, timeout_seconds: float) -> tuple[bool, Status | None]:
         """Returns whether every standby became a caught-up successor, and the last status."""

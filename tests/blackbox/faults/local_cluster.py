@@ -1,5 +1,6 @@
 """A local cluster, controlled through `sitelog cluster`."""
 
+import json
 import os
 import random
 import shutil
@@ -10,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from ..command_line import CommandLine
+from ..history import GATEWAY
 from ..recorder.connection import Security
 from .rules import NODES, RULES, SITE_LOSS_RULE, Rule
 from .volume import Volume
@@ -143,6 +145,10 @@ class LocalCluster:
         self._link_empty_volumes()
         self.run_command("up", "--base-port", str(self._base_port), *self.layout.format_arguments(),
                          *arguments)
+
+    def get_gateway_address(self) -> str:
+        processes = json.loads(self.try_command("ps", "--json").stdout)["processes"]
+        return next(str(process["client_address"]) for process in processes if process["name"] == GATEWAY)
 
     def get_security(self) -> Security:
         tls_directory = self.directory / "tls"

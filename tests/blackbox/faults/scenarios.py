@@ -8,6 +8,7 @@ from . import control_plane_scenarios as control_plane
 from . import degradation_scenarios as degradation
 from . import empty_site_scenarios as empty_sites
 from . import failure_scenarios as failures
+from . import gateway_scenarios as gateways
 from . import mistake_scenarios as mistakes
 from . import operator_scenarios as operations
 from . import partial_fault_scenarios as partial_faults
@@ -61,5 +62,8 @@ SCENARIO_GROUPS["reboots"] = [
     reboots.reboot_nodes_in_succession, reboots.fail_all_but_takeover_set, reboots.roll_back_holders,
     reboots.promote_last_survivor, reboots.rebuild_etcd_record_after_reboot, reboots.separate_takeover_set,
     reboots.rebuild_etcd_record_after_rollback]
+SCENARIO_GROUPS["gateway"] = [
+    gateways.kill_gateway, gateways.pause_gateway, gateways.kill_gateway_during_failover,
+    gateways.pause_gateway_through_failover]
 SCENARIOS = {scenario.__name__: scenario for group in SCENARIO_GROUPS.values() for scenario in group}
 VOLUME_SCENARIO_NAMES = {storage.fill_disks.__name__}

@@ -31,6 +31,8 @@ class Load:
     burst_probability: float = 0.0
     # `sitelog bench` is paused while the reference log is further behind, so that it is not trimmed unread.
     maximum_reference_lag_bytes: int | None = None
+    # Actions per second that each client sends through the gateway.
+    gateway_rate: int = 0
 
     def get_log_bytes_per_second(self) -> int:
         return self.bench_rate * (self.bench_payload_bytes + TRANSFER_OVERHEAD_BYTES)

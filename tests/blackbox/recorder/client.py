@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
-from ..history import NO_REPLY, Command, HistoryWriter, Operation, Reply
+from ..history import GATEWAY, NO_REPLY, Command, HistoryWriter, Operation, Reply
 from ..replies import list_deadlines
 from .connection import CONNECTION_ERRORS, Connection, Security, open_connection
 
@@ -22,6 +22,10 @@ class Endpoints:
     node_addresses: dict[str, str]
     monitor_addresses: list[str]
     security: Security
+    gateway_address: str = ""
+
+    def get_address(self, node: str) -> str:
+        return self.gateway_address if node == GATEWAY else self.node_addresses[node]
 
 
 def format_commands(operation: Operation) -> list[Command]:
@@ -131,7 +135,7 @@ class Client:
         return nodes[":".join(reply)] if isinstance(reply, list) else None
 
     async def _open_session(self, node: str, is_readonly: bool) -> Session:
-        connection = await open_connection(self.endpoints.node_addresses[node], self.endpoints.security)
+        connection = await open_connection(self.endpoints.get_address(node), self.endpoints.security)
         if is_readonly:
             await connection.execute_command(["READONLY"])
         name = f"{self._name}.{next(self._connection_numbers)}"

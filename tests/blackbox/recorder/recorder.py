@@ -30,28 +30,30 @@ DEFAULT_SITE_LOSS_TIMEOUT_SECONDS = 10
 ENTRIES_NAME = "entries"
 
 
-def discover_endpoints(command_line: CommandLine, security: Security) -> Endpoints:
+def discover_endpoints(command_line: CommandLine, security: Security, gateway_address: str) -> Endpoints:
     status = command_line.get_status()
     if status is None:
         raise RuntimeError(f"`sitelog status` printed no report for {command_line.config_file}")
     return Endpoints({node["name"]: node["client_address"] for node in status["nodes"]},
-                     [monitor["client_address"] for monitor in status["monitors"]], security)
+                     [monitor["client_address"] for monitor in status["monitors"]], security, gateway_address)
 
 
 class Recorder:
     def __init__(self, command_line: CommandLine, security: Security, history_directory: Path, seed: int,
-                 load: Load, follows_nodes: bool = True) -> None:
+                 load: Load, follows_nodes: bool = True, gateway_address: str = "") -> None:
         """Without `follows_nodes`, each node's own machine must record its log."""
         self.entries_file = history_directory / f"{ENTRIES_NAME}.jsonl"
         self.writer = HistoryWriter(history_directory, "run")
         self._command_line = command_line
-        self._endpoints = discover_endpoints(command_line, security)
+        self._endpoints = discover_endpoints(command_line, security, gateway_address)
         self._history_directory = history_directory
         self._seed = seed
         self.load = load
         self._key_space = KeySpace(f"{PREFIX_STEM}{int(time.time())}:")
         confirmed_time: Any = multiprocessing.Value("d", 0.0)
-        self._shared_state = SharedState(multiprocessing.Event(), confirmed_time, SharedPosition())
+        gateway_confirmed_time: Any = multiprocessing.Value("d", 0.0)
+        self._shared_state = SharedState(multiprocessing.Event(), confirmed_time, SharedPosition(),
+                                         gateway_confirmed_time)
         self._log_range = LogRange()
         self._clients = [self._create_process(self._run_client, index) for index in range(load.client_count)]
         self._consumers = [self._create_process(self._run_consumer, node)
@@ -62,6 +64,10 @@ class Recorder:
 
     def get_confirmed_time(self) -> float:
         return self._shared_state.confirmed_time.value
+
+    def get_gateway_confirmed_time(self) -> float:
+        """Infinite if no load uses the gateway, so that nobody waits for it."""
+        return self._shared_state.gateway_confirmed_time.value if self.load.gateway_rate else float("inf")
 
     def get_confirmed_position(self) -> str:
         return self._shared_state.confirmed_position.get_position() or self._log_range.start
@@ -156,7 +162,7 @@ class Recorder:
         operations = OperationGenerator(self._key_space, generator, client_index, self.load.client_count)
         workload = Workload(self._create_client(f"client{client_index}"), self._key_space, operations,
                             generator, self._shared_state)
-        asyncio.run(workload.run_workload(self.load.client_rate))
+        asyncio.run(workload.run_workload(self.load.client_rate, self.load.gateway_rate))
 
     def _run_consumer(self, node: str | None) -> None:
         """`node` None records the reference log."""

@@ -1,4 +1,4 @@
-"""One client process: open-loop load on the primary, and load on every node whatever its role."""
+"""One client process: open-loop load on the primary and the gateway, and load on every node in any role."""
 
 import asyncio
 import random
@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from multiprocessing.sharedctypes import Synchronized
 from multiprocessing.synchronize import Event
 
-from ..history import Command, Operation
+from ..history import GATEWAY, Command, Operation
 from ..replies import TRANSFER_COMMANDS, get_error_code, is_indeterminate, is_result, parse_position
 from .client import Client
 from .connection import CONNECTION_ERRORS
@@ -37,6 +37,8 @@ class SharedState:
     confirmed_time: "Synchronized[float]"
     # The position of a recent such transfer.
     confirmed_position: SharedPosition
+    # As `confirmed_time`, for the transfers that were sent to the gateway instead of a node.
+    gateway_confirmed_time: "Synchronized[float]"
 
 
 class Workload:
@@ -56,11 +58,12 @@ class Workload:
         self._indeterminate_ids: set[str] = set()
         self._unresolved_transfers: dict[str, list[str]] = {}
 
-    async def run_workload(self, rate: float) -> None:
+    async def run_workload(self, rate: float, gateway_rate: float) -> None:
         async with asyncio.TaskGroup() as group:
             discovery = group.create_task(self._follow_primary())
-            await asyncio.gather(self._generate_load(group, rate, None), self._retry_old_transfers(), *(
-                self._generate_load(group, ATTACHED_RATE_PER_NODE, node) for node in self._nodes))
+            loads = [self._generate_load(group, ATTACHED_RATE_PER_NODE, node) for node in self._nodes]
+            loads += [self._generate_load(group, gateway_rate, GATEWAY)] if gateway_rate else []
+            await asyncio.gather(self._generate_load(group, rate, None), self._retry_old_transfers(), *loads)
             for task in self._tasks:
                 task.cancel()
             # A timeout ends the process with an error, which fails the "recorder" probe.
@@ -81,11 +84,15 @@ class Workload:
                                  self._access_large_value, self._write_conditionally]
         weights = ([15, 15, 25, 3, 2, 5, 15, 15, 5, 0.2, 1.5, 2] if attached_node
                    else [40, 10, 20, 5, 5, 5, 0, 0, 1, 0.3, 0.5, 5])
+        if attached_node == GATEWAY:
+            weights = [25, 15, 15, 20, 5, 5, 5, 5, 1, 0.3, 0.5, 5]
         while not self._shared_state.stop_event.is_set():
             await asyncio.sleep(self._generator.expovariate(rate))
             node, is_attached = attached_node or self._primary, attached_node is not None
             timeout = ATTACHED_TIMEOUT_SECONDS if is_attached else self._generator.choice(
                 TIMEOUT_CHOICES_SECONDS)
+            if node == GATEWAY:  # Some clients close with requests in flight, and some await the hold timeout.
+                timeout = self._generator.choice([*TIMEOUT_CHOICES_SECONDS, ATTACHED_TIMEOUT_SECONDS])
             if self._task_counts[node, is_attached] < MAXIMUM_TASKS_PER_NODE:
                 action = self._generator.choices(actions, weights)[0]
                 task = group.create_task(self._run_action(action, node, timeout, is_attached))
@@ -135,7 +142,8 @@ class Workload:
         operation = Operation([self._operations.create_transfer()])
         await self._execute(node, [operation], timeout)
         if get_error_code(operation.reply) is None:
-            confirmed_time = self._shared_state.confirmed_time
+            state = self._shared_state
+            confirmed_time = state.gateway_confirmed_time if node == GATEWAY else state.confirmed_time
             with confirmed_time.get_lock():
                 confirmed_time.value = max(confirmed_time.value, operation.invoke_time)
             self._shared_state.confirmed_position.set_position(operation.reply)
@@ -181,7 +189,7 @@ class Workload:
     async def _access_large_value(self, node: str, timeout: float) -> None:
         key = self._generator.choice(self._key_space.large_keys)
         operations = ([self._operations.create_large_write(key), Operation([["GET", key]])]
-                      if node == self._primary
+                      if node in (self._primary, GATEWAY)
                       else [Operation([["GET", key]], after_position=self._newest_position)])
         # A linearizable read of an older value, which a standby or a deposed primary must refuse.
         operations.append(Operation([["GET", self._generator.choice(self._key_space.large_keys)]]))

@@ -27,7 +27,8 @@ Result<> update_blob_collection(rocksdb::DB& database, rocksdb::ColumnFamilyHand
   database.GetIntProperty(family, rocksdb::DB::Properties::kLiveBlobFileSize, &usage.total_bytes);
   database.GetIntProperty(family, rocksdb::DB::Properties::kLiveBlobFileGarbageSize, &usage.garbage_bytes);
   const rocksdb::Options options = database.GetOptions(family);
-  const double share = choose_collected_share(usage, options.write_buffer_size, spare_bytes);
+  const double share =
+      std::max(choose_collected_share(usage, options.write_buffer_size, spare_bytes), kIdleAgeCutoff);
   if (share == options.blob_garbage_collection_age_cutoff) return {};
   return convert_status(
       database.SetOptions(family, {{"blob_garbage_collection_age_cutoff", fmt::to_string(share)}}),

@@ -10,6 +10,10 @@
 
 namespace sitelog::store {
 
+// The age cutoff that selects no blob file. It must not be 0: RocksDB before 8.8 then keeps its list of the
+// files to collect, and aborts at an assertion when it picks one of them twice.
+inline constexpr double kIdleAgeCutoff = 1e-6;
+
 struct BlobUsage {
   std::uint64_t total_bytes = 0;  // Includes garbage_bytes.
   std::uint64_t garbage_bytes = 0;

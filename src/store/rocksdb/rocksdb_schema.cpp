@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "base/descriptor_budget.h"
+#include "store/rocksdb/blob_collection.h"
 #include "store/rocksdb/huge_page_allocator.h"
 #include "store/rocksdb/long_key_blocks.h"
 #include "store/rocksdb/memory_plan.h"
@@ -110,8 +111,8 @@ rocksdb::ColumnFamilyOptions make_key_value_options(rocksdb::ColumnFamilyOptions
   family.blob_cache = block_cache;
   family.blob_compression_type = kValueBlobCompression;
   family.enable_blob_garbage_collection = true;
-  family.blob_garbage_collection_age_cutoff = 0;       // update_blob_collection raises it.
-  family.blob_garbage_collection_force_threshold = 0;  // It then proceeds without new writes too.
+  family.blob_garbage_collection_age_cutoff = kIdleAgeCutoff;  // update_blob_collection raises it.
+  family.blob_garbage_collection_force_threshold = 0;          // It then proceeds without new writes too.
   // Keys have up to 64 KiB, so even a top-level index grows with the data, and must be evictable.
   rocksdb::BlockBasedTableOptions table =
       *family.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();

@@ -28,6 +28,33 @@ TEST(BlobCollectionTest, CopiesNoMoreThanFitsOnTheDisk) {
   EXPECT_EQ(choose_collected_share(kUsage, 0, /*spare_bytes=*/99), 0);
 }
 
+// With an age cutoff of 0, RocksDB 7.8 aborts if it picks a compaction while the option changes.
+TEST(BlobCollectionTest, CollectionCanEndWhileCompactionsRun) {
+  const test_support::TemporaryDirectory directory;
+  const Schema schema = make_schema({.memory_bytes = 24 * kMiB});
+  rocksdb::Options options(
+      schema.database,
+      std::ranges::find(schema.families, "key_value", &rocksdb::ColumnFamilyDescriptor::name)->options);
+  options.write_buffer_size = 64 * kKiB;
+  rocksdb::DB* opened_database = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, directory.get_path(), &opened_database).ok());
+  const std::unique_ptr<rocksdb::DB> database(opened_database);
+  std::jthread updater([&](const std::stop_token& stop_token) {
+    for (int count = 0; !stop_token.stop_requested(); ++count) {
+      EXPECT_TRUE(update_blob_collection(*database, database->DefaultColumnFamily(), count % 2 * kGiB));
+      EXPECT_GT(database->GetOptions().blob_garbage_collection_age_cutoff, 0);
+      std::this_thread::yield();
+    }
+  });
+  rocksdb::WriteOptions write_options;
+  write_options.disableWAL = true;
+  const std::string value(2 * kMinBlobValueBytes, 'x');
+  for (int count = 0; count < 2000; ++count) {
+    const std::string key = count % 20 == 0 ? fmt::format("cold{}", count) : fmt::format("hot{}", count % 20);
+    ASSERT_TRUE(database->Put(write_options, key, value).ok());
+  }
+}
+
 class LargeValueTest : public testing::Test {
  protected:
   // Writes one batch and flushes it. Sizes lie on both sides of kMinBlobValueBytes.

@@ -17,8 +17,6 @@ struct RepairContext {
   // Whether the node's newest history prescribes the frame. Empty until it has one. A copy stays valid.
   std::function<bool(const log::Frame&)> is_on_history;
   Sources sources;
-  // Whether the frame is void although the store has applied its LSN. May be empty. A copy stays valid.
-  std::function<bool(const log::Frame&)> is_void;
 };
 
 // Fetches replacements for damaged frames. The sources send their stored bytes unverified, committed or not

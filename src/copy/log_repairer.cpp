@@ -41,12 +41,11 @@ LogRepairer::LogRepairer(CopyHost& host, Engine& engine, log::Log& log, const Re
   }
 }
 
-std::optional<LogRepairer::Damage> LogRepairer::find_damage(Lsn from_lsn,
-                                                            const log::Log::FramePredicate& is_void) const {
+std::optional<LogRepairer::Damage> LogRepairer::find_damage(Lsn from_lsn) const {
   const std::uint64_t truncation_count = log_.get_truncation_count();
   const Lsn end_lsn = log_.find_segment(from_lsn).value_or(log::SegmentInfo{}).end_lsn;
   for (Lsn lsn = from_lsn; lsn < end_lsn;) {
-    const Result<Lsn> verified_lsn = log_.verify_frames(lsn, kReadBytes, is_void);
+    const Result<Lsn> verified_lsn = log_.verify_frames(lsn, kReadBytes);
     if (!verified_lsn) {
       if (!log_.find_segment(lsn)) break;
       return Damage{lsn, verified_lsn.error().message, truncation_count};
@@ -54,6 +53,11 @@ std::optional<LogRepairer::Damage> LogRepairer::find_damage(Lsn from_lsn,
     lsn = *verified_lsn;
   }
   return std::nullopt;
+}
+
+std::optional<Lsn> LogRepairer::Damage::find_lsn_from(Lsn min_lsn) const {
+  const auto range = std::ranges::upper_bound(ranges, min_lsn, {}, &store::LsnRange::end);
+  return range == ranges.end() ? std::nullopt : std::optional(std::max(range->begin, min_lsn));
 }
 
 std::vector<Lsn> LogRepairer::list_unrepairable_lsns(Lsn end_lsn) const {
@@ -70,8 +74,8 @@ std::optional<Lsn> LogRepairer::find_last_unrepairable_lsn(Lsn end_lsn) const {
   // Otherwise: a standby's log ends after the first damaged frame, as inside an unreadable block, and it asks
   // for the next one for ever instead of copying a checkpoint.
   const Damage& damage = std::prev(damages_.upper_bound(lsns.back()))->second;
-  if (damage.end_lsn <= damage.lsn || is_mutated("trim_only_first_bad_frame")) return damage.lsn;
-  return Lsn{std::min(damage.end_lsn, end_lsn).get_offset() - 1};
+  if (damage.ranges.empty() || is_mutated("trim_only_first_bad_frame")) return damage.lsn;
+  return Lsn{std::min(damage.ranges.back().end, end_lsn).get_offset() - 1};
 }
 
 std::optional<Lsn> LogRepairer::find_damaged_lsn(Lsn min_lsn) const {
@@ -86,8 +90,10 @@ std::optional<Lsn> LogRepairer::find_missing_lsn(Lsn min_lsn) const {
     if (!damage.missing_lsn || damage.truncation_count != log_.get_truncation_count()) continue;
     if (*damage.missing_lsn >= min_lsn) return damage.missing_lsn;
     // Otherwise: an applied frame without a copy hides a later damaged one, which the node goes on reporting
-    // as verified, and a recovery waits for ever to copy it.
-    if (damage.end_lsn > min_lsn) return min_lsn;
+    // as verified, and a recovery waits for ever to copy it. With `min_lsn` instead, a forced promotion gives
+    // up the intact frames between the two.
+    if (const std::optional<Lsn> lsn = damage.find_lsn_from(min_lsn))
+      return is_mutated("skip_intact_frames") ? min_lsn : lsn;
   }
   return std::nullopt;
 }
@@ -145,9 +151,9 @@ void LogRepairer::start_repair() {
   // has. The node never reports that one again, and only a forced promotion that gives it up ends the wait.
   const Damage& damage = next->second;
   const bool skips_applied_frames = damage.missing_lsn && damage.lsn < applied_lsn_ &&
-                                    applied_lsn_ < damage.end_lsn && damage.failure_count % 2 == 1 &&
+                                    damage.failure_count % 2 == 1 &&
                                     !is_mutated("repair_only_first_bad_frame");
-  const Lsn lsn = skips_applied_frames ? applied_lsn_ : damage.lsn;
+  const Lsn lsn = skips_applied_frames ? damage.find_lsn_from(applied_lsn_).value_or(damage.lsn) : damage.lsn;
   const Lsn end_lsn = log_.find_segment(lsn).value_or(log::SegmentInfo{}).end_lsn;
   if (lsn >= end_lsn || next->second.truncation_count != log_.get_truncation_count())
     return handle_failure(next->first, "the log was trimmed or truncated");
@@ -165,10 +171,10 @@ void LogRepairer::confirm_reports() {
   is_busy_ = true;
   while (!reported_lsns_.empty() && verifying_lsns_.size() < kSegmentsPerVerification)
     verifying_lsns_.insert(reported_lsns_.extract(reported_lsns_.begin()));
-  const auto find_damages = [this, lsns = verifying_lsns_, is_void = context_.is_void] {
+  const auto find_damages = [this, lsns = verifying_lsns_] {
     DamageMap damages;
     for (const Lsn start_lsn : lsns) {
-      if (std::optional<Damage> damage = find_damage(start_lsn, is_void))
+      if (std::optional<Damage> damage = find_damage(start_lsn))
         damages.emplace(start_lsn, std::move(*damage));
     }
     return damages;
@@ -212,10 +218,9 @@ void LogRepairer::write_frames(const Fetch& fetch) {
   const bool lacks_frame =
       end_lsn < fetch.max_lsn && (end_lsn - fetch.start_lsn) / env::kBlockBytes == last_block_index;
   host_.run_job(
-      [this, lsn, frames = fetch.frames, truncation_count = fetch.truncation_count,
-       is_void = context_.is_void] {
+      [this, lsn, frames = fetch.frames, truncation_count = fetch.truncation_count] {
         // The frames may be uncommitted. After a truncation they would overwrite those of a later epoch.
-        return log_.repair_frames(frames, truncation_count).map([&] { return find_damage(lsn, is_void); });
+        return log_.repair_frames(frames, truncation_count).map([&] { return find_damage(lsn); });
       },
       [=, this, start_lsn = fetch.start_lsn](Result<std::optional<Damage>> remainder) {
         if (!remainder) return handle_failure(start_lsn, remainder.error().message);
@@ -238,13 +243,12 @@ void LogRepairer::write_frames(const Fetch& fetch) {
 // Trimming, or a truncation of uncommitted log, can have removed the damaged frame.
 void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason, std::optional<Lsn> missing_lsn) {
   const Damage damage = damages_.at(start_lsn);
-  const auto verify_again = [this, start_lsn, damage, is_void = context_.is_void] {
+  const auto verify_again = [this, start_lsn, damage] {
     const bool is_due =
         damage.failure_count % kFailuresPerVerification == 0 || !log_.find_segment(damage.lsn);
-    std::optional<Damage> current = is_due ? find_damage(start_lsn, is_void) : damage;
+    std::optional<Damage> current = is_due ? find_damage(start_lsn) : damage;
     if (!is_due || !current) return current;
-    const LsnRanges ranges = find_damaged_frames(log_, current->lsn, Lsn::max());
-    if (!ranges.empty()) current->end_lsn = ranges.back().end;
+    current->ranges = find_damaged_frames(log_, current->lsn, Lsn::max());
     return current;
   };
   host_.run_job(verify_again, [=, this](const std::optional<Damage>& current) {
@@ -259,7 +263,7 @@ void LogRepairer::handle_failure(Lsn start_lsn, const std::string& reason, std::
                            reason,
                            damage.failure_count + 1,
                            host_.get_time() + kRetryDelay,
-                           current->end_lsn,
+                           current->ranges,
                            current->lsn == damage.lsn ? missing_lsn : std::nullopt};
   });
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "copy/frame_fetcher.h"
+#include "copy/lsn_ranges.h"
 #include "log/log.h"
 
 namespace sitelog::replication {
@@ -22,8 +23,11 @@ class LogRepairer {
     std::string repair_error;
     std::uint64_t failure_count = 0;
     TimePoint retry_time;
-    Lsn end_lsn;  // After a failed repair: the end of the last damaged frame of the segment.
+    LsnRanges ranges;                // After a failed repair: all damaged frames of the segment.
     std::optional<Lsn> missing_lsn;  // The frame that the last attempt needed, and no member supplied.
+
+    // Returns the first LSN of `ranges` that is at least `min_lsn`.
+    std::optional<Lsn> find_lsn_from(Lsn min_lsn) const;
   };
   using DamageMap = std::map<Lsn, Damage>;  // By the start LSN of the segment.
 
@@ -44,14 +48,14 @@ class LogRepairer {
   // Returns the last byte below `end_lsn` that this node cannot supply because of such damage.
   std::optional<Lsn> find_last_unrepairable_lsn(Lsn end_lsn) const;
   // Both return the first confirmed damage at or above `min_lsn`; the second only if no member supplies it.
-  // It returns `min_lsn` if such damage begins below that and ends above it.
+  // It also returns later damage in a segment whose repair is blocked below `min_lsn`.
   std::optional<Lsn> find_damaged_lsn(Lsn min_lsn) const;
   std::optional<Lsn> find_missing_lsn(Lsn min_lsn) const;
   std::uint64_t get_repaired_segment_count() const { return repaired_segment_count_; }
 
  private:
   // Blocks. Returns nullopt if the segment that holds `from_lsn` is intact from there, or has been trimmed.
-  std::optional<Damage> find_damage(Lsn from_lsn, const log::Log::FramePredicate& is_void) const;
+  std::optional<Damage> find_damage(Lsn from_lsn) const;
   void save_markers();
   void start_next_step();
   void confirm_reports();

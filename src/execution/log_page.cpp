@@ -30,15 +30,6 @@ tl::unexpected<Error> make_read_error(const log::Log& log, Position start, Lsn l
   return make_error("ERR cannot read the log: {}", cause.message);
 }
 
-// Otherwise: only `log/` is rolled back, to before an epoch voided its end, and a client reads those intact
-// frames as committed. The report starts their repair.
-Result<> check_not_void(const log::Log& log, const consensus::History& history, const log::Frame& frame) {
-  if (frame.get_end_lsn() <= history.get_cut_lsn(frame.get_epoch())) return {};
-  log.report_damage(frame.get_lsn());
-  return make_error("ERR cannot read the log: the frame at lsn={} is void log of epoch={}", frame.get_lsn(),
-                    frame.get_epoch());
-}
-
 bool is_transaction_boundary(const log::Frame& frame, Lsn lsn) {
   return lsn == frame.get_lsn() || std::any_of(frame.begin(), frame.end(), [&](const log::Record& record) {
            return record.end_lsn == lsn;
@@ -47,9 +38,8 @@ bool is_transaction_boundary(const log::Frame& frame, Lsn lsn) {
 
 }  // namespace
 
-Result<LogPage> read_log_page(const log::Log& log, const consensus::History& history, Position start,
-                              Lsn commit_lsn, Lsn payload_expiry_lsn, std::size_t max_record_count,
-                              resp::Version version) {
+Result<LogPage> read_log_page(const log::Log& log, Position start, Lsn commit_lsn, Lsn payload_expiry_lsn,
+                              std::size_t max_record_count, resp::Version version) {
   LogPage page{.last_position = start};
   if (is_trimmed(log, start.lsn)) return make_trimmed_error(log, start, start.lsn);
   if (start.lsn >= commit_lsn) return page;
@@ -59,7 +49,6 @@ Result<LogPage> read_log_page(const log::Log& log, const consensus::History& his
   if (frames.empty()) {
     const Result<log::Frame> frame = log.find_frame(start.lsn);
     if (!frame) return make_read_error(log, start, start.lsn, frame.error());
-    SITELOG_RETURN_IF_ERROR(check_not_void(log, history, *frame));
     if (!is_transaction_boundary(*frame, start.lsn)) {
       return make_error("BADPOSITION no transaction ends at position {}", format_position(start));
     }
@@ -69,7 +58,6 @@ Result<LogPage> read_log_page(const log::Log& log, const consensus::History& his
   resp::Writer writer(page.records, version);
   while (true) {
     for (const log::Frame& frame : frames) {
-      SITELOG_RETURN_IF_ERROR(check_not_void(log, history, frame));
       const log::FrameHeader header = frame.get_header();
       for (const log::Record record : frame) {
         if (record.end_lsn <= start.lsn) continue;

@@ -3,7 +3,6 @@
 
 #include <string>
 
-#include "consensus/record/history.h"
 #include "log/log.h"
 #include "resp/writer.h"
 
@@ -19,9 +18,8 @@ struct LogPage {
 
 // Blocks. Returns up to `max_record_count` transactions that end in (start.lsn, commit_lsn]. The page is
 // shorter if it is large or reaches trimmed log, and empty only if there is no such transaction. `start` must
-// be on `history`, and `commit_lsn` a frame end. An error's message is the whole error line.
-Result<LogPage> read_log_page(const log::Log& log, const consensus::History& history, Position start,
-                              Lsn commit_lsn, Lsn payload_expiry_lsn, std::size_t max_record_count,
-                              resp::Version version);
+// be on the history, and `commit_lsn` a frame end. An error's message is the whole error line.
+Result<LogPage> read_log_page(const log::Log& log, Position start, Lsn commit_lsn, Lsn payload_expiry_lsn,
+                              std::size_t max_record_count, resp::Version version);
 
 }  // namespace sitelog::execution

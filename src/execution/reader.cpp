@@ -352,8 +352,8 @@ ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store:
     if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
     const auto expiry = database_.read_payload_expiry(mode);
     if (!expiry) return redirect_read(request, *state.serving, expiry.error().message);
-    auto result = read_log_page(log_, state.serving->history, log_read.position, visible_lsn,
-                                expiry->value().lsn, log_read.record_count, request.version);
+    auto result = read_log_page(log_, log_read.position, visible_lsn, expiry->value().lsn,
+                                log_read.record_count, request.version);
     if (!result) return fail_log_read(request, state, result.error().message);
     page = std::move(*result);
     if (page.has_expired_payload) request.expiry_position = expiry->value().position;

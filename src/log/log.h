@@ -44,7 +44,8 @@ class Log {
   // last GiB. A log that was trimmed beyond `scan_from_lsn` is clean: compare get_start_lsn().
   //
   // `directory` may instead hold only synced copies of a peer's segments under their original names, the
-  // last one cut at any frame boundary. `file_system` must outlive the log.
+  // last one cut at any frame boundary. Damage can leave the same files, so a copy needs save_max_end_lsn or
+  // LogOptions::is_copy. `file_system` must outlive the log.
   static Result<std::unique_ptr<Log>> open(env::FileSystem& file_system,
                                            const std::filesystem::path& directory, const LogOptions& options,
                                            std::optional<Lsn> scan_from_lsn);
@@ -128,6 +129,12 @@ class Log {
   // Blocks. Hashes the verified bytes in [from_lsn, to_lsn); segment boundaries do not affect the result.
   Result<std::uint64_t> compute_digest(Lsn from_lsn, Lsn to_lsn) const;
 
+  // A restored directory can hold intact frames that the history has voided. From now on, a stored frame for
+  // which `is_void` holds is damage to every function that verifies frames. `is_void` must be thread-safe.
+  // `is_complete` is false while the known history is too old to show every such frame.
+  void set_void_check(FramePredicate is_void, bool is_complete);
+  bool is_void_check_complete() const;  // Also true if set_void_check was never called.
+
   // Marks the segment that holds `lsn`, if any, as possibly damaged. Every failed read does this itself,
   // except a mismatch that only the caller of read_bytes can see.
   void report_damage(Lsn lsn) const;
@@ -135,8 +142,8 @@ class Log {
   // marks one too, so confirm with verify_frames from the segment's start.
   std::vector<Lsn> take_damage_reports();
   // Blocks. Verifies on the disk, whatever is cached, the frames that read_frames would return. Returns
-  // their end, or an error if the first is invalid or unreadable. One for which `is_void` holds is invalid.
-  Result<Lsn> verify_frames(Lsn from_lsn, std::size_t max_bytes, const FramePredicate& is_void = {}) const;
+  // their end, or an error if the first is invalid or unreadable.
+  Result<Lsn> verify_frames(Lsn from_lsn, std::size_t max_bytes) const;
   // Blocks. Durably overwrites flushed log within one segment with a peer's copy of the same contiguous
   // frames. The caller ensures that they are the same. Unless they are committed, it passes the truncation
   // count at which it checked that. An unreadable block is left alone unless `frames` hold all of its log.
@@ -166,8 +173,8 @@ class Log {
   std::unique_ptr<State> state_;
 };
 
-// Durably sets the maximum end LSN of the log in `directory`, which is not open. For a copy that replaces a
-// log with a faulty range. An open accepts no frame beyond both `lsn` and its `scan_from_lsn`.
+// Durably sets the maximum end LSN of the log in `directory`, which is not open. For a copy of segments.
+// An open accepts no frame beyond both `lsn` and its `scan_from_lsn`.
 Result<> save_max_end_lsn(env::FileSystem& file_system, const std::filesystem::path& directory, Lsn lsn);
 
 }  // namespace sitelog::log

@@ -24,6 +24,8 @@ struct LogOptions {
   std::uint64_t prewrite_bytes = 256 * kKiB;
   // The salt for a directory that has none. 0 chooses a random one; a simulation sets it to be repeatable.
   std::uint64_t salt = 0;
+  // The caller has just copied the segments, and knows that the last one is whole. See Log::open.
+  bool is_copy = false;
 };
 
 enum class LogCondition : std::uint8_t {
@@ -38,7 +40,8 @@ struct OpenReport {
   LogCondition condition = LogCondition::kClean;
   std::string detail;     // For operators; empty if the log is clean.
   Position end_position;  // The epoch is that of the last frame, or 0 if the scan did not verify that frame.
-  Lsn max_commit_lsn;     // The highest in the verified frames.
+  std::uint64_t end_claim_id = 0;          // Of that frame.
+  Lsn max_commit_lsn;                      // The highest in the verified frames.
   std::optional<Lsn> skipped_segment_lsn;  // The start of a segment with damage below scan_from_lsn.
 
   bool has_lost_data() const { return condition > LogCondition::kTornTail; }

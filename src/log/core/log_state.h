@@ -22,7 +22,7 @@ struct Log::State {
         segments(directory.get_file_system(), directory.get_path(), names, options.max_open_segment_count),
         spares(directory.get_file_system(), directory.get_path(),
                align_up(options.segment_bytes, env::kBlockBytes)),
-        scanner(directory, segments, boundaries, options.segment_bytes),
+        scanner(directory, segments, boundaries, options),
         bound(directory),
         writer(segments, spares, options),
         repair_writer(directory, segments, spares, bound, options.segment_bytes) {}
@@ -42,6 +42,8 @@ struct Log::State {
   // These bypass the cache.
   Result<std::vector<Frame>> read_stored_frames(Lsn from_lsn, std::size_t max_bytes);
   Result<Frame> find_stored_frame(Lsn lsn);
+  // Removes the first void frame and those after it. Fails if none remains.
+  Result<> remove_void_frames(std::vector<Frame>& frames);
 
   std::shared_lock<std::shared_mutex> lock_for_reading() {
     const std::lock_guard gate_lock(reader_gate);
@@ -70,8 +72,10 @@ struct Log::State {
   std::mutex reader_gate;
   std::shared_mutex read_mutex;
 
-  std::mutex damage_mutex;
-  std::set<Lsn> damage_reports;  // Start LSNs of segments. Guarded by damage_mutex.
+  std::mutex damage_mutex;       // Guards the next two members.
+  std::set<Lsn> damage_reports;  // Start LSNs of segments.
+  FramePredicate is_void;
+  std::atomic<bool> is_void_check_complete = true;
 };
 
 }  // namespace sitelog::log

@@ -1,5 +1,6 @@
 // The functions of Log that read its content.
 #include "base/encoding.h"
+#include "base/mutation.h"
 #include "log/core/log_state.h"
 
 namespace sitelog::log {
@@ -47,11 +48,28 @@ Result<SegmentFile> Log::State::open_flushed_segment(Lsn lsn) {
   return segment;
 }
 
+// Otherwise: only `log/` is rolled back, to before an epoch voided its end. Clients read those intact frames
+// as committed, and the store takes their payloads in place of the confirmed ones.
+Result<> Log::State::remove_void_frames(std::vector<Frame>& frames) {
+  std::unique_lock lock(damage_mutex);
+  const FramePredicate predicate = is_void;
+  lock.unlock();
+  if (!predicate || is_mutated("read_void_frames")) return {};
+  const auto first_void = std::ranges::find_if(frames, predicate);
+  if (first_void == frames.begin()) {
+    return make_no_frame_error(first_void->get_lsn(), fmt::format("the stored frame is void log of epoch={}",
+                                                                  first_void->get_epoch()));
+  }
+  frames.erase(first_void, frames.end());
+  return {};
+}
+
 Result<std::vector<Frame>> Log::State::read_stored_frames(Lsn from_lsn, std::size_t max_bytes) {
   auto batch = open_flushed_segment(from_lsn).and_then(
       [&](const SegmentFile& segment) { return read_segment_frames(segment, from_lsn, max_bytes); });
   SITELOG_RETURN_IF_ERROR(batch);
   if (batch->frames.empty()) return make_no_frame_error(from_lsn, batch->failure);
+  SITELOG_RETURN_IF_ERROR(remove_void_frames(batch->frames));
   return std::move(batch->frames);
 }
 
@@ -60,15 +78,15 @@ Result<Frame> Log::State::find_stored_frame(Lsn lsn) {
   SITELOG_RETURN_IF_ERROR(segment);
   const Lsn from_lsn = std::max(segment->start_lsn, boundaries.find_boundary(lsn));
   const std::size_t batch_bytes = std::min(lsn - from_lsn + BoundaryIndex::kStrideBytes / 2, kBulkReadBytes);
-  std::optional<Frame> result;
+  std::vector<Frame> result;
   const auto scan = scan_segment(*segment, from_lsn, batch_bytes, [&](const Frame& frame) {
     boundaries.add_frame(frame);
-    if (frame.get_end_lsn() > lsn) result = frame;
-    return !result;
+    if (frame.get_end_lsn() > lsn) result.push_back(frame);
+    return result.empty();
   });
   SITELOG_RETURN_IF_ERROR(scan);
-  if (!result) return make_no_frame_error(scan->end_lsn, scan->failure);
-  return *result;
+  if (result.empty()) return make_no_frame_error(scan->end_lsn, scan->failure);
+  return remove_void_frames(result).map([&] { return result.front(); });
 }
 
 std::vector<Frame> Log::read_cached_frames(Lsn from_lsn, std::size_t max_bytes) const {
@@ -150,6 +168,14 @@ Result<std::uint64_t> Log::compute_digest(Lsn from_lsn, Lsn to_lsn) const {
   return digest;
 }
 
+void Log::set_void_check(FramePredicate is_void, bool is_complete) {
+  const std::lock_guard lock(state_->damage_mutex);
+  state_->is_void = std::move(is_void);
+  state_->is_void_check_complete = is_complete;
+}
+
+bool Log::is_void_check_complete() const { return state_->is_void_check_complete; }
+
 void Log::report_damage(Lsn lsn) const {
   const std::optional<SegmentInfo> segment = find_segment(lsn);
   if (!segment) return;
@@ -163,15 +189,12 @@ std::vector<Lsn> Log::take_damage_reports() {
   return {reports.begin(), reports.end()};
 }
 
-Result<Lsn> Log::verify_frames(Lsn from_lsn, std::size_t max_bytes, const FramePredicate& is_void) const {
+Result<Lsn> Log::verify_frames(Lsn from_lsn, std::size_t max_bytes) const {
   const auto read_lock = state_->lock_for_reading();
   state_->segments.close_segment(from_lsn);  // An open descriptor would hide that the file was deleted.
   const auto frames = state_->read_stored_frames(from_lsn, max_bytes);
   SITELOG_RETURN_IF_ERROR(frames);
-  const auto end = is_void ? std::ranges::find_if(*frames, is_void) : frames->end();
-  if (end == frames->begin())
-    return make_no_frame_error(from_lsn, "a later epoch has voided the stored frame");
-  return std::prev(end)->get_end_lsn();
+  return frames->back().get_end_lsn();
 }
 
 std::vector<Frame> Log::read_intact_frames(Lsn from_lsn, std::size_t max_bytes,

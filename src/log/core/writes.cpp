@@ -21,8 +21,8 @@ Result<> Log::State::settle_end(Lsn flushed_lsn) {
 Result<> Log::State::erase_from(Lsn end_lsn) {
   Salt salt = directory.load_salt();
   // A crash between the new salt and the first marker with it would leave no evidence of the end.
-  SITELOG_RETURN_IF_ERROR(bound.prepare_erasure(end_lsn, /*should_save=*/salt == Salt::kNone));
-  if (salt == Salt::kNone) {
+  SITELOG_RETURN_IF_ERROR(bound.prepare_erasure(end_lsn, /*should_save=*/!is_usable(salt)));
+  if (!is_usable(salt)) {
     salt = Salt{options.salt != 0 ? options.salt : make_random_id()};
     SITELOG_RETURN_IF_ERROR(directory.save_salt(salt));
   }

@@ -48,7 +48,7 @@ void fill_pattern(std::span<char> bytes, Lsn end_address, Salt salt) {
 }
 
 std::size_t count_pattern_suffix(std::string_view bytes, Lsn sector_end_address, Salt salt) {
-  if (salt == Salt::kNone) return 0;
+  if (!is_usable(salt)) return 0;
   const std::uint64_t word = compute_pattern_word(sector_end_address, salt);
   std::size_t count = 0;
   while (count < bytes.size() &&
@@ -66,7 +66,8 @@ void WriteMarker::store(char* output, Lsn address, Salt salt) const {
 
 std::optional<WriteMarker> WriteMarker::parse(const char* bytes, Lsn address, Salt salt) {
   const auto marker = load_value<StoredMarker>(bytes);
-  if (marker.magic != kMarkerMagic || marker.checksum != compute_marker_checksum(marker, address, salt))
+  if (salt == Salt::kLost || marker.magic != kMarkerMagic ||
+      marker.checksum != compute_marker_checksum(marker, address, salt))
     return std::nullopt;
   return WriteMarker{marker.flushed_lsn, marker.end_lsn, marker.is_truncation != 0};
 }

@@ -14,8 +14,14 @@
 
 namespace sitelog::log {
 
-// Random for each log directory. Releases before 0.4.0 wrote zeros for a pattern, and markers without a salt.
-enum class Salt : std::uint64_t { kNone = 0 };
+// Random for each log directory.
+enum class Salt : std::uint64_t {
+  kNone =
+      0,  // Releases before 0.4.0 wrote zeros for a pattern, and markers without a salt. A copy has neither.
+  kLost = UINT64_MAX,  // The directory had a salt. No pattern and no marker matches.
+};
+
+constexpr bool is_usable(Salt salt) { return salt != Salt::kNone && salt != Salt::kLost; }
 
 // `bytes` end at a sector boundary, whose address is `end_address`.
 void fill_pattern(std::span<char> bytes, Lsn end_address, Salt salt);

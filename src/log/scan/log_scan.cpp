@@ -33,6 +33,7 @@ ScanResult LogScanner::scan_frames(const SegmentFile& segment, Lsn lsn,
     }
     failure_count = 0;
     for (const Frame& frame : batch->frames) {
+      if (frame.get_claim_id() != 0) has_claim_ids_ = true;
       if (!accept_frame(frame)) return {lsn, "the frame does not continue the log"};
       lsn = frame.get_end_lsn();
     }
@@ -44,7 +45,7 @@ Result<LogScanner::VerifiedLog> LogScanner::verify_log(Lsn scan_from_lsn, Lsn ma
                                                        bool is_partly_repaired) {
   VerifiedLog log;
   OpenReport& report = log.report;
-  std::uint64_t claim_id = 0;
+  std::uint64_t& claim_id = report.end_claim_id;
   const auto accept_frame = [&](const Frame& frame) {
     if (frame.get_end_lsn() > std::max(max_end_lsn, scan_from_lsn)) return false;
     // A repair wrote a frame of a new epoch, and a void frame of the old one happens to start at its end.
@@ -67,6 +68,7 @@ Result<LogScanner::VerifiedLog> LogScanner::verify_log(Lsn scan_from_lsn, Lsn ma
     if (log.end.end_lsn < scan_from_lsn) {
       report.skipped_segment_lsn = segment->start_lsn;
       report.end_position.epoch = {};
+      claim_id = 0;
       log.skipped_lsn = log.end.end_lsn;
       log.end = scan_frames(*segment, scan_from_lsn, accept_frame);
     }
@@ -80,7 +82,12 @@ Result<TailDiagnosis> LogScanner::diagnose_last_segment(Lsn& lsn) {
   const auto segment = segments_.open_segment(segments_.get_last_start_lsn());
   SITELOG_RETURN_IF_ERROR(segment);
   lsn = scan_frames(*segment, std::max(lsn, segment->start_lsn), accept_any_frame).end_lsn;
-  return diagnose_tail(*segment, lsn, directory_.load_salt(), segment_bytes_);
+  Salt salt = directory_.load_salt();
+  // Only releases that write a salt write claim ids. Otherwise: `salt` is deleted, the last segment is cut at
+  // a frame boundary, and the log passes for a whole copy.
+  if (salt == Salt::kNone && has_claim_ids_ && !is_copy_ && !is_mutated("take_deleted_salt_for_none"))
+    salt = Salt::kLost;
+  return diagnose_tail(*segment, lsn, salt, segment_bytes_);
 }
 
 Result<TailDiagnosis> LogScanner::diagnose_end(const VerifiedLog& log, Lsn& tail_lsn) {
@@ -98,7 +105,7 @@ Result<TailDiagnosis> LogScanner::diagnose_end(const VerifiedLog& log, Lsn& tail
 }
 
 Result<Lsn> LogScanner::find_legacy_max_end_lsn(Lsn end_lsn) const {
-  if (directory_.load_salt() != Salt::kNone) return Lsn{};
+  if (is_usable(directory_.load_salt())) return Lsn{};
   if (directory_.has_legacy_loss_record()) return Lsn::max();
   const auto side_files = directory_.list_side_files();
   SITELOG_RETURN_IF_ERROR(side_files);

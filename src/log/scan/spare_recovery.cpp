@@ -15,19 +15,6 @@ bool is_zero(const SharedBytes& bytes) {
   return bytes.get_view().find_first_not_of('\0') == std::string_view::npos;
 }
 
-// No write of this release ends with zeros. If the last segment does, the file system does not report
-// unwritten space, or a copy of the directory has filled it.
-bool is_unwritten_space_filled(const LogDirectory& directory) {
-  env::FileSystem& file_system = directory.get_file_system();
-  const auto names = list_segment_names(file_system, directory.get_path());
-  if (directory.load_salt() == Salt::kNone || !names || names->empty()) return true;
-  const auto file = file_system.open_file(directory.get_path() / format_segment_name(names->back()),
-                                          env::OpenMode::kRead, env::Caching::kDirect);
-  const std::uint64_t file_bytes = file ? (*file)->get_size().value_or(0) : 0;
-  if (file_bytes < env::kSectorBytes || (*file)->get_written_size() != file_bytes) return false;
-  return (*file)->read(file_bytes - env::kSectorBytes, env::kSectorBytes).map(is_zero) == true;
-}
-
 Result<bool> is_unwritten(const LogDirectory& directory, const path& spare_path) {
   env::FileSystem& file_system = directory.get_file_system();
   const auto file = file_system.open_file(spare_path, env::OpenMode::kRead, env::Caching::kDirect);
@@ -35,7 +22,7 @@ Result<bool> is_unwritten(const LogDirectory& directory, const path& spare_path)
   const Result<std::uint64_t> written_bytes = (*file)->get_written_size();
   SITELOG_RETURN_IF_ERROR(written_bytes);
   if (*written_bytes == 0) return true;
-  if ((*file)->get_size() != *written_bytes || !is_unwritten_space_filled(directory)) return false;
+  if ((*file)->get_size() != *written_bytes) return false;
   for (std::uint64_t offset = 0; offset < *written_bytes; offset += kReadBytes) {
     if ((*file)->read(offset, kReadBytes).map(is_zero) != true) return false;
   }
@@ -54,8 +41,11 @@ Result<std::optional<path>> recover_spare(const LogDirectory& directory, const s
     return file_system.rename_file(spare_path, directory.get_path() / format_segment_name({extent->lsn}))
         .map(make_none);
   }
-  // Flushed frames follow a first block that was zeroed or is unreadable.
-  if (is_mutated("remove_damaged_spare")) return file_system.remove_file(spare_path).map(make_none);
+  // In a directory of an earlier release, flushed frames can follow a first block that was zeroed or is
+  // unreadable.
+  const bool is_upgraded = name.starts_with(SpareSegments::kNamePrefix) && is_usable(directory.load_salt());
+  if (is_upgraded || is_mutated("remove_damaged_spare"))
+    return file_system.remove_file(spare_path).map(make_none);
   if (name.starts_with(LogDirectory::kUnidentifiedPrefix)) return spare_path;
   const Result<path> new_path = directory.find_unused_path(LogDirectory::kUnidentifiedPrefix);
   SITELOG_RETURN_IF_ERROR(new_path);

@@ -1,6 +1,7 @@
 #include "log/segments/log_directory.h"
 
 #include "base/encoding.h"
+#include "base/mutation.h"
 #include "log/segment_file.h"
 
 namespace sitelog::log {
@@ -48,7 +49,12 @@ std::optional<Lsn> find_side_file_start(env::FileSystem& file_system, const path
 }  // namespace
 
 Salt LogDirectory::load_salt() const {
-  return Salt{read_number_file(file_system_, path_ / kSaltName).value_or(0)};
+  const Result<std::uint64_t> number = read_number_file(file_system_, path_ / kSaltName);
+  if (number) return Salt{*number};
+  // Otherwise: the last segment is also cut at a frame boundary, and passes for a whole copy.
+  const bool is_lost =
+      number.error().code != ErrorCode::kNotFound && !is_mutated("take_damaged_salt_for_none");
+  return is_lost ? Salt::kLost : Salt::kNone;
 }
 
 Result<> LogDirectory::save_salt(Salt salt) const {

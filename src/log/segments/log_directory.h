@@ -28,7 +28,7 @@ class LogDirectory {
   env::FileSystem& get_file_system() const { return file_system_; }
   const std::filesystem::path& get_path() const { return path_; }
 
-  // Returns Salt::kNone if the file is missing, damaged or unreadable.
+  // Returns Salt::kNone if there is no such file, and Salt::kLost if it is damaged or unreadable.
   Salt load_salt() const;
   Result<> save_salt(Salt salt) const;
 

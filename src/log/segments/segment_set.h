@@ -46,8 +46,9 @@ class SegmentSet {
   // Opens the segment that holds `lsn`, and the side files that may. Skips a file that does not open.
   std::vector<SegmentFile> open_copies(Lsn lsn);
 
-  // Renames the file at `path` to be the last segment. Does not sync the directory.
+  // Renames the file at `path` to be the last segment. That is durable after sync_names.
   Result<> add_segment(const std::filesystem::path& path, Lsn start_lsn);
+  Result<> sync_names() { return file_system_.sync_directory(directory_); }
   // Durably renames the file at `path` to be the segment that starts at `start_lsn`. It replaces the rest of
   // the segment that held that LSN.
   Result<> insert_segment(const std::filesystem::path& path, Lsn start_lsn);

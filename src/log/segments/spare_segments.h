@@ -12,9 +12,6 @@
 namespace sitelog::log {
 
 // The files of the next segments, created and synced before a flush needs them. Thread-safe.
-//
-// A flush renames a spare and writes to it without syncing the directory. A power loss may therefore leave
-// flushed frames under the names of spares, where recovery finds them.
 class SpareSegments {
  public:
   static constexpr std::string_view kNamePrefix = "spare-";

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/encoding.h"
+#include "base/mutation.h"
 #include "env/buffer_pool.h"
 #include "log/segments/segment_repair.h"
 
@@ -109,7 +110,7 @@ std::uint64_t SegmentWriter::get_batch_bytes() const {
 
 Result<> SegmentWriter::write_frames(std::span<const Frame> frames) {
   const Lsn end_lsn = frames.back().get_end_lsn();
-  // Changing segments only between writes keeps every flush at one sync.
+  // Changing segments only between writes keeps every flush at one write.
   const bool is_full = end_lsn - segment_.start_lsn + WriteMarker::kBytes > options_.segment_bytes;
   if (is_full && synced_lsn_ > segment_.start_lsn && !has_incomplete_write_) {
     SITELOG_RETURN_IF_ERROR(start_next_segment());
@@ -135,6 +136,7 @@ Result<> SegmentWriter::start_next_segment() {
   SITELOG_RETURN_IF_ERROR(segments_.add_segment(spare->path, synced_lsn_));
   segment_ = {spare->file, synced_lsn_, Lsn::max()};
   is_allocated_ = true;
+  is_name_synced_ = false;
   written_offset_ = 0;
   return {};
 }
@@ -157,6 +159,10 @@ Result<> SegmentWriter::write_range(std::span<const Frame> frames, Lsn flushed_l
 
   SITELOG_RETURN_IF_ERROR(segment_.file->write(file_offset, {buffer, total_bytes}));
   segment_.file->sync();
+  // Otherwise: a power loss undoes the rename, and damage makes the file look like an unused spare. This
+  // comes after the file's sync, which has usually committed the rename to the file system's journal already.
+  if (!is_name_synced_ && !is_mutated("flush_into_spare")) SITELOG_RETURN_IF_ERROR(segments_.sync_names());
+  is_name_synced_ = true;
   written_offset_ = std::max(written_offset_, file_offset + total_bytes);
   average_write_bytes_ = (7 * average_write_bytes_ + write_bytes) / 8;
   std::memmove(buffer, buffer + align_down(data_bytes, env::kBlockBytes), data_bytes % env::kBlockBytes);

@@ -15,6 +15,7 @@ namespace sitelog::log {
 // - At most one write is unsynced, and it replaces the marker of the previous write to its segment.
 // - Beyond that write, the last segment holds only the pattern and unwritten space.
 // - A segment is preallocated before it gets a frame, and gets its name after all earlier frames are synced.
+// - That name is durable before a frame of the segment counts as flushed.
 class SegmentWriter {
  public:
   SegmentWriter(SegmentSet& segments, SpareSegments& spares, const LogOptions& options);
@@ -47,6 +48,7 @@ class SegmentWriter {
   Salt salt_{};
   SegmentFile segment_;
   bool is_allocated_ = false;
+  bool is_name_synced_ = true;
   Lsn synced_lsn_;  // Inside a frame only while one larger than max_write_bytes is being written.
   bool has_incomplete_write_ = false;
   bool may_prewrite_ = true;

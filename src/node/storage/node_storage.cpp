@@ -8,9 +8,11 @@
 #include "base/check.h"
 #include "base/mutation.h"
 #include "base/system.h"
+#include "consensus/record/epoch_list.h"
 #include "consensus/record/history.h"
 #include "consensus/record/record.h"
 #include "consensus/replica/data_loss.h"
+#include "consensus/replica/log_fetcher.h"
 #include "log/segment_file.h"
 #include "log/segments/log_directory.h"
 #include "node/storage/log_id.h"
@@ -67,8 +69,10 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
       std::max({applied_position.lsn, report.max_commit_lsn,
                 Epoch{state.commit_epoch()} == node->end_position_.epoch ? Lsn{state.commit_lsn()} : Lsn{}});
   // Release 0.1.0 saved a record before it found a conflict. RecordFilter reports it.
-  if (!consensus::voids_committed_log(state.record(), node->end_position_, commit_lsn))
+  if (!consensus::voids_committed_log(state.record(), node->end_position_, commit_lsn)) {
     SITELOG_RETURN_IF_ERROR(node->drop_void_log(state.record()));
+    node->update_void_check(state.record());
+  }
   node->history_epoch_ = Epoch{state.record().epoch()};
   node->finish_truncation();
   node->set_commit_lsn(std::min(commit_lsn, node->get_end_lsn()));
@@ -145,15 +149,46 @@ Result<> NodeStorage::drop_restored_void_log(const Options& options) {
 void NodeStorage::reject_void_store() {
   const Position position = store_->get_applied_state().position;
   if (position.lsn == Lsn{} || end_position_.epoch <= position.epoch) return;
-  // `state` may be as old as the store, and the frame may be damaged, so either is evidence.
-  const Result<log::Frame> frame = log_->find_frame(Lsn{position.lsn - Lsn{1}});
-  if ((!frame || frame->get_epoch() <= position.epoch) &&
-      consensus::History(initial_state_.record()).get_cut_lsn(position.epoch) >= position.lsn)
-    return;
-  store_error_ = {
-      fmt::format("its store is at position {}, which a later epoch has voided", format_position(position)),
-      ErrorCode::kCorruption};
+  const consensus::History history(initial_state_.record());
+  const Result<Epoch> last_epoch = log_->find_frame(Lsn{position.lsn - Lsn{1}}).map(&log::Frame::get_epoch);
+  const auto is_of_store_epoch = [&](const log::Frame& frame) { return frame.get_epoch() == position.epoch; };
+  const bool is_void =
+      history.get_cut_lsn(position.epoch) < position.lsn || (last_epoch && *last_epoch > position.epoch);
+  // Otherwise: `state` is as old as the store, and damage hides the frame. The first replay would destroy the
+  // evidence, so the check cannot wait for the current record.
+  const bool is_proven =
+      history.get_last_epoch() >= end_position_.epoch || last_epoch == position.epoch ||
+      !log_->read_intact_frames(position.lsn, /*max_bytes=*/0, is_of_store_epoch).empty() ||
+      is_mutated("trust_unproven_store");
+  if (is_proven && !is_void) return;
+  store_error_ = {fmt::format("its store is at position {}, which a later epoch {} voided",
+                              format_position(position), is_void ? "has" : "may have"),
+                  ErrorCode::kCorruption};
   store_ = &get_absent_store();
+}
+
+// A truncation removes only the void frames beyond the applied LSN.
+void NodeStorage::update_void_check(const consensus::ClusterRecord& record) {
+  const auto history = std::make_shared<const consensus::History>(record);
+  const Position applied_position = database_->get_applied_position();
+  log_->set_void_check(
+      [history, applied_position](const log::Frame& frame) {
+        return frame.get_lsn() < applied_position.lsn && frame.get_epoch() <= history->get_last_epoch() &&
+               (!consensus::is_on_history(frame, *history) ||
+                frame.get_end_lsn() > history->get_cut_lsn(frame.get_epoch()));
+      },
+      /*is_complete=*/history->get_last_epoch() >= applied_position.epoch);
+}
+
+// Otherwise: `log/` is restored from a discarded history that used the same epoch number. Its position looks
+// valid, so the node replays and acknowledges those frames.
+bool NodeStorage::has_log_of_other_history(const consensus::ClusterRecord& record) const {
+  const log::OpenReport& report = log_->get_open_report();
+  if (report.end_claim_id == 0 || is_mutated("trust_log_of_other_claim")) return false;
+  return std::ranges::any_of(consensus::list_epochs(record), [&](const consensus::EpochView& view) {
+    return view.epoch == report.end_position.epoch && view.claim_id.value_or(0) != 0 &&
+           view.claim_id != report.end_claim_id;
+  });
 }
 
 Result<> NodeStorage::check_log_id(const Options& options) {
@@ -228,6 +263,7 @@ std::string NodeStorage::find_reset_reason(Position applied_position) const {
   if (end_position_.lsn == Lsn{}) return "";
   if (initial_state_.owner().cluster_id() == 0) return "nothing showed which cluster its log belongs to";
   if (end_position_.epoch == Epoch{}) return "nothing showed which epoch its log belongs to";
+  if (has_log_of_other_history(initial_state_.record())) return "its log belongs to a discarded history";
   const consensus::ClusterRecord& record = initial_state_.record();
   if (!consensus::is_cut_by_force(record, end_position_)) return "";
   const Lsn cut_lsn = consensus::History(record).get_cut_lsn(end_position_.epoch);
@@ -291,10 +327,12 @@ Result<> NodeStorage::write_missing_owner_files(const consensus::DataOwner& owne
 }
 
 Result<NodeStorage::Truncation> NodeStorage::truncate_to_history(const consensus::ClusterRecord& record) {
-  if (consensus::is_cut_by_force(record, end_position_)) return Truncation::kNeedsRestart;
+  if (consensus::is_cut_by_force(record, end_position_) || has_log_of_other_history(record))
+    return Truncation::kNeedsRestart;
   SITELOG_RETURN_IF_ERROR(drop_void_log(record));
   SITELOG_RETURN_IF_ERROR(drop_void_faulty_range(record));
   history_epoch_ = Epoch{record.epoch()};
+  update_void_check(record);
   return Truncation::kDone;
 }
 

@@ -152,7 +152,8 @@ store::StateDigest restore_data(const config::StorageConfig& config, const Resto
         plan.base->path, "store",
         {fmt::format("it opens at lsn={}, expected lsn={}", base_lsn, plan.base->get_position().lsn)});
   }
-  const node::NodeStorage::Options options = node::make_storage_options(config, data_directory);
+  node::NodeStorage::Options options = node::make_storage_options(config, data_directory);
+  options.log.is_copy = true;
   const auto log = get_or_throw(
       log::Log::open(env::get_posix_file_system(), data_directory / "log", options.log, base_lsn));
   if (log->get_open_report().has_lost_data() || log->get_end_lsn() != base_lsn)
@@ -165,6 +166,7 @@ store::StateDigest restore_data(const config::StorageConfig& config, const Resto
   store::Database database(options.database, *store, *log);
   replay_backup_log(plan.log_source->path / "log", consensus::History(plan.log_source->manifest.record()),
                     position, *log, database);
+  get_or_throw(log->flush());  // It marks the end of the copy, even if nothing was replayed.
   get_or_throw(store->flush());
   return verify_state(database);
 }

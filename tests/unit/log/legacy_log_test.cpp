@@ -108,6 +108,36 @@ TEST_F(LegacyLogTest, FetchedTailIsTheFaultyRange) {
   expect_log_range(0, 40'000);
 }
 
+// Catches: remove_damaged_spare
+TEST_F(LegacyLogTest, WrittenSpareWithoutAHeaderContinuesACleanLog) {
+  write_segment(0, 32'000);
+  write_segment(32'000, 40'000);
+  zero_range(0, 4096, /*segment_offset=*/32'000);
+  get_or_throw(file_system_.rename_file(get_path(32'000), "log/spare-7"));
+  EXPECT_EQ(reopen_log().end_position.lsn, Lsn{32'000});
+  EXPECT_EQ(log_->get_max_end_lsn(), Lsn{40'000});
+  EXPECT_EQ(repair_faulty_range(), 5);
+  EXPECT_EQ(reopen_log().condition, LogCondition::kClean);
+  expect_log_range(0, 40'000);
+}
+
+TEST_F(LegacyLogTest, WrittenSpareWithoutAHeaderRemovesTheBoundOfADamagedLog) {
+  write_segment(0, 32'000);
+  write_segment(32'000, 40'000);
+  file_system_.flip_bit(get_path(), 5500);
+  file_system_.make_block_unreadable(get_path(32'000), 0);
+  get_or_throw(file_system_.rename_file(get_path(32'000), "log/spare-0"));
+  reopen_log();
+  get_or_throw(log_->prepare_segment());
+  EXPECT_EQ(reopen_log().end_position.lsn, Lsn{5000});
+  EXPECT_EQ(log_->get_max_end_lsn(), Lsn::max());
+  log_->lower_max_end_lsn(Lsn{5000});
+  write_frames(1, 1000, Epoch{9});
+  file_system_.lose_power();
+  EXPECT_EQ(reopen_log().condition, LogCondition::kClean);
+  expect_log_range(0, 6000);
+}
+
 TEST_F(LegacyLogTest, UnreportedLossHasNoBound) {
   write_segment(0, 5000);
   write_file("log/data-loss", "damaged");

@@ -25,11 +25,12 @@ inline constexpr LogOptions kSmallOptions{.segment_bytes = 32 * kKiB,
                                           .max_open_segment_count = 4,
                                           .salt = 77};
 
-inline Frame make_frame_with_record(Lsn lsn, std::string_view record, Epoch epoch = Epoch{1}) {
+inline Frame make_frame_with_record(Lsn lsn, std::string_view record, Epoch epoch = Epoch{1},
+                                    std::uint64_t claim_id = 0) {
   FrameBuilder builder(/*buffer_bytes=*/0);
   builder.start_frame(lsn, /*member_count=*/0);
   builder.append_record(record);
-  return builder.seal({.epoch = epoch, .lsn = lsn, .commit_lsn = lsn});
+  return builder.seal({.epoch = epoch, .lsn = lsn, .commit_lsn = lsn, .claim_id = claim_id});
 }
 
 // Returns a frame of exactly `frame_bytes`, whose record has no zero byte and depends on `lsn` and `epoch`.

@@ -38,13 +38,13 @@ TEST_F(LogTest, StoresFrameLargerThanSegmentAndWrite) {
   expect_log_range(0, 200'200);
 }
 
-TEST_F(LogTest, SegmentChangeWithPreparedSegmentAddsOnlyRename) {
+TEST_F(LogTest, SegmentChangeWithPreparedSegmentAddsOnlyADurableRename) {
   write_frames(32, 1000);
   get_or_throw(log_->prepare_segment());
   const std::uint64_t operation_count = file_system_.get_operation_count();
   write_frames(1, 1000);
   EXPECT_EQ(log_->list_segments().size(), 2);
-  EXPECT_EQ(file_system_.get_operation_count() - operation_count, 3);  // Rename, write and sync.
+  EXPECT_EQ(file_system_.get_operation_count() - operation_count, 4);  // Rename, write and two syncs.
 }
 
 TEST_F(LogTest, PrewritesZerosOnlyWhileWritesAreSmall) {

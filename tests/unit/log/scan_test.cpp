@@ -175,6 +175,36 @@ TEST_F(ScanTest, CopyThatEndsWithAWholeFrameIsClean) {
   expect_scan(LogCondition::kClean, 2000, 2000);
 }
 
+// Catches: take_damaged_salt_for_none
+TEST_F(ScanTest, FileThatWasCutHasNoBoundIfTheSaltIsDamaged) {
+  write_frames(3, 1000);
+  get_or_throw(open_file(get_path())->truncate(2000));
+  file_system_.flip_bit("log/salt", 20);
+  expect_scan(LogCondition::kDamaged, 2000, kNoBound);
+}
+
+// Catches: take_deleted_salt_for_none
+TEST_F(ScanTest, FramesWithClaimIdsAreAWholeCopyOnlyIfTheCallerKnowsThat) {
+  for (int count = 0; count < 3; ++count)
+    log_->append(make_frame_with_record(log_->get_end_lsn(), std::string(1000 - kMinFrameBytes, 'x'),
+                                        Epoch{1}, /*claim_id=*/5));
+  get_or_throw(log_->flush());
+  get_or_throw(open_file(get_path())->truncate(2000));
+  get_or_throw(file_system_.remove_file("log/salt"));
+  reopen_log();
+  EXPECT_EQ(log_->get_max_end_lsn(), Lsn::max());
+  options_.is_copy = true;
+  EXPECT_EQ(reopen_log().condition, LogCondition::kClean);
+}
+
+TEST_F(ScanTest, LogWithoutSegmentsHasNoBoundIfTheSaltIsDamaged) {
+  write_frames(3, 1000);
+  get_or_throw(file_system_.remove_file(get_path()));
+  file_system_.flip_bit("log/salt", 20);
+  EXPECT_EQ(reopen_log().condition, LogCondition::kDamaged);
+  EXPECT_EQ(log_->get_max_end_lsn(), Lsn::max());
+}
+
 TEST_F(ScanTest, DamagedSaltLeavesOnlyUnwrittenSpaceAsEvidence) {
   disable_prewrite();
   write_frames(3, 1000);
@@ -200,19 +230,26 @@ TEST_F(ScanTest, FramesUnderSpareNameAreRecovered) {
   expect_scan(LogCondition::kClean, 40'000, 40'000);
 }
 
-// Catches: remove_damaged_spare
-TEST_F(ScanTest, WrittenSpareWithoutAHeaderContinuesACleanLog) {
-  write_frames(40, 1000);
-  zero_range(0, 4096, /*segment_offset=*/32'000);
-  get_or_throw(file_system_.rename_file(get_path(32'000), "log/spare-7"));
-  expect_scan(LogCondition::kDamaged, 32'000, 40'000);
+// Catches: flush_into_spare
+TEST_F(ScanTest, ZeroedSegmentIsDamageAfterAnyPowerLoss) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    log_.reset();
+    file_system_ = SimulatedFileSystem(seed);
+    reopen_log();
+    write_frames(40, 1000);
+    zero_range(0, options_.segment_bytes, /*segment_offset=*/32'000);
+    if (seed % 2 == 0) file_system_.flip_bit("log/salt", 20);
+    if (seed % 3 == 0) zero_range(options_.segment_bytes - 512, 512);
+    file_system_.lose_power();
+    expect_scan(LogCondition::kDamaged, 32'000, 32'000 + options_.segment_bytes);
+  }
 }
 
-TEST_F(ScanTest, WhollyZeroedSpareIsDamage) {
-  write_frames(40, 1000);
-  zero_range(0, options_.segment_bytes, /*segment_offset=*/32'000);
-  get_or_throw(file_system_.rename_file(get_path(32'000), "log/spare-7"));
-  expect_scan(LogCondition::kDamaged, 32'000, 32'000 + options_.segment_bytes);
+TEST_F(ScanTest, DamagedSparesDoNotChangeTheBound) {
+  write_frames(3, 1000);
+  for (const char* path : {"log/spare-7", "log/spare-8"})
+    get_or_throw(open_file(path, env::OpenMode::kCreate)->write(0, "damage"));
+  expect_scan(LogCondition::kClean, 3000, 3000);
 }
 
 TEST_F(ScanTest, CopyThatFilledAllUnwrittenSpaceIsClean) {
@@ -223,16 +260,6 @@ TEST_F(ScanTest, CopyThatFilledAllUnwrittenSpaceIsClean) {
     get_or_throw(file->write(0, get_or_throw(file->read(0, kMiB)).get_view()));
   }
   expect_scan(LogCondition::kClean, 3000, 3000);
-}
-
-TEST_F(ScanTest, WrittenSpareWithoutAHeaderRemovesTheBoundOfADamagedLog) {
-  write_frames(40, 1000);
-  file_system_.flip_bit(get_path(), 5500);
-  file_system_.make_block_unreadable(get_path(32'000), 0);
-  get_or_throw(file_system_.rename_file(get_path(32'000), "log/spare-0"));
-  reopen_log();
-  get_or_throw(log_->prepare_segment());
-  expect_scan(LogCondition::kDamaged, 5000, kNoBound);
 }
 
 // Catches: trust_pattern_beyond_log_end

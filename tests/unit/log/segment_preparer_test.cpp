@@ -28,9 +28,9 @@ TEST_F(SegmentPreparerTest, FastLogChangesSeveralSegmentsWithoutAllocatingAndSur
   const std::uint64_t operation_count = file_system_.get_operation_count();
   constexpr int kFrameCount = 32 * SegmentPreparer::kMaxSpareCount;
   for (int index = 0; index < kFrameCount; ++index) write_frames(1, 1000);
-  // A write and a sync for each frame, and a rename for each segment.
+  // A write and a sync for each frame, and a rename and a sync of the directory for each segment.
   EXPECT_EQ(file_system_.get_operation_count() - operation_count,
-            2 * kFrameCount + SegmentPreparer::kMaxSpareCount);
+            2 * kFrameCount + 2 * SegmentPreparer::kMaxSpareCount);
 
   file_system_.lose_power();
   EXPECT_EQ(reopen_log().condition, LogCondition::kClean);

@@ -85,6 +85,28 @@ TEST_F(PayloadCopyTest, WaitsUntilReplayIsCurrentAndThenNeedsNoNewLog) {
   EXPECT_THAT(storage_->get_applied_state().log_payload_ranges, IsEmpty());
 }
 
+TEST_F(PayloadCopyTest, TakesNoPayloadOfAVoidFrame) {
+  write_payloads(30);
+  replica_.log->set_void_check({}, /*is_complete=*/false);
+  replica_.commit_and_apply_all();
+  EXPECT_EQ(count_copied_payloads(), 0);
+
+  // The log is restored, with other payloads at the same addresses.
+  const auto other_storage = open_small_rocksdb(directory_.get_path() / "other");
+  TestReplica other{*other_storage, kOptions};
+  other.epoch = Epoch{8};
+  other.start_executing();
+  other.put("0", "", make_payload_bytes(-1));
+  other.put("1", "", make_payload_bytes(-2));
+  get_or_throw(replica_.log->repair_frames(std::vector{other.seal_frame()}));
+  replica_.log->set_void_check([](const log::Frame& frame) { return frame.get_epoch() == Epoch{9}; },
+                               /*is_complete=*/true);
+  replica_.commit_and_apply_all();
+  const PayloadReference payload = replica_.read("0").get_version(0).payload;
+  EXPECT_EQ(get_or_throw(storage_->read_payload(payload.address)), std::nullopt);
+  EXPECT_THAT(replica_.log->take_damage_reports(), SizeIs(1));
+}
+
 TEST_F(PayloadCopyTest, WaitsForFullBatchesOfRows) {
   reopen_database({.tail_bytes = 256 * kKiB, .apply_batch_bytes = kGiB});
   write_payloads();

@@ -267,6 +267,34 @@ TEST_F(LogRepairTest, UnreadableBlockThatMembersHaveOnlyInPartIsUnrepairableAsAW
   EXPECT_EQ(repairer_->find_missing_lsn(Lsn{5'000}), Lsn{6'000});
 }
 
+// Catches: skip_intact_frames
+TEST_F(LogRepairTest, FramesBetweenAppliedAndLaterDamageStayVerified) {
+  for (const std::uint64_t lsn : {2'500, 20'500}) flip_bit(lsn);
+  log_->report_damage(Lsn{});
+  context_.sources.holders = {"down"};
+  create_repairer();
+  repairer_->set_applied_lsn(Lsn{10'000});
+  continue_repair();
+  for (int count = 0; count < 6; ++count) {
+    continue_repair();
+    EXPECT_EQ(repairer_->find_missing_lsn(Lsn{10'000}), Lsn{20'000}) << count;
+  }
+}
+
+// Catches: read_void_frames
+TEST_F(LogRepairTest, VoidFramesAreDamageToEveryReadAndToTheScrubber) {
+  get_or_throw(log_->truncate(Lsn{98'000}));
+  write_frames(2, kFrameBytes, Epoch{2});
+  log_->set_void_check(std::not_fn(context_.is_on_history), /*is_complete=*/true);
+  LogScrubber(*log_, file_system_, "log/scrub", 60s).scrub_log(kTimeMs, Lsn{kLogBytes}, 2 * kLogBytes);
+  EXPECT_THAT(log_->take_damage_reports(), ElementsAre(log_->find_segment(Lsn{98'000})->start_lsn));
+  EXPECT_EQ(get_or_throw(log_->read_frames(Lsn{97'000}, kMiB)).size(), 1U);
+  EXPECT_THAT(log::get_error_message(log_->read_frames(Lsn{98'000}, kMiB)), HasSubstr("void"));
+  EXPECT_THAT(log::get_error_message(log_->find_frame(Lsn{99'500})), HasSubstr("void"));
+  ASSERT_EQ(repair_log(), 1U);
+  EXPECT_EQ(get_or_throw(log_->find_frame(Lsn{99'500})).get_epoch(), Epoch{1});
+}
+
 // Catches: repair_with_void_frames
 TEST_F(LogRepairTest, TakesOnlyFramesOfTheHistory) {
   flip_bit(40'500);

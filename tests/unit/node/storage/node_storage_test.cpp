@@ -41,13 +41,14 @@ class NodeStorageTest : public testing::Test {
   }
 
   // Flushes each frame, and returns the new end LSN.
-  Lsn append_frames(Epoch epoch, int frame_count) {
+  Lsn append_frames(Epoch epoch, int frame_count, std::uint64_t claim_id = 0) {
     const auto storage = open_storage();
     for (int count = 0; count < frame_count; ++count) {
       log::FrameBuilder builder;
       builder.start_frame(storage->get_end_lsn(), 0);
       builder.append_record(std::string(1200, 'x'));
-      storage->append_frame(builder.seal({.epoch = epoch, .lsn = storage->get_end_lsn()}));
+      storage->append_frame(
+          builder.seal({.epoch = epoch, .lsn = storage->get_end_lsn(), .claim_id = claim_id}));
       get_or_throw(storage->get_log().flush());
     }
     return storage->get_end_lsn();
@@ -247,6 +248,60 @@ TEST_F(NodeStorageTest, VoidFramesBelowTheAppliedLsnAreDroppedFromARestoredLog) 
     EXPECT_EQ(storage->get_max_end_lsn(), Lsn::max());
     EXPECT_FALSE(storage->get_log().read_frames(end_lsn_, kMiB)) << applied_lsn.get_offset();
   }
+}
+
+// Catches: trust_unproven_store
+TEST_F(NodeStorageTest, StoreOfAnEarlierEpochNeedsProofThatItIsNotVoid) {
+  const Lsn applied_lsn = append_frames(Epoch{2}, 1);
+  append_frames(Epoch{2}, 1);
+  get_or_throw(store_.write({.state = {.position = {Epoch{1}, applied_lsn}}}));
+  EXPECT_FALSE(open_storage()->has_store());
+  file_system_.flip_bit(kSegmentPath, applied_lsn.get_offset() - 1);
+  EXPECT_FALSE(open_storage()->has_store());
+
+  add_epoch(applied_lsn);  // The damaged frame was of epoch 1 after all.
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  EXPECT_TRUE(open_storage()->has_store());
+}
+
+TEST_F(NodeStorageTest, LaterFrameOfItsEpochProvesThatTheStoreIsNotVoid) {
+  const Lsn applied_lsn = append_frames(Epoch{1}, 1);
+  append_frames(Epoch{1}, 1);
+  append_frames(Epoch{2}, 1);
+  get_or_throw(store_.write({.state = {.position = {Epoch{1}, applied_lsn}}}));
+  file_system_.flip_bit(kSegmentPath, applied_lsn.get_offset() - 1);
+  const auto storage = open_storage();
+  EXPECT_TRUE(storage->has_store());
+}
+
+TEST_F(NodeStorageTest, AppliedFrameOfAnotherClaimIsDamage) {
+  const Lsn void_end_lsn = append_frames(Epoch{1}, 1, /*claim_id=*/8);
+  get_or_throw(store_.write({.state = {.position = {Epoch{1}, append_frames(Epoch{1}, 1, /*claim_id=*/9)}}}));
+  state_.mutable_record()->mutable_history(0)->set_claim_id(9);
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  const auto storage = open_storage();
+  EXPECT_FALSE(storage->get_log().find_frame(end_lsn_));
+  EXPECT_TRUE(storage->get_log().find_frame(void_end_lsn));
+}
+
+// Catches: trust_log_of_other_claim
+TEST_F(NodeStorageTest, LogThatEndsWithAnotherClaimIsNotUsed) {
+  append_frames(Epoch{1}, 1, /*claim_id=*/8);
+  state_.mutable_record()->mutable_history(0)->set_claim_id(9);
+  EXPECT_EQ(open_storage()->truncate_to_history(state_.record()), NodeStorage::Truncation::kNeedsRestart);
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(get_or_throw(try_open())));
+}
+
+TEST_F(NodeStorageTest, VoidCheckIsIncompleteUntilTheHistoryHasTheEpochOfTheStore) {
+  const Lsn applied_lsn = append_frames(Epoch{2}, 1);
+  get_or_throw(store_.write({.state = {.position = {Epoch{2}, applied_lsn}}}));
+  const auto storage = open_storage();
+  EXPECT_FALSE(storage->get_log().is_void_check_complete());
+  EXPECT_TRUE(storage->get_log().find_frame(end_lsn_));
+  add_epoch(end_lsn_);
+  get_or_throw(storage->truncate_to_history(state_.record()));
+  EXPECT_TRUE(storage->get_log().is_void_check_complete());
 }
 
 TEST_F(NodeStorageTest, DamagedLogIsNotCutWhileTheStoreVolumeIsUnmounted) {

@@ -269,8 +269,9 @@ TEST_P(FastFailoverTest, RestartedStandbysThatConnectSlowlyCauseNoFailover) {
   for (const config::NodeConfig& node : config_.nodes | std::views::drop(1)) {
     kill_processes(node.name);
     add_cut("main1", node.name);
-    start_processes(node.name);
   }
+  run_for(20ms);  // The simulator would deliver the messages in flight to the new processes.
+  start_processes("all");
   run_for(900ms);
   for (const config::NodeConfig& node : config_.nodes | std::views::drop(1)) add_cut("main1", node.name, -1);
   expect_no_failover();

@@ -70,6 +70,18 @@ TEST_F(SettingsMigrationTest, RunsOnceAndNotDuringARecovery) {
   EXPECT_FALSE(migrate_record());
 }
 
+TEST_F(SettingsMigrationTest, KeepsFastFailoversOffUntilTheOperatorSetsTheirTimeout) {
+  config.timeouts.failure_timeout = 8s;
+  add_file("main1", days{30});
+  add_file("dr1", days{30});
+  EXPECT_EQ(get_migrated_config().timeouts.silence_timeout, 8s);
+  record = migrate_record().value();
+  store_cluster_settings({{"timeouts.silence_timeout", "150ms"}}, *record.mutable_configuration());
+  apply_cluster_settings(record.configuration(), config);
+  EXPECT_EQ(config.timeouts.silence_timeout, 150ms);
+  EXPECT_EQ(config.timeouts.heartbeat_interval, 50ms);
+}
+
 TEST(ClusterSettingsTest, ShortFailureTimeoutShortensTheHeartbeat) {
   Configuration configuration;
   config::Config config;

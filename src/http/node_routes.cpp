@@ -125,6 +125,8 @@ void add_path_metrics(const replication::ReplicationStatus& replication, MetricS
                       convert_to_seconds(path.base_delay_us()), labels);
     metrics.add_gauge("path_flows", "TCP connections in use.", path.flow_count(), labels);
     metrics.add_gauge("path_lossy", "1 while the path loses packets.", path.is_lossy(), labels);
+    metrics.add_gauge("path_blocked", "1 while the path is connected, but delivers no log.",
+                      std::ranges::count(replication.blocked_peers(), path.peer()) != 0, labels);
   }
 }
 

@@ -46,7 +46,7 @@ struct Object {
 constexpr Object make_log_object(Epoch epoch) { return {.id = get_number(epoch)}; }
 
 enum class ChunkKind : std::uint16_t {
-  kProbe,        // Only asks for a kAck.
+  kProbe,        // Only asks for a kAck. Its data, if any, is padding.
   kAck,          // Every chunk of this flow up to `sequence` has arrived. It says nothing about the log.
   kLive,         // New log at `offset`, which the recipient forwards to the other `destinations`.
   kSubscribe,    // Asks for `object` from `offset` to `end_offset`. The range is also the credit.

@@ -55,14 +55,15 @@ void Engine::handle_chunk(const std::string& peer, std::size_t flow_index, const
   auto header = load_value<ChunkHeader>(bytes.data());
   const SharedBytes data = bytes.make_slice(sizeof header);
   const bool has_data = header.kind == ChunkKind::kLive || header.kind == ChunkKind::kData;
-  if (header.end_offset < header.offset || data.size() != (has_data ? header.get_byte_count() : 0)) {
+  const bool has_body = has_data || header.kind == ChunkKind::kProbe;
+  if (header.end_offset < header.offset || data.size() != (has_body ? header.get_byte_count() : 0)) {
     return spdlog::warn("ignoring a chunk from {} with offset={}, end_offset={} and {} bytes", peer,
                         header.offset, header.end_offset, data.size());
   }
 
   const TimePoint now = host_.read_clock();
   holder.chunk_time = now;
-  arrived_bytes_ += data.size();
+  if (has_data) arrived_bytes_ += data.size();
   const bool needs_ack = std::exchange(header.needs_ack, 0) != 0;
   switch (header.kind) {
     case ChunkKind::kProbe:

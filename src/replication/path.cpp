@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <random>
 
 namespace sitelog::replication {
 namespace {
@@ -50,6 +51,14 @@ constexpr Duration kMaxRetirementInterval = 16s;
 // Several flows share the traffic in chunks of about this duration.
 constexpr Duration kChunkDuration = microseconds(400);
 constexpr std::uint64_t kMaxChunkBytes = 320 * kKiB;  // A full frame needs no reassembly.
+constexpr std::uint64_t kTestChunkBytes = 10 * kKiB;  // More than a jumbo frame.
+
+// The bytes are random, so that compression does not shrink them.
+SharedBytes make_padding(std::uint64_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  std::ranges::generate(bytes, std::minstd_rand(byte_count));
+  return SharedBytes(std::move(bytes));
+}
 
 }  // namespace
 
@@ -57,7 +66,8 @@ Path::Path(EngineHost& host, std::string peer, std::uint64_t window_bytes)
     : host_(host),
       peer_(std::move(peer)),
       min_queue_bytes_(std::min(kMinQueueBytes, window_bytes / 16)),
-      max_chunk_bytes_(std::clamp(window_bytes / 64, min_queue_bytes_, kMaxChunkBytes)) {}
+      max_chunk_bytes_(std::clamp(window_bytes / 64, min_queue_bytes_, kMaxChunkBytes)),
+      delivery_check_(std::min(kTestChunkBytes, min_queue_bytes_)) {}
 
 std::vector<Chunk> Path::take_resendable_chunks() {
   std::vector<Chunk> chunks;
@@ -71,6 +81,7 @@ std::vector<Chunk> Path::take_resendable_chunks() {
 
 void Path::set_connected(bool is_connected) {
   is_connected_ = is_connected;
+  delivery_check_.handle_session_change();
   flows_.assign(is_connected ? kFlowCount : 0, {});
   active_indexes_ = {0};
   in_flight_bytes_ = awaited_ack_count_ = 0;
@@ -173,6 +184,7 @@ void Path::handle_ack(std::size_t flow_index, std::uint32_t sequence, TimePoint 
   record_sample(flow, now - last->time, now);
   if (last->byte_count != 0) delivered_send_time_ = std::max(delivered_send_time_, last->time);
   for (auto count = last - flow.in_flight.begin(); count >= 0; --count) {
+    delivery_check_.record_delivery(flow.in_flight.front().byte_count);
     flow.byte_count -= flow.in_flight.front().byte_count;
     in_flight_bytes_ -= flow.in_flight.front().byte_count;
     flow.in_flight.pop_front();
@@ -254,11 +266,16 @@ void Path::record_packet_loss(TimePoint now) {
   has_standing_queue_ = false;
 }
 
-void Path::handle_tick(TimePoint now) {
+void Path::handle_tick(bool is_suspected, TimePoint now) {
   send_rate_.update(static_cast<double>(sent_bytes_), now);
   while (!loss_times_.empty() && now - loss_times_.front() > kLossWindow) loss_times_.pop_front();
   is_lossy_ &= !loss_times_.empty();
   if (!is_connected_) return;
+  // A lost test chunk blocks its flow, so it takes the one that is used least.
+  if (delivery_check_.handle_tick(in_flight_bytes_ != 0, is_suspected, now)) {
+    const SharedBytes padding = make_padding(delivery_check_.get_test_bytes());
+    send_on_flow(kFlowCount - 1, {.end_offset = padding.size()}, std::span(&padding, 1), now);
+  }
   if (active_indexes_.size() > 1 &&
       now - std::max(congestion_time_, flow_change_time_) >= retirement_interval_)
     retire_flows(active_indexes_.size() / 2, now);

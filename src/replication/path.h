@@ -9,6 +9,7 @@
 #include "base/peer_state.h"
 #include "base/rate_meter.h"
 #include "replication/chunk.h"
+#include "replication/delivery_check.h"
 #include "replication/messages.pb.h"
 
 namespace sitelog::replication {
@@ -41,6 +42,7 @@ class Path {
   bool is_congested(TimePoint now) const;
   // Whether the peer has stopped acknowledging, as when it is paused.
   bool is_silent(TimePoint now) const;
+  bool is_blocked() const { return delivery_check_.is_blocked(); }
   // Whether one flow carries everything without delay.
   bool is_one_flow_sufficient(TimePoint now) const;
   // Whether the path was congested so recently that it has retired no flow.
@@ -63,7 +65,7 @@ class Path {
   void handle_ack(std::size_t flow_index, std::uint32_t sequence, TimePoint now);
   // The transport has retransmitted a lost packet.
   void record_packet_loss(TimePoint now);
-  void handle_tick(TimePoint now);
+  void handle_tick(bool is_suspected, TimePoint now);  // As in DeliveryCheck.
 
   std::vector<Chunk> take_resendable_chunks();
   // Moves to `chunks` each flow's oldest resendable chunks, while `is_overdue(chunk, age)` returns true.
@@ -117,6 +119,7 @@ class Path {
   const std::string peer_;
   const std::uint64_t min_queue_bytes_;
   const std::uint64_t max_chunk_bytes_;
+  DeliveryCheck delivery_check_;
   bool is_connected_ = false;
   std::vector<Flow> flows_;
   std::vector<std::size_t> active_indexes_{0};

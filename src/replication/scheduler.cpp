@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/mutation.h"
 #include "log/frame.h"
 
 namespace sitelog::replication {
@@ -243,7 +244,8 @@ void Scheduler::resend_chunks(std::vector<Chunk> chunks, TimePoint now) {
 }
 
 void Scheduler::handle_tick(TimePoint now) {
-  for (auto& [peer, path] : paths_) path.handle_tick(now);
+  for (auto& [peer, path] : paths_)
+    path.handle_tick(are_commits_stalled_ && !is_mutated("skip_path_tests"), now);
   send_due_chunks(now);
 }
 
@@ -270,6 +272,9 @@ ReplicationStatus Scheduler::make_status(TimePoint now) const {
   ReplicationStatus status;
   for (const Member& member : members_) {
     if (member.path->is_connected()) *status.add_paths() = member.path->make_status(now);
+  }
+  for (const auto& [peer, path] : paths_) {
+    if (path.is_connected() && path.is_blocked()) status.add_blocked_peers(peer);
   }
   status.set_resent_bytes(resent_bytes_);
   return status;

@@ -29,6 +29,8 @@ class Scheduler {
   void disconnect_paths() {
     for (auto& [peer, path] : paths_) path.set_connected(false);
   }
+  // While commits are stalled, the idle paths are tested too, so that a failover can avoid the blocked ones.
+  void set_commits_stalled(bool are_stalled) { are_commits_stalled_ = are_stalled; }
   void record_packet_loss(const Path& path, TimePoint now);
 
   void send_live(Chunk chunk, TimePoint now) {
@@ -91,6 +93,7 @@ class Scheduler {
   std::uint64_t resend_debt_bytes_ = 0;
   std::uint64_t resent_bytes_ = 0;
   TimePoint next_resend_time_;
+  bool are_commits_stalled_ = false;
 };
 
 }  // namespace sitelog::replication

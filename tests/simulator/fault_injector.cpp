@@ -15,6 +15,8 @@ FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cl
                                  {"reboot", &FaultInjector::reboot_hosts},
                                  {"attestation", &FaultInjector::attest_nodes},
                                  {"power loss", &FaultInjector::cut_power},
+                                 {"silent power loss", &FaultInjector::cut_power_silently},
+                                 {"loss of large packets", &FaultInjector::limit_packet_size},
                                  {"crash in a disk call", &FaultInjector::schedule_disk_crash},
                                  {"pause", &FaultInjector::pause_processes},
                                  {"cut", &FaultInjector::cut_network},
@@ -177,6 +179,24 @@ void FaultInjector::cut_power(const Targets& targets) {
   for_each_node(targets, &SimulatedNode::cut_power);
 }
 
+void FaultInjector::cut_power_silently(const Targets& targets) {
+  for (Process* process : targets) {
+    const auto add_cuts = [this, process](int count) {
+      for (Process* peer : cluster_.get_processes()) {
+        world_.network.add_cut(*process, *peer, count);
+        world_.network.add_cut(*peer, *process, count);
+      }
+    };
+    add_cuts(1);
+    process->kill();
+    schedule_undo([process, add_cuts] {
+      add_cuts(-1);
+      process->start();
+    });
+  }
+  for_each_node(targets, &SimulatedNode::cut_power);
+}
+
 void FaultInjector::schedule_disk_crash(const Targets& targets) {
   for_each_node(targets, [this](SimulatedNode& node) {
     test_support::SimulatedFileSystem& file_system = node.get_disk().file_system;
@@ -272,6 +292,29 @@ void FaultInjector::cut_links(const Links& links, Duration min_duration) {
   };
   add_cuts(1);
   schedule_undo([add_cuts] { add_cuts(-1); }, min_duration);
+}
+
+// Half of these faults last long enough to block a path.
+void FaultInjector::limit_packet_size(const Targets& targets) {
+  Random& random = world_.random;
+  const std::size_t direction = random.draw_index(3);  // As in cut_network.
+  PacketLimit limit{.chunk_bytes = kNoLogPackets.chunk_bytes + 400 * random.draw_index(2)};
+  if (random.draw_percent(30)) limit.message_bytes = 300 + random.draw_index(700);
+  const auto set_fault = [this, targets, direction](PacketLimit value, int count) {
+    for (Process* target : targets) {
+      for (Process* peer : cluster_.get_processes()) {
+        if (direction != 1) world_.network.set_packet_limit(*target, *peer, value);
+        if (direction != 0) world_.network.set_packet_limit(*peer, *target, value);
+      }
+      if (auto* monitor = dynamic_cast<SimulatedMonitor*>(target)) {
+        if (direction != 1) monitor->add_etcd_write_fault(count);
+        if (direction != 0) monitor->add_etcd_read_fault(count);
+      }
+    }
+  };
+  set_fault(limit, 1);
+  const bool is_long = random.draw_percent(50) && reserve_long_cut(kStallTimeout);
+  schedule_undo([set_fault] { set_fault({}, -1); }, is_long ? kStallTimeout : Duration{});
 }
 
 void FaultInjector::slow_network(const Targets& targets) {

@@ -45,12 +45,14 @@ class FaultInjector {
   void shut_down_nodes(const Targets& targets);
   void reboot_hosts(const Targets& targets);
   void cut_power(const Targets& targets);
+  void cut_power_silently(const Targets& targets);
   void schedule_disk_crash(const Targets& targets);
   void pause_processes(const Targets& targets);
   void pause_repeatedly(const Targets& targets);
   void cut_network(const Targets& targets);
   void cut_monitors(const Targets& targets);
   void isolate_site(const Targets& targets);
+  void limit_packet_size(const Targets& targets);
   void slow_network(const Targets& targets);
   void limit_bandwidth(const Targets& targets);
   void stall_storage(const Targets& targets);

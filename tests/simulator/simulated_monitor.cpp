@@ -91,7 +91,7 @@ bool SimulatedMonitor::draw_call_fault() {
 }
 
 void SimulatedMonitor::read_etcd(consensus::ReadOrder /*order*/) {
-  if (!can_reach_etcd() || draw_call_fault()) {
+  if (!can_reach_etcd() || etcd_read_fault_count_ != 0 || draw_call_fault()) {
     schedule_step(world_.etcd.call_timeout,
                   [this] { monitor_.value().handle_etcd_read(get_time(), std::nullopt); });
     return;

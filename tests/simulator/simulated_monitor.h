@@ -25,6 +25,8 @@ class SimulatedMonitor final : public Process, private consensus::MonitorHost {
   void add_etcd_cut(int count) { etcd_cut_count_ += count; }
   // As a cut, but only for the calls that carry the record to etcd. Reads and lease renewals pass.
   void add_etcd_write_fault(int count) { etcd_write_fault_count_ += count; }
+  // The same for the calls that carry it from etcd.
+  void add_etcd_read_fault(int count) { etcd_read_fault_count_ += count; }
 
   void handle_message(const std::string& peer, const consensus::PeerMessage& message) override;
   void handle_peer_state(const std::string& peer, PeerState state) override;
@@ -60,6 +62,7 @@ class SimulatedMonitor final : public Process, private consensus::MonitorHost {
   bool is_campaigning_ = true;
   int etcd_cut_count_ = 0;
   int etcd_write_fault_count_ = 0;
+  int etcd_read_fault_count_ = 0;
 };
 
 }  // namespace sitelog::simulator

@@ -16,20 +16,22 @@ constexpr std::uint64_t kMinPrintedRatePercent = 5;
 struct Path {
   std::string source;
   replication::PathStatus status;
+  bool is_blocked = false;
 };
 
 const replication::ReplicationStatus& get_primary_replication(const ClusterState& state) {
   return state.get_node(state.view.serving_primary()).status().replication();
 }
 
-// The primary's paths, and the others that carry log.
+// The primary's paths, and the others that carry log or are blocked.
 std::vector<Path> list_paths(const ClusterState& state) {
   std::vector<Path> paths;
   for (const consensus::NodeView& node : state.view.nodes()) {
     if (!node.is_reachable()) continue;
     for (const replication::PathStatus& path : node.status().replication().paths()) {
-      if (node.name() == state.view.serving_primary() || path.bytes_per_second() > 0)
-        paths.push_back({node.name(), path});
+      const bool is_blocked = contains_name(node.status().replication().blocked_peers(), path.peer());
+      if (node.name() == state.view.serving_primary() || path.bytes_per_second() > 0 || is_blocked)
+        paths.push_back({node.name(), path, is_blocked});
     }
   }
   return paths;
@@ -98,10 +100,12 @@ void add_paths(const ClusterState& state, Report& report) {
                     {"base_delay_ms", make_optional_milliseconds(status.base_delay_us())},
                     {"flow_count", status.flow_count()},
                     {"lossy", status.is_lossy()},
+                    {"blocked", path.is_blocked},
                     {"limits_commits", &path == limiting_path}});
     std::vector<std::string> notes;
     if (&path == limiting_path) notes.emplace_back("limits commits");
     if (status.is_lossy()) notes.emplace_back("loses packets");
+    if (path.is_blocked) notes.emplace_back("delivers no log; check the MTU");
     if (notes.empty() && path.source != state.view.serving_primary() &&
         100 * status.bytes_per_second() < kMinPrintedRatePercent * max_rate)
       continue;

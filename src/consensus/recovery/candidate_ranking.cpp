@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/mutation.h"
 #include "consensus/health/node_health.h"
 
 namespace sitelog::consensus {
@@ -32,6 +33,10 @@ CandidateRanking::CandidateRanking(const RecoveryContext& context, const NodeRep
     if (report == nullptr) continue;
     connections_[index] = {find_silent_nodes(membership, *report->status, context.max_connection_silence),
                            find_connected_nodes(membership, *report->status, context.max_connection_silence)};
+    // Otherwise: the primary's host loses large packets, and its heartbeats keep it the best candidate.
+    if (is_mutated("count_blocked_path")) continue;
+    connections_[index].connected_nodes &=
+        ~membership.find_nodes(report->status->replication().blocked_peers());
   }
 }
 

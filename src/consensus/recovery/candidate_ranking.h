@@ -54,7 +54,7 @@ class CandidateRanking {
   // Computed once for each member, because a plan is made for each status.
   struct Connections {
     rule::NodeSet silent_nodes = 0;
-    rule::NodeSet connected_nodes = 0;  // Without `silent_nodes`.
+    rule::NodeSet connected_nodes = 0;  // Without `silent_nodes`, and those to which it delivers no log.
   };
 
   rule::NodeSet find_current_nodes() const;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/timing.h"
 #include "consensus/record/cluster_identity.h"
 #include "consensus/record/record.h"
 
@@ -83,10 +84,22 @@ std::string EtcdView::check_snapshot(const EtcdSnapshot& snapshot) const {
   return "";
 }
 
-void EtcdView::complete_read(std::optional<EtcdSnapshot> snapshot) {
+// A write that failed its comparison was overtaken by another, which changed the revision. The fault expires,
+// because a monitor without the lease makes no write that could end it.
+void EtcdView::detect_lost_write(const EtcdSnapshot& snapshot, TimePoint now) {
+  const Call write = std::exchange(failed_write_, Call::kNone);
+  if ((write == Call::kWriteRecord && snapshot.record_revision == record_revision_) ||
+      (write == Call::kWriteObservations && snapshot.observations_revision == observations_revision_)) {
+    lost_write_ = write;
+    write_fault_end_time_ = now + kLinkStallTimeout;
+  }
+}
+
+void EtcdView::complete_read(std::optional<EtcdSnapshot> snapshot, TimePoint now) {
   call_ = Call::kNone;
   is_reachable_ = is_current_ = snapshot.has_value();
   if (!snapshot) return;
+  detect_lost_write(*snapshot, now);
 
   const Result<> identity = check_identity(*snapshot);
   has_foreign_record_ = !identity;
@@ -112,7 +125,12 @@ void EtcdView::complete_read(std::optional<EtcdSnapshot> snapshot) {
 void EtcdView::complete_write(std::optional<std::int64_t> revision) {
   const Call call = std::exchange(call_, Call::kNone);
   is_current_ = revision.has_value();
-  if (!revision) return;
+  if (!revision) {
+    failed_write_ = call;
+    return;
+  }
+  // The observations are smaller than the record, so their write shows nothing about it.
+  if (call == Call::kWriteRecord || call == lost_write_) write_fault_end_time_ = {};
   if (call == Call::kWriteRecord) {
     adopt_record(std::move(written_record_), *revision);
   } else {

@@ -25,6 +25,9 @@ class EtcdView {
 
   bool is_idle() const { return call_ == Call::kNone; }
   bool is_reachable() const { return is_reachable_; }
+  // Whether the last read failed, or a write has recently been lost. A lease is renewed by small packets, so
+  // it shows neither.
+  bool has_call_fault(TimePoint now) const { return !is_reachable_ || now < write_fault_end_time_; }
   // Whether the last call succeeded and etcd is not behind, so that a write can be based on this copy.
   bool is_current() const { return is_current_ && fault_.empty() && membership_.has_value(); }
   // Why etcd's contents cannot be trusted; empty if they can.
@@ -39,7 +42,7 @@ class EtcdView {
   void start_read(ReadOrder order);
   void start_record_write(ClusterRecord record);
   void start_observations_write(Observations observations);
-  void complete_read(std::optional<EtcdSnapshot> snapshot);
+  void complete_read(std::optional<EtcdSnapshot> snapshot, TimePoint now);
   void complete_write(std::optional<std::int64_t> revision);
 
  private:
@@ -55,6 +58,7 @@ class EtcdView {
 
   std::string check_snapshot(const EtcdSnapshot& snapshot) const;
   Result<> check_identity(const EtcdSnapshot& snapshot) const;
+  void detect_lost_write(const EtcdSnapshot& snapshot, TimePoint now);
   void adopt_record(ClusterRecord record, std::int64_t revision);
 
   const config::Config& config_;
@@ -66,6 +70,9 @@ class EtcdView {
   std::int64_t observations_revision_ = 0;
 
   Call call_ = Call::kNone;
+  Call failed_write_ = Call::kNone;  // Until a read shows its outcome.
+  Call lost_write_ = Call::kNone;
+  TimePoint write_fault_end_time_;
   ClusterRecord written_record_;
   Observations written_observations_;
   SeenRecords seen_records_;

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "base/mutation.h"
+
 namespace sitelog::consensus {
 namespace {
 
@@ -14,8 +16,9 @@ constexpr Duration kEntryLifetime = 3s;
 
 // Higher is better. `Status` is a MonitorStatus or a MonitorObservation.
 template <class Status>
-std::tuple<bool, bool, int> rank_monitor(const Status& status) {
-  return {status.reaches_quorum(), !status.is_pausing(), status.reachable_nodes_size()};
+std::tuple<bool, bool, bool, int> rank_monitor(const Status& status) {
+  return {status.reaches_quorum(), !status.has_etcd_fault(), !status.is_pausing(),
+          status.reachable_nodes_size()};
 }
 
 }  // namespace
@@ -58,8 +61,10 @@ void LeasePolicy::handle_pause(const config::TimeoutConfig& timeouts) {
   pause_expiry_time_ = now + std::max(timeouts.failure_timeout, timeouts.site_loss_timeout);
 }
 
-void LeasePolicy::update(const RecoveryContext& context, bool is_holder) {
+void LeasePolicy::update(const RecoveryContext& context, bool is_holder, bool has_etcd_fault) {
   const auto old_rank = rank_monitor(own_entry_);
+  // Otherwise: the holder's host loses large packets, so it renews its lease, and its claim never arrives.
+  own_entry_.set_has_etcd_fault(has_etcd_fault && !is_mutated("keep_lease_despite_failed_calls"));
   *own_entry_.mutable_reachable_nodes() = peers_.get_reachable_nodes();
   if (peers_.get_time() >= pause_expiry_time_) own_entry_.set_is_pausing(false);
   own_entry_.clear_empty_nodes();

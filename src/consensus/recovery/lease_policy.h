@@ -20,12 +20,13 @@ class LeasePolicy {
   LeasePolicy(std::string name, PeerTable& peers) : name_(std::move(name)), peers_(peers) {}
 
   void handle_read(const Observations& observations);
-  // Call it every tick.
-  void update(const RecoveryContext& context, bool is_holder);
+  // Call it every tick. `has_etcd_fault` is EtcdView::has_call_fault.
+  void update(const RecoveryContext& context, bool is_holder, bool has_etcd_fault);
   void handle_pause(const config::TimeoutConfig& timeouts);
 
   bool reaches_quorum() const { return own_entry_.reaches_quorum(); }
   bool is_pausing() const { return own_entry_.is_pausing(); }
+  bool has_etcd_fault() const { return own_entry_.has_etcd_fault(); }
   bool has_better_monitor() const { return outranked_timer_.has_held_for({}); }
   bool should_campaign() const;
 

@@ -34,7 +34,8 @@ NodeSet LogCopies::find_future_holders(NodeSet fetching_nodes) const {
       const NodeReport* report = members_.find_report(receiver_index);
       return contains(fetching_nodes & ~holders, receiver_index) && report != nullptr &&
              !report->condition.has_fault(NodeFault::kDiskFault) &&
-             contains_name(report->status->connected_peers(), sources[index]);
+             contains_name(report->status->connected_peers(), sources[index]) &&
+             !is_path_blocked(*reports_.at(sources[index]).status, membership_[receiver_index].name);
     });
     sources.MergeFrom(membership_.get_names(receivers));
     holders |= receivers;

@@ -16,6 +16,8 @@ constexpr Duration kEtcdReadInterval = 250ms;
 constexpr Duration kOperationTimeout = 20s;
 // After an activation, the nodes' heartbeats of the new epoch are still on their way.
 constexpr Duration kRecheckTimeout = 500ms;
+constexpr const char* kEtcdTimeoutError =
+    "etcd did not answer, so the outcome is unknown; check `sitelog history`";
 // A monitor that still has the lease after this much silence is renewing it, and may be running a recovery.
 constexpr Duration kMaxLeaseLifetime = 6s;
 
@@ -52,7 +54,8 @@ void Monitor::advance_time(TimePoint now) {
 
 void Monitor::handle_tick(TimePoint now) {
   advance_time(now);
-  if (etcd_.get_record() != nullptr) lease_policy_.update(make_context(), is_lease_holder_);
+  if (etcd_.get_record() != nullptr)
+    lease_policy_.update(make_context(), is_lease_holder_, etcd_.has_call_fault(now));
   if (const bool is_campaigning = etcd_.get_fault().empty() && lease_policy_.should_campaign();
       is_campaigning != is_campaigning_) {
     is_campaigning_ = is_campaigning;
@@ -126,7 +129,7 @@ void Monitor::handle_lease(TimePoint now, bool is_holder) {
 void Monitor::handle_etcd_read(TimePoint now, std::optional<EtcdSnapshot> snapshot) {
   advance_time(now);
   next_read_time_ = now + kEtcdReadInterval;
-  etcd_.complete_read(std::move(snapshot));
+  etcd_.complete_read(std::move(snapshot), now);
   if (etcd_.is_reachable() && etcd_.get_fault().empty()) freshness_.handle_read_succeeded(etcd_.get_record());
   const auto barrier = std::exchange(reading_barrier_, std::nullopt);
   if (etcd_.is_current()) {
@@ -214,6 +217,7 @@ MonitorStatus Monitor::make_status() const {
   status.set_is_active(is_active());
   status.set_reaches_quorum(lease_policy_.reaches_quorum());
   status.set_is_pausing(lease_policy_.is_pausing());
+  status.set_has_etcd_fault(lease_policy_.has_etcd_fault());
   status.set_is_etcd_reachable(etcd_.is_reachable() && etcd_.get_fault().empty() && etcd_alarm_.empty());
   if (const auto answer_time = freshness_.get_etcd_answer_time(); answer_time && status.is_etcd_reachable())
     status.set_etcd_answer_age_ms(to_milliseconds(peers_.get_time() - *answer_time));
@@ -309,10 +313,12 @@ void Monitor::update_operation() {
   } else if (!is_active()) {
     finish_operation("the monitor lost its lease, so the outcome is unknown; check `sitelog history`");
   } else if (is_awaiting_etcd) {
-    if (operation_->etcd_wait_timer.has_held_for(kOperationTimeout))
-      finish_operation("etcd did not answer, so the outcome is unknown; check `sitelog history`");
+    if (operation_->etcd_wait_timer.has_held_for(kOperationTimeout)) finish_operation(kEtcdTimeoutError);
   } else if (recovery_ && recovery_->is_operation_stalled(make_context())) {
-    finish_operation(fmt::format("the recovery made no progress: {}", recovery_->get_blocker()));
+    // A lost write can still arrive.
+    finish_operation(etcd_.has_call_fault(now)
+                         ? kEtcdTimeoutError
+                         : fmt::format("the recovery made no progress: {}", recovery_->get_blocker()));
   } else if (recovery_ && (recovery_->is_operation_delaying_writes(make_context()) ||
                            (now >= operation_->deadline && !operation_->operation.accept_data_loss()))) {
     finish_operation(fmt::format("the recovery took too long: {}", recovery_->get_blocker()));

@@ -139,8 +139,8 @@ std::optional<ClusterRecord> Recovery::run_next_step(const RecoveryContext& cont
   track_progress(reports, now);
   // No byte count says how long a copy takes, so the first choice gets kCommitSetWait to make it.
   RecoveryContext plan_context = context;
-  plan_context.prefers_holders =
-      !operation_.has_configuration() && now - first_plan_time_.value_or(now) >= kCommitSetWait;
+  plan_context.prefers_short_log = now - first_plan_time_.value_or(now) >= kCommitSetWait;
+  plan_context.prefers_holders = plan_context.prefers_short_log && !operation_.has_configuration();
   const auto plan = plan_recovery(plan_context, reports, operation_);
   plan_timer_.update(plan.has_value(), now);
   report_wait_.update(context, operation_, plan ? &*plan : nullptr, reports);
@@ -293,7 +293,14 @@ void Recovery::send_fetch_orders(const RecoveryContext& context, const RecoveryP
                                  const NodeReports& reports) {
   const TimePoint now = context.peers.get_time();
   if (now - std::max(progress_time_, rebuild_progress_time_) >= kLinkStallTimeout) router_.disable_relays();
-  for (const auto& [name, order] : router_.make_fetch_orders(context, plan, reports)) {
+  std::map<std::string, FetchOrder> orders = router_.make_fetch_orders(context, plan, reports);
+  // Otherwise: a holder of a shortened plan keeps fetching from the slow source, which keeps raising the
+  // least permitted end, so the others never reach it.
+  for (const auto& [name, sent] : sent_orders_) {
+    if (orders.contains(name) || !reports.contains(name) || is_mutated("keep_fetching_beyond_plan")) continue;
+    (orders[name] = sent.order).set_end_lsn(plan.end_lsn.get_offset());
+  }
+  for (const auto& [name, order] : orders) {
     SentOrder& sent = sent_orders_[name];
     const bool is_due = now - sent.time >= context.config.timeouts.heartbeat_interval;
     if (!is_due && google::protobuf::util::MessageDifferencer::Equals(sent.order, order)) continue;

@@ -150,6 +150,10 @@ NodeSet find_silent_nodes(const Membership& membership, const NodeStatus& status
   return nodes;
 }
 
+bool is_path_blocked(const NodeStatus& source_status, const std::string& receiver) {
+  return contains_name(source_status.replication().blocked_peers(), receiver);
+}
+
 NodeSet find_connected_nodes(const Membership& membership, const NodeStatus& status, Duration timeout) {
   return membership.find_nodes(status.connected_peers()) & ~find_silent_nodes(membership, status, timeout);
 }

@@ -27,6 +27,8 @@ struct RecoveryContext {
   bool has_better_monitor = false;            // See LeasePolicy.
   // Candidates whose commit set already holds the log rank above those that wait for a copy.
   bool prefers_holders = false;
+  // A plan keeps no more unconfirmed log than it must.
+  bool prefers_short_log = false;
   // A plan uses no connection between two nodes that has been silent for this long in either direction.
   Duration max_connection_silence = peers.get_reachability_timeout();
   const View* view = &record.view();  // A probe can replace it.
@@ -73,6 +75,8 @@ Lsn find_longest_log(const NodeReports& reports);
 bool is_replay_blocked(const NodeCondition& condition);
 // Returns the members that the node of `status` has not heard within `timeout`.
 rule::NodeSet find_silent_nodes(const Membership& membership, const NodeStatus& status, Duration timeout);
+// Whether the node of `source_status` is connected to `receiver`, but delivers no log to it.
+bool is_path_blocked(const NodeStatus& source_status, const std::string& receiver);
 // Returns the members that the node of `status` is connected to, and has heard within `timeout`.
 rule::NodeSet find_connected_nodes(const Membership& membership, const NodeStatus& status, Duration timeout);
 

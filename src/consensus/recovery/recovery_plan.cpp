@@ -78,6 +78,17 @@ Result<RecoveryPlan> plan_for_membership(const PlanRequest& request, const NodeR
   }
 
   SITELOG_RETURN_IF_ERROR(copies.check_leaving_holders(plan->primary_index));
+  // Otherwise: the unconfirmed log is only on a host with a slow interface, and no write is confirmed until
+  // it has been copied. Log that the next primary and a commit set have already costs no time.
+  if (request.context.prefers_short_log && ends.min_end_lsn < longest_lsn &&
+      !(rule::contains(plan->holders, plan->primary_index) &&
+        membership.get_rule().is_satisfied(plan->primary_index, plan->holders)) &&
+      !is_mutated("wait_for_slow_source")) {
+    const Planner short_planner(request, reports, membership, ends.min_end_lsn);
+    auto short_plan = short_planner.make_plan(operation.primary());
+    if (short_plan && short_planner.get_copies().can_activate(short_plan->primary_index, all_nodes))
+      return short_plan;
+  }
   if (copies.can_activate(plan->primary_index, planner.get_current_nodes())) return plan;
   // Nothing beyond that LSN was confirmed or read, and the log below it needs no further copy.
   if (ends.min_end_lsn <= ends.committed_lsn)

@@ -18,6 +18,10 @@ replication::ProgressSnapshot make_snapshot(const RecoveryContext& context, cons
               .reachable_nodes = context.membership.find_nodes(status.connected_peers()),
               .is_disk_stalled = status.is_disk_stalled(),
               .has_disk_fault = report.condition.has_fault(NodeFault::kDiskFault)};
+    for (const auto& [source, source_report] : reports) {
+      if (is_path_blocked(*source_report.status, name))
+        member.reachable_nodes &= ~rule::make_node_set(context.membership.find_index(source).value());
+    }
     if (status.catch_up().is_rebuilding()) member.checkpoint_bytes = status.catch_up().remaining_bytes();
     if (report.verified_lsn >= plan.end_lsn) {
       snapshot.holders |= rule::make_node_set(index);

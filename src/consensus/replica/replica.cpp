@@ -70,6 +70,7 @@ void Replica::handle_tick(TimePoint now) {
                                  .is_epoch_current = freshness_.get_stale_reason().empty()})
                            : std::nullopt,
                   now);
+  engine_.get_scheduler().set_commits_stalled(standby_ && standby_->get_write_refusal());
   engine_.handle_tick();
   send_ping_if_due();
   update_vote();

@@ -20,7 +20,8 @@ struct Scenario {
   std::uint64_t retained_log_bytes = 0;
   std::uint64_t payload_retention_bytes = 0;  // Payloads expire after this much log; 0 keeps them.
   std::uint64_t checkpoint_bytes = 0;
-  Duration chunk_interval{};  // The least time between two chunks of a copy from one node to another.
+  Duration chunk_interval{};        // The least time between two chunks of a copy from one node to another.
+  Duration max_disk_jitter = 30ms;  // The most that a flush, a replay step or a save takes without a fault.
   Duration fault_duration{};
   Duration mean_fault_interval{};
   Duration mean_request_interval{};

@@ -211,20 +211,21 @@ void SimulatedNode::schedule_disk_work() {
   if (!progress_.is_flushing && flush_stall_count_ == 0 &&
       storage_->get_flushed_lsn() < storage_->get_end_lsn()) {
     progress_.is_flushing = true;
-    schedule_step(flush_delay_ + 200us + world_.random.draw_skewed_duration(30ms), [this] {
-      std::ignore = storage_->get_log().flush();
-      // The completion reaches the core thread later, possibly after a truncation.
-      schedule_step(world_.random.draw_skewed_duration(2ms), [this] {
-        progress_.is_flushing = false;
-        storage_->update_flushed_lsn();
-        replica_.value().handle_storage_progress(get_time());
-      });
-    });
+    schedule_step(flush_delay_ + 200us + world_.random.draw_skewed_duration(world_.scenario.max_disk_jitter),
+                  [this] {
+                    std::ignore = storage_->get_log().flush();
+                    // The completion reaches the core thread later, possibly after a truncation.
+                    schedule_step(world_.random.draw_skewed_duration(2ms), [this] {
+                      progress_.is_flushing = false;
+                      storage_->update_flushed_lsn();
+                      replica_.value().handle_storage_progress(get_time());
+                    });
+                  });
   }
   if (!progress_.is_replaying && replay_stall_count_ == 0 && !replica_.value().is_replay_paused() &&
       storage_->get_replayed_lsn() < storage_->get_end_lsn()) {
     progress_.is_replaying = true;
-    schedule_step(100us + world_.random.draw_skewed_duration(30ms), [this] {
+    schedule_step(100us + world_.random.draw_skewed_duration(world_.scenario.max_disk_jitter), [this] {
       progress_.is_replaying = false;
       const Result<bool> result = storage_->get_database().replay_step();
       SITELOG_CHECK(result || disk_->has_had_log_damage, "cannot replay: {}", result.error().message);
@@ -276,7 +277,8 @@ void SimulatedNode::check_state_file(const consensus::PeerMessage& message) {
 }
 
 void SimulatedNode::start_state_job(std::function<void()> job, std::function<void()> on_done) {
-  const Duration delay = save_delay_ + flush_delay_ + 200us + world_.random.draw_skewed_duration(30ms);
+  const Duration delay = save_delay_ + flush_delay_ + 200us +
+                         world_.random.draw_skewed_duration(world_.scenario.max_disk_jitter);
   schedule_step(delay, [this, job = std::move(job), on_done = std::move(on_done)] {
     if (save_stall_count_ != 0) return start_state_job(job, on_done);
     job();

@@ -193,7 +193,7 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
   }
   if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
   replica_.handle_message(get_time(), peer, message);
-  if (!message.has_record()) return;
+  if (!message.has_record() && !message.has_record_update()) return;
   if (replica_.get_record().version() != 0) network_.set_cluster_id(replica_.get_record().cluster_id());
   needs_replay_progress_ = replica_.needs_replay_progress();
 }

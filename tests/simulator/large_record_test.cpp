@@ -1,6 +1,4 @@
 // Long addresses make the record exceed 100 KiB. Each link from a monitor to a node carries 250 kB/s.
-#include <gtest/gtest-spi.h>
-
 #include "simulator/standard_cluster.h"
 
 namespace sitelog::simulator {
@@ -27,7 +25,6 @@ class LargeRecordTest : public StandardClusterTest {
   }
 };
 
-// Catches: repeat_large_record
 TEST_P(LargeRecordTest, RepeatedCopiesDoNotDelayTheNextFailover) {
   for (int index = 0; index < 3; ++index) {
     const std::string primary = get_record().primary();
@@ -40,14 +37,27 @@ TEST_P(LargeRecordTest, RepeatedCopiesDoNotDelayTheNextFailover) {
   }
 }
 
-// Expected to fail: see journal/bugs/repeated-records-delay-failover.md. One copy takes 4.5 s, which exceeds
-// the resend interval. The claim and the activation need two copies, but a repeated one comes between them.
+// One copy of the record would take 4.5 s.
 TEST_P(LargeRecordTest, RepeatedCopiesDoNotDelayAFailoverOnAVerySlowLink) {
   set_monitor_link_rate(static_cast<double>(get_record().ByteSizeLong()) / 4.5);
   kill_processes("main1");
-  const bool is_confirmed = wait_for_confirmation(11s);
-  ASSERT_TRUE(is_confirmed || wait_for_confirmation(20s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_confirmed), "is_confirmed");
+  EXPECT_TRUE(wait_for_confirmation(1s));
+}
+
+// Catches: repeat_large_record
+TEST_P(LargeRecordTest, EmptyNodeGetsOneCopyAndThenFollowsTheNextFailover) {
+  ASSERT_TRUE(wait_for_confirmation(1s));
+  kill_processes("main1");
+  ASSERT_TRUE(wait_for_new_epoch(2s));
+  SimulatedNode& node = get_node("main1");
+  node.reboot();
+  node.replace_disk(std::make_unique<SimulatedDisk>(world_.random));
+  node.start();
+  ASSERT_TRUE(wait_until(5s, [&] { return node.get_replica().is_registered(); }));
+  run_for(1s);
+  kill_processes(get_record().primary());
+  ASSERT_TRUE(wait_until(2s, [&] { return get_record().fence_epoch() == 3; }));
+  EXPECT_TRUE(wait_until(100ms, [&] { return node.get_replica().get_record().fence_epoch() == 3; }));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeRecordTest, testing::Range<std::uint64_t>(1, 3));

@@ -85,6 +85,10 @@ bool Monitor::record_message(TimePoint now, const std::string& peer, const PeerM
     peers_.update_monitor(peer, message.monitor_status());
     if (const ClusterRecord* record = etcd_.get_record())
       commit_evidence_.observe_position(*record, message.monitor_status().commit_position());
+  } else if (message.has_record_request() && needs_record(peer)) {
+    if (const auto answer =
+            record_sender_.answer_request(peer, message.record_request(), *etcd_.get_record()))
+      host_.send_message(peer, *answer);
   } else if (message.has_node_status() && peers_.update_node(peer, message.node_status())) {
     handle_node_status(peer, message.node_status());
     return true;
@@ -113,7 +117,6 @@ void Monitor::handle_node_status(const std::string& name, const NodeStatus& stat
 void Monitor::handle_peer_state(TimePoint now, const std::string& peer, PeerState state) {
   advance_time(now);
   peers_.update_connection(peer, state);
-  record_limiter_.reset_peer(peer);
   start_due_work();
 }
 
@@ -189,23 +192,20 @@ void Monitor::handle_operation(TimePoint now, std::uint64_t operation_id, const 
 }
 
 // An unregistered node takes the record as current, and an empty one joins its cluster.
-void Monitor::send_record(const std::string& name) {
-  const ClusterRecord& record = *etcd_.get_record();
+bool Monitor::needs_record(const std::string& name) const {
+  const ClusterRecord* record = etcd_.get_record();
   const NodeStatus* status = peers_.find_node(name);
-  if (status == nullptr) return;
-  const bool is_same_cluster = status->cluster_id() == record.cluster_id();
-  const bool needs_record = status->is_registered()
-                                ? is_same_cluster && status->record_version() < record.version()
-                                : (is_same_cluster || status->cluster_id() == 0) && etcd_.is_current() &&
-                                      !etcd_.needs_read() && etcd_.get_membership().find_index(name);
-  if (!needs_record) return;
-  // Copies of a large record would queue on a slow link ahead of its next version.
-  if (!record_limiter_.acquire_send(name, status->incarnation(), record, peers_.get_time()) &&
-      !is_mutated("repeat_large_record"))
-    return;
-  PeerMessage message;
-  *message.mutable_record() = record;
-  host_.send_message(name, message);
+  if (record == nullptr || status == nullptr) return false;
+  const bool is_same_cluster = status->cluster_id() == record->cluster_id();
+  return status->is_registered() ? is_same_cluster && status->record_version() < record->version()
+                                 : (is_same_cluster || status->cluster_id() == 0) && etcd_.is_current() &&
+                                       !etcd_.needs_read() && etcd_.get_membership().find_index(name);
+}
+
+void Monitor::send_record(const std::string& name) {
+  if (!needs_record(name)) return;
+  host_.send_message(
+      name, record_sender_.make_update(name, Epoch{peers_.find_node(name)->epoch()}, *etcd_.get_record()));
 }
 
 void Monitor::answer_nodes() {

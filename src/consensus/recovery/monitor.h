@@ -7,7 +7,7 @@
 #include "base/timing.h"
 #include "config/config.h"
 #include "consensus/record/cluster_settings.h"
-#include "consensus/record/record_send_limiter.h"
+#include "consensus/record/record_update.h"
 #include "consensus/recovery/commit_evidence.h"
 #include "consensus/recovery/etcd_view.h"
 #include "consensus/recovery/failure_detector.h"
@@ -71,6 +71,7 @@ class Monitor {
   bool is_active() const;
   void advance_time(TimePoint now);
   void handle_node_status(const std::string& name, const NodeStatus& status);
+  bool needs_record(const std::string& name) const;
   void send_record(const std::string& name);
   void answer_nodes();
   MonitorStatus make_status() const;
@@ -98,7 +99,7 @@ class Monitor {
   PeerTable peers_;
   EtcdView etcd_;
   CommitEvidence commit_evidence_;
-  RecordSendLimiter record_limiter_;
+  RecordSender record_sender_;
   replication::CommitTimeline commits_;
   FailureDetector failure_detector_;
   SilenceDetector silence_detector_{*config_.find_monitor(name_).value()};

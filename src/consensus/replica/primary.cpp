@@ -113,7 +113,6 @@ bool Primary::update_commit(TimePoint now) {
 void Primary::handle_peer_state(const std::string& peer, PeerState state) {
   const auto index = membership_.find_index(peer);
   if (!index) return;
-  record_limiter_.reset_peer(peer);
   standbys_.set_refusing(*index, state == PeerState::kRefused);
   unjoined_nodes_ &= ~rule::make_node_set(*index);
   if (state == PeerState::kConnected) unjoined_nodes_ |= rule::make_node_set(*index);
@@ -126,7 +125,7 @@ void Primary::skip_pause(Duration duration) {
   view_blockage_timer_.skip_pause(duration);
 }
 
-void Primary::supervise_epoch(const ClusterRecord& record, const Conditions& conditions, TimePoint now) {
+void Primary::supervise_epoch(const Conditions& conditions, TimePoint now) {
   standbys_.update_health(storage_.get_end_lsn(), progress_.commit_lsn, now);
   log_clock_.update_median(host_.get_unix_time_us(), now);
   ack_delays_.update(standbys_, now);
@@ -148,13 +147,6 @@ void Primary::supervise_epoch(const ClusterRecord& record, const Conditions& con
   if (now >= next_heartbeat_time_) {
     next_heartbeat_time_ = now + config_.timeouts.heartbeat_interval;
     recipients = all_standbys_;
-    // A standby that no monitor reaches learns of this epoch here.
-    for (const std::string& name : membership_.get_names(all_standbys_ & ~standbys_.get_acknowledging())) {
-      if (!record_limiter_.acquire_send(name, {}, record, now)) continue;
-      PeerMessage message;
-      *message.mutable_record() = record;
-      host_.send_message(name, message);
-    }
   }
   send_heartbeats(recipients);
   send_pending_barrier(now);

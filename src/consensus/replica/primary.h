@@ -8,7 +8,6 @@
 #include "config/config.h"
 #include "consensus/health/ack_delay_meter.h"
 #include "consensus/record/membership.h"
-#include "consensus/record/record_send_limiter.h"
 #include "consensus/replica/barrier_requests.h"
 #include "consensus/replica/boot_page.h"
 #include "consensus/replica/flow_control.h"
@@ -69,7 +68,7 @@ class Primary {
   // The last `duration` counts towards no timeout, because this process was paused.
   void skip_pause(Duration duration);
   // Reassesses the standbys, issues a view if one is due, and sends what is due. Call it on every tick.
-  void supervise_epoch(const ClusterRecord& record, const Conditions& conditions, TimePoint now);
+  void supervise_epoch(const Conditions& conditions, TimePoint now);
   // For a clean stop: sends the standbys a freeze, which the caller saves and reports. Any one node that has
   // the committed log can then recover. This object must be destroyed next.
   const View& issue_final_freeze();
@@ -143,7 +142,6 @@ class Primary {
   bool are_writes_blocked_ = false;
   bool needs_status_ = false;
   TimePoint next_heartbeat_time_;
-  RecordSendLimiter record_limiter_;
 
   // confirmed <= sent <= requested <= sent + 1.
   std::uint64_t confirmed_barrier_;

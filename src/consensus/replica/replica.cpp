@@ -13,7 +13,7 @@
 namespace sitelog::consensus {
 namespace {
 
-// A monitor or the primary normally registers a node sooner, and each answer to a query is a whole record.
+// A monitor or the primary normally registers a node sooner.
 constexpr Duration kRecordQueryDelay = 1s;
 
 }  // namespace
@@ -81,9 +81,18 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
   contacts_.record_message(peer, message, now);
   silence_.record_message(peer, message);
   const bool is_from_monitor = !message.has_ack() && !message.has_heartbeat() && config_.find_monitor(peer);
-  if (message.has_record()) return handle_record(message.record(), is_from_monitor);
-  if (message.has_record_query() && is_from_monitor)  // For reports, so a node with a conflict answers too.
-    return correct_outdated_peer(peer, message.record_query().epoch());
+  if (message.has_record_update())
+    return handle_record_update(peer, message.record_update(), is_from_monitor);
+  if (message.has_record()) {
+    record_receiver_.keep_whole_record(message.record());
+    return handle_record(message.record(), is_from_monitor);
+  }
+  // For reports, so a node with a conflict answers too.
+  if (message.has_record_query() && is_from_monitor && get_record().fence_epoch() != 0) {
+    PeerMessage answer;
+    *answer.mutable_record() = get_record();
+    return host_.send_message(peer, answer);
+  }
   if (!is_joined()) return;
 
   switch (message.body_case()) {
@@ -96,6 +105,10 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
     case PeerMessage::kRecordQuery:
       if (!local_state_.is_fenced()) correct_outdated_peer(peer, message.record_query().epoch());
       break;
+    case PeerMessage::kRecordRequest:
+      if (const auto answer = record_sender_.answer_request(peer, message.record_request(), get_record()))
+        host_.send_message(peer, *answer);
+      break;
     case PeerMessage::kFenceRequest:
       if (is_from_monitor && fence_reporter_.handle_request(message.fence_request())) next_status_time_ = now;
       reconcile_role();
@@ -103,6 +116,8 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
     case PeerMessage::kKeepalive:
       health_.record_keepalive(peer, message.keepalive(), now);
       outages_.record_keepalive(message.keepalive(), now);
+      // A standby that no monitor reaches learns of this epoch here.
+      if (primary_) correct_outdated_peer(peer, message.keepalive().epoch());
       break;
     case PeerMessage::kFetchOrder:
       if (is_from_monitor) handle_fetch_order(message.fetch_order());
@@ -155,9 +170,15 @@ void Replica::handle_heartbeat(const std::string& peer, const Heartbeat& heartbe
 // This deposes a primary that no monitor can reach.
 void Replica::correct_outdated_peer(const std::string& peer, std::uint64_t peer_epoch) {
   if (peer_epoch >= get_record().fence_epoch()) return;
-  PeerMessage message;
-  *message.mutable_record() = get_record();
-  host_.send_message(peer, message);
+  host_.send_message(peer, record_sender_.make_update(peer, Epoch{peer_epoch}, get_record()));
+}
+
+void Replica::handle_record_update(const std::string& peer, const RecordUpdate& update,
+                                   bool is_from_monitor) {
+  if (!is_from_monitor && !is_joined()) return;  // RecordFilter would ignore the record.
+  if (const auto record = record_receiver_.complete_update(update, get_record()))
+    return handle_record(*record, is_from_monitor);
+  host_.send_message(peer, record_receiver_.make_request(update));
 }
 
 void Replica::handle_record(const ClusterRecord& record, bool is_from_monitor) {
@@ -421,7 +442,6 @@ void Replica::start_role() {
 void Replica::supervise_primary() {
   const Duration monitor_timeout = config_.timeouts.heartbeat_interval * kMissedHeartbeatLimit;
   primary_->supervise_epoch(
-      get_record(),
       {.disk_fault = storage_stalls_.is_store_stalled() ? "its store is stalled" : find_disk_fault(),
        .has_active_monitor = active_monitor_time_ && now_ - *active_monitor_time_ < monitor_timeout,
        .etcd_answer_time = etcd_answer_time_},
@@ -478,6 +498,7 @@ void Replica::update_contacts() {
   next_keepalive_time_ = now_ + config_.timeouts.heartbeat_interval;
   Keepalive keepalive = health_.make_keepalive(now_);
   outages_.fill_keepalive(keepalive, now_);
+  keepalive.set_epoch(get_record().epoch());
   keepalive.set_has_lost_all_data(local_state_.get_fields().has_lost_all_data());
   contacts_.send_keepalives(host_, keepalive);
 }

@@ -10,6 +10,7 @@
 #include "consensus/health/health_meter.h"
 #include "consensus/health/outage_meter.h"
 #include "consensus/record/cluster_settings.h"
+#include "consensus/record/record_update.h"
 #include "consensus/replica/fence_reporter.h"
 #include "consensus/replica/local_state.h"
 #include "consensus/replica/log_fetcher.h"
@@ -106,6 +107,7 @@ class Replica {
   void handle_ack(const std::string& peer, const replication::Ack& ack);
   void handle_monitor_status(const MonitorStatus& status);
   void handle_record(const ClusterRecord& record, bool is_from_monitor);
+  void handle_record_update(const std::string& peer, const RecordUpdate& update, bool is_from_monitor);
   void handle_received_frames(Lsn commit_lsn);
   void handle_fetch_order(const FetchOrder& order);
   void adopt_record(const ClusterRecord& record);
@@ -145,6 +147,8 @@ class Replica {
 
   LocalState local_state_;
   RecordFilter record_filter_{config_, file_settings_, local_state_, storage_};
+  RecordSender record_sender_;
+  RecordReceiver record_receiver_{incarnation_};
   FenceReporter fence_reporter_{incarnation_, config_.storage.assume_no_rollback, local_state_, storage_};
   replication::Engine engine_;
   LogSource log_source_;

@@ -16,7 +16,7 @@ class RecordingHost : public MonitorHost {
  public:
   void send_message(const std::string& peer, const PeerMessage& message) override {
     if (message.has_fence_request()) request_numbers[peer] = message.fence_request().request_number();
-    if (message.has_record()) record_recipients.insert(peer);
+    if (message.has_record_update()) record_recipients.insert(peer);
     barrier_grant_count += message.has_barrier_grant() ? 1 : 0;
   }
   void read_etcd(ReadOrder order) override { read_order = order; }

@@ -115,7 +115,7 @@ class PrimaryFixture : public testing::Test {
       }
       if (is_etcd_answering_) etcd_answer_time_ = now_;
       const Names voters = get_voters();
-      primary.supervise_epoch(record_, {"", has_active_monitor_, etcd_answer_time_}, now_);
+      primary.supervise_epoch({"", has_active_monitor_, etcd_answer_time_}, now_);
       if (get_voters() != voters) ++voter_change_count_;
       if (!primary.get_write_refusal().empty()) last_refusal_ = primary.get_write_refusal();
       if (is_etcd_answering_ && has_active_monitor_) {

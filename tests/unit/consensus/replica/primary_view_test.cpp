@@ -209,7 +209,7 @@ TEST_F(PrimaryViewTest, IssuesNoViewWhileEightAreOpen) {
 
 TEST_F(PrimaryViewTest, PauseOfThePrimaryIsNoSilenceOfItsStandbys) {
   now_ += 450ms;
-  get_primary().supervise_epoch(record_, {"", true, now_}, now_);
+  get_primary().supervise_epoch({"", true, now_}, now_);
   run_load(1s);
   EXPECT_EQ(get_view().sequence(), kActivationViewSequence);
 }

@@ -59,6 +59,7 @@ class Layout:
         members = ",".join(f"{name}={make_url(name, 7421)}" for name in MONITOR_HOSTS)
         client_url, peer_url = make_url(host_name, 7420), make_url(host_name, 7421)
         command = ["etcd", f"--name={host_name}", f"--data-dir={self.directory / 'etcd'}", "--pre-vote",
+                   "--heartbeat-interval=25", "--election-timeout=250",
                    f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}",
                    f"--listen-peer-urls={peer_url}", f"--initial-advertise-peer-urls={peer_url}",
                    f"--initial-cluster={members}"]

@@ -30,15 +30,6 @@ tl::unexpected<Error> make_read_error(const log::Log& log, Position start, Lsn l
   return make_error("ERR cannot read the log: {}", cause.message);
 }
 
-// Otherwise: only `log/` is rolled back, to before an epoch voided its end, and a client reads those intact
-// frames as committed. The report starts their repair.
-Result<> check_not_void(const log::Log& log, const consensus::History& history, const log::Frame& frame) {
-  if (frame.get_end_lsn() <= history.get_cut_lsn(frame.get_epoch())) return {};
-  log.report_damage(frame.get_lsn());
-  return make_error("ERR cannot read the log: the frame at lsn={} is void log of epoch={}", frame.get_lsn(),
-                    frame.get_epoch());
-}
-
 bool is_transaction_boundary(const log::Frame& frame, Lsn lsn) {
   return lsn == frame.get_lsn() || std::any_of(frame.begin(), frame.end(), [&](const log::Record& record) {
            return record.end_lsn == lsn;
@@ -47,9 +38,8 @@ bool is_transaction_boundary(const log::Frame& frame, Lsn lsn) {
 
 }  // namespace
 
-Result<LogPage> read_log_page(const log::Log& log, const consensus::History& history,
-                              const ReadState::LogRead& request, Lsn commit_lsn, Lsn payload_expiry_lsn,
-                              resp::Version version) {
+Result<LogPage> read_log_page(const log::Log& log, const ReadState::LogRead& request, Lsn commit_lsn,
+                              Lsn payload_expiry_lsn, resp::Version version) {
   const Position start = request.position;
   const Lsn max_lsn = request.until ? request.until->lsn : Lsn::max();
   LogPage page{.last_position = start};
@@ -61,7 +51,6 @@ Result<LogPage> read_log_page(const log::Log& log, const consensus::History& his
   if (frames.empty()) {
     const Result<log::Frame> frame = log.find_frame(start.lsn);
     if (!frame) return make_read_error(log, start, start.lsn, frame.error());
-    SITELOG_RETURN_IF_ERROR(check_not_void(log, history, *frame));
     if (!is_transaction_boundary(*frame, start.lsn)) {
       return make_error("BADPOSITION no transaction ends at position {}", format_position(start));
     }
@@ -71,7 +60,6 @@ Result<LogPage> read_log_page(const log::Log& log, const consensus::History& his
   resp::Writer writer(page.records, version);
   while (true) {
     for (const log::Frame& frame : frames) {
-      SITELOG_RETURN_IF_ERROR(check_not_void(log, history, frame));
       const log::FrameHeader header = frame.get_header();
       for (const log::Record record : frame) {
         if (record.end_lsn <= start.lsn) continue;
@@ -102,8 +90,8 @@ Result<LogPage> read_log_page(const log::Log& log, const consensus::History& his
 }
 
 // A binary search, in which a trimmed LSN has the time of the next frame that is kept.
-Result<std::optional<Position>> find_position_at_time(const log::Log& log, const consensus::History& history,
-                                                      std::int64_t time_us, Lsn commit_lsn) {
+Result<std::optional<Position>> find_position_at_time(const log::Log& log, std::int64_t time_us,
+                                                      Lsn commit_lsn) {
   Position position;      // No frame below it is later than `time_us`.
   Lsn high = commit_lsn;  // Every frame from here on is later.
   while (position.lsn < high) {
@@ -115,7 +103,6 @@ Result<std::optional<Position>> find_position_at_time(const log::Log& log, const
     const Lsn lsn = next_segment ? next_segment->start_lsn : middle;
     const Result<log::Frame> frame = log.find_frame(lsn);
     if (!frame) return make_read_error(log, position, lsn, frame.error());
-    SITELOG_RETURN_IF_ERROR(check_not_void(log, history, *frame));
     if (frame->get_header().unix_time_us <= time_us) {
       position = {frame->get_epoch(), frame->get_end_lsn()};
     } else {

@@ -318,7 +318,7 @@ ReadStatus Reader::read_position_at_time(Request& request, const StateSnapshot& 
   const consensus::ServingState& serving = *state.serving;
   const std::int64_t time_us = *request.read->position_time_us;
   const Lsn visible_lsn = database_.get_visible_lsn();
-  const auto position = find_position_at_time(log_, serving.history, time_us, visible_lsn);
+  const auto position = find_position_at_time(log_, time_us, visible_lsn);
   if (!position) return fail_log_read(request, state, position.error().message);
   if (*position) {
     request.position = **position;
@@ -399,8 +399,7 @@ ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store:
     if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
     const auto expiry = database_.read_payload_expiry(mode);
     if (!expiry) return redirect_read(request, *state.serving, expiry.error().message);
-    auto result = read_log_page(log_, state.serving->history, log_read, visible_lsn, expiry->value().lsn,
-                                request.version);
+    auto result = read_log_page(log_, log_read, visible_lsn, expiry->value().lsn, request.version);
     if (!result) return fail_log_read(request, state, result.error().message);
     page = std::move(*result);
     if (page.has_expired_payload) request.expiry_position = expiry->value().position;

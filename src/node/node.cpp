@@ -194,7 +194,7 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
   }
   if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
   replica_.handle_message(get_time(), peer, message);
-  if (!message.has_record()) return;
+  if (!message.has_record() && !message.has_record_update()) return;
   if (replica_.get_record().version() != 0) network_.set_cluster_id(replica_.get_record().cluster_id());
   needs_replay_progress_ = replica_.needs_replay_progress();
 }
@@ -240,8 +240,16 @@ void Node::start_log_read(Lsn lsn, std::size_t max_bytes, std::function<void(Res
 void Node::start_state_job(std::function<void()> job, std::function<void()> on_done) {
   asio::post(state_thread_, [this, job = std::move(job), on_done = std::move(on_done)] {
     job();
-    asio::post(io_context_, on_done);
+    asio::post(io_context_, [this, on_done] {
+      on_done();
+      needs_replay_progress_ = replica_.needs_replay_progress();  // A role may have started.
+    });
   });
+}
+
+void Node::stop_state_jobs() {
+  state_thread_.stop();
+  state_thread_.join();
 }
 
 void Node::publish_members(const consensus::Configuration& configuration) {

@@ -16,6 +16,10 @@ constexpr Duration kEtcdReadInterval = 250ms;
 constexpr Duration kOperationTimeout = 20s;
 // After an activation, the nodes' heartbeats of the new epoch are still on their way.
 constexpr Duration kRecheckTimeout = 500ms;
+constexpr const char* kEtcdTimeoutError =
+    "etcd did not answer, so the outcome is unknown; check `sitelog history`";
+// A monitor that still has the lease after this much silence is renewing it, and may be running a recovery.
+constexpr Duration kMaxLeaseLifetime = 6s;
 
 }  // namespace
 
@@ -50,7 +54,8 @@ void Monitor::advance_time(TimePoint now) {
 
 void Monitor::handle_tick(TimePoint now) {
   advance_time(now);
-  if (etcd_.get_record() != nullptr) lease_policy_.update(make_context(), is_lease_holder_);
+  if (etcd_.get_record() != nullptr)
+    lease_policy_.update(make_context(), is_lease_holder_, etcd_.has_call_fault(now));
   if (const bool is_campaigning = etcd_.get_fault().empty() && lease_policy_.should_campaign();
       is_campaigning != is_campaigning_) {
     is_campaigning_ = is_campaigning;
@@ -80,6 +85,10 @@ bool Monitor::record_message(TimePoint now, const std::string& peer, const PeerM
     peers_.update_monitor(peer, message.monitor_status());
     if (const ClusterRecord* record = etcd_.get_record())
       commit_evidence_.observe_position(*record, message.monitor_status().commit_position());
+  } else if (message.has_record_request() && needs_record(peer)) {
+    if (const auto answer =
+            record_sender_.answer_request(peer, message.record_request(), *etcd_.get_record()))
+      host_.send_message(peer, *answer);
   } else if (message.has_node_status() && peers_.update_node(peer, message.node_status())) {
     handle_node_status(peer, message.node_status());
     return true;
@@ -108,7 +117,6 @@ void Monitor::handle_node_status(const std::string& name, const NodeStatus& stat
 void Monitor::handle_peer_state(TimePoint now, const std::string& peer, PeerState state) {
   advance_time(now);
   peers_.update_connection(peer, state);
-  record_limiter_.reset_peer(peer);
   start_due_work();
 }
 
@@ -124,7 +132,7 @@ void Monitor::handle_lease(TimePoint now, bool is_holder) {
 void Monitor::handle_etcd_read(TimePoint now, std::optional<EtcdSnapshot> snapshot) {
   advance_time(now);
   next_read_time_ = now + kEtcdReadInterval;
-  etcd_.complete_read(std::move(snapshot));
+  etcd_.complete_read(std::move(snapshot), now);
   if (etcd_.is_reachable() && etcd_.get_fault().empty()) freshness_.handle_read_succeeded(etcd_.get_record());
   const auto barrier = std::exchange(reading_barrier_, std::nullopt);
   if (etcd_.is_current()) {
@@ -184,23 +192,20 @@ void Monitor::handle_operation(TimePoint now, std::uint64_t operation_id, const 
 }
 
 // An unregistered node takes the record as current, and an empty one joins its cluster.
-void Monitor::send_record(const std::string& name) {
-  const ClusterRecord& record = *etcd_.get_record();
+bool Monitor::needs_record(const std::string& name) const {
+  const ClusterRecord* record = etcd_.get_record();
   const NodeStatus* status = peers_.find_node(name);
-  if (status == nullptr) return;
-  const bool is_same_cluster = status->cluster_id() == record.cluster_id();
-  const bool needs_record = status->is_registered()
-                                ? is_same_cluster && status->record_version() < record.version()
-                                : (is_same_cluster || status->cluster_id() == 0) && etcd_.is_current() &&
-                                      !etcd_.needs_read() && etcd_.get_membership().find_index(name);
-  if (!needs_record) return;
-  // Copies of a large record would queue on a slow link ahead of its next version.
-  if (!record_limiter_.acquire_send(name, status->incarnation(), record, peers_.get_time()) &&
-      !is_mutated("repeat_large_record"))
-    return;
-  PeerMessage message;
-  *message.mutable_record() = record;
-  host_.send_message(name, message);
+  if (record == nullptr || status == nullptr) return false;
+  const bool is_same_cluster = status->cluster_id() == record->cluster_id();
+  return status->is_registered() ? is_same_cluster && status->record_version() < record->version()
+                                 : (is_same_cluster || status->cluster_id() == 0) && etcd_.is_current() &&
+                                       !etcd_.needs_read() && etcd_.get_membership().find_index(name);
+}
+
+void Monitor::send_record(const std::string& name) {
+  if (!needs_record(name)) return;
+  host_.send_message(
+      name, record_sender_.make_update(name, Epoch{peers_.find_node(name)->epoch()}, *etcd_.get_record()));
 }
 
 void Monitor::answer_nodes() {
@@ -212,6 +217,7 @@ MonitorStatus Monitor::make_status() const {
   status.set_is_active(is_active());
   status.set_reaches_quorum(lease_policy_.reaches_quorum());
   status.set_is_pausing(lease_policy_.is_pausing());
+  status.set_has_etcd_fault(lease_policy_.has_etcd_fault());
   status.set_is_etcd_reachable(etcd_.is_reachable() && etcd_.get_fault().empty() && etcd_alarm_.empty());
   if (const auto answer_time = freshness_.get_etcd_answer_time(); answer_time && status.is_etcd_reachable())
     status.set_etcd_answer_age_ms(to_milliseconds(peers_.get_time() - *answer_time));
@@ -227,6 +233,8 @@ void Monitor::broadcast_status() {
   PeerMessage message;
   *message.mutable_monitor_status() = make_status();
   peers_.add_silences(*message.mutable_monitor_status());
+  message.mutable_monitor_status()->set_clock_us(peers_.get_time().time_since_epoch() /
+                                                 std::chrono::microseconds(1));
   for (const config::ProcessConfig& monitor : config_.monitors) {
     if (monitor.name != name_) host_.send_message(monitor.name, message);
   }
@@ -236,12 +244,18 @@ void Monitor::broadcast_status() {
 
 void Monitor::start_due_work() {
   if (const ClusterRecord* record = etcd_.get_record();
-      record != nullptr && std::exchange(settings_version_, record->version()) != record->version())
+      record != nullptr && std::exchange(settings_version_, record->version()) != record->version()) {
     apply_cluster_settings(record->configuration(), config_);
+    // Otherwise the monitor that ran the failover would reach fewer nodes than the others, and resign.
+    if (std::exchange(fast_failover_count_, record->fast_failover_count()) < record->fast_failover_count() &&
+        !is_mutated("expire_on_one_monitor"))
+      SilenceDetector::expire_silent_nodes(config_.timeouts, peers_);
+  }
   if (etcd_.get_record() != nullptr)
     commits_.record_commit(commit_evidence_.get_known_commit_lsn(*etcd_.get_record()), peers_.get_time());
   if (etcd_.get_record() != nullptr) {
     failure_detector_.update_timers(make_context());
+    silence_detector_.update_votes(make_context());
     update_recovery();
     update_operation();
     if (is_active() && etcd_.is_current() && etcd_.is_idle() && !recovery_) start_recovery();
@@ -299,10 +313,12 @@ void Monitor::update_operation() {
   } else if (!is_active()) {
     finish_operation("the monitor lost its lease, so the outcome is unknown; check `sitelog history`");
   } else if (is_awaiting_etcd) {
-    if (operation_->etcd_wait_timer.has_held_for(kOperationTimeout))
-      finish_operation("etcd did not answer, so the outcome is unknown; check `sitelog history`");
+    if (operation_->etcd_wait_timer.has_held_for(kOperationTimeout)) finish_operation(kEtcdTimeoutError);
   } else if (recovery_ && recovery_->is_operation_stalled(make_context())) {
-    finish_operation(fmt::format("the recovery made no progress: {}", recovery_->get_blocker()));
+    // A lost write can still arrive.
+    finish_operation(etcd_.has_call_fault(now)
+                         ? kEtcdTimeoutError
+                         : fmt::format("the recovery made no progress: {}", recovery_->get_blocker()));
   } else if (recovery_ && (recovery_->is_operation_delaying_writes(make_context()) ||
                            (now >= operation_->deadline && !operation_->operation.accept_data_loss()))) {
     finish_operation(fmt::format("the recovery took too long: {}", recovery_->get_blocker()));
@@ -337,7 +353,10 @@ void Monitor::start_recovery() {
     operation = operation_->operation = result->operation;
   } else {
     operation = failure_detector_.find_needed_recovery(context);
+    if (!operation) operation = silence_detector_.find_failover(context);
     if (!operation) return;
+    if (operation->trigger() == RECOVERY_TRIGGER_FAST_FAILOVER)
+      SilenceDetector::expire_silent_nodes(config_.timeouts, peers_);
     if (operation_) finish_operation("");
   }
   spdlog::info("claiming epoch={} cause=\"{}\"", context.record.fence_epoch() + 1, operation->cause());
@@ -368,6 +387,7 @@ std::optional<ClusterRecord> Monitor::find_view_change() const {
 std::optional<ClusterRecord> Monitor::find_record_change() const {
   if (auto record = find_view_change()) return record;
   const RecoveryContext context = make_context();
+  if (auto record = silence_detector_.find_backoff_reset(context.record)) return record;
   return migrate_cluster_settings(context.record, file_settings_, [&](const std::string& name) {
     const NodeStatus* status = context.find_registered_node(name);
     return status != nullptr && status->has_file_settings() ? &status->file_settings() : nullptr;
@@ -409,6 +429,12 @@ void Monitor::start_etcd_call() {
 
 std::string Monitor::get_serving_primary() const {
   return freshness_.find_serving_primary(etcd_.get_record());
+}
+
+bool Monitor::may_take_lease_from(const std::string& name) const {
+  if (etcd_.get_record() == nullptr || peers_.get_silence(name) >= kMaxLeaseLifetime) return false;
+  return freshness_.is_lost_with_primary(name, *etcd_.get_record()) ||
+         silence_detector_.is_monitor_lost(make_context(), *config_.find_monitor(name).value());
 }
 
 std::string Monitor::find_monitor_problem() const {

@@ -13,7 +13,7 @@
 namespace sitelog::consensus {
 namespace {
 
-// A monitor or the primary normally registers a node sooner, and each answer to a query is a whole record.
+// A monitor or the primary normally registers a node sooner.
 constexpr Duration kRecordQueryDelay = 1s;
 
 }  // namespace
@@ -41,6 +41,7 @@ Replica::Replica(const config::Config& config, std::string name, std::uint64_t i
 void Replica::advance_time(TimePoint now) {
   const Duration interval = now - std::exchange(now_, now);
   health_.record_activity(now);
+  silence_.advance_time(now);
   if (interval <= get_pause_threshold(config_.timeouts)) return;
   contacts_.skip_pause(interval);
   storage_stalls_.skip_pause(interval);
@@ -54,6 +55,7 @@ void Replica::handle_tick(TimePoint now) {
   advance_time(now);
   update_health();
   storage_stalls_.update(storage_, now);
+  storage_stalls_.update_save(local_state_.get_running_save(), now);
   if (is_mutated("ignore_disk_probe")) record_disk_probe(now, std::nullopt);
   const auto checkpoint_bytes =
       rebuild_status_ ? std::optional(rebuild_status_->remaining_bytes()) : std::nullopt;
@@ -68,16 +70,29 @@ void Replica::handle_tick(TimePoint now) {
                                  .is_epoch_current = freshness_.get_stale_reason().empty()})
                            : std::nullopt,
                   now);
+  engine_.get_scheduler().set_commits_stalled(standby_ && standby_->get_write_refusal());
   engine_.handle_tick();
+  send_ping_if_due();
+  update_vote();
 }
 
 void Replica::handle_message(TimePoint now, const std::string& peer, const PeerMessage& message) {
   advance_time(now);
   contacts_.record_message(peer, message, now);
+  silence_.record_message(peer, message);
   const bool is_from_monitor = !message.has_ack() && !message.has_heartbeat() && config_.find_monitor(peer);
-  if (message.has_record()) return handle_record(message.record(), is_from_monitor);
-  if (message.has_record_query() && is_from_monitor)  // For reports, so a node with a conflict answers too.
-    return correct_outdated_peer(peer, message.record_query().epoch());
+  if (message.has_record_update())
+    return handle_record_update(peer, message.record_update(), is_from_monitor);
+  if (message.has_record()) {
+    record_receiver_.keep_whole_record(message.record());
+    return handle_record(message.record(), is_from_monitor);
+  }
+  // For reports, so a node with a conflict answers too.
+  if (message.has_record_query() && is_from_monitor && get_record().fence_epoch() != 0) {
+    PeerMessage answer;
+    *answer.mutable_record() = get_record();
+    return host_.send_message(peer, answer);
+  }
   if (!is_joined()) return;
 
   switch (message.body_case()) {
@@ -90,6 +105,10 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
     case PeerMessage::kRecordQuery:
       if (!local_state_.is_fenced()) correct_outdated_peer(peer, message.record_query().epoch());
       break;
+    case PeerMessage::kRecordRequest:
+      if (const auto answer = record_sender_.answer_request(peer, message.record_request(), get_record()))
+        host_.send_message(peer, *answer);
+      break;
     case PeerMessage::kFenceRequest:
       if (is_from_monitor && fence_reporter_.handle_request(message.fence_request())) next_status_time_ = now;
       reconcile_role();
@@ -97,6 +116,8 @@ void Replica::handle_message(TimePoint now, const std::string& peer, const PeerM
     case PeerMessage::kKeepalive:
       health_.record_keepalive(peer, message.keepalive(), now);
       outages_.record_keepalive(message.keepalive(), now);
+      // A standby that no monitor reaches learns of this epoch here.
+      if (primary_) correct_outdated_peer(peer, message.keepalive().epoch());
       break;
     case PeerMessage::kFetchOrder:
       if (is_from_monitor) handle_fetch_order(message.fetch_order());
@@ -149,9 +170,15 @@ void Replica::handle_heartbeat(const std::string& peer, const Heartbeat& heartbe
 // This deposes a primary that no monitor can reach.
 void Replica::correct_outdated_peer(const std::string& peer, std::uint64_t peer_epoch) {
   if (peer_epoch >= get_record().fence_epoch()) return;
-  PeerMessage message;
-  *message.mutable_record() = get_record();
-  host_.send_message(peer, message);
+  host_.send_message(peer, record_sender_.make_update(peer, Epoch{peer_epoch}, get_record()));
+}
+
+void Replica::handle_record_update(const std::string& peer, const RecordUpdate& update,
+                                   bool is_from_monitor) {
+  if (!is_from_monitor && !is_joined()) return;  // RecordFilter would ignore the record.
+  if (const auto record = record_receiver_.complete_update(update, get_record()))
+    return handle_record(*record, is_from_monitor);
+  host_.send_message(peer, record_receiver_.make_request(update));
 }
 
 void Replica::handle_record(const ClusterRecord& record, bool is_from_monitor) {
@@ -192,10 +219,10 @@ void Replica::adopt_record(const ClusterRecord& record) {
   stop_serving();
 }
 
-// Clients are told before the disk is touched, because the disk may be the reason for a fence.
 void Replica::stop_serving() {
   publish_serving_state();
-  storage_.stop_executing();
+  // On a standby, this call would wait for a replay step, which may be reading from a slow disk.
+  if (std::exchange(is_storage_executing_, false)) storage_.stop_executing();
 }
 
 void Replica::end_role() {
@@ -275,7 +302,10 @@ void Replica::handle_storage_progress(TimePoint now) {
 }
 
 void Replica::handle_engine_timer(TimePoint now) {
-  primary_ ? primary_->handle_timer(now) : engine_.handle_timer();
+  if (primary_) return primary_->handle_timer(now);
+  advance_time(now);
+  update_vote();
+  engine_.handle_timer();
 }
 
 Result<> Replica::prepare_shutdown() {
@@ -283,8 +313,7 @@ Result<> Replica::prepare_shutdown() {
   end_role();
   if (!can_save_state()) return {};
   if (storage_.get_flushed_lsn() == storage_.get_end_lsn()) local_state_.set_may_ack_unflushed(false);
-  local_state_.request_save();
-  return local_state_.make_durable();
+  return local_state_.save_for_shutdown();
 }
 
 Result<> Replica::attest() {
@@ -315,6 +344,8 @@ std::uint64_t Replica::start_barrier(TimePoint now) {
 void Replica::reconcile_role() {
   update_contacts();
   update_local_state();
+  SITELOG_CHECK(local_state_.is_durable() || (!primary_ && !standby_),
+                "a role of epoch={} runs while its state is not durable", get_record().epoch());
   if (is_active()) {
     log_source_.set_epoch(Epoch{get_record().epoch()});
     engine_.get_sender().serve_subscriptions();
@@ -346,31 +377,24 @@ void Replica::update_local_state() {
     }
     if (standby_ && standby_->has_caught_up()) local_state_.record_catch_up();
   }
-  if (local_state_.is_durable() || !can_save_state() || now_ < next_save_time_) return;
-
-  const auto saved = local_state_.make_durable();
-  if (!saved && save_error_.empty())
-    spdlog::error("cannot update the node's state: {}", saved.error().message);
-  save_error_ = saved ? "" : saved.error().message;
-  if (saved) {
-    background_save_error_.clear();  // This save includes all that the failed one had.
-    next_status_time_ = now_;
-  } else {
-    next_save_time_ = now_ + config_.timeouts.heartbeat_interval;
-  }
+  if (!local_state_.is_durable()) start_due_save();
 }
 
-// No commit waits for these saves, so their failure is no disk fault for the primary.
 void Replica::update_views() {
   if (!is_active()) return;
   local_state_.update_views();
-  if (now_ < next_background_save_time_) return;
-  local_state_.start_background_save([this](const Result<>& result) {
-    if (!result && background_save_error_.empty())
-      spdlog::error("cannot save the node's view: {}", result.error().message);
-    background_save_error_ = result ? "" : result.error().message;
+  start_due_save();
+}
+
+void Replica::start_due_save() {
+  if (!can_save_state() || now_ < next_save_time_) return;
+  local_state_.start_save([this](const Result<>& result) {
     advance_time(host_.read_clock());
-    if (!result) next_background_save_time_ = now_ + config_.timeouts.heartbeat_interval;
+    if (!result && save_error_.empty())
+      spdlog::error("cannot save the node's state: {}", result.error().message);
+    save_error_ = result ? "" : result.error().message;
+    if (!result) next_save_time_ = now_ + config_.timeouts.heartbeat_interval;
+    if (!primary_ && !standby_) next_status_time_ = now_;
     reconcile_role();
   });
 }
@@ -392,6 +416,7 @@ void Replica::start_role() {
   if (!index || local_state_.is_fenced() || record.epoch() == 0) return;
   engine_.join_epoch(Epoch{record.epoch()}, local_state_.get_membership().get_rule().get_members(), *index);
   if (record.primary() != name_) {
+    silence_.start_epoch(record.primary());
     standby_.emplace(config_, incarnation_, local_state_, host_, storage_, log_fetcher_, now_);
     return;
   }
@@ -417,7 +442,6 @@ void Replica::start_role() {
 void Replica::supervise_primary() {
   const Duration monitor_timeout = config_.timeouts.heartbeat_interval * kMissedHeartbeatLimit;
   primary_->supervise_epoch(
-      get_record(),
       {.disk_fault = storage_stalls_.is_store_stalled() ? "its store is stalled" : find_disk_fault(),
        .has_active_monitor = active_monitor_time_ && now_ - *active_monitor_time_ < monitor_timeout,
        .etcd_answer_time = etcd_answer_time_},
@@ -427,7 +451,7 @@ void Replica::supervise_primary() {
   storage_.set_commit_lsn(storage_.get_end_lsn());
   storage_.start_executing(Epoch{get_record().epoch()});
   if (!is_mutated("forget_log_time")) primary_->resume_log_time();
-  is_executing_ = true;
+  is_executing_ = is_storage_executing_ = true;
   next_status_time_ = now_;
   spdlog::info("serving as the primary of epoch={} from lsn={}", get_record().epoch(),
                storage_.get_end_lsn());
@@ -474,6 +498,7 @@ void Replica::update_contacts() {
   next_keepalive_time_ = now_ + config_.timeouts.heartbeat_interval;
   Keepalive keepalive = health_.make_keepalive(now_);
   outages_.fill_keepalive(keepalive, now_);
+  keepalive.set_epoch(get_record().epoch());
   keepalive.set_has_lost_all_data(local_state_.get_fields().has_lost_all_data());
   contacts_.send_keepalives(host_, keepalive);
 }
@@ -492,7 +517,8 @@ void Replica::raise_commit_lsn(Lsn commit_lsn) {
 
 std::string Replica::find_disk_fault() const {
   if (storage_.is_disk_full()) return "its disk is full";
-  return storage_stalls_.is_flush_stalled() ? "its disk is stalled" : save_error_;
+  if (storage_stalls_.is_flush_stalled()) return "its disk is stalled";
+  return local_state_.is_durable() ? "" : save_error_;  // No commit waits for the other saves.
 }
 
 PeerState Replica::get_peer_state(const std::string& peer) const {

@@ -10,6 +10,7 @@
 #include "consensus/health/health_meter.h"
 #include "consensus/health/outage_meter.h"
 #include "consensus/record/cluster_settings.h"
+#include "consensus/record/record_update.h"
 #include "consensus/replica/fence_reporter.h"
 #include "consensus/replica/local_state.h"
 #include "consensus/replica/log_fetcher.h"
@@ -20,6 +21,7 @@
 #include "consensus/replica/record_filter.h"
 #include "consensus/replica/replica_host.h"
 #include "consensus/replica/serving_state_publisher.h"
+#include "consensus/replica/silence_meter.h"
 #include "consensus/replica/standby.h"
 #include "consensus/replica/storage_stall_detector.h"
 
@@ -29,7 +31,8 @@ namespace sitelog::consensus {
 //
 // The role follows from the record: primary if it names this incarnation, standby in any other activated
 // epoch, and neither while fenced or not joined. A role starts only once that record is durable and the
-// log conforms to it, and ends before a newer epoch or fence is saved.
+// log conforms to it, and ends before a newer epoch or fence is saved. No call but prepare_shutdown waits for
+// a disk, so keepalives and statuses continue during a save.
 class Replica {
  public:
   // `incarnation` is random and nonzero. `storage` is flushed, and conforms to the history of `state`. The
@@ -104,6 +107,7 @@ class Replica {
   void handle_ack(const std::string& peer, const replication::Ack& ack);
   void handle_monitor_status(const MonitorStatus& status);
   void handle_record(const ClusterRecord& record, bool is_from_monitor);
+  void handle_record_update(const std::string& peer, const RecordUpdate& update, bool is_from_monitor);
   void handle_received_frames(Lsn commit_lsn);
   void handle_fetch_order(const FetchOrder& order);
   void adopt_record(const ClusterRecord& record);
@@ -114,6 +118,7 @@ class Replica {
   void end_role();
   void stop_serving();
   void update_local_state();
+  void start_due_save();
   void start_role();
   void supervise_primary();
   void update_fetch_goal();
@@ -129,6 +134,8 @@ class Replica {
   // In replica_reports.cpp, with make_status.
   void publish_serving_state();
   void send_status_if_due();
+  void send_ping_if_due();
+  void update_vote();
 
   config::Config config_;  // The file, overridden by the record's cluster settings.
   std::string name_;
@@ -140,6 +147,8 @@ class Replica {
 
   LocalState local_state_;
   RecordFilter record_filter_{config_, file_settings_, local_state_, storage_};
+  RecordSender record_sender_;
+  RecordReceiver record_receiver_{incarnation_};
   FenceReporter fence_reporter_{incarnation_, config_.storage.assume_no_rollback, local_state_, storage_};
   replication::Engine engine_;
   LogSource log_source_;
@@ -149,6 +158,7 @@ class Replica {
   std::optional<Primary> primary_;
   std::optional<Standby> standby_;
   bool is_executing_ = false;
+  bool is_storage_executing_ = false;  // Outlasts `is_executing_` until the executor has been told.
   bool is_replay_paused_ = false;
   bool is_store_loading_ = false;
   std::uint64_t last_barrier_ = 0;
@@ -163,6 +173,8 @@ class Replica {
   std::optional<TimePoint> active_monitor_time_;
   std::optional<TimePoint> etcd_answer_time_;
   MemberContacts contacts_{config_, now_};
+  SilenceMeter silence_{config_, now_};
+  TimePoint next_ping_time_;
   HealthMeter health_;
   OutageMeter outages_;
   TimePoint next_keepalive_time_;
@@ -170,8 +182,6 @@ class Replica {
   RebuildStallDetector rebuild_stall_detector_;
   std::string save_error_;
   TimePoint next_save_time_;
-  std::string background_save_error_;
-  TimePoint next_background_save_time_;
   std::optional<CatchUpStatus> rebuild_status_;
   WriteLoad write_load_;
   LogHealth log_health_;

@@ -31,13 +31,13 @@ void describe_log(const ReplicaStorage& storage, const LocalState& local_state, 
                           ? Lsn::max()
                           : local_state.get_history().get_cut_lsn(storage.get_end_position().epoch);
   status.set_log_start_lsn(storage.get_start_lsn().get_offset());
-  status.set_received_lsn(storage.get_end_lsn().get_offset());
+  status.set_received_lsn(std::min(storage.get_end_lsn(), cut_lsn).get_offset());
   status.set_flushed_lsn(std::min(storage.get_flushed_lsn(), cut_lsn).get_offset());
   status.set_verified_lsn(std::min(storage.get_verified_lsn(), cut_lsn).get_offset());
   // Damage can hide frames of a later epoch than the last intact one, so `cut_lsn` does not apply.
   status.set_max_end_lsn(local_state.get_max_end_lsn().get_offset());
   status.set_has_no_store(!storage.has_store());
-  status.set_replayed_lsn(storage.get_replayed_lsn().get_offset());
+  status.set_replayed_lsn(std::min(storage.get_replayed_lsn(), cut_lsn).get_offset());
 }
 
 }  // namespace
@@ -69,6 +69,37 @@ void Replica::send_status_if_due() {
   }
 }
 
+void Replica::send_ping_if_due() {
+  const Duration timeout = config_.timeouts.silence_timeout;
+  if (!primary_ || !config_.timeouts.has_fast_failover() || now_ < next_ping_time_) return;
+  next_ping_time_ = now_ + timeout / kMissedHeartbeatLimit;
+  const Membership& membership = local_state_.get_membership();
+  PeerMessage message;
+  Ping& ping = *message.mutable_ping();
+  if (is_executing_ &&
+      (health_.get_commit_stall(now_) >= timeout || !primary_->get_write_refusal().empty())) {
+    ping.set_is_blocked(true);
+    ping.set_is_flush_stalled(storage_stalls_.is_flush_stalled_for(timeout));
+    ping.set_unreachable_nodes(membership.select_nodes(
+        [&](std::size_t index) { return contacts_.get_silence(membership[index].name, now_) >= timeout; }));
+  }
+  for (const Member& member : get_record().configuration().members()) {
+    if (member.name() != name_) host_.send_message(member.name(), message);
+  }
+}
+
+void Replica::update_vote() {
+  if (!standby_) return;
+  silence_.record_contact(engine_.get_chunk_time(get_record().primary()));
+  if (silence_.take_due_vote()) {
+    next_status_time_ = now_;
+    send_status_if_due();
+  }
+  // The engine shares this timer, and repeats its own request at the next tick.
+  const TimePoint vote_time = silence_.get_vote_time();
+  if (vote_time < now_ + kTickInterval) host_.set_engine_timer(vote_time);
+}
+
 NodeStatus Replica::make_status() const {
   NodeStatus status;
   describe_local_state(local_state_, status);
@@ -85,9 +116,9 @@ NodeStatus Replica::make_status() const {
   const bool is_state_volume_stalled = storage_stalls_.is_state_volume_stalled();
   if (is_state_volume_stalled && status.disk_fault().empty())
     status.set_disk_fault("its state volume is stalled");
-  if (status.disk_fault().empty()) status.set_disk_fault(background_save_error_);
+  if (status.disk_fault().empty()) status.set_disk_fault(save_error_);
   status.set_is_disk_stalled(storage_stalls_.is_flush_stalled() || is_state_volume_stalled ||
-                             !save_error_.empty() || !background_save_error_.empty());
+                             !save_error_.empty());
   status.set_is_replay_stalled(storage_stalls_.is_replay_stalled() || storage_stalls_.is_store_stalled());
   for (const auto& [peer, state] : peer_states_) {
     if (state == PeerState::kConnected) status.add_connected_peers(peer);
@@ -102,6 +133,13 @@ NodeStatus Replica::make_status() const {
   status.set_primary_silence_ms(standby_ && contacts_.has_heard(get_record().primary())
                                     ? to_milliseconds(standby_->get_primary_silence(now_))
                                     : UINT32_MAX);
+  // Otherwise standbys that restart together would vote before they have connected to the primary.
+  if (standby_ && config_.timeouts.has_fast_failover() &&
+      (contacts_.has_heard(get_record().primary()) || is_mutated("vote_before_first_contact"))) {
+    *status.mutable_vote() = silence_.make_vote(engine_.get_chunk_time(get_record().primary()));
+    status.mutable_vote()->set_is_flush_stalled(
+        storage_stalls_.is_flush_stalled_for(config_.timeouts.silence_timeout));
+  }
   if (standby_ && standby_->get_write_refusal())
     *status.mutable_primary_write_refusal() = standby_->get_write_refusal().value();
   status.set_is_primary_refusing(get_peer_state(get_record().primary()) == PeerState::kRefused);

@@ -100,6 +100,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   void stop_executing() override { database_->stop_executing(); }
   Result<> save_state(const consensus::DurableState& state) override;
   Result<Truncation> truncate_to_history(const consensus::ClusterRecord& record) override;
+  void finish_truncation() override;
 
  private:
   NodeStorage(env::FileSystem& file_system, std::filesystem::path directory);
@@ -115,6 +116,8 @@ class NodeStorage final : public consensus::ReplicaStorage {
   Result<> drop_restored_void_log(const Options& options);
   Result<> check_log_id(const Options& options);
   void reject_void_store();
+  void update_void_check(const consensus::ClusterRecord& record);
+  bool has_log_of_other_history(const consensus::ClusterRecord& record) const;
   Result<> check_payloads();
   bool is_log_directory_missing() const;
   std::string find_reset_reason(Position applied_position) const;
@@ -130,6 +133,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   std::shared_ptr<log::Log> log_;
   std::unique_ptr<store::Database> database_;
   Position end_position_;
+  std::optional<Position> truncated_position_;  // From drop_void_log, on any thread, to finish_truncation.
   Epoch history_epoch_{};  // Of the last record that the log conformed to; 0 if that is unknown.
   Lsn unrepairable_lsn_ = Lsn::max();
   std::optional<Lsn> hole_lsn_;

@@ -28,8 +28,10 @@ void BootPage::record_saved_state(std::uint64_t promised_epoch, Epoch epoch, Lsn
 
 void BootPage::record_lsn(Lsn lsn) {
   recorded_lsn_ = std::max(recorded_lsn_, lsn);
-  if (lsn <= content_.position.lsn) return;
+  if (lsn < content_.position.lsn || (lsn == content_.position.lsn && !content_.is_position_inherited))
+    return;
   content_.position.lsn = lsn;
+  content_.is_position_inherited = false;
   write_page();
 }
 

@@ -18,6 +18,8 @@ struct BootPageContent {
   Position position;
   std::uint64_t view_sequence = 0;  // Of the saved view of `position.epoch`, or 0.
   bool is_token_listed = false;     // The node has had all log that was committed when a view listed `token`.
+  // `position` is only the bound of a log that was damaged when the page was created. It can be too high.
+  bool is_position_inherited = false;
 
   bool operator==(const BootPageContent&) const = default;
 };

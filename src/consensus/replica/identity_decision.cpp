@@ -12,6 +12,10 @@
 namespace sitelog::consensus {
 namespace {
 
+Lsn get_valid_lsn(const DurableState& state, const OpenedLog& log) {
+  return std::min(log.end.lsn, History(state.record()).get_cut_lsn(log.end.epoch));
+}
+
 // Returns what the disk lacks of `page`, or nullopt. `page` is limited to the disk's history.
 std::optional<std::string> find_mismatch(const DurableState& state, const BootPageContent& page,
                                          const OpenedLog& log) {
@@ -29,7 +33,7 @@ std::optional<std::string> find_mismatch(const DurableState& state, const BootPa
   }
   // A damaged log can have held the position, and its maximum end LSN is raised to say so.
   const bool is_damaged = log.max_end_lsn > log.end.lsn;
-  const Lsn valid_lsn = std::min(log.end.lsn, History(record).get_cut_lsn(log.end.epoch));
+  const Lsn valid_lsn = get_valid_lsn(state, log);
   // Otherwise: the log is rolled back past a confirmed write, and the node proves that it does not exist.
   if (!is_damaged && valid_lsn < page.position.lsn && !is_mutated("trust_old_disk"))
     return fmt::format("its log ends at LSN {}, but it had reached LSN {}", valid_lsn, page.position.lsn);
@@ -42,7 +46,12 @@ BootPageContent decide_identity(DurableState& state, const std::optional<BootPag
                                 const OpenedLog& log, std::uint64_t new_id) {
   SITELOG_CHECK(new_id != 0 && log.end.lsn <= log.max_end_lsn, "new_id={} end_lsn={} max_end_lsn={}", new_id,
                 log.end.lsn, log.max_end_lsn);
-  if (state.directory_id() != 0 && page && page->position.lsn != Lsn::max()) {
+  // Otherwise: a read error hides the end of the log after a reboot, and ends during a restart of the
+  // process. The node takes the old bound for an acknowledged LSN, and records a loss.
+  const bool is_page_inconclusive =
+      page && page->is_position_inherited && get_valid_lsn(state, log) < page->position.lsn &&
+      (page->position.lsn == Lsn::max() || !is_mutated("trust_inherited_bound"));
+  if (state.directory_id() != 0 && page && !is_page_inconclusive) {
     BootPageContent kept_page = *page;
     kept_page.position.lsn =
         std::min(page->position.lsn, History(state.record()).get_cut_lsn(page->position.epoch));
@@ -60,7 +69,8 @@ BootPageContent decide_identity(DurableState& state, const std::optional<BootPag
   if (state.directory_id() == 0) state.set_directory_id(new_id == kUpgradeDirectoryId ? ~new_id : new_id);
   return {.token = state.token(),
           .directory_id = state.directory_id(),
-          .position = {Epoch{state.record().epoch()}, log.max_end_lsn}};
+          .position = {Epoch{state.record().epoch()}, log.max_end_lsn},
+          .is_position_inherited = log.max_end_lsn > log.end.lsn};
 }
 
 }  // namespace sitelog::consensus

@@ -9,9 +9,9 @@
 //   present       present    its log is intact, and ends before the page's   new    new: BOOT_PAGE_MISMATCH
 //   present       present    any other                                       kept   kept
 //
-// A page whose process never learned where its damaged log ends has the position Lsn::max(). It does not show
-// what that process acknowledged, so it counts as absent. Such damage changes no directory id: a node without
-// a maximum end LSN proves nothing anyway, and a read error or an unmounted volume can end.
+// A page that was created for a damaged log inherits that log's bound, which can be too high. If the log ends
+// before such a position, the page shows neither that it has lost something nor that it has not, so it counts
+// as absent. That changes no directory id: a read error or an unmounted volume can end.
 #pragma once
 
 #include <cstdint>

@@ -24,7 +24,7 @@ namespace {
 
 using consensus::BootPageContent;
 
-constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::uint64_t kFormatVersion = 2;
 
 struct SlotFields {
   std::uint64_t token;
@@ -34,6 +34,7 @@ struct SlotFields {
   std::uint64_t lsn;
   std::uint64_t view_sequence;
   std::uint64_t is_token_listed;
+  std::uint64_t is_position_inherited;
 };
 
 struct Slot {
@@ -102,7 +103,8 @@ class BootPageFile final : public consensus::BootPageStorage {
                            .promised_epoch = fields.promised_epoch,
                            .position = {Epoch{fields.epoch}, Lsn{fields.lsn}},
                            .view_sequence = fields.view_sequence,
-                           .is_token_listed = fields.is_token_listed != 0};
+                           .is_token_listed = fields.is_token_listed != 0,
+                           .is_position_inherited = fields.is_position_inherited != 0};
   }
 
   void write_page(const BootPageContent& content) override {
@@ -112,7 +114,8 @@ class BootPageFile final : public consensus::BootPageStorage {
                             get_number(content.position.epoch),
                             content.position.lsn.get_offset(),
                             content.view_sequence,
-                            content.is_token_listed ? 1U : 0U};
+                            content.is_token_listed ? 1U : 0U,
+                            content.is_position_inherited ? 1U : 0U};
     PageLayout& layout = get_layout();
     const std::uint64_t index = (layout.active_index + 1) % 2;
     layout.slots[index] = {fields, compute_checksum(view_bytes(fields), checksum_seed_)};

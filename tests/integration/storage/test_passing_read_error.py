@@ -1,13 +1,10 @@
 """After a power loss, a read error hides the end of every log, and later ends."""
 
-import contextlib
-
 import pytest
 
 from .test_faulty_log import cut_power_together, wait_for_blocked_repair
 from ..support.damage import (BLOCK_BYTES, TWO_NODE_NAMES, TWO_NODES, assert_node_payloads, confirm_write,
                               get_end_lsn, write_old_transfers)
-from ..support.known_bugs import expect_known_bug
 from ..support.storage import list_segments
 
 
@@ -31,6 +28,5 @@ def test_writes_resume_once_the_last_block_is_readable_again(make_cluster, has_r
     cluster.disks.clear_all_faults()
     cluster.start_processes(*TWO_NODE_NAMES)
 
-    with expect_known_bug("inherited-bound-counts-as-loss") if has_restart else contextlib.nullcontext():
-        confirm_write(cluster, "later")
+    confirm_write(cluster, "later")
     assert_node_payloads(cluster, "dr1", positions)

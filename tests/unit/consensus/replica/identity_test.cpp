@@ -184,6 +184,30 @@ TEST_F(IdentityTest, NewPageTakesTheBoundOfADamagedLog) {
   EXPECT_EQ(page_.read_page().value().position.lsn, Lsn{1100});
 }
 
+// Catches: trust_inherited_bound
+TEST_F(IdentityTest, LogBehindAnInheritedBoundChangesOnlyTheToken) {
+  node_.end.lsn = Lsn{600};
+  node_.faulty_end_lsn = Lsn{1100};
+  page_.erase();
+  const std::uint64_t token = start_process().make_status().token();
+  node_.faulty_end_lsn = node_.end.lsn = Lsn{1000};  // The read error ends.
+  start_process();
+  EXPECT_NE(get_status().token(), token);
+  EXPECT_EQ(get_status().directory_id(), kDirectoryId);
+  EXPECT_EQ(fence_node().max_end_lsn(), 1000U);
+}
+
+TEST_F(IdentityTest, LogBehindAReportThatReachedTheInheritedBoundIsALoss) {
+  node_.end.lsn = Lsn{600};
+  node_.faulty_end_lsn = Lsn{1100};
+  page_.erase();
+  start_process();
+  node_.end.lsn = Lsn{1100};
+  fence_node();
+  node_.faulty_end_lsn = node_.end.lsn = Lsn{1000};
+  expect_loss(DataLoss::BOOT_PAGE_MISMATCH, "it had reached LSN 1100");
+}
+
 TEST_F(IdentityTest, PageWithoutABoundGivesNoneToALaterProcess) {
   node_.end.lsn = Lsn{600};
   node_.faulty_end_lsn = Lsn::max();

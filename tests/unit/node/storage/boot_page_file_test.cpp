@@ -16,7 +16,8 @@ namespace {
 using consensus::BootPageContent;
 
 BootPageContent make_content(std::uint64_t number) {
-  return {number, number + 1, number + 2, {Epoch{number + 3}, Lsn{number + 4}}, number + 5, number % 2 == 0};
+  return {number,     number + 1,      number + 2,     {Epoch{number + 3}, Lsn{number + 4}},
+          number + 5, number % 2 == 0, number % 3 == 0};
 }
 
 class BootPageFileTest : public testing::Test {

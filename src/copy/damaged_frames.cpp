@@ -34,9 +34,13 @@ bool overlay_stored_bytes(const log::Log& log, const log::SegmentInfo& segment, 
     const std::size_t part_bytes = std::min<std::size_t>(
         bytes.size() - index, env::kBlockBytes - (lsn + index - segment.start_lsn) % env::kBlockBytes);
     const auto part = log.read_stored_range(lsn + index, part_bytes);
-    if (part) part->get_view().copy(&bytes[index], part_bytes);
+    const std::string_view part_view = part ? part->get_view() : std::string_view();
+    // The faulty range can include space that was never written.
+    if (lsn + index < log.get_end_lsn() || part_view.find_first_not_of('\0') != std::string_view::npos)
+      part_view.copy(&bytes[index], part_bytes);
     is_readable &= part.has_value();
-    index += part_bytes;
+    index +=
+        part_view.empty() ? part_bytes : part_view.size();  // A read stops at the start of the faulty range.
   }
   return is_readable;
 }
@@ -50,8 +54,9 @@ std::string read_unverified_bytes(const log::Log& log, const log::SegmentInfo& s
 
 // Overwrites `bytes` with what `old_log` holds at `lsn`. Adds the files that are not readable there.
 void overlay_old_log(const log::Log& old_log, Lsn lsn, std::string& bytes, std::set<path>& unreadable_paths) {
-  for (auto segment = old_log.find_segment_from(lsn); segment && segment->start_lsn < lsn + bytes.size();
-       segment = old_log.find_segment_from(segment->end_lsn)) {
+  for (auto segment = old_log.find_stored_segment_from(lsn);
+       segment && segment->start_lsn < lsn + bytes.size();
+       segment = old_log.find_stored_segment_from(segment->end_lsn)) {
     const Lsn start_lsn = std::max(lsn, segment->start_lsn);
     const std::size_t byte_count = std::min(lsn + bytes.size(), segment->end_lsn) - start_lsn;
     if (!overlay_stored_bytes(old_log, *segment, start_lsn,

@@ -44,8 +44,8 @@ class Log {
   // last GiB. A log that was trimmed beyond `scan_from_lsn` is clean: compare get_start_lsn().
   //
   // `directory` may instead hold only synced copies of a peer's segments under their original names, the
-  // last one cut at any frame boundary. Damage can leave the same files, so a copy needs save_max_end_lsn or
-  // LogOptions::is_copy. `file_system` must outlive the log.
+  // last one cut at any frame boundary. Damage can leave the same files, so a copy needs
+  // mark_as_copy. `file_system` must outlive the log.
   static Result<std::unique_ptr<Log>> open(env::FileSystem& file_system,
                                            const std::filesystem::path& directory, const LogOptions& options,
                                            std::optional<Lsn> scan_from_lsn);
@@ -78,8 +78,8 @@ class Log {
   // frame from a peer, and from time to time, because a read error can end. If no frame follows, it calls
   // refresh_max_end_lsn.
   std::vector<Frame> verify_faulty_range(std::size_t max_bytes, const FramePredicate& is_in_history);
-  // Blocks. Reads the evidence for the maximum end LSN again, unless a repair has changed it. That lowers the
-  // bound if a read error or a misread has ended.
+  // Blocks. Reads the evidence for the maximum end LSN again; after a repair, only the marker. That lowers
+  // the bound if a read error or a misread has ended.
   void refresh_max_end_lsn();
 
   // Requires frame.get_lsn() == get_end_lsn(). Never waits for the disk. In the faulty range, the flush
@@ -165,6 +165,7 @@ class Log {
   // Of those, returns the one that holds `lsn`; and the first that ends above `lsn`.
   std::optional<SegmentInfo> find_segment(Lsn lsn) const;
   std::optional<SegmentInfo> find_segment_from(Lsn lsn) const;
+  std::optional<SegmentInfo> find_stored_segment_from(Lsn lsn) const;  // Includes the faulty range.
 
  private:
   struct State;
@@ -173,8 +174,12 @@ class Log {
   std::unique_ptr<State> state_;
 };
 
-// Durably sets the maximum end LSN of the log in `directory`, which is not open. For a copy of segments.
-// An open accepts no frame beyond both `lsn` and its `scan_from_lsn`.
+// Durably states that the last segment in `directory`, which is not open, is whole. That lasts until the
+// first flush.
+Result<> mark_as_copy(env::FileSystem& file_system, const std::filesystem::path& directory);
+
+// Durably sets the maximum end LSN of the log in `directory`, which is not open. For a copy that replaces a
+// log with a faulty range. An open accepts no frame beyond both `lsn` and its `scan_from_lsn`.
 Result<> save_max_end_lsn(env::FileSystem& file_system, const std::filesystem::path& directory, Lsn lsn);
 
 }  // namespace sitelog::log

@@ -24,8 +24,6 @@ struct LogOptions {
   std::uint64_t prewrite_bytes = 256 * kKiB;
   // The salt for a directory that has none. 0 chooses a random one; a simulation sets it to be repeatable.
   std::uint64_t salt = 0;
-  // The caller has just copied the segments, and knows that the last one is whole. See Log::open.
-  bool is_copy = false;
 };
 
 enum class LogCondition : std::uint8_t {

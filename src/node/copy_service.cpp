@@ -280,12 +280,13 @@ bool CopyService::supervise_rebuild() {
 // Blocks. Prepares a complete rebuild for the restart.
 Result<> CopyService::hand_over_copy(const replication::CopyDirectory& copy,
                                      const std::set<std::string>& followers, Lsn max_end_lsn) {
+  // Otherwise: the old log's faulty range held an acknowledged frame that is not committed on the source yet,
+  // and the rebuilt node proves that it does not exist.
   const Lsn end_lsn =
       std::max(Lsn{copy.get_manifest().lsn()}, copy.segments.empty() ? Lsn{} : copy.segments.back().end);
-  // Without the old bound: the old log's faulty range held an acknowledged frame that is not committed on the
-  // source yet, and the rebuilt node proves that it does not exist.
-  SITELOG_RETURN_IF_ERROR(
-      log::save_max_end_lsn(disk_.file_system, copy.path / "log", std::max(max_end_lsn, end_lsn)));
+  if (max_end_lsn > end_lsn)
+    SITELOG_RETURN_IF_ERROR(log::save_max_end_lsn(disk_.file_system, copy.path / "log", max_end_lsn));
+  SITELOG_RETURN_IF_ERROR(log::mark_as_copy(disk_.file_system, copy.path / "log"));
   SITELOG_RETURN_IF_ERROR(save_log_id(disk_.file_system, copy.path / "log", storage_.get_log_id()));
   // After an error, the followers take another checkpoint.
   std::ignore = server_.get_checkpoints().save_forwarded_checkpoint(copy, followers);

@@ -22,7 +22,7 @@ struct Log::State {
         segments(directory.get_file_system(), directory.get_path(), names, options.max_open_segment_count),
         spares(directory.get_file_system(), directory.get_path(),
                align_up(options.segment_bytes, env::kBlockBytes)),
-        scanner(directory, segments, boundaries, options),
+        scanner(directory, segments, boundaries, options.segment_bytes),
         bound(directory),
         writer(segments, spares, options),
         repair_writer(directory, segments, spares, bound, options.segment_bytes) {}
@@ -37,6 +37,8 @@ struct Log::State {
   Result<> erase_from(Lsn end_lsn);
   Result<Lsn> write_batch(std::span<const Frame> frames);
 
+  // As Log::find_segment_from, for a log that ends at `end_lsn`.
+  std::optional<SegmentInfo> find_segment_from(Lsn lsn, Lsn end_lsn) const;
   // Opens the segment that holds `lsn`, limited to its flushed frames.
   Result<SegmentFile> open_flushed_segment(Lsn lsn);
   // These bypass the cache.

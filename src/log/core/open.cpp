@@ -41,7 +41,7 @@ Result<LogScan> Log::State::create_first_segment(Lsn start_lsn, std::optional<Ls
     remove_bound(scan, start_lsn == Lsn{} ? LogCondition::kDamaged : LogCondition::kEndsBelowScanStart,
                  fmt::format("the log has no segment; scan_from_lsn={}", start_lsn));
     // After a crash, the new segment would pass for the whole log.
-    SITELOG_RETURN_IF_ERROR(directory.save_max_end_lsn(Lsn::max()));
+    SITELOG_RETURN_IF_ERROR(directory.save_bound({Lsn::max()}));
   }
   const auto spare = spares.take_spare();
   SITELOG_RETURN_IF_ERROR(spare);
@@ -73,16 +73,17 @@ Result<std::unique_ptr<Log>> Log::open(env::FileSystem& file_system, const std::
   SITELOG_RETURN_IF_ERROR(unidentified_paths);
   const auto names = list_segment_names(file_system, directory);
   SITELOG_RETURN_IF_ERROR(names);
-  auto saved_lsn = log_directory.load_max_end_lsn();
-  SITELOG_RETURN_IF_ERROR(saved_lsn);
+  auto saved_bound = log_directory.load_bound();
+  SITELOG_RETURN_IF_ERROR(saved_bound);
+  const auto saved_lsn = *saved_bound ? std::optional((*saved_bound)->max_end_lsn) : std::nullopt;
 
   auto state = std::make_unique<State>(log_directory, options, *names);
   const Lsn from_lsn = scan_from_lsn ? *scan_from_lsn : find_recent_start_lsn(*names);
-  const auto scan = names->empty() ? state->create_first_segment(from_lsn, *saved_lsn)
-                                   : state->scan_segments(from_lsn, *saved_lsn, *unidentified_paths);
+  const auto scan = names->empty() ? state->create_first_segment(from_lsn, saved_lsn)
+                                   : state->scan_segments(from_lsn, saved_lsn, *unidentified_paths);
   SITELOG_RETURN_IF_ERROR(scan);
-  if (names->empty() && scan->report.has_lost_data()) saved_lsn = Lsn::max();
-  state->bound.adopt_scan(*scan, *saved_lsn);
+  if (names->empty() && scan->report.has_lost_data()) saved_bound = SavedBound{Lsn::max()};
+  state->bound.adopt_scan(*scan, *saved_bound, state->segments.get_last_start_lsn());
   state->open_report = scan->report;
   if (scan->report.skipped_segment_lsn) state->damage_reports.insert(*scan->report.skipped_segment_lsn);
   state->cache = std::make_unique<FrameCache>(scan->report.end_position.lsn, options.cache_bytes);
@@ -92,8 +93,12 @@ Result<std::unique_ptr<Log>> Log::open(env::FileSystem& file_system, const std::
   return std::unique_ptr<Log>(new Log(std::move(state)));
 }
 
+Result<> mark_as_copy(env::FileSystem& file_system, const std::filesystem::path& directory) {
+  return LogDirectory(file_system, directory).mark_as_copy();
+}
+
 Result<> save_max_end_lsn(env::FileSystem& file_system, const std::filesystem::path& directory, Lsn lsn) {
-  return LogDirectory(file_system, directory).save_max_end_lsn(lsn);
+  return LogDirectory(file_system, directory).save_bound({lsn});
 }
 
 Log::Log(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -165,9 +170,17 @@ std::optional<SegmentInfo> Log::find_segment(Lsn lsn) const {
 }
 
 std::optional<SegmentInfo> Log::find_segment_from(Lsn lsn) const {
-  const std::optional<SegmentRange> range = state_->segments.find_range_from(lsn, get_flushed_lsn());
+  return state_->find_segment_from(lsn, get_flushed_lsn());
+}
+
+std::optional<SegmentInfo> Log::find_stored_segment_from(Lsn lsn) const {
+  return state_->find_segment_from(lsn, has_faulty_range() ? get_max_end_lsn() : get_flushed_lsn());
+}
+
+std::optional<SegmentInfo> Log::State::find_segment_from(Lsn lsn, Lsn end_lsn) const {
+  const std::optional<SegmentRange> range = segments.find_range_from(lsn, end_lsn);
   if (!range) return std::nullopt;
-  return SegmentInfo{range->name.start_lsn, range->end_lsn, state_->segments.get_path(range->name)};
+  return SegmentInfo{range->name.start_lsn, range->end_lsn, segments.get_path(range->name)};
 }
 
 }  // namespace sitelog::log

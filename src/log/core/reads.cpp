@@ -7,6 +7,7 @@ namespace sitelog::log {
 namespace {
 
 constexpr std::size_t kBulkReadBytes = 4 * kMiB;
+constexpr std::size_t kMarkerSearchBytes = 1 * kMiB;  // Exceeds the pattern that follows a marker.
 
 tl::unexpected<Error> make_no_frame_error(Lsn lsn, std::string_view failure) {
   return make_error("the log has no valid frame at lsn={}: {}", lsn, failure);
@@ -223,10 +224,22 @@ std::vector<Frame> Log::verify_faulty_range(std::size_t max_bytes, const FramePr
 }
 
 void Log::refresh_max_end_lsn() {
-  std::optional<Lsn> tail_lsn = state_->bound.get_uncertain_tail_lsn();
-  if (!tail_lsn || !has_faulty_range()) return;
-  if (const auto diagnosis = state_->scanner.diagnose_last_segment(*tail_lsn))
-    state_->bound.adopt_diagnosis(*diagnosis, *tail_lsn);
+  if (!has_faulty_range()) return;
+  if (std::optional<Lsn> tail_lsn = state_->bound.get_uncertain_tail_lsn()) {
+    if (const auto diagnosis = state_->scanner.diagnose_last_segment(*tail_lsn))
+      state_->bound.adopt_diagnosis(*diagnosis, *tail_lsn);
+  } else if (const std::optional<Lsn> start_lsn = state_->bound.get_marked_segment_lsn()) {
+    // The marker follows the verified frames, unless a peer has supplied later ones.
+    const Lsn lsn =
+        std::max(*start_lsn, std::min(get_end_lsn(), Lsn{get_max_end_lsn() - Lsn{kMarkerSearchBytes}}));
+    const Salt salt = state_->directory.load_salt();
+    if (!is_usable(salt)) return;
+    for (const SegmentFile& copy : state_->segments.open_copies(*start_lsn)) {
+      if (copy.start_lsn != *start_lsn) continue;
+      if (const std::optional<Lsn> end_lsn = find_marked_end(copy, lsn, salt))
+        state_->bound.adopt_marker(*end_lsn);
+    }
+  }
 }
 
 }  // namespace sitelog::log

@@ -85,7 +85,8 @@ Result<TailDiagnosis> LogScanner::diagnose_last_segment(Lsn& lsn) {
   Salt salt = directory_.load_salt();
   // Only releases that write a salt write claim ids. Otherwise: `salt` is deleted, the last segment is cut at
   // a frame boundary, and the log passes for a whole copy.
-  if (salt == Salt::kNone && has_claim_ids_ && !is_copy_ && !is_mutated("take_deleted_salt_for_none"))
+  if (salt == Salt::kNone && has_claim_ids_ && !directory_.is_marked_as_copy() &&
+      !is_mutated("take_deleted_salt_for_none"))
     salt = Salt::kLost;
   return diagnose_tail(*segment, lsn, salt, segment_bytes_);
 }

@@ -22,12 +22,8 @@ class LogScanner {
  public:
   // `segments` is not empty.
   LogScanner(const LogDirectory& directory, SegmentSet& segments, BoundaryIndex& boundaries,
-             const LogOptions& options)
-      : directory_(directory),
-        segments_(segments),
-        boundaries_(boundaries),
-        segment_bytes_(options.segment_bytes),
-        is_copy_(options.is_copy) {}
+             std::uint64_t segment_bytes)
+      : directory_(directory), segments_(segments), boundaries_(boundaries), segment_bytes_(segment_bytes) {}
 
   // Syncs and verifies the log from the segment that holds the byte before `scan_from_lsn`. `saved_lsn` is
   // the saved maximum end, which replaces all evidence in the segments.
@@ -55,7 +51,6 @@ class LogScanner {
   SegmentSet& segments_;
   BoundaryIndex& boundaries_;
   const std::uint64_t segment_bytes_;
-  const bool is_copy_;
   mutable std::atomic<bool> has_claim_ids_ = false;  // In the frames that were scanned.
 };
 

@@ -109,6 +109,13 @@ TailDiagnosis diagnose_tail(const SegmentFile& segment, Lsn lsn, Salt salt, std:
   return {bound.evidence, std::min(lsn, bound.lsn), is_torn ? LogCondition::kTornTail : LogCondition::kClean};
 }
 
+std::optional<Lsn> find_marked_end(const SegmentFile& segment, Lsn lsn, Salt salt) {
+  TailContent content = inspect_tail(segment, lsn, salt, /*segment_bytes=*/0);
+  std::erase_if(content.bounds, [](const Bound& bound) { return bound.evidence != EndEvidence::kMarker; });
+  const Bound bound = choose_bound(content);
+  return bound.evidence == EndEvidence::kMarker ? std::optional(bound.lsn) : std::nullopt;
+}
+
 std::string describe_tail(const ScanResult& scan, const TailDiagnosis& diagnosis) {
   if (diagnosis.condition == LogCondition::kClean) return "";
   if (diagnosis.condition == LogCondition::kTornTail)

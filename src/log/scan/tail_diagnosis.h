@@ -36,6 +36,9 @@ constexpr bool has_room_for_frame(Lsn end_lsn, Lsn max_end_lsn) {
 // error only removes evidence.
 TailDiagnosis diagnose_tail(const SegmentFile& segment, Lsn lsn, Salt salt, std::uint64_t segment_bytes);
 
+// Returns the end LSN of the marker that bounds `segment`, if there is one after `lsn`.
+std::optional<Lsn> find_marked_end(const SegmentFile& segment, Lsn lsn, Salt salt);
+
 // Returns the text for operators about a log whose frames end as `scan` says. Empty if it is clean.
 std::string describe_tail(const ScanResult& scan, const TailDiagnosis& diagnosis);
 

@@ -9,8 +9,9 @@ namespace {
 
 using std::filesystem::path;
 
-constexpr std::uint32_t kNumberFileVersion = 1;
+constexpr std::uint32_t kValueFileVersion = 1;
 constexpr std::string_view kSaltName = "salt";
+constexpr std::string_view kCopyMarkName = "whole-copy";
 constexpr std::string_view kMaxEndName = "max-end-lsn";
 constexpr std::string_view kUnreadableInfix = ".unreadable-";
 // The names that releases before 0.4.0 used.
@@ -18,20 +19,21 @@ constexpr std::string_view kLossRecordName = "data-loss";
 constexpr std::string_view kQuarantineInfix = ".damaged-at-";
 constexpr std::string_view kFetchedTailName = "fetched-tail";
 
-Result<std::uint64_t> read_number_file(env::FileSystem& file_system, const path& file_path) {
+template <class Value>
+Result<Value> read_value_file(env::FileSystem& file_system, const path& file_path) {
   const auto content =
       env::read_whole_file(file_system, file_path, env::Caching::kDirect).and_then([&](const auto& bytes) {
-        return env::parse_checksummed_file(bytes, file_path, kNumberFileVersion);
+        return env::parse_checksummed_file(bytes, file_path, kValueFileVersion);
       });
   SITELOG_RETURN_IF_ERROR(content);
-  if (content->size() != sizeof(std::uint64_t))
+  if (content->size() != sizeof(Value))
     return make_error(ErrorCode::kCorruption, "{} has {} bytes of content", file_path.native(),
                       content->size());
-  return load_value<std::uint64_t>(content->data());
+  return load_value<Value>(content->data());
 }
 
-Result<> write_number_file(env::FileSystem& file_system, const path& file_path, std::uint64_t number) {
-  return env::write_checksummed_file(file_system, file_path, kNumberFileVersion, view_bytes(number));
+Result<> write_value_file(env::FileSystem& file_system, const path& file_path, const auto& value) {
+  return env::write_checksummed_file(file_system, file_path, kValueFileVersion, view_bytes(value));
 }
 
 std::optional<Lsn> find_side_file_start(env::FileSystem& file_system, const path& file_path) {
@@ -49,28 +51,40 @@ std::optional<Lsn> find_side_file_start(env::FileSystem& file_system, const path
 }  // namespace
 
 Salt LogDirectory::load_salt() const {
-  const Result<std::uint64_t> number = read_number_file(file_system_, path_ / kSaltName);
-  if (number) return Salt{*number};
+  const Result<Salt> salt = read_value_file<Salt>(file_system_, path_ / kSaltName);
+  if (salt) return *salt;
   // Otherwise: the last segment is also cut at a frame boundary, and passes for a whole copy.
-  const bool is_lost =
-      number.error().code != ErrorCode::kNotFound && !is_mutated("take_damaged_salt_for_none");
+  const bool is_lost = salt.error().code != ErrorCode::kNotFound && !is_mutated("take_damaged_salt_for_none");
   return is_lost ? Salt::kLost : Salt::kNone;
 }
 
 Result<> LogDirectory::save_salt(Salt salt) const {
-  return write_number_file(file_system_, path_ / kSaltName, static_cast<std::uint64_t>(salt));
+  return write_value_file(file_system_, path_ / kSaltName, salt);
+}
+
+Result<std::optional<SavedBound>> LogDirectory::load_bound() const {
+  const Result<SavedBound> bound = read_value_file<SavedBound>(file_system_, path_ / kMaxEndName);
+  if (bound) return *bound;
+  if (bound.error().code == ErrorCode::kNotFound) return std::nullopt;
+  if (bound.error().code == ErrorCode::kUnsupportedVersion) return tl::unexpected(bound.error());
+  return SavedBound{Lsn::max()};
 }
 
 Result<std::optional<Lsn>> LogDirectory::load_max_end_lsn() const {
-  const Result<std::uint64_t> offset = read_number_file(file_system_, path_ / kMaxEndName);
-  if (offset) return Lsn{*offset};
-  if (offset.error().code == ErrorCode::kNotFound) return std::nullopt;
-  if (offset.error().code == ErrorCode::kUnsupportedVersion) return tl::unexpected(offset.error());
-  return Lsn::max();
+  return load_bound().map(
+      [](const auto& bound) { return bound ? std::optional(bound->max_end_lsn) : std::nullopt; });
 }
 
-Result<> LogDirectory::save_max_end_lsn(Lsn lsn) const {
-  return write_number_file(file_system_, path_ / kMaxEndName, lsn.get_offset());
+Result<> LogDirectory::save_bound(const SavedBound& bound) const {
+  return write_value_file(file_system_, path_ / kMaxEndName, bound);
+}
+
+bool LogDirectory::is_marked_as_copy() const { return file_system_.has_file(path_ / kCopyMarkName) == true; }
+
+Result<> LogDirectory::mark_as_copy() const {
+  SITELOG_RETURN_IF_ERROR(
+      file_system_.open_file(path_ / kCopyMarkName, env::OpenMode::kCreate, env::Caching::kBuffered));
+  return file_system_.sync_directory(path_);
 }
 
 bool LogDirectory::has_legacy_loss_record() const {
@@ -110,7 +124,7 @@ Result<> LogDirectory::remove_repair_files() const {
   SITELOG_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
     if (name.find(kUnreadableInfix) != std::string::npos || name.starts_with(kUnidentifiedPrefix) ||
-        name == kLossRecordName) {
+        name == kLossRecordName || name == kCopyMarkName) {
       SITELOG_RETURN_IF_ERROR(file_system_.remove_file(path_ / name));
     }
   }

@@ -17,6 +17,18 @@ struct SideFile {
   Lsn start_lsn;
 };
 
+// The content of the file `max-end-lsn`.
+struct SavedBound {
+  Lsn max_end_lsn;
+  // If this is lower, a read error may have hidden the marker that ended the log. That marker would be in a
+  // file that starts at `last_segment_lsn`, and no frame beyond both it and `min_lsn` was reported as
+  // flushed.
+  Lsn min_lsn = max_end_lsn;
+  Lsn last_segment_lsn{};
+
+  bool operator==(const SavedBound&) const = default;
+};
+
 // Holds no state, so it is thread-safe. The functions block.
 class LogDirectory {
  public:
@@ -32,9 +44,13 @@ class LogDirectory {
   Salt load_salt() const;
   Result<> save_salt(Salt salt) const;
 
-  // Returns nullopt if there is no such file, and Lsn::max() if it is damaged or unreadable.
+  bool is_marked_as_copy() const;
+  Result<> mark_as_copy() const;
+
+  // Both return nullopt if there is no such file, and Lsn::max() if it is damaged or unreadable.
+  Result<std::optional<SavedBound>> load_bound() const;
   Result<std::optional<Lsn>> load_max_end_lsn() const;
-  Result<> save_max_end_lsn(Lsn lsn) const;
+  Result<> save_bound(const SavedBound& bound) const;
 
   // Whether a release before 0.4.0 has cut the log at damage, and has not reported that.
   bool has_legacy_loss_record() const;
@@ -45,7 +61,8 @@ class LogDirectory {
   // Returns `prefix` with the lowest number for which the directory has no file.
   Result<std::filesystem::path> find_unused_path(std::string_view prefix) const;
 
-  // Durably removes the files that only a faulty range needs. Side files of earlier releases stay.
+  // Durably removes the files that only a faulty range or a new copy needs. Side files of earlier releases
+  // stay.
   Result<> remove_repair_files() const;
 
  private:

@@ -31,6 +31,7 @@ Result<Lsn> RepairWriter::write_frames(std::span<const Frame> frames) {
   }
   frames = {frames.begin(), std::ranges::upper_bound(frames, segment->end_lsn, {}, &Frame::get_end_lsn)};
   const Lsn end_lsn = frames.back().get_end_lsn();
+  bound_.cover_frames(end_lsn);
   if (holds_frames(*segment, frames)) {
     segment->file->sync();
     return end_lsn;

@@ -143,7 +143,10 @@ store::StateDigest verify_state(const store::Database& database) {
 
 store::StateDigest restore_data(const config::StorageConfig& config, const RestorePlan& plan,
                                 Position position, const path& data_directory) {
-  if (plan.base != nullptr) copy_backup(*plan.base, data_directory);
+  if (plan.base != nullptr) {
+    copy_backup(*plan.base, data_directory);
+    get_or_throw(log::mark_as_copy(env::get_posix_file_system(), data_directory / "log"));
+  }
   const auto store =
       get_or_throw(store::open_rocksdb_storage(node::make_store_options(config, data_directory)));
   const Lsn base_lsn = store->get_applied_state().position.lsn;
@@ -152,8 +155,7 @@ store::StateDigest restore_data(const config::StorageConfig& config, const Resto
         plan.base->path, "store",
         {fmt::format("it opens at lsn={}, expected lsn={}", base_lsn, plan.base->get_position().lsn)});
   }
-  node::NodeStorage::Options options = node::make_storage_options(config, data_directory);
-  options.log.is_copy = true;
+  const node::NodeStorage::Options options = node::make_storage_options(config, data_directory);
   const auto log = get_or_throw(
       log::Log::open(env::get_posix_file_system(), data_directory / "log", options.log, base_lsn));
   if (log->get_open_report().has_lost_data() || log->get_end_lsn() != base_lsn)
@@ -166,7 +168,6 @@ store::StateDigest restore_data(const config::StorageConfig& config, const Resto
   store::Database database(options.database, *store, *log);
   replay_backup_log(plan.log_source->path / "log", consensus::History(plan.log_source->manifest.record()),
                     position, *log, database);
-  get_or_throw(log->flush());  // It marks the end of the copy, even if nothing was replayed.
   get_or_throw(store->flush());
   return verify_state(database);
 }

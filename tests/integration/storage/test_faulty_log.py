@@ -15,7 +15,6 @@ from ..support.damage import (BLOCK_BYTES, THREE_SITES, TWO_NODE_NAMES, TWO_NODE
                               get_log_health, make_sector_unreadable, remove_store_files, start_in_background,
                               unmount_volumes, wait_for_flush, write_old_transfers)
 from ..support.directories import restore_files_in_place
-from ..support.known_bugs import expect_known_bug
 from ..support.polling import wait_until
 from ..support.storage import (MIB, SMALL_SEGMENTS, find_segment, flip_bit, get_lsn, list_segments,
                                write_transfers)
@@ -390,21 +389,10 @@ def restart_after_repair_of_unreadable_segment(cluster):
     cluster.start_processes("c1")
 
 
-def test_replaced_segment_supplies_the_only_copy_when_its_read_error_ends(make_cluster):
-    cluster = make_cluster(*THREE_SITES, has_disk_faults=True)
-    restart_after_repair_of_unreadable_segment(cluster)
-    wait_until(lambda: cluster.get_node_status("c1")["flushed_lsn"] > sum(map(len, VALUES.values())) + MIB,
-               "c1 has read the values from its side file")
-    wait_for_recovery_wait(cluster, "c1", ["attest"])
-    cluster.run_admin_command("attest")
-    assert_confirmed_values(cluster)
-
-
 def test_recovery_needs_no_attestation_when_the_read_error_of_a_replaced_segment_ends(make_cluster):
     cluster = make_cluster(*THREE_SITES, has_disk_faults=True)
     restart_after_repair_of_unreadable_segment(cluster)
-    with expect_known_bug("repair-keeps-bound-of-unreadable-segment"):
-        cluster.wait_until_writable()
+    cluster.wait_until_writable()
     assert_confirmed_values(cluster)
 
 

@@ -113,6 +113,38 @@ TEST_F(FaultyRangeTest, ReadErrorThatEndsNeedsNoPeerAndSavesNoBound) {
   expect_whole_log();
 }
 
+TEST_F(FaultyRangeTest, MarkerOfAReplacedSegmentLowersTheBoundOnceItIsReadable) {
+  for (std::uint64_t offset = 0; offset < options_.segment_bytes; offset += env::kBlockBytes)
+    file_system_.make_block_unreadable(get_path(64'000), offset);
+  reopen_log();
+  log_->append(get_appended_frame(Lsn{64'000}));
+  get_or_throw(log_->flush());
+  file_system_.lose_power();
+  reopen_log();
+  append_local_frames(*log_);
+  EXPECT_GT(log_->get_max_end_lsn(), Lsn{70'000});
+  file_system_.end_read_errors();
+  EXPECT_EQ(repair_faulty_range(), 0);
+  expect_whole_log();
+}
+
+// Catches: trust_marker_after_repair
+TEST_F(FaultyRangeTest, HiddenMarkerDoesNotBoundTheFramesThatARepairHasAdded) {
+  for (std::uint64_t offset = 0; offset < options_.segment_bytes; offset += env::kBlockBytes)
+    file_system_.make_block_unreadable(get_path(64'000), offset);
+  reopen_log();
+  write_frames(7, 1000);
+  ASSERT_TRUE(log_->has_faulty_range());
+  const SegmentInfo segment = log_->find_segment(Lsn{70'500}).value();
+  file_system_.lose_power();
+  file_system_.end_read_errors();
+  file_system_.flip_bit(segment.path, Lsn{70'500} - segment.start_lsn);
+  reopen_log();
+  append_local_frames(*log_);
+  EXPECT_EQ(log_->get_end_lsn(), Lsn{70'000});
+  EXPECT_EQ(log_->get_max_end_lsn(), Lsn{71'000});
+}
+
 // Catches: repair_without_saving_bound
 TEST_F(FaultyRangeTest, BoundSurvivesARepairThatHidesItsEvidence) {
   file_system_.make_block_unreadable(get_path(64'000), 0);

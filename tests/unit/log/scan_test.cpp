@@ -184,7 +184,7 @@ TEST_F(ScanTest, FileThatWasCutHasNoBoundIfTheSaltIsDamaged) {
 }
 
 // Catches: take_deleted_salt_for_none
-TEST_F(ScanTest, FramesWithClaimIdsAreAWholeCopyOnlyIfTheCallerKnowsThat) {
+TEST_F(ScanTest, FramesWithClaimIdsAreAWholeCopyOnlyWithItsMark) {
   for (int count = 0; count < 3; ++count)
     log_->append(make_frame_with_record(log_->get_end_lsn(), std::string(1000 - kMinFrameBytes, 'x'),
                                         Epoch{1}, /*claim_id=*/5));
@@ -193,8 +193,10 @@ TEST_F(ScanTest, FramesWithClaimIdsAreAWholeCopyOnlyIfTheCallerKnowsThat) {
   get_or_throw(file_system_.remove_file("log/salt"));
   reopen_log();
   EXPECT_EQ(log_->get_max_end_lsn(), Lsn::max());
-  options_.is_copy = true;
+  get_or_throw(mark_as_copy(file_system_, "log"));
   EXPECT_EQ(reopen_log().condition, LogCondition::kClean);
+  get_or_throw(log_->flush());
+  EXPECT_EQ(file_system_.has_file("log/whole-copy"), false);
 }
 
 TEST_F(ScanTest, LogWithoutSegmentsHasNoBoundIfTheSaltIsDamaged) {

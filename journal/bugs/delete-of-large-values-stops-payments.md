@@ -11,11 +11,11 @@ queue then waited for the repetition, until `max_queue_delay` refused the `DEL`.
 
 **Failed attempt.** An immediate `BUSY` for a stale prefetch of over 100 ms [refused writes that could commit](slow-prefetch-refuses-write-that-committed.md).
 
-**Still open.** If other connections write keys during the prefetch, and the tail turns over, the write gets `BUSY` at each attempt and must be split.
-Each attempt delays all writes by up to `max_queue_delay`, 0.5 s.
+**What remained.** If other connections wrote keys during the prefetch, and the tail turned over, the write got `BUSY` at each attempt.
+Each attempt delayed all writes by up to `max_queue_delay`, 0.5 s. That is [fixed too](../decisions/stale-prefetches.md): the write waits outside the queue, and its repetition cannot become stale.
 A table of LSNs by key hash was considered: thousands of keys collide with thousands of writes at any affordable size.
 
 **Cost.** One comparison for each insert into the tail.
 
 **Tests.** `StalePrefetchTest.TransfersMakeOnlyPrefetchesOfChangedSpacesStale`.
-`test_delete_of_cold_values_commits_beside_other_key_writes` is the expected failure.
+`test_delete_of_cold_values_commits_beside_other_key_writes` was the expected failure, and passes.

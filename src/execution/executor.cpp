@@ -29,7 +29,11 @@ constexpr store::ReadSet::Index kMaxHintedKeyCount = 64;  // Of one request. The
 }  // namespace
 
 Executor::Executor(Dependencies dependencies, std::size_t frame_buffer_bytes)
-    : dependencies_(dependencies), transaction_(dependencies_.database), frame_builder_(frame_buffer_bytes) {}
+    : dependencies_(dependencies),
+      transaction_(dependencies_.database),
+      stale_writes_(dependencies_.database,
+                    std::bind_front(&ExecutorHost::start_prefetch, &dependencies_.host)),
+      frame_builder_(frame_buffer_bytes) {}
 
 void Executor::set_serving_state(std::shared_ptr<const consensus::ServingState> state) {
   const bool is_demotion = state_->is_primary && (!state->is_primary || state->history.get_last_epoch() !=
@@ -48,6 +52,7 @@ void Executor::set_serving_state(std::shared_ptr<const consensus::ServingState> 
       refuse_held_reply(reply, "UNKNOWN this node stopped being the primary before the write was confirmed");
     });
     sliced_write_.restore_requests(queue_);
+    stale_writes_.restore_requests(queue_);
     refuse_queued_requests(TimePoint::max(), Outcome::kReadOnly, format_read_only_error(*state_));
     flush_returned_requests();
     payload_expiry_.reset();
@@ -92,9 +97,10 @@ void Executor::run(TimePoint now) {
   }
   refuse_queued_requests(now_ - dependencies_.config.timeouts.max_queue_delay, Outcome::kBusy,
                          kQueueDelayError);
-  if (can_run_slice()) sliced_write_.run_slice(queue_);
-  if (!queue_.empty() || payload_expiry_) execute_batch();
-  if (can_run_slice()) dependencies_.host.schedule_run();
+  if (sliced_write_.is_running()) sliced_write_.run_slice(queue_, now_);
+  if (!queue_.empty() || payload_expiry_ || can_resume_write()) execute_batch();
+  stale_writes_.start_loads();
+  if (sliced_write_.is_running()) dependencies_.host.schedule_run();
   start_requested_barrier();
   release_replies();
 }
@@ -112,7 +118,6 @@ void Executor::start_requested_barrier() {
 
 // Returns 0 if the queue must wait; whatever it waits for then schedules a run.
 std::uint64_t Executor::get_batch_budget() {
-  if (pending_prefetch_id_ != 0) return 0;
   if (!state_->write_refusal.empty()) return kFullFrameBytes;  // Nothing will be logged.
   if (dependencies_.database.is_tail_full()) {
     dependencies_.host.await_tail_space();
@@ -126,7 +131,7 @@ void Executor::execute_batch() {
   if (budget == 0) return;
   if (payload_expiry_) execute_payload_expiry();
   batch_work_bytes_ = 0;
-  for (std::size_t count = 0; count < kMaxBatchRequestCount && !queue_.empty(); ++count) {
+  for (std::size_t count = 0; count < kMaxBatchRequestCount; ++count) {
     if (frame_builder_.is_open() && frame_builder_.get_byte_count() >= budget) break;
     if (batch_work_bytes_ >= kMaxBatchWorkBytes) {
       // The other connections go first, so that a pipeline of large requests cannot make them time out.
@@ -135,12 +140,29 @@ void Executor::execute_batch() {
             queue_, [&](const Request* request) { return request->client != heavy_client_; });
       break;
     }
+    if (can_resume_write()) resume_write();
+    if (queue_.empty()) break;
     if (count % kHintRequestCount == 0) hint_next_requests();
-    if (!sliced_write_.take_request(*queue_.front()) && !execute_request(*queue_.front())) break;
+    Request& request = *queue_.front();
+    if (!stale_writes_.take_request(request) && !sliced_write_.take_request(request))
+      execute_request(request);
     queue_.pop_front();
   }
   if (frame_builder_.is_open()) seal_frame();
-  if (!queue_.empty()) dependencies_.host.schedule_run();
+  if (!queue_.empty() || can_resume_write()) dependencies_.host.schedule_run();
+}
+
+// A resumed write must not wait, or its keys could become stale again. Nothing precedes a prepared write.
+bool Executor::can_resume_write() const {
+  return stale_writes_.has_loaded_write(/*requires_ledger_write=*/sliced_write_.is_running()) &&
+         (queue_.empty() || queue_.front()->slicing != Request::Slicing::kPrepared);
+}
+
+void Executor::resume_write() {
+  const auto error_line = stale_writes_.resume_write(sliced_write_.is_running(), queue_, now_);
+  if (!error_line) return;
+  refuse_request(*queue_.front(), Outcome::kFailed, *error_line);
+  queue_.pop_front();
 }
 
 // Another core wrote the queued requests. Loading what they need in bursts overlaps the cache misses. Each
@@ -176,42 +198,38 @@ void Executor::execute_payload_expiry() {
   transaction_.abort();
 }
 
-bool Executor::execute_request(Request& request) {
+void Executor::execute_request(Request& request) {
   // Only a check on this thread orders the write before every write that follows the reply to CLIENT KILL.
   if (request.is_session_killed != nullptr && *request.is_session_killed) {
-    refuse_request(request, Outcome::kBusy, "BUSY CLIENT KILL has closed this connection");
-    return true;
+    return refuse_request(request, Outcome::kBusy, "BUSY CLIENT KILL has closed this connection");
   }
   // Otherwise: a gateway abandons a link to this node, resends through a successor, and this node becomes the
   // primary again before the old write leaves its socket.
   if (!request.order.allows_epoch(state_->history.get_last_epoch()) && !is_mutated("ignore_write_epoch")) {
-    refuse_request(request, Outcome::kReadOnly, "READONLY the write is for another epoch");
-    return true;
+    return refuse_request(request, Outcome::kReadOnly, "READONLY the write is for another epoch");
   }
   if (!request.order.is_next() && !is_mutated("ignore_write_order")) {
-    refuse_request(request, Outcome::kOutOfOrder, "BUSY an earlier write of this connection was refused");
-    return true;
+    return refuse_request(request, Outcome::kOutOfOrder,
+                          "BUSY an earlier write of this connection was refused");
   }
+  if (request.slicing == Request::Slicing::kStale) return stale_writes_.add_write(request);
   const std::int64_t log_time_us = find_log_time(request);
   if (request.slicing == Request::Slicing::kPrepared && log_time_us < request.get_earliest_deadline_us()) {
-    finish_request(request, sliced_write_.get_summary(), sliced_write_.get_transaction());
-    return true;
+    return finish_request(request, sliced_write_.get_summary(), sliced_write_.get_transaction());
   }
   if (held_reply_bytes_ > kMaxHeldReplyBytes && request.may_read_large_values()) {
-    refuse_request(request, Outcome::kBusy, "BUSY too many reply bytes are waiting for a commit");
-    return true;
+    return refuse_request(request, Outcome::kBusy, "BUSY too many reply bytes are waiting for a commit");
   }
   const std::size_t max_reply_bytes = get_max_reply_bytes(request);
   std::optional<RunSummary> summary = run_request(request, transaction_, max_reply_bytes, log_time_us);
   while (!summary) {
     transaction_.abort();
-    if (!repeat_prefetch(request)) return false;
+    if (!repeat_prefetch(request)) return stale_writes_.add_write(request);
     summary = run_request(request, transaction_, max_reply_bytes, log_time_us);
   }
   record_work(request, *summary);
   if (summary->reply_bytes <= max_reply_bytes) {
-    finish_request(request, *summary, transaction_);
-    return true;
+    return finish_request(request, *summary, transaction_);
   }
   transaction_.abort();
   if (max_reply_bytes == request.max_reply_bytes) {
@@ -221,7 +239,6 @@ bool Executor::execute_request(Request& request) {
   } else {
     refuse_request(request, Outcome::kBusy, format_reply_rate_error());
   }
-  return true;
 }
 
 std::size_t Executor::get_max_reply_bytes(const Request& request) const {
@@ -282,29 +299,15 @@ void Executor::finish_without_record(Request& request, const RunSummary& summary
   hold_reply(request, condition, summary.reply_bytes);
 }
 
-// Returns false if a worker has to do it.
 bool Executor::repeat_prefetch(Request& request) {
+  if (request.key_count > SlicedWrite::kSliceKeyCount) return false;
   auto keys = std::make_shared<store::ReadSet>();
   request.add_keys(*keys);
   request.keys = keys;
   keys->set_max_value_bytes(kMaxInlinePrefetchBytes);
-  const auto inline_status = dependencies_.database.prefetch(*keys, store::IoMode::kNonBlocking);
+  const auto status = dependencies_.database.prefetch(*keys, store::IoMode::kNonBlocking);
   batch_work_bytes_ += keys->get_byte_count() + keys->get_discarded_byte_count();
-  if (inline_status == store::LoadStatus::kLoaded) return true;
-  // The worker gets a copy, because the request may be refused and destroyed before the worker finishes.
-  const std::uint64_t prefetch_id = pending_prefetch_id_ = ++last_prefetch_id_;
-  const auto worker_keys = std::make_shared<store::ReadSet>(*keys);
-  worker_keys->set_max_value_bytes(store::ReadSet::kMaxValueByteCount);
-  dependencies_.host.start_prefetch(worker_keys, [this, prefetch_id, worker_keys](const auto& status) {
-    if (pending_prefetch_id_ != prefetch_id) return;
-    pending_prefetch_id_ = 0;
-    Request& head = *queue_.front();
-    head.keys = worker_keys;
-    if (status == store::LoadStatus::kLoaded) return;
-    refuse_request(head, Outcome::kFailed, format_load_error(status));
-    queue_.pop_front();
-  });
-  return false;
+  return status == store::LoadStatus::kLoaded;
 }
 
 std::int64_t Executor::find_log_time(const Request& request) {
@@ -368,7 +371,6 @@ void Executor::refuse_queued_requests(TimePoint max_queue_time, Outcome outcome,
   while (!queue_.empty() && queue_.front()->queue_time <= max_queue_time) {
     refuse_request(*queue_.front(), outcome, error_line);
     queue_.pop_front();
-    pending_prefetch_id_ = 0;
   }
 }
 

@@ -11,6 +11,7 @@
 #include "execution/published_state.h"
 #include "execution/reply_gate.h"
 #include "execution/sliced_write.h"
+#include "execution/stale_writes.h"
 #include "execution/transaction_runner.h"
 #include "store/database.h"
 
@@ -19,7 +20,7 @@ namespace sitelog::execution {
 // The Executor's actions. No call may call back into the Executor before it returns.
 class ExecutorHost {
  public:
-  using PrefetchHandler = std::function<void(const Result<store::LoadStatus>&)>;
+  using PrefetchHandler = StaleWrites::PrefetchHandler;
 
   virtual ~ExecutorHost() = default;
 
@@ -90,17 +91,18 @@ class Executor {
 
   void start_requested_barrier();
   std::uint64_t get_batch_budget();
-  bool can_run_slice() const { return sliced_write_.is_running() && pending_prefetch_id_ == 0; }
+  bool can_resume_write() const;
+  void resume_write();
   void execute_batch();
   void hint_next_requests() const;
   void execute_payload_expiry();
-  // Returns false if `request`, the head of the queue, must wait for a worker to repeat its prefetch.
-  bool execute_request(Request& request);
+  void execute_request(Request& request);
   std::size_t get_max_reply_bytes(const Request& request) const;
   void record_work(const Request& request, const RunSummary& summary);
   void finish_request(Request& request, const RunSummary& summary, store::Transaction& transaction);
   void finish_without_record(Request& request, const RunSummary& summary,
                              const store::Transaction& transaction);
+  // Returns false if a worker has to do it.
   bool repeat_prefetch(Request& request);
   // Returns the log time of the open frame, which it opens, if `request` may be logged and has a deadline.
   // Otherwise returns -1, which precedes every deadline.
@@ -123,12 +125,10 @@ class Executor {
   std::shared_ptr<const consensus::ServingState> state_ = std::make_shared<consensus::ServingState>();
   TimePoint now_;  // When the current run started.
   std::deque<Request*> queue_;
-  // Nonzero while a worker repeats the prefetch of the queue's head, which nothing may overtake.
-  std::uint64_t pending_prefetch_id_ = 0;
-  std::uint64_t last_prefetch_id_ = 0;
   std::optional<PayloadExpiry> payload_expiry_;
   store::Transaction transaction_;
   SlicedWrite sliced_write_{dependencies_.database};
+  StaleWrites stale_writes_;
   log::FrameBuilder frame_builder_;
   log::FrameHeader frame_header_;  // Of the open frame.
   bool is_frame_awaited_ =

@@ -91,7 +91,7 @@ struct Request {
     kLoadPayloads,  // A confirmed kWrite whose replies still lack stored payloads.
   };
   enum class Stage : std::uint8_t { kPrefetching, kQueued, kExecuting, kOnWorker, kDone };
-  // The result of SlicedWrite. After kStale, the request repeats its prefetch and runs in one piece.
+  // The result of SlicedWrite. After kStale, the request repeats its prefetch and starts again.
   enum class Slicing : std::uint8_t { kNone, kPrepared, kStale };
   // Every outcome but kSucceeded and kAborted has its serialized error in `reply`.
   enum class Outcome : std::uint8_t {

@@ -35,8 +35,10 @@ bool SlicedWrite::hold_request(Request& request) {
   return true;
 }
 
-void SlicedWrite::run_slice(std::deque<Request*>& queue) {
+void SlicedWrite::run_slice(std::deque<Request*>& queue, TimePoint now) {
   Request& request = *requests_.front();
+  // Otherwise a write whose slices take longer than max_queue_delay would get BUSY at every attempt.
+  request.queue_time = now;
   Step& step = request.steps.front();
   const std::uint32_t begin_index = executed_key_count_;
   executed_key_count_ = std::min(begin_index + kSliceKeyCount, request.key_count);

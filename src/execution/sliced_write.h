@@ -27,7 +27,7 @@ class SlicedWrite {
   }
   bool is_running() const { return !requests_.empty(); }
   // Requires is_running(). The last slice sets Request::slicing and calls restore_requests.
-  void run_slice(std::deque<Request*>& queue);
+  void run_slice(std::deque<Request*>& queue, TimePoint now);
   // Moves the running write, if any, and the requests that wait for it to the front of `queue`.
   void restore_requests(std::deque<Request*>& queue);
 

@@ -14,6 +14,11 @@ constexpr Duration kMinInterval = 10ms;
 constexpr double kMinProtectedWritesPerSecond = 2'000;
 constexpr Duration kProtectionDuration = 500ms;
 constexpr double kRequestBytesPerLogByte = 1.5;
+constexpr Duration kBacklogDuration = 2s;
+// A stall makes shallow connections deep. They may then send this multiple of their usual rate, which drains
+// their backlog before the average has forgotten that rate.
+constexpr double kBacklogRateFactor = 3;
+constexpr double kUsualRateSeconds = 1;
 
 constexpr double kMinLatencyMarginSeconds = 400e-6;
 constexpr double kLatencyMarginRatio = 0.06;
@@ -51,6 +56,12 @@ void WriteAdmission::add_sample(Sample& sample, TimePoint now) {
     end_interval(now);
 }
 
+void WriteAdmission::expect_backlog(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  backlog_end_time_ = now + kBacklogDuration;
+  window_bytes_ = kMaxWindowBytes;
+}
+
 void WriteAdmission::end_interval(TimePoint now) {
   const auto& [shallow, deep] = sample_;
   const double interval_seconds = to_seconds(now - std::exchange(interval_start_time_, now));
@@ -67,6 +78,10 @@ void WriteAdmission::end_interval(TimePoint now) {
   } else if (!was_protecting) {
     window_bytes_ = kMaxWindowBytes;
   }
+  if (now < backlog_end_time_) window_bytes_ = kMaxWindowBytes;
+  usual_shallow_bytes_per_second_ +=
+      std::min(1.0, interval_seconds / kUsualRateSeconds) *
+      (shallow.byte_count / interval_seconds - usual_shallow_bytes_per_second_);
   sample_ = {};
 }
 
@@ -81,10 +96,13 @@ double WriteAdmission::compute_window_bytes(double interval_seconds, bool was_pr
     baseline_seconds_ += kBaselineRiseWeight * std::min(excess_seconds, baseline_seconds_);
   }
 
+  const double shallow_bytes_per_second = shallow.byte_count / interval_seconds;
+  const double min_bytes_per_second =
+      std::max(guaranteed_bytes_per_second_ - shallow_bytes_per_second,
+               kBacklogRateFactor * (usual_shallow_bytes_per_second_ - shallow_bytes_per_second));
   // Both terms of the minimum, and the bytes in use, follow from Little's law.
-  const double min_bytes =
-      std::max((guaranteed_bytes_per_second_ - shallow.byte_count / interval_seconds) * baseline_seconds_,
-               shallow.in_flight_bytes / shallow.write_count * deep_connection_count_);
+  const double min_bytes = std::max(min_bytes_per_second * baseline_seconds_,
+                                    shallow.in_flight_bytes / shallow.write_count * deep_connection_count_);
   const double used_bytes = deep.byte_count / interval_seconds * latency_seconds;
   const auto old_bytes = static_cast<double>(was_protecting ? window_bytes_.load() : 0);
   // Latency far below the baseline shows that the baseline was measured behind a queue, which must drain.

@@ -17,7 +17,8 @@ namespace sitelog::execution {
 // baseline, so the deep ones get the capacity that is spare in whichever stage is the bottleneck.
 // Thread-safe.
 //
-// The window always admits `guaranteed_rate` in all, and more for a deep connection than a shallow one uses.
+// The window always admits `guaranteed_rate` in all, more for a deep connection than a shallow one uses, and
+// the backlog of connections that were shallow until a stall.
 // Byte counts are those of Request::byte_count.
 class WriteAdmission {
  public:
@@ -46,6 +47,8 @@ class WriteAdmission {
 
   // Takes the sums out of `sample`, unless another thread is doing so. Never blocks.
   void add_sample(Sample& sample, TimePoint now);
+  // Holds no connection back for the next seconds, in which a new primary drains the backlog of a failover.
+  void expect_backlog(TimePoint now);
   // For deep connections that have writes in flight.
   void add_deep_connections(int count) { deep_connection_count_ += count; }
 
@@ -77,6 +80,8 @@ class WriteAdmission {
   TimePoint interval_start_time_;
   TimePoint next_large_write_time_;
   double baseline_seconds_ = 0;  // The mean latency of shallow writes while the window adds nothing to it.
+  double usual_shallow_bytes_per_second_ = 0;  // A moving average.
+  TimePoint backlog_end_time_;
   bool is_window_minimal_ = false;
 };
 

@@ -18,6 +18,7 @@ namespace sitelog::store {
 class Applier;
 class Replayer;
 class Tail;
+class WriteTracker;
 
 struct DatabaseOptions {
   // Unapplied versions may take half of this; recently applied ones stay in the rest as a cache. The
@@ -138,6 +139,7 @@ class Database {
  private:
   friend class PayloadVerifier;
   friend class Transaction;
+  friend class WriteTracker;
 
   Storage& storage_;
   const log::Log& log_;
@@ -145,6 +147,7 @@ class Database {
   std::unique_ptr<Tail> tail_;
   std::unique_ptr<Replayer> replayer_;
   std::unique_ptr<Applier> applier_;
+  std::vector<WriteTracker*> write_trackers_;  // The core thread's.
 };
 
 }  // namespace sitelog::store

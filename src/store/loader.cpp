@@ -59,17 +59,20 @@ Result<LoadStatus> Loader::prefetch() {
   {
     const Tail::Reader reader(tail_);
     keys_.position_ = reader.get_applied_mark().position;
-    visit_newest_entries(
-        reader, /*may_skip_keys=*/mode_ == IoMode::kOpportunistic,
-        [&](ReadSet::Slot& slot, const TailEntry* newest) {
-          if (newest == nullptr) return;
-          if (newest->get_lsn() > keys_.position_.lsn) {
-            slot.state = ReadSet::State::kInTail;
-            reader.remember_unapplied_key(slot.hash);
-          } else {
-            set_version(slot, newest->get_version());  // It is applied, so the next batch may evict it.
-          }
-        });
+    const Lsn replayed_lsn = keys_.is_tracked_ ? tail_.get_frames().get_replayed_lsn() : Lsn{};
+    visit_newest_entries(reader, /*may_skip_keys=*/mode_ == IoMode::kOpportunistic,
+                         [&](ReadSet::Slot& slot, const TailEntry* newest) {
+                           // The WriteTracker has the versions of the open frame.
+                           if (keys_.is_tracked_) newest = reader.find_at(newest, replayed_lsn);
+                           if (newest == nullptr) return;
+                           if (!keys_.is_tracked_ && newest->get_lsn() > keys_.position_.lsn) {
+                             slot.state = ReadSet::State::kInTail;
+                             reader.remember_unapplied_key(slot.hash);
+                           } else {
+                             set_version(slot,
+                                         newest->get_version());  // It may be evicted before the execution.
+                           }
+                         });
   }
   return load_missing_keys();
 }
@@ -130,18 +133,7 @@ void Loader::set_stored_version(ReadSet::Index index, const Version& version) {
 }
 
 void Loader::set_version(ReadSet::Slot& slot, const Version& version) {
-  if (version.value && slot.need == ReadSet::Need::kValue) {
-    if (keys_.values_.size() + version.value->size() > keys_.max_value_bytes_) {
-      is_too_large_ = true;
-      return;
-    }
-    slot.value_offset = static_cast<std::uint32_t>(keys_.values_.size());
-    slot.value_size = static_cast<std::uint32_t>(version.value->size());
-    keys_.values_.append(*version.value);
-  }
-  slot.state = version.value ? ReadSet::State::kPresent : ReadSet::State::kAbsent;
-  slot.position = version.position;
-  slot.payload = version.payload;
+  if (!keys_.set_version(slot, version)) is_too_large_ = true;
 }
 
 }  // namespace sitelog::store

@@ -10,6 +10,7 @@ void ReadSet::clear() {
   keys_.clear();
   values_.clear();
   discarded_byte_count_ = 0;
+  is_tracked_ = false;
   position_ = {};
 }
 
@@ -43,6 +44,19 @@ void ReadSet::load_version(Index index, Version& version) const {
   version.value.reset();
   if (slot.state == State::kPresent)
     version.value.emplace(values_.data() + slot.value_offset, slot.value_size);
+}
+
+bool ReadSet::set_version(Slot& slot, const Version& version) {
+  if (version.value && slot.need == Need::kValue) {
+    if (values_.size() + version.value->size() > max_value_bytes_) return false;
+    slot.value_offset = static_cast<std::uint32_t>(values_.size());
+    slot.value_size = static_cast<std::uint32_t>(version.value->size());
+    values_.append(*version.value);
+  }
+  slot.state = version.value ? State::kPresent : State::kAbsent;
+  slot.position = version.position;
+  slot.payload = version.payload;
+  return true;
 }
 
 }  // namespace sitelog::store

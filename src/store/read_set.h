@@ -59,6 +59,7 @@ class ReadSet {
  private:
   friend class Loader;
   friend class Transaction;
+  friend class WriteTracker;
 
   enum class State : std::uint8_t { kUnloaded, kInTail, kAbsent, kPresent };
 
@@ -76,11 +77,15 @@ class ReadSet {
     Lsn uncommitted_lsn;
   };
 
+  // Returns false, and changes nothing, if the value would exceed max_value_bytes_.
+  [[nodiscard]] bool set_version(Slot& slot, const Version& version);
+
   std::vector<Slot> slots_;
   std::string keys_;
   std::string values_;
   std::size_t discarded_byte_count_ = 0;
   std::size_t max_value_bytes_ = kMaxValueByteCount;
+  bool is_tracked_ = false;  // See WriteTracker.
   Position position_;  // After a prefetch: the applied position that the loaded versions are not older than.
 };
 

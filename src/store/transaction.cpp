@@ -9,6 +9,7 @@
 #include "store/model/coding.h"
 #include "store/record.h"
 #include "store/tail/tail.h"
+#include "store/write_tracker.h"
 
 namespace sitelog::store {
 namespace {
@@ -21,7 +22,8 @@ constexpr std::size_t kWriteTableGrowthFactor = 8;
 
 }  // namespace
 
-Transaction::Transaction(Database& database) : tail_(*database.tail_) {}
+Transaction::Transaction(Database& database)
+    : tail_(*database.tail_), write_trackers_(database.write_trackers_) {}
 
 void Transaction::hint_slots(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) {
   prefetch_for_reading(std::span(keys.slots_).subspan(first_index, count));
@@ -216,8 +218,10 @@ std::size_t Transaction::find_write(Key key, std::uint64_t hash) const {
   for (std::size_t index = 0; index < changes_.size(); ++index) {
     if ((index + 1) % kHintBatchSize == 0) hint_inserts(index);
     const Change& change = changes_[index];
-    tail_.insert(change.key, hashes_[index],
-                 {change.value, position, make_payload_reference(change, record.bytes.data(), record.lsn)});
+    const Version version{change.value, position,
+                          make_payload_reference(change, record.bytes.data(), record.lsn)};
+    tail_.insert(change.key, hashes_[index], version);
+    for (WriteTracker* tracker : write_trackers_) tracker->record_write(change.key, hashes_[index], version);
   }
   abort();
   return position;

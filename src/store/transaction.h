@@ -15,6 +15,7 @@ namespace sitelog::store {
 
 class Database;
 class Tail;
+class WriteTracker;
 
 // The executor's view of the newest state, committed or not, and its buffered writes. Never blocks.
 // Reuse one object: commit and abort start the next transaction and keep the capacity.
@@ -87,6 +88,7 @@ class Transaction {
   bool load_published_version(const ReadSet& keys, ReadSet::Index index, Version& version);
 
   Tail& tail_;
+  const std::vector<WriteTracker*>& write_trackers_;
   std::vector<Change> changes_;        // At most one for each key.
   std::vector<std::uint64_t> hashes_;  // Of their keys.
   // A hash table with linear probing of 1 + an index in changes_, or 0. Empty unless the transaction is too

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "base/descriptor_budget.h"
+#include "base/system.h"
 #include "config/resource_share.h"
 #include "frontend/listener.h"
 #include "net/authenticator.h"
@@ -96,7 +97,7 @@ struct ClientService::Components {
                 *read_pool,
                 *bulk_pool},
         executor(std::make_shared<ExecutorDriver>(ExecutorDriver::Dependencies{
-            core_context, *prefetch_pool, database, primary_port, published_state, config,
+            core_context, *prefetch_pool, *bulk_pool, database, primary_port, published_state, config,
             [this](std::size_t index, std::vector<Request*>& requests) {
               io_threads[index]->return_requests(requests);
             },
@@ -138,6 +139,12 @@ struct ClientService::Components {
     return now < burst_end_time;
   }
 
+  // After a promotion, every client arrives at once with the writes that it could not send.
+  void expect_backlog(TimePoint now) {
+    groups[ThreadRole::kWrite].expect_backlog(now);
+    write_admission.expect_backlog(now);
+  }
+
   void assign_connection(net::Stream stream, frontend::ConnectionInfo info) {
     ThreadGroup& group = groups[stream.is_tls() ? ThreadRole::kHandshake : ThreadRole::kRead];
     const std::uint32_t session_number = group.add_session();
@@ -162,6 +169,7 @@ struct ClientService::Components {
   const std::shared_ptr<ExecutorDriver> executor;
   asio::io_context listener_context;  // Outlives the streams that it accepted.
   const std::vector<std::unique_ptr<IoThread>> io_threads;
+  bool is_primary = false;  // The core thread's.
   TimePoint last_arrival_time;
   TimePoint burst_end_time;
   frontend::Listener listener;
@@ -178,6 +186,8 @@ ClientService::ClientService(const config::Config& config, const config::NodeCon
 ClientService::~ClientService() = default;
 
 void ClientService::set_serving_state(std::shared_ptr<const consensus::ServingState> state) {
+  if (!std::exchange(components_->is_primary, state->is_primary) && state->is_primary)
+    components_->expect_backlog(get_time());
   components_->executor->get_executor().set_serving_state(std::move(state));
   for (const auto& io_thread : components_->io_threads) io_thread->notify_state_changed();
 }

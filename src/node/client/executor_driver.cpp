@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 
 #include "base/system.h"
+#include "execution/limits.h"
 
 namespace sitelog::node {
 
@@ -59,8 +60,11 @@ void ExecutorDriver::run() {
 }
 
 void ExecutorDriver::start_prefetch(std::shared_ptr<store::ReadSet> keys, PrefetchHandler on_loaded) {
+  asio::thread_pool& pool = keys->get_key_count() > execution::kMaxSmallRequestKeyCount
+                                ? dependencies_.bulk_pool
+                                : dependencies_.prefetch_pool;
   // ClientService joins the pool before it destroys the driver.
-  asio::post(dependencies_.prefetch_pool, [this, keys, on_loaded, weak_self = weak_from_this()] {
+  asio::post(pool, [this, keys, on_loaded, weak_self = weak_from_this()] {
     auto status = dependencies_.database.prefetch(*keys, store::IoMode::kBlocking);
     asio::post(dependencies_.core_context, [weak_self, on_loaded, status] {
       const auto self = weak_self.lock();

@@ -22,6 +22,7 @@ class ExecutorDriver final : public std::enable_shared_from_this<ExecutorDriver>
   struct Dependencies {
     asio::io_context& core_context;
     asio::thread_pool& prefetch_pool;
+    asio::thread_pool& bulk_pool;
     store::Database& database;
     execution::PrimaryPort& port;
     PublishedState& published_state;

@@ -35,6 +35,7 @@ class ThreadGroup {
   unsigned get_thread_count() const { return thread_count_; }
   unsigned get_used_count() const { return scaler_.get_used_count(session_count_); }
   void record_delay(Duration delay, TimePoint now) { scaler_.record_delay(delay, session_count_, now); }
+  void expect_backlog(TimePoint now) { scaler_.expect_backlog(now); }
 
   // Returns the session's number in this group.
   std::uint32_t add_session() {

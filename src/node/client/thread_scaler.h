@@ -16,18 +16,22 @@ class PassDelayMeter {
 
  private:
   TimePoint interval_start_time_;
-  double squared_seconds_sum_ = 0;
+  unsigned pass_count_ = 0;
+  double squared_seconds_sum_ = 0;  // Without the longest pass.
+  double longest_seconds_ = 0;
 };
 
 // Decides how many of a group's threads serve sessions. A busy thread batches by itself, whereas each further
-// one costs wake-ups, so the count rises only when requests wait. No clock. Thread-safe, and never blocks.
+// one costs wake-ups, so the count rises only when requests wait. No clock. Thread-safe.
 class ThreadScaler {
  public:
   ThreadScaler(unsigned min_count, unsigned max_count)
       : min_count_(min_count), max_count_(max_count), load_count_(min_count) {}
 
-  // `delay` is a result of one thread's PassDelayMeter.
+  // `delay` is a result of one thread's PassDelayMeter. Never blocks.
   void record_delay(Duration delay, std::size_t session_count, TimePoint now);
+  // Uses all threads from now on, until the delays show that fewer suffice.
+  void expect_backlog(TimePoint now);
   unsigned get_used_count(std::size_t session_count) const;
 
  private:

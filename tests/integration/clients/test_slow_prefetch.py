@@ -5,7 +5,6 @@ import contextlib
 import random
 import threading
 
-from ..support.known_bugs import expect_known_bug
 from ..support.polling import wait_until
 
 VALUE_BYTES = 128 * 1024
@@ -62,5 +61,4 @@ def test_delete_of_cold_values_commits_beside_other_key_writes(make_cluster):
             reply = error
         finally:
             is_stopped.set()
-    with expect_known_bug("delete-of-large-values-stops-payments", is_strict=False):
-        assert reply == len(keys)
+    assert reply == len(keys)

@@ -31,7 +31,7 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
     answered_requests_.clear();
   }
 
-  void TearDown() override { EXPECT_FALSE(run_prefetch_) << "unexpected prefetch"; }
+  void TearDown() override { EXPECT_TRUE(prefetches_.empty()) << "unexpected prefetch"; }
 
   void set_primary(bool is_primary) {
     consensus::ClusterRecord record;
@@ -74,6 +74,18 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
     for (is_run_scheduled_ = true; is_run_scheduled_;) run_executor();
   }
 
+  // The worker reads the keys of the oldest prefetch. The result delivers them, and runs the executor.
+  [[nodiscard]] std::function<void()> load_prefetch() {
+    const auto [keys, on_loaded] = prefetches_.at(0);
+    prefetches_.pop_front();
+    return [this, handler = on_loaded, status = database_.prefetch(*keys, store::IoMode::kBlocking)] {
+      handler(status);
+      run_until_idle();
+    };
+  }
+
+  void finish_prefetch() { load_prefetch()(); }
+
   test_support::SimulatedFileSystem file_system_;
   std::unique_ptr<log::Log> log_ =
       get_or_throw(log::Log::open(file_system_, "/log", {.segment_bytes = kMiB}, Lsn{}));
@@ -86,15 +98,14 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
   std::int64_t log_time_us_ = 0;
   std::uint64_t write_budget_ = kGiB;
   std::vector<Request*> answered_requests_;
-  std::function<void()> run_prefetch_;  // Set while the executor waits for a worker.
+  // Those that wait for a worker.
+  std::deque<std::pair<std::shared_ptr<store::ReadSet>, PrefetchHandler>> prefetches_;
 
  private:
   void schedule_run() override { is_run_scheduled_ = true; }
   void await_tail_space() override {}
   void start_prefetch(std::shared_ptr<store::ReadSet> keys, PrefetchHandler on_loaded) override {
-    run_prefetch_ = [this, keys, on_loaded] {
-      on_loaded(database_.prefetch(*keys, store::IoMode::kBlocking));
-    };
+    prefetches_.emplace_back(keys, on_loaded);
   }
   void return_requests(std::size_t, std::vector<Request*>& requests) override {
     answered_requests_.insert(answered_requests_.end(), requests.begin(), requests.end());

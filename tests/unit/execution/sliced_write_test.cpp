@@ -78,7 +78,17 @@ TEST_F(SlicedWriteTest, RepeatsStalePrefetch) {
   submit_write(0, {"SET", "k7", "1"});
   const Request* deletion = submit_write(0, make_large_command("DEL"), /*should_prefetch=*/false);
   run_until_idle();
+  finish_prefetch();
   EXPECT_EQ(format_reply(deletion), ":1\r\n");
+}
+
+TEST_F(SlicedWriteTest, SlicesMayTakeLongerThanMaxQueueDelay) {
+  const Request* large_write = submit_write(0, make_large_command("MSET"));
+  for (int count = 0; count < 10; ++count, now_ += config_.timeouts.max_queue_delay / 2) {
+    write_budget_ = count % 2 == 0 ? kGiB : 0;
+    run_executor();
+  }
+  EXPECT_TRUE(large_write->is_logged) << large_write->reply;
 }
 
 TEST_F(SlicedWriteTest, DemotionRefusesRunningWriteAndHeldRequests) {
@@ -177,9 +187,8 @@ TEST_F(SlicedWriteTest, MissingPrefetchIsRepeatedWithoutReordering) {
     const Request* first = submit_write(0, {"INCRBY", key, "40"}, /*should_prefetch=*/false);
     const Request* second = submit_write(0, {"INCR", key});
     run_until_idle();
-    ASSERT_EQ(static_cast<bool>(run_prefetch_), is_cold);
-    if (is_cold) std::exchange(run_prefetch_, {})();
-    run_until_idle();
+    ASSERT_EQ(prefetches_.size(), is_cold ? 1 : 0);
+    if (is_cold) finish_prefetch();
     EXPECT_EQ(format_reply(first) + format_reply(second), ":40\r\n:41\r\n");
   }
 }
@@ -231,9 +240,8 @@ TEST_F(StalePrefetchTest, StalePrefetchIsRepeatedWithoutReordering) {
     storage_.set_cache_cold(is_cold);
     executor_.add_requests(requests);
     run_until_idle();
-    ASSERT_EQ(static_cast<bool>(run_prefetch_), is_cold);
-    if (is_cold) std::exchange(run_prefetch_, {})();
-    run_until_idle();
+    ASSERT_EQ(prefetches_.size(), is_cold ? 1 : 0);
+    if (is_cold) finish_prefetch();
     EXPECT_NE(requests[0]->keys, stale_keys) << "the prefetch was not repeated";
     EXPECT_EQ(format_reply(requests[0]) + format_reply(requests[1]), ":41\r\n:42\r\n");
   }
@@ -267,10 +275,97 @@ TEST_F(StalePrefetchTest, WorkerRepeatsPresenceChecksOfLargeValues) {
   for (std::size_t index = 0; index < kFillerCount; ++index) words.push_back(fmt::format("filler{}", index));
   const Request* deletion = submit_write(0, words, /*should_prefetch=*/false);
   run_until_idle();
-  ASSERT_TRUE(run_prefetch_) << "the core thread read more than kMaxInlinePrefetchBytes";
-  std::exchange(run_prefetch_, {})();
-  run_until_idle();
+  ASSERT_EQ(prefetches_.size(), 1) << "the core thread read more than kMaxInlinePrefetchBytes";
+  finish_prefetch();
   EXPECT_EQ(format_reply(deletion), fmt::format(":{}\r\n", kFillerCount));
+}
+
+TEST_F(StalePrefetchTest, SlowRepetitionDelaysOnlyItsOwnConnectionAndGetsNoBusy) {
+  storage_.set_cache_cold(true);
+  Request* const stale_write = submit_write(0, {"INCR", "counter"}, /*should_prefetch=*/false);
+  Request* const own_transfer = submit_write(0, {"TRANSFER", "t1", "a", "b", "1"});
+  Request* const other_write = submit_write(1, {"SET", "counter", "40"});
+  run_until_idle();
+  EXPECT_THAT(answered_requests_, ElementsAre(other_write));
+
+  now_ += 10 * config_.timeouts.max_queue_delay;
+  run_until_idle();
+  finish_prefetch();
+  EXPECT_THAT(answered_requests_, ElementsAre(other_write, stale_write, own_transfer));
+  EXPECT_EQ(format_reply(stale_write), ":41\r\n");
+  EXPECT_TRUE(own_transfer->is_logged);
+}
+
+TEST_F(StalePrefetchTest, OneRepetitionSufficesWhileItsKeysChangeAndLeaveTheTail) {
+  submit_write(1, {"MSET", "deleted", "1", "changed", "1", "stored", "1"});
+  write_fillers();
+  submit_write(1, {"SET", "unapplied", "2"});
+  storage_.set_cache_cold(true);
+  Request* const request =
+      submit_write(0, {"MGET", "deleted", "changed", "stored", "unapplied", "new", "absent"},
+                   /*should_prefetch=*/false);
+  request->is_exec = true;
+  run_until_idle();
+  const auto deliver_keys = load_prefetch();
+  submit_write(1, {"MSET", "changed", "3", "new", "4"});
+  submit_write(1, {"DEL", "deleted"});
+  submit_write(1, {"INCRBY", "changed", "2"});
+  write_fillers();
+  deliver_keys();
+  EXPECT_EQ(format_reply(request), "*1\r\n*6\r\n$-1\r\n$1\r\n5\r\n$1\r\n1\r\n$1\r\n2\r\n$1\r\n4\r\n$-1\r\n");
+}
+
+TEST_F(StalePrefetchTest, LargeDeletionCountsKeysThatChangeDuringItsRepetition) {
+  submit_write(1, {"MSET", "k1", "1", "k2", "1"});
+  const Request* deletion = submit_write(0, make_large_command("DEL"), /*should_prefetch=*/false);
+  run_until_idle();
+  const auto deliver_keys = load_prefetch();
+  submit_write(1, {"DEL", "k1"});
+  submit_write(1, {"MSET", "k3", "1", "k2048", "1"});
+  write_fillers();
+  write_transfers();
+  deliver_keys();
+  EXPECT_EQ(format_reply(deletion), ":3\r\n");
+}
+
+TEST_F(StalePrefetchTest, LargeLoadsRunOneAtATimeAndDelayNoSmallOne) {
+  write_fillers();
+  storage_.set_cache_cold(true);
+  Words words{"MGET"};  // Few keys, whose values exceed a small load.
+  words.insert(words.end(), StaleWrites::kMaxSmallLoadBytes / (256 * kKiB) + 1, "filler0");
+  Request* const large_read = submit_write(0, words, /*should_prefetch=*/false);
+  large_read->is_exec = true;
+  const Request* deletion = submit_write(1, make_large_command("DEL"), /*should_prefetch=*/false);
+  run_until_idle();
+  finish_prefetch();  // The small load of the MGET.
+  ASSERT_EQ(prefetches_.size(), 1);
+  const auto deliver_deletion_keys = load_prefetch();
+
+  const Request* transfer = submit_write(2, {"TRANSFER", "t1", "a", "b", "1"}, /*should_prefetch=*/false);
+  run_until_idle();
+  finish_prefetch();
+  EXPECT_TRUE(transfer->is_logged);
+  deliver_deletion_keys();
+  EXPECT_EQ(format_reply(deletion), ":0\r\n");
+  finish_prefetch();
+  EXPECT_GT(format_reply(large_read).size(), StaleWrites::kMaxSmallLoadBytes);
+}
+
+TEST_F(StalePrefetchTest, DemotionRefusesWritesThatWaitForARepetition) {
+  storage_.set_cache_cold(true);
+  const Lsn end_lsn = log_->get_end_lsn();
+  constexpr std::size_t kConnectionCount = StaleWrites::kMaxSmallLoadCount + 1;
+  for (std::size_t index = 0; index < 2 * kConnectionCount; ++index)
+    submit_write(index % kConnectionCount, {"INCR", "counter"}, /*should_prefetch=*/false);
+  run_until_idle();
+  EXPECT_EQ(prefetches_.size(), StaleWrites::kMaxSmallLoadCount);
+  set_primary(false);
+  EXPECT_EQ(answered_requests_.size(), 2 * kConnectionCount);
+  for (const Request* request : answered_requests_)
+    EXPECT_THAT(format_reply(request), StartsWith("-READONLY"));
+  set_primary(true);
+  while (!prefetches_.empty()) finish_prefetch();
+  EXPECT_EQ(log_->get_end_lsn(), end_lsn);
 }
 
 TEST_F(StalePrefetchTest, RepeatedPrefetchesCountTowardsTheWorkOfABatch) {

@@ -97,6 +97,31 @@ TEST_F(WriteAdmissionTest, SteadyConnectionsThatStartBehindLongQueueGetLowLatenc
   EXPECT_LT(run_load(40'000, 40).steady_p99, round_trip_ + 1ms);
 }
 
+TEST_F(WriteAdmissionTest, BacklogOfAFailoverGetsAllSpareCapacity) {
+  admission_.expect_backlog(now_);
+  for (int count = 0; count < 2; ++count) EXPECT_GT(run_load(40'000, 40).steady_p99, 20ms);
+  run_load(40'000, 40);
+  run_load(40'000, 40);
+  EXPECT_LT(run_load(40'000, 40).steady_p99, 10ms);
+}
+
+TEST_F(WriteAdmissionTest, ConnectionsThatAStallMadeDeepKeepMoreThanTheirUsualRate) {
+  constexpr double kRate = 150'000;
+  constexpr Duration kLatency = 5ms;
+  const auto confirm_writes = [&](double shallow_rate, double deep_rate, Duration latency) {
+    const auto make_sums = [&](double count) {
+      return WriteAdmission::WriteSums{count, count * kWriteBytes, count * to_seconds(latency),
+                                       count * kWriteBytes};
+    };
+    WriteAdmission::Sample sample{make_sums(shallow_rate / 100), make_sums(deep_rate / 100)};
+    admission_.add_sample(sample, now_ += 10ms);
+  };
+  for (int count = 0; count < 300; ++count) confirm_writes(kRate, 0, kLatency);
+  for (int count = 0; count < 50; ++count) confirm_writes(0.1 * kRate, 0.9 * kRate, 2 * kLatency);
+  EXPECT_GT(static_cast<double>(admission_.get_connection_window_bytes()),
+            1.3 * kRate * kWriteBytes * to_seconds(kLatency));
+}
+
 TEST_F(WriteAdmissionTest, OccasionalWritesDoNotSlowBulkLoad) {
   run_load(100, 1);
   EXPECT_GT(run_load(100, 1).greedy_count, 199'000U);

@@ -40,6 +40,19 @@ TEST_F(ThreadScalerTest, ReleasesAllThreadsAfterOneBackoff) {
   EXPECT_EQ(run_passes(7500ms, 50us, 20us), 1U);
 }
 
+TEST_F(ThreadScalerTest, LongPassesOfASaturatedThreadCountAsLoad) {
+  for (const Duration pass_duration : {3ms, 8ms, 25ms}) {
+    EXPECT_EQ(run_passes(300ms, pass_duration, 0us), 4U);
+    EXPECT_EQ(run_passes(10s, 50us, 20us), 1U);
+  }
+}
+
+TEST_F(ThreadScalerTest, NewPrimaryKeepsAllThreadsWhileItsClientsReconnect) {
+  scaler_.expect_backlog(now_);
+  EXPECT_EQ(run_passes(1s, 50us, 20us), 4U);
+  EXPECT_EQ(run_passes(1s, 50us, 20us), 1U);
+}
+
 TEST_F(ThreadScalerTest, ManySessionsUseAllThreadsBeforeAnyLoad) {
   EXPECT_EQ(scaler_.get_used_count(10'000), 4U);
 }

@@ -15,6 +15,7 @@ constexpr int kExpiryChecksPerTimeout = 20;
 // connections open in a slow start, with no more pending than accepted, and retries are sent in portions.
 constexpr std::size_t kInitialPendingConnectCount = 2;
 constexpr std::size_t kMaxPendingConnectCount = 64;
+constexpr std::size_t kMaxInFlightWhileConnecting = 128;
 constexpr std::size_t kMaxRetriesPerCall = 256;
 constexpr std::size_t kMaxUnflushedBytes = 256 * kKiB;
 
@@ -136,14 +137,22 @@ void ConnectionPool::resume_requests(TimePoint now) {
     offer_slot(*backoffs_.front().second);
   for (std::size_t count = 0; count < kMaxRetriesPerCall && !retries_.empty() && find_available_slot();
        ++count) {
-    send_request(retries_.front());
-    retries_.pop_front();
+    send_request(retries_.top());
+    retries_.pop();
   }
 }
 
+// A node serves its connections equally. Were the backlog queued on the first that open, its oldest requests
+// would wait for newer ones on the others.
+std::size_t ConnectionPool::get_current_max_in_flight() const {
+  return accepted_count_ < count_open_slots() ? std::min(max_in_flight_, kMaxInFlightWhileConnecting)
+                                              : max_in_flight_;
+}
+
 bool ConnectionPool::has_capacity(const Slot& slot) const {
-  return slot.connection && slot.connection->is_writable() && slot.attempts.size() < max_in_flight_ &&
-         slot.backoff_end_time <= now_ && slot.connection->get_output().size() < kMaxUnflushedBytes;
+  return slot.connection && slot.connection->is_writable() &&
+         slot.attempts.size() < get_current_max_in_flight() && slot.backoff_end_time <= now_ &&
+         slot.connection->get_output().size() < kMaxUnflushedBytes;
 }
 
 void ConnectionPool::offer_slot(Slot& slot) {
@@ -202,12 +211,12 @@ void ConnectionPool::complete_attempt(Slot& slot, Reply reply, TimePoint arrival
 void ConnectionPool::retry_request(Request request, std::string_view code, bool is_outcome_unknown) {
   if (!handler_.handle_failed_attempt(request, code, is_outcome_unknown)) return;
   request.is_retry = true;
-  retries_.push_back(request);
+  retries_.push(request);
 }
 
 std::vector<Request> ConnectionPool::take_pending_requests() {
-  std::vector<Request> requests(retries_.begin(), retries_.end());
-  retries_.clear();
+  std::vector<Request> requests;
+  for (; !retries_.empty(); retries_.pop()) requests.push_back(retries_.top());
   in_flight_count_ = 0;
   for (const auto& slot : slots_) {
     if (slot->attempts.empty()) continue;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <queue>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,7 @@
 namespace sitelog::bench {
 
 // One thread's connections to one or more nodes. Sends requests round-robin, reconnects, and retries each
-// request until its reply is final. Not thread-safe.
+// request, the oldest first, until its reply is final. Not thread-safe.
 //
 // After a retryable error the pool is probing: it keeps one request in flight until one succeeds. So a node
 // that refuses writes does not receive the whole backlog again and again. With a timeout, the connections
@@ -63,6 +64,11 @@ class ConnectionPool {
 
  private:
   struct Slot;
+  struct IsScheduledLater {
+    bool operator()(const Request& left, const Request& right) const {
+      return left.scheduled_time > right.scheduled_time;
+    }
+  };
 
   void close_slot(Slot& slot, std::string_view code = "DISCONNECTED");
   void open_slots();
@@ -70,6 +76,7 @@ class ConnectionPool {
   std::size_t count_open_slots() const { return slots_.size() - closed_slots_.size(); }
   bool find_available_slot();  // Moves it to the front of available_slots_.
   void offer_slot(Slot& slot);
+  std::size_t get_current_max_in_flight() const;
   bool has_capacity(const Slot& slot) const;
   void complete_attempt(Slot& slot, Reply reply, TimePoint arrival_time);
   void retry_request(Request request, std::string_view code, bool is_outcome_unknown);
@@ -87,7 +94,7 @@ class ConnectionPool {
   std::deque<Slot*> closed_slots_;
   std::deque<std::pair<TimePoint, Slot*>> backoffs_;  // By their end.
   std::vector<Slot*> unflushed_slots_;
-  std::deque<Request> retries_;
+  std::priority_queue<Request, std::vector<Request>, IsScheduledLater> retries_;
   std::size_t accepted_count_ = 0;
   std::size_t in_flight_count_ = 0;
   bool is_probing_ = false;

@@ -144,7 +144,7 @@ MetricSet make_cluster_metrics(const Json& status) {
                     "1 if commits that the rule allows are waiting for a successor.",
                     status.at("guard_holding_commits").get<bool>());
   add_setting_metrics(status.at("setting_differences"), metrics);
-  metrics.add_gauge("cluster_flow_controlled", "1 while writes are limited to guaranteed_rate.",
+  metrics.add_gauge("cluster_flow_controlled", "1 while flow control limits writes.",
                     status.at("flow_controlled").get<bool>());
   metrics.add_gauge("cluster_granted_catch_up_bytes_per_second",
                     "The rate limit of each catch-up that commits do not wait for; 0 without one.",

@@ -165,7 +165,7 @@ void add_margins(const ClusterState& state, Json& json, std::vector<TableRow>& r
                                            rule::format_node_set(irreplaceable_nodes, rule.get_members())});
   }
   if (state.get_primary_status().is_flow_controlled())
-    rows.push_back({"Flow control:", "limiting writes to guaranteed_rate until the standbys catch up"});
+    rows.push_back({"Flow control:", "limiting writes until the standbys catch up"});
 }
 
 }  // namespace

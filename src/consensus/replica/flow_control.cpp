@@ -7,7 +7,7 @@
 namespace sitelog::consensus {
 namespace {
 
-// A load below `guaranteed_rate` saves up to this much of it, so the backlog of a failover is not paced.
+// A load below the admitted rate saves up to this much of it, so the backlog of a failover is not paced.
 constexpr Duration kCreditDuration = 1s;
 
 }  // namespace
@@ -17,6 +17,8 @@ FlowControl::FlowControl(const config::ReplicationConfig& config, const Membersh
     : config_(config),
       membership_(membership),
       primary_index_(primary_index),
+      spare_limit_(config.max_spare_lag_bytes, config.guaranteed_rate),
+      replay_limit_(config.max_replay_lag_bytes, config.guaranteed_rate),
       bucket_(config.guaranteed_rate, kCreditDuration) {}
 
 std::uint64_t FlowControl::compute_spare_lag(const replication::ProgressTable& standbys,
@@ -45,10 +47,10 @@ std::uint64_t FlowControl::compute_remote_replay_lag(const replication::Progress
 
 void FlowControl::update(const replication::ProgressTable& standbys, Lsn commit_lsn, TimePoint now) {
   const rule::NodeSet receiving = standbys.get_receiving(now) & standbys.get_acknowledging();
-  const std::uint64_t spare_lag_bytes = compute_spare_lag(standbys, receiving, commit_lsn);
-  is_limiting_ = config_.flow_control &&
-                 (spare_lag_bytes > config_.max_spare_lag_bytes ||
-                  compute_remote_replay_lag(standbys, receiving, commit_lsn) > config_.max_replay_lag_bytes);
+  spare_limit_.record_lag(compute_spare_lag(standbys, receiving, commit_lsn), commit_lsn, now);
+  replay_limit_.record_lag(compute_remote_replay_lag(standbys, receiving, commit_lsn), commit_lsn, now);
+  is_limiting_ = config_.flow_control && (spare_limit_.is_exceeded() || replay_limit_.is_exceeded());
+  bucket_.set_rate(std::min(spare_limit_.get_admitted_rate(), replay_limit_.get_admitted_rate()));
 }
 
 std::uint64_t FlowControl::get_write_budget(TimePoint now) {

@@ -5,12 +5,13 @@
 #include "base/rate_meter.h"
 #include "config/config.h"
 #include "consensus/record/membership.h"
+#include "consensus/replica/lag_limit.h"
 #include "replication/progress.h"
 
 namespace sitelog::consensus {
 
-// Limits the log to `guaranteed_rate` while a burst has left behind the standby that would take over from
-// a failed one, or the replay of the standby that would take over from a lost site.
+// Limits the log's rate while a burst leaves behind the standby that would take over from a failed one, or
+// the replay of the standby that would take over from a lost site. See LagLimit.
 class FlowControl {
  public:
   FlowControl(const config::ReplicationConfig& config, const Membership& membership,
@@ -32,6 +33,8 @@ class FlowControl {
   const config::ReplicationConfig& config_;
   const Membership& membership_;
   std::size_t primary_index_;
+  LagLimit spare_limit_;
+  LagLimit replay_limit_;
   TokenBucket bucket_;
   bool is_limiting_ = false;
 };

@@ -79,7 +79,7 @@ function createNotices(status) {
     notices.push(createNotice("warning", `Failover is unavailable: ${status.failover_blocker}`));
   }
   if (status.flow_controlled) {
-    notices.push(createNotice("warning", "Writes are limited to guaranteed_rate until the standbys catch up."));
+    notices.push(createNotice("warning", "Writes are limited until the standbys catch up."));
   }
   return [...notices, ...status.warnings.map((warning) => createNotice("warning", `Warning: ${warning}`))];
 }

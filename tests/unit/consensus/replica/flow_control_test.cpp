@@ -72,10 +72,37 @@ TEST_F(FlowControlTest, BurstRunsAtTheRateOfTheSpareWithItsLagNearTheLimit) {
   EXPECT_LT(max_lag_bytes_, config_.replication.max_spare_lag_bytes + 5 * kMegabyte);
 }
 
-TEST_F(FlowControlTest, AdmitsGuaranteedRateHoweverFarTheSpareLags) {
-  run_load(10, 240 * kMegabyte, kMegabyte);
-  EXPECT_NEAR(static_cast<double>(run_load(20, 240 * kMegabyte, kMegabyte)),
+TEST_F(FlowControlTest, AdmitsGuaranteedRateUntilASlowerSpareCountsAsFailed) {
+  run_load(3, 240 * kMegabyte, kMegabyte);
+  EXPECT_NEAR(static_cast<double>(run_load(7, 240 * kMegabyte, kMegabyte)),
               static_cast<double>(config_.replication.guaranteed_rate), 1e3);
+  run_load(1, 240 * kMegabyte, kMegabyte);
+  EXPECT_EQ(run_load(20, 240 * kMegabyte, kMegabyte), 240 * kMegabyte);
+}
+
+TEST_F(FlowControlTest, FailureAndCatchUpOfTheSpareDoNotLimitASustainedLoad) {
+  constexpr std::uint64_t kRate = 300 * kMegabyte;
+  for (const std::uint64_t failed_rate : {std::uint64_t{0}, 3 * kMegabyte}) {
+    EXPECT_EQ(run_load(1, kRate, 2 * kRate), kRate);
+    EXPECT_EQ(run_load(20, kRate, failed_rate), kRate);
+    EXPECT_EQ(run_load(90, kRate, kRate * 5 / 4), kRate);
+    EXPECT_EQ(spare_lsn_, end_lsn_);
+  }
+}
+
+TEST_F(FlowControlTest, SpareThatStaysSlowerThanASustainedLoadLimitsIt) {
+  run_load(5, 300 * kMegabyte, 600 * kMegabyte);
+  run_load(60, 300 * kMegabyte, 200 * kMegabyte);
+  EXPECT_NEAR(static_cast<double>(run_load(20, 300 * kMegabyte, 200 * kMegabyte)), 200e6, 1e6);
+  EXPECT_LT(end_lsn_ - spare_lsn_, config_.replication.max_spare_lag_bytes + 5 * kMegabyte);
+}
+
+TEST_F(FlowControlTest, LagFromBeforeThePromotionLimitsOnlyItsOwnGrowth) {
+  end_lsn_ = Lsn{5000 * kMegabyte};
+  EXPECT_EQ(run_load(2, 400 * kMegabyte, 500 * kMegabyte), 400 * kMegabyte);
+  const std::uint64_t lag_bytes = end_lsn_ - spare_lsn_;
+  run_load(30, 800 * kMegabyte, 500 * kMegabyte);
+  EXPECT_LT(end_lsn_ - spare_lsn_, lag_bytes + config_.replication.max_spare_lag_bytes + 10 * kMegabyte);
 }
 
 TEST_F(FlowControlTest, LoadBelowGuaranteedRateHasCreditForABacklog) {

@@ -98,7 +98,9 @@ TEST_F(ForcedCutTest, ResetsNodeWithCorruptStoreThatTrimmedVoidLog) {
   get_or_throw(storage_->get_log().trim(storage_->get_end_lsn()));
   ASSERT_GT(storage_->get_start_lsn(), first_frame_end_lsn_);
   store_result_ = make_error(ErrorCode::kCorruption, "injected damage");
-  EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(reopen_after_forced_cut()));
+  NodeStorage::OpenResult result;
+  ASSERT_NO_THROW(result = reopen_after_forced_cut());
+  EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(result));
 }
 
 TEST_F(ForcedCutTest, KeepsUntrimmedLogOfNodeWithCorruptStore) {

@@ -60,6 +60,13 @@ bool Configuration::is_covered(int primary, NodeSet voters, NodeSet nodes) const
   return (nodes & get_site_nodes(primary)) != 0 || !satisfies_rule(primary, voters & ~expand_to_sites(nodes));
 }
 
+bool Configuration::lacks_local_holder(int primary, NodeSet successors, NodeSet received_nodes,
+                                       NodeSet holders) const {
+  const NodeSet local_nodes = successors & get_site_nodes(primary);
+  return std::popcount(local_nodes) >= 2 && (local_nodes & holders) == 0 &&
+         can_take_over(local_nodes | (received_nodes & ~get_site_nodes(primary)));
+}
+
 std::vector<Configuration> make_configurations(const std::vector<std::vector<int>>& layouts,
                                                const std::vector<Rule>& rules) {
   std::vector<Configuration> configurations;

@@ -48,6 +48,10 @@ class Configuration {
     return satisfies_rule(primary, holders & voters) && !is_blocking(primary, voters, successors & ~holders);
   }
 
+  // Whether the guard forbids a commit by `holders` because no local successor has it, although those could
+  // take over with the remote nodes among `received_nodes`.
+  bool lacks_local_holder(int primary, NodeSet successors, NodeSet received_nodes, NodeSet holders) const;
+
  private:
   Rule rule_;
   bool has_site_loss_rule_;

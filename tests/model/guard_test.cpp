@@ -90,6 +90,23 @@ TEST(GuardModelTest, DesignHasNoCounterexample) {
   EXPECT_EQ(counts.extra_site_count, 0);
 }
 
+// With every node at `received`, the guard asks for the most.
+TEST(GuardModelTest, LocalHolderForReceivedStandbysHasNoCounterexample) {
+  int refusal_count = 0;
+  const Counterexamples counts = count_counterexamples([&](const GuardedView& view, NodeSet holders) {
+    const Configuration& configuration = view.configuration;
+    if (!configuration.is_commit_set(view.primary, view.voters, view.successors, holders)) return false;
+    const bool is_refused = configuration.lacks_local_holder(view.primary, view.successors,
+                                                             configuration.get_all_nodes(), holders);
+    refusal_count += is_refused;
+    return !is_refused;
+  });
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_EQ(counts.disjoint_count, 0);
+  EXPECT_EQ(counts.stall_count, 0);
+  EXPECT_EQ(counts.extra_site_count, 0);
+}
+
 TEST(GuardModelTest, SortedLsnsGiveTheSameBoundAsTheSetFormula) {
   std::mt19937_64 random(1);
   int mismatch_count = 0;

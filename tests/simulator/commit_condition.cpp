@@ -1,5 +1,7 @@
 #include "simulator/commit_condition.h"
 
+#include <bit>
+
 namespace sitelog::simulator {
 
 using rule::NodeSet;
@@ -49,7 +51,14 @@ bool CommitCondition::is_blocking(NodeSet successors) const {
     const NodeSet sites = expand_to_sites(successors);
     const bool is_covered = rule::contains(sites, primary_index_) ||
                             !membership_.get_rule().is_satisfied(primary_index_, voters_ & ~sites);
-    result = is_covered && can_take_over(successors);
+    const NodeSet primary_site = expand_to_sites(rule::make_node_set(primary_index_));
+    const NodeSet local_nodes = successors_ & primary_site;
+    const NodeSet returning_nodes = ~primary_site & membership_.select_nodes([&](std::size_t index) {
+      return membership_[index].ack_level == AckLevel::kReceived;
+    });
+    result = (is_covered && can_take_over(successors)) ||
+             (std::popcount(local_nodes) >= 2 && (successors & local_nodes) == local_nodes &&
+              can_take_over(local_nodes | returning_nodes));
   }
   return *result;
 }

@@ -43,6 +43,43 @@ TEST_P(SiteLossTakeoverSetTest, ConfirmsWritesAfterAllOtherNodesFailAtOnce) {
 INSTANTIATE_TEST_SUITE_P(Survivors, SiteLossTakeoverSetTest,
                          testing::Values(0b00011, 0b00101, 0b00110, 0b11000));
 
+class ReceivedStandbysTest : public StandardClusterTest {
+ protected:
+  ReceivedStandbysTest() {
+    for (config::NodeConfig& node : config_.nodes)
+      node.ack_level = node.site == "dr" ? AckLevel::kReceived : AckLevel::kFlushed;
+  }
+
+  void cut_power_of_primary_and_remote_site() {
+    for (const char* target : {"main1", "dr"}) cut_power(target);
+    start_processes("dr");
+  }
+};
+
+// Catches: commit_on_remote_memory
+TEST_P(ReceivedStandbysTest, LocalStandbysTakeOverAfterThePrimaryAndTheRemoteSiteLosePower) {
+  start_cluster();
+  cut_power_of_primary_and_remote_site();
+  EXPECT_TRUE(wait_for_confirmation(10s)) << get_view("monitor3").reason();
+}
+
+TEST_P(ReceivedStandbysTest, WritesConfirmedWithoutLocalStandbysMakeTheFailoverWaitForThePrimary) {
+  start_cluster();
+  const std::vector<std::string> local_standbys{"main2", "main3", "main4"};
+  for (const std::string& name : local_standbys) kill_processes(name);
+  ASSERT_TRUE(wait_for_confirmation(3s));
+  cut_power_of_primary_and_remote_site();
+  for (const std::string& name : local_standbys) start_processes(name);
+  EXPECT_FALSE(wait_for_new_epoch(10s));
+  const consensus::RecoveryWait wait = get_view("monitor3").recovery_wait();
+  EXPECT_THAT(wait.awaited_nodes(), testing::ElementsAre("main1"));
+  EXPECT_EQ(wait.remedy(), consensus::RecoveryWait::FORCED_PROMOTION);
+  start_processes("main1");
+  EXPECT_TRUE(wait_for_confirmation(10s)) << get_view("monitor3").reason();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReceivedStandbysTest, testing::Range<std::uint64_t>(0, 3));
+
 class GuardTest : public StandardClusterTest {
  protected:
   // The longest time in the next `duration` for which main1 has uncommitted log and commits none.

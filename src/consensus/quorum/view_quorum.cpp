@@ -7,8 +7,29 @@
 #include "base/mutation.h"
 
 namespace sitelog::consensus {
+namespace {
 
-ViewQuorum::ViewQuorum(QuorumRules rules, const ViewRoles& roles) : rules_(std::move(rules)), roles_(roles) {}
+// Without these: the primary commits with two remote standbys at `received`, and all three lose power. The
+// remote ones return and know of a loss, so not even an attestation lets the local standbys take over.
+rule::NodeSet find_required_local_nodes(const QuorumRules& rules, const ViewRoles& roles) {
+  const rule::NodeSet site_nodes = rules.expand_to_sites(rule::make_node_set(roles.primary_index));
+  const rule::NodeSet local_nodes = site_nodes & roles.successors;
+  rule::NodeSet received_nodes = 0;
+  for (std::size_t index = 0; index < rules.get_members().size(); ++index) {
+    if (rules.get_members()[index].ack_level == AckLevel::kReceived)
+      received_nodes |= rule::make_node_set(index) & ~site_nodes;
+  }
+  const bool is_required = received_nodes != 0 && std::popcount(local_nodes) > 1 &&
+                           rules.can_take_over(local_nodes | received_nodes);
+  return is_required && !is_mutated("commit_on_remote_memory") ? local_nodes : 0;
+}
+
+}  // namespace
+
+ViewQuorum::ViewQuorum(QuorumRules rules, const ViewRoles& roles)
+    : rules_(std::move(rules)),
+      roles_(roles),
+      required_local_nodes_(find_required_local_nodes(rules_, roles)) {}
 
 Result<ViewQuorum> ViewQuorum::parse(const QuorumRules& rules, const View& view) {
   return parse_view_roles(view, rules.get_members()).map([&](const ViewRoles& roles) {
@@ -40,6 +61,7 @@ bool ViewQuorum::is_blocking(rule::NodeSet non_holders) const {
   // can meet the rule, but none of them can prove that it has that commit.
   if (is_mutated("omit_guard")) return false;
   non_holders &= roles_.successors;
+  if (required_local_nodes_ != 0 && (required_local_nodes_ & ~non_holders) == 0) return true;
   constexpr std::uint64_t kFibonacciHashMultiplier = 0x9E37'79B9'7F4A'7C15;
   CacheEntry& entry = cache_[non_holders * kFibonacciHashMultiplier >> (64 - kCacheIndexBitCount)];
   if (entry.non_holders != non_holders) {

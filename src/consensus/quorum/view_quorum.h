@@ -14,7 +14,9 @@ namespace sitelog::consensus {
 //   is_commit_set = rule(holders) AND NOT (can_take_over(non_holders) AND is_covered(non_holders))
 //
 // The second term is the guard. It establishes the invariant that every commit set intersects every covered
-// takeover set of successors. Commits, recoveries and every report use this class.
+// takeover set of successors. The guard also needs one of the local successors, if there are several and they
+// could take over together with the remote members at `received`. Commits, recoveries and every report use
+// this class.
 //
 // In each NodeSet parameter, bits other than those of the voters are ignored unless a comment says otherwise.
 // Not thread-safe, even if const: the guard's results are cached.
@@ -58,6 +60,7 @@ class ViewQuorum {
 
   QuorumRules rules_;
   ViewRoles roles_;
+  rule::NodeSet required_local_nodes_;  // Unless it is empty, every commit set contains one of them.
   mutable std::array<CacheEntry, 1 << kCacheIndexBitCount> cache_{};
 };
 

@@ -64,6 +64,14 @@ class ModelView {
     return contains(expand_to_sites(nodes), roles_.primary_index) || !meets_rule(~expand_to_sites(nodes));
   }
   bool is_blocking(NodeSet non_holders) const {
+    const NodeSet primary_site = expand_to_sites(rule::make_node_set(roles_.primary_index));
+    const NodeSet local_nodes = roles_.successors & primary_site;
+    NodeSet returning_nodes = 0;
+    for (std::size_t index = 0; const rule::Member& member : cluster_.get_members())
+      returning_nodes |= NodeSet{member.ack_level == AckLevel::kReceived} << index++ & ~primary_site;
+    if (std::popcount(local_nodes) >= 2 && (local_nodes & ~non_holders) == 0 &&
+        can_take_over(local_nodes | returning_nodes))
+      return true;
     return can_take_over(non_holders & roles_.successors) && is_covered(non_holders & roles_.successors);
   }
   bool is_commit_set(NodeSet holders) const { return meets_rule(holders) && !is_blocking(~holders); }

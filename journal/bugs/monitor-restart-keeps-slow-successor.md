@@ -10,4 +10,6 @@
 
 **Cost.** If the load makes every primary slow, such a monitor makes one needless switchover. The backoff then applies again, fourfold.
 
-**Test.** `SuccessorThatWasHealthyIsReplacedAfterTheMonitorsRestart`, and the mutation `back_off_after_monitor_restart`.
+**Test.** `SuccessorThatWasHealthyIsReplacedAfterTheMonitorsRestart`.
+
+**Later.** [The primary now reports its own health](paused-monitors-keep-slow-successor.md), which replaced this presumption.

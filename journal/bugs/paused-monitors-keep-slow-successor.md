@@ -1,13 +1,14 @@
-# Open: a successor whose first seconds no monitor saw stays for 10 minutes when it becomes slow
+# A successor whose first seconds no monitor saw stayed for 10 minutes when it became slow
 
 **Who found it.** A model-labelled tester of [the same bug after a restart](monitor-restart-keeps-slow-successor.md).
 
 **How it showed.** Every monitor was paused for 20 s just after the replacement of a slow primary. The successor's disk became slow 1 s after they resumed, and it was not replaced (3 of 5 runs). Writes continued, slowly.
 
-**Cause.** A monitor must itself see 4 s of health. It treats a pause like slowness.
+**Cause.** A monitor had to see 4 s of health itself. It treated a pause like slowness.
 
-**Not tried.** Presuming health after a long pause. A resumed monitor sees the old epoch first, so the presumption would have to outlast a change of epoch.
+**Rejected.** Presuming health after a long pause. A resumed monitor sees the old epoch first, so the presumption would have to outlast a change of epoch. It would also miss a cut, and several short pauses.
 
-**Avoidance.** `sitelog switchover` works at any time.
+**Fix.** The primary measures its own 4 s of health and its time in the role (`TenureMeter`), and reports both. The monitor's detector has no state any more. That also removes the
+[presumption after a restart](monitor-restart-keeps-slow-successor.md), and its needless switchover.
 
-**Test.** `SuccessorThatWasHealthyIsReplacedAfterTheMonitorsPause` is skipped while it shows this.
+**Tests.** `SuccessorThatWasHealthyIsReplacedAfterTheMonitorsPause` and `SuccessorThatWasNeverHealthyStaysAfterTheMonitorsRestart`.

@@ -19,20 +19,26 @@ constexpr int kMaxPendingReadCount = 16;
 }  // namespace
 
 bool FaultyRangeRepairer::is_blocked() const {
-  return fetcher_ && damaged_lsn_ == log_->get_end_lsn() && fetcher_->have_all_sources_failed();
+  return fetcher_ && log_->has_faulty_range() && damaged_lsn_ == log_->get_end_lsn() &&
+         fetcher_->have_all_sources_failed();
 }
 
 void FaultyRangeRepairer::handle_tick() {
   const Lsn end_lsn = log_->get_end_lsn();
-  if (fetcher_ && (fetcher_->get_lsn() != end_lsn || !log_->has_faulty_range() ||
+  // Otherwise: the last copy of a confirmed frame lies beyond a hole that its holder cannot repair, because
+  // only stores still have that hole's frame. The recovery waits, and a forced promotion gives up the copy.
+  const bool may_grow =
+      log_->has_faulty_range() || (end_lsn < hidden_end_lsn_ && !is_mutated("ignore_hidden_frames"));
+  if (fetcher_ && (fetcher_->get_lsn() != end_lsn || !may_grow ||
                    fetched_history_id_.claim_tag() != context_.history_id.claim_tag()))
     fetcher_.reset();
-  if (!log_->has_faulty_range() || !context_.is_on_history || !callbacks_.can_append()) return;
+  if (!may_grow || !context_.is_on_history || !callbacks_.can_append()) return;
 
-  read_own_frames();
+  if (log_->has_faulty_range()) read_own_frames();
   const Duration read_duration = is_reading_ ? host_.get_time() - read_time_ : Duration{};
   if (read_duration >= kReadTimeout) damaged_lsn_ = end_lsn;
-  if (!fetcher_ && (damaged_lsn_ == end_lsn || read_duration >= kSlowReadDuration)) {
+  if (!fetcher_ &&
+      (!log_->has_faulty_range() || damaged_lsn_ == end_lsn || read_duration >= kSlowReadDuration)) {
     fetcher_.emplace(engine_, context_, end_lsn, Priority::kCommit, [this] { receive_frames(); });
     fetched_history_id_ = context_.history_id;
   }
@@ -77,7 +83,7 @@ void FaultyRangeRepairer::handle_own_frames(Lsn lsn, const std::vector<log::Fram
 void FaultyRangeRepairer::receive_frames() {
   const Lsn lsn = log_->get_end_lsn();
   if (fetcher_.value().get_lsn() != lsn || !callbacks_.can_append()) return;
-  const auto frames = fetcher_->take_frames(std::min(log_->get_max_end_lsn(), lsn + kBatchBytes));
+  const auto frames = fetcher_->take_frames(std::min(get_target_lsn(), lsn + kBatchBytes));
   if (!frames.empty() && callbacks_.append_frames(frames) && lsn == damaged_lsn_)
     spdlog::info("repaired the log from lsn={} to lsn={}", lsn, log_->get_end_lsn());
 }

@@ -216,6 +216,7 @@ bool CopyService::handle_tick(bool is_space_low, std::uint64_t spare_bytes) {
 
 bool CopyService::supervise_repairs() {
   repairer_.handle_tick();
+  range_repairer_.set_hidden_end_lsn(replica_.find_hidden_end_lsn());
   range_repairer_.handle_tick();
   repairer_.set_applied_lsn(storage_.get_verification_start_lsn());
   storage_.set_damage(repairer_.find_missing_lsn(storage_.get_verification_start_lsn()),
@@ -313,6 +314,8 @@ consensus::LogHealth CopyService::get_log_health(std::int64_t scrub_time_ms) con
   // Only damage that no member supplies puts the verified LSN below the flushed one.
   if (storage_.get_verified_lsn() < storage_.get_flushed_lsn())
     health.set_blocked_repair_lsn(storage_.get_verified_lsn().get_offset());
+  if (const auto lsn = repairer_.find_last_unrepairable_lsn(storage_.get_verification_start_lsn()))
+    health.set_last_unrepairable_lsn(lsn->get_offset());
   health.set_store_corruption(get_store_corruption());
   if (!health.store_corruption().empty()) health.set_reset_blocker(make_printable(describe_replacement()));
   if (!storage_.has_store())

@@ -135,6 +135,29 @@ TEST_P(FaultyRangeTest, MemberSuppliesAFrameFromBeyondAHoleThatItCannotRepair) {
   EXPECT_EQ(get_end_lsn("dr1"), first_lsn);
 }
 
+// Catches: ignore_hidden_frames
+TEST_P(FaultyRangeTest, MemberTakesTheLastFramesFromBeyondAHoleThatOnlyItsStoreCovers) {
+  config_.site_loss_rule = "ANY 1 OF standbys";
+  config_.replication = {};
+  world_.scenario.checkpoint_bytes = 64 * kKiB;
+  world_.scenario.chunk_interval = 1ms;
+  start_cluster();
+  const Lsn hole_lsn = write_unapplied_log("dr1");
+  SimulatedNode& member = get_node("dr2");
+  ASSERT_GT(member.get_storage().get_database().get_durable_position().lsn, hole_lsn);
+  kill_and_damage_node("dr2", {hole_lsn});
+  member.add_replay_stall(1);  // Its replay was not stalled.
+  ASSERT_TRUE(wait_for_confirmation(1s));
+  kill_processes("main");
+  const Lsn old_end_lsn = kill_and_damage_node("dr1", {hole_lsn});
+  start_processes("dr");
+  ASSERT_LT(get_end_lsn("dr2"), old_end_lsn);
+
+  ASSERT_TRUE(wait_for_new_epoch(30s)) << get_view("monitor3").reason();
+  EXPECT_EQ(world_.log_oracle.get_history().get_last_start_lsn(), old_end_lsn);
+  EXPECT_TRUE(wait_for_confirmation(30s)) << get_view("monitor3").reason();
+}
+
 // Both remote nodes are needed for the proof, and neither can give it before its repair.
 TEST_P(FaultyRangeTest, FencedNodesWithDifferentHolesRepairEachOther) {
   config_.site_loss_rule = "ANY 1 OF standbys";

@@ -4,6 +4,7 @@
 
 #include "base/mutation.h"
 #include "consensus/quorum/view.h"
+#include "consensus/recovery/slow_primary.h"
 #include "simulator/host_configs.h"
 #include "simulator/violation.h"
 

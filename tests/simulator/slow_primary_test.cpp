@@ -176,7 +176,6 @@ TEST_P(SlowPrimaryTest, SuccessorThatWasHealthyIsReplacedAsPromptly) {
   EXPECT_TRUE(wait_for_new_epoch(10s));
 }
 
-// Catches: back_off_after_monitor_restart
 TEST_P(SlowPrimaryTest, SuccessorThatWasHealthyIsReplacedAfterTheMonitorsRestart) {
   start_cluster();
   slow_disks("main1");
@@ -190,16 +189,30 @@ TEST_P(SlowPrimaryTest, SuccessorThatWasHealthyIsReplacedAfterTheMonitorsRestart
   EXPECT_THAT(get_last_cause(), HasSubstr("was slow"));
 }
 
+// Catches: back_off_after_healthy_successor
 TEST_P(SlowPrimaryTest, SuccessorThatWasHealthyIsReplacedAfterTheMonitorsPause) {
   start_cluster();
   slow_disks("main1");
   ASSERT_TRUE(wait_for_new_epoch(4s));
   slow_disks("main1", -60ms);
+  ASSERT_TRUE(wait_for_confirmation(1s));  // The successor learns of its epoch only from a monitor.
   pause_for("monitors", 20s);
   slow_disks(get_record().primary());
-  if (!wait_for_new_epoch(20s))
-    GTEST_SKIP() << "known issue: journal/bugs/paused-monitors-keep-slow-successor.md";
+  EXPECT_TRUE(wait_for_new_epoch(20s));
   EXPECT_THAT(get_last_cause(), HasSubstr("was slow"));
+}
+
+TEST_P(SlowPrimaryTest, SuccessorThatWasNeverHealthyStaysAfterTheMonitorsRestart) {
+  start_cluster();
+  slow_disks("main1");
+  ASSERT_TRUE(wait_for_new_epoch(4s));
+  slow_disks("main1", -60ms);
+  slow_disks(get_record().primary());
+  run_for(5s);
+  kill_processes("monitors");
+  start_processes("monitors");
+  EXPECT_FALSE(wait_for_new_epoch(15s));
+  EXPECT_THAT(get_view("monitor3").slow_primary(), HasSubstr("its predecessor was slow too"));
 }
 
 TEST_P(SlowPrimaryTest, SlownessThatFollowsTheRoleCausesNoLoop) {

@@ -5,6 +5,7 @@
 
 #include "base/mutation.h"
 #include "consensus/recovery/operation_check.h"
+#include "consensus/recovery/slow_primary.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -232,7 +233,6 @@ std::optional<Operation> find_intact_replacement(const RecoveryContext& context,
 void FailureDetector::update_timers(const RecoveryContext& context) {
   const ClusterRecord& record = context.record;
   const TimePoint now = context.peers.get_time();
-  slow_primary_.update_timers(context);
   if (record.fence_epoch() != timers_.fence_epoch) timers_ = {.fence_epoch = record.fence_epoch()};
   timers_.claim.update(record.fence_epoch() > record.epoch(), now);
   const NodeStatus* primary_status = context.find_last_primary_status();
@@ -311,7 +311,7 @@ std::optional<Operation> FailureDetector::find_needed_recovery(const RecoveryCon
     if (auto operation = find_intact_replacement(context, timers_.corruption.get_duration()))
       return operation;
   }
-  return slow_primary_.find_replacement(context);
+  return find_slow_primary_replacement(context);
 }
 
 std::optional<Operation> FailureDetector::find_failover(const RecoveryContext& context) const {

@@ -4,7 +4,6 @@
 #include <string>
 
 #include "consensus/recovery/recovery_plan.h"
-#include "consensus/recovery/slow_primary.h"
 
 namespace sitelog::consensus {
 
@@ -21,9 +20,6 @@ class FailureDetector {
   bool is_claim_in_progress(const RecoveryContext& context) const;
   // Returns the recovery to run, if one is needed and could finish.
   std::optional<Operation> find_needed_recovery(const RecoveryContext& context) const;
-  std::string describe_slow_primary(const RecoveryContext& context) const {
-    return slow_primary_.describe_primary(context);
-  }
 
  private:
   struct Timers {
@@ -46,7 +42,6 @@ class FailureDetector {
 
   Timers timers_;
   std::uint64_t inherited_fence_epoch_ = 0;  // When this monitor last acquired the lease.
-  SlowPrimaryDetector slow_primary_;
 };
 
 }  // namespace sitelog::consensus

@@ -8,6 +8,7 @@
 #include "consensus/record/record.h"
 #include "consensus/recovery/cluster_view.h"
 #include "consensus/recovery/operation_check.h"
+#include "consensus/recovery/slow_primary.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -473,7 +474,7 @@ ClusterView Monitor::get_view() const {
   if (const ClusterRecord* record = etcd_.get_record()) {
     *view.mutable_record() = *record;
     for (const Member& member : record->configuration().members()) add_node(member.name());
-    view.set_slow_primary(failure_detector_.describe_slow_primary(make_context()));
+    view.set_slow_primary(describe_slow_primary(make_context()));
     explain_cluster(make_context(), monitor_problem, recovery_ ? recovery_->get_blocker() : "", view);
   } else {
     for (const config::NodeConfig& node : config_.nodes) add_node(node.name);

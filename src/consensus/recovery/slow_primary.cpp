@@ -10,8 +10,6 @@
 namespace sitelog::consensus {
 namespace {
 
-// Slowness that begins with the role is found within this time.
-constexpr Duration kHealthyDuration = 4s;
 constexpr int kMaxImmediateReplacementCount = 4;
 constexpr Duration kBackoff = 30s;
 constexpr Duration kIneffectiveBackoff = std::chrono::minutes(10);
@@ -19,6 +17,12 @@ constexpr Duration kMaxBackoff = std::chrono::hours(24);
 // A better node has at most this fraction of the primary's tail delay, and of its stalled time.
 constexpr int kDelayDivisor = 2;
 constexpr int kStallDivisor = 4;
+
+struct Finding {
+  Duration tail_delay;
+  std::string description;
+  NameList better_nodes;
+};
 
 // A stopped process cannot report its stall, so a silence that every process observes is added as one.
 std::optional<NodeHealth> find_primary_health(const RecoveryContext& context) {
@@ -63,14 +67,7 @@ double convert_to_milliseconds(std::uint64_t microseconds) {
   return static_cast<double>(microseconds) / 1000;
 }
 
-}  // namespace
-
-bool replaces_slow_primary(const EpochEntry& entry) {
-  return entry.trigger() == RECOVERY_TRIGGER_SLOW_PRIMARY;
-}
-
-std::optional<SlowPrimaryDetector::Finding> SlowPrimaryDetector::find_slowness(
-    const RecoveryContext& context) {
+std::optional<Finding> find_slowness(const RecoveryContext& context) {
   const std::optional<NodeHealth> health = find_primary_health(context);
   if (!health) return std::nullopt;
   if (health->faster_quorum_us() != 0) {
@@ -106,36 +103,23 @@ std::optional<SlowPrimaryDetector::Finding> SlowPrimaryDetector::find_slowness(
   return finding;
 }
 
-void SlowPrimaryDetector::update_timers(const RecoveryContext& context) {
-  const TimePoint now = context.peers.get_time();
-  if (context.record.epoch() != epoch_) {
-    const bool has_missed_epoch_start = epoch_ == 0;
-    *this = {};
-    // A needless replacement costs less than the backoff.
-    was_healthy_ = has_missed_epoch_start && !is_mutated("back_off_after_monitor_restart");
-    epoch_ = context.record.epoch();
-    epoch_start_time_ = now;
-  }
-  if (was_healthy_) return;
-  healthy_timer_.update(context.is_writable() && !find_slowness(context), now);
-  was_healthy_ = healthy_timer_.has_held_for(kHealthyDuration);
-}
-
-Duration SlowPrimaryDetector::get_remaining_backoff(const RecoveryContext& context) const {
+Duration get_remaining_backoff(const RecoveryContext& context) {
+  const PrimaryStatus& primary = context.find_last_primary_status()->primary();
+  // Otherwise: the successor is healthy and only later becomes slow, and stays for kIneffectiveBackoff.
+  const bool was_healthy = primary.was_healthy() && !is_mutated("back_off_after_healthy_successor");
   const auto& history = context.record.history();
   Duration backoff{};
   int replacement_count = 0;
   for (auto entry = history.rbegin(); entry != history.rend(); ++entry) {
     const std::chrono::milliseconds age(history.rbegin()->unix_time_ms() - entry->unix_time_ms());
     if (!replaces_slow_primary(*entry) || age > kMaxBackoff) break;
-    if (++replacement_count >= kMaxImmediateReplacementCount || !was_healthy_)
-      backoff = std::clamp(4 * backoff, was_healthy_ ? kBackoff : kIneffectiveBackoff, kMaxBackoff);
+    if (++replacement_count >= kMaxImmediateReplacementCount || !was_healthy)
+      backoff = std::clamp(4 * backoff, was_healthy ? kBackoff : kIneffectiveBackoff, kMaxBackoff);
   }
-  return epoch_start_time_ + backoff - context.peers.get_time();
+  return backoff - std::chrono::milliseconds(primary.tenure_ms());
 }
 
-Result<Operation> SlowPrimaryDetector::plan_replacement(const RecoveryContext& context,
-                                                        const Finding& finding) const {
+Result<Operation> plan_replacement(const RecoveryContext& context, const Finding& finding) {
   if (const Duration backoff = get_remaining_backoff(context); backoff > Duration{})
     return make_error("its predecessor was slow too, so it stays for {:.0f} s more", to_seconds(backoff));
   Operation operation;
@@ -160,14 +144,20 @@ Result<Operation> SlowPrimaryDetector::plan_replacement(const RecoveryContext& c
   return operation;
 }
 
-std::optional<Operation> SlowPrimaryDetector::find_replacement(const RecoveryContext& context) const {
+}  // namespace
+
+bool replaces_slow_primary(const EpochEntry& entry) {
+  return entry.trigger() == RECOVERY_TRIGGER_SLOW_PRIMARY;
+}
+
+std::optional<Operation> find_slow_primary_replacement(const RecoveryContext& context) {
   const std::optional<Finding> finding = find_slowness(context);
   if (!finding) return std::nullopt;
   Result<Operation> operation = plan_replacement(context, *finding);
   return operation ? std::optional(std::move(*operation)) : std::nullopt;
 }
 
-std::string SlowPrimaryDetector::describe_primary(const RecoveryContext& context) const {
+std::string describe_slow_primary(const RecoveryContext& context) {
   const std::optional<Finding> finding = find_slowness(context);
   if (!finding) return "";
   const Result<Operation> operation = plan_replacement(context, *finding);

@@ -29,6 +29,11 @@ void MemberContacts::record_message(const std::string& peer, const PeerMessage& 
   const Keepalive& keepalive = message.keepalive();
   if (message.has_keepalive() && !keepalive.has_lost_all_data() && !keepalive.is_behind_since_start())
     data_contact_times_[peer] = now;
+  if (keepalive.has_blocked_range()) {
+    blocked_ranges_[peer] = keepalive.blocked_range();
+  } else if (message.has_keepalive()) {
+    blocked_ranges_.erase(peer);
+  }
   if (message.has_keepalive() || message.has_heartbeat()) heard_members_.insert(peer);
   for (auto* times : {&contact_times_, &monitor_contact_times_}) {
     const auto entry = times->find(peer);
@@ -51,6 +56,17 @@ void MemberContacts::skip_pause(Duration duration) {
   for (auto& [name, time] : contact_times_) time += duration;
   for (auto& [name, time] : data_contact_times_) time += duration;
   for (auto& [name, time] : monitor_contact_times_) time += duration;
+}
+
+Lsn MemberContacts::find_hidden_end_lsn(Lsn lsn, TimePoint now) const {
+  Lsn end_lsn;
+  for (const auto& [name, range] : blocked_ranges_) {
+    const auto contact = contact_times_.find(name);
+    if (contact != contact_times_.end() && now - contact->second < kStallTimeout &&
+        Lsn{range.hole_lsn()} < lsn)
+      end_lsn = std::max(end_lsn, Lsn{range.end_lsn()});
+  }
+  return end_lsn;
 }
 
 void MemberContacts::send_keepalives(ReplicaHost& host, const Keepalive& keepalive) const {

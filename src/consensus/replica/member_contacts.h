@@ -39,6 +39,9 @@ class MemberContacts {
   }
   // As in NodeStatus.
   bool is_behind_since_start() const { return is_behind_since_start_; }
+  // Returns the LSN up to which a member may hold frames from `lsn` on, beyond a hole that it cannot repair.
+  // Returns zero if there is no such member.
+  Lsn find_hidden_end_lsn(Lsn lsn, TimePoint now) const;
   void send_keepalives(ReplicaHost& host, const Keepalive& keepalive) const;
   void add_silences(NodeStatus& status, TimePoint now) const;
 
@@ -47,7 +50,8 @@ class MemberContacts {
   std::map<std::string, TimePoint> data_contact_times_;  // As `data_duration_ms` in Silence.
   std::map<std::string, TimePoint> monitor_contact_times_;
   std::set<std::string> heard_members_;
-  Lsn target_lsn_ = Lsn::max();  // A recent commit LSN.
+  std::map<std::string, Keepalive::BlockedRange> blocked_ranges_;  // From the last keepalives.
+  Lsn target_lsn_ = Lsn::max();                                    // A recent commit LSN.
   TimePoint target_expiry_time_;
   bool is_behind_since_start_ = true;
 };

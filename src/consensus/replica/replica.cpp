@@ -71,6 +71,8 @@ void Replica::handle_tick(TimePoint now) {
                            : std::nullopt,
                   now);
   engine_.get_scheduler().set_commits_stalled(standby_ && standby_->get_write_refusal());
+  if (primary_ && !tenure_.was_healthy())
+    tenure_.update(is_executing_ && primary_->get_write_refusal().empty(), health_.make_health(now), now);
   engine_.handle_tick();
   send_ping_if_due();
   update_vote();
@@ -247,6 +249,11 @@ void Replica::handle_fetch_order(const FetchOrder& order) {
 
 bool Replica::can_append_repaired_frames() const {
   return is_active() && !primary_ && storage_.get_end_lsn() < log_fetcher_.get_limit_lsn();
+}
+
+Lsn Replica::find_hidden_end_lsn() const {
+  const bool has_primary = standby_ && standby_->get_primary_silence(now_) < kStallTimeout;
+  return has_primary ? Lsn{} : contacts_.find_hidden_end_lsn(storage_.get_end_lsn(), now_);
 }
 
 bool Replica::append_repaired_frames(std::span<const log::Frame> frames) {
@@ -434,6 +441,7 @@ void Replica::start_role() {
   is_replay_paused_ = false;
   contacts_.record_primary_role();
   health_.restart_timing(/*is_primary=*/true);
+  tenure_ = TenureMeter(now_);
   primary_.emplace(config_, local_state_.get_membership(), record, local_state_.get_boot_page(), host_,
                    storage_, engine_, last_barrier_, now_);
   for (const auto& [peer, state] : peer_states_) primary_->handle_peer_state(peer, state);
@@ -500,6 +508,10 @@ void Replica::update_contacts() {
   outages_.fill_keepalive(keepalive, now_);
   keepalive.set_epoch(get_record().epoch());
   keepalive.set_has_lost_all_data(local_state_.get_fields().has_lost_all_data());
+  if (log_health_.has_blocked_repair_lsn()) {
+    keepalive.mutable_blocked_range()->set_hole_lsn(log_health_.blocked_repair_lsn());
+    keepalive.mutable_blocked_range()->set_end_lsn(storage_.get_max_end_lsn().get_offset());
+  }
   contacts_.send_keepalives(host_, keepalive);
 }
 

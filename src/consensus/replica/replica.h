@@ -9,6 +9,7 @@
 #include "config/config.h"
 #include "consensus/health/health_meter.h"
 #include "consensus/health/outage_meter.h"
+#include "consensus/health/tenure_meter.h"
 #include "consensus/record/cluster_settings.h"
 #include "consensus/record/record_update.h"
 #include "consensus/replica/fence_reporter.h"
@@ -63,6 +64,8 @@ class Replica {
   // function appends those that continue the log on its history, and returns whether any did.
   bool can_append_repaired_frames() const;
   bool append_repaired_frames(std::span<const log::Frame> frames);
+  // As in MemberContacts, for this node's end LSN. Zero while a primary can supply the log.
+  Lsn find_hidden_end_lsn() const;
   // Call it last, after the whole log is flushed. It sends messages, which the host should still deliver.
   Result<> prepare_shutdown();
   Result<> attest();  // See FenceReporter.
@@ -177,6 +180,7 @@ class Replica {
   TimePoint next_ping_time_;
   HealthMeter health_;
   OutageMeter outages_;
+  TenureMeter tenure_{now_};
   TimePoint next_keepalive_time_;
   StorageStallDetector storage_stalls_{config_};
   RebuildStallDetector rebuild_stall_detector_;

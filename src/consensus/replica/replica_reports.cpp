@@ -152,6 +152,7 @@ NodeStatus Replica::make_status() const {
   if (primary_) {
     *status.mutable_primary() = primary_->make_status();
     status.mutable_primary()->set_is_serving(is_executing_);
+    tenure_.fill_status(*status.mutable_primary(), now_);
     *status.mutable_primary()->mutable_write_load() = write_load_;
     health_.add_commit_timing(local_state_.get_membership(), local_state_.find_own_index().value(), now_,
                               *status.mutable_primary());

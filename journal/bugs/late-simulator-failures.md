@@ -1,17 +1,57 @@
-# Rare failures in new simulator seeds (open)
+# Rare failures in new simulator seeds (fixed)
 
-**Who found them.** Seeds 3000000 to 3019999 on commit 31bb33cb, the first long run after the recovery's last fixes. 19,996 passed. The fourth failure was a
-[missing directory sync](../decisions/repair-in-place.md), which is fixed. In none of the three was a confirmed write lost.
+**Who found them.** Seeds 3000000 to 3019999 on commit 31bb33cb, the first long run after the recovery's last fixes. 19,996 passed. One failure was a
+[missing directory sync](../decisions/repair-in-place.md). A later run from seed 4000000 on 17d83bd6 was stopped after one more. The seeds replay only on those commits.
 
-| Seed | How it showed | What is known |
-|---|---|---|
-| 3002031 | The recovery stayed "in progress", and `status` named no remedy | One frame had no intact copy, and the only store that had applied it was corrupt. That node still reported the log beyond the frame as verified, so the others tried for ever to copy its checkpoint. The wait is necessary, but the monitor should advise a forced promotion |
-| 3004062 | The monitor advised a forced promotion, although the oracle found the members able to recover | Four of six nodes were empty, and one of the other two had damage that no member could supply. Not diagnosed: the oracle may be wrong |
-| 3007941 | An epoch applied `site_loss_rule` although a node had heard the lost site within `site_loss_timeout` | A switchover had claimed that epoch 0.45 s after the primary's site was cut off, and it was activated about 2.4 s after the cut, which was the timeout. Not diagnosed: the margin is unknown, and the oracle may be wrong |
+The first notes guessed that the oracle was wrong in 3004062 and 3007941. It was right in both.
 
-A later run from seed 4000000 on 17d83bd6 was stopped before its end, after one failure. In seed 4005541 a forced promotion voided log from LSN 63408, and a node whose log was
-trimmed up to LSN 77141 then failed to start with "cannot truncate at lsn=63408, below start_lsn=77141". It should move its data aside, as the nodes whose stores had applied that log did.
+## 3007941: `site_loss_rule` started early
 
-Any change of the protocol's timing changes what a seed does. The first two seeds pass on later commits for that reason alone, so replay them on 31bb33cb, and write a directed test for each.
+**Cause.** The monitor assumed that a node's silence continued after its last status. A claim that follows the timeout is safe, because each fence report is a new status. Here a switchover had claimed the
+epoch 2 s earlier. A voter heard the cut-off site 92 ms before the activation, and its last status was 124 ms old. The error can reach the reachability timeout of 1 s, which is all of a short `site_loss_timeout`.
 
-**Test.** `simulator_open_seed_3007941` and `simulator_open_seed_4005541` are expected to fail. The other two have no test yet.
+| Option | Result |
+|---|---|
+| Add a status interval to the timeout | Delays every site loss, and misses a late status |
+| Never assume that a silence continues | Delays every claim by a status interval |
+| **At the activation, each reporter's last status must itself show the whole timeout** | Chosen. It costs nothing after an ordinary claim, and at most a status interval after an early one |
+
+A process that makes no report can still veto the loss, but its silence is assumed to continue. The site can always return while the activation is on its way to etcd.
+
+**Test.** `EpochThatWasClaimedEarlierWaitsUntilEachReporterHasMeasuredTheTimeout`, with a timeout of 1 s.
+
+## 4005541: a node could not start after a forced promotion
+
+**Cause.** The promotion voided log from LSN 63408, and the node had trimmed up to 77141. The start compared the cut only with the store's applied LSN, which a store that does not open reports as 0.
+
+**Fix.** A cut below the start of the log moves the data aside too. **Test.** `ResetsNodeWithCorruptStoreThatTrimmedVoidLog`.
+
+## 3004062: a needless forced promotion
+
+**Cause.** One frame had no intact copy, but the store of `node4` had applied it, and its log ended at 86710. `node0` was stuck at that frame, and had intact frames up to 86936 beyond it. Members served such
+frames, but only a node with a faulty range of its own asked for them. So no report reached 86936, and the advised promotion would have given up frames that may have been confirmed.
+
+| Option | Result |
+|---|---|
+| The stuck node copies a store beyond its hole, and keeps its log | Needs a new kind of replacement, over log that it has not verified |
+| The monitor orders the fetch | It claims no epoch while its probe fails, so no order can be given |
+| **Keepalives carry the blocked range, and a node without a primary whose log ends inside it fetches the rest** | Chosen. It uses the repair's own path and checks |
+
+**Test.** `MemberTakesTheLastFramesFromBeyondAHoleThatOnlyItsStoreCovers`.
+
+## 3002031: a wait without a remedy
+
+**Cause.** One frame had no intact copy, and the only store that had applied it was corrupt. That node still reported the log beyond it, so the others tried for ever to copy its checkpoint, and `status` said
+"in progress". The wait is necessary: no copy of that frame is left.
+
+| Option | Result |
+|---|---|
+| A node with a corrupt store lowers its `verified_lsn` to that frame | It would stop being a voter even if another store covers the frame, and would block failovers that succeed today |
+| The plan rejects such a source | The recovery then promotes the corrupt node, whose standbys wait just as silently |
+| **The report finds it, whether or not there is a primary** | Chosen. `status` has the reason `unusable_holders`, and prints the promotion that gives up those nodes. It covers trimmed frames too |
+
+**Test.** `OnlyHolderWithACorruptStoreIsGivenUpByTheAdvisedPromotion`.
+
+## A lead that was not reproduced
+
+If the store does not open, the first frame of the log is damaged too, and the saved record has a forced epoch, `NodeStorage::open_log` takes the log's epoch from that record. A trimmed void log would then not be moved aside.

@@ -1,4 +1,5 @@
 // The only copy of a frame that lagging nodes need is damaged, but its holder's store has applied it.
+#include "admin/reports/recovery_wait.h"
 #include "simulator/standard_cluster.h"
 #include "simulator/violation.h"
 
@@ -143,6 +144,32 @@ TEST_P(DamagedLogTest, RecoveryCopiesACheckpointInstead) {
   start_processes("monitors");
   EXPECT_TRUE(wait_for_confirmation(30s)) << get_view("monitor3").reason();
   EXPECT_GT(world_.statistics.rebuild_count, 0);
+}
+
+// Catches: await_unusable_holders
+TEST_P(DamagedLogTest, OnlyHolderWithACorruptStoreIsGivenUpByTheAdvisedPromotion) {
+  const std::vector<std::string> lagging_nodes{"dr2", "main3", "main4"};
+  ASSERT_NO_FATAL_FAILURE(damage_missed_frame(lagging_nodes));
+  for (const char* name : {"main1", "main2", "monitors"}) kill_processes(name);
+  get_node("dr1").get_disk().store_damage = StoreDamage::kFoundByScrubber;
+  // With an older store in its place, the frame would count as ordinary damage beyond the applied LSN.
+  get_node("dr1").get_copies().set_spare_bytes(0);
+  for (const std::string& name : lagging_nodes) start_processes(name);
+  start_processes("monitors");
+  ASSERT_FALSE(wait_for_confirmation(20s));
+  const consensus::ClusterView view = get_view("monitor3");
+  ASSERT_EQ(view.recovery_wait().reason(), consensus::RecoveryWait::UNUSABLE_HOLDERS) << view.reason();
+  EXPECT_THAT(view.recovery_wait().damaged_nodes(), testing::ElementsAre("dr1"));
+  EXPECT_EQ(view.last_resort(), consensus::LAST_RESORT_FORCE_PROMOTION);
+  EXPECT_THAT(admin::advise_forced_promotion(view), testing::HasSubstr("--destroyed main1,main2,dr1"));
+
+  kill_processes("dr1");
+  run_for(2 * config_.timeouts.failure_timeout);
+  consensus::Operation operation;
+  operation.set_accept_data_loss(true);
+  for (const char* name : {"main1", "main2", "dr1"}) operation.add_destroyed_nodes(name);
+  get_cluster().submit_operation(operation);
+  EXPECT_TRUE(wait_for_confirmation(10s)) << get_view("monitor3").reason();
 }
 
 TEST_P(DamagedLogTest, FrameThatAPeerHoldsCausesNoRebuild) {

@@ -97,10 +97,12 @@ bool is_every_current_store_lost(const World& world, const Cluster& cluster) {
     if (node->get_disk().store_damage == StoreDamage::kNone)
       reachable_lsn = std::max(reachable_lsn, node->get_storage().get_end_lsn());
   }
-  return reachable_lsn < end_lsn && std::ranges::none_of(members, [&](SimulatedNode* node) {
-           return node->get_storage().get_start_lsn() <= reachable_lsn &&
-                  reachable_lsn < node->get_storage().get_end_lsn();
-         });
+  const auto is_retained = [&](SimulatedNode* node) {
+    return node->get_storage().get_start_lsn() <= reachable_lsn &&
+           reachable_lsn < node->get_storage().get_end_lsn();
+  };
+  return reachable_lsn < end_lsn &&
+         (std::ranges::none_of(members, is_retained) || !find_intact_copy(world, cluster, reachable_lsn));
 }
 
 bool have_replicas_converged(const World& world, const Cluster& cluster) {

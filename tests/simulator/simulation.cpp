@@ -66,13 +66,25 @@ class Simulation {
     while (!predicate()) {
       if (world_.scheduler.get_time() >= deadline) {
         if (world_.scenario.hazard == Scenario::Hazard::kDamage &&
-            is_every_current_store_lost(world_, cluster_))
+            is_every_current_store_lost(world_, cluster_)) {
+          check_remedy_for_lost_stores();
           throw EveryCopyLost("every store that the retained log continues is corrupt");
+        }
         return false;
       }
       world_.scheduler.run_for(100ms);
     }
     return true;
+  }
+
+  void check_remedy_for_lost_stores() const {
+    const consensus::ClusterView view = get_cluster_view();
+    const bool has_intact_store = std::ranges::any_of(view.nodes(), [&](const consensus::NodeView& node) {
+      return cluster_.get_node(node.name()).get_disk().store_damage == StoreDamage::kNone;
+    });
+    SITELOG_CHECK(view.is_writable() || !has_intact_store ||
+                      view.last_resort() == consensus::LAST_RESORT_FORCE_PROMOTION,
+                  "the monitor names no remedy for the lost stores: {}", describe_cluster());
   }
 
   consensus::ClusterView get_cluster_view() const { return cluster_.get_monitors().front()->get_view(); }

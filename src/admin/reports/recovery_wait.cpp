@@ -33,9 +33,13 @@ Json report_recovery_wait(const consensus::ClusterView& view) {
 }
 
 std::string advise_forced_promotion(const consensus::ClusterView& view) {
+  const RecoveryWait& wait = view.recovery_wait();
+  const consensus::NameList unusable_names =
+      wait.reason() == RecoveryWait::UNUSABLE_HOLDERS ? wait.damaged_nodes() : consensus::NameList{};
   std::vector<std::string> silent_names;
   const consensus::NodeView* target = nullptr;
   for (const consensus::NodeView& node : view.nodes()) {
+    if (consensus::contains_name(unusable_names, node.name())) continue;
     if (!node.is_reachable()) {
       silent_names.push_back(node.name());
     } else if (!node.status().has_no_store() &&
@@ -45,6 +49,14 @@ std::string advise_forced_promotion(const consensus::ClusterView& view) {
   }
   const std::string command = fmt::format("sitelog promote --to {} --accept-data-loss --dry-run",
                                           target == nullptr ? "NODE" : target->name());
+  if (!unusable_names.empty()) {
+    const std::string alternative = silent_names.empty() ? ""
+                                                         : fmt::format("start {}; if they are destroyed: ",
+                                                                       fmt::join(silent_names, ", "));
+    silent_names.insert(silent_names.end(), unusable_names.begin(), unusable_names.end());
+    return fmt::format("{}stop {}, and give up that log: {} --destroyed {}", alternative,
+                       fmt::join(unusable_names, ", "), command, fmt::join(silent_names, ","));
+  }
   if (silent_names.empty()) return "no member can prove that it has every confirmed write: " + command;
   return fmt::format("start {}; if they are destroyed: {} --destroyed {}", fmt::join(silent_names, ", "),
                      command, fmt::join(silent_names, ","));

@@ -380,6 +380,11 @@ std::string describe_recovery_wait(const RecoveryWait& wait) {
           "{} runs, and its damaged log may extend beyond LSN {}; mount or repair that log, or give it up: "
           "promote that node, or stop it and name it with --destroyed",
           fmt::join(wait.awaited_nodes(), ", "), wait.verified_lsn());
+    case RecoveryWait::UNUSABLE_HOLDERS:
+      return fmt::format(
+          "the nodes with an intact store cannot obtain the log beyond LSN {}: the next frame is damaged or "
+          "trimmed on {}, whose store is corrupt",
+          wait.verified_lsn(), fmt::join(wait.damaged_nodes(), ", "));
     default:
       return fmt::format(
           "no reachable nodes can prove that they hold every confirmed write{}{}{}{}",

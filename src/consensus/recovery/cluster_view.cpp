@@ -2,7 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include "base/mutation.h"
 #include "consensus/record/record.h"
+#include "consensus/recovery/unusable_holders.h"
 #include "rule/analysis.h"
 
 namespace sitelog::consensus {
@@ -94,6 +96,18 @@ void explain_missing_primary(const RecoveryContext& context, const std::string& 
   }
 }
 
+void explain_unusable_holders(const RecoveryContext& context, const RecoveryWait& wait, ClusterView& view) {
+  *view.mutable_recovery_wait() = wait;
+  view.set_reason(describe_recovery_wait(wait));
+  if (const std::string limit = find_view_limit(context); !limit.empty()) {
+    view.mutable_reason()->append("; " + limit);
+    view.set_next_command("sitelog doctor");
+  } else {
+    view.set_next_command("start every member that has an intact store, and run sitelog status");
+    view.set_last_resort(LAST_RESORT_FORCE_PROMOTION);
+  }
+}
+
 // The record says nothing about a later epoch, so only its primary's report counts.
 void explain_later_epoch(const NodeStatus& status, const std::string& monitor_problem, ClusterView& view) {
   view.set_reason(status.primary().write_refusal());
@@ -117,7 +131,10 @@ void explain_cluster(const RecoveryContext& context, const std::string& monitor_
   if (view.is_writable()) return;
 
   const PrimaryStatus* primary = context.find_primary_status();
-  if (primary == nullptr) {
+  // Otherwise: the others try for ever to copy a corrupt store, and the reason says that they make progress.
+  if (const auto wait = find_unusable_holders(context); wait && !is_mutated("await_unusable_holders")) {
+    explain_unusable_holders(context, *wait, view);
+  } else if (primary == nullptr) {
     explain_missing_primary(context, recovery_blocker, view);
   } else if (!primary->is_serving()) {
     view.set_reason(fmt::format("primary {} is replaying its log", context.record.primary()));

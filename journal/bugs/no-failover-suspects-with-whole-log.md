@@ -32,4 +32,6 @@ the log reaches that limit. The level `flushed`, the default, has no such wait.
 In 0.4.0 a restarted process keeps its token if its disk has all that its boot page says it acknowledged. That tells execution A from B, so A fails over, and
 `test_failover_after_primary_and_received_standbys_crash_together` passes. After a reboot the page is gone, and the two executions are equal again. The same wait follows
 a crash with acknowledged log still unwritten, which is B itself. `site_loss_rule` avoids both, because a commit then waits for local standbys.
-`test_failover_after_primary_and_received_standbys_lose_power_together` is expected to fail.
+
+**Outcome.** The guard now makes such a commit wait for one local standby, if at least two are healthy, and `test_failover_after_primary_and_received_standbys_lose_power_together` passes.
+With fewer, [the wait is necessary](../decisions/necessary-waits.md#both-remote-standbys-at-received).

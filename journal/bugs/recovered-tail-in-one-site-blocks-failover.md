@@ -7,13 +7,13 @@ nodes started. The four `main` nodes held every confirmed write, but none was pr
 
 **Cause.** `Planner::is_log_protected` makes a tail final once a node outside the old primary's site has it. The primary sends a frame before it flushes it, so that site can lack it.
 
-**Status: open, and the wait is necessary.** With `main` silent, `dr` sees the same in two executions: in one, `main1` and `main2` flushed the frame too and the client got success; in the other they did not.
+**The wait is necessary.** With `main` silent, `dr` sees the same in two executions: in one, `main1` and `main2` flushed the frame too and the client got success; in the other they did not.
 Promises 1 and 2 require `dr` to serve the frame's transfers in the first, so it serves them in both. A read has then shown a transfer as committed that only `dr` holds.
 To promote `main` without it would give that transfer two outcomes, so only the operator can decide that, with `promote --accept-data-loss`.
 
 **Rejected.** Hiding the tail until a second site holds it: after a real loss of `main`, confirmed transfers would be unreadable until new hosts exist. Flushing on the primary before it sends:
 `main` would then hold every frame that `dr` does, unless `main1` is the node that stays away, but each commit would wait for two flushes in a row.
 
-**Test.** `test_failover_after_the_only_site_with_a_recovered_tail_is_lost` is expected to fail.
+**Outcome.** It is a documented wait, with [a proof](../decisions/necessary-waits.md#a-recovered-tail-in-one-site). `test_recovered_tail_of_a_lost_site_is_given_up_only_by_the_advised_promotion` checks it.
 
 **Review.** A model-labelled review, by reading, agrees only for this design. A flush on the primary before it sends would fix the reproduction, at a cost in latency. That was not tried.

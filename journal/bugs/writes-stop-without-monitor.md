@@ -46,3 +46,5 @@ whenever the listed tokens that do not answer are a recovery quorum of an open [
 | `frozen`: the monitors fail after a freeze | Any one node with the committed log. This wait is new, and is the price of a freeze that needs no witnesses |
 
 Each case requires that the refusal names the missing monitor, and that writes resume when one starts.
+
+**Outcome.** These are documented waits, with [a proof](../decisions/necessary-waits.md#writes-without-a-monitor). The test is now `test_writes_wait_for_the_monitor_that_status_advises`.

@@ -1,43 +1,56 @@
 """Outages in which nodes that could meet the rule run, but cannot prove that proceeding loses no write.
 
-Each test expects writes to resume, and fails. The journal file of each bug gives two executions that the
-survivors cannot tell apart.
+Each test checks a wait of docs/guarantees.md, and that the remedy which `status` names ends it.
 """
 
-import time
+import shlex
 
 import pytest
 
-from ..support.cluster import DR_NODES, MAIN_NODES, NODES
-from ..support.known_bugs import expect_known_bug
+from ..support.cluster import DR_NODES, MAIN_NODES, NODES, run_sitelog
 from ..support.load import read_available_reply
 from ..support.polling import wait_until
 from ..support.storage import list_segments
 
 OBSERVATION_SECONDS = 4
+RECEIVED_OPTIONS = ("--ack", "dr1=received", "--ack", "dr2=received")
 
 
-def test_failover_after_primary_and_received_standbys_lose_power_together(make_cluster, start_load):
-    cluster = make_cluster("--ack", "dr1=received", "--ack", "dr2=received")
-    load = start_load(cluster)
+def cut_power_of_primary_and_remote_site(cluster):
     cluster.pause_processes("main1", *DR_NODES)
     cluster.cut_power("main1", *DR_NODES)
     cluster.start_processes(*DR_NODES)
-    cluster.wait_for_status(
-        lambda status: "main1" in (status["recovery_wait"] or {}).get("awaited_nodes", []),
-        "the failover waits for main1")
-    start_time = time.monotonic()
-    time.sleep(OBSERVATION_SECONDS)
-    confirmation_count = load.count_confirmations(start_time)
+
+
+def test_failover_after_primary_and_received_standbys_lose_power_together(make_cluster, start_load):
+    cluster = make_cluster(*RECEIVED_OPTIONS)
+    load = start_load(cluster)
+    cluster.wait_until_healthy()
+    cut_power_of_primary_and_remote_site(cluster)
+    load.wait_for_confirmations()
     cluster.start_processes("main1")
     load.finish_and_verify()
-    with expect_known_bug("no-failover-suspects-with-whole-log"):
-        assert confirmation_count > 0
 
 
-def test_failover_after_the_only_site_with_a_recovered_tail_is_lost(make_cluster):
+def test_failover_waits_for_primary_that_confirmed_with_received_standbys_alone(make_cluster, start_load):
+    cluster = make_cluster(*RECEIVED_OPTIONS)
+    load = start_load(cluster)
+    local_standbys = [name for name in MAIN_NODES if name != "main1"]
+    cluster.kill_processes(*local_standbys)
+    load.wait_for_confirmations()
+    cut_power_of_primary_and_remote_site(cluster)
+    cluster.start_processes(*local_standbys)
+    cluster.wait_for_status(lambda status: status["next_command"].startswith("start main1;"),
+                            "status advises to start main1")
+    load.assert_writes_blocked(OBSERVATION_SECONDS)
+    cluster.start_processes("main1")
+    load.finish_and_verify()
+
+
+def test_recovered_tail_of_a_lost_site_is_given_up_only_by_the_advised_promotion(make_cluster):
     cluster = make_cluster("--slow-disks")
     connection = cluster.open_connection("main1")
+    assert connection.run_command("SET", "key", "confirmed") == b"OK"
     cluster.run_cluster_command("disk", *MAIN_NODES, "--hang")
     connection.send_command("SET", "key", "unconfirmed")
     wait_until(lambda: any(b"unconfirmed" in path.read_bytes() for path in list_segments(cluster, "dr1")),
@@ -48,13 +61,19 @@ def test_failover_after_the_only_site_with_a_recovered_tail_is_lost(make_cluster
     cluster.wipe_processes(*DR_NODES)
     cluster.start_processes(*NODES)
     status = cluster.wait_for_status(
-        lambda status: status["epoch"] > epoch or "is committed" in status["reason"], "the recovery decides")
-    with expect_known_bug("recovered-tail-in-one-site-blocks-failover", is_strict=False):
-        assert status["epoch"] > epoch
+        lambda status: "is committed" in status["reason"] and status["next_command"].startswith("no member"),
+        "status advises a forced promotion")
+    assert status["epoch"] == epoch
+    arguments = shlex.split(status["next_command"].partition("sitelog ")[2])
+    run_sitelog(*arguments)
+    arguments.remove("--dry-run")
+    run_sitelog(*arguments)
+    cluster.wait_until_writable()
+    assert cluster.connect_primary().run_command("GET", "key") == b"confirmed"
 
 
 @pytest.mark.parametrize("case", ["rebooted", "empty", "voter", "frozen"])
-def test_writes_resume_without_monitor(cluster, load, case):
+def test_writes_wait_for_the_monitor_that_status_advises(cluster, load, case):
     if case in ("empty", "voter"):
         cluster.kill_processes("dr2")
         cluster.wait_for_voter_removal("dr2")
@@ -80,10 +99,7 @@ def test_writes_resume_without_monitor(cluster, load, case):
         return cause in refusal and not any(f"{name} is unreachable" in refusal for name in started_nodes)
 
     wait_until(has_true_refusal, f"the refusal says: {cause}")
-    start_time = time.monotonic()
-    time.sleep(OBSERVATION_SECONDS)
-    confirmation_count = load.count_confirmations(start_time)
+    load.assert_writes_blocked(OBSERVATION_SECONDS)
+    assert cluster.get_status()["next_command"].startswith("sitelog monitor")
     cluster.start_processes("monitors")
     load.wait_for_confirmations()
-    with expect_known_bug("writes-stop-without-monitor"):
-        assert confirmation_count > 0

@@ -57,7 +57,28 @@ TEST_P(PartialNetworkTest, PrimaryThatDeliversNoLogIsReplacedOnce) {
   EXPECT_FALSE(wait_for_new_epoch(15s));
 }
 
-// Catches: skip_path_tests
+// Its sessions with the monitors then fail and open again all the time.
+TEST_P(PartialNetworkTest, PrimaryWhoseStatusesAreLostTooIsReplacedOnce) {
+  config_.timeouts = {};
+  start_cluster();
+  set_packet_limit("main1", "all", {.chunk_bytes = kNoLogPackets.chunk_bytes, .message_bytes = 400});
+  EXPECT_TRUE(wait_for_confirmation(9s));
+  EXPECT_FALSE(wait_for_new_epoch(10s));
+}
+
+// Catches: promote_blocked_forwarder
+TEST_P(PartialNetworkTest, FailoverAvoidsAStandbyThatCouldNotForward) {
+  config_.nodes.front().priority = 2;
+  config_.nodes.at(1).priority = 1;
+  start_cluster();
+  set_packet_limit("main2", "all", kNoLogPackets);
+  set_packet_limit("main1", "main3", kNoLogPackets);
+  run_for(4s);
+  ASSERT_THAT(get_blocked_peers("main2"), testing::Contains("main3"));
+  kill_processes("main1");
+  EXPECT_TRUE(wait_for_confirmation(2s));
+}
+
 TEST_P(PartialNetworkTest, FailoverAvoidsCandidatesWithTheSameFault) {
   start_cluster();
   for (const char* name : {"main1", "main2", "main3", "main4"}) set_packet_limit(name, "dr", kNoLogPackets);
@@ -67,7 +88,7 @@ TEST_P(PartialNetworkTest, FailoverAvoidsCandidatesWithTheSameFault) {
   EXPECT_THAT(get_record().primary(), StartsWith("dr"));
 }
 
-// Catches: unblock_path_on_reconnect
+// Catches: unblock_path_on_reconnect, skip_path_tests
 TEST_P(PartialNetworkTest, BlockedLinkBetweenSitesMovesNoPrimary) {
   start_cluster();
   set_packet_limit("main", "dr", kNoLogPackets);
@@ -129,17 +150,11 @@ TEST_P(PartialNetworkTest, ChangeOfTheRuleDoesNotWaitForTheLogOfASlowPrimary) {
   EXPECT_EQ(get_record().configuration().rule(), "ANY 1 OF remote");
 }
 
-// Catches: keep_fetching_beyond_plan
 TEST_P(PartialNetworkTest, FailoverDoesNotWaitForTheLogOfASlowStandby) {
   start_cluster();
-  for (const char* name : {"main3", "main4", "dr1", "dr2"}) {
-    set_packet_limit("main1", name, kNoLogPackets);
-    set_packet_limit("main2", name, kNoLogPackets);
-  }
-  run_for(1500ms);
+  for (const char* name : {"main3", "main4", "dr1", "dr2"}) set_packet_limit("main1", name, kNoLogPackets);
+  slow_down_sender("main2");
   kill_processes("main1");
-  world_.network.add_egress_bottleneck(get_node("main2"), 8 * kKiB);
-  set_packet_limit("main2", "all", {});
   EXPECT_TRUE(wait_for_new_epoch(2500ms));
 }
 

@@ -144,6 +144,8 @@ CandidateRanking::Rank CandidateRanking::rank_candidate(std::size_t index) const
       .has_fast_commit_set =
           contains(fast_nodes, index) && membership_.get_rule().is_satisfied(index, fast_nodes),
       .is_in_preferred_site = membership_[index].site == membership_.get_configuration().preferred_site(),
+      .has_no_blocked_path =
+          status.replication().blocked_peers().empty() || is_mutated("promote_blocked_forwarder"),
       .is_fast = contains(fast_nodes, index),
       .has_short_replay = replay_backlog_bytes <= replication.window_bytes,
       .priority = membership_.get_member(index).priority(),

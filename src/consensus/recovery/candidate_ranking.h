@@ -43,6 +43,7 @@ class CandidateRanking {
     bool is_old_primary = false;
     bool has_fast_commit_set = false;
     bool is_in_preferred_site = false;
+    bool has_no_blocked_path = false;  // Otherwise its idle paths may be blocked too.
     bool is_fast = false;
     bool has_short_replay = false;
     int priority = 0;

@@ -293,14 +293,7 @@ void Recovery::send_fetch_orders(const RecoveryContext& context, const RecoveryP
                                  const NodeReports& reports) {
   const TimePoint now = context.peers.get_time();
   if (now - std::max(progress_time_, rebuild_progress_time_) >= kLinkStallTimeout) router_.disable_relays();
-  std::map<std::string, FetchOrder> orders = router_.make_fetch_orders(context, plan, reports);
-  // Otherwise: a holder of a shortened plan keeps fetching from the slow source, which keeps raising the
-  // least permitted end, so the others never reach it.
-  for (const auto& [name, sent] : sent_orders_) {
-    if (orders.contains(name) || !reports.contains(name) || is_mutated("keep_fetching_beyond_plan")) continue;
-    (orders[name] = sent.order).set_end_lsn(plan.end_lsn.get_offset());
-  }
-  for (const auto& [name, order] : orders) {
+  for (const auto& [name, order] : router_.make_fetch_orders(context, plan, reports)) {
     SentOrder& sent = sent_orders_[name];
     const bool is_due = now - sent.time >= context.config.timeouts.heartbeat_interval;
     if (!is_due && google::protobuf::util::MessageDifferencer::Equals(sent.order, order)) continue;

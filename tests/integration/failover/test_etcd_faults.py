@@ -8,6 +8,7 @@ import urllib.request
 import pytest
 
 from ..support.http import fetch_metrics, fetch_path
+from ..support.known_bugs import expect_known_bug
 from ..support.polling import wait_until
 
 ETCD_MEMBERS = ("etcd1", "etcd2", "etcd3")
@@ -57,6 +58,20 @@ def test_failover_while_the_etcd_leader_fails(cluster, load, fault):
     else:
         cluster.change_link(leader, "etcd", "--cut")
     check_failover(cluster, load)
+
+
+def test_failover_while_the_etcd_leader_sends_no_large_packets(cluster, load):
+    leader = wait_until(lambda: find_etcd_leader(cluster), "etcd has a leader")
+    cluster.change_link(leader, "etcd", "--one-way", "--max-packet-bytes", 1448)
+    cluster.kill_processes("main1")
+    start_time = time.monotonic()
+    time.sleep(10)
+    confirmed_count = load.count_confirmations(start_time)
+    cluster.kill_processes(leader)
+    load.wait_for_confirmations()
+    # An election that has another cause ends the fault too.
+    with expect_known_bug("etcd-leader-without-large-packets", is_strict=False):
+        assert confirmed_count > 0
 
 
 def test_empty_etcd_at_one_address_is_never_believed(cluster, load, start_program, tmp_path):

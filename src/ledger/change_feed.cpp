@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "ledger/reply.h"
+#include "store/model/key_spaces.h"
 #include "store/record.h"
 
 namespace sitelog::ledger {
@@ -11,7 +12,7 @@ namespace {
 // Starts a change's map, whose `field_count` other fields follow.
 void write_change_header(resp::Writer& writer, std::string_view type, store::Key key,
                          std::size_t field_count) {
-  const bool has_id = key.space == store::KeySpace::kAccount || key.space == store::KeySpace::kTransfer;
+  const bool has_id = store::get_key_space_info(key.space).has_ids;
   writer.write_map_header(2 + field_count);
   writer.write_bulk_string("type");
   writer.write_bulk_string(type);

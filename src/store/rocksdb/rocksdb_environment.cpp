@@ -89,9 +89,10 @@ class SchedulingListener final : public rocksdb::EventListener {
   void OnCompactionBegin(rocksdb::DB*, const rocksdb::CompactionJobInfo& info) override {
     lower_thread_priority();
     paced_compaction.reset();
-    if (info.cf_name == kAccountFamilyName) paced_compaction.emplace(pacer_, KeySpace::kAccount, get_time());
-    if (info.cf_name == kTransferFamilyName)
-      paced_compaction.emplace(pacer_, KeySpace::kTransfer, get_time());
+    for (const KeySpaceInfo& space : kKeySpaces) {
+      if (space.is_tiered() && info.cf_name == space.family_name)
+        paced_compaction.emplace(pacer_, space.space, get_time());
+    }
   }
 
  private:

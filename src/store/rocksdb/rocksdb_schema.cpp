@@ -123,6 +123,21 @@ rocksdb::ColumnFamilyOptions make_key_value_options(rocksdb::ColumnFamilyOptions
   return family;
 }
 
+rocksdb::ColumnFamilyOptions make_family_options(RowLayout layout, const rocksdb::ColumnFamilyOptions& rows,
+                                                 const std::shared_ptr<rocksdb::Cache>& block_cache) {
+  switch (layout) {
+    case RowLayout::kUpdatedRandomKeys:
+      return make_account_options(rows);
+    case RowLayout::kImmutableRandomKeys:
+      return make_tiered_options(rows, kTransferMerges);
+    case RowLayout::kLargeValues:
+      return make_key_value_options(rows, block_cache);
+    case RowLayout::kPlain:
+      break;
+  }
+  return rows;
+}
+
 // Keys ascend, so files never overlap and move down the levels without being rewritten.
 rocksdb::ColumnFamilyOptions make_payload_options(rocksdb::ColumnFamilyOptions family) {
   family.enable_blob_files = true;
@@ -173,13 +188,13 @@ Schema make_schema(const RocksDbOptions& options) {
                            /*strict_capacity_limit=*/false,
                            /*high_pri_pool_ratio=*/0.8, get_huge_page_allocator());
   const rocksdb::ColumnFamilyOptions rows = make_row_options(options, block_cache);
-  return {make_database_options(options, block_cache),
-          {{"meta", rows},
-           {kAccountFamilyName, make_account_options(rows)},
-           {kTransferFamilyName, make_tiered_options(rows, kTransferMerges)},
-           {"key_value", make_key_value_options(rows, block_cache)},
-           {"payload", make_payload_options(rows)},
-           {rocksdb::kDefaultColumnFamilyName, rows}}};
+  Schema schema{make_database_options(options, block_cache), {}};
+  for (const KeySpaceInfo& info : kKeySpaces)
+    schema.families.emplace_back(std::string(info.family_name),
+                                 make_family_options(info.layout, rows, block_cache));
+  schema.families.emplace_back("payload", make_payload_options(rows));
+  schema.families.emplace_back(rocksdb::kDefaultColumnFamilyName, rows);
+  return schema;
 }
 
 }  // namespace sitelog::store

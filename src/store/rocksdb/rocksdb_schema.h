@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "store/model/key_spaces.h"
 #include "store/rocksdb/rocksdb_storage.h"
 
 namespace sitelog::store {
@@ -20,8 +21,6 @@ inline constexpr auto kTransferFamilyIndex = static_cast<std::size_t>(KeySpace::
 inline constexpr auto kKeyValueFamilyIndex = static_cast<std::size_t>(KeySpace::kKeyValue);
 inline constexpr std::size_t kPayloadFamilyIndex = kKeySpaceCount;
 inline constexpr std::size_t kStateFamilyIndex = kKeySpaceCount + 1;
-inline constexpr char kAccountFamilyName[] = "account";
-inline constexpr char kTransferFamilyName[] = "transfer";
 inline constexpr std::string_view kStateKey = "state";
 // A row of the key-value space of at least this size is stored in a blob file.
 inline constexpr std::size_t kMinBlobValueBytes = 1 * kKiB;

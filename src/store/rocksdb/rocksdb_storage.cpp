@@ -136,8 +136,9 @@ class RocksDbStorage final : public Storage {
         rocksdb::DB::Open(schema.database, options_.directory, schema.families, &families_, &database);
     if (!status.ok()) return convert_read_status(status, "open", options_.on_corruption);
     database_.reset(database);
-    for (const KeySpace space : {KeySpace::kAccount, KeySpace::kTransfer})
-      run_limits_.emplace_back(*database_, families_[static_cast<std::size_t>(space)]);
+    for (const KeySpaceInfo& info : kKeySpaces) {
+      if (info.is_tiered()) run_limits_.emplace_back(*database_, families_[info.get_index()]);
+    }
     budget_thread_ = compaction_budget_->start_updates(*database_);
     options_thread_ = compaction_budget_->watch_spare_space([this](std::uint64_t spare_bytes) {
       const std::lock_guard lock(options_mutex_);
@@ -298,12 +299,14 @@ class RocksDbStorage final : public Storage {
   }
 
   void update_pacer(const StorageBatch& batch) {
-    for (const KeySpace space : {KeySpace::kAccount, KeySpace::kTransfer})
-      pacer_->record_write(space, estimate_file_bytes(get_space_rows(batch, space)), get_time());
     const bool should_pace = !is_compaction_behind();
-    pacer_->set_paced(KeySpace::kTransfer, should_pace);
-    // A cold lookup searches every input of an unfinished merge.
-    pacer_->set_paced(KeySpace::kAccount, should_pace && !accounts_.has_overflowed());
+    for (const KeySpaceInfo& info : kKeySpaces) {
+      if (!info.is_tiered()) continue;
+      pacer_->record_write(info.space, estimate_file_bytes(get_space_rows(batch, info.space)), get_time());
+      // A cold lookup searches every input of an unfinished merge.
+      const bool has_cold_lookups = info.space == KeySpace::kAccount && accounts_.has_overflowed();
+      pacer_->set_paced(info.space, should_pace && !has_cold_lookups);
+    }
   }
 
   // Ingestion ignores write stalls, so a batch takes the other path, and waits, when compaction is behind.

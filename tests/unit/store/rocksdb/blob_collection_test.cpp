@@ -35,23 +35,22 @@ TEST(BlobCollectionTest, CollectionCanEndWhileCompactionsRun) {
   rocksdb::Options options(
       schema.database,
       std::ranges::find(schema.families, "key_value", &rocksdb::ColumnFamilyDescriptor::name)->options);
-  options.write_buffer_size = 64 * kKiB;
+  // In a store, the tiered families set these. They let RocksDB run several compactions at once.
+  options.soft_pending_compaction_bytes_limit = options.hard_pending_compaction_bytes_limit = 0;
   rocksdb::DB* opened_database = nullptr;
   ASSERT_TRUE(rocksdb::DB::Open(options, directory.get_path(), &opened_database).ok());
   const std::unique_ptr<rocksdb::DB> database(opened_database);
-  std::jthread updater([&](const std::stop_token& stop_token) {
-    for (int count = 0; !stop_token.stop_requested(); ++count) {
-      EXPECT_TRUE(update_blob_collection(*database, database->DefaultColumnFamily(), count % 2 * kGiB));
-      EXPECT_GT(database->GetOptions().blob_garbage_collection_age_cutoff, 0);
-      std::this_thread::yield();
-    }
-  });
   rocksdb::WriteOptions write_options;
   write_options.disableWAL = true;
   const std::string value(2 * kMinBlobValueBytes, 'x');
-  for (int count = 0; count < 2000; ++count) {
-    const std::string key = count % 20 == 0 ? fmt::format("cold{}", count) : fmt::format("hot{}", count % 20);
-    ASSERT_TRUE(database->Put(write_options, key, value).ok());
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_GT(database->GetOptions().blob_garbage_collection_age_cutoff, 0);
+    ASSERT_TRUE(database->Put(write_options, fmt::format("cold{}", round), value).ok());
+    for (int index = 0; index < 20; ++index)
+      ASSERT_TRUE(database->Put(write_options, fmt::format("hot{}", index), value).ok());
+    ASSERT_TRUE(database->Flush({}).ok());
+    ASSERT_TRUE(database->SetOptions({{"blob_garbage_collection_age_cutoff", "1"}}).ok());
+    ASSERT_TRUE(update_blob_collection(*database, database->DefaultColumnFamily(), /*spare_bytes=*/0));
   }
 }
 

@@ -14,12 +14,11 @@ Random faults found nothing. Findings 1 to 4 came from reading the code, and fin
 | 2 | **Writes stopped.** The only remote node had a corrupt store of 76 MiB and 50 MiB of free space. Its replacement filled the disk | The copy paused only at `min_free_bytes`, where the node also stops acknowledging | Fixed: the copy waits until it fits. Checked again on a small tmpfs |
 | 3 | **Wrong answer.** After only `store/` was restored from before a forced promotion, `AFTER ... TRANSFER.GET` returned nil for a confirmed transfer. If no frame started at the store's LSN, replay stalled instead, and `READONLY` showed a voided balance | The open compared only the log's end with the history | Fixed: such a store counts as corrupt. `test_restored_store_volume_does_not_revive_a_void_write` |
 | 4 | **Wrong answer.** Finding 1 returned if a flipped bit preceded the void tail | The first fix relied on a scan that stops at damage | Fixed: `LOG.READ` refuses a void frame, and the repair replaces it. `test_void_frame_behind_damage_in_a_restored_log_is_repaired_and_never_read` |
-| 5 | **Hang.** After a power loss, a read error hid the last block on every node. Their processes restarted as it ended. All then reported a loss, and only a forced promotion was offered, although every byte was intact | A new boot page takes the log's loose bound as its position, and the next process takes that for an acknowledged LSN | Open. `test_writes_resume_once_the_last_block_is_readable_again` expects the failure |
+| 5 | **Hang.** After a power loss, a read error hid the last block on every node. Their processes restarted as it ended. All then reported a loss, and only a forced promotion was offered, although every byte was intact | A new boot page takes the log's loose bound as its position, and the next process takes that for an acknowledged LSN | [Fixed later](../decisions/evidence-of-damaged-disks.md#the-inherited-bound). `test_writes_resume_once_the_last_block_is_readable_again` |
 
-The tests of findings 3 and 4 fail on a build without the fixes. The scrubber still checks only checksums, so a void frame is repaired only once
-the open or a read reports its segment.
+The tests of findings 3 and 4 fail on a build without the fixes.
 
-These observations were not fixed:
+These observations were not fixed at the time. The first and the third [have been since](../decisions/evidence-of-damaged-disks.md).
 
 - A segment that is cut exactly at a frame boundary passes for a whole copy if `salt` is damaged too. With both faults on every holder, and after a power loss,
   the cluster resumed without the last confirmed write. Every copy of that write was destroyed, but the loss was silent. Without a reboot, the boot page detects it.

@@ -4,27 +4,20 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 ## Lost data or a wrong answer
 
+The leads about damaged and restored disks [are closed](../decisions/evidence-of-damaged-disks.md).
+
 | Lead | Where |
 |---|---|
-| `store/` and `state` are restored from before a forced promotion, and `log/` is current. If damage hides the frame before the store's LSN, and a frame of the new epoch starts at that LSN, the void store is accepted and serves voided writes. The adoption of the current record does not check it again | `NodeStorage::reject_void_store` |
-| A power loss undoes the newest segment's rename, and the segment is zeroed. It is deleted as an unused spare if `salt` is damaged, or if the preceding segment is fully written and ends with zeros. After a reboot, that node's bound is too low. See [the review](recovery-review.md#the-zeroed-spare) | `is_unwritten_space_filled` |
-| A segment that is cut at a frame boundary passes for a whole copy if `salt` is damaged too. On every holder, and after a power loss, this [lost a write silently](damaged-disks.md#findings) (one run) | `inspect_tail` |
-| A node with an unrepairable applied frame and later damage in the same segment reports its applied LSN as verified. It repairs that later frame if a member has it. If none has, a forced promotion of that node also gives up the readable frames between the two | `LogRepairer::find_missing_lsn` |
-| Only `LOG.READ`, the open and the repair compare applied frames with the history; the scrubber and the payload copier do not. The copier can take a restored void frame's payloads in place of the confirmed ones, which that node then cannot read | `take_oldest_payloads` |
-| The checks for a void frame below the applied LSN compare the epoch's end, but not the claim id. So they miss a restored frame of another history with the same epoch number | `check_not_void`, `RepairContext::is_void` |
-| A report of log damage is forgotten if the node crashes within one tick of the failed read | `LogRepairer` |
-| `SitelogSiteLossUnprotected` resolved once after a rollback of etcd, with all nodes down and restarted monitors | `alerts.yml` |
 | A program that changes an argument array after `exec()`, in the same tick, commits part of the transaction (one run). `execute_command("WATCH key")` as one string passes the Python guard | `examples/` |
 
 ## Hangs
 
 | Lead | Where |
 |---|---|
-| A new boot page takes a damaged log's loose bound as its position. If the read error ends during a restart of the process, the node records a loss, and `attest` does not help it. [Reproduced](damaged-disks.md#findings), with an expected failure | `BootPage` |
 | A torn write leaves no evidence if its first sector keeps its old content and has less than 16 bytes of the pattern. On a whole commit set, that needs a forced promotion | `diagnose_tail` |
 | A running node with lasting damage and no store blocks a forced promotion, and cannot be its target, until its store is replaced | `choose_forced_end` |
 | `log/` is restored with a void tail that has a frame boundary at the applied LSN, and earlier damage stops the second scan. The tail then stays, and the node may report a false log conflict | `NodeStorage::drop_restored_void_log` |
-| After a non-sparse copy of `log/`, spares of zeros count as written if the pattern had reached the end of the last segment. One gives a faulty range, and two remove the bound | `recover_spares` |
+| The first append after a start on an empty mount point saves the log's id on the core thread, and so does the removal of an obsolete rebuild. A stalled disk then stalls that thread | `NodeStorage::append_frame`, `CopyService::supervise_rebuild` |
 | An attestation ends when the node reopens its storage within the process, as after the replacement of a store | `sitelog attest` |
 | If a rollback leaves the longest log below a known commit, and the primary is down, `status` [names only the reboots](recovery-black-box.md#findings) as the reason. Its remedy is right | `explain_wait` |
 | Release 0.3.0 starts on upgraded data if `state` was deleted and the store was not flushed since the upgrade. It moves the new frames aside and joins nothing; 0.4.0 recovered (one run) | The upgrade |
@@ -81,7 +74,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 - A [review of the changed tests](changed-tests.md) left four gaps. No test runs node-redis's `createSentinel`. ThreadSanitizer ignores races in callbacks from RocksDB. A node whose `/health` returns 200 may refuse `LOG.READ` for 30 s. The black box's background load pauses while its consumer lags.
 - The simulator exempts a node from the check of a forced promotion once any operation has named it as destroyed. Nothing limits the runs that end early because every copy or every current store is lost, and the guarantees do not state the second case.
-- No cluster test covers a wholly unreadable segment whose read error ends before the first repair write. The guard for a zeroed spare has no mutation point.
+- No cluster test covers a wholly unreadable segment whose read error ends before the first repair write.
 - The [review of the tests of 0.4.0](changed-tests-0.4.0.md) left two gaps. No script sets `SITELOG_PREVIOUS_BINARY`, so `test_previous_release_refuses_upgraded_data_and_backups` is skipped. `make test` runs 100 seeds for each core, not 150.
 - Only the simulator, with its own model of `DiskProbe`, checks that a hung disk is noticed within the documented 3 s.
 - The simulator passes time 0 to `store rebuild`, and has no model of the reset guard or of diverging histories.
@@ -91,5 +84,4 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 - While the old primary is cut off from its cluster but not from a gateway, the gateway opens and closes its links to it three times a second, and logs a warning each time.
 - Under ThreadSanitizer, on a machine with a load of 150 and 45% CPU steal, the monitors replaced a slow primary during `test_rolling_restart_under_load`, and `test_rebuilt_node_can_be_the_primary_over_tls` got `BUSY`.
 - No script sets `SITELOG_PREVIOUS_BINARY`, so CI skips the test that 0.3.0 refuses upgraded data. It passes when that is set.
-- In one of two runs under AddressSanitizer on a busy machine, `LargeValueTest.OverwrittenValuesAreReclaimed` aborted inside RocksDB 7.8, at the assertion `!level_file.second->being_compacted` of `PickFileToCompact`.
-  The store's use of RocksDB is that of 0.3.0. The likely cause is a file that `blob_garbage_collection_force_threshold = 0` has marked while another compaction takes it. If so, a node with large values can crash too.
+- `SitelogSiteLossUnprotected` resolved once after a rollback of etcd, with all nodes down and restarted monitors. Those monitors had only the old record, which the [assumptions](../../docs/guarantees.md#assumptions) exclude. It was not examined further.

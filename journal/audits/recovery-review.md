@@ -72,7 +72,7 @@ asserts that exact bound. The guard has no mutation point.
 
 The fix has an exception for copies that filled all unwritten space. Such a spare is still deleted if `salt` is missing or damaged, or if the preceding segment has no unwritten space and ends with a
 sector of zeros. The second condition also holds if the same damage zeroed that sector, and usually on a file system without `SEEK_HOLE`. The log then looks like one whose last segment was deleted, which
-is a rollback. The cause remains: `SegmentSet::add_segment` does not sync the rename before frames are acknowledged. A sync of the directory for each segment would remove it; its latency was not measured.
+is a rollback. The cause remains: `SegmentSet::add_segment` does not sync the rename before frames are acknowledged. A sync of the directory for each segment would remove it, and [later did](../decisions/evidence-of-damaged-disks.md#the-zeroed-spare).
 
 ### Product fixes
 

@@ -1,4 +1,4 @@
-# Open: a repair keeps the bound of an unreadable segment after the read error has ended
+# A repair kept the bound of an unreadable segment after the read error has ended
 
 **Who found it.** The `c1-segment` case of `test_hidden_log_with_the_only_copy_is_awaited`, which failed whenever the node's first repair write preceded its restart.
 
@@ -6,8 +6,6 @@
 
 **Cause.** A repair saves the bound before its first write, and the saved bound replaces all other evidence. The end marker in the side file is never read.
 
-**Not tried.** Lowering the bound to that marker. It is safe only if the node has flushed no frame beyond the marker since, which nothing records.
+**Fix.** The marker is safe only if the node has flushed no frame beyond it since. So the saved bound [now records](../decisions/evidence-of-damaged-disks.md#the-saved-bound) how far the repair has flushed, and which segment would hold the marker.
 
-**Avoidance.** `sitelog attest` ends the wait, as the status advises.
-
-**Tests.** `test_recovery_needs_no_attestation_when_the_read_error_of_a_replaced_segment_ends` is expected to fail. `test_replaced_segment_supplies_the_only_copy_when_its_read_error_ends` checks the writes after the attestation. Both replace the `c1-segment` case, and wait for the repair write.
+**Tests.** `test_recovery_needs_no_attestation_when_the_read_error_of_a_replaced_segment_ends`, `FaultyRangeTest.MarkerOfAReplacedSegmentLowersTheBoundOnceItIsReadable` and `FaultyRangeTest.HiddenMarkerDoesNotBoundTheFramesThatARepairHasAdded`.

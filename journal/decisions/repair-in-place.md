@@ -45,10 +45,30 @@ An infinite `max_end_lsn` already makes the report useless as evidence, so the i
 
 ## What remains
 
-- `LogRepairer` records only the first damaged frame of a segment. If that one is old and has no intact copy, later damage in the same segment lowers `verified_lsn` only at the next start.
-- Reads below the applied LSN check no history. Void frames in a rolled-back `log/` escape the open if other damage precedes them.
 - A frame whose copies are each damaged in another sector is not pieced together.
 - A node that replaces its store forwards nothing, so two such nodes in one site each copy across the link.
+
+## One owner for the state of a repair
+
+Most late bugs involved several damaged frames. Four classes hold parts of that state:
+
+| Class | State |
+|---|---|
+| `LogRepairer` | The damaged frames below the end of the log, for each segment, and which of them no member supplied |
+| `FaultyRangeRepairer` | Whether the frame at the end of the log is damaged, and whether a member supplies it |
+| `EndBound` | The end of the faulty range |
+| `BootPage` | A copy of that bound, or the last acknowledged LSN |
+
+The bugs had two causes. `LogRepairer` described a segment by its first damaged frame and one end LSN, so it had to guess about the frames between them. It now keeps all damaged ranges of a blocked
+segment. And the boot page did not say whether its position was a bound or an acknowledgement. It now does. [Both changes](evidence-of-damaged-disks.md) were small.
+
+A design with one owner was considered and **not built**. `Log` would keep one set of holes, each with a start, an end and a state (suspected, confirmed, or without a supplier). The faulty range would be the last hole, and one repairer would
+serve the lowest hole that is due, holes beyond the applied LSN first. `verified_lsn` and the health report would be queries of that set. It would remove one of the two fetch and retry loops, and the alternation between the first and a later
+damaged frame; the estimate is 100 of about 500 lines.
+
+Against it: the two repairs differ in more than their position. One overwrites flushed frames in a background job. The other appends through `Replica`, which must check the history, replay and acknowledge, and it must survive a read that hangs.
+A hole's end is also unknown until its frame arrives, because nothing may trust a header that a search has found. So both write paths would remain, behind a new abstraction, in code that the simulator has exercised in its present form.
+It becomes worthwhile when an archive is a third source of frames, because both loops would then have to change.
 
 ## Bugs in the unreleased code
 

@@ -159,8 +159,7 @@ Result<> SegmentWriter::write_range(std::span<const Frame> frames, Lsn flushed_l
 
   SITELOG_RETURN_IF_ERROR(segment_.file->write(file_offset, {buffer, total_bytes}));
   segment_.file->sync();
-  // Otherwise: a power loss undoes the rename, and damage makes the file look like an unused spare. This
-  // comes after the file's sync, which has usually committed the rename to the file system's journal already.
+  // Otherwise: a power loss undoes the rename, and damage makes the file look like an unused spare.
   if (!is_name_synced_ && !is_mutated("flush_into_spare")) SITELOG_RETURN_IF_ERROR(segments_.sync_names());
   is_name_synced_ = true;
   written_offset_ = std::max(written_offset_, file_offset + total_bytes);

@@ -135,8 +135,11 @@ bool Scheduler::send_item(Item& item, TimePoint now) {
 }
 
 Scheduler::Queue* Scheduler::find_queue(const Item& item) {
+  // New log of all classes shares a queue. Otherwise: a standby fails, the site's second copy becomes its
+  // only one, and the queued part of that copy yields to newer log, which is useless without it.
   const auto get_key = [](const Item& entry) {
-    return std::tuple(entry.path, entry.chunk.header.destinations, entry.chunk.header.priority);
+    const ChunkHeader& header = entry.chunk.header;
+    return std::tuple(entry.path, header.destinations, entry.path == nullptr ? Priority{} : header.priority);
   };
   const auto queue = std::ranges::find(queues_, get_key(item),
                                        [&](const Queue& entry) { return get_key(entry.items.front()); });

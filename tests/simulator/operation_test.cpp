@@ -143,6 +143,8 @@ TEST_P(OperationTest, UnverifiedMemberThatHasResumedIsNotMoved) {
 }
 
 TEST_P(OperationTest, ForcedPromotionFailsIfItsHolderDiesAndSucceedsOnRepetition) {
+  config_.replication.window_bytes =
+      16 * kKiB;  // So most of the log cannot be in flight when its holder dies.
   start_with_two_survivors();
   const Lsn held_lsn = get_node("dr2").get_storage().get_flushed_lsn();
   get_node("dr2").add_flush_delay(200ms);
@@ -150,12 +152,9 @@ TEST_P(OperationTest, ForcedPromotionFailsIfItsHolderDiesAndSucceedsOnRepetition
   ASSERT_TRUE(wait_until(5s, [&] { return get_node("dr2").get_storage().get_end_lsn() > held_lsn; }));
   kill_processes("main2");
   const Lsn received_lsn = get_node("dr2").get_storage().get_end_lsn();
-  // Everything may have been in flight already.
-  if (const std::string error = wait_for_result(); !error.empty()) {
-    EXPECT_THAT(error, HasSubstr("must keep the log up to LSN"));
-    EXPECT_EQ(get_record().epoch(), 1U);
-    EXPECT_EQ(run_operation(make_forced_promotion(/*is_main2_destroyed=*/true)), "");
-  }
+  EXPECT_THAT(wait_for_result(), HasSubstr("must keep the log up to LSN"));
+  EXPECT_EQ(get_record().epoch(), 1U);
+  EXPECT_EQ(run_operation(make_forced_promotion(/*is_main2_destroyed=*/true)), "");
   EXPECT_GE(get_start_lsn(), received_lsn);
   EXPECT_TRUE(get_node("dr2").get_clients().get_serving_state().is_primary);
 }

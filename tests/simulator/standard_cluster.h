@@ -166,6 +166,21 @@ class StandardClusterTest : public testing::TestWithParam<std::uint64_t> {
     return wait_until(timeout, [&] { return get_record().epoch() > epoch; });
   }
 
+  // The longest time in the next `duration` for which `primary` has uncommitted log and commits none.
+  Duration measure_max_commit_gap(Duration duration, const std::string& primary = "main1") {
+    Duration gap{};
+    Duration max_gap{};
+    const auto& storage = get_node(primary).get_storage();
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+      const Lsn commit_lsn = storage.get_commit_lsn();
+      const bool is_waiting = storage.get_end_lsn() > commit_lsn;
+      run_for(1ms);
+      gap = is_waiting && storage.get_commit_lsn() == commit_lsn ? gap + 1ms : Duration{};
+      max_gap = std::max(max_gap, gap);
+    }
+    return max_gap;
+  }
+
   World world_{GetParam()};
   config::Config& config_ = world_.scenario.config;
 

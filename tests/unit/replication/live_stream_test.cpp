@@ -228,6 +228,31 @@ TEST_P(BurstTest, DrainsOnANearlyFullLinkWithFewDuplicates) {
   EXPECT_LT(measure_load(200ms).p99_ms, 10);
 }
 
+enum class StandbyFault : std::uint8_t { kKilled, kSilent, kReceivesNothing };
+
+// The parameters are the milliseconds from the start of the backlog to the fault, the standby that fails, and
+// its fault. The link has room for 150,000 transfers/s. Commits need two local standbys, as they do under the
+// guard once a remote one has failed.
+class BacklogFaultTest : public LiveStreamTest,
+                         public testing::WithParamInterface<std::tuple<int, std::size_t, StandbyFault>> {};
+INSTANTIATE_TEST_SUITE_P(Cases, BacklogFaultTest,
+                         testing::Combine(testing::Values(2, 30, 45), testing::Values(1, kDr1, kDr1 + 1),
+                                          testing::Values(StandbyFault::kKilled, StandbyFault::kSilent,
+                                                          StandbyFault::kReceivesNothing)));
+
+TEST_P(BacklogFaultTest, StopsCommitsForAtMost50Ms) {
+  const auto [fault_delay_ms, index, fault] = GetParam();
+  limit_rate(2500, [](const Flow& flow) { return flow.sender < kDr1 && flow.receiver >= kDr1; });
+  start_cluster({4, 2}, /*is_local_site_needed=*/true);
+  scheduler_.run_for(700ms);
+  append_backlog(300ms);
+  scheduler_.run_for(1ms * fault_delay_ms);
+  if (fault == StandbyFault::kKilled) kill_node(index);
+  if (fault == StandbyFault::kSilent) nodes_[index].is_stopped = true;
+  if (fault == StandbyFault::kReceivesNothing) nodes_[index].resume_time = get_now() + 10s;
+  EXPECT_LE(measure_load(500ms).max_gap_ms, 50);
+}
+
 // The one flow in use is fast, so the slow ones have no samples when the first burst activates them.
 TEST_F(LiveStreamTest, BurstsAvoidSlowFlows) {
   for (const bool is_slow : {false, true}) {

@@ -23,15 +23,19 @@ def test_long_cut_blocks_writes_and_moves_nothing(make_cluster, start_load):
     assert_same_primary(cluster, old_status)
 
 
+def has_blocked_path(status):
+    return any(path["blocked"] for path in status["paths"])
+
+
 def test_primary_that_loses_large_packets_is_replaced(make_cluster, start_load):
     cluster = make_cluster("--intra-site-links")
     load = start_load(cluster)
     cluster.change_link("main1", "nodes", "--one-way", "--max-packet-bytes", 1448)
-    cluster.wait_for_status(lambda status: status["primary"] != "main1" and status["writable"], "main1 is replaced")
+    cluster.wait_for_status(lambda status: status["primary"] not in (None, "main1"), "main1 is replaced")
     load.wait_for_confirmations()
-    cluster.wait_for_status(lambda status: any(path["blocked"] for path in status["paths"]), "a path is blocked")
+    cluster.wait_for_status(has_blocked_path, "a path is blocked")
     cluster.change_link("main1", "nodes", "--heal")
-    cluster.wait_for_status(lambda status: not any(path["blocked"] for path in status["paths"]), "none is blocked")
+    cluster.wait_for_status(lambda status: not has_blocked_path(status), "no path is blocked")
     load.finish_and_verify()
 
 

@@ -154,7 +154,8 @@ test_support::BandwidthModel::Handle Network::add_site_bottleneck(const std::str
                                                                   double bytes_per_second) {
   return bandwidth_.add_bottleneck({bytes_per_second, [this, site](const auto& flow) {
                                       const Link& link = links_[flow.sender][flow.receiver];
-                                      return link.sender->get_site() != site && link.receiver->get_site() == site;
+                                      return link.sender->get_site() != site &&
+                                             link.receiver->get_site() == site;
                                     }});
 }
 

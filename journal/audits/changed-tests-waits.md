@@ -13,3 +13,4 @@ None of these changes has been reviewed independently yet.
 | `test_failover_after_primary_and_received_standbys_lose_power_together`, an expected failure | Fixed | The same faults must end in a failover. `test_failover_waits_for_primary_that_confirmed_with_received_standbys_alone` checks the wait that remains |
 | `test_failover_after_the_only_site_with_a_recovered_tail_is_lost`, an expected failure | [Proof 2](../decisions/necessary-waits.md#proof-2) | `test_recovered_tail_of_a_lost_site_is_given_up_only_by_the_advised_promotion` |
 | `test_writes_resume_without_monitor`, an expected failure | [Proof 3](../decisions/necessary-waits.md#proof-3) | `test_writes_wait_for_the_monitor_that_status_advises`, with the same four cases |
+| `ListsTheNodesThatARecoveryAwaitsAfterAPowerLoss`, with `dr` at `received` | Every commit set now has a local standby, so the absence of `main1` alone blocks nothing | It expects `main1` together with one local standby |

@@ -158,6 +158,7 @@ TEST_P(SiteLossRuleTest, EndsWhenTheSiteReturnsToThePrimaryAlone) {
   EXPECT_FALSE(wait_for_weak_rule(12s));
 }
 
+// Catches: weaken_while_suspended
 TEST_P(SiteLossRuleTest, OperatorSuspendsItUntilTheSiteReturns) {
   start_cluster();
   kill_processes("dr");

@@ -48,7 +48,8 @@ TEST(ExplainTest, ListsTheNodesThatARecoveryAwaitsAfterAPowerLoss) {
               HasSubstr("stay down:\n    a1 + b1\n    a1 + c1\n  If"));
   std::vector<rule::Member> members = make_default_members();
   members[4].ack_level = members[5].ack_level = AckLevel::kReceived;
-  EXPECT_THAT(explain_members(config::kDefaultRule, members).text, HasSubstr("stay down:\n    main1\n  If"));
+  EXPECT_THAT(explain_members(config::kDefaultRule, members).text,
+              HasSubstr("stay down:\n    main1 + any 1 of (main2, main3, main4)\n  If"));
 }
 
 TEST(ExplainTest, ListsTheTakeoverSetsThatNoCommitWaitsFor) {

@@ -27,7 +27,8 @@ from cpu_times import format_thread_cores
 from measure import Case, Runner, Sample, add_runner_options, compute_cores, compute_steal_percent, take_sample
 
 FIRST_GATEWAY_PORT_OFFSET = 200
-START_TIMEOUT_SECONDS = 180
+START_TIMEOUT_SECONDS = 120
+REPORT_TIMEOUT_SECONDS = 60
 
 
 class Generator:
@@ -47,8 +48,8 @@ class Generator:
                 self.start_time = time.monotonic()
             self._last_message = line.strip()
 
-    def wait_for_report(self) -> Any:
-        if self.process.wait() != 0:
+    def wait_for_report(self, timeout_seconds: float, may_fail_checks: bool) -> Any:
+        if self.process.wait(timeout_seconds) not in ((0, 2, 3) if may_fail_checks else (0,)):
             raise RuntimeError(f"bench exited with status {self.process.returncode}: {self._last_message}")
         return json.loads(self._report_path.read_text())
 
@@ -61,15 +62,17 @@ class GatewayRunner(Runner):
         self._ports = range(first_port, first_port + 2 * arguments.gateways, 2)  # HTTP uses the next port.
 
     def start_process(self, words: list[str], **streams: Any) -> subprocess.Popen[str]:
-        process = self._stack.enter_context(
-            subprocess.Popen([*words, "--config", str(self.config)], text=True, **streams))
+        process = self._stack.enter_context(subprocess.Popen(words, text=True, **streams))
         self._stack.callback(process.kill)
         return process
 
     def start_gateway(self, port: int) -> subprocess.Popen[str]:
+        if self.arguments.echo_server:
+            return self.start_process([self.arguments.echo_server, str(port)])
         with (self.directory / "logs" / f"gateway-{port}.log").open("w") as log_file:
             return self.start_process([self.arguments.binary, "gateway", "--listen", f"127.0.0.1:{port}",
-                                       "--http", f"127.0.0.1:{port + 1}"], stderr=log_file)
+                                       "--http", f"127.0.0.1:{port + 1}", "--config", str(self.config)],
+                                      stderr=log_file)
 
     def start_generator(self, port: int) -> Generator:
         arguments = self.arguments
@@ -77,10 +80,11 @@ class GatewayRunner(Runner):
                    f" --connections {arguments.connections // arguments.gateways}"
                    f" --warmup-seconds {arguments.warmup_seconds} --seconds {arguments.seconds}"
                    f" {arguments.bench_options}")
+        options += " --workload set" if arguments.echo_server else ""  # Its replies are "+OK".
         report_path = self.directory / f"report-{port}.json"
         with report_path.open("w") as report_file:
             return Generator(self.start_process([arguments.generator or arguments.binary, "bench",
-                                                 *shlex.split(options)],
+                                                 "--config", str(self.config), *shlex.split(options)],
                                                 stdout=report_file, stderr=subprocess.PIPE), report_path)
 
     def sum_metrics(self) -> Counter[str]:
@@ -106,28 +110,32 @@ class GatewayRunner(Runner):
         pids = {"primary": self.list_processes("node")["main1"]["pid"]}
         pids |= {f"gateway-{port}": self.start_gateway(port).pid for port in self._ports}
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
-        while self.sum_metrics()["writable"] < arguments.gateways and time.monotonic() < deadline:
+        gateway_count = 0 if arguments.echo_server else arguments.gateways
+        while self.sum_metrics()["writable"] < gateway_count and time.monotonic() < deadline:
             time.sleep(0.1)
         generators = [self.start_generator(port) for port in self._ports]
         pids |= {f"generator-{index}": generator.process.pid for index, generator in enumerate(generators)}
         while time.monotonic() < deadline and not all(
                 generator.start_time or generator.process.poll() is not None for generator in generators):
             time.sleep(0.1)
+        time.sleep(1)
         first_metrics, first_sample = self.sum_metrics(), take_sample(pids, self.directory)
         time.sleep(arguments.seconds / 3)
-        last_metrics, last_sample = self.sum_metrics(), take_sample(pids, self.directory)
+        last_sample = take_sample(pids, self.directory)
         resident_bytes = sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
                              for name, pid in pids.items() if name.startswith("gateway"))
         if arguments.fault:
             self.inject_fault(arguments.fault)
-        reports = [generator.wait_for_report() for generator in generators]
+        timeout_seconds = arguments.warmup_seconds + arguments.seconds + REPORT_TIMEOUT_SECONDS
+        reports = [generator.wait_for_report(timeout_seconds, may_fail_checks=bool(arguments.echo_server))
+                   for generator in generators]
         added_metrics = self.sum_metrics() - first_metrics
         start_times = [generator.start_time for generator in generators]
-        return (f"connections={last_metrics['connections']} {format_reports(reports)}"
+        return (f"connections={first_metrics['connections']} {format_reports(reports)}"
                 f" spread={max(start_times) - min(start_times):.1f}s"
                 f" accepted={added_metrics['connections_accepted_total']}"
                 f" resends={added_metrics['resends_total']} MiB={resident_bytes >> 20}"
-                f" {format_cost(first_sample, last_sample, (last_metrics - first_metrics)['commands_total'])}")
+                f" {format_cost(first_sample, last_sample, reports)}")
 
 
 def format_reports(reports: list[Any]) -> str:
@@ -140,13 +148,13 @@ def format_reports(reports: list[Any]) -> str:
         *(f"{code}={count}" for code, count in retry_counts.items())])
 
 
-def format_cost(first: Sample, last: Sample, command_count: int) -> str:
-    """Returns the cores of each kind of process, and the commands that one core of a gateway serves."""
+def format_cost(first: Sample, last: Sample, reports: list[Any]) -> str:
+    """Returns the cores of each kind of process, and the writes per second for each core of a gateway."""
     cores: dict[str, Counter[str]] = {}
     for name, thread_cores in compute_cores(first, last).items():
         cores.setdefault(name.split("-")[0], Counter()).update(thread_cores)
     totals = {kind: sum(thread_cores.values()) for kind, thread_cores in cores.items()}
-    per_core_rate = command_count / (last.seconds - first.seconds) / totals["gateway"]
+    per_core_rate = sum(report["confirmed_per_second"] for report in reports) / totals["gateway"]
     return (f"per_core={per_core_rate:.0f} {format_thread_cores(totals)}"
             f" steal={compute_steal_percent([first, last]):.1f}%")
 
@@ -155,6 +163,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     add_runner_options(parser, "/dev/shm/sitelog-benchmark")
+    parser.add_argument("--echo-server", help="Replaces each gateway; see echo_server.cpp. Without TLS")
     parser.add_argument("--gateways", type=int, default=8)
     parser.add_argument("--connections", type=int, default=100_000, help="In total")
     parser.add_argument("--rate", type=int, default=150_000, help="Transfers per second; 0 is a closed loop")
@@ -171,7 +180,7 @@ def main() -> int:
     try:
         with ExitStack() as stack:
             print(GatewayRunner(arguments, stack).measure_load(), flush=True)
-    except (subprocess.CalledProcessError, RuntimeError, OSError) as error:
+    except (subprocess.SubprocessError, RuntimeError, OSError) as error:
         print(f"FAILED: {error}")
         return 1
     return 0

@@ -80,7 +80,8 @@ class GatewayRunner(Runner):
                    f" --connections {arguments.connections // arguments.gateways}"
                    f" --warmup-seconds {arguments.warmup_seconds} --seconds {arguments.seconds}"
                    f" {arguments.bench_options}")
-        options += " --workload set" if arguments.echo_server else ""  # Its replies are "+OK".
+        if arguments.echo_server:  # It can only answer with "+OK".
+            options += " --workload set --allow-real-accounts"
         report_path = self.directory / f"report-{port}.json"
         with report_path.open("w") as report_file:
             return Generator(self.start_process([arguments.generator or arguments.binary, "bench",

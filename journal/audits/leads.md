@@ -6,9 +6,7 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 The leads about damaged and restored disks [are closed](../decisions/evidence-of-damaged-disks.md).
 
-| Lead | Where |
-|---|---|
-| A program that changes an argument array after `exec()`, in the same tick, commits part of the transaction (one run). `execute_command("WATCH key")` as one string passes the Python guard | `examples/` |
+Those about the examples ended with their failover wrappers, which [the gateway](../decisions/gateway.md) replaced.
 
 ## Hangs
 
@@ -28,7 +26,6 @@ The leads about damaged and restored disks [are closed](../decisions/evidence-of
 | A crash of the primary between the end of a freeze and a standby's flush of the uncommitted tail can block the failover | `AmendmentAuthor` |
 | The fetch before a cut took 135 s for 11 MB at 3 Mbit/s. With equal logs, a corrupt `dr` node waits for one with a full disk | `ResetGuard` |
 | The second hold of `verify` fails a node whose disk calls take over 1 s, and the next `verify` is then often refused | `verify.cpp` |
-| A stale monitor could make the examples close a good connection. A new ioredis client could inherit a dead shared subscription | `examples/` |
 | Each crash forgets up to 60 s of a payload's age | `PayloadClock` |
 | One of four switchover dry runs was refused just after a standby's restart | `operation_check.cpp` |
 | While the other remote node lags by about 1 s, a corrupt node does not reset, and a member verifies its store again and again (one run) | `ResetGuard` |
@@ -81,7 +78,6 @@ The leads about damaged and restored disks [are closed](../decisions/evidence-of
 
 ## Seen once while testing 0.4.0
 
-- While the old primary is cut off from its cluster but not from a gateway, the gateway opens and closes its links to it three times a second, and logs a warning each time.
 - Under ThreadSanitizer, on a machine with a load of 150 and 45% CPU steal, the monitors replaced a slow primary during `test_rolling_restart_under_load`, and `test_rebuilt_node_can_be_the_primary_over_tls` got `BUSY`.
 - No script sets `SITELOG_PREVIOUS_BINARY`, so CI skips the test that 0.3.0 refuses upgraded data. It passes when that is set.
 - `SitelogSiteLossUnprotected` resolved once after a rollback of etcd, with all nodes down and restarted monitors. Those monitors had only the old record, which the [assumptions](../../docs/guarantees.md#assumptions) exclude. It was not examined further.

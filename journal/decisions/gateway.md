@@ -65,6 +65,15 @@ Without the monitors as arbiters, a node of another cluster at a member's addres
 
 Links stay open through a demotion. Closing them, as for other connections, would lose the positions above and add a handshake to every online change.
 
+### Leaving a replaced primary
+
+A gateway gave a replaced primary 20 ms to report its unconfirmed writes, and counted them from its next tick of 10 ms. So it added 20 to 40 ms to every silent failover, which was nothing beside 5 s
+and a tenth of 0.4 s. It now checks as soon as a status arrives, and does not wait for a node that has left a ping unanswered for 100 ms. A shorter silence would not do:
+a primary in a switchover can miss its CPU for 20 ms, and closing its links turns each `INCR` in flight into `UNKNOWN`.
+
+A replaced primary that is cut off from its cluster goes on claiming its epoch. The gateway closed its links to it, dialed again after 250 ms, and closed them again.
+A longer delay would only have slowed that cycle. The links are closed to end the attempts on them, and new links have none, so they now stay open until they have carried a request for the primary.
+
 ## Passwords
 
 Giving the gateway the password files would make it as privileged as every user together. So a node checks each password, each link logs in again as each user, and every request names its login. The cost is one
@@ -74,6 +83,9 @@ round trip for the first `AUTH` with a password on each thread.
 
 Each thread owns its sessions and its links, so a small request crosses no thread. A session with a large request moves to one further thread, as on a node. The first version
 copied a 16 MiB request four times on the thread of the payments.
+
+Nodes and gateways first had two event loops with the same scheduling, expiry, memory limit and moves. `frontend::SessionLoop` now has those steps, and each side composes its pass from them.
+One pass with hooks lost: the two orders of steps differ for good reasons, such as the node's refresh of its state after it has taken the executor's replies.
 
 ## Cost
 
@@ -99,7 +111,37 @@ Leads for the kernel's part: a pure ACK in `recv` took 10% while replies were sl
 ## Tests
 
 `gateway_test` runs the real `ClientQueue`, `RouteTable` and `FenceList` against a model of the nodes. It has lost and delayed links, silent and answering failovers, refusals and commit timeouts, and an oracle
-that compares every reply with the final log. The oracle reports a reordered write when the model drops any one of the node's three checks. The cluster simulator does not run the gateway yet.
+that compares every reply with the final log. The oracle reports a reordered write when the model drops any one of the node's three checks.
+
+### In the cluster simulator
+
+That model of the nodes was written by the gateway's author, from the same understanding, so it could not show that the real nodes keep their half of the protocol. It also
+had its own copy of the rule that a fence precedes each write, and no timers.
+
+| Option | Result |
+|---|---|
+| Run the real `IoThread`s on socket pairs | They read the clock and run on threads, so no seed would replay |
+| Let the simulator call `ClientQueue`, and copy the rest | The fences, the timers and the node's decoding would again be tested only as copies |
+| **Take the I/O out of both ends of a link** | Chosen. `NodeLinks` got a `LinkTransport`, and the node's decoding became `frontend::LinkEndpoint`. The executor's checks and the verdicts were free of I/O already |
+
+The node's `Pipeline` and both `Session` classes are still outside the simulator. Each simulated connection has its own keys and accounts, so the oracle computes every reply from that connection's
+order and the records that survive. It needs no search over histories.
+
+The gateway runs in two of five seeds. 100 seeds took 5.10 million steps before and 5.48 million after; their CPU time could not be compared on the loaded machine.
+The first 250 seeds found no bug. To show that they could have, each guard was disabled in turn:
+
+| Mutation | Seeds until the first violation | Violation |
+|---|---|---|
+| `ignore_link_fence`, `write_before_link_fence`, `forget_abandoned_link` | 4, 6, 12 | A write overtook an earlier one |
+| `ignore_write_epoch`, `ignore_write_order` | 41, 4 | The same; a wrong reply |
+| `release_client_before_fence` | 23 | A write took effect after its connection was fenced |
+| `forget_lost_attempt` | 4 | A write took effect twice |
+| `trust_unconfirmed_reply` | 43 | A confirmed write was lost |
+| `expire_write_as_refused` | 11 | A write took effect after `NOQUORUM` |
+| `resend_unlogged_write` | 41 | A wrong reply |
+| `omit_min_position`, `keep_read_behind_resend` | 4, 8 | A read missed an earlier write |
+
+The black-box check had no gateway at all, although the first audit used one. It now sends part of its load through one in every long run, and kills and pauses it.
 
 ## Bugs in the unreleased code
 

@@ -8,3 +8,30 @@ One machine cannot answer these, because its processes share a kernel, a clock a
 2. 10,000 direct connections had a p99 of 453 to 928 ms at 40,000/s in 0.3.0. Does a gateway on the client's host bring that within 1.5 times the batched load's?
 
 The smallest cluster that answers them has seven machines: six nodes, and one for the load, the gateway and the third monitor.
+
+**Setting.** Commit 676c7115 on seven AMD virtual machines of 8 cores, with 4 ms between the sites and 40,000 transfers/s of 2 KB, every answer checked. Traffic passes through tunnels that use
+the machines' cores, and other tenants took up to half of a machine's CPU time, so the network is slower and less steady than a real one. The scripts are `benchmarks/machines`.
+
+## A silent primary
+
+The primary was cut off, and 0.3 s later lost its processes and its unsynced writes. It came back without its boot page.
+
+| Path | Gap, ms | Longest wait, ms | Errors | Failovers | The old primary rejoined, and `verify` passed |
+|---|---|---|---|---|---|
+| Gateway | 429 | 843 | 0 | 1 | Yes |
+| Gateway | 439 | 937 in the second of the fault, at p99 | 0 | 1 | Yes |
+| Direct | 339 | Under 748 | Lost connections only | 1 | Yes |
+
+The second run's longest wait was 1,268 ms, four seconds *before* the fault; the third had 631 ms at p99 before it too. Neither slowdown caused a failover. Their cause was not recorded; steal is likely, given the rows below.
+The gateway's gap is about 90 ms longer than the direct one, against a target of 50.
+
+## 10,000 connections
+
+| Primary | Steal on it, or on the client's host | Batched, p99 in ms | Through a gateway | Direct |
+|---|---|---|---|---|
+| `main1` | Under 1% on the client's | 14.7 | 13.0 | 2,820 |
+| `main2` | 34 to 50% | 7,827, at 19,000/s | 6,316, at 22,000/s | 9,798, at 14,000/s |
+| `main3` | 11 to 24% on the client's | 40 | 282 | 802 |
+
+On quiet machines the gateway equals the batched load, and is 200 times faster than direct connections. The other two rows measure the neighbours.
+In the second, a primary with half its CPU time stolen stayed in its role for a minute while it confirmed half the load. Its own processes were nearly idle; the tunnel was the limit.

@@ -12,6 +12,7 @@
 #include "execution/reply_gate.h"
 #include "execution/reservation_expirer.h"
 #include "execution/sliced_write.h"
+#include "execution/stale_writes.h"
 #include "execution/transaction_runner.h"
 #include "store/database.h"
 
@@ -25,7 +26,8 @@ class ExecutorHost {
   virtual void schedule_run() = 0;      // Calls Executor::run soon.
   virtual void await_tail_space() = 0;  // Schedules a run once the tail may have shrunk.
   // Calls `job`, which may block, on another thread, and then `on_done` and Executor::run on this one.
-  virtual void start_job(std::function<void()> job, std::function<void()> on_done) = 0;
+  // A large job must not delay the loads of small requests.
+  virtual void start_job(std::function<void()> job, std::function<void()> on_done, bool is_large) = 0;
   // Takes the answered requests with that Request::thread_index out of the vector.
   virtual void return_requests(std::size_t thread_index, std::vector<Request*>& requests) = 0;
   virtual void notify_barrier_completed() = 0;
@@ -76,7 +78,7 @@ class Executor {
   void expire_payloads(Lsn lsn);
 
  private:
-  using PrefetchHandler = std::function<void(const Result<store::LoadStatus>&)>;
+  using PrefetchHandler = StaleWrites::PrefetchHandler;
 
   struct StartedBarrier {
     std::uint64_t sequence = 0;
@@ -97,19 +99,20 @@ class Executor {
   void load_due_reservations(const std::shared_ptr<ReservationExpirer::Batch>& batch);
   void start_requested_barrier();
   std::uint64_t get_batch_budget();
-  bool can_run_slice() const { return sliced_write_.is_running() && pending_prefetch_id_ == 0; }
+  bool can_resume_write() const;
+  void resume_write();
   void execute_batch();
   void hint_next_requests() const;
   bool has_own_work() const { return payload_expiry_ || due_reservations_ || is_empty_frame_due_; }
   void execute_own_work();
   void execute_payload_expiry();
-  // Returns false if `request`, the head of the queue, must wait for a worker to repeat its prefetch.
-  bool execute_request(Request& request);
+  void execute_request(Request& request);
   std::size_t get_max_reply_bytes(const Request& request) const;
   void record_work(const Request& request, const RunSummary& summary);
   void finish_request(Request& request, const RunSummary& summary, store::Transaction& transaction);
   void finish_without_record(Request& request, const RunSummary& summary,
                              const store::Transaction& transaction);
+  // Returns false if a worker has to do it.
   bool repeat_prefetch(Request& request);
   // Returns the log time of the open frame, which it opens, if `request` may be logged and needs it.
   // Otherwise returns -1, which precedes every deadline.
@@ -132,9 +135,6 @@ class Executor {
   std::shared_ptr<const consensus::ServingState> state_ = std::make_shared<consensus::ServingState>();
   TimePoint now_;  // When the current run started.
   std::deque<Request*> queue_;
-  // Nonzero while a worker repeats the prefetch of the queue's head, which nothing may overtake.
-  std::uint64_t pending_prefetch_id_ = 0;
-  std::uint64_t last_prefetch_id_ = 0;
   std::optional<PayloadExpiry> payload_expiry_;
   TimePoint next_tick_time_;
   ReservationExpirer expirer_;
@@ -143,6 +143,7 @@ class Executor {
   bool is_empty_frame_due_ = false;
   store::Transaction transaction_;
   SlicedWrite sliced_write_{dependencies_.database};
+  StaleWrites stale_writes_;
   log::FrameBuilder frame_builder_;
   log::FrameHeader frame_header_;  // Of the open frame.
   bool is_frame_awaited_ =

@@ -216,6 +216,7 @@ bool CopyService::handle_tick(bool is_space_low, std::uint64_t spare_bytes) {
 
 bool CopyService::supervise_repairs() {
   repairer_.handle_tick();
+  range_repairer_.set_hidden_end_lsn(replica_.find_hidden_end_lsn());
   range_repairer_.handle_tick();
   repairer_.set_applied_lsn(storage_.get_verification_start_lsn());
   storage_.set_damage(repairer_.find_missing_lsn(storage_.get_verification_start_lsn()),
@@ -280,12 +281,13 @@ bool CopyService::supervise_rebuild() {
 // Blocks. Prepares a complete rebuild for the restart.
 Result<> CopyService::hand_over_copy(const replication::CopyDirectory& copy,
                                      const std::set<std::string>& followers, Lsn max_end_lsn) {
+  // Otherwise: the old log's faulty range held an acknowledged frame that is not committed on the source yet,
+  // and the rebuilt node proves that it does not exist.
   const Lsn end_lsn =
       std::max(Lsn{copy.get_manifest().lsn()}, copy.segments.empty() ? Lsn{} : copy.segments.back().end);
-  // Without the old bound: the old log's faulty range held an acknowledged frame that is not committed on the
-  // source yet, and the rebuilt node proves that it does not exist.
-  SITELOG_RETURN_IF_ERROR(
-      log::save_max_end_lsn(disk_.file_system, copy.path / "log", std::max(max_end_lsn, end_lsn)));
+  if (max_end_lsn > end_lsn)
+    SITELOG_RETURN_IF_ERROR(log::save_max_end_lsn(disk_.file_system, copy.path / "log", max_end_lsn));
+  SITELOG_RETURN_IF_ERROR(log::mark_as_copy(disk_.file_system, copy.path / "log"));
   SITELOG_RETURN_IF_ERROR(save_log_id(disk_.file_system, copy.path / "log", storage_.get_log_id()));
   // After an error, the followers take another checkpoint.
   std::ignore = server_.get_checkpoints().save_forwarded_checkpoint(copy, followers);
@@ -312,6 +314,8 @@ consensus::LogHealth CopyService::get_log_health(std::int64_t scrub_time_ms) con
   // Only damage that no member supplies puts the verified LSN below the flushed one.
   if (storage_.get_verified_lsn() < storage_.get_flushed_lsn())
     health.set_blocked_repair_lsn(storage_.get_verified_lsn().get_offset());
+  if (const auto lsn = repairer_.find_last_unrepairable_lsn(storage_.get_verification_start_lsn()))
+    health.set_last_unrepairable_lsn(lsn->get_offset());
   health.set_store_corruption(get_store_corruption());
   if (!health.store_corruption().empty()) health.set_reset_blocker(make_printable(describe_replacement()));
   if (!storage_.has_store())

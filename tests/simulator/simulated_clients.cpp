@@ -54,7 +54,8 @@ void SimulatedClients::handle_tick() {
   schedule_run();
 }
 
-void SimulatedClients::start_job(std::function<void()> job, std::function<void()> on_done) {
+void SimulatedClients::start_job(std::function<void()> job, std::function<void()> on_done,
+                                 bool /*is_large*/) {
   job();
   process_.schedule_step(world_.random.draw_skewed_duration(10ms), [on_done, this] {
     on_done();

@@ -58,9 +58,10 @@ void ExecutorDriver::run() {
   start_timeout_timer();
 }
 
-void ExecutorDriver::start_job(std::function<void()> job, std::function<void()> on_done) {
+void ExecutorDriver::start_job(std::function<void()> job, std::function<void()> on_done, bool is_large) {
+  asio::thread_pool& pool = is_large ? dependencies_.bulk_pool : dependencies_.prefetch_pool;
   // ClientService joins the pool before it destroys the driver.
-  asio::post(dependencies_.prefetch_pool, [this, job, on_done, weak_self = weak_from_this()] {
+  asio::post(pool, [this, job, on_done, weak_self = weak_from_this()] {
     job();
     asio::post(dependencies_.core_context, [weak_self, on_done] {
       const auto self = weak_self.lock();

@@ -22,6 +22,7 @@ class ExecutorDriver final : public std::enable_shared_from_this<ExecutorDriver>
   struct Dependencies {
     asio::io_context& core_context;
     asio::thread_pool& prefetch_pool;
+    asio::thread_pool& bulk_pool;
     store::Database& database;
     execution::PrimaryPort& port;
     PublishedState& published_state;
@@ -46,7 +47,7 @@ class ExecutorDriver final : public std::enable_shared_from_this<ExecutorDriver>
 
  private:
   void await_tail_space() override;
-  void start_job(std::function<void()> job, std::function<void()> on_done) override;
+  void start_job(std::function<void()> job, std::function<void()> on_done, bool is_large) override;
   void return_requests(std::size_t thread_index, std::vector<Request*>& requests) override {
     dependencies_.return_requests(thread_index, requests);
   }

@@ -31,7 +31,7 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
     answered_requests_.clear();
   }
 
-  void TearDown() override { EXPECT_FALSE(run_prefetch_) << "unexpected prefetch"; }
+  void TearDown() override { EXPECT_TRUE(prefetches_.empty()) << "unexpected prefetch"; }
 
   void set_primary(bool is_primary) {
     consensus::ClusterRecord record;
@@ -74,6 +74,19 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
     for (is_run_scheduled_ = true; is_run_scheduled_;) run_executor();
   }
 
+  // The worker reads the keys of the oldest prefetch. The result delivers them, and runs the executor.
+  [[nodiscard]] std::function<void()> load_prefetch() {
+    const auto [job, on_done] = prefetches_.at(0);
+    prefetches_.pop_front();
+    job();
+    return [this, handler = on_done] {
+      handler();
+      run_until_idle();
+    };
+  }
+
+  void finish_prefetch() { load_prefetch()(); }
+
   test_support::SimulatedFileSystem file_system_;
   std::unique_ptr<log::Log> log_ =
       get_or_throw(log::Log::open(file_system_, "/log", {.segment_bytes = kMiB}, Lsn{}));
@@ -86,16 +99,14 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
   std::int64_t log_time_us_ = 0;
   std::uint64_t write_budget_ = kGiB;
   std::vector<Request*> answered_requests_;
-  std::function<void()> run_prefetch_;  // Set while the executor waits for a worker.
+  // Those that wait for a worker.
+  std::deque<std::pair<std::function<void()>, std::function<void()>>> prefetches_;
 
  private:
   void schedule_run() override { is_run_scheduled_ = true; }
   void await_tail_space() override {}
-  void start_job(std::function<void()> job, std::function<void()> on_done) override {
-    run_prefetch_ = [job, on_done] {
-      job();
-      on_done();
-    };
+  void start_job(std::function<void()> job, std::function<void()> on_done, bool /*is_large*/) override {
+    prefetches_.emplace_back(job, on_done);
   }
   void return_requests(std::size_t, std::vector<Request*>& requests) override {
     answered_requests_.insert(answered_requests_.end(), requests.begin(), requests.end());

@@ -34,14 +34,9 @@ class ReservationExpirerTest : public ExecutorFixture {
     executor_.handle_tick(now_);
   }
 
-  void run_batch() {
-    std::exchange(run_prefetch_, nullptr)();
-    run_until_idle();
-  }
-
   void run_pass(int log_time_ms) {
     start_pass(log_time_ms);
-    while (run_prefetch_) run_batch();
+    while (!prefetches_.empty()) finish_prefetch();
   }
 
   std::int64_t get_reserved_amount() {
@@ -62,9 +57,9 @@ TEST_F(ReservationExpirerTest, ExpiresExactlyTheDueReservationsInBoundedBatches)
   run_pass(9);
   EXPECT_EQ(get_reserved_amount(), 307);
   start_pass(10);
-  run_batch();
+  finish_prefetch();
   EXPECT_EQ(get_reserved_amount(), 307 - 128);
-  while (run_prefetch_) run_batch();
+  while (!prefetches_.empty()) finish_prefetch();
   EXPECT_EQ(get_reserved_amount(), 7);
 }
 
@@ -96,7 +91,7 @@ TEST_F(ReservationExpirerTest, NewEpochDropsALoadedBatchAndStartsAgain) {
   start_pass(10);
   set_primary(false);
   set_primary(true);
-  run_batch();
+  finish_prefetch();
   EXPECT_EQ(get_reserved_amount(), 1);
   run_pass(10);
   EXPECT_EQ(get_reserved_amount(), 0);

@@ -45,7 +45,7 @@ void measure_execution(benchmark::State& state) {
   std::string request;
   encode_transfer(workload, 0, request);
   resp::RequestParser parser;
-  const ledger::Command command = get_or_throw(parse_transfer(parser, request));
+  ledger::Command command = get_or_throw(parse_transfer(parser, request));
   test_support::InMemoryLedger ledger;
   for (const std::size_t index : {1, 2}) {
     ledger.run_request({"ACCOUNT.CREATE", std::string(command.keys[index]), "BALANCE", "1000000000000000"});
@@ -81,7 +81,7 @@ Request make_key_request(const std::string& name, std::size_t first_index, std::
 // Returns the seconds from the start of the execution to the sealed frame.
 double time_write(store::Database& database, store::Transaction& transaction, const Request& request) {
   const std::vector<std::string_view> arguments(request.begin(), request.end());
-  const ledger::Command command =
+  ledger::Command command =
       get_or_throw(ledger::parse_command(*ledger::find_command_spec(request[0]), arguments));
   store::ReadSet keys;
   command.add_keys(keys);

@@ -108,7 +108,6 @@ TEST_P(FastFailoverTest, IdlePrimaryIsReplacedOnlyAfterTheTimeout) {
   EXPECT_TRUE(wait_for_new_epoch(400ms));
 }
 
-// Catches: await_silent_nodes
 TEST_P(FastFailoverTest, PrimaryFailsSilentlyWithTwoStandbys) {
   constexpr std::array kPairs{std::pair{"main2", "main3"}, std::pair{"main2", "dr1"},
                               std::pair{"main4", "dr2"}};
@@ -118,6 +117,7 @@ TEST_P(FastFailoverTest, PrimaryFailsSilentlyWithTwoStandbys) {
   EXPECT_LE(measure_gap_ms(), 500);
 }
 
+// Catches: await_silent_nodes
 TEST_P(FastFailoverTest, MonitorInThePrimarysSiteStandsInForItsOnlyStandby) {
   use_three_data_sites();
   start_cluster();
@@ -212,6 +212,17 @@ TEST_P(FastFailoverTest, PauseOfEveryProcessCausesNoFailover) {
 }
 
 // Catches: date_vote_by_arrival
+TEST_P(FastFailoverTest, VotesThatArriveAfterThePrimaryHasResumedAreIgnored) {
+  start_cluster();
+  for (const SimulatedNode* node : find_nodes("all")) {
+    for (const Process* monitor : find_processes("monitors"))
+      world_.network.set_extra_delay(*node, *monitor, 400ms);
+  }
+  run_for(2s);
+  pause_for("main1", 400ms);
+  expect_no_failover();
+}
+
 TEST_P(FastFailoverTest, PausedMonitorsIgnoreTheVotesThatWaitedForThem) {
   start_cluster();
   pause_processes("monitors");

@@ -62,8 +62,8 @@ SilenceDetector::Tally SilenceDetector::count_votes(const RecoveryContext& conte
     const Vote& vote = status->vote();
     const auto clock = std::ranges::find(vote.monitor_clocks(), name_, &MonitorClock::monitor);
     if (clock == vote.monitor_clocks().end()) continue;
-    // Otherwise: votes wait in the sockets of a paused monitor, which then replaces a primary that has
-    // resumed.
+    // Otherwise: votes wait on a slow link or in the sockets of a paused monitor, which then replaces a
+    // primary that has resumed.
     TimePoint vote_time = now - context.peers.get_silence(name);
     if (!is_mutated("date_vote_by_arrival"))
       vote_time = std::min(vote_time, TimePoint(std::chrono::microseconds(clock->clock_us())));

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Prints when each step of a failover ended, in ms after its claim, from the logs of a local cluster.
 
-The steps are: the first and the last node received the fence, etcd had the activation, the new primary received
-it, and that node served.
+The steps are: the first and the last node received the fence, etcd had the activation, the new primary
+received it, and that node served.
 """
 
 import argparse

@@ -10,6 +10,7 @@ import os
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import fmean
 
 MIN_RECORDED_STALL_SECONDS = 0.03
 PING_INTERVAL_MS = 40  # An idle primary's silence can begin this long before its stall.
@@ -64,7 +65,7 @@ def replay_stalls(stalls: list[tuple[float, float]], policy: Policy, is_disk: bo
                                            policy.stall_factor * longest_ms))
 
     for start_time, length_ms in stalls:
-        while len(timeouts_ms) < start_time:
+        while len(timeouts_ms) <= start_time:
             timeouts_ms.append(compute_timeout_ms(len(timeouts_ms)))
         # A stalled flush first has to last for `silence_timeout`, and the timeout starts then.
         silence_ms = length_ms - policy.min_timeout_ms if is_disk else length_ms + PING_INTERVAL_MS
@@ -74,9 +75,9 @@ def replay_stalls(stalls: list[tuple[float, float]], policy: Policy, is_disk: bo
         if silence_ms >= (0 if is_disk else policy.min_timeout_ms):
             last_silence_time = start_time
         recent_stalls.append((start_time, silence_ms))
-    miss_percent = 100 * sum(timeout > MAX_TIMEOUT_FOR_TARGET_MS for timeout in timeouts_ms) / len(timeouts_ms)
-    return (f"{policy}: {failover_count} needless failovers, a mean timeout of "
-            f"{sum(timeouts_ms) / len(timeouts_ms):.0f} ms, too long for 0.4 s for {miss_percent:.0f}% of the time")
+    miss_share = fmean(timeout_ms > MAX_TIMEOUT_FOR_TARGET_MS for timeout_ms in timeouts_ms)
+    return (f"{policy}: {failover_count} needless failovers, a mean timeout of {fmean(timeouts_ms):.0f} ms, "
+            f"too long for 0.4 s for {miss_share:.0%} of the time")
 
 
 def main() -> None:

@@ -11,3 +11,5 @@
 **Cost.** With slow disks in `dr`, or none of their flushes measured, the [wait for the primary or `dr`](no-failover-primary-and-dr.md) still applies for 6.6 s in that sequence. The earlier bug was worse, because it stopped writes without end while every node ran.
 
 **Test.** `SlowFenceSaveTest.RecoveryDoesNotWaitForSilentNodesWithFastDisks`.
+
+**Outcome in 0.4.0.** The guess from flush times is gone, and so is its cost: a node that saves is heard, so no silent node is awaited. See [the decision](../decisions/saves-and-record-updates.md). The test is now `ReplacementOfASlowPrimaryDoesNotWaitForSilentNodes`.

@@ -15,3 +15,5 @@
 **Cost.** A node that ignores a copy of a large record, such as one that is not registered yet, waits up to 4 s for the next. Records under 4 KiB are sent as before.
 
 **Tests.** `LargeRecordTest`, and the mutation `repeat_large_record`, which covers the monitor's record only. `RepeatedCopiesDoNotDelayAFailoverOnAVerySlowLink` is expected to fail.
+
+**Outcome in 0.4.0.** Fixed by [the decision](../decisions/saves-and-record-updates.md). A fence and an activation no longer carry the history, and the limiter is gone. On the link on which one copy takes 4.5 s, the test now demands a confirmed write within 1 s.

@@ -1,4 +1,4 @@
-# Open: a switchover fails if the remote standbys need over 2 s to save a fence
+# A switchover failed if the remote standbys needed over 2 s to save a fence
 
 **Who found it.** A model-labelled tester of [the fix for slow saves](slow-fence-save-keeps-primary-that-cannot-commit.md).
 
@@ -9,3 +9,5 @@
 **Not tried.** The longer timeout for nodes with slow disks. It would widen the [wait for the primary or `dr`](no-failover-primary-and-dr.md) during every such switchover.
 
 **Test.** `SwitchoverWaitsForASlowSaveOfTheFence` is skipped while it shows this.
+
+**Outcome in 0.4.0.** Fixed by [the decision](../decisions/saves-and-record-updates.md). An operation is not dropped while a report is pending and no plan could resume writes. The test passes, and `test_switchover_waits_for_the_saves_of_dr_nodes_that_stay_reachable` shows it on real processes.

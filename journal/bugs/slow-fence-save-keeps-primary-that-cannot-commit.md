@@ -13,3 +13,5 @@
 **Cost.** If such standbys go silent just as such a replacement starts, the cluster stays fenced for up to 6 s instead of 1 s. That delays linearizable reads, and also writes if only the monitor has lost those standbys. Other recoveries wait as before.
 
 **Tests.** `SlowFenceSaveTest`, and the mutations `ignore_saving_nodes` and `activate_after_last_report`.
+
+**Outcome in 0.4.0.** Saves left the core thread, which replaced this fix and its cost. See [the decision](../decisions/saves-and-record-updates.md).

@@ -1,4 +1,4 @@
-# Open: with nearly 2 s for each remote disk call, a primary that cannot commit is elected again
+# With nearly 2 s for each remote disk call, a primary that could not commit was elected again
 
 **Who found it.** A model-labelled tester of [the fix for slow saves](slow-fence-save-keeps-primary-that-cannot-commit.md).
 
@@ -12,3 +12,5 @@
 With syncs of 14 s, [that probe](slow-state-probe-delays-fence.md) adds 5 s. The test covers neither.
 
 **Test.** `RecoveryWaitsForDisksJustBelowTheStallTimeout` is skipped while it shows this.
+
+**Outcome in 0.4.0.** Fixed by [the decision](../decisions/saves-and-record-updates.md), in the simulator; the tester's script was not repeated. The recovery waits for a node that it hears saving, and the test passes. With syncs of 6.5 s on the needed standbys, writes resume after their two saves, in one epoch (`WritesResumeOnceTheNeededStandbysHaveSaved`). A sync of over 5 s still is a disk fault, as `docs/storage.md` says, so no recovery starts that needs such a node while it reports that fault.

@@ -116,7 +116,7 @@ replication::CopySources CopyService::list_sources(const consensus::Member& sour
 void CopyService::request_rebuild(const std::string& source, std::uint64_t rate_limit) {
   const auto& members = replica_.get_record().configuration().members();
   const auto assigned = std::ranges::find(members, source, &consensus::Member::name);
-  if (assigned == members.end()) return;
+  if (assigned == members.end() || is_discarding_) return;
   replication::CopySources sources = list_sources(*assigned, rate_limit);
   trimmed_lsn_ = storage_.get_end_lsn();
   if (rebuild_)
@@ -237,6 +237,7 @@ bool CopyService::supervise_repairs() {
 }
 
 bool CopyService::supervise_rebuild() {
+  if (is_discarding_) return false;
   // If the log has grown, another node had it after all, and the checkpoint might lack what is acknowledged.
   const bool is_obsolete = rebuild_base_lsn_ && storage_.get_end_lsn() > *rebuild_base_lsn_;
   if (!rebuild_) {
@@ -244,8 +245,14 @@ bool CopyService::supervise_rebuild() {
       if (state_.is_on_history && record_version_ == replica_.get_record().version() &&
           trimmed_lsn_ != storage_.get_end_lsn())
         start_replacement();
-    } else if (is_obsolete && replication::discard_rebuild(disk_.file_system, origin_.directory)) {
-      rebuild_base_lsn_.reset();
+    } else if (is_obsolete) {
+      is_discarding_ = true;
+      client_.get_host().run_job(
+          [this] { return replication::discard_rebuild(disk_.file_system, origin_.directory); },
+          [this](bool is_discarded) {
+            is_discarding_ = false;
+            if (is_discarded) rebuild_base_lsn_.reset();
+          });
     }
     return false;
   }

@@ -76,6 +76,7 @@ class CopyService {
       Handover::kDue;  // Of a complete rebuild's files to the nodes that copy them from here.
   // A copy, also one that an earlier incarnation left, is obsolete once the log grows beyond this.
   std::optional<Lsn> rebuild_base_lsn_ = storage_.get_end_lsn();
+  bool is_discarding_ = false;  // No copy starts while a job moves the obsolete one aside.
 };
 
 }  // namespace sitelog::node

@@ -82,21 +82,6 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ReceivedStandbysTest, testing::Range<std::uint64
 
 class GuardTest : public StandardClusterTest {
  protected:
-  // The longest time in the next `duration` for which main1 has uncommitted log and commits none.
-  Duration measure_max_commit_gap(Duration duration) {
-    Duration gap{};
-    Duration max_gap{};
-    const auto& storage = get_node("main1").get_storage();
-    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
-      const Lsn commit_lsn = storage.get_commit_lsn();
-      const bool is_waiting = storage.get_end_lsn() > commit_lsn;
-      run_for(1ms);
-      gap = is_waiting && storage.get_commit_lsn() == commit_lsn ? gap + 1ms : Duration{};
-      max_gap = std::max(max_gap, gap);
-    }
-    return max_gap;
-  }
-
   void expect_no_gap_for_one_paused_standby() {
     start_cluster();
     for (const std::string& name : kStandbys) {

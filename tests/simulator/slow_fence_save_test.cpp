@@ -66,6 +66,15 @@ TEST_P(SlowFenceSaveTest, RecoveryDoesNotWaitForSilentNodes) {
   EXPECT_TRUE(wait_for_new_epoch(2500ms));
 }
 
+TEST_P(SlowFenceSaveTest, ReplacementOfASlowPrimaryDoesNotWaitForSilentNodes) {
+  start_cluster();
+  set_save_delay("dr", 60s);
+  get_node("main1").add_flush_delay(150ms);
+  ASSERT_TRUE(wait_for_claim());
+  pause_processes("dr");
+  EXPECT_TRUE(wait_for_new_epoch(2500ms));
+}
+
 TEST_P(SlowFenceSaveTest, RecoveryWaitsForSavingNodesOnlyUntilTheyReportAFault) {
   cut_primary_from_remote_site(60s);
   EXPECT_TRUE(wait_for_new_epoch(7s));
@@ -79,6 +88,7 @@ TEST_P(SlowFenceSaveTest, FirstRecoveryWaitsForDisksThatWereFast) {
   EXPECT_NE(get_record().primary(), "main1");
 }
 
+// Catches: drop_operation_during_save
 TEST_P(SlowFenceSaveTest, SwitchoverWaitsForASlowSaveOfTheFence) {
   start_cluster();
   set_save_delay("dr", 2300ms);

@@ -185,7 +185,9 @@ bool Recovery::is_operation_stalled(const RecoveryContext& context) const {
   if (compute_progress_sum(reports) > progress_sum_) return false;  // The next step will record it.
   const auto default_plan = plan_recovery(context, reports, {});
   // Otherwise: a switchover is dropped while the remote site saves the fence, which any plan has to wait for.
-  if (has_pending_report(context, reports) && !(default_plan && default_plan->can_meet_rule)) return false;
+  if (has_pending_report(context, reports) && !(default_plan && default_plan->can_meet_rule) &&
+      !is_mutated("drop_operation_during_save"))
+    return false;
   // The holder of a forced promotion's log may need seconds to answer.
   const Duration report_timeout = operation_.accept_data_loss() ? kLinkStallTimeout : kStallTimeout;
   return (first_plan_time_ ? now - std::max(progress_time_, rebuild_progress_time_) >= kCopyStallTimeout

@@ -1,5 +1,6 @@
 """A disk hangs or fails while its node flushes no log to it."""
 
+import concurrent.futures
 import contextlib
 import time
 
@@ -84,3 +85,35 @@ def test_one_unwritable_probe_block_is_no_disk_fault(make_cluster):
     wait_until(lambda: cluster.get_node_status("dr1")["disk_fault"], "the failure of every write is a fault")
     cluster.disks.set_fault("fail_write", "dr1", path_prefix="log/write-probe")
     wait_until(lambda: not cluster.get_node_status("dr1")["disk_fault"], "the fault has ended")
+
+
+def test_switchover_waits_for_the_saves_of_dr_nodes_that_stay_reachable(make_cluster):
+    cluster = start_idle_cluster(make_cluster)
+    cluster.disks.set_fault("stall_sync", *DR_NODES, path_prefix="state")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        try:
+            switchover = executor.submit(cluster.run_admin_command, "switchover", "--to", "main2")
+            wait_until(lambda: all("fence_epoch=2" in cluster.read_log(name) for name in DR_NODES),
+                       "the dr nodes have received the fence")
+            time.sleep(3)  # Longer than the timeouts of a silent node and of a stalled operation.
+            assert all(cluster.get_node_status(name)["reachable"] for name in DR_NODES)
+        finally:
+            cluster.disks.clear_fault(*DR_NODES)
+        switchover.result()
+    assert cluster.wait_until_writable()["primary"] == "main2"
+
+
+def test_old_primary_stays_reachable_while_its_truncation_hangs(make_cluster, start_load):
+    cluster = make_cluster("--intra-site-links", has_disk_faults=True)
+    load = start_load(cluster)
+    writer = cluster.open_connection("main1")
+    cluster.change_link("main1", "all", "--cut")
+    cluster.disks.set_fault("stall", "main1", path_prefix="log/")
+    writer.send_command("SET", "key", "void")
+    cluster.wait_for_new_epoch(1)
+    cluster.change_link("main1", "all", "--heal")
+    wait_until(lambda: "dropping the void log" in cluster.read_log("main1"), "main1 truncates its log")
+    time.sleep(2)  # Longer than the timeout of a silent node.
+    assert cluster.get_node_status("main1")["reachable"]
+    cluster.disks.clear_fault("main1")
+    load.finish_and_verify()

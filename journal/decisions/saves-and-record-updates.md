@@ -35,6 +35,7 @@ The first design was written from the code. Building it corrected five points:
 
 One standby with a slow disk could still cost 300 ms, if it was the candidate that the probe had preferred. Another candidate in the same site now waits for it twice as long as the other reports took, and at least 50 ms.
 A fixed 50 ms was rejected on paper: on a machine where every save takes 100 ms, chance would override `priority`.
+A rule that skipped silent candidates was deleted again: no test caught its mutation, because the silence detector already marks them unreachable.
 
 ### Other blocking calls
 

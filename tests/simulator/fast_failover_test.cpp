@@ -117,7 +117,6 @@ TEST_P(FastFailoverTest, PrimaryFailsSilentlyWithTwoStandbys) {
   EXPECT_LE(measure_gap_ms(), 500);
 }
 
-// Catches: await_silent_nodes
 TEST_P(FastFailoverTest, MonitorInThePrimarysSiteStandsInForItsOnlyStandby) {
   use_three_data_sites();
   start_cluster();

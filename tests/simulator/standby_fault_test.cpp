@@ -105,7 +105,7 @@ INSTANTIATE_TEST_SUITE_P(Standbys, StandbyFaultTest, testing::Range<std::uint64_
 // The parameter is the seed, and the bit mask of the kStandbys that fail.
 class SilentTripleTest : public DefaultTimeoutsTest {};
 
-// Catches: wait_for_silent_candidate
+// Catches: await_silent_nodes
 TEST_P(SilentTripleTest, FailoverWaitsForNoSilentNode) {
   config_.nodes.front().priority = 2;
   std::vector<std::string> names{"main1"};

@@ -86,13 +86,8 @@ bool ReportWait::is_waiting(const RecoveryContext& context, const Operation& ope
                             const RecoveryPlan& plan, const NodeReports& reports) const {
   if (!timer_.has_held_for({})) return true;
   if (timer_.has_held_for(get_timeout(context, operation, plan))) return false;
-  // A node that failed together with the primary has missed two statuses, but still counts as reachable.
-  const Duration max_silence = is_equal_to_expected(context, plan) && !is_mutated("wait_for_silent_candidate")
-                                   ? 2 * (context.config.timeouts.heartbeat_interval + kTickInterval)
-                                   : Duration::max();
   return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
     return find_missing_reporter(context, reports, member.name()) != nullptr &&
-           context.peers.get_silence(member.name()) < max_silence &&
            !(plan.can_meet_rule && member.name() == operation.replaced_primary());
   });
 }

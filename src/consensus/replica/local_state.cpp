@@ -162,7 +162,8 @@ bool LocalState::is_listed_in(const View& view) const {
 LocalState::Work LocalState::get_pending_work() const {
   // Otherwise: the node reports a promise whose save is still running, loses power, and then acknowledges
   // writes of the deposed primary.
-  return is_mutated("trust_running_save") ? unstarted_work_ : std::max(unstarted_work_, running_work_);
+  return is_mutated("trust_running_save") && is_fenced() ? unstarted_work_
+                                                         : std::max(unstarted_work_, running_work_);
 }
 
 std::optional<std::uint64_t> LocalState::get_running_save() const {

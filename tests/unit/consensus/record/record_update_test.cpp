@@ -104,7 +104,7 @@ TEST_F(RecordUpdateTest, WholeRecordIsRepeatedOnlyAfterItWasLost) {
   EXPECT_FALSE(request_record(earlier_update));
 
   const RecordUpdate later_update = make_update();
-  EXPECT_EQ(request_record(later_update).value().record().history_size(), 51);
+  EXPECT_EQ(request_record(later_update).value_or(PeerMessage{}).record().history_size(), 51);
   EXPECT_FALSE(request_record(later_update));
 }
 

@@ -1,8 +1,12 @@
 // xxHash with the widest vector instructions that the processor has. The hashes are the same.
 #pragma once
 
-#include <xxhash.h>
+#include <cstdint>
+#include <string_view>
 
-#ifdef __x86_64__
-#include <xxh_x86dispatch.h>
-#endif
+namespace sitelog {
+
+// Returns XXH3-64 of `bytes`, without a seed.
+std::uint64_t compute_xxh3(std::string_view bytes);
+
+}  // namespace sitelog

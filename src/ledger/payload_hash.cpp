@@ -1,12 +1,12 @@
 #include "ledger/payload_hash.h"
 
 #include <openssl/evp.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/encoding.h"
-#include "base/vector_xxhash.h"
 
 namespace sitelog::ledger {
 

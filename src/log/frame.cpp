@@ -62,11 +62,11 @@ class RunHasher {
   }
 
   std::uint64_t finish(std::string_view last_run) {
-    if (byte_count_ == 0 && overflow_.empty()) return XXH3_64bits(last_run.data(), last_run.size());
+    if (byte_count_ == 0 && overflow_.empty()) return compute_xxh3(last_run);
     add_run(last_run);
-    if (overflow_.empty()) return XXH3_64bits(buffer_.data(), byte_count_);
+    if (overflow_.empty()) return compute_xxh3({buffer_.data(), byte_count_});
     overflow_.append(buffer_.data(), byte_count_);
-    return XXH3_64bits(overflow_.data(), overflow_.size());
+    return compute_xxh3(overflow_);
   }
 
  private:
@@ -179,7 +179,7 @@ Result<Frame> parse_first_frame(const SharedBytes& bytes) {
   const auto checksum = compute_body_checksum(prefix, frame, [&](PayloadTable table) {
     while (table.has_payload()) {
       const RecordPayload payload = table.take_payload();
-      are_payloads_intact &= XXH3_64bits(payload.bytes.data(), payload.bytes.size()) == payload.checksum;
+      are_payloads_intact &= compute_xxh3(payload.bytes) == payload.checksum;
     }
   });
   if (!checksum) {

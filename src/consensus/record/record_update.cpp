@@ -15,7 +15,7 @@ constexpr int kMaxUpdateEpochCount = 4;
 
 std::uint64_t compute_checksum(const ClusterRecord& record) {
   const std::string bytes = record.SerializeAsString();
-  return XXH3_64bits(bytes.data(), bytes.size());
+  return compute_xxh3(bytes);
 }
 
 std::optional<ClusterRecord> join_update(const RecordUpdate& update, const ClusterRecord& base) {

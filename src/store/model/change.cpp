@@ -6,7 +6,7 @@
 namespace sitelog::store {
 
 Payload make_payload(std::string_view bytes) {
-  return bytes.empty() ? Payload{} : Payload{bytes, XXH3_64bits(bytes.data(), bytes.size())};
+  return bytes.empty() ? Payload{} : Payload{bytes, compute_xxh3(bytes)};
 }
 
 tl::unexpected<Error> make_encoding_error(std::uint64_t encoding) {

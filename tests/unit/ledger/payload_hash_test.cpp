@@ -1,8 +1,8 @@
 #include "ledger/payload_hash.h"
 
 #include <absl/strings/escaping.h>
+#include <xxhash.h>
 
-#include "base/vector_xxhash.h"
 #include "ledger_fixture.h"
 
 namespace sitelog::ledger {

@@ -26,6 +26,21 @@ constexpr std::size_t kMaxStartedBarrierCount = 16;
 constexpr std::size_t kHintRequestCount = 16;
 constexpr store::ReadSet::Index kMaxHintedKeyCount = 64;  // Of one request. The Transaction hints the rest.
 
+// The payloads of an EXEC with several commands are copied at once.
+store::PayloadSource get_payload_source(const Request& request) {
+  if (request.steps.size() != 1) return {};
+  return {&request.steps.front().bytes, request.steps.front().byte_count};
+}
+
+// Hints the first arguments, and the reference count that a frame increments, which libstdc++ puts after
+// them.
+[[gnu::always_inline]] inline void hint_arguments(const Request& request) {
+  if (request.steps.empty()) return;
+  const Step& step = request.steps.front();
+  __builtin_prefetch(step.bytes.get());
+  __builtin_prefetch(step.bytes.get() + step.byte_count + 2 * sizeof(void*), /*rw=*/1);
+}
+
 }  // namespace
 
 Executor::Executor(Dependencies dependencies, std::size_t frame_buffer_bytes)
@@ -178,6 +193,7 @@ void Executor::hint_next_requests() const {
         break;
       case 1:
         transaction_.hint_keys(*request.keys, request.first_key_index, key_count);
+        hint_arguments(request);
         break;
       case 2:
         store::Transaction::hint_slots(*request.keys, request.first_key_index, key_count);
@@ -260,7 +276,7 @@ void Executor::record_work(const Request& request, const RunSummary& summary) {
 void Executor::finish_request(Request& request, const RunSummary& summary, store::Transaction& transaction) {
   if (!transaction.has_writes() || !state_->write_refusal.empty()) {
     finish_without_record(request, summary, transaction);
-  } else if (const Result<Position> position = commit_transaction(transaction)) {
+  } else if (const Result<Position> position = commit_transaction(transaction, get_payload_source(request))) {
     request.position = *position;
     request.is_logged = true;
     return hold_reply(request, {.lsn = position->lsn}, summary.reply_bytes);
@@ -322,9 +338,10 @@ void Executor::open_frame() {
   frame_builder_.start_frame(frame_header_.lsn, frame_header_.acked_lsns.size());
 }
 
-Result<Position> Executor::commit_transaction(store::Transaction& transaction) {
+Result<Position> Executor::commit_transaction(store::Transaction& transaction,
+                                              const store::PayloadSource& payload_source) {
   open_frame();
-  return transaction.commit(frame_builder_);
+  return transaction.commit(frame_builder_, payload_source);
 }
 
 void Executor::seal_frame() {

@@ -108,7 +108,8 @@ class Executor {
   // Otherwise returns -1, which precedes every deadline.
   std::int64_t find_log_time(const Request& request);
   void open_frame();
-  Result<Position> commit_transaction(store::Transaction& transaction);
+  Result<Position> commit_transaction(store::Transaction& transaction,
+                                      const store::PayloadSource& payload_source = {});
   void seal_frame();
 
   void hold_reply(Request& request, ReleaseCondition condition, std::size_t reply_bytes);

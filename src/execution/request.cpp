@@ -4,6 +4,19 @@
 
 namespace sitelog::execution {
 
+absl::InlinedVector<std::string_view, 8> Step::copy_arguments(std::span<const std::string_view> arguments) {
+  byte_count = 0;
+  for (const std::string_view argument : arguments) byte_count += argument.size();
+  bytes = std::make_shared_for_overwrite<char[]>(byte_count);
+  absl::InlinedVector<std::string_view, 8> copies;
+  char* next_byte = bytes.get();
+  for (const std::string_view argument : arguments) {
+    copies.emplace_back(next_byte, argument.size());
+    next_byte += argument.copy(next_byte, argument.size());  // GCC 12's ranges::copy copies byte by byte.
+  }
+  return copies;
+}
+
 std::size_t Step::count_reply_bytes() const {
   if (kind == Kind::kCommand) return reply.get_byte_count();
   return kind == Kind::kConstant ? byte_count : resp::kMaxPositionBytes;

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,11 +30,14 @@ struct Step {
     kConstant,  // `bytes` is the serialized reply, which was known when the command was queued.
   };
 
+  // Sets `bytes` and `byte_count`, and returns the copies, from which the caller parses `command`.
+  absl::InlinedVector<std::string_view, 8> copy_arguments(std::span<const std::string_view> arguments);
   std::size_t count_reply_bytes() const;  // At least what is sent.
 
   Kind kind = Kind::kCommand;
   std::size_t byte_count = 0;
-  std::unique_ptr<char[]> bytes;  // For kCommand: the arguments that `command` points into.
+  // For kCommand: the arguments that `command` points into. Immutable, because a frame may share them.
+  std::shared_ptr<char[]> bytes;
   ledger::Command command;
   ledger::Reply reply;
 };

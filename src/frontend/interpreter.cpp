@@ -46,14 +46,7 @@ std::size_t count_step_bytes(const Step& step) {
 // Copies the arguments out of the input buffer, which the next read overwrites.
 Result<> parse_step(const ledger::CommandSpec& spec, resp::Arguments arguments, const ServerContext& context,
                     Step& step) {
-  for (const std::string_view argument : arguments) step.byte_count += argument.size();
-  step.bytes = std::make_unique_for_overwrite<char[]>(step.byte_count);
-  absl::InlinedVector<std::string_view, 8> copies;
-  char* next_byte = step.bytes.get();
-  for (const std::string_view argument : arguments) {
-    copies.emplace_back(next_byte, argument.size());
-    next_byte += argument.copy(next_byte, argument.size());  // GCC 12's ranges::copy copies byte by byte.
-  }
+  const auto copies = step.copy_arguments(arguments);
   Result<ledger::Command> command =
       context.is_gateway ? ledger::validate_command(spec, copies) : ledger::parse_command(spec, copies);
   if (!command) return tl::unexpected(std::move(command.error()));
@@ -62,7 +55,7 @@ Result<> parse_step(const ledger::CommandSpec& spec, resp::Arguments arguments, 
 }
 
 Step make_constant_step(std::string_view reply) {
-  Step step{Step::Kind::kConstant, reply.size(), std::make_unique_for_overwrite<char[]>(reply.size())};
+  Step step{Step::Kind::kConstant, reply.size(), std::make_shared_for_overwrite<char[]>(reply.size())};
   reply.copy(step.bytes.get(), reply.size());
   return step;
 }

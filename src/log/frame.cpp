@@ -47,7 +47,9 @@ constexpr std::size_t get_header_bytes(std::size_t member_count, std::uint8_t ve
          member_count * sizeof(std::uint64_t);
 }
 
-FramePrefix load_prefix(const SharedBytes& bytes) { return load_value<FramePrefix>(bytes.data()); }
+FramePrefix load_prefix(const SharedBytes& bytes) {
+  return load_value<FramePrefix>(bytes.get_incomplete_data());
+}
 
 // Hashes the concatenation of runs. Copying short runs and hashing once is faster than hashing each.
 class RunHasher {
@@ -120,7 +122,7 @@ Epoch Frame::get_epoch() const { return Epoch{load_prefix(bytes_).epoch}; }
 
 std::uint64_t Frame::get_claim_id() const {
   if (load_prefix(bytes_).version == kLegacyFrameVersion) return 0;
-  return load_value<std::uint64_t>(bytes_.data() + sizeof(FramePrefix));
+  return load_value<std::uint64_t>(bytes_.get_incomplete_data() + sizeof(FramePrefix));
 }
 
 Lsn Frame::get_commit_lsn() const { return Lsn{load_prefix(bytes_).commit_lsn}; }
@@ -132,7 +134,7 @@ FrameHeader Frame::get_header() const {
   FrameHeader header{Epoch{prefix.epoch}, lsn_, prefix.unix_time_us, Lsn{prefix.commit_lsn}};
   for (std::size_t index = 0; index < prefix.member_count; ++index) {
     header.acked_lsns.emplace_back(
-        load_value<std::uint64_t>(bytes_.data() + get_header_bytes(index, prefix.version)));
+        load_value<std::uint64_t>(bytes_.get_incomplete_data() + get_header_bytes(index, prefix.version)));
   }
   header.claim_id = get_claim_id();
   return header;
@@ -217,6 +219,7 @@ void FrameBuilder::start_frame(Lsn lsn, std::size_t member_count) {
   member_count_ = member_count;
   record_count_ = 0;
   frame_bytes_ = 0;
+  deferred_payloads_.clear();
   reserve(get_header_bytes(member_count));
   frame_bytes_ = get_header_bytes(member_count);
 }
@@ -227,7 +230,12 @@ void FrameBuilder::reserve(std::size_t frame_bytes) {
   const bool fits_pool = frame_bytes <= pool_->get_buffer_bytes();
   const std::size_t capacity = fits_pool ? pool_->get_buffer_bytes() : frame_bytes + frame_bytes / 8;
   std::shared_ptr<char> buffer = fits_pool ? pool_->acquire_buffer() : env::allocate_aligned(capacity);
-  std::copy_n(free_space_.data(), frame_bytes_, buffer.get());
+  std::size_t offset = 0;
+  for (const DeferredCopies::Copy& payload : deferred_payloads_) {
+    std::copy_n(free_space_.data() + offset, payload.offset - offset, buffer.get() + offset);
+    offset = payload.offset + payload.source.size();
+  }
+  std::copy_n(free_space_.data() + offset, frame_bytes_ - offset, buffer.get() + offset);
   buffer_ = std::move(buffer);
   free_space_ = {buffer_.get(), capacity};
 }
@@ -244,6 +252,18 @@ FrameBuilder::RecordBuffer FrameBuilder::allocate_record(std::size_t byte_count,
   frame_bytes_ = record_offset + byte_count;
   ++record_count_;
   return {free_space_.subspan(record_offset, byte_count), lsn_ + record_offset, get_end_lsn()};
+}
+
+void FrameBuilder::defer_payload(const char* destination, std::string_view payload,
+                                 std::shared_ptr<const void> owner) {
+  const auto offset = static_cast<std::size_t>(destination - free_space_.data());
+  const std::size_t min_offset =
+      deferred_payloads_.empty() ? get_header_bytes(member_count_)
+                                 : deferred_payloads_.back().offset + deferred_payloads_.back().source.size();
+  SITELOG_CHECK(min_offset <= offset && offset <= frame_bytes_ && payload.size() <= frame_bytes_ - offset,
+                "payload offset={} size={} min_offset={} frame_bytes={}", offset, payload.size(), min_offset,
+                frame_bytes_);
+  deferred_payloads_.emplace_back(offset, payload, std::move(owner));
 }
 
 Lsn FrameBuilder::append_record(std::string_view bytes) {
@@ -272,9 +292,15 @@ Frame FrameBuilder::seal(const FrameHeader& header) {
                            .commit_lsn = header.commit_lsn.get_offset(),
                            .record_count = record_count_};
   store_prefix(prefix, free_space_.first(frame_bytes_));
+  std::shared_ptr<char> memory(buffer_, free_space_.data());
   free_space_ = free_space_.subspan(frame_bytes_);
   frame_bytes_ = 0;
-  return {SharedBytes(buffer_, bytes), lsn_};
+  if (deferred_payloads_.empty()) return {SharedBytes(std::move(memory), bytes), lsn_};
+  // The list keeps its capacity, and its memory stays in this core's cache.
+  std::vector<DeferredCopies::Copy> payloads(std::move_iterator(deferred_payloads_.begin()),
+                                             std::move_iterator(deferred_payloads_.end()));
+  auto copies = std::make_shared<DeferredCopies>(std::move(memory), std::move(payloads));
+  return {SharedBytes::make_deferred(std::move(copies), bytes), lsn_};
 }
 
 }  // namespace sitelog::log

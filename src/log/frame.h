@@ -46,6 +46,7 @@ struct Record {
 };
 
 // Immutable and well-formed: only FrameBuilder and the parse functions create one. A copy copies no bytes.
+// Reading a record or the bytes of a new frame completes its deferred payloads. Reading its header does not.
 class Frame {
  public:
   class RecordIterator {
@@ -142,6 +143,9 @@ class FrameBuilder {
   // Adds a record of exactly `byte_count` bytes, which the caller fills. The frame must stay within
   // kMaxFrameBytes. With `has_payload_table`, the record must end with a table whose checksums are right.
   RecordBuffer allocate_record(std::size_t byte_count, bool has_payload_table = false);
+  // Lets the frame's first readers copy `payload` to `destination`, which lies in the last record, after the
+  // destinations of earlier calls. Until then, the frame shares `owner`, and `payload` must not change.
+  void defer_payload(const char* destination, std::string_view payload, std::shared_ptr<const void> owner);
   // Adds a copy of `bytes` and returns the record's end LSN.
   Lsn append_record(std::string_view bytes);
 
@@ -159,6 +163,7 @@ class FrameBuilder {
   std::size_t member_count_ = 0;
   std::size_t frame_bytes_ = 0;
   std::uint32_t record_count_ = 0;
+  std::vector<DeferredCopies::Copy> deferred_payloads_;  // Of the open frame, by their offsets in it.
 };
 
 }  // namespace sitelog::log

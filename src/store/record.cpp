@@ -75,7 +75,10 @@ RecordLayout compute_layout(std::span<const Change> changes) {
   return layout;
 }
 
-void write_record(std::span<Change> changes, const RecordLayout& layout, char* output) {
+// Calls `write_payload(destination, bytes)` for each payload.
+template <class PayloadWriter>
+void write_record(std::span<Change> changes, const RecordLayout& layout, char* output,
+                  const PayloadWriter& write_payload) {
   char* entry_output = output + layout.byte_count - layout.get_table_bytes();
   char* payload_output = entry_output - layout.payload_bytes;
   *output++ = layout.payload_count == 0 ? kVersionWithoutTable : kVersionWithTable;
@@ -87,10 +90,24 @@ void write_record(std::span<Change> changes, const RecordLayout& layout, char* o
     if (change.value) output = write_string(output, *change.value);
     if (payload.bytes.empty()) continue;
     change.payload.bytes = {payload_output, payload.bytes.size()};
-    payload_output = write_bytes(payload_output, payload.bytes);
+    write_payload(payload_output, payload.bytes);
+    payload_output += payload.bytes.size();
     entry_output = log::PayloadTable::write_entry(entry_output, {payload.bytes, payload.checksum});
   }
   if (layout.payload_count != 0) log::PayloadTable::write_count(entry_output, layout.payload_count);
+}
+
+// Between deferred payloads, only a record's table and the content of the next one are written, which is no
+// pattern that the hardware follows. This assumes that the next records have the size of `record`.
+[[gnu::always_inline]] inline void hint_later_record(std::span<const char> record) {
+  constexpr std::size_t kDistanceRecordCount = 3;
+  constexpr std::size_t kHintedLineCount = 4;
+  const std::uintptr_t start = reinterpret_cast<std::uintptr_t>(record.data()) - kCacheLineBytes / 2 +
+                               kDistanceRecordCount * (log::kRecordPrefixBytes + record.size());
+  for (std::size_t index = 0; index < kHintedLineCount; ++index) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    __builtin_prefetch(reinterpret_cast<const void*>(start + index * kCacheLineBytes), /*rw=*/1);
+  }
 }
 
 }  // namespace
@@ -100,16 +117,27 @@ std::size_t compute_record_size(std::span<const Change> changes) {
 }
 
 void encode_record(std::span<Change> changes, char* output) {
-  write_record(changes, compute_layout(changes), output);
+  write_record(changes, compute_layout(changes), output, write_bytes);
 }
 
 [[gnu::flatten]] log::FrameBuilder::RecordBuffer append_record(std::span<Change> changes,
-                                                               log::FrameBuilder& frame) {
+                                                               log::FrameBuilder& frame,
+                                                               const PayloadSource& payload_source) {
   const RecordLayout layout = compute_layout(changes);
   const log::FrameBuilder::RecordBuffer record =
       frame.allocate_record(layout.byte_count, /*has_payload_table=*/layout.payload_count != 0);
-  prefetch_for_appending(record.bytes.data(), record.bytes.size());
-  write_record(changes, layout, record.bytes.data());
+  if (layout.payload_bytes >= kMinDeferredPayloadBytes) {
+    hint_later_record(record.bytes);
+  } else {
+    prefetch_for_appending(record.bytes.data(), record.bytes.size());
+  }
+  write_record(changes, layout, record.bytes.data(), [&](char* destination, std::string_view payload) {
+    if (payload.size() < kMinDeferredPayloadBytes || !payload_source.contains(payload)) {
+      write_bytes(destination, payload);
+    } else {
+      frame.defer_payload(destination, payload, *payload_source.buffer);
+    }
+  });
   return record;
 }
 

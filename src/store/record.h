@@ -16,8 +16,13 @@ std::size_t compute_record_size(std::span<const Change> changes);
 // Writes compute_record_size(changes) bytes to `output`, and points each payload at its copy there.
 void encode_record(std::span<Change> changes, char* output);
 
-// The same into a new record of the open frame.
-log::FrameBuilder::RecordBuffer append_record(std::span<Change> changes, log::FrameBuilder& frame);
+// A shorter payload is cheaper to copy than to share.
+inline constexpr std::size_t kMinDeferredPayloadBytes = 256;
+
+// The same into a new record of the open frame. A payload that lies in `payload_source` may be deferred
+// (FrameBuilder::defer_payload), and then only the address of its copy is valid.
+log::FrameBuilder::RecordBuffer append_record(std::span<Change> changes, log::FrameBuilder& frame,
+                                              const PayloadSource& payload_source = {});
 
 // Replaces the contents of `changes` with views into `record`. Accepts arbitrary bytes.
 Result<> decode_record(std::string_view record, std::vector<Change>& changes);

@@ -204,7 +204,8 @@ std::size_t Transaction::find_write(Key key, std::uint64_t hash) const {
 }
 
 // Flattened for the same reason as ledger::execute_transfer.
-[[gnu::flatten]] Result<Position> Transaction::commit(log::FrameBuilder& frame) {
+[[gnu::flatten]] Result<Position> Transaction::commit(log::FrameBuilder& frame,
+                                                      const PayloadSource& payload_source) {
   const std::optional<Epoch> epoch = tail_.get_executing_epoch();
   SITELOG_CHECK(epoch && has_writes(), "is_executing={} has_writes={}", epoch.has_value(), has_writes());
   if (limit_error_) {
@@ -212,7 +213,7 @@ std::size_t Transaction::find_write(Key key, std::uint64_t hash) const {
     abort();
     return tl::unexpected(std::move(error));
   }
-  const log::FrameBuilder::RecordBuffer record = append_record(changes_, frame);
+  const log::FrameBuilder::RecordBuffer record = append_record(changes_, frame, payload_source);
 
   const Position position{*epoch, record.end_lsn};
   for (std::size_t index = 0; index < changes_.size(); ++index) {

@@ -67,7 +67,8 @@ class Transaction {
 
   // Appends one record to `frame`, publishes the writes in the tail and returns their position. Requires
   // has_writes(). If a limit was exceeded, returns an error that names it and writes nothing.
-  Result<Position> commit(log::FrameBuilder& frame);
+  // `payload_source` is that of store::append_record.
+  Result<Position> commit(log::FrameBuilder& frame, const PayloadSource& payload_source = {});
 
   void abort();
 

@@ -10,10 +10,11 @@ namespace {
 
 using execution::Request;
 
-// The command points into `request`.
-ledger::Command parse_request(const std::vector<std::string>& request) {
-  const std::vector<std::string_view> arguments(request.begin(), request.end());
-  return get_or_throw(ledger::parse_command(*ledger::find_command_spec(request.front()), arguments));
+execution::Step parse_request(const std::vector<std::string>& request) {
+  execution::Step step;
+  const auto arguments = step.copy_arguments(std::vector<std::string_view>(request.begin(), request.end()));
+  step.command = get_or_throw(ledger::parse_command(*ledger::find_command_spec(request.front()), arguments));
+  return step;
 }
 
 LedgerOracle::Answer get_answer(const Request& request) {
@@ -85,7 +86,7 @@ SimulatedClients::Call& SimulatedClients::add_call(Request::Kind kind, std::vect
   call.request.kind = kind;
   call.request.stage = Request::Stage::kQueued;
   if (kind == Request::Kind::kWrite || kind == Request::Kind::kRead)
-    call.request.steps.emplace_back().command = parse_request(call.arguments);
+    call.request.steps.push_back(parse_request(call.arguments));
   return call;
 }
 
@@ -240,7 +241,8 @@ void SimulatedClients::check_write_is_stored(const Write& write, LedgerOracle::A
                                              const std::function<bool(Lsn)>& may_be_unreadable) {
   if (write.is_account_creation()) return;
   const std::vector<std::string> arguments{"TRANSFER.GET", std::to_string(write.id)};
-  const ledger::Command command = parse_request(arguments);
+  const execution::Step step = parse_request(arguments);
+  const ledger::Command& command = step.command;
   store::ReadSet keys;
   const auto first_index = command.add_keys(keys);
   get_or_throw(database_.read(keys, store::IoMode::kBlocking));

@@ -51,7 +51,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
 
  private:
   struct Call {
-    std::vector<std::string> arguments;  // `request` points into them.
+    std::vector<std::string> arguments;
     execution::Request request;
     std::optional<Write> write;
     std::size_t account_index = 0;

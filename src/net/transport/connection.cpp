@@ -230,14 +230,17 @@ void Connection::write_queue() {
 
 // Makes one write, on any thread. Returns true if bytes remain, for which the caller stays responsible.
 bool Connection::write_queue_head(asio::error_code& error) {
-  GatherList list;
   std::vector<SharedBytes> head;  // Outlives a concurrent close().
+  std::size_t head_bytes = 0;
   std::unique_lock lock(queue_mutex_);
   for (const SharedBytes& bytes : queue_) {
-    if (!list.append(bytes.get_view())) break;
-    head.push_back(bytes);
+    if (head_bytes >= kMaxBytesPerCall || head.size() == Stream::kMaxBufferCount) break;
+    head_bytes += head.emplace_back(bytes).size();
   }
   lock.unlock();
+  GatherList list;
+  // This may perform deferred copies, for which the event loop must not wait.
+  for (const SharedBytes& bytes : head) list.append(bytes.get_view());
   const std::size_t byte_count = stream_.write_some(list.get_buffers(), error);
   lock.lock();
   queued_bytes_ -= std::min(byte_count, queued_bytes_);

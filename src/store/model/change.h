@@ -3,6 +3,8 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -39,7 +41,18 @@ struct Payload {
   std::uint64_t checksum = 0;
 };
 
-// Computes the checksum. Call it on an I/O thread, so that the core thread only copies the bytes.
+// An immutable buffer that a frame may share, so that the core thread need not copy the payloads in it.
+struct PayloadSource {
+  const std::shared_ptr<char[]>* buffer = nullptr;
+  std::size_t byte_count = 0;
+
+  bool contains(std::string_view bytes) const {
+    return buffer != nullptr && std::less_equal<const char*>()(buffer->get(), bytes.data()) &&
+           std::less_equal<const char*>()(bytes.data() + bytes.size(), buffer->get() + byte_count);
+  }
+};
+
+// Computes the checksum. Call it on an I/O thread, so that the core thread does not read the bytes.
 Payload make_payload(std::string_view bytes);
 
 // For a payload in the log or the store whose encoding is not 0, which means plain.

@@ -42,15 +42,14 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
     executor_.set_serving_state(std::move(state));
   }
 
-  Request* prepare_write(std::size_t connection_index, Words words, bool should_prefetch = true) {
-    const Words& stored_words = commands_.emplace_back(std::move(words));
-    const std::vector<std::string_view> arguments(stored_words.begin(), stored_words.end());
+  Request* prepare_write(std::size_t connection_index, const Words& words, bool should_prefetch = true) {
     Request* const request = &requests_.emplace_back();
     request->kind = Request::Kind::kWrite;
     request->queue_time = now_;
     request->client = ClientHandle{connection_index + 1};
-    request->steps.emplace_back().command =
-        get_or_throw(ledger::parse_command(*ledger::find_command_spec(arguments[0]), arguments));
+    Step& step = request->steps.emplace_back();
+    const auto arguments = step.copy_arguments(std::vector<std::string_view>(words.begin(), words.end()));
+    step.command = get_or_throw(ledger::parse_command(*ledger::find_command_spec(arguments[0]), arguments));
     const auto keys = std::make_shared<store::ReadSet>();
     request->add_keys(*keys);
     if (should_prefetch) get_or_throw(database_.prefetch(*keys, store::IoMode::kBlocking));
@@ -58,8 +57,8 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
     return request;
   }
 
-  Request* submit_write(std::size_t connection_index, Words words, bool should_prefetch = true) {
-    Request* const request = prepare_write(connection_index, std::move(words), should_prefetch);
+  Request* submit_write(std::size_t connection_index, const Words& words, bool should_prefetch = true) {
+    Request* const request = prepare_write(connection_index, words, should_prefetch);
     executor_.add_requests({&request, 1});
     return request;
   }
@@ -121,7 +120,6 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
   std::uint64_t get_write_budget() override { return write_budget_; }
   std::uint64_t start_barrier() override { return ++barrier_count_; }
 
-  std::list<Words> commands_;
   std::list<Request> requests_;
   bool is_run_scheduled_ = false;
   std::uint64_t barrier_count_ = 0;

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include <random>
+
 #include "store/model/stored_format.h"
 
 namespace sitelog::store {
@@ -46,6 +48,37 @@ TEST(RecordTest, RefusesAnUnknownPayloadEncodingInTheLogAndInTheStore) {
     EXPECT_EQ(result.error().code, ErrorCode::kUnsupportedVersion);
     EXPECT_NE(result.error().message.find("unknown encoding 7"), std::string::npos);
   }
+}
+
+TEST(RecordTest, DeferringPayloadsChangesNoByteOfAFrame) {
+  constexpr std::size_t kSourceBytes = 4 * kMinDeferredPayloadBytes;
+  const auto source = std::make_shared<char[]>(kSourceBytes);
+  std::generate_n(source.get(), kSourceBytes, std::minstd_rand());
+  // Each record is a list of payloads, each of which is an offset and a size in `source`.
+  using Records = std::vector<std::vector<std::pair<std::uint16_t, std::uint16_t>>>;
+  EXPECT_TRUE(rc::check([&](const Records& records) {
+    const auto build_frame = [&](log::FrameBuilder& builder, const PayloadSource& payload_source) {
+      builder.start_frame(Lsn{}, 0);
+      for (const auto& ranges : records) {
+        std::vector<Change> changes;
+        for (const auto& [offset, size] : ranges) {
+          const auto payload =
+              std::string_view(source.get(), kSourceBytes).substr(offset % kSourceBytes, size % kSourceBytes);
+          changes.push_back({{KeySpace::kTransfer, "id"}, "v", make_payload(payload)});
+        }
+        append_record(changes, builder, payload_source);
+      }
+      return builder.seal({});
+    };
+    // The frames outgrow these buffers, and some payloads lie beyond the declared source.
+    log::FrameBuilder builder(/*buffer_bytes=*/16 * kKiB);
+    const log::Frame first = build_frame(builder, {&source, kSourceBytes - 100});
+    const log::Frame second = build_frame(builder, {&source, kSourceBytes});
+    const log::Frame expected = build_frame(builder, {});
+    RC_ASSERT(second.get_bytes().get_view() == expected.get_bytes().get_view());
+    RC_ASSERT(first.get_bytes().get_view() == expected.get_bytes().get_view());
+    RC_ASSERT(source.use_count() == 1);
+  }));
 }
 
 TEST(RecordTest, DecodesWhatItEncodes) {

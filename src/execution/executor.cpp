@@ -72,7 +72,7 @@ void Executor::set_serving_state(std::shared_ptr<const consensus::ServingState> 
     payload_expiry_.reset();
     expirer_ = {};
     loading_reservations_ = due_reservations_ = nullptr;
-    is_empty_frame_due_ = false;
+    is_tick_due_ = false;
     started_barriers_.clear();
     completed_sequence_ = 0;
     started_ticket_ = dependencies_.published_state.get_completed_ticket();
@@ -110,11 +110,19 @@ void Executor::start_prefetch(const std::shared_ptr<store::ReadSet>& keys, Prefe
 void Executor::handle_tick(TimePoint now) {
   if (now < next_tick_time_ || !state_->is_primary || !state_->write_refusal.empty()) return;
   next_tick_time_ = now + kTickInterval;
+  // Log time may be read only with a write budget. Otherwise: a new primary's first tick precedes its
+  // standbys' clock reports, and the process aborts.
+  is_tick_due_ = true;
+  dependencies_.host.schedule_run();
+}
+
+void Executor::execute_tick() {
   const log::FrameHeader next_frame = dependencies_.port.make_frame_header();
   dependencies_.published_state.set_log_time_us(next_frame.unix_time_us);
   load_due_reservations(expirer_.start_pass(next_frame));
-  is_empty_frame_due_ |= dependencies_.published_state.take_frame_request();
-  if (is_empty_frame_due_) dependencies_.host.schedule_run();
+  if (!dependencies_.published_state.take_frame_request()) return;
+  open_frame();
+  is_frame_awaited_ = true;
 }
 
 void Executor::load_due_reservations(const std::shared_ptr<ReservationExpirer::Batch>& batch) {
@@ -236,16 +244,12 @@ void Executor::hint_next_requests() const {
 }
 
 void Executor::execute_own_work() {
+  if (std::exchange(is_tick_due_, false) && state_->write_refusal.empty()) execute_tick();
   if (payload_expiry_) execute_payload_expiry();
   const auto batch = std::exchange(due_reservations_, nullptr);
-  const bool needs_frame = std::exchange(is_empty_frame_due_, false);
-  if (!state_->write_refusal.empty()) {
-    if (batch) expirer_.abandon_pass();
-    return;
-  }
-  if (needs_frame || (batch && !batch->commands.empty())) open_frame();
-  is_frame_awaited_ |= needs_frame;
   if (!batch) return;
+  if (!state_->write_refusal.empty()) return expirer_.abandon_pass();
+  if (!batch->commands.empty()) open_frame();
   load_due_reservations(expirer_.execute_batch(*batch, transaction_, frame_header_.unix_time_us, [this] {
     const Result<Position> position = commit_transaction(transaction_);
     SITELOG_CHECK(position.has_value(), "reservation expiry failed: {}", position.error().message);

@@ -68,7 +68,7 @@ class Executor {
   bool has_waiting_requests() const { return !queue_.empty() || !reply_gate_.is_empty(); }
   void expire_replies(TimePoint now);
 
-  // Starts the work that time alone causes. Call it more often than kTickInterval.
+  // Schedules a run for the work that time alone causes. Call it more often than kTickInterval.
   void handle_tick(TimePoint now);
 
   // See node::ClientService.
@@ -103,8 +103,9 @@ class Executor {
   void resume_write();
   void execute_batch();
   void hint_next_requests() const;
-  bool has_own_work() const { return payload_expiry_ || due_reservations_ || is_empty_frame_due_; }
+  bool has_own_work() const { return payload_expiry_ || due_reservations_ || is_tick_due_; }
   void execute_own_work();
+  void execute_tick();
   void execute_payload_expiry();
   void execute_request(Request& request);
   std::size_t get_max_reply_bytes(const Request& request) const;
@@ -141,7 +142,7 @@ class Executor {
   ReservationExpirer expirer_;
   std::shared_ptr<ReservationExpirer::Batch> loading_reservations_;
   std::shared_ptr<ReservationExpirer::Batch> due_reservations_;
-  bool is_empty_frame_due_ = false;
+  bool is_tick_due_ = false;
   store::Transaction transaction_;
   SlicedWrite sliced_write_{dependencies_.database};
   StaleWrites stale_writes_;

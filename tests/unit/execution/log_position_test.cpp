@@ -62,6 +62,7 @@ TEST_F(LogPositionTest, IdlePrimaryLogsTheTimeOnRequest) {
   log_time_us_ = 5000;
   published_state_.request_frame();
   executor_.handle_tick(now_);
+  run_executor();
   finish_prefetch();
   EXPECT_EQ(find_position(4999), format_position(positions_.back()));
 }

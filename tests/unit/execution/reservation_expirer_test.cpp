@@ -32,6 +32,7 @@ class ReservationExpirerTest : public ExecutorFixture {
     log_time_us_ = log_time_ms * 1000;
     now_ += Executor::kTickInterval;
     executor_.handle_tick(now_);
+    run_executor();
   }
 
   void run_pass(int log_time_ms) {
@@ -94,6 +95,19 @@ TEST_F(ReservationExpirerTest, NewEpochDropsALoadedBatchAndStartsAgain) {
   finish_prefetch();
   EXPECT_EQ(get_reserved_amount(), 1);
   run_pass(10);
+  EXPECT_EQ(get_reserved_amount(), 0);
+}
+
+// A new primary has no write budget, and no log time, until its standbys have reported their clocks.
+TEST_F(ReservationExpirerTest, TickReadsLogTimeOnlyWithAWriteBudget) {
+  reserve_funds(1, 10);
+  apply_log();
+  write_budget_ = 0;
+  run_pass(10);
+  EXPECT_EQ(published_state_.get_log_time_us(), INT64_MAX);
+  write_budget_ = kGiB;
+  run_executor();
+  finish_prefetch();
   EXPECT_EQ(get_reserved_amount(), 0);
 }
 

@@ -106,7 +106,7 @@ TEST(RecordTest, RejectsTruncatedChangesUnknownTagsAndOtherVersions) {
   for (std::size_t size = 2; size < record.size(); ++size) {
     EXPECT_FALSE(decode_record(record.substr(0, size), changes)) << "size=" << size;
   }
-  for (const char* malformed : {"", "\x02", "\x03", "\x01\x04\x01k", "\x01\x43\x01k", "\x01\x23\x01k",
+  for (const char* malformed : {"", "\x02", "\x03", "\x01\x08\x01k", "\x01\x43\x01k", "\x01\x23\x01k",
                                 "\x01\x03\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\x01"}) {
     EXPECT_FALSE(decode_record(malformed, changes));
   }

@@ -103,8 +103,9 @@ void add_evidence(const ClusterState& state, std::span<const EpochView> epochs, 
 Result<node::AuditResponse> choose_audit(const ClusterState& state,
                                          const std::vector<Result<node::AuditResponse>>& audits) {
   const consensus::History history(state.view.record());
+  // The LSNs differ if a node has a reservation, but not yet its end.
   const auto rank_audit = [](const node::AuditResponse& audit) {
-    return std::pair(audit.acked_lsns_size(), !audit.is_log_trimmed());
+    return std::tuple(audit.lsn(), audit.acked_lsns_size(), !audit.is_log_trimmed());
   };
   const node::AuditResponse* best = nullptr;
   for (std::size_t index = 0; index < audits.size(); ++index) {

@@ -1,5 +1,6 @@
 #include "node/admin/transfer_audit.h"
 
+#include "ledger/reservation_rows.h"
 #include "ledger/values.h"
 
 namespace sitelog::node {
@@ -38,8 +39,9 @@ Result<AuditResponse> audit_transfer(const store::Database& database, const log:
                                      std::string_view transfer_id) {
   store::ReadSet keys;
   const store::ReadSet::Index index = keys.add_key({store::KeySpace::kTransfer, transfer_id});
+  const store::ReadSet::Index end_index = keys.add_key({store::KeySpace::kReservationEnd, transfer_id});
   SITELOG_RETURN_IF_ERROR(database.read(keys, store::IoMode::kBlocking));
-  const store::Version version = keys.get_version(index);
+  store::Version version = keys.get_version(index);
   AuditResponse audit;
   if (!version.value) return audit;
   const std::optional<ledger::Transfer> transfer = ledger::decode_transfer(*version.value);
@@ -47,6 +49,13 @@ Result<AuditResponse> audit_transfer(const store::Database& database, const log:
 
   audit.set_is_found(true);
   audit.set_status(std::string(ledger::format_status(*transfer)));
+  // The record that ends a reservation is the one that moves or releases its money.
+  if (keys.get_version(end_index).value) {
+    version = keys.get_version(end_index);
+    const std::optional<ledger::ReservationEnd> end = ledger::decode_reservation_end(*version.value);
+    if (!end) return make_error("the reservation's end at {} is corrupt", format_position(version.position));
+    audit.set_status(std::string(ledger::format_state(end->cause)));
+  }
   audit.set_epoch(get_number(version.position.epoch));
   audit.set_lsn(version.position.lsn.get_offset());
   const Result<> evidence = add_log_evidence(log, version.position, audit);

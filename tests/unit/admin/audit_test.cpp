@@ -53,6 +53,12 @@ class AuditTest : public testing::Test {
   consensus::ClusterView view_;
 };
 
+TEST_F(AuditTest, PrefersTheEndOfAReservationToBetterEvidenceOfItsStart) {
+  node::AuditResponse lagging_audit = make_audit(1, 500, "reserved");
+  lagging_audit.add_acked_lsns(500);
+  EXPECT_EQ(choose_between(lagging_audit, make_audit(2, 700, "settled")).value().status(), "settled");
+}
+
 TEST_F(AuditTest, IgnoresATransferAtAVoidPosition) {
   node::AuditResponse lost_audit = make_audit(1, 600, "committed");
   lost_audit.add_acked_lsns(600);

@@ -56,3 +56,13 @@ A query from before the history was turned on is an error. Returning the entries
 - `FORCE` is not part of a batch's identity, like `BEFORE`. It is stored, for auditors.
 - A return cannot be returned, and an open reservation is `not returnable`.
 - `ERR unknown reservation` and `ERR unknown transfer` are not permanent. So a gateway's resend of a `SETTLE` that was pipelined *before* its `RESERVE` can succeed.
+
+## Bugs found before the release
+
+The [audit](../audits/ledger.md) lists what was tested.
+
+| Bug | Found by | Fix and test |
+|---|---|---|
+| A new primary aborted if its first tick preceded its standbys' clock reports: `Executor::handle_tick` read log time without a write budget. On a loaded machine it hit at least 7 of about 120 cluster tests | Review, and then the cluster tests' logs. The simulator did not call `handle_tick` | The tick only marks its work as due, and a run with a budget does it. A budget check inside the tick would have starved expiry under flow control. `TickReadsLogTimeOnlyWithAWriteBudget` |
+| `audit` showed a settled reservation as `reserved`, with the evidence for the record that moved no money | Review | It shows the record that ended the reservation, and prefers a node that has it. `PrefersTheEndOfAReservationToBetterEvidenceOfItsStart`, `test_clearing_commands.py` |
+| The manual lacked the overflow of `reserved`, and what a late or unreturnable return stores | The model | `docs/commands.md` |

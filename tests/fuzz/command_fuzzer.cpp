@@ -1,5 +1,5 @@
 // Runs lines of space-separated commands on a real ledger; ";" joins commands into one transaction. Every
-// reply is well-formed, every record can be shown by LOG.READ, and money is conserved.
+// reply is well-formed, every record can be shown by LOG.READ, and the invariants of `verify` hold.
 #include <absl/strings/str_split.h>
 
 #include "fuzz_target.h"
@@ -33,6 +33,8 @@ void run_line(InMemoryLedger& ledger, const std::string& line) {
     ledger.apply_log();
   } else if (line == "expire") {
     ledger.expire_payloads();
+  } else if (line == "tick") {
+    ledger.set_log_time_us(ledger.get_log_time_us() + 1000);
   } else if (requests[0][0].ends_with("SCAN")) {
     run_scan(ledger, requests[0]);
   } else if (requests.size() == 1) {
@@ -68,7 +70,18 @@ std::vector<std::string> make_seed_inputs() {
       "SET k 1 NX\nMSET a 1 b 2;DEL a b;INCRBY k 9223372036854775806;SET k 2 XX\napply\nDECRBY k 3\nINCR k\n"
       "MGET k a\nEXISTS k\nGET k\nSCAN 0 MATCH [a-k]*",
       "BEFORE 1 SET k 1\nCHECK k 1;SET k 2 IFEQ 1\nBEFORE 0 ACCOUNT.CREATE a\nACCOUNT.CREATE a\n"
-      "ACCOUNT.UPDATE a OVERDRAFT 1 IFVERSION 0\nBEFORE 0 TRANSFER t a a 1 memo;TRANSFER.GET t"};
+      "ACCOUNT.UPDATE a OVERDRAFT 1 IFVERSION 0\nBEFORE 0 TRANSFER t a a 1 memo;TRANSFER.GET t",
+      "ACCOUNT.CREATE a BALANCE 9223372036854775807 OVERDRAFT 9223372036854775807 CURRENCY EUR HISTORY\n"
+      "ACCOUNT.CREATE b CURRENCY EUR\nTRANSFER.RESERVE r a b 9223372036854775807 DEADLINE 1 PAYLOAD p\n"
+      "TRANSFER.RESERVE s a a 1 DEADLINE 9223372036854775\napply\nTRANSFER.SETTLE r PAYLOAD "
+      "q;RESERVATION.GET r\n"
+      "TRANSFER.RESERVE t a b 2 DEADLINE 1;TRANSFER.RELEASE u\ntick\nTRANSFER.SETTLE t\nTRANSFER.RELEASE s\n"
+      "TRANSFER.RETURN v r 5 PAYLOAD p;TRANSFER.RETURN w v 1\nexpire\nRESERVATION.GET r\nTRANSFER.GET v",
+      "ACCOUNT.CREATE a BALANCE 9 HISTORY;ACCOUNT.CREATE b\nTRANSFER t a b 1\napply\n"
+      "ACCOUNT.UPDATE b DEBITS BLOCKED CREDITS ALLOWED HISTORY\nTRANSFER.BATCH u b a 1 a a 2 PAYLOAD p "
+      "FORCE\n"
+      "ACCOUNT.HISTORY a AFTER 0-0 UNTIL 1-400 FROM 2 COUNT 1\nACCOUNT.HISTORY b FROM 9223372036854775807\n"
+      "ACCOUNT.GET a AT 1-300\nACCOUNT.GET b AT 1-900\nACCOUNT.SCAN 0 FROM a TO a"};
 }
 
 }  // namespace sitelog::fuzz

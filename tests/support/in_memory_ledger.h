@@ -30,6 +30,7 @@ class InMemoryLedger {
   // A read takes the path for committed state, and a write runs in its own transaction.
   Answer run_request(const Request& request);
 
+  std::int64_t get_log_time_us() const { return log_time_us_; }
   void set_log_time_us(std::int64_t log_time_us) { log_time_us_ = log_time_us; }
   void expire_payloads();
   void apply_log();  // Moves the committed state from the tail to the storage.

@@ -32,13 +32,14 @@ def get_balances(client, *accounts):
 
 def test_transfer_is_idempotent(client):
     debit, credit = create_accounts(client, 100, 0)
-    transfer_id = make_id()
+    transfer_id, start_position = make_id(), client.run_command("POSITION")
     position = client.run_command("TRANSFER", transfer_id, debit, credit, 30, b"\0payload\r\n")
+    [entry] = client.run_command("LOG.READ", start_position, "UNTIL", position)
     assert client.run_command("TRANSFER", transfer_id, debit, credit, 30, b"\0payload\r\n") == position
     assert get_error_code(client.run_command("TRANSFER", transfer_id, debit, credit, 31)) == "CONFLICT"
     assert parse_map(client.run_command("TRANSFER.GET", transfer_id)) == {
         "status": b"committed", "debit": debit, "credit": credit, "amount": 30, "payload": b"\0payload\r\n",
-        "position": position}
+        "position": position, "time": parse_map(entry)["time"]}
     assert get_balances(client, debit, credit) == [70, 30]
 
 

@@ -37,7 +37,7 @@ def released_cluster(stopped_cluster, release):
     expected = json.loads((directory / "expected.json").read_text())
     for reply in expected["contents"]:
         if reply[0] == "balance":
-            reply += ["version", 0]  # No release before 0.4.0 has this field.
+            reply += ["version", 0, "reserved", 0]  # No release before 0.4.0 has these fields.
     for path in (stopped_cluster.config_path, *directory.glob("run/*.json")):
         path.write_text(path.read_text().replace(expected["directory"], str(directory)))
     for name in NODES:

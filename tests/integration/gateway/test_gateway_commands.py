@@ -19,6 +19,9 @@ SCRIPT = """
     TRANSFER.BATCH @t4 @a @b 1 @b @a 2|TRANSFER.GET @t1|TRANSFER.GET @t5|TRANSFER.RESOLVE @t5
     TRANSFER.RESOLVE @t1|ACCOUNT.GET @a|ACCOUNT.UPDATE @a OVERDRAFT 5 IFVERSION 0
     ACCOUNT.UPDATE @a OVERDRAFT 6 IFVERSION 0|BEFORE 1 TRANSFER @t6 @a @b 1|BEFORE 1 SET @k 1
+    ACCOUNT.UPDATE @b HISTORY|TRANSFER.RESERVE @r1 @a @b 9 DEADLINE 9000000000000|RESERVATION.GET @r1
+    TRANSFER.SETTLE @r1 PAYLOAD note|TRANSFER.RELEASE @r1|TRANSFER.SETTLE @r2|TRANSFER.RETURN @t8 @r1 4
+    RESERVATION.GET @r1|ACCOUNT.HISTORY @b|ACCOUNT.HISTORY @a|ACCOUNT.GET @b AT 0-0|LOG.POSITION 0
     SET @k 1|SET @k 2 NX|SET @k 3 IFEQ 1|INCRBY @k 4|PING|GET @k|MGET @k @m|DEL @m|EXISTS @k|POSITION
     MULTI|INCR @k|ECHO text|GET @k|POSITION|UNWATCH|TRANSFER.GET @t1|EXEC|MULTI|EXEC|MULTI|GET @k|EXEC
     MULTI|INCR|INCR @k|EXEC|MULTI|SCAN 0|EXEC|MULTI|MULTI|DISCARD|EXEC|CHECK @k
@@ -39,7 +42,8 @@ def run_script(connection, prefix, protocol, batch_size):
     connection.run_command("HELLO", protocol)
     replies = connection.run_pipeline(commands, batch_size)
     # Equal positions stay equal, and their order stays.
-    texts = [re.sub(r"log time is \d+", "", repr(reply).replace(prefix, "@")) for reply in replies]
+    texts = [re.sub(r"(log time is|'time'[,:]) \d+", r"\1", repr(reply).replace(prefix, "@"))
+             for reply in replies]
     positions = sorted(set(re.findall(r"b'1-(\d+)'", "".join(texts))), key=int)
     return [re.sub(r"b'1-(\d+)'", lambda match: f"position{positions.index(match[1])}", text)
             for text in texts]

@@ -168,14 +168,15 @@ class ModelRun : private ExecutorHost, private PrimaryPort {
     if (choice < 66) return check_past_account();
     if (choice < 68) return check_log_position();
     if (choice < 78) return step_clock();
-    if (choice < 86) return run_tick();
-    if (choice < 92) return run_until_idle(/*finishes_all_jobs=*/true);
+    if (choice < 89) return run_tick();
+    if (choice < 94) return run_until_idle(/*finishes_all_jobs=*/true);
+    if (choice < 96) return check_state();
     if (choice < 98) return apply_log();
     fail_over();
   }
 
   // Once the log is applied, one pass of the expiry job must end every due reservation.
-  void check_final_state() {
+  void check_state() {
     run_until_idle(/*finishes_all_jobs=*/true);
     apply_log();
     run_tick();
@@ -308,7 +309,7 @@ class ModelRun : private ExecutorHost, private PrimaryPort {
       node_->executor.set_confirmed_lsn(log_->get_end_lsn());
       node_->executor.complete_barrier(barrier_count_);
       check_run();
-      if (node_->database.is_tail_full() || generator_.draw_percent(10)) {
+      if (node_->database.is_tail_full() || generator_.draw_percent(apply_percent_)) {
         apply_log();
         continue;
       }
@@ -485,6 +486,7 @@ class ModelRun : private ExecutorHost, private PrimaryPort {
 
   Generator generator_;
   const bool keeps_payloads_in_log_;
+  const std::int64_t apply_percent_ = generator_.draw_element<std::int64_t>({0, 20});  // After each run.
   std::map<std::string, int>& reply_counts_;
   model::Ledger model_;
   Words trace_;
@@ -506,6 +508,7 @@ class ModelRun : private ExecutorHost, private PrimaryPort {
   std::int64_t min_log_time_us_ = 0;
 };
 
+// Catches: settle_after_deadline, skip_unapplied_deadline
 // SITELOG_MODEL_SEEDS sets the number of seeds, for a longer search.
 TEST(LedgerModelTest, RandomCommandsMatchTheModel) {
   const char* const seed_count_text = std::getenv("SITELOG_MODEL_SEEDS");
@@ -514,7 +517,7 @@ TEST(LedgerModelTest, RandomCommandsMatchTheModel) {
   for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
     ModelRun run(seed, reply_counts);
     for (int step = 0; step < 400 && !HasFailure(); ++step) run.run_step();
-    if (!HasFailure()) run.check_final_state();
+    if (!HasFailure()) run.check_state();
     ASSERT_FALSE(HasFailure()) << "seed " << seed << ", with these expected replies:\n" << run.format_trace();
   }
   for (const char* const outcome :

@@ -205,6 +205,7 @@ class Run {
     LoadStatistics sum;
     for (const auto& worker : workers_) sum.add_statistics(worker->get_load_statistics());
     report_.error_count = sum.unsent_count + sum_over_checkers(&Checker::get_error_count);
+    report_.expired_count = sum_over_checkers(&Checker::get_expired_count);
     const TimePoint end_time = std::max(times.end, sum.last_confirmation_time);
     const double seconds = report_.elapsed_seconds = to_seconds(end_time - times.measurement_start);
     report_.confirmed_count = sum.latency.get_count();
@@ -226,7 +227,12 @@ class Run {
   Result<> verify_results() {
     const TimePoint check_time = get_time() + from_seconds(options_.check_delay_seconds);
     while (get_time() < check_time && !context_.stop_token.stop_requested()) std::this_thread::sleep_for(2ms);
-    if (auto checked = read_back_writes(); !checked) return checked;
+    SITELOG_RETURN_IF_ERROR(read_back_writes("reading confirmed writes back", RequestKind::kReadBack));
+    for (const auto& worker : workers_) report_.read_back_count += worker->get_reply_count();
+    if (options_.workload == WorkloadKind::kHistory) {
+      SITELOG_RETURN_IF_ERROR(read_back_writes("reading debit entries", RequestKind::kDebitEntryRead));
+      SITELOG_RETURN_IF_ERROR(read_back_writes("reading credit entries", RequestKind::kCreditEntryRead));
+    }
     if (count_checked_balances() == 0) return {};
     if (auto resolved = resolve_writes(); !resolved) return resolved;
     sum_expected_balances();
@@ -235,15 +241,13 @@ class Run {
     });
   }
 
-  Result<> read_back_writes() {
-    Result<> result = run_bulk_stage("reading confirmed writes back", [](Worker& worker) {
+  Result<> read_back_writes(const std::string& description, RequestKind kind) {
+    return run_bulk_stage(description, [kind](Worker& worker) {
       const std::vector<ConfirmedWrite> writes = worker.get_checker().get_sample().get_distinct_writes();
       return worker.run_requests(writes.size(), [&](std::uint64_t index) {
-        return Request{RequestKind::kReadBack, writes[index].number, writes[index].position};
+        return Request{kind, writes[index].number, writes[index].position};
       });
     });
-    for (const auto& worker : workers_) report_.read_back_count += worker->get_reply_count();
-    return result;
   }
 
   Result<> resolve_writes() {

@@ -8,6 +8,9 @@ namespace {
 using resp::ReplyType;
 
 constexpr std::size_t kMaxProblemCount = 5;
+// Log time may lead the clocks by a second. The rest is for the generator's own clock.
+constexpr std::int64_t kMaxClockSkewMs = 2000;
+constexpr std::string_view kExpiredError = "DECLINED expired";
 
 std::string describe_reply(Reply reply) {
   switch (reply[0].type) {
@@ -25,6 +28,12 @@ std::string describe_reply(Reply reply) {
 Result<> expect_string(std::string_view name, Reply reply, std::string_view expected) {
   if (reply[0].type == ReplyType::kString && reply[0].text == expected) return {};
   return make_error("expected {} {}, got {}", name, resp::quote_text(expected), describe_reply(reply));
+}
+
+Result<> expect_integer(std::string_view name, Reply map, std::int64_t expected) {
+  const Reply value = find_field(map, name);
+  if (value[0].type == ReplyType::kInteger && value[0].number == expected) return {};
+  return make_error("expected {} {}, got {}", name, expected, describe_reply(value));
 }
 
 Result<Position> expect_position(Reply reply) {
@@ -54,8 +63,9 @@ std::optional<std::int64_t> parse_balance(Reply reply, bool is_account) {
   return balance.type == ReplyType::kInteger ? std::optional(balance.number) : std::nullopt;
 }
 
-// No request of any workload may get these errors. Any other error is a failure to answer.
-bool is_wrong_error(std::string_view code) {
+// These errors are answers, and wrong unless a reservation explains them. Any other error is a failure to
+// answer.
+bool is_final_error(std::string_view code) {
   return code == "DECLINED" || code == "CONFLICT" || code == "BADPOSITION";
 }
 
@@ -75,7 +85,22 @@ unsigned Checker::encode_request(const Request& request, std::string& output) {
   switch (request.kind) {
     case RequestKind::kWrite:
     case RequestKind::kDuplicate:
-      return workload_.encode_write(request.number, writer);
+      if (!has_reservations_) return workload_.encode_write(request.number, writer);
+      workload_.encode_reservation(request.number, compute_deadline_ms(request), writer);
+      break;
+    case RequestKind::kSettlement:
+      writer.write_string_array({"TRANSFER.SETTLE", workload_.make_id(request.number)});
+      break;
+    case RequestKind::kDebitEntryRead:
+    case RequestKind::kCreditEntryRead: {
+      const Leg leg = workload_.make_legs(request.number).front();
+      const bool is_debit = request.kind == RequestKind::kDebitEntryRead;
+      const Position previous_position{request.position.epoch, Lsn{request.position.lsn.get_offset() - 1}};
+      writer.write_string_array({"ACCOUNT.HISTORY",
+                                 workload_.make_account_name(is_debit ? leg.debit_index : leg.credit_index),
+                                 "AFTER", format_position(previous_position), "COUNT", "1"});
+      break;
+    }
     case RequestKind::kCreateAccounts:
       return encode_account_creations(request.number, writer);
     case RequestKind::kReadInitialBalance:
@@ -84,7 +109,8 @@ unsigned Checker::encode_request(const Request& request, std::string& output) {
           {options_.has_transfers() ? "ACCOUNT.GET" : "GET", workload_.make_account_name(request.number)});
       break;
     case RequestKind::kResolve:
-      writer.write_string_array({"TRANSFER.RESOLVE", workload_.make_id(request.number)});
+      writer.write_string_array(
+          {has_reservations_ ? "TRANSFER.RELEASE" : "TRANSFER.RESOLVE", workload_.make_id(request.number)});
       break;
     case RequestKind::kAfterRead:
       writer.write_string_array(
@@ -94,10 +120,12 @@ unsigned Checker::encode_request(const Request& request, std::string& output) {
       writer.write_string_array({"ACCOUNT.GET", make_debit_account_name()});
       break;
     case RequestKind::kTransferRead:
-    case RequestKind::kReadBack:
+    case RequestKind::kReadBack: {
+      const char* const name = options_.has_transfers() ? "TRANSFER.GET" : "GET";
       writer.write_string_array(
-          {options_.has_transfers() ? "TRANSFER.GET" : "GET", workload_.make_id(request.number)});
+          {has_reservations_ ? "RESERVATION.GET" : name, workload_.make_id(request.number)});
       break;
+    }
     case RequestKind::kReadPosition:
       writer.write_string_array({"POSITION"});
       break;
@@ -113,7 +141,7 @@ unsigned Checker::encode_account_creations(std::uint64_t first_index, resp::Writ
 }
 
 bool Checker::check_reply(const Request& request, Reply reply, Position& connection_position) {
-  if (reply[0].type == ReplyType::kError && !is_wrong_error(get_error_code(reply))) {
+  if (reply[0].type == ReplyType::kError && !is_final_error(get_error_code(reply))) {
     add_problem("error", request, describe_reply(reply));
     abandon_request(request);
     return false;
@@ -129,6 +157,11 @@ Result<> Checker::check_answer(const Request& request, Reply reply, Position& co
   switch (request.kind) {
     case RequestKind::kWrite:
       return check_write(request, reply, connection_position);
+    case RequestKind::kSettlement:
+      return check_settlement(request, reply);
+    case RequestKind::kDebitEntryRead:
+    case RequestKind::kCreditEntryRead:
+      return check_history_entry(request, reply);
     case RequestKind::kDuplicate:
       return expect_first_position(parse_transfer_position(reply), request.position);
     case RequestKind::kCreateAccounts:
@@ -139,7 +172,7 @@ Result<> Checker::check_answer(const Request& request, Reply reply, Position& co
     case RequestKind::kCheckBalance:
       return check_balance(request, reply);
     case RequestKind::kResolve:
-      return check_resolution(request, reply);
+      return has_reservations_ ? check_release(request, reply) : check_resolution(request, reply);
     case RequestKind::kAfterRead:
     case RequestKind::kLinearizableRead:
       return check_freshness(reply, request.position);
@@ -169,9 +202,10 @@ Result<> Checker::check_write(const Request& request, Reply reply, Position& con
     if (reply[0].type == ReplyType::kInteger && reply[0].number >= leg.amount) return {};
     return make_error("expected a sum of at least {}, got {}", leg.amount, describe_reply(reply));
   }
+  if (has_reservations_ && reply[0].text == kExpiredError) return check_expiry(request);
   const auto position = parse_transfer_position(reply);
   if (!position) return tl::unexpected(position.error());
-  confirm_write({request.number, *position});
+  if (!has_reservations_) confirm_write({request.number, *position});
 
   // A retry returns the position of an earlier attempt, so it is not ordered on its connection.
   const Position previous_position =
@@ -182,11 +216,75 @@ Result<> Checker::check_write(const Request& request, Reply reply, Position& con
                     format_position(*position), format_position(previous_position));
 }
 
+std::int64_t Checker::compute_deadline_ms(const Request& request) const {
+  return start_unix_time_ms_ +
+         static_cast<std::int64_t>(to_fractional_milliseconds(request.scheduled_time - start_time_) +
+                                   options_.deadline_ms);
+}
+
+Result<> Checker::check_settlement(const Request& request, Reply reply) {
+  if (reply[0].text == kExpiredError) return check_expiry(request);
+  const Result<Position> position = expect_position(reply);
+  SITELOG_RETURN_IF_ERROR(position);
+  confirm_write({request.number, *position});
+  if (*position > request.position) return {};
+  return make_error("position {} is not after {}, the position of the reservation",
+                    format_position(*position), format_position(request.position));
+}
+
+Result<> Checker::check_expiry(const Request& request) {
+  const std::int64_t remaining_ms = compute_deadline_ms(request) - get_unix_time_ms();
+  if (remaining_ms > kMaxClockSkewMs) return make_error("it expired {} ms before its deadline", remaining_ms);
+  ++expired_count_;
+  return {};
+}
+
+Result<> Checker::check_release(const Request& request, Reply reply) {
+  if (reply[0].text == "DECLINED already settled") {
+    book_legs(request.number);
+  } else if (reply[0].text != kExpiredError) {
+    SITELOG_RETURN_IF_ERROR(expect_position(reply));
+  }
+  return {};
+}
+
+Result<> Checker::check_stored_settlement(const Request& request, Reply reply) {
+  SITELOG_RETURN_IF_ERROR(expect_string("state", find_field(reply, "state"), "settled"));
+  SITELOG_RETURN_IF_ERROR(check_leg_fields(workload_.make_legs(request.number).front(), reply));
+  const resp::ReplyToken& time_us = find_field(reply, "time")[0];
+  const std::int64_t deadline_ms = find_field(reply, "deadline")[0].number;
+  if (time_us.type == ReplyType::kInteger && time_us.number / 1000 < deadline_ms) return {};
+  return make_error("it settled at log time {} us, with the deadline {} ms", time_us.number, deadline_ms);
+}
+
+Result<> Checker::check_history_entry(const Request& request, Reply reply) {
+  if (reply[0].type != ReplyType::kArray || reply[0].number != 3 || reply[2].type != ReplyType::kArray ||
+      reply[2].number != 1) {
+    return make_error("expected a statement with one entry, got {}", describe_reply(reply));
+  }
+  Reply elements = reply.subspan(3);
+  const Reply entry = take_value(elements);
+  const Leg leg = workload_.make_legs(request.number).front();
+  const bool is_debit = request.kind == RequestKind::kDebitEntryRead;
+  const std::int64_t amount = is_debit ? -leg.amount : leg.amount;
+  SITELOG_RETURN_IF_ERROR(expect_string("id", find_field(entry, "id"), workload_.make_id(request.number)));
+  SITELOG_RETURN_IF_ERROR(
+      expect_string("counterparty", find_field(entry, "counterparty"),
+                    workload_.make_account_name(is_debit ? leg.credit_index : leg.debit_index)));
+  SITELOG_RETURN_IF_ERROR(expect_integer("amount", entry, amount));
+  SITELOG_RETURN_IF_ERROR(expect_integer("balance", entry, reply[1].number + amount));
+  return expect_first_position(expect_position(find_field(entry, "position")), request.position);
+}
+
 void Checker::confirm_write(ConfirmedWrite write) {
   if (write.position.epoch > highest_position_.epoch && !sample_.is_empty()) sample_.mark_failover();
   highest_position_ = std::max(highest_position_, write.position);
   sample_.add_write(write);
-  for (const Leg& leg : workload_.make_legs(write.number)) {
+  book_legs(write.number);
+}
+
+void Checker::book_legs(std::uint64_t number) {
+  for (const Leg& leg : workload_.make_legs(number)) {
     if (leg.debit_index < expected_balances_.size()) expected_balances_[leg.debit_index].amount -= leg.amount;
     if (leg.credit_index < expected_balances_.size())
       expected_balances_[leg.credit_index].amount += leg.amount;
@@ -208,9 +306,16 @@ Result<> Checker::check_stored_write(const Request& request, Reply reply) {
   }
   if (!options_.has_transfers())
     return expect_string("the value", reply, workload_.make_payload(request.number));
-  return check_transfer_fields(request.number, reply).and_then([&] {
-    return expect_first_position(expect_position(find_field(reply, "position")), request.position);
-  });
+  SITELOG_RETURN_IF_ERROR(has_reservations_ ? check_stored_settlement(request, reply)
+                                            : check_transfer_fields(request.number, reply));
+  return expect_first_position(expect_position(find_field(reply, "position")), request.position);
+}
+
+Result<> Checker::check_leg_fields(const Leg& leg, Reply fields) {
+  for (const auto& [name, index] : {std::pair{"debit", leg.debit_index}, {"credit", leg.credit_index}})
+    SITELOG_RETURN_IF_ERROR(
+        expect_string(name, find_field(fields, name), workload_.make_account_name(index)));
+  return expect_integer("amount", fields, leg.amount);
 }
 
 Result<> Checker::check_transfer_fields(std::uint64_t number, Reply reply) {
@@ -220,14 +325,7 @@ Result<> Checker::check_transfer_fields(std::uint64_t number, Reply reply) {
   Reply leg_maps = legs.size() == 1 ? reply : find_field(reply, "legs").subspan(1);
   for (const Leg& leg : legs) {
     if (leg_maps.empty()) return make_error("expected {} legs, got fewer", legs.size());
-    const Reply fields = take_value(leg_maps);
-    for (const auto& [name, index] : {std::pair{"debit", leg.debit_index}, {"credit", leg.credit_index}}) {
-      auto checked = expect_string(name, find_field(fields, name), workload_.make_account_name(index));
-      if (!checked) return checked;
-    }
-    if (const Reply amount = find_field(fields, "amount"); amount[0].number != leg.amount) {
-      return make_error("expected amount {}, got {}", leg.amount, describe_reply(amount));
-    }
+    SITELOG_RETURN_IF_ERROR(check_leg_fields(leg, take_value(leg_maps)));
   }
   if (!leg_maps.empty()) return make_error("expected {} legs, got more", legs.size());
   const bool has_expired = find_field(reply, "payload_expired")[0].number == 1;
@@ -243,6 +341,7 @@ Result<> Checker::check_balance(const Request& request, Reply reply) {
     expected.amount += *balance;
     return {};
   }
+  if (has_reservations_) SITELOG_RETURN_IF_ERROR(expect_integer("reserved", reply, 0));
   if (*balance >= expected.amount && *balance <= expected.amount + expected.uncertain_amount) return {};
   return make_error("expected the balance {} from the confirmed writes, got {}", expected.amount, *balance);
 }
@@ -257,7 +356,7 @@ bool Checker::handle_unknown_outcome(const Request& request) {
 
 void Checker::abandon_request(const Request& request) {
   ++error_count_;
-  if (request.kind != RequestKind::kWrite) return;
+  if (request.kind != RequestKind::kWrite && request.kind != RequestKind::kSettlement) return;
   if (options_.has_transfers()) {
     unresolved_numbers_.push_back(request.number);
   } else if (options_.workload == WorkloadKind::kIncrement) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/system.h"
 #include "tools/bench/confirmed_sample.h"
 #include "tools/bench/request.h"
 #include "tools/bench/workload.h"
@@ -24,7 +25,7 @@ struct ExpectedBalance {
 };
 
 // Encodes one thread's requests, and checks their final replies against what was confirmed earlier.
-// Performs no I/O. Not thread-safe.
+// Performs no I/O, and reads the clocks only for reservations. Not thread-safe.
 class Checker {
  public:
   Checker(const Options& options, std::uint64_t run_id, std::uint64_t sample_seed);
@@ -49,6 +50,7 @@ class Checker {
   std::vector<ExpectedBalance>& get_expected_balances() { return expected_balances_; }
 
   std::uint64_t get_error_count() const { return error_count_; }
+  std::uint64_t get_expired_count() const { return expired_count_; }
   std::uint64_t get_wrong_count() const { return wrong_count_; }
   const std::vector<std::string>& get_problems() const { return problems_; }
 
@@ -58,22 +60,35 @@ class Checker {
   // An error describes a wrong answer.
   Result<> check_answer(const Request& request, Reply reply, Position& connection_position);
   Result<> check_write(const Request& request, Reply reply, Position& connection_position);
+  Result<> check_settlement(const Request& request, Reply reply);
+  Result<> check_expiry(const Request& request);
+  Result<> check_release(const Request& request, Reply reply);
+  Result<> check_stored_settlement(const Request& request, Reply reply);
+  Result<> check_history_entry(const Request& request, Reply reply);
   Result<> check_resolution(const Request& request, Reply reply);
   Result<> check_stored_write(const Request& request, Reply reply);
   Result<> check_transfer_fields(std::uint64_t number, Reply reply);
+  Result<> check_leg_fields(const Leg& leg, Reply fields);
   Result<> check_balance(const Request& request, Reply reply);
   Result<Position> parse_transfer_position(Reply reply) const;
 
+  // Equal for each attempt of a request.
+  std::int64_t compute_deadline_ms(const Request& request) const;
   void confirm_write(ConfirmedWrite write);
+  void book_legs(std::uint64_t number);
   void add_problem(std::string_view label, const Request& request, std::string_view description);
 
   Workload workload_;
   const Options& options_;
+  const bool has_reservations_ = options_.workload == WorkloadKind::kReserve;
+  const TimePoint start_time_ = get_time();
+  const std::int64_t start_unix_time_ms_ = get_unix_time_ms();
   ConfirmedSample sample_;
   Position highest_position_;
   std::vector<ExpectedBalance> expected_balances_;
   std::vector<std::uint64_t> unresolved_numbers_;
   std::uint64_t error_count_ = 0;
+  std::uint64_t expired_count_ = 0;
   std::uint64_t wrong_count_ = 0;
   std::vector<std::string> problems_;
 };

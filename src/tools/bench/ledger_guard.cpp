@@ -63,7 +63,9 @@ class AccountSearch final : public Connection::Listener {
       result_.emplace(account_id_);
       return;
     }
-    send_command({"ACCOUNT.CREATE", account_id_, "BALANCE", std::to_string(kOpeningBalance)});
+    resp::Writer writer(connection_->get_output());
+    write_account_creation(account_id_, find_field(elements.subspan(1), "history")[0].number == 1, writer);
+    connection_->flush_output();
   }
 
   void send_command(std::initializer_list<std::string_view> arguments) {

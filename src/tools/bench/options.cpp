@@ -43,6 +43,7 @@ Result<> check_ranges(const Options& options) {
       {"--drain-seconds", options.drain_seconds, 0.001, kMaxSeconds},
       {"--check-delay-seconds", options.check_delay_seconds, 0, kMaxSeconds},
       {"--legs", options.leg_count, 1, 7500},
+      {"--deadline-ms", options.deadline_ms, 1, kMaxSeconds},
       {"--accounts", options.account_count, 2, 1e12},
       {"--zipf-exponent", options.zipf_exponent, 0, 10},
       {"--payload-bytes", options.payload_bytes, 0, kMiB},
@@ -78,11 +79,10 @@ unsigned select_thread_count(const Options& options, unsigned core_count) {
 }  // namespace
 
 std::map<std::string, WorkloadKind> get_workload_names() {
-  return {{"transfer", WorkloadKind::kTransfer},
-          {"batch", WorkloadKind::kBatch},
-          {"multi", WorkloadKind::kMulti},
-          {"set", WorkloadKind::kSet},
-          {"incrby", WorkloadKind::kIncrement}};
+  return {{"transfer", WorkloadKind::kTransfer}, {"batch", WorkloadKind::kBatch},
+          {"multi", WorkloadKind::kMulti},       {"set", WorkloadKind::kSet},
+          {"incrby", WorkloadKind::kIncrement},  {"reserve", WorkloadKind::kReserve},
+          {"history", WorkloadKind::kHistory}};
 }
 
 std::map<std::string, Skew> get_skew_names() {
@@ -122,8 +122,10 @@ Result<Disturbance> parse_disturbance(const std::string& text) {
 
 Result<Options> complete_options(Options options, std::uint64_t run_id, unsigned core_count) {
   if (const auto checked = check_ranges(options); !checked) return tl::unexpected(checked.error());
-  if (!options.has_transfers() && (options.read_rate > 0 || options.duplicate_percent > 0)) {
-    return make_error("--read-rate and --duplicate-percent require --workload transfer, batch or multi");
+  if ((!options.has_transfers() || options.workload == WorkloadKind::kReserve) &&
+      (options.read_rate > 0 || options.duplicate_percent > 0)) {
+    return make_error(
+        "--read-rate and --duplicate-percent require --workload transfer, batch, multi or history");
   }
   if (options.skip_account_creation && options.account_prefix.empty()) {
     return make_error("--skip-account-creation requires the --account-prefix of an earlier run");

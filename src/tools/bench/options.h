@@ -11,7 +11,7 @@
 
 namespace sitelog::bench {
 
-enum class WorkloadKind : std::uint8_t { kTransfer, kBatch, kMulti, kSet, kIncrement };
+enum class WorkloadKind : std::uint8_t { kTransfer, kBatch, kMulti, kSet, kIncrement, kReserve, kHistory };
 enum class Skew : std::uint8_t { kZipf, kUniform, kHotAccount };
 enum class PayloadKind : std::uint8_t { kRandom, kXml };
 enum class ReadKind : std::uint8_t { kAfter, kTransferGet, kLinearizable };
@@ -53,6 +53,7 @@ struct Options {
 
   WorkloadKind workload = WorkloadKind::kTransfer;
   std::uint32_t leg_count = 4;  // Of a batch.
+  double deadline_ms = 60'000;  // Of a reservation, from its scheduled time.
   std::uint64_t account_count = 1'000;
   Skew skew = Skew::kZipf;
   double zipf_exponent = 0.99;

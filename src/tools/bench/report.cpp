@@ -149,6 +149,8 @@ std::string format_report(const Report& report) {
     add_row("retries", fmt::format("{} after {}", count, code));
   add_row("checked", fmt::format("every reply, {} balances, {} writes read back",
                                  report.checked_balance_count, report.read_back_count));
+  if (report.options.workload == WorkloadKind::kReserve)
+    add_row("expired", std::to_string(report.expired_count));
   add_row("errors", std::to_string(report.error_count));
   add_row("wrong answers", std::to_string(report.wrong_count));
   for (const std::string& problem : report.problems) text += fmt::format("  {}\n", problem);
@@ -164,6 +166,7 @@ Json convert_to_json(const Report& report) {
        {"max_gap_end_seconds", round_figure(report.max_gap_end_seconds)},
        {"recovery_seconds", report.recovery_seconds ? Json(round_figure(*report.recovery_seconds)) : Json()},
        {"error_count", report.error_count},
+       {"expired_count", report.expired_count},
        {"wrong_count", report.wrong_count},
        {"verified", report.is_verified},
        {"confirmed_count", report.confirmed_count},

@@ -56,7 +56,8 @@ struct Report {
   LatencySummary read_latency;
   LatencySummary send_lag;  // The part of `latency` before the first attempt.
 
-  std::uint64_t error_count = 0;  // Scheduled requests that got no final answer.
+  std::uint64_t error_count = 0;    // Scheduled requests that got no final answer.
+  std::uint64_t expired_count = 0;  // Payments that were declined at or after their deadline.
   std::uint64_t wrong_count = 0;
   std::map<std::string, std::uint64_t> retry_counts;  // Failed attempts, by error code.
   std::uint64_t failover_count = 0;

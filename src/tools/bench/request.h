@@ -15,7 +15,8 @@ enum class RequestKind : std::uint8_t {
   kReadInitialBalance,
   kCheckBalance,
   // Request::number is a write's number.
-  kWrite,  // Request::position was confirmed before this write was sent.
+  kWrite,       // Request::position was confirmed before this write was sent.
+  kSettlement,  // Request::position is that of its reservation.
   kResolve,
   // Request::number and Request::position identify a confirmed write.
   kDuplicate,
@@ -23,6 +24,8 @@ enum class RequestKind : std::uint8_t {
   kLinearizableRead,
   kTransferRead,
   kReadBack,
+  kDebitEntryRead,  // Reads the write's entry in the history of that account.
+  kCreditEntryRead,
   // Samples the end of the log in workloads whose replies have no position.
   kReadPosition,
 };

@@ -145,7 +145,7 @@ void Worker::run_load(const LoadTimes& times) {
                          std::memory_order_relaxed);
     connection_count_.store(write_pool_.get_accepted_count(), std::memory_order_relaxed);
     const bool is_complete = now >= times.end && write_schedule_.is_finished() &&
-                             read_schedule_.is_finished() &&
+                             read_schedule_.is_finished() && due_settlements_.empty() &&
                              write_pool_.get_pending_count() + read_pool_.get_pending_count() == 0;
     if (is_complete) return;
     const TimePoint write_time = send_due_writes(now);
@@ -158,6 +158,11 @@ TimePoint Worker::send_due_writes(TimePoint now) {
   const bool is_closed_loop = options_.is_closed_loop() && now < times_.end;
   for (unsigned count = 0; write_pool_.can_send_request(); ++count) {
     if (count == kMaxRequestsPerStep) return now;
+    if (!due_settlements_.empty()) {
+      write_pool_.send_request(due_settlements_.front());
+      due_settlements_.pop_front();
+      continue;
+    }
     if (is_closed_loop) {
       if (now < times_.start) return times_.start;
       send_write(now, now);
@@ -216,6 +221,7 @@ void Worker::abandon_load(TimePoint now) {
   for (ConnectionPool* pool : {&write_pool_, &read_pool_}) {
     for (const Request& request : pool->take_pending_requests()) checker_.abandon_request(request);
   }
+  for (const Request& request : std::exchange(due_settlements_, {})) checker_.abandon_request(request);
 }
 
 unsigned Worker::encode_request(const Request& request, std::string& output) {
@@ -229,7 +235,14 @@ void Worker::handle_final_reply(const Request& request, Reply reply, TimePoint a
   switch (request.kind) {
     case RequestKind::kWrite:
     case RequestKind::kDuplicate:
-      if (is_right) record_write(request, arrival_time);
+    case RequestKind::kSettlement:
+      if (!is_right || !get_error_code(reply).empty()) break;  // A right error is an expiry.
+      if (request.kind == RequestKind::kWrite && options_.workload == WorkloadKind::kReserve) {
+        due_settlements_.push_back({RequestKind::kSettlement, request.number,
+                                    parse_position(reply[0].text).value(), request.scheduled_time});
+      } else {
+        record_write(request, arrival_time);
+      }
       break;
     case RequestKind::kAfterRead:
     case RequestKind::kLinearizableRead:

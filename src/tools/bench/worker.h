@@ -4,6 +4,7 @@
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <stop_token>
@@ -90,6 +91,7 @@ class Worker final : private ConnectionPool::Handler {
   Schedule read_schedule_;
   bool has_started_reads_ = false;
   std::uint64_t write_count_ = 0;
+  std::deque<Request> due_settlements_;  // They precede new reservations.
   LoadStatistics statistics_;
   std::atomic<std::uint64_t> reply_count_ = 0;
   std::atomic<std::uint64_t> backlog_count_ = 0;

@@ -8,6 +8,8 @@
 namespace sitelog::bench {
 namespace {
 
+using namespace std::string_view_literals;
+
 constexpr std::uint64_t kMaxAmount = 10'000;
 
 void write_number(resp::Writer& writer, std::int64_t number) {
@@ -43,6 +45,14 @@ void generate_xml(Random& random, std::size_t byte_count, std::string& output) {
 }
 
 }  // namespace
+
+void write_account_creation(std::string_view name, bool has_history, resp::Writer& writer) {
+  writer.write_array_header(has_history ? 5 : 4);
+  for (const std::string_view argument : {"ACCOUNT.CREATE"sv, name, "BALANCE"sv})
+    writer.write_bulk_string(argument);
+  write_number(writer, kOpeningBalance);
+  if (has_history) writer.write_bulk_string("HISTORY");
+}
 
 Workload::Workload(const Options& options, std::uint64_t run_id)
     : options_(options),
@@ -95,8 +105,26 @@ std::string_view Workload::make_account_name(std::uint64_t index) {
 }
 
 void Workload::encode_account_creation(std::uint64_t index, resp::Writer& writer) {
-  writer.write_string_array(
-      {"ACCOUNT.CREATE", make_account_name(index), "BALANCE", fmt::format_int(kOpeningBalance).c_str()});
+  write_account_creation(make_account_name(index), options_.workload == WorkloadKind::kHistory, writer);
+}
+
+void Workload::encode_legs(std::uint64_t number, resp::Writer& writer) {
+  for (const Leg& leg : make_legs(number)) {
+    writer.write_bulk_string(make_account_name(leg.debit_index));
+    writer.write_bulk_string(make_account_name(leg.credit_index));
+    write_number(writer, leg.amount);
+  }
+}
+
+void Workload::encode_reservation(std::uint64_t number, std::int64_t deadline_ms, resp::Writer& writer) {
+  writer.write_array_header(9);
+  writer.write_bulk_string("TRANSFER.RESERVE");
+  writer.write_bulk_string(make_id(number));
+  encode_legs(number, writer);
+  writer.write_bulk_string("DEADLINE");
+  write_number(writer, deadline_ms);
+  writer.write_bulk_string("PAYLOAD");
+  writer.write_bulk_string(make_payload(number));
 }
 
 void Workload::encode_transfer(std::uint64_t number, std::string_view payload, resp::Writer& writer) {
@@ -105,11 +133,7 @@ void Workload::encode_transfer(std::uint64_t number, std::string_view payload, r
   writer.write_array_header(2 + 3 * legs_.size() + (payload.empty() ? 0 : payload_argument_count));
   writer.write_bulk_string(is_batch ? "TRANSFER.BATCH" : "TRANSFER");
   writer.write_bulk_string(make_id(number));
-  for (const Leg& leg : make_legs(number)) {
-    writer.write_bulk_string(make_account_name(leg.debit_index));
-    writer.write_bulk_string(make_account_name(leg.credit_index));
-    write_number(writer, leg.amount);
-  }
+  encode_legs(number, writer);
   if (payload.empty()) return;
   if (is_batch) writer.write_bulk_string("PAYLOAD");
   writer.write_bulk_string(payload);

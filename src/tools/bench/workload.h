@@ -22,6 +22,8 @@ struct Leg {
   std::int64_t amount = 0;
 };
 
+void write_account_creation(std::string_view name, bool has_history, resp::Writer& writer);
+
 // Defines each write as a pure function of its number, so retries and checks store only that number.
 // A returned view is valid until the next call of the same function. Not thread-safe.
 class Workload {
@@ -39,8 +41,10 @@ class Workload {
   void encode_account_creation(std::uint64_t index, resp::Writer& writer);
   // Appends the commands of one write and returns their count.
   unsigned encode_write(std::uint64_t number, resp::Writer& writer);
+  void encode_reservation(std::uint64_t number, std::int64_t deadline_ms, resp::Writer& writer);
 
  private:
+  void encode_legs(std::uint64_t number, resp::Writer& writer);
   Leg draw_leg(Random& random) const;
   void encode_transfer(std::uint64_t number, std::string_view payload, resp::Writer& writer);
 

@@ -85,6 +85,7 @@ void add_workload_options(CLI::App& command, bench::Options& options) {
   command.option_defaults()->group("Workload");
   add_choice(command, "--workload", options.workload, bench::get_workload_names(), "The kind of write");
   command.add_option("--legs", options.leg_count, "Legs of each batch");
+  command.add_option("--deadline-ms", options.deadline_ms, "Time until a reservation expires");
   command.add_option("--accounts", options.account_count, "Number of accounts")->check(check_not_negative);
   add_choice(command, "--skew", options.skew, bench::get_skew_names(),
              "Choice of accounts; hot credits only one");

@@ -12,8 +12,8 @@ def list_account_ids(client, *options):
 
 def test_bench_refuses_a_ledger_with_real_accounts(make_cluster):
     cluster = make_cluster("--sites", "main=2,dr=1")
-    for prefix in ("a", "m", "z"):
-        cluster.run_admin_command(*SHORT_RUN, "--account-prefix", prefix)
+    for prefix, workload in (("a", "history"), ("m", "reserve"), ("z", "transfer")):
+        cluster.run_admin_command(*SHORT_RUN, "--account-prefix", prefix, "--workload", workload)
     client = cluster.connect_primary()
     assert list_account_ids(client, "FROM", "z:8") == [b"z:8", b"z:9"]
 

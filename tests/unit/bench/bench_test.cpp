@@ -75,9 +75,52 @@ TEST(BenchTest, RunsEveryWorkloadOnOneCluster) {
     options.payload_kind = PayloadKind::kXml;
     options.warmup_seconds = 0.05;
     options.pipeline_depth = 7;
-    options.account_prefix = "shared";
-    options.duplicate_percent = options.has_transfers() ? 20 : 0;
+    options.account_prefix = workload == WorkloadKind::kHistory ? "history" : "shared";
+    options.duplicate_percent = options.has_transfers() && workload != WorkloadKind::kReserve ? 20 : 0;
     expect_clean_run(get_or_throw(run_bench(cluster.make_config(), options)));
+  }
+}
+
+// Replaces the integer `field` in the 10th reply to `command`.
+FakeCluster::Interceptor inject_field(std::string command, const std::string& field, std::int64_t value) {
+  return inject_fault(std::move(command), [=](FakeCluster& cluster, const Request& request) {
+    std::string reply = cluster.run_request(request);
+    const std::size_t start = reply.find(':', reply.find("\n" + field + "\r")) + 1;
+    return reply.replace(start, reply.find('\r', start) - start, std::to_string(value));
+  });
+}
+
+TEST(BenchTest, DetectsWrongSettlementsAndHistoryEntries) {
+  Options options = make_options();
+  options.workload = WorkloadKind::kReserve;
+  expect_wrong_answer(run_against(inject_field("RESERVATION.GET", "time", INT64_MAX), options), "settled at");
+  expect_wrong_answer(run_against(inject_reply("TRANSFER.SETTLE", "+9-9\r\n"), options), "reserved");
+  expect_wrong_answer(run_against(inject_reply("TRANSFER.SETTLE", "-DECLINED expired\r\n"), options),
+                      "before its deadline");
+  options.workload = WorkloadKind::kHistory;
+  expect_wrong_answer(run_against(inject_field("ACCOUNT.HISTORY", "balance", 1), options), "balance");
+  expect_wrong_answer(run_against(inject_reply("ACCOUNT.HISTORY", "*3\r\n:0\r\n*0\r\n$-1\r\n"), options),
+                      "one entry");
+}
+
+TEST(BenchTest, CountsExpiredPaymentsAndReleasesUnconfirmedOnes) {
+  Options options = make_options();
+  options.workload = WorkloadKind::kReserve;
+  options.deadline_ms = 1;
+  Report report = run_against(inject_reply("TRANSFER.RESERVE", "-DECLINED expired\r\n"), options);
+  EXPECT_EQ(report.expired_count, 1U);
+  EXPECT_EQ(report.confirmed_count, kWriteCount - 1);
+  EXPECT_EQ(report.wrong_count, 0U);
+  for (const char* const command : {"TRANSFER.RESERVE", "TRANSFER.SETTLE"}) {
+    report = run_against(inject_fault(command,
+                                      [](FakeCluster& cluster, const Request& request) {
+                                        cluster.run_request(request);
+                                        return "-ERR reason\r\n";
+                                      }),
+                         options);
+    EXPECT_EQ(report.error_count, 1U);
+    EXPECT_EQ(report.wrong_count, 0U);
+    EXPECT_TRUE(report.is_verified);
   }
 }
 

@@ -51,6 +51,21 @@ def test_transfer(cluster, start_example):
     assert get_balance(cluster, "alice") == 30
 
 
+@pytest.mark.parametrize("language", ["python"])
+def test_clearing_day(cluster, start_example):
+    assert start_example("clearing_day", "d1").finish() == [
+        "rent: settled", "car: DECLINED insufficient funds: debit account 'd1:position:north'",
+        "invoice: settled", "wrong-payee: released", "unanswered: open",
+        "after-default: DECLINED blocked: debit account 'd1:position:west'", "unanswered: expired",
+        "after-cut-off: DECLINED blocked: debit account 'd1:position:south'",
+        "statement of d1:position:north", "  d1:rent -700 = -700", "  d1:invoice +250 = -450",
+        "  d1:refund +100 = -350", "  d1:net +350 = 0", "north has 9650",
+        "statement of d1:position:south", "  d1:rent +700 = 700", "  d1:refund -100 = 600",
+        "  d1:net -600 = 0", "south has 10600",
+        "statement of d1:position:west", "  d1:invoice -250 = -250", "  d1:net +250 = 0", "west has 9750"]
+    cluster.verify_replicas()
+
+
 @has_short_hold_timeout
 def test_resolve_unknown_outcome(cluster, start_example):
     assert start_example("resolve_unknown_outcome", "t1", "bob", "alice", 30).finish() == ["committed"]

@@ -28,10 +28,19 @@ class RowCollector {
     const TailEntry* entry = nullptr;
   };
 
-  void sort_by_prefix(std::vector<SortItem>& items);
-  void append_sorted_rows(std::vector<SortItem>& items);
+  // The items of one key space. An item's `prefix` starts after the bytes that all of their keys share.
+  struct SpaceItems {
+    void add_entry(const TailEntry& entry);
 
-  std::array<std::vector<SortItem>, kKeySpaceCount> items_;
+    std::vector<SortItem> items;
+    std::string_view shared_bytes;
+    std::size_t stale_count = 0;  // This many first items got their `prefix` before shared_bytes shrank.
+  };
+
+  void sort_by_prefix(std::vector<SortItem>& items);
+  void append_sorted_rows(SpaceItems& space);
+
+  std::array<SpaceItems, kKeySpaceCount> spaces_;
   std::vector<SortItem> sort_buffer_;
   std::vector<Row> rows_;
   std::vector<PayloadReference> payloads_;

@@ -9,7 +9,6 @@ between the first and the last generator's start, which the warm-up must exceed.
 
 import argparse
 import json
-import os
 import re
 import shlex
 import ssl
@@ -19,12 +18,13 @@ import threading
 import time
 import urllib.request
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
 from cpu_times import format_thread_cores
-from measure import Case, Runner, Sample, add_runner_options, compute_cores, compute_steal_percent, take_sample
+from measure import (Case, Runner, Sample, add_runner_options, compute_cores, compute_steal_percent,
+                     take_sample)
 
 FIRST_GATEWAY_PORT_OFFSET = 200
 START_TIMEOUT_SECONDS = 120
@@ -94,14 +94,10 @@ class GatewayRunner(Runner):
         context = ssl.create_default_context(cafile=ca_path) if ca_path.exists() else None
         totals: Counter[str] = Counter()
         for port in self._ports:
-            try:
-                with urllib.request.urlopen(f"{'https' if context else 'http'}://127.0.0.1:{port + 1}/metrics",
-                                            context=context) as response:
-                    text = response.read().decode()
-            except OSError:
-                continue
-            totals.update({name: int(float(value))
-                           for name, value in re.findall(r"^sitelog_gateway_(\S+) (\S+)$", text, re.MULTILINE)})
+            url = f"{'https' if context else 'http'}://127.0.0.1:{port + 1}/metrics"
+            with suppress(OSError), urllib.request.urlopen(url, context=context) as response:
+                samples = re.findall(r"^sitelog_gateway_(\S+) (\S+)$", response.read().decode(), re.MULTILINE)
+                totals.update({name: int(float(value)) for name, value in samples})
         return totals
 
     def measure_load(self) -> str:
@@ -123,8 +119,8 @@ class GatewayRunner(Runner):
         first_metrics, first_sample = self.sum_metrics(), take_sample(pids, self.directory)
         time.sleep(arguments.seconds / 3)
         last_sample = take_sample(pids, self.directory)
-        resident_bytes = sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
-                             for name, pid in pids.items() if name.startswith("gateway"))
+        gateway_pids = {name: pid for name, pid in pids.items() if name.startswith("gateway")}
+        resident_bytes = take_sample(gateway_pids, self.directory).resident_bytes
         if arguments.fault:
             self.inject_fault(arguments.fault)
         timeout_seconds = arguments.warmup_seconds + arguments.seconds + REPORT_TIMEOUT_SECONDS
@@ -135,7 +131,7 @@ class GatewayRunner(Runner):
         return (f"connections={first_metrics['connections']} {format_reports(reports)}"
                 f" spread={max(start_times) - min(start_times):.1f}s"
                 f" accepted={added_metrics['connections_accepted_total']}"
-                f" resends={added_metrics['resends_total']} MiB={resident_bytes >> 20}"
+                f" resends={added_metrics['resends_total']} largest_MiB={resident_bytes >> 20}"
                 f" {format_cost(first_sample, last_sample, reports)}")
 
 
@@ -154,7 +150,7 @@ def format_cost(first: Sample, last: Sample, reports: list[Any]) -> str:
     cores: dict[str, Counter[str]] = {}
     for name, thread_cores in compute_cores(first, last).items():
         cores.setdefault(name.split("-")[0], Counter()).update(thread_cores)
-    totals = {kind: sum(thread_cores.values()) for kind, thread_cores in cores.items()}
+    totals = {kind: float(sum(thread_cores.values())) for kind, thread_cores in cores.items()}
     per_core_rate = sum(report["confirmed_per_second"] for report in reports) / totals["gateway"]
     return (f"per_core={per_core_rate:.0f} {format_thread_cores(totals)}"
             f" steal={compute_steal_percent([first, last]):.1f}%")

@@ -18,7 +18,8 @@ SCENARIO_NAMES = ["kill_primary", "switch_primary", "kill_gateway", "kill_gatewa
 
 
 def list_failed_checks(history, operations):
-    return {violation.check for violation in check_history(replace(history, operations=operations)).violations}
+    verdict = check_history(replace(history, operations=operations))
+    return {violation.check for violation in verdict.violations}
 
 
 def test_gateway_faults_keep_every_promise(tmp_path):

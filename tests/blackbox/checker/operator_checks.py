@@ -21,7 +21,8 @@ def check_epoch_history(history: History, log: ReferenceLog, replay: Replay) -> 
                                              f"{end_lsns.get(epoch)}")
     for index, origin in get_confirmations(replay):
         listed_epoch = epochs.get(log.get_epoch(index))
-        if listed_epoch and origin.node not in (listed_epoch.primary, GATEWAY) and replay.is_only_attempt(origin):
+        is_logged_by_node = origin.node != GATEWAY and replay.is_only_attempt(origin)
+        if listed_epoch and listed_epoch.primary != origin.node and is_logged_by_node:
             yield Violation("epoch_history", f"{describe_operation(origin)} succeeded in {listed_epoch}")
 
 

@@ -91,7 +91,7 @@ class Workload:
             node, is_attached = attached_node or self._primary, attached_node is not None
             timeout = ATTACHED_TIMEOUT_SECONDS if is_attached else self._generator.choice(
                 TIMEOUT_CHOICES_SECONDS)
-            if node == GATEWAY:  # Some clients close with requests in flight, and some await the hold timeout.
+            if node == GATEWAY:  # Some clients close with requests in flight; others outlast a hold.
                 timeout = self._generator.choice([*TIMEOUT_CHOICES_SECONDS, ATTACHED_TIMEOUT_SECONDS])
             if self._task_counts[node, is_attached] < MAXIMUM_TASKS_PER_NODE:
                 action = self._generator.choices(actions, weights)[0]

@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/scheduling.h"
 #include "frontend/bookkeeping.h"
 #include "frontend/connection.h"
@@ -115,8 +116,10 @@ class SessionLoop {
     }
   }
 
-  // Requires that the event's tag is below kFirstFreeTag.
-  void handle_session_event(const epoll_event& event) {
+  // Handles the first of `events`, whose tag must be below kFirstFreeTag.
+  void handle_session_event(std::span<const epoll_event> events) {
+    if (events.size() > 1) prefetch_session(find_session(events[1].data.u64));
+    const epoll_event& event = events.front();
     SessionType& session = *sessions_[event.data.u64];
     // Both directions have ended, so no reply can be delivered.
     if ((event.events & (EPOLLERR | EPOLLHUP)) != 0) session.close();
@@ -153,7 +156,9 @@ class SessionLoop {
   void process_scheduled_sessions() {
     dispatch_requests(scheduled_sessions_);  // They run elsewhere while this thread sends replies.
     current_sessions_.swap(scheduled_sessions_);
-    for (SessionType* session : current_sessions_) {
+    for (std::size_t index = 0; index < current_sessions_.size(); ++index) {
+      if (index + 1 < current_sessions_.size()) prefetch_session(current_sessions_[index + 1]);
+      SessionType* const session = current_sessions_[index];
       session->process_output();
       const bool has_pending_work = session->has_pending_work();
       if (has_pending_work) session->process_input();
@@ -204,6 +209,12 @@ class SessionLoop {
 
  private:
   static constexpr Duration kExpiryCheckInterval = std::chrono::milliseconds(500);
+
+  // With thousands of connections, a session has left the cache by its next turn. It arrives during the
+  // system call of the session before it.
+  [[gnu::always_inline]] static void prefetch_session(const SessionType* session) {
+    if (session != nullptr) prefetch_for_writing(std::span(session, 1));
+  }
 
   static void update_membership(absl::flat_hash_set<SessionType*>& set, SessionType& session, bool& is_member,
                                 bool should_be_member) {

@@ -79,12 +79,13 @@ void IoThread::run_pass() {
   run_tasks();
   close_killed_sessions(server_.connections.get_kill_count());
   std::size_t sent_session_count = get_scheduled_sessions().size();
-  for (const epoll_event& event : events) {
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    const epoll_event& event = events[index];
     if (event.data.u64 == frontend::Poller::kWakeTag) continue;
     if (event.data.u64 >= kFirstFreeTag) {
       sockets_.handle_event(event.data.u64);
     } else {
-      handle_session_event(event);
+      handle_session_event(events.subspan(index));
       if (get_scheduled_sessions().size() < sent_session_count + kFullBatchSessionCount) continue;
       dispatch_requests(get_scheduled_sessions().subspan(sent_session_count));
     }

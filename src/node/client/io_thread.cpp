@@ -174,9 +174,10 @@ void IoThread::run_pass() {
   refresh_state();
   if (state_.demotion_count != handled_demotion_count_) close_demoted_sessions();
   close_killed_sessions(context_.server.connections.get_kill_count());
-  for (const epoll_event& event : events) {
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    const epoll_event& event = events[index];
     if (event.data.u64 >= kFirstFreeTag) continue;
-    handle_session_event(event);
+    handle_session_event(events.subspan(index));
     if (prefetcher_.get_batch_size() < kFullBatchRequestCount) continue;
     prefetcher_.flush_batch(get_time());
     dispatch_requests(get_scheduled_sessions());

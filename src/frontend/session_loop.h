@@ -202,7 +202,8 @@ class SessionLoop {
     return sessions_ | std::views::filter([](const auto& session) { return session != nullptr; }) |
            std::views::transform([](const auto& session) -> SessionType& { return *session; });
   }
-  std::span<SessionType* const> get_scheduled_sessions() const { return scheduled_sessions_; }
+  // In the order of their turns, which the caller may change.
+  std::span<SessionType*> get_scheduled_sessions() { return scheduled_sessions_; }
   const absl::flat_hash_set<SessionType*>& get_waiting_sessions() const { return waiting_sessions_; }
   const Usage& get_usage() const { return usage_; }  // The sum over the sessions.
   Poller& get_poller() { return poller_; }

@@ -85,6 +85,8 @@ class ClientQueue {
   bool is_fenced() const { return host_->get_fences().is_fenced(fence_number_); }
   // True if the first operation waits for a change of the routes, or for get_retry_time().
   bool is_held() const { return is_held_; }
+  // Since when the client has waited for a node without an answer, if it has.
+  std::optional<TimePoint> get_hold_start_time() const { return hold_start_time_; }
   TimePoint get_retry_time() const { return retry_time_; }
   // True if a node has left an attempt without a reply for the hold timeout. The host then abandons its
   // links.

@@ -151,10 +151,25 @@ void IoThread::schedule_waiting_sessions() {
       next_retry_time_ = std::min(next_retry_time_, retry_time);
     }
   }
+  sort_scheduled_sessions();
+}
+
+// A backlog is resent oldest first, so that the time to drain it does not add to the longest wait.
+void IoThread::sort_scheduled_sessions() {
+  const std::span<Session*> sessions = get_scheduled_sessions();
+  std::vector<std::pair<TimePoint, Session*>> entries;
+  entries.reserve(sessions.size());
+  for (Session* session : sessions)
+    entries.emplace_back(session->get_queue().get_hold_start_time().value_or(get_time()), session);
+  std::ranges::sort(entries);
+  std::ranges::copy(std::views::values(entries), sessions.begin());
 }
 
 void IoThread::dispatch_requests(std::span<Session* const> sessions) {
-  for (Session* session : sessions) session->send_requests();
+  for (std::size_t index = 0; index < sessions.size(); ++index) {
+    if (index > 0 && index % kFullBatchSessionCount == 0) sockets_.flush_links();
+    sessions[index]->send_requests();
+  }
   sockets_.flush_links();
 }
 

@@ -46,6 +46,7 @@ class IoThread final : public frontend::SessionLoop<Session> {
   bool handle_reply(std::uint32_t node_index, const link::Reply& reply, std::string_view body);
   void handle_node_loss(std::uint32_t node_index);
   void schedule_waiting_sessions();
+  void sort_scheduled_sessions();
   void run_timers();
   void check_session(Session& session);
   void publish_report();

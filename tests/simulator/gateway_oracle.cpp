@@ -1,6 +1,7 @@
 #include "simulator/gateway_oracle.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -137,6 +138,8 @@ void GatewayOracle::check_connections(const LogOracle& log) const {
                         command.text);
         position = last_position = execution.position;
       }
+      spdlog::info("{}: record {}, reply {:?}", command.text, position ? format_position(*position) : "none",
+                   command.reply.value_or(""));
       if (are_replies_binding)
         command.kind == Kind::kRead ? model.check_read(command) : model.apply_write(command, position);
     }

@@ -288,6 +288,7 @@ void IoThread::publish_usage() {
     if (byte_count > 0 && group.has_too_many_buffers()) group.wake_threads();
   }
   is_overloaded_ = group.is_overloaded();
+  is_memory_low_ = group.is_memory_low();
   max_connection_request_bytes_ = group.get_max_connection_request_bytes();
 }
 

@@ -49,6 +49,7 @@ class IoThread final : public frontend::SessionLoop<Session> {
   }
   // The ThreadGroup's limits, as of the last pass or large request.
   bool is_overloaded() const { return is_overloaded_; }
+  bool is_memory_low() const { return is_memory_low_; }
   std::size_t get_max_connection_request_bytes() const { return max_connection_request_bytes_; }
   WriteAdmission::Sample& get_write_sample() { return write_sample_; }
 
@@ -111,6 +112,7 @@ class IoThread final : public frontend::SessionLoop<Session> {
   PassDelayMeter delay_meter_;
   unsigned used_thread_count_ = 1;
   bool is_overloaded_ = false;
+  bool is_memory_low_ = false;
   std::size_t max_connection_request_bytes_ = 0;
   ClientMetrics counters_;
 };

@@ -142,6 +142,12 @@ std::size_t Session::get_read_bytes() const {
 }
 
 bool Session::is_throttled() const {
+  // A gateway's backlog waits in its socket, in order. Otherwise the node would parse all of it only to
+  // answer BUSY, again and again. The other lanes are always read, because their requests may wait for a
+  // Cancel.
+  if (link_ && role_ == ThreadRole::kWrite && thread_->is_memory_low() &&
+      link_->get_usage().request_bytes > thread_->get_max_connection_request_bytes())
+    return true;
   return needs_other_thread() || pipeline_.get_byte_count() > thread_->get_max_connection_request_bytes() ||
          pipeline_.get_window().is_full(thread_->get_context().write_admission, thread_->get_time()) ||
          frontend::Session::is_throttled();

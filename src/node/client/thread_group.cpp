@@ -7,6 +7,11 @@
 #include "node/client/limits.h"
 
 namespace sitelog::node {
+namespace {
+
+constexpr std::size_t kSharedBytes = kMaxTotalRequestBytes / 2;
+
+}  // namespace
 
 bool ThreadGroup::has_too_many_buffers() const {
   return std::cmp_greater(buffer_bytes_.load(), kMaxTotalBufferBytes);
@@ -20,10 +25,11 @@ bool ThreadGroup::is_overloaded() const {
   return std::cmp_greater(request_bytes_.load(), kMaxTotalRequestBytes);
 }
 
+bool ThreadGroup::is_memory_low() const { return !std::cmp_less(request_bytes_.load(), kSharedBytes); }
+
 // Connections beyond an equal share of half the memory wait, which leaves the other half to the rest.
 std::size_t ThreadGroup::get_max_connection_request_bytes() const {
-  constexpr std::size_t kSharedBytes = kMaxTotalRequestBytes / 2;
-  if (std::cmp_less(request_bytes_.load(), kSharedBytes)) return kMaxConnectionRequestBytes;
+  if (!is_memory_low()) return kMaxConnectionRequestBytes;
   const auto session_count = static_cast<std::size_t>(std::max<std::ptrdiff_t>(1, active_session_count_));
   return std::min(kMaxConnectionRequestBytes, kSharedBytes / session_count);
 }

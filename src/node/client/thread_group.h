@@ -57,6 +57,8 @@ class ThreadGroup {
   void wake_threads() const;
   // Data commands get BUSY.
   bool is_overloaded() const;
+  // Half of the memory for requests is in use.
+  bool is_memory_low() const;
   // A connection is not read while its requests take more memory than this.
   std::size_t get_max_connection_request_bytes() const;
 

@@ -71,6 +71,7 @@ void Executor::set_serving_state(std::shared_ptr<const consensus::ServingState> 
     refuse_queued_requests(TimePoint::max(), Outcome::kReadOnly, format_read_only_error(*state_));
     flush_returned_requests();
     payload_expiry_.reset();
+    last_write_position_ = {};
     started_barriers_.clear();
     completed_sequence_ = 0;
     started_ticket_ = dependencies_.published_state.get_completed_ticket();
@@ -277,7 +278,7 @@ void Executor::finish_request(Request& request, const RunSummary& summary, store
   if (!transaction.has_writes() || !state_->write_refusal.empty()) {
     finish_without_record(request, summary, transaction);
   } else if (const Result<Position> position = commit_transaction(transaction, get_payload_source(request))) {
-    request.position = *position;
+    request.position = last_write_position_ = *position;
     request.is_logged = true;
     return hold_reply(request, {.lsn = position->lsn}, summary.reply_bytes);
   } else {
@@ -294,6 +295,12 @@ void Executor::finish_without_record(Request& request, const RunSummary& summary
     if (summary.has_mutable_reply && !is_mutated("unlogged_write_without_barrier")) {
       // A key whose deletion has left the tail reads as absent without a position.
       request.position = std::max(request.position, dependencies_.database.get_visible_position());
+      // Otherwise: a gateway's client gets UNKNOWN for an INCR that is logged, its next DEL changes nothing
+      // and is answered first, and its next read lacks the INCR, which then commits after the DEL.
+      if (request.order.is_forwarded() && !is_mutated("unlogged_write_overtakes_record")) {
+        request.position = std::max(request.position, last_write_position_);
+        condition.lsn = std::max(condition.lsn, last_write_position_.lsn);
+      }
       condition.barrier_sequence = dependencies_.published_state.get_next_ticket();
       request_barrier(condition.barrier_sequence);
     }

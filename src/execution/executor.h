@@ -127,6 +127,7 @@ class Executor {
   TimePoint now_;  // When the current run started.
   std::deque<Request*> queue_;
   std::optional<PayloadExpiry> payload_expiry_;
+  Position last_write_position_;  // Of the last request that this epoch has logged.
   store::Transaction transaction_;
   SlicedWrite sliced_write_{dependencies_.database};
   StaleWrites stale_writes_;

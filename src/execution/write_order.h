@@ -19,12 +19,11 @@ struct WriteOrder {
   // The client's last executed number, which only the executor uses. Null for a direct connection.
   std::uint64_t* executed_number = nullptr;
 
-  bool allows_epoch(Epoch current_epoch) const {
-    return executed_number == nullptr || epoch == current_epoch;
-  }
+  bool is_forwarded() const { return executed_number != nullptr; }
+  bool allows_epoch(Epoch current_epoch) const { return !is_forwarded() || epoch == current_epoch; }
   bool is_next() const { return previous_number == 0 || *executed_number == previous_number; }
   void record_execution() const {
-    if (executed_number != nullptr) *executed_number = number;
+    if (is_forwarded()) *executed_number = number;
   }
 };
 

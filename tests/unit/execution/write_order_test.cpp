@@ -38,5 +38,19 @@ TEST_F(WriteOrderTest, WriteForAnotherEpochHasNoEffect) {
   EXPECT_EQ(format_reply(current), ":1\r\n");
 }
 
+// Catches: unlogged_write_overtakes_record
+TEST_F(WriteOrderTest, WriteThatChangesNothingWaitsForTheRecordBeforeIt) {
+  const Request* const increment = submit_increment(1, 0);
+  // The gateway has lost the increment's link, so the deletion names no predecessor.
+  Request* const deletion = submit_write(0, {"DEL", "absent"});
+  deletion->order = {Epoch{1}, 2, 0, &executed_number_};
+  executor_.run(now_);
+  executor_.complete_barrier(1);
+  EXPECT_TRUE(answered_requests_.empty());
+  run_until_idle();
+  EXPECT_EQ(format_reply(deletion), ":0\r\n");
+  EXPECT_EQ(deletion->position, increment->position);
+}
+
 }  // namespace
 }  // namespace sitelog::execution

@@ -5,7 +5,7 @@
 | Old test | Why | Replacement |
 |---|---|---|
 | The simulator's `set_save_delay` paused the process | A save no longer blocks | It delays each save and the state volume's probe. `add_flush_stall` now also stalls the save of a fence, which took no time before |
-| `SlowFenceSaveTest.RecoveryWaitsForSilentNodesOnlyUntilTheSaveTimeout`, 7 s | A node that saves is not silent | `RecoveryWaitsForSavingNodesOnlyUntilTheyReportAFault`, the same steps and limit; `RecoveryDoesNotWaitForSilentNodes`, 2.5 s |
+| `SlowFenceSaveTest.RecoveryWaitsForSilentNodesOnlyUntilTheSaveTimeout`, 7 s | A node that saves is not silent | `RecoveryDoesNotWaitForSilentNodes`, 2.5 s. `RecoveryWaitsForSavingNodesOnlyUntilTheyReportAFault` has the old steps, but is **weaker by design**: a node that is heard saving is awaited for up to 10 s instead of 6 s, and the activation must follow its fault within 0.5 s. It first kept the limit of 7 s, and failed that once stalled nodes were awaited |
 | `SlowFenceSaveTest.RecoveryDoesNotWaitForSilentNodesWithFastDisks` | Its nodes were silent only because they saved | `ReplacementOfASlowPrimaryDoesNotWaitForSilentNodes` pauses them at the claim; the same limit |
 | `SlowFenceSaveTest.RepeatedRecoveryWaitsForDisksThatWereFast`, which allowed a failed first attempt | No guess is left to fail | `FirstRecoveryWaitsForDisksThatWereFast` |
 | `SwitchoverWaitsForASlowSaveOfTheFence`, `RecoveryWaitsForDisksJustBelowTheStallTimeout` and `RepeatedCopiesDoNotDelayAFailoverOnAVerySlowLink`, expected failures | The bugs are fixed | The same tests, which also demand a confirmed write. The last one's limit fell from 11 s to 1 s |

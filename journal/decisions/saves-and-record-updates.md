@@ -37,6 +37,20 @@ One standby with a slow disk could still cost 300 ms, if it was the candidate th
 A fixed 50 ms was rejected on paper: on a machine where every save takes 100 ms, chance would override `priority`.
 A rule that skipped silent candidates was deleted again: no test caught its mutation, because the silence detector already marks them unreachable.
 
+### The simulator passed, and real processes did not
+
+With every expected failure passing, the two original reports were repeated on a local cluster with `cluster disk --delay-ms`, on a loaded machine, with a `failure_timeout` of 5 s.
+
+| Case | Result |
+|---|---|
+| 750 ms for each call in `dr`; `switchover` | Completed after 3.0 s |
+| 1.85 s for each call, `dr` at `received`, and main1 cut off from it | main1 was elected again three and six times in two runs, and writes stopped for 37 and 67 s |
+| The same after the two fixes below, two runs | One recovery, and 19 s: the timeout, the rest of a flush, and two saves of three calls each |
+
+The state volume's probe counted its three calls as one, so the disks reported a fault for half a second of every eight, which ended the wait. The simulated probe had counted each call, as the real one now does.
+A flush of two such calls also counts as a stall. So a plan that would re-elect a primary that cannot commit waits for stalled nodes too, until 6 s after the claim.
+Such disks still have a fault for half of the time under load, and writes are refused during it.
+
 ### Other blocking calls
 
 The core threads of nodes and monitors were read, and traced with `strace` for file calls through a switchover, a failover with a void tail, an empty node's catch-up, `verify` and a backup. A rebuild and a repair were only read.

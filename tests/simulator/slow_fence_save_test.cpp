@@ -77,7 +77,12 @@ TEST_P(SlowFenceSaveTest, ReplacementOfASlowPrimaryDoesNotWaitForSilentNodes) {
 
 TEST_P(SlowFenceSaveTest, RecoveryWaitsForSavingNodesOnlyUntilTheyReportAFault) {
   cut_primary_from_remote_site(60s);
-  EXPECT_TRUE(wait_for_new_epoch(7s));
+  run_for(6s);
+  const auto has_fault = [&](const SimulatedNode* node) {
+    return node->get_replica().make_status().is_disk_stalled();
+  };
+  ASSERT_TRUE(wait_until(4200ms, [&] { return std::ranges::all_of(find_nodes("dr"), has_fault); }));
+  EXPECT_TRUE(wait_until(500ms, [&] { return get_record().epoch() == 2; }));
 }
 
 TEST_P(SlowFenceSaveTest, FirstRecoveryWaitsForDisksThatWereFast) {
@@ -106,6 +111,17 @@ TEST_P(SlowFenceSaveTest, RecoveryWaitsForDisksJustBelowTheStallTimeout) {
   EXPECT_NE(get_record().primary(), "main1");
   EXPECT_TRUE(wait_for_confirmation(8s));
   EXPECT_EQ(get_record().epoch(), 2U);
+}
+
+// Catches: ignore_stalled_nodes
+TEST_P(SlowFenceSaveTest, RecoveryWaitsForAFlushThatCountsAsAStall) {
+  cut_primary_from_remote_site({});
+  for (SimulatedNode* node : find_nodes("dr")) node->add_flush_stall(1);
+  ASSERT_TRUE(wait_until(3s, [&] { return get_node("dr1").get_replica().make_status().is_disk_stalled(); }));
+  run_for(1700ms);
+  for (SimulatedNode* node : find_nodes("dr")) node->add_flush_stall(-1);
+  ASSERT_TRUE(wait_until(3s, [&] { return get_record().epoch() >= 2; }));
+  EXPECT_NE(get_record().primary(), "main1");
 }
 
 // Each call on the volume of `state` takes 6.5 s, so `dr` reports a fault. It has to save twice.

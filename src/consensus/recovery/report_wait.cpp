@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kForcedReportWait = 1s;
 // The shortest wait for a candidate that is only preferred to another one of its site.
 constexpr Duration kMinCandidateWait = 50ms;
+// A flush is two calls, so it stalls on a disk whose calls are each just below kStallTimeout. A save is
+// three.
+constexpr Duration kStalledReportWait = 3 * kStallTimeout;
 
 // Returns null unless `name` is reachable, has not reported, and has no fault that keeps it from reporting.
 const NodeStatus* find_missing_reporter(const RecoveryContext& context, const NodeReports& reports,
@@ -28,6 +31,13 @@ bool is_report_pending(const RecoveryContext& context, const NodeReports& report
          !is_mutated("ignore_saving_nodes");
 }
 
+bool has_stalled_report(const RecoveryContext& context, const NodeReports& reports) {
+  return std::ranges::any_of(context.record.configuration().members(), [&](const Member& member) {
+    const NodeStatus* status = context.find_registered_node(member.name());
+    return status != nullptr && status->is_disk_stalled() && !reports.contains(member.name());
+  });
+}
+
 bool can_resume_writes(const RecoveryPlan& plan) {
   return plan.can_meet_rule || plan.can_meet_rule_with_old_primary;
 }
@@ -42,6 +52,12 @@ bool has_pending_report(const RecoveryContext& context, const NodeReports& repor
 
 bool ReportWait::needs_pending_report(const RecoveryContext& context, const Operation& operation,
                                       const RecoveryPlan& plan, const NodeReports& reports) const {
+  // Otherwise: the primary that cannot commit is elected again whenever a slow flush counts as a stall, and
+  // each attempt gives the slow nodes two more saves.
+  if (plan.get_primary() == operation.replaced_primary() && !can_resume_writes(plan) &&
+      context.peers.get_time() - claim_time_ < kStalledReportWait && has_stalled_report(context, reports) &&
+      !is_mutated("ignore_stalled_nodes"))
+    return true;
   if (!has_pending_report(context, reports)) return false;
   // Otherwise the speed of one save would choose the first primary, instead of the priority.
   if (context.record.epoch() == 0 && is_report_pending(context, reports, expected_primary_)) return true;

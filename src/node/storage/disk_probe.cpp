@@ -45,7 +45,7 @@ void DiskProbe::run(const std::stop_token& stop_token) {
       pending_call_ = 0;
       continue;
     }
-    const Result<> result = probe_disk();
+    const Result<> result = probe_disk(was_failing);
     if (!result && !was_failing) spdlog::warn("cannot probe the disk: {}", result.error().message);
     was_failing = !result;
     if (result || !is_disk_fault(result.error())) {
@@ -63,9 +63,16 @@ bool DiskProbe::is_disk_fault(const Error& error) const {
   return std::ranges::any_of(files_, [](const auto& file) { return file != nullptr; });
 }
 
-Result<> DiskProbe::probe_disk() {
-  if (pending_call_ == 0) pending_call_ = ++call_count_;
-  if (target_ == Target::kState) SITELOG_RETURN_IF_ERROR(probe_allocation());
+Result<> DiskProbe::probe_disk(bool is_retry) {
+  // Each call has its own number, so that three slow ones are no stall. Repeated errors count as one.
+  const auto start_call = [&] {
+    if (pending_call_ == 0 || !is_retry) pending_call_ = ++call_count_;
+  };
+  start_call();
+  if (target_ == Target::kState) {
+    SITELOG_RETURN_IF_ERROR(probe_allocation());
+    start_call();
+  }
   std::shared_ptr<env::File>& file = files_.at(file_index_);
   if (!file) {
     auto opened = file_system_.open_file(directory_ / kFileNames.at(file_index_), env::OpenMode::kCreate,
@@ -74,8 +81,10 @@ Result<> DiskProbe::probe_disk() {
     file = std::move(*opened);
   }
   SITELOG_RETURN_IF_ERROR(file->write(0, {kBlock.data(), kBlock.size()}));
-  // `pending_call_` keeps its number, so that repeated sync errors count as one stall.
-  if (target_ == Target::kState) return file->try_sync();
+  if (target_ == Target::kState) {
+    start_call();
+    return file->try_sync();
+  }
   pending_call_ = ++call_count_;
   file->sync();
   return {};

@@ -33,7 +33,7 @@ class DiskProbe {
  private:
   void run(const std::stop_token& stop_token);
   bool is_disk_fault(const Error& error) const;
-  Result<> probe_disk();
+  Result<> probe_disk(bool is_retry);
   Result<> probe_allocation();
 
   env::FileSystem& file_system_;

@@ -15,4 +15,5 @@
 | `RestartedEvidenceTest.DelayedTruncationOfAVoidTailDoesNotBlockAFailover` read the void tail's end from the status | The status no longer counts a void tail as received | It reads the storage |
 | `DegradedControlPlaneTest`'s `lose_main_after_restart` stalled the whole disk, and expected the node to save its new token | That save ignored the stall only because it took no time | It stalls only the log |
 | `OperationTest.ForcedPromotionFailsIfItsHolderDiesAndSucceedsOnRepetition` expected a success if the whole log was in flight when its holder died | New timing reached that branch for one seed. The product rightly refuses there, because the holder is not named as destroyed | A small window keeps most of the log from being in flight, and the failure is now required |
+| `FaultyRangeTest.PrimaryRestartsOnlyForDamageThatIsNotCommitted` damaged the first uncommitted frame after 200 ms | With new timing, one seed had that frame in the log's last block. The next flush rewrote it, so no damage was left | It first waits until a block of log follows the frame; the same assertions |
 | The mutations `activate_after_last_report`, `wait_for_fast_disks` and `trust_old_flush_time` | Their guards are deleted | None |

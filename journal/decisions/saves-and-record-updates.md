@@ -68,7 +68,7 @@ The core threads of nodes and monitors were read, and traced with `strace` for f
 
 ## Record updates
 
-A `RecordUpdate` is the record without its archive and its configuration, with the history entries that the receiver lacks if there are at most four, and a checksum of the whole record.
+A `RecordUpdate` is the record without its archive and its configuration, with the history entries that the receiver lacks if they fit in 4 KiB, and a checksum of the whole record.
 The receiver joins it to its own record, archives as an activation does, and compares the checksum. The result goes to `RecordFilter` like any record, so the checks of identity, site and log conflict stay in one place.
 An update without an entry has under 100 bytes besides its view, so it can be repeated freely.
 
@@ -83,7 +83,7 @@ One checksum of the result covers the base, the configuration and the archiving 
 | When a later update says that the request was answered | Chosen. Messages of a session are ordered, so the answer was lost. It needs no timer |
 
 A node keeps the last whole record as a second base, or one that refuses it would fetch it again and again. The primary used to push its record to each standby that had not acknowledged; it now answers a keepalive of an older epoch.
-A node that lacks five epochs, or an empty one, still gets one copy from each monitor, and up to one from each member.
+A node that lacks more history than an update holds still gets one copy from each monitor, and up to one from each member.
 
 | Link from the monitors, record of over 100 KiB | Before | After |
 |---|---|---|
@@ -111,6 +111,7 @@ but the least amount in flight does not, and one frame was a whole window. So th
 | Bug | Found by | Fix |
 |---|---|---|
 | When a remote standby died, the other one's queued second copy yielded to newer log for 50 ms | `BacklogFaultTest` | New log for the same destinations shares one queue, in the order of its offsets |
+| An update held up to four entries of any size. One with a large configuration was repeated to an empty node, and queued | `LargeRecordTest`, after other changes had moved its timing | The limit is in bytes |
 | A status counted a void tail as received, and the probe took it for the longest log | Reading; before, only a failed save showed it | The history limits `received_lsn` and `replayed_lsn` too |
 | A rebuild dropped the node's own copy of a damaged frame in its faulty range | Two seeds of `DamagedLogTest`, whose timing the saves changed | In the copier |
 

@@ -232,7 +232,11 @@ TEST_P(FaultyRangeTest, PrimaryRestartsOnlyForDamageThatIsNotCommitted) {
 
   add_cuts_to_nodes("main1");
   run_for(200ms);
-  ASSERT_GT(primary.get_storage().get_flushed_lsn(), primary.get_storage().get_commit_lsn());
+  // The next flush rewrites the log's last block, which would undo damage there.
+  ASSERT_TRUE(wait_until(500ms, [&] {
+    return primary.get_storage().get_flushed_lsn() >
+           primary.get_storage().get_commit_lsn() + env::kBlockBytes;
+  }));
   damage_frame(primary.get_storage().get_commit_lsn());
   EXPECT_NE(primary.get_generation(), generation);
   add_cuts_to_nodes("main1", -1);

@@ -1,6 +1,5 @@
 #include "consensus/record/record_update.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/mutation.h"
@@ -10,8 +9,8 @@
 namespace sitelog::consensus {
 namespace {
 
-// Bounds an update, which is repeated. A peer that lacks more epochs asks for the whole record.
-constexpr int kMaxUpdateEpochCount = 4;
+// Bounds an update, which is repeated. A peer that lacks more history asks for the whole record.
+constexpr std::size_t kMaxUpdateHistoryBytes = 4 * kKiB;
 
 std::uint64_t compute_checksum(const ClusterRecord& record) {
   const std::string bytes = record.SerializeAsString();
@@ -51,10 +50,17 @@ PeerMessage RecordSender::make_update(const std::string& peer, Epoch peer_epoch,
   ClusterRecord& fields = *update.mutable_record() = record;
   fields.clear_archive();
   fields.clear_configuration();
-  const auto new_count = static_cast<int>(std::ranges::count_if(
-      record.history(), [&](const EpochEntry& entry) { return Epoch{entry.epoch()} > peer_epoch; }));
-  fields.mutable_history()->DeleteSubrange(
-      0, record.history_size() - (new_count <= kMaxUpdateEpochCount ? new_count : 0));
+  fields.clear_history();
+  std::size_t byte_count = 0;
+  for (const EpochEntry& entry : record.history()) {
+    if (Epoch{entry.epoch()} <= peer_epoch) continue;
+    byte_count += entry.ByteSizeLong();
+    if (byte_count > kMaxUpdateHistoryBytes) {
+      fields.clear_history();
+      break;
+    }
+    *fields.add_history() = entry;
+  }
   return message;
 }
 

@@ -72,6 +72,14 @@ TEST_F(RecordUpdateTest, NewEpochBringsItsConfiguration) {
   EXPECT_TRUE(apply_update());
 }
 
+TEST_F(RecordUpdateTest, LargeConfigurationIsNotRepeated) {
+  activate_epochs(1);
+  record_.mutable_configuration()->set_rule(std::string(5000, 'r'));
+  *record_.mutable_history(1)->mutable_configuration() = record_.configuration();
+  EXPECT_LT(make_update().ByteSizeLong(), 100U);
+  EXPECT_FALSE(apply_update());
+}
+
 TEST_F(RecordUpdateTest, RepeatedAndLateUpdatesNeedNoRequest) {
   activate_epochs(1);
   const RecordUpdate update = make_update();

@@ -63,6 +63,8 @@ if(NOT SITELOG_SANITIZER)
   target_link_libraries(sitelog PRIVATE PkgConfig::jemalloc)
 endif()
 
+add_executable(echo_server EXCLUDE_FROM_ALL benchmarks/echo_server.cpp)
+
 include(cmake/packaging.cmake)
 
 if(SITELOG_BUILD_TESTS)

@@ -104,9 +104,56 @@ With another 45% of the host's CPU stolen, the same load took 22 µs, of which 7
 On a separate benchmark machine with 3 to 20% steal, one thread served 30,000 to 40,000 such transfers a second in six runs, and at 40,000/s p50 was 2 to 5 ms above a direct connection.
 On an idle machine, at 17d83bd6, one thread served 51,700, 55,500 and 51,600/s. Direct and gateway p50 were 4.79 and 4.95, 4.78 and 4.89, and, with 3% steal, 4.82 and 5.20 ms; p99 5.79 and 6.57, 6.08 and 6.55, and 5.81 and 11.9 ms.
 So the milliseconds of added latency were the machine's. **The target of 100,000 requests/s for each core is not met.** A crash of the primary under that load stopped confirmations for 80 to 114 ms, without an error.
-The cases with 100,000 TLS connections and with separate machines have not been run.
 
-Leads for the kernel's part: a pure ACK in `recv` took 10% while replies were slower than the delayed ACK, and level-triggered epoll polls each socket twice. An earlier [test of io_uring](client-io-uring.md) gained nothing.
+### The floor
+
+`benchmarks/echo_server.cpp` does one `recv` and one `send` for each request and nothing else. It got the gateway's load: the same generator with 8 threads, 2,000 connections, 2 KB, one request in flight on each.
+Commit e1b92261 has its two variants. Requests per second for each core, on the benchmark machine, in three runs:
+
+| Server | Runs | With 2 generator threads |
+|---|---|---|
+| Echo, level-triggered epoll | 86,000, 80,200, 80,300 | 97,400, 105,300, 106,700 |
+| Echo, edge-triggered epoll | 84,800, 81,300, 91,300 | |
+| Echo, io_uring with multishot receives and batched sends | 86,800, 90,000, 87,500 | |
+| Gateway | 53,300, 39,800, 59,500 | 47,600, 45,200, 66,300 |
+| Gateway that prefetches the next session | 50,800, 54,700, 56,900 | 52,100, 58,900, 71,400 |
+
+**On this machine a server that does no work misses the target of 100,000/s**, or just reaches it when the clients' threads rarely sleep. The difference between the two columns is the cost of waking them.
+The gateway is at about two thirds of the floor. It also sends each 2 KB a second time, and its profile is flat: no function has more than 4% outside the kernel.
+
+We expected edge-triggered epoll to save the second poll of each socket; its runs overlap the others. io_uring gained about 1 µs in the echo server, which would be 5% of a gateway's time
+and [does not pay for a second socket path](client-io-uring.md). So the gateway and the node stay on level-triggered epoll.
+
+### A backlog
+
+After a silent failover at 150,000/s, the gateway held about 50,000 transfers. Each thread copied all of its share into the link's buffer before it sent a byte, in the order of a hash table.
+It now sends after every 64 sessions, oldest first. Gap and longest wait in ms, with both changes together:
+
+| Path | Three runs |
+|---|---|
+| Gateway, before | 359/1,072 (18% steal), 374/552 (9%), 364/547 |
+| Gateway, after | 353/595 (22%), 340/510, 345/527 |
+| Direct | 348/577 (13%), 361/601, 357/486 |
+
+So the gateway adds nothing to the gap. **The longest wait misses "the gap plus 50 ms" by about 120 ms**, as it does on direct connections: the new primary is not fast enough to drain the backlog within that time.
+On [separate machines](../measurements/separate-machines-0.4.0.md), before this change, the gap was 90 ms longer through the gateway. Its log shows that it had the new primary within 18 ms, so the rest came after the resend began. That was not measured again.
+
+### 100,000 TLS connections
+
+The limit of 20,000 open files for each process set the layout: eight gateways of one thread, each with its own generator and 12,500 connections. So no further source addresses were needed.
+
+| Offered | Confirmed/s | p99, s | Resends | Cores: gateways, generators, primary |
+|---|---|---|---|---|
+| 150,000/s | 85,000 (6% steal), 147,000, 150,000 | 10.1, 5.3, 2.4 | 5.9, 0.5 and 1.8 million | 7.6, 7.4, 5.0 |
+| The same, with a silent failover | 59,000 (24% steal), 106,000, 123,000 | 14.9, 8.0, 6.2 | 9.7, 6.0 and 4.5 million | 7.5, 7.3, 4.7 |
+
+No run had an error, a wrong answer or a repeated handshake. But the resends showed a design fault. A node always read its links, so under overload it parsed each write only to answer `BUSY`,
+and the gateway encrypted and sent it again. That took the CPU that would have ended the overload.
+
+| Option | Result |
+|---|---|
+| A congestion window for each link, in the gateway | It needs a queue of waiting clients and a controller, and the gateways cannot see each other's load |
+| **The node stops reading a write link that holds more than its share, while half of its memory is in use** | Chosen. It is the rule for direct connections, and TCP keeps the order. A stalled commit cannot block the link for long, because queued writes get `BUSY` after 0.5 s |
 
 ## Tests
 
@@ -128,7 +175,7 @@ The node's `Pipeline` and both `Session` classes are still outside the simulator
 order and the records that survive. It needs no search over histories.
 
 The gateway runs in two of five seeds. 100 seeds took 5.10 million steps before and 5.48 million after; their CPU time could not be compared on the loaded machine.
-The first 250 seeds found no bug. To show that they could have, each guard was disabled in turn:
+The first 250 seeds found no bug, and a later one found [one](#bugs-in-the-unreleased-code). To show that the oracle can fail, each guard was disabled in turn:
 
 | Mutation | Seeds until the first violation | Violation |
 |---|---|---|
@@ -154,4 +201,6 @@ The black-box check had no gateway at all, although the first audit used one. It
 | A pause of 0.7 s ended a scan on that standby, because only connected nodes were asked for the cursor | A model-labelled tester | A lost node is awaited for 5 s |
 | At its memory limit the node closed a link as "the largest connection", for the replies of two clients | That tester's script, after the fix above | The node drops the largest client's replies instead |
 | `cluster start` failed after users were added to a local cluster's file, because its gateway had none | `test_users_without_tls_protect_administration` | The cluster starts without the gateway, and warns |
+| A `DEL` that changed nothing was answered while the client's earlier `INCR`, which had got `UNKNOWN`, was logged and not yet committed. The next read lacked the `INCR`, which so took effect after a later write | The cluster simulator, in one seed | Such a reply waits for the last logged write. Weakening the oracle would have been defensible, because a write without effect has no position in the log, but a client could then not use its next write to settle an `UNKNOWN` |
+| Under overload, resends after `BUSY` took the CPU that would have ended it | The run with 100,000 connections | [Above](#100000-tls-connections) |
 | A primary of another cluster with a higher epoch would have received the writes | Reading the identity tests | The cluster id |

@@ -68,6 +68,26 @@ The first is 7 s and not 5 s, probably because the primary's own statuses exceed
 | Large packets lost to `main2`; 1 Mbit/s to it | The same, which gives up | 2.4; 3.7 |
 | Both ways for the primary | `member remove main4`, which moves the primary | 2.0 |
 
+## A slow path between the primary and `dr`
+
+With that path limited to 20 Mbit/s, nine runs on an Intel machine had a p99 of 27 to 429 ms at 40,000 transfers/s, and a p50 of about 16 ms. The first guess was that the slow path kept getting
+chunks. It does not: `cluster traffic` showed 2 to 3 Mbit/s towards `dr`, and 10 Mbit/s **back**. Each standby acknowledges each flush in its own session with the primary, and no detour carries that.
+16 ms is the round trip plus the emulator's full queue of 10 ms. A machine that seals twice as many frames would fill the path.
+
+Only AMD EPYC machines were available, where the row passes unchanged. So a limit of 8 Mbit/s stands in for the Intel machine, whose cause is inferred and not measured.
+Frames for a site are now collected for 0.4 ms. Each cell has the p99 in ms of three alternating runs, of 10 s in the first row and 5 s in the others.
+
+| Limit | Before | Only during a detour | **Whenever the site gets one copy** |
+|---|---|---|---|
+| `main1` and `dr`, 20 Mbit/s | 7.9, 6.3, 6.4 | | 7.3, 7.1, 7.5 |
+| The same on 10 cores | 6.3, 6.6, 5.7 | 6.7, 6.5, 6.1 | |
+| 8 Mbit/s | 525, 505, 525 | 7.3, 7.2, 6.6 | |
+| 8 Mbit/s, only from `dr` | 324, 531, 434 | 100, 110, 82 | 7.7, 8.2, 8.6 |
+| The whole link, 750 Mbit/s | 8.1, 9.0, 8.8 | | 9.9, 8.2, 8.7 |
+
+The acknowledgements fall from 10 to 3.7 Mbit/s. The median rises by 0.2 ms during a detour, and by 0.5 ms on the full link. A site with room for two copies is not affected.
+Smaller acknowledgements were not tried, because on a real network 66 bytes of headers remain with each.
+
 ## Bugs found in the unreleased code
 
 | Bug | Found by | Fix |

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/mutation.h"
+
 namespace sitelog::replication {
 namespace {
 
@@ -9,6 +11,9 @@ constexpr Duration kPlanInterval = 1ms;
 // A queue towards every site is in the primary's own host. Fewer frames then save packets: chunks,
 // acknowledgements and replies. See journal/decisions/replication-engine.md.
 constexpr Duration kSaturatedFrameInterval = std::chrono::microseconds(700);
+// A standby acknowledges each flush, which takes 10 Mbit/s for a site at 40,000 transfers/s. Those messages
+// take no detour, so a site with a bottleneck gets fewer chunks. See journal/decisions/judge-by-progress.md.
+constexpr Duration kBottleneckSendInterval = std::chrono::microseconds(400);
 // A chunk of this size is sent at once, because its bytes cost more than its system calls.
 constexpr std::uint64_t kFullBatchBytes = 128 * kKiB;
 // A standby becomes live with this fraction of a window to spare, and stays live until it lacks as much. So a
@@ -100,8 +105,10 @@ void LiveStream::update_topology(TimePoint now) {
     site.send_interval = destinations == 0 ? Duration{} : Duration::max();
     for (const std::size_t index : list_indexes(destinations))
       site.send_interval = std::min(site.send_interval, get_send_interval_(index));
+    if (is_local_site_needed_ && &site == &sites_.back()) site.send_interval = {};
+    if (site.topology.mode != SiteTopology::Mode::kTwoCopies && !is_mutated("send_each_frame_to_slow_site"))
+      site.send_interval = std::max(site.send_interval, kBottleneckSendInterval);
   }
-  if (is_local_site_needed_) sites_.back().send_interval = {};
 }
 
 NodeSet LiveStream::send_frame(const log::Frame& frame, TimePoint now) {

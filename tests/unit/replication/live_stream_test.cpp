@@ -64,9 +64,11 @@ class LiveStreamTest : public EngineFixture {
 
   Duration get_frame_interval() const { return stream_->get_frame_interval(); }
 
-  void append_frame() {
+  std::size_t get_ack_count(std::size_t index) { return ack_counts_[index]; }
+
+  void append_frame(std::size_t byte_count = kFrameBytes) {
     builder_.start_frame(end_lsn_, 0);
-    builder_.append_record(PatternSource::make_bytes(0, kFrameBytes).get_view());
+    builder_.append_record(PatternSource::make_bytes(0, byte_count).get_view());
     const log::Frame frame = builder_.seal({.epoch = kEpoch, .lsn = end_lsn_});
     end_lsn_ = frame.get_end_lsn();
     uncommitted_.emplace_back(end_lsn_, get_now());
@@ -85,6 +87,7 @@ class LiveStreamTest : public EngineFixture {
     Receiver& receiver = receivers_[index - 1];
     while (!receiver.take_bytes().empty()) {
     }
+    ++ack_counts_[index];
     Ack ack;
     ack.set_received_lsn(receiver.get_offset());
     ack.set_flushed_lsn(receiver.get_offset());
@@ -113,6 +116,7 @@ class LiveStreamTest : public EngineFixture {
   Lsn end_lsn_;
   std::deque<std::pair<Lsn, TimePoint>> uncommitted_;
   std::vector<Duration> delays_;
+  std::map<std::size_t, std::size_t> ack_counts_;  // By member index.
   TimePoint commit_time_;
   Duration max_gap_{};
 };
@@ -275,6 +279,17 @@ TEST_F(LiveStreamTest, ChunksLeaveAFlowThatBecomesSlow) {
   limit_rate(
       40, [&](const Flow& flow) { return is_cross_site(flow) && flow.index % 4 == 0; }, /*is_per_flow=*/true);
   EXPECT_LT(measure_load(500ms).p99_ms, 25);
+}
+
+// Catches: send_each_frame_to_slow_site
+TEST_F(LiveStreamTest, SiteBehindASlowPathAcknowledgesFramesInBatches) {
+  limit_rate(20, [](const Flow& flow) { return flow.sender == 0 && flow.receiver >= kDr1; });
+  start_cluster();
+  repeat_action(100us, [this] { append_frame(2000); });
+  scheduler_.run_for(700ms);
+  const std::size_t old_ack_count = get_ack_count(kDr1);
+  EXPECT_LT(measure_load(500ms).p99_ms, 10);
+  EXPECT_LT(get_ack_count(kDr1) - old_ack_count, 1500);  // For 6,250 frames.
 }
 
 TEST_F(LiveStreamTest, DetourEndsAndSecondCopyReturnsWhenThePathRecovers) {

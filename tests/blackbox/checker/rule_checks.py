@@ -22,6 +22,7 @@ RECOVERY_SECONDS = 5
 DECISION_STEP_SECONDS = 0.1
 # `sitelog status` may show a node as joined for this long after it was killed.
 STALE_STATUS_SECONDS = 5
+OUTAGE_WORDS = {"kill", "power-loss", "pause", "isolate", "wipe", "--cut"}
 
 
 @dataclass(frozen=True)
@@ -64,7 +65,7 @@ def find_outages(deployment: Deployment, commands: list[ClusterCommand]) -> list
         words = set(command.arguments)
         for subject in select_subjects(deployment, command.arguments):
             subject_periods = periods.setdefault(subject, [])
-            if words & {"kill", "power-loss", "pause", "wipe", "--cut"} and "--for-ms" not in words:
+            if words & OUTAGE_WORDS and not words & {"--for-ms", "--heal"}:
                 is_continued = subject_periods and subject_periods[-1][1] >= command.start_time
                 start_time = subject_periods.pop()[0] if is_continued else command.start_time
                 subject_periods.append([start_time, float("inf")])

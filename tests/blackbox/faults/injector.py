@@ -95,15 +95,22 @@ class Injector:
         for target in targets:
             self._apply_fault(("kill", target), ("start", target))
 
-    def cut_power(self, *targets: str) -> None:
+    def cut_power(self, *targets: str, options: tuple[str, ...] = ()) -> None:
         """The nodes lose their boot pages and, if they have volumes, their unsynced writes."""
         for target in targets:
-            self._apply_fault(("power-loss", target), ("start", target))
+            self._apply_fault(("power-loss", target, *options), ("start", target))
         nodes = select_nodes(*targets)
         self.has_rebooted_node |= bool(nodes)
         with ThreadPoolExecutor() as executor:
             list(executor.map(Volume.cut_power, (volume for node, volume in self.cluster.volumes.items()
                                                  if node in nodes)))
+
+    def cut_power_silently(self, *targets: str) -> None:
+        self.cut_power(*targets, options=("--silent",))
+
+    def isolate_targets(self, *targets: str) -> None:
+        for target in targets:
+            self._apply_fault(("isolate", target), ("isolate", target, "--heal"))
 
     def pause_targets(self, *targets: str) -> None:
         for target in targets:

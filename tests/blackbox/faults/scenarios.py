@@ -14,6 +14,7 @@ from . import operator_scenarios as operations
 from . import partial_fault_scenarios as partial_faults
 from . import procedure_scenarios as procedures
 from . import reboot_scenarios as reboots
+from . import silent_scenarios as silent_faults
 from . import storage_scenarios as storage
 from .injector import Injector
 
@@ -65,5 +66,12 @@ SCENARIO_GROUPS["reboots"] = [
 SCENARIO_GROUPS["gateway"] = [
     gateways.kill_gateway, gateways.pause_gateway, gateways.kill_gateway_during_failover,
     gateways.pause_gateway_through_failover]
+SCENARIO_GROUPS["silent-faults"] = [
+    silent_faults.silence_primary_with_others, silent_faults.pause_primaries_near_timeout,
+    silent_faults.destroy_site_after_primary_resumes, silent_faults.silence_primary_during_operator_command,
+    silent_faults.resume_monitor_after_lease_takeover, silent_faults.impair_primary_network,
+    silent_faults.fail_over_with_impaired_process, silent_faults.return_site_near_site_loss_timeout,
+    silent_faults.cut_power_of_primary_and_received_standbys, silent_faults.crash_during_saves_and_truncation,
+    silent_faults.cut_segment_and_damage_salt, silent_faults.crash_after_rejoin]
 SCENARIOS = {scenario.__name__: scenario for group in SCENARIO_GROUPS.values() for scenario in group}
 VOLUME_SCENARIO_NAMES = {storage.fill_disks.__name__}

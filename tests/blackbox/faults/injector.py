@@ -106,7 +106,8 @@ class Injector:
                                                  if node in nodes)))
 
     def cut_power_silently(self, *targets: str) -> None:
-        self.cut_power(*targets, options=("--silent",))
+        """The process of a silent power loss keeps its files open, so a volume could not be unmounted."""
+        self.cut_power(*targets, options=() if self.cluster.volumes else ("--silent",))
 
     def isolate_targets(self, *targets: str) -> None:
         for target in targets:

@@ -57,9 +57,9 @@ def run_local(arguments: argparse.Namespace) -> bool:
         layout.settings += arguments.set
         layout.has_tls, layout.restores_round_trip = arguments.tls, arguments.restore_round_trip
         groups = arguments.group or list(SCENARIO_GROUPS)
-        layout.has_slow_disks = bool({"degradation", "partial-faults", "silent-faults"}.intersection(groups))
+        layout.has_slow_disks = bool({"degradation", "partial-faults", "silent-faults"} & set(groups))
         layout.has_intra_site_links &= "degradation" in groups
-        layout.has_intra_site_links |= bool({"partial-faults", "reboots", "silent-faults"}.intersection(groups))
+        layout.has_intra_site_links |= bool({"partial-faults", "reboots", "silent-faults"} & set(groups))
         print(f"seed {seed} in {directory}: {layout.format_arguments()}", flush=True)
         volumes = {node: Volume(parent / f"{directory.name}-{node}.img", arguments.volume_bytes,
                                 arguments.discard)

@@ -1,6 +1,6 @@
 """Faults that send no reset, and faults in the middle of a fast failover. Each starts on a healthy cluster.
 
-After three fast failovers the backoff raises the timeout to 5 s, so many short runs find more than a long one.
+After three fast failovers the backoff raises the timeout to 5 s, so prefer many short runs to a long one.
 """
 
 import os
@@ -120,7 +120,7 @@ def impair_primary_network(injector: Injector) -> None:
 
 
 def fail_over_with_impaired_process(injector: Injector) -> None:
-    """One standby, the active monitor or an etcd member has a partial network fault when the primary fails."""
+    """One standby, the active monitor or an etcd member has a network fault when the primary fails."""
     generator = injector.generator
     monitor = generator.choice(sorted(injector.layout.get_monitor_sites()))
     activate_monitor(injector, monitor)
@@ -168,7 +168,7 @@ def cut_power_of_primary_and_received_standbys(injector: Injector) -> None:
 
 
 def crash_during_saves_and_truncation(injector: Injector) -> None:
-    """The primary's site has a void tail. Nodes with slow disks crash while they save a fence or cut that tail."""
+    """The primary has a void tail. Nodes with slow disks crash while they save a fence or truncate."""
     generator = injector.generator
     old_primary = injector.primary
     remote_site = get_other_site(NODE_SITES[old_primary])
@@ -189,7 +189,7 @@ def crash_during_saves_and_truncation(injector: Injector) -> None:
 
 
 def cut_segment_and_damage_salt(injector: Injector) -> None:
-    """The only remote holder loses the end of its log and its `salt`, and reboots twice. It must prove nothing."""
+    """The only remote holder loses the end of its log and its `salt`, and reboots. It may prove nothing."""
     generator = injector.generator
     local_nodes = get_site_nodes(NODE_SITES[injector.primary])
     holder, stale_nodes = choose_remote_holder(injector)

@@ -37,6 +37,20 @@ One standby with a slow disk could still cost 300 ms, if it was the candidate th
 A fixed 50 ms was rejected on paper: on a machine where every save takes 100 ms, chance would override `priority`.
 A rule that skipped silent candidates was deleted again: no test caught its mutation, because the silence detector already marks them unreachable.
 
+### The simulator passed, and real processes did not
+
+With every expected failure passing, the two original reports were repeated on a local cluster with `cluster disk --delay-ms`, on a loaded machine, with a `failure_timeout` of 5 s.
+
+| Case | Result |
+|---|---|
+| 750 ms for each call in `dr`; `switchover` | Completed after 3.0 s |
+| 1.85 s for each call, `dr` at `received`, and main1 cut off from it | main1 was elected again three and six times in two runs, and writes stopped for 37 and 67 s |
+| The same after the two fixes below, two runs | One recovery, and 19 s: the timeout, the rest of a flush, and two saves of three calls each |
+
+The state volume's probe counted its three calls as one, so the disks reported a fault for half a second of every eight, which ended the wait. The simulated probe had counted each call, as the real one now does.
+A flush of two such calls also counts as a stall. So a plan that would re-elect a primary that cannot commit waits for stalled nodes too, until 6 s after the claim.
+Such disks still have a fault for half of the time under load, and writes are refused during it.
+
 ### Other blocking calls
 
 The core threads of nodes and monitors were read, and traced with `strace` for file calls through a switchover, a failover with a void tail, an empty node's catch-up, `verify` and a backup. A rebuild and a repair were only read.
@@ -54,7 +68,7 @@ The core threads of nodes and monitors were read, and traced with `strace` for f
 
 ## Record updates
 
-A `RecordUpdate` is the record without its archive and its configuration, with the history entries that the receiver lacks if there are at most four, and a checksum of the whole record.
+A `RecordUpdate` is the record without its archive and its configuration, with the history entries that the receiver lacks if they fit in 4 KiB, and a checksum of the whole record.
 The receiver joins it to its own record, archives as an activation does, and compares the checksum. The result goes to `RecordFilter` like any record, so the checks of identity, site and log conflict stay in one place.
 An update without an entry has under 100 bytes besides its view, so it can be repeated freely.
 
@@ -69,7 +83,7 @@ One checksum of the result covers the base, the configuration and the archiving 
 | When a later update says that the request was answered | Chosen. Messages of a session are ordered, so the answer was lost. It needs no timer |
 
 A node keeps the last whole record as a second base, or one that refuses it would fetch it again and again. The primary used to push its record to each standby that had not acknowledged; it now answers a keepalive of an older epoch.
-A node that lacks five epochs, or an empty one, still gets one copy from each monitor, and up to one from each member.
+A node that lacks more history than an update holds still gets one copy from each monitor, and up to one from each member.
 
 | Link from the monitors, record of over 100 KiB | Before | After |
 |---|---|---|
@@ -97,6 +111,7 @@ but the least amount in flight does not, and one frame was a whole window. So th
 | Bug | Found by | Fix |
 |---|---|---|
 | When a remote standby died, the other one's queued second copy yielded to newer log for 50 ms | `BacklogFaultTest` | New log for the same destinations shares one queue, in the order of its offsets |
+| An update held up to four entries of any size. One with a large configuration was repeated to an empty node, and queued | `LargeRecordTest`, after other changes had moved its timing | The limit is in bytes |
 | A status counted a void tail as received, and the probe took it for the longest log | Reading; before, only a failed save showed it | The history limits `received_lsn` and `replayed_lsn` too |
 | A rebuild dropped the node's own copy of a damaged frame in its faulty range | Two seeds of `DamagedLogTest`, whose timing the saves changed | In the copier |
 

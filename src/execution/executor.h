@@ -143,6 +143,7 @@ class Executor {
   std::shared_ptr<ReservationExpirer::Batch> loading_reservations_;
   std::shared_ptr<ReservationExpirer::Batch> due_reservations_;
   bool is_tick_due_ = false;
+  Position last_write_position_;  // Of the last request that this epoch has logged.
   store::Transaction transaction_;
   SlicedWrite sliced_write_{dependencies_.database};
   StaleWrites stale_writes_;

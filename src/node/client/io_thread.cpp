@@ -174,9 +174,10 @@ void IoThread::run_pass() {
   refresh_state();
   if (state_.demotion_count != handled_demotion_count_) close_demoted_sessions();
   close_killed_sessions(context_.server.connections.get_kill_count());
-  for (const epoll_event& event : events) {
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    const epoll_event& event = events[index];
     if (event.data.u64 >= kFirstFreeTag) continue;
-    handle_session_event(event);
+    handle_session_event(events.subspan(index));
     if (prefetcher_.get_batch_size() < kFullBatchRequestCount) continue;
     prefetcher_.flush_batch(get_time());
     dispatch_requests(get_scheduled_sessions());
@@ -287,6 +288,7 @@ void IoThread::publish_usage() {
     if (byte_count > 0 && group.has_too_many_buffers()) group.wake_threads();
   }
   is_overloaded_ = group.is_overloaded();
+  is_memory_low_ = group.is_memory_low();
   max_connection_request_bytes_ = group.get_max_connection_request_bytes();
 }
 

@@ -123,6 +123,7 @@ bool have_replicas_converged(const World& world, const Cluster& cluster) {
     const consensus::ServingState& state = node->get_clients().get_serving_state();
     if (!state.is_readable || !state.stale_reason.empty()) return false;
     if (node->get_replica().get_record().version() != record.version()) return false;
+    if (node->get_clients().has_due_reservation()) return false;
     if (node->get_disk().store_damage != StoreDamage::kNone || has_repairable_damage(world, cluster, *node))
       return false;
     node::NodeStorage& storage = node->get_storage();
@@ -146,6 +147,7 @@ void check_replicas(const World& world, const Cluster& cluster) {
             .hash);
     const Result<> checked = ledger_check.check_invariants();
     SITELOG_CHECK(checked.has_value(), "on {}, {}", node->get_name(), checked.error().message);
+    world.reservation_oracle.check_database(node->get_storage().get_database());
     // A payload may be unreadable only in a segment whose damage no member can repair.
     const log::Log& log = node->get_storage().get_log();
     const auto may_be_unreadable = [&](Lsn address) {

@@ -56,6 +56,8 @@ constexpr std::array kCounters{
     Counter{"chunks on an added flow", &Statistics::extra_flow_chunk_count},
     Counter{"log trims", &Statistics::trim_count},
     Counter{"payload expiries", &Statistics::expiry_count},
+    Counter{"settlements", &Statistics::settlement_count},
+    Counter{"late settlements", &Statistics::late_settlement_count},
     Counter{"rebuilds", &Statistics::rebuild_count},
     Counter{"rollbacks", &Statistics::rollback_count},
     Counter{"damaged log ranges", &Statistics::damage_count},

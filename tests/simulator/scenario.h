@@ -16,6 +16,7 @@ struct Scenario {
   std::size_t initial_member_count = 0;
   bool has_differing_files = false;  // The hosts read variations of `config`.
   bool has_more_full_disks = false;  // Adds a kind of fault that always fills the disk completely.
+  bool has_reservations = false;     // Clients also reserve and settle, and the expiry job runs.
   node::NodeStorage::Options storage;
   std::uint64_t retained_log_bytes = 0;
   std::uint64_t payload_retention_bytes = 0;  // Payloads expire after this much log; 0 keeps them.

@@ -50,6 +50,7 @@ void SimulatedClients::schedule_run() {
 }
 
 void SimulatedClients::handle_tick() {
+  if (world_.scenario.has_reservations) executor_.handle_tick(get_time());
   if (!executor_.has_waiting_requests()) return;
   executor_.expire_replies(get_time());
   schedule_run();
@@ -71,8 +72,13 @@ void SimulatedClients::return_requests(std::size_t /*thread_index*/, std::vector
 void SimulatedClients::append_frame(log::Frame frame) {
   std::map<Position, Call*> executed_calls;
   for (Call& call : calls_) {
-    if (call.request.is_logged && !std::exchange(call.is_execution_reported, true))
+    if (!call.request.is_logged || std::exchange(call.is_execution_reported, true)) continue;
+    if (call.is_for_reservation_oracle) {
+      world_.reservation_oracle.observe_execution(call.arguments, get_answer(call.request).is_declined,
+                                                  frame.get_header().unix_time_us);
+    } else {
       executed_calls[call.request.position] = &call;
+    }
   }
   for (const auto& [position, call] : executed_calls)
     world_.ledger_oracle.observe_execution(state_.serving->history, call->write.value(),
@@ -134,6 +140,12 @@ void SimulatedClients::submit_writes(std::span<const Write> writes) {
   for (const Write& write : writes) {
     Call& call = add_call(Request::Kind::kWrite, write.make_request());
     call.write = write;
+    requests.push_back(&call.request);
+  }
+  if (world_.scenario.has_reservations && world_.random.draw_percent(50)) {
+    Call& call = add_call(Request::Kind::kWrite,
+                          world_.reservation_oracle.make_request(world_.random, database_.get_log_time_us()));
+    call.is_for_reservation_oracle = true;
     requests.push_back(&call.request);
   }
   submit_to_executor(std::move(requests));
@@ -215,6 +227,8 @@ void SimulatedClients::check_reply(const Call& call) {
   if (call.write) {
     world_.ledger_oracle.observe_answer(epoch, call.write->id, get_answer(request));
     ++world_.statistics.answer_count;
+  } else if (call.is_for_reservation_oracle) {
+    check_reservation_reply(call, epoch);
   } else if (request.kind == Request::Kind::kRead) {
     check_account_read(call, is_excused);
   } else if (request.read) {
@@ -222,6 +236,19 @@ void SimulatedClients::check_reply(const Call& call) {
                     "{} saw {}, but this node acknowledged the confirmed LSN {} at replayed",
                     call.arguments.front(), format_position(request.position), call.replayed_lsn);
   }
+}
+
+void SimulatedClients::check_reservation_reply(const Call& call, Epoch epoch) {
+  world_.reservation_oracle.observe_answer(epoch, call.arguments, get_answer(call.request));
+  if (call.arguments.front() != "TRANSFER.SETTLE") return;
+  const auto* error = std::get_if<Error>(&call.request.steps.front().reply.value);
+  if (error == nullptr) ++world_.statistics.settlement_count;
+  if (error != nullptr && error->message == "DECLINED expired") ++world_.statistics.late_settlement_count;
+}
+
+bool SimulatedClients::has_due_reservation() const {
+  return world_.scenario.has_reservations && state_.serving->is_primary &&
+         simulator::has_due_reservation(database_, published_state_.get_log_time_us());
 }
 
 void SimulatedClients::check_account_read(const Call& call, bool is_excused) {

@@ -41,6 +41,9 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   void check_write_is_stored(const Write& write, LedgerOracle::Answer answer,
                              const std::function<bool(Lsn)>& may_be_unreadable);
 
+  // On a primary: whether the expiry job has work left.
+  bool has_due_reservation() const;
+
   // For the requests that a gateway forwards.
   SimulatedLinks& get_links() { return links_; }
   const execution::StateSnapshot& get_state() const { return state_; }
@@ -54,6 +57,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
     std::vector<std::string> arguments;
     execution::Request request;
     std::optional<Write> write;
+    bool is_for_reservation_oracle = false;
     std::size_t account_index = 0;
     Position required_position;  // A successful reply must be at least this fresh.
     Lsn replayed_lsn;  // Confirmed, and acknowledged by this node at `replayed`, before the read arrived.
@@ -80,6 +84,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   void submit_scan_and_log_read();
   void expire_payloads();
   void check_reply(const Call& call);
+  void check_reservation_reply(const Call& call, Epoch epoch);
   void check_account_read(const Call& call, bool is_excused);
 
   World& world_;

@@ -21,6 +21,7 @@ class Simulation {
  public:
   explicit Simulation(std::uint64_t seed) : world_(seed) {
     world_.scenario.has_differing_files = seed % 4 == 0;
+    world_.scenario.has_reservations = seed % 3 == 0;
     if (seed % 8 == 1)
       world_.etcd.contents.record.value().mutable_configuration()->clear_settings();  // To migrate.
     if (seed % 5 < 2) gateway_.emplace(world_, cluster_);

@@ -8,6 +8,7 @@
 #include "simulator/ledger_oracle.h"
 #include "simulator/log_oracle.h"
 #include "simulator/network.h"
+#include "simulator/reservation_oracle.h"
 #include "simulator/rule_oracle.h"
 #include "simulator/scenario.h"
 #include "simulator/scheduler.h"
@@ -33,6 +34,8 @@ struct Statistics {
   std::uint64_t extra_flow_chunk_count = 0;
   std::uint64_t trim_count = 0;
   std::uint64_t expiry_count = 0;
+  std::uint64_t settlement_count = 0;
+  std::uint64_t late_settlement_count = 0;  // Declined as expired.
   std::uint64_t rebuild_count = 0;
   std::uint64_t rollback_count = 0;
   std::uint64_t damage_count = 0;
@@ -86,6 +89,7 @@ struct World {
   std::deque<StoreSnapshot> store_snapshots;  // One for each checkpoint.
   LogOracle log_oracle;
   LedgerOracle ledger_oracle{log_oracle};
+  ReservationOracle reservation_oracle{log_oracle, ledger_oracle};
   RuleOracle rule_oracle{scenario, scheduler};
   Statistics statistics;
   Lsn max_expiry_lsn;  // No primary has expired a payload at or above this.

@@ -90,6 +90,40 @@ def apply_key_write_twice(history: History) -> None:
     append_entry(history, find_entry(history, str(write.session_position)).changes)
 
 
+def find_reservation_end(history: History, state: str) -> tuple[LogEntry, str]:
+    """Returns the first entry that ends a reservation in `state`, and the reservation's id."""
+    return next((entry, fields["id"]) for entry in history.log_entries
+                for fields in map(parse_map, entry.changes) if fields.get("state") == state)
+
+
+def move_deadline(history: History, state: str, offset_ms: int) -> None:
+    """Gives a reservation the deadline `offset_ms` after its end, in its requests and in the log."""
+    end, transfer_id = find_reservation_end(history, state)
+    deadline_ms = end.time_us // 1000 + offset_ms
+    for operation in history.operations:
+        if operation.commands[0][:2] == ["TRANSFER.RESERVE", transfer_id]:
+            operation.commands[0][6] = str(deadline_ms)
+    for entry in history.log_entries:
+        for change in entry.changes:
+            if parse_map(change).get("id") == transfer_id:
+                set_field(change, "deadline", deadline_ms)
+
+
+@expect_check("ledger_model")
+def settle_at_deadline(history: History) -> None:
+    move_deadline(history, "settled", 0)
+
+
+@expect_check("ledger_model")
+def expire_before_deadline(history: History) -> None:
+    move_deadline(history, "expired", 1)
+
+
+@expect_check("exactly_once")
+def end_reservation_twice(history: History) -> None:
+    append_entry(history, find_reservation_end(history, "settled")[0].changes)
+
+
 @expect_check("conserved_money")
 def create_money_in_log(history: History) -> None:
     add_to_balance(find_account_change(history), -1)

@@ -6,8 +6,9 @@ from typing import Any
 from .history import NO_REPLY, Command, Operation, Reply
 
 TRANSFER_COMMANDS = ("TRANSFER", "TRANSFER.BATCH")
-WRITE_COMMANDS = {*TRANSFER_COMMANDS, "TRANSFER.RESOLVE", "ACCOUNT.CREATE", "ACCOUNT.UPDATE", "SET", "DEL",
-                  "INCRBY"}
+RESERVATION_COMMANDS = ("TRANSFER.RESERVE", "TRANSFER.SETTLE", "TRANSFER.RELEASE")
+WRITE_COMMANDS = {*TRANSFER_COMMANDS, *RESERVATION_COMMANDS, "TRANSFER.RESOLVE", "ACCOUNT.CREATE",
+                  "ACCOUNT.UPDATE", "SET", "DEL", "INCRBY"}
 # Errors that are an outcome of executing the command.
 OUTCOME_CODES = {"DECLINED", "CONFLICT", "EXPIRED"}
 INDETERMINATE_CODES = {"UNKNOWN", NO_REPLY}
@@ -15,7 +16,7 @@ INDETERMINATE_CODES = {"UNKNOWN", NO_REPLY}
 REFUSAL_CODES = {"NOQUORUM", "BUSY", "READONLY", "REDIRECT", "EXECABORT",
                  "LOADING", "TRYAGAIN", "MASTERDOWN", "CLUSTERDOWN", "NOREPLICAS"}
 
-# The key space ("account", "transfer", "key" or "system") and the name in it.
+# The key space ("account", "transfer", "reservation", "key" or "system") and the name in it.
 Key = tuple[str, str]
 # Debit account, credit account, amount.
 Leg = tuple[str, str, int]
@@ -26,6 +27,7 @@ class Account:
     balance: int
     overdraft: int
     version: int = 0
+    reserved: int = 0
 
 
 class ExpiredPayload:
@@ -41,6 +43,15 @@ class Transfer:
     legs: tuple[Leg, ...]
     payload: str | ExpiredPayload | None
     reason: str | None
+    position: str | None
+    deadline_ms: int | None = None
+
+
+@dataclass(frozen=True)
+class Reservation:
+    """The state of a reservation, and the position at which it began."""
+
+    state: str
     position: str | None
 
 
@@ -78,7 +89,7 @@ def is_indeterminate(reply: Reply) -> bool:
 
 
 def decode_account(fields: dict[str, Reply]) -> Account:
-    return Account(fields["balance"], fields["overdraft"], fields["version"])
+    return Account(fields["balance"], fields["overdraft"], fields["version"], fields["reserved"])
 
 
 def decode_transfer(fields: dict[str, Reply], position: str | None) -> Transfer:
@@ -86,7 +97,7 @@ def decode_transfer(fields: dict[str, Reply], position: str | None) -> Transfer:
     legs = tuple((leg["debit"], leg["credit"], leg["amount"]) for leg in leg_maps if leg["debit"] is not None)
     has_expired = fields.get("payload_expired") == 1 and fields["payload"] is None
     payload = ExpiredPayload() if has_expired else fields["payload"]
-    return Transfer(fields["status"], legs, payload, fields.get("reason"), position)
+    return Transfer(fields["status"], legs, payload, fields.get("reason"), position, fields.get("deadline"))
 
 
 def decode_change(change: list[Reply], position: str | None = None) -> tuple[Key, Any]:
@@ -97,6 +108,8 @@ def decode_change(change: list[Reply], position: str | None = None) -> tuple[Key
             return ("account", fields["id"]), decode_account(fields)
         case "transfer":
             return ("transfer", fields["id"]), decode_transfer(fields, position)
+        case "reservation":
+            return ("reservation", fields["id"]), Reservation(fields["state"], position)
         case "set" | "del":
             return ("key", fields["key"]), fields.get("value")
     return ("system", fields["key"]), None
@@ -113,6 +126,9 @@ def normalize_command_reply(command: Command, reply: Reply) -> Any:
         case "TRANSFER.GET" | "TRANSFER.RESOLVE":
             fields = parse_map(reply)
             return decode_transfer(fields, fields["position"])
+        case "RESERVATION.GET":
+            fields = parse_map(reply)
+            return Reservation(fields["state"], fields["position"])
         case "ACCOUNT.SCAN":
             accounts = [parse_map(account) for _, _, page in reply for account in page]
             return [(fields["id"], decode_account(fields)) for fields in accounts]

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from ..history import GATEWAY, History, Operation
-from ..replies import TRANSFER_COMMANDS, get_error_code, is_result, parse_position
+from ..replies import RESERVATION_COMMANDS, TRANSFER_COMMANDS, get_error_code, is_result, parse_position
 from .reference_log import ReferenceLog
 from .rejoin_check import measure_undisturbed_seconds
 from .replay import Replay, may_have_written
@@ -16,6 +16,7 @@ MINIMUM_COUNTS = {
     "committed transfers": 200, "declined transfers": 20, "retries": 10, "conflicts": 1, "resolves": 5,
     "transactions": 10, "key writes": 20, "linearizable reads": 100, "scans": 3, "audits": 3,
     "large key writes": 20, "large linearizable reads": 20, "member samples": 3,
+    "settled reservations": 3, "expired reservations": 3, "late settlements": 1,
     **{f"{condition} {outcome}": 1 for condition in CONDITIONS for outcome in ("met", "unmet")},
 }
 MINIMUM_NODE_COUNTS = {"AFTER reads": 10, "READONLY reads": 3, "log reads": 1, "large AFTER reads": 20}
@@ -48,6 +49,9 @@ def classify_operation(operation: Operation, replay: Replay) -> str:
         return "retries"
     if name in TRANSFER_COMMANDS:
         return "declined transfers" if error_code else "committed transfers"
+    if name in RESERVATION_COMMANDS:
+        is_late = name == "TRANSFER.SETTLE" and operation.reply == {"error": "DECLINED expired"}
+        return "late settlements" if is_late else "reservation writes"
     if name in ("SET", "DEL", "INCRBY"):
         return "key writes"
     return {"TRANSFER.RESOLVE": "resolves", "ACCOUNT.CREATE": "account writes",
@@ -81,6 +85,8 @@ def count_events(history: History, log: ReferenceLog, replay: Replay) -> Counter
     counts.update(f"large {classify_operation(operation, replay)}"
                   for operation in filter(has_large_value, history.operations))
     counts.update(count_conditions(history))
+    counts.update(f"{value.state} reservations" for changes in log.changes
+                  for (space, _), value in changes.items() if space == "reservation")
     counts["member samples"] = len(history.member_samples)
     counts["undisturbed seconds"] = int(measure_undisturbed_seconds(history.member_samples))
     counts["operations"] = len(history.operations)

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from ..history import GATEWAY, NO_REPLY, History
-from ..replies import TRANSFER_COMMANDS, get_error_code, is_result
+from ..replies import RESERVATION_COMMANDS, TRANSFER_COMMANDS, get_error_code, is_result
 from .replay import Replay, get_request_token
 from .violation import Violation, describe_operation
 
@@ -20,7 +20,8 @@ def check_gateway_errors(history: History) -> Iterator[Violation]:
         if operation.commands == [["ACCOUNT.SCAN"]] and "cursor" in str(operation.reply):
             continue
         is_held = operation.return_time - operation.invoke_time >= HOLD_TIMEOUT_SECONDS
-        is_transfer = not operation.is_transaction and operation.commands[0][0] in TRANSFER_COMMANDS
+        is_transfer = not operation.is_transaction and operation.commands[0][0] in (
+            *TRANSFER_COMMANDS, *RESERVATION_COMMANDS)
         may_be_unknown = get_request_token(operation) is not None and not is_transfer
         if code in ("READONLY", "REDIRECT") or not (is_held or (code == "UNKNOWN" and may_be_unknown)):
             yield Violation("gateway_errors", describe_operation(operation))

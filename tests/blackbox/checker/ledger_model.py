@@ -5,10 +5,12 @@ from dataclasses import replace
 from typing import Any
 
 from ..history import Command, Operation, Reply
-from ..replies import Account, Key, Leg, Transfer, list_deadlines
+from ..replies import Account, Key, Leg, Reservation, Transfer, list_deadlines
 
 MAXIMUM_BALANCE = 2**63 - 1
 VOIDED_ERROR = "DECLINED voided: TRANSFER.RESOLVE voided this id"
+# No client sends this: it stands for the primary's own expiry of a reservation.
+EXPIRY_COMMAND = "expire"
 
 
 def parse_transfer(command: Command) -> tuple[tuple[Leg, ...], str]:
@@ -58,6 +60,16 @@ class Execution:
         match command:
             case ["TRANSFER" | "TRANSFER.BATCH", transfer_id, *_]:
                 return self._execute_transfer(transfer_id, *parse_transfer(command))
+            case ["TRANSFER.RESERVE", transfer_id, debit, credit, amount, "DEADLINE", deadline, _, payload]:
+                return self._execute_transfer(transfer_id, ((debit, credit, int(amount)),), payload,
+                                              int(deadline) * 1000 <= self._time_us, int(deadline))
+            case [name, transfer_id] if name in ("TRANSFER.SETTLE", "TRANSFER.RELEASE", EXPIRY_COMMAND):
+                return self._end_reservation(name, transfer_id)
+            case ["RESERVATION.GET", transfer_id]:
+                transfer = self._read(("transfer", transfer_id))
+                if transfer is None or transfer.status != "reserved":
+                    return None
+                return self._read(("reservation", transfer_id)) or Reservation("open", transfer.position)
             case ["TRANSFER.GET", transfer_id]:
                 return self._read(("transfer", transfer_id))
             case ["TRANSFER.RESOLVE", transfer_id]:
@@ -116,19 +128,52 @@ class Execution:
         raise ValueError(f"the model has no command {command}")
 
     def _execute_transfer(self, transfer_id: str, legs: tuple[Leg, ...], payload: str,
-                          is_late: bool = False) -> Reply:
+                          is_late: bool = False, deadline_ms: int | None = None) -> Reply:
+        """With `deadline_ms`, the transfer is a reservation."""
         transfer: Transfer | None = self._read(("transfer", transfer_id))
         if transfer is None:
-            reason = "expired" if is_late else self._move_money(legs)
-            transfer = Transfer("declined" if reason else "committed", legs, payload, reason, self._position)
+            reason = "expired" if is_late else self._move_money(legs, is_reservation=deadline_ms is not None)
+            status = "declined" if reason else "committed" if deadline_ms is None else "reserved"
+            transfer = Transfer(status, legs, payload, reason, self._position, deadline_ms)
             self.writes["transfer", transfer_id] = transfer
         if transfer.status == "voided":
             return VOIDED_ERROR
-        if (transfer.legs, transfer.payload) != (legs, payload):
+        if (transfer.legs, transfer.payload, transfer.deadline_ms) != (legs, payload, deadline_ms):
             return "CONFLICT"
         return f"DECLINED {transfer.reason}" if transfer.reason else transfer.position
 
-    def _move_money(self, legs: tuple[Leg, ...]) -> str | None:
+    def _end_reservation(self, name: str, transfer_id: str) -> Reply:
+        """The workload sends no payload here, and credits no account that can overflow."""
+        is_settlement = name == "TRANSFER.SETTLE"
+        if name == "TRANSFER.RELEASE":
+            self._execute_command(["TRANSFER.RESOLVE", transfer_id])
+        transfer: Transfer | None = self._read(("transfer", transfer_id))
+        if transfer is None:
+            return "ERR unknown reservation"
+        if transfer.status == "voided":
+            return VOIDED_ERROR if is_settlement else transfer.position
+        if transfer.status != "reserved" or transfer.deadline_ms is None:
+            return f"DECLINED {transfer.reason}"
+        is_due = transfer.deadline_ms * 1000 <= self._time_us
+        if self._read(("reservation", transfer_id)) is None and (is_due or name != EXPIRY_COMMAND):
+            state = "expired" if is_due else "settled" if is_settlement else "released"
+            self.writes["reservation", transfer_id] = Reservation(state, self._position)
+            [(debit_id, credit_id, amount)] = transfer.legs
+            self._add_to_account(debit_id, reserved=-amount)
+            if state == "settled":
+                self._add_to_account(debit_id, balance=-amount)
+                self._add_to_account(credit_id, balance=amount)
+        end: Reservation | None = self._read(("reservation", transfer_id))
+        if end is None or is_settlement == (end.state == "settled"):
+            return end and end.position
+        return f"DECLINED {end.state}" if is_settlement else "DECLINED already settled"
+
+    def _add_to_account(self, name: str, balance: int = 0, reserved: int = 0) -> None:
+        account = self._read(("account", name))
+        self.writes["account", name] = replace(account, balance=account.balance + balance,
+                                               reserved=account.reserved + reserved)
+
+    def _move_money(self, legs: tuple[Leg, ...], is_reservation: bool) -> str | None:
         """Applies all legs in order, or none. Returns the reason for a decline."""
         accounts: dict[Key, Account] = {}
         for leg_number, (debit_id, credit_id, amount) in enumerate(legs, start=1):
@@ -139,8 +184,11 @@ class Execution:
                 return f"unknown account: {leg}debit account '{debit_id}'"
             if credit is None:
                 return f"unknown account: {leg}credit account '{credit_id}'"
-            if debit.balance - amount < -debit.overdraft:
+            if debit.balance - debit.reserved - amount < -debit.overdraft:
                 return f"insufficient funds: {leg}debit account '{debit_id}'"
+            if is_reservation:
+                self._add_to_account(debit_id, reserved=amount)
+                return None
             if credit.balance + amount > MAXIMUM_BALANCE:
                 return f"overflow: {leg}credit account '{credit_id}'"
             accounts["account", debit_id] = replace(debit, balance=debit.balance - amount)

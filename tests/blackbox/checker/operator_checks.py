@@ -28,6 +28,8 @@ def check_epoch_history(history: History, log: ReferenceLog, replay: Replay) -> 
 
 def check_audits(history: History, log: ReferenceLog) -> Iterator[Violation]:
     for audit in history.audits:
-        positions = [log.positions[index] for index in log.get_versions(("transfer", audit.transfer_id))]
+        indexes = (log.get_versions(("reservation", audit.transfer_id))
+                   or log.get_versions(("transfer", audit.transfer_id)))
+        positions = [log.positions[index] for index in indexes]
         if audit.exit_code != 0 or [audit.position] != positions:
             yield Violation("audit", f"{audit}, expected exit code 0 and a position in {positions}")

@@ -4,12 +4,16 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from ..history import Operation
-from ..replies import ExpiredPayload, get_error_code, has_expired, is_indeterminate, is_result
+from ..replies import (RESERVATION_COMMANDS, ExpiredPayload, get_error_code, has_expired, is_indeterminate,
+                       is_result)
+from .ledger_model import EXPIRY_COMMAND
 from .reference_log import ReferenceLog
 from .violation import Violation, describe_operation
 
 # What identifies a write, both in its request and in its log entry.
 Token = tuple[str, ...]
+# Each key of these spaces is written once.
+IMMUTABLE_SPACES = ("transfer", "reservation")
 
 
 def get_request_token(operation: Operation) -> Token | None:
@@ -17,6 +21,8 @@ def get_request_token(operation: Operation) -> Token | None:
         case ["SET", _, value, *_]:
             return ("value", value)
         case ["TRANSFER" | "TRANSFER.BATCH" | "TRANSFER.RESOLVE", transfer_id, *_]:
+            return ("transfer", transfer_id)
+        case [name, transfer_id, *_] if name in RESERVATION_COMMANDS:
             return ("transfer", transfer_id)
         case ["ACCOUNT.CREATE", account, *_]:
             return ("account", account, "0")
@@ -32,9 +38,9 @@ def get_request_token(operation: Operation) -> Token | None:
 def get_entry_token(log: ReferenceLog, index: int) -> Token:
     changes = log.changes[index]
     # The tag key identifies a MULTI. Otherwise a transfer takes precedence over its accounts.
-    key = max(changes, key=lambda key: (key[1].endswith(":tag"), key[0] == "transfer"))
+    key = max(changes, key=lambda key: (key[1].endswith(":tag"), key[0] in IMMUTABLE_SPACES))
     (kind, name), value = key, changes[key]
-    if kind == "transfer":
+    if kind in IMMUTABLE_SPACES:
         return ("transfer", name)
     if kind == "account":
         return ("account", name, str(value.overdraft))
@@ -93,10 +99,16 @@ class Replay:
         log = self._log
         entry = f"entry {log.positions[index]} {str(log.changes[index])[:600]}"
         for key in log.changes[index]:
-            if key[0] == "transfer" and log.get_versions(key)[0] != index:
-                yield Violation("exactly_once", f"{entry} repeats transfer {key[1]}")
+            if key[0] in IMMUTABLE_SPACES and log.get_versions(key)[0] != index:
+                yield Violation("exactly_once", f"{entry} repeats {key[0]} {key[1]}")
                 return
         token = get_entry_token(log, index)
+        end = log.changes[index].get(("reservation", token[1]))
+        # A late request logs the same entry as the primary does by itself, so an expiry has no origin.
+        if end is not None and end.state == "expired":
+            if not self._produces_entry(Operation([[EXPIRY_COMMAND, token[1]]]), index):
+                yield Violation("ledger_model", f"{entry} is not the expiry of a due reservation")
+            return
         requests = self._requests[token]
         candidates = self._find_deletions(requests, index) if token[0] == "deletion" else [
             request for request in requests if may_have_written(request)]

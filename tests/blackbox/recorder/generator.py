@@ -17,6 +17,8 @@ LARGE_VALUE_BYTES = [1_000, 1_100, 2_000, 2_000, 4_000, 4_000, 10_000, 70_000]
 DEADLINE_PROBABILITY = 0.25
 # Deadlines that have passed, that race with the request or with a fault, and that outlast every fault.
 DEADLINE_OFFSETS_MS = [-5000, -5000, 0, 1, 3, 20, 300, 2000, 60_000]
+# The longest lets a fault begin between a reservation and its settlement.
+RESERVATION_TIMEOUTS_MS = [5, 50, 300, 1000, 3000]
 INITIAL_BALANCE = 1_000_000_000
 MAXIMUM_BALANCE = 2**63 - 1
 # "!" sorts before the names of other workloads, so the first pages of a scan hold the checked accounts.
@@ -117,6 +119,14 @@ class OperationGenerator:
             command = ["TRANSFER.BATCH", transfer_id, *legs, "PAYLOAD", payload]
         self._transfers.append(command)
         return command
+
+    def create_reservation(self) -> tuple[Command, int]:
+        """Returns the command and its deadline."""
+        deadline_ms = int(time.time() * 1000) + self._generator.choice(RESERVATION_TIMEOUTS_MS)
+        accounts = self._generator.sample(self._key_space.accounts[:ACCOUNT_COUNT], 2)
+        amount = self._generator.randint(1, INITIAL_BALANCE // 10)
+        return ["TRANSFER.RESERVE", self.create_unique_name(), *accounts, str(amount),
+                "DEADLINE", str(deadline_ms), "PAYLOAD", self._generator.randbytes(8).hex()], deadline_ms
 
     def create_old_retry(self) -> Operation:
         """Repeats or reads a transfer of any age. Half of the ages are uniform, and half log-uniform."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -9,7 +10,8 @@ from multiprocessing.sharedctypes import Synchronized
 from multiprocessing.synchronize import Event
 
 from ..history import GATEWAY, Command, Operation
-from ..replies import TRANSFER_COMMANDS, get_error_code, is_indeterminate, is_result, parse_position
+from ..replies import (TRANSFER_COMMANDS, get_error_code, is_indeterminate, is_result, parse_map,
+                       parse_position)
 from .client import Client
 from .connection import CONNECTION_ERRORS
 from .generator import KeySpace, OperationGenerator
@@ -26,6 +28,10 @@ FINAL_PIPELINE_LENGTH = 200
 READ_RUN_LENGTHS = (60, 80)
 OLD_RETRIES_PER_SECOND = 5
 OLD_RETRIES_PER_EPOCH = 100
+# When a reservation is ended, from its deadline: at once, in a race with log time, or with the expiry job.
+ENDING_OFFSETS_SECONDS = [-3, -3, -0.02, -0.005, -0.001, 0, 0.1, 0.2]
+ENDING_COMMANDS = [[], ["SETTLE"], ["SETTLE"], ["SETTLE"], ["SETTLE", "SETTLE"], ["SETTLE", "RELEASE"],
+                   ["RELEASE"]]
 
 Action = Callable[[str, float], Awaitable[None]]
 
@@ -57,6 +63,7 @@ class Workload:
         self._transfer_ids: set[str] = set()
         self._indeterminate_ids: set[str] = set()
         self._unresolved_transfers: dict[str, list[str]] = {}
+        self._reservations: list[tuple[str, int]] = []  # Id and deadline.
 
     async def run_workload(self, rate: float, gateway_rate: float) -> None:
         async with asyncio.TaskGroup() as group:
@@ -81,11 +88,11 @@ class Workload:
         actions: list[Action] = [self._write_then_read, self._send_new_transfer, self._read,
                                  self._send_pipeline, self._compare_and_set, self._retry_unresolved,
                                  self._read_after, self._read_stale, self._scan, self._send_read_run,
-                                 self._access_large_value, self._write_conditionally]
-        weights = ([15, 15, 25, 3, 2, 5, 15, 15, 5, 0.2, 1.5, 2] if attached_node
-                   else [40, 10, 20, 5, 5, 5, 0, 0, 1, 0.3, 0.5, 5])
+                                 self._access_large_value, self._write_conditionally, self._race_settlement]
+        weights = ([15, 15, 25, 3, 2, 5, 15, 15, 5, 0.2, 1.5, 2, 2] if attached_node
+                   else [40, 10, 20, 5, 5, 5, 0, 0, 1, 0.3, 0.5, 5, 8])
         if attached_node == GATEWAY:
-            weights = [25, 15, 15, 20, 5, 5, 5, 5, 1, 0.3, 0.5, 5]
+            weights = [25, 15, 15, 20, 5, 5, 5, 5, 1, 0.3, 0.5, 5, 8]
         while not self._shared_state.stop_event.is_set():
             await asyncio.sleep(self._generator.expovariate(rate))
             node, is_attached = attached_node or self._primary, attached_node is not None
@@ -230,6 +237,37 @@ class Workload:
                 self._execute(node, [self._operations.create_conditional_write(read)], timeout)
                 for _ in range(2)))
 
+    async def _race_settlement(self, node: str, timeout: float) -> None:
+        """Each command is retried once, on what is then the primary, whether or not it got an answer."""
+        async def execute_twice(command: Command) -> bool:
+            operations = [Operation([command]), Operation([command])]
+            await self._execute(node, operations[:1], timeout)
+            await self._execute(node if node == GATEWAY else self._primary, operations[1:], timeout)
+            return any(is_result(operation.reply) for operation in operations)
+
+        reservation, deadline_ms = self._operations.create_reservation()
+        transfer_id = reservation[1]
+        self._reservations.append((transfer_id, deadline_ms))
+        is_decided = await execute_twice(reservation)
+        await asyncio.sleep(deadline_ms / 1000 + self._generator.choice(ENDING_OFFSETS_SECONDS) - time.time())
+        names = self._generator.choice(ENDING_COMMANDS) if is_decided else ["RELEASE"]
+        await asyncio.gather(*(execute_twice([f"TRANSFER.{name}", transfer_id]) for name in names))
+        await self._execute(node, [Operation([["RESERVATION.GET", transfer_id]])], timeout)
+
+    async def _wait_for_expiries(self) -> None:
+        """No write ends these reservations, so the primary has to expire those that are open."""
+        last_deadline_ms = max((deadline_ms for _, deadline_ms in self._reservations), default=0)
+        await asyncio.sleep(last_deadline_ms / 1000 - time.time())
+        open_ids = [transfer_id for transfer_id, _ in self._reservations]
+        while open_ids:
+            reads = [Operation([["RESERVATION.GET", transfer_id]])
+                     for transfer_id in open_ids[:FINAL_PIPELINE_LENGTH]]
+            await self._execute(self._primary, reads, 15)
+            pending_ids = [read.commands[0][1] for read in reads if not is_result(read.reply) or (
+                read.reply is not None and parse_map(read.reply)["state"] == "open")]
+            open_ids = pending_ids + open_ids[FINAL_PIPELINE_LENGTH:]
+            await asyncio.sleep(0.2 if pending_ids else 0)
+
     async def _scan(self, node: str, timeout: float) -> None:
         position = self._generator.choice([None, self._newest_position])
         operation = Operation([["ACCOUNT.SCAN"]], after_position=position)
@@ -250,6 +288,7 @@ class Workload:
     async def _read_final_state(self) -> None:
         """Resolves each unknown outcome and reads it on every node, and every other id on one node."""
         await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._wait_for_expiries()
         indeterminate_ids = list(self._indeterminate_ids)
         resolves = [["TRANSFER.RESOLVE", transfer_id] for transfer_id in indeterminate_ids]
         large_reads = [["GET", key] for key in self._key_space.large_keys]

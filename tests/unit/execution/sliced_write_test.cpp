@@ -296,6 +296,7 @@ TEST_F(StalePrefetchTest, SlowRepetitionDelaysOnlyItsOwnConnectionAndGetsNoBusy)
   EXPECT_TRUE(own_transfer->is_logged);
 }
 
+// Catches: ignore_tracked_writes
 TEST_F(StalePrefetchTest, OneRepetitionSufficesWhileItsKeysChangeAndLeaveTheTail) {
   submit_write(1, {"MSET", "deleted", "1", "changed", "1", "stored", "1"});
   write_fillers();

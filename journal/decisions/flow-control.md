@@ -49,3 +49,23 @@ still for 2 to 7 s although the link was full. After 2 s the primary took it for
 
 The second variant also limits writes for 10 s when no data reaches the spare, which an existing unit test forbids. The state that decides
 about voters is unchanged: there, a standby without the next frame is of no use. The reordering itself remains.
+
+## No tuning at three times `guaranteed_rate`
+
+The target load of 300 MB/s is three times the default `guaranteed_rate`. At that load a spare passes `max_spare_lag` after 0.45 s, so any pause, slow
+link or catch-up of the spare cut all clients to 51,000 transfers/s. The commit did not need that standby at all. This follows from the code, and the
+unit tests' model shows it; it was not measured on a cluster.
+
+| Option | Finding |
+|---|---|
+| A higher default | Not built: flow control would then bound nothing on a link of 1 or 2 Gbit/s |
+| 90% of the spare's measured rate | Not built: log that arrives out of order makes that rate alternate between zero and five times the truth, and the floor then lets the lag grow |
+| No limit in a new primary's first second | Not built: a burst in that second has no bound |
+| **Limit only the lag that the load has added, never below a load that the standbys recently kept up with** | Chosen, as `LagLimit` |
+
+- A lag that appears faster than the log grows belongs to a standby that has just begun to count. It is inherited, and so is a new primary's first lag.
+- A spare that stays below `guaranteed_rate` for 10 s has failed: the limit would cost two thirds of the payments, and the lag would still grow without bound.
+- The first version limited the load again when such a spare recovered, because its lag had grown slowly. `FailureAndCatchUpOfTheSpareDoNotLimitASustainedLoad` showed 253 of 300 MB/s. The lag of a failed spare is now inherited too.
+
+The cost is that flow control no longer forces an inherited lag down. If the load equals the spare's capacity, that lag stays, and so does the stall that `status` predicts.
+A new primary knows no sustained load for its first 250 ms, so a spare that fails just then can still limit it to `guaranteed_rate`.

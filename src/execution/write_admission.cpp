@@ -15,6 +15,7 @@ constexpr double kMinProtectedWritesPerSecond = 2'000;
 constexpr Duration kProtectionDuration = 500ms;
 constexpr double kRequestBytesPerLogByte = 1.5;
 constexpr Duration kBacklogDuration = 2s;
+constexpr std::size_t kInitialConnectionWindowBytes = 2 * WriteAdmission::kMinDeepBytes;
 // A stall makes shallow connections deep. They may then send this multiple of their usual rate, which drains
 // their backlog before the average has forgotten that rate.
 constexpr double kBacklogRateFactor = 3;
@@ -60,6 +61,7 @@ void WriteAdmission::expect_backlog(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   backlog_end_time_ = now + kBacklogDuration;
   window_bytes_ = kMaxWindowBytes;
+  max_connection_window_bytes_ = kInitialConnectionWindowBytes;
 }
 
 void WriteAdmission::end_interval(TimePoint now) {
@@ -79,6 +81,7 @@ void WriteAdmission::end_interval(TimePoint now) {
     window_bytes_ = kMaxWindowBytes;
   }
   if (now < backlog_end_time_) window_bytes_ = kMaxWindowBytes;
+  max_connection_window_bytes_ = std::min(kMaxWindowBytes, max_connection_window_bytes_ * 5 / 4);
   usual_shallow_bytes_per_second_ +=
       std::min(1.0, interval_seconds / kUsualRateSeconds) *
       (shallow.byte_count / interval_seconds - usual_shallow_bytes_per_second_);

@@ -2,6 +2,7 @@
 // journal/decisions/write-admission.md has the reasons for the constants.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <mutex>
@@ -47,7 +48,9 @@ class WriteAdmission {
 
   // Takes the sums out of `sample`, unless another thread is doing so. Never blocks.
   void add_sample(Sample& sample, TimePoint now);
-  // Holds no connection back for the next seconds, in which a new primary drains the backlog of a failover.
+  // For a new primary. Shallow connections do not shrink the window for the next seconds, in which the
+  // backlog of the failover drains. Each connection's share starts small: otherwise the first to arrive would
+  // queue their newest writes ahead of the others' oldest.
   void expect_backlog(TimePoint now);
   // For deep connections that have writes in flight.
   void add_deep_connections(int count) { deep_connection_count_ += count; }
@@ -56,7 +59,8 @@ class WriteAdmission {
   std::size_t get_deep_threshold_bytes() const { return deep_threshold_bytes_; }
   // A deep connection may start a write while it has at most this much in flight.
   std::size_t get_connection_window_bytes() const {
-    return window_bytes_ / static_cast<std::size_t>(std::max(1, deep_connection_count_.load()));
+    return std::min(max_connection_window_bytes_.load(),
+                    window_bytes_ / static_cast<std::size_t>(std::max(1, deep_connection_count_.load())));
   }
 
   // Returns when a write of at least kMinPacedWriteBytes may start, or nullopt if that is beyond
@@ -71,6 +75,7 @@ class WriteAdmission {
 
   const double guaranteed_bytes_per_second_;
   std::atomic<std::size_t> window_bytes_ = kMaxWindowBytes;
+  std::atomic<std::size_t> max_connection_window_bytes_ = kMaxWindowBytes;
   std::atomic<std::size_t> deep_threshold_bytes_ = kMinDeepBytes;
   std::atomic<int> deep_connection_count_ = 0;
   std::atomic<TimePoint> protection_end_time_;  // Until then, shallow connections count as active.

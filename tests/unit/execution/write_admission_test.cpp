@@ -105,6 +105,13 @@ TEST_F(WriteAdmissionTest, BacklogOfAFailoverGetsAllSpareCapacity) {
   EXPECT_LT(run_load(40'000, 40).steady_p99, 10ms);
 }
 
+TEST_F(WriteAdmissionTest, FirstConnectionOfANewPrimaryGetsTheWholeWindowOnlyGradually) {
+  admission_.expect_backlog(now_);
+  EXPECT_LE(admission_.get_connection_window_bytes(), 2 * WriteAdmission::kMinDeepBytes);
+  run_load(40'000, 0);
+  EXPECT_EQ(admission_.get_connection_window_bytes(), WriteAdmission::kMaxWindowBytes);
+}
+
 TEST_F(WriteAdmissionTest, ConnectionsThatAStallMadeDeepKeepMoreThanTheirUsualRate) {
   constexpr double kRate = 150'000;
   constexpr Duration kLatency = 5ms;

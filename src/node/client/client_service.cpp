@@ -19,6 +19,7 @@ namespace {
 // Workers mostly wait for the disk, so this is a queue depth rather than a core count.
 constexpr unsigned kReadThreadCount = 16;
 constexpr unsigned kMaxAutomaticThreadCount = 8;
+constexpr unsigned kMaxAutomaticWriteThreadCount = 12;
 constexpr unsigned kMaxHandshakeThreadCount = 16;
 constexpr Duration kMaxBurstGap = std::chrono::milliseconds(500);
 constexpr Duration kMaxBurstDuration = std::chrono::seconds(10);
@@ -32,13 +33,17 @@ ThreadGroups make_thread_groups(const config::Config& config, unsigned core_coun
   const unsigned configured_count = config.clients.io_thread_count;
   const unsigned min_count = std::max(1U, configured_count);
   const unsigned max_count = configured_count == 0 ? automatic_count : configured_count;
+  // Only one of the nodes that share a host is the primary, and TLS on many connections needs these threads.
+  const unsigned automatic_write_count =
+      std::clamp(std::min(2 * core_count, host_core_count * 2 / 3), 1U, kMaxAutomaticWriteThreadCount);
+  const unsigned max_write_count = configured_count == 0 ? automatic_write_count : configured_count;
   const unsigned bulk_count = (automatic_count + 2) / 3;
   const unsigned handshake_count = config.tls ? (automatic_count + 1) / 2 : 0;
   // All clients reconnect to one node after a failover, so it may then use the other nodes' share of the
   // cores.
   const unsigned urgent_handshake_count =
       config.tls ? std::min(host_core_count, kMaxHandshakeThreadCount) : 0;
-  return {{ThreadGroup(min_count, max_count), ThreadGroup(min_count, max_count),
+  return {{ThreadGroup(min_count, max_write_count), ThreadGroup(min_count, max_count),
            ThreadGroup(bulk_count, bulk_count),
            ThreadGroup(handshake_count, handshake_count, urgent_handshake_count - handshake_count)}};
 }

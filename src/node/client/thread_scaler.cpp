@@ -23,6 +23,7 @@ constexpr Duration kBacklogDuration = 1s;   // In which the clients of a new pri
 constexpr Duration kTrialDuration = 200ms;  // An increase this soon after a decrease shows that it was wrong.
 // A burst on this many sessions makes a pass of several milliseconds before any delay has been measured.
 constexpr std::size_t kMaxThreadSessionCount = 512;
+constexpr unsigned kMaxUnmeasuredCount = 6;  // Only measured delays bring more threads into use.
 
 }  // namespace
 
@@ -62,15 +63,15 @@ void ThreadScaler::record_delay(Duration delay, std::size_t session_count, TimeP
 
 void ThreadScaler::expect_backlog(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  load_count_ = max_count_;
+  load_count_ = std::clamp(kMaxUnmeasuredCount, load_count_.load(), max_count_);
   last_busy_time_ = now + kBacklogDuration;
   last_increase_time_ = now;
   backoff_factor_ = 1;
 }
 
 unsigned ThreadScaler::get_used_count(std::size_t session_count) const {
-  return std::clamp(static_cast<unsigned>(1 + session_count / kMaxThreadSessionCount), load_count_.load(),
-                    max_count_);
+  const auto session_thread_count = static_cast<unsigned>(1 + session_count / kMaxThreadSessionCount);
+  return std::clamp(std::min(session_thread_count, kMaxUnmeasuredCount), load_count_.load(), max_count_);
 }
 
 }  // namespace sitelog::node

@@ -30,7 +30,7 @@ class ThreadScaler {
 
   // `delay` is a result of one thread's PassDelayMeter. Never blocks.
   void record_delay(Duration delay, std::size_t session_count, TimePoint now);
-  // Uses all threads from now on, until the delays show that fewer suffice.
+  // Uses several threads from now on, until the delays show that fewer suffice.
   void expect_backlog(TimePoint now);
   unsigned get_used_count(std::size_t session_count) const;
 

@@ -8,16 +8,17 @@ from pathlib import Path
 
 from .faults.local_cluster import Layout, LocalCluster
 from .faults.rules import RULES
-from .history import Command, HistoryWriter, Probe, RestoredRead
+from .history import Command, HistoryWriter, Probe, Reply, RestoredRead
 from .recorder.connection import CONNECTION_ERRORS, Security, open_connection
 from .recorder.recorder import discover_endpoints
-from .replies import decode_change, get_error_code, parse_position
+from .replies import decode_change, get_error_code, parse_map, parse_position
 
 REMOTE_RULE = next(rule for rule in RULES if rule.text == "ANY 1 OF remote")
 READ_TIMEOUT_SECONDS = 90
 # Every key is read, the transfers next to the backup's position, and a sample of the others.
 ADJACENT_TRANSFER_COUNT = 200
 SAMPLED_TRANSFER_COUNT = 1000
+READ_COMMANDS = {"account": "ACCOUNT.GET", "reservation": "RESERVATION.GET"}
 
 
 def select_reads(entries_file: Path, position: str) -> list[Command]:
@@ -31,12 +32,18 @@ def select_reads(entries_file: Path, position: str) -> list[Command]:
                 if kind == "transfer":
                     ids.append(name)
                 else:
-                    reads.add(("ACCOUNT.GET" if kind == "account" else "GET", name))
+                    reads.add((READ_COMMANDS.get(kind, "GET"), name))
             if len(later_ids) >= ADJACENT_TRANSFER_COUNT:
                 break
     sampled_ids = earlier_ids[::1 + len(earlier_ids) // SAMPLED_TRANSFER_COUNT]
     return [*map(list, reads), *(["TRANSFER.GET", transfer_id] for transfer_id in (
         *sampled_ids, *earlier_ids[-ADJACENT_TRANSFER_COUNT:], *later_ids))]
+
+
+def shows_open_reservation(reply: Reply) -> bool:
+    """Every deadline has passed, so the restored cluster must expire what was open at the backup."""
+    fields = parse_map(reply) if isinstance(reply, list) else {}
+    return fields.get("state") == "open" or fields.get("reserved", 0) != 0
 
 
 async def record_reads(address: str, position: str, commands: list[Command], writer: HistoryWriter) -> None:
@@ -51,12 +58,13 @@ async def record_reads(address: str, position: str, commands: list[Command], wri
                 connection.close()
         except CONNECTION_ERRORS:
             pass
-        if replies and not any(map(get_error_code, replies)):
+        if replies and not any(get_error_code(reply) or shows_open_reservation(reply) for reply in replies):
             for command, reply in zip(commands, replies):
                 writer.append_record(RestoredRead(position, command, reply))
             return
         await asyncio.sleep(0.5)
-    raise RuntimeError(f"{address} served no reads within {READ_TIMEOUT_SECONDS} s: {replies[:1]}")
+    raise RuntimeError(f"{address} served no reads, or kept a reservation open, "
+                       f"for {READ_TIMEOUT_SECONDS} s: {replies[:1]}")
 
 
 def record_restore(source: LocalCluster, entries_file: Path, writer: HistoryWriter) -> None:

@@ -1,9 +1,11 @@
 """Checks of payload expiry and of backups."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 
 from ..history import EXPIRED_DIGEST, History, Operation
-from ..replies import ExpiredPayload, Transfer, is_result, normalize_reply, parse_position
+from ..replies import (Account, ExpiredPayload, Reservation, Transfer, is_result,
+                       normalize_reply, parse_position)
 from .reference_log import ReferenceLog
 from .replay import Replay
 from .violation import Violation, describe_operation
@@ -63,6 +65,11 @@ def check_backups(history: History, log: ReferenceLog) -> Iterator[Violation]:
     for read in history.restored_reads:
         operation, index = Operation([read.command], reply=read.reply), log.find_index(read.position)
         expected_reply, _ = log.execute_operation(operation, index)
-        expected_position = history.backups[-1].position
-        if read.position != expected_position or normalize_reply(operation) != expected_reply:
+        expected_position, reply = history.backups[-1].position, normalize_reply(operation)
+        # The restored cluster has expired the open reservations, at positions of its own.
+        if isinstance(expected_reply, Account):
+            expected_reply = replace(expected_reply, reserved=0)
+        elif isinstance(expected_reply, Reservation) and expected_reply.state == "open" and reply:
+            expected_reply = Reservation("expired", reply.position)
+        if read.position != expected_position or reply != expected_reply:
             yield Violation("backup", f"{read}, expected {expected_reply} at {expected_position}")

@@ -30,7 +30,7 @@ DEFAULT_SITE_LOSS_TIMEOUT_SECONDS = 10
 ENTRIES_NAME = "entries"
 
 
-def discover_endpoints(command_line: CommandLine, security: Security, gateway_address: str) -> Endpoints:
+def discover_endpoints(command_line: CommandLine, security: Security, gateway_address: str = "") -> Endpoints:
     status = command_line.get_status()
     if status is None:
         raise RuntimeError(f"`sitelog status` printed no report for {command_line.config_file}")

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace sitelog::execution::model {
 namespace {
@@ -295,11 +296,13 @@ std::string Ledger::check_legs(const Operation& operation, const std::vector<Leg
     if (debit.creation.currency != credit.creation.currency) return "currency mismatch";
     if (debit.blocks_debits && !operation.is_forced) return format_reason("blocked", /*is_debit=*/true);
     if (credit.blocks_credits && !operation.is_forced) return format_reason("blocked", /*is_debit=*/false);
-    if (debit.funds.balance - debit.funds.reserved + (changes[leg.debit] -= leg.amount) < -debit.overdraft)
+    changes[leg.debit] -= leg.amount;
+    if (debit.funds.balance - debit.funds.reserved + changes[leg.debit] < -debit.overdraft)
       return format_reason("insufficient funds", /*is_debit=*/true);
+    changes[leg.credit] += leg.amount;
     if (operation.name == "TRANSFER.RESERVE") {
       if (debit.funds.reserved + leg.amount > kMaxAmount) return format_reason("overflow", /*is_debit=*/true);
-    } else if (credit.funds.balance + (changes[leg.credit] += leg.amount) > kMaxAmount) {
+    } else if (credit.funds.balance + changes[leg.credit] > kMaxAmount) {
       return format_reason("overflow", /*is_debit=*/false);
     }
   }

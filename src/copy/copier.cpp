@@ -179,6 +179,8 @@ void Copier::supervise_source() {
   if (failure->source.empty()) return;
   if (!options_.is_for_backup) spdlog::warn("cannot rebuild from {}: {}", name, failure->reason);
   ++source.failure_count;
+  // The log comes from all holders, so another source would fail at the same frame.
+  accepts_damaged_frames_ = !options_.is_for_backup;
   needs_new_checkpoint_ = true;
   new_source_ = nullptr;
 }
@@ -232,11 +234,7 @@ void Copier::poll_holder(Holder& holder) {
     poll.mutable_open()->set_open_id(open_id_);
     poll.mutable_open()->set_min_lsn(options_.min_lsn.get_offset());
     poll.mutable_open()->set_is_for_backup(options_.is_for_backup);
-    // The log comes from all holders, so another source would fail at the same frame.
-    poll.mutable_open()->set_accepts_damaged_frames(
-        !options_.is_for_backup && std::ranges::any_of(holders_.get_map(), [](const auto& entry) {
-          return entry.second.failure_count != 0;
-        }));
+    poll.mutable_open()->set_accepts_damaged_frames(accepts_damaged_frames_);
   }
   holder.is_polling = true;
   holder.poll_time = get_time();
@@ -379,7 +377,8 @@ void Copier::handle_download(const ByteRange& range, const FileWriter::Outcome& 
     const bool is_local = error.code != ErrorCode::kCorruption && error.code != ErrorCode::kNotFound;
     record_error(is_segment ? "the copy of the log" : "the copy of the store", error, is_local);
     if (is_segment && !is_local)
-      failure_detector_.record_log_failure(Lsn{range.offset() + outcome.kept_bytes}, error, get_time());
+      handle_log_failure({Lsn{range.offset() + outcome.kept_bytes}, Lsn{range.offset() + range.byte_count()}},
+                         error);
   }
   if (!is_segment) {
     missing_file_bytes_ += range.offset() - outcome.kept_bytes;
@@ -398,6 +397,20 @@ void Copier::handle_download(const ByteRange& range, const FileWriter::Outcome& 
     missing_log_ = subtract_ranges(missing_log_, {segment});
   }
   start_downloads();
+}
+
+void Copier::handle_log_failure(store::LsnRange range, const Error& error) {
+  failure_detector_.record_log_failure(range.begin, error, get_time());
+  if (options_.is_for_backup || needs_new_checkpoint_) return;
+  const std::optional<CopyOffer>& offer = holders_.get_holder(source_).offer;
+  // The timeout lets a source repair its log, so it ends once the source has failed to. Otherwise: each
+  // checkpoint that precedes its source's verdict costs a timeout, and a chain of relays adds them up while
+  // commits wait.
+  if (!offer || !overlaps_range(parse_ranges(offer->unrepairable_log()).value_or(LsnRanges{}), range) ||
+      is_mutated("await_failed_repair"))
+    return;
+  failure_detector_.record_lost_checkpoint(source_.name(), get_time());
+  needs_new_checkpoint_ = accepts_damaged_frames_ = true;
 }
 
 void Copier::finish_if_complete() {

@@ -81,6 +81,7 @@ class Copier {
   void start_log_downloads();
   void start_file_downloads();
   void handle_download(const ByteRange& range, const FileWriter::Outcome& outcome);
+  void handle_log_failure(store::LsnRange range, const Error& error);
   void finish_if_complete();
   void update_remaining_bytes();
   LsnRanges list_kept_log() const;
@@ -108,6 +109,7 @@ class Copier {
 
   bool needs_new_checkpoint_;
   bool has_adopted_checkpoint_ = false;
+  bool accepts_damaged_frames_ = false;
   SourceFailureDetector failure_detector_;
   std::optional<CopyFailure> failure_;
   CopyPeer source_;

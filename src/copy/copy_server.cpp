@@ -81,6 +81,10 @@ void CopyServer::handle_poll(const std::string& caller, const CopyPoll& poll, co
     offer.set_end_lsn(state_.committed_lsn.get_offset());
     offer.set_oldest_lsn(
         origin_.log.find_segment_from(Lsn{}).value_or(log::SegmentInfo{}).start_lsn.get_offset());
+    LsnRanges unrepairable_log =
+        intersect_ranges(state_.unrepairable_log, parse_ranges(poll.missing_log()).value_or(LsnRanges{}));
+    unrepairable_log.resize(std::min(unrepairable_log.size(), kMaxOfferedSegmentCount));
+    *offer.mutable_unrepairable_log() = encode_ranges(unrepairable_log);
     checkpoints_.handle_poll(caller, poll, find_refusal(poll.open()), offer);
   }
   // A large database has tens of thousands of segments.

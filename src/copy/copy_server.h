@@ -22,6 +22,7 @@ class CopyServer final : public ByteSource {
     bool is_lagging = false;
     bool is_space_low = false;
     const Copier* rebuild = nullptr;
+    LsnRanges unrepairable_log;  // A new checkpoint would omit or carry it.
 
     bool has_claim(std::uint32_t claim_tag) const { return claim_tag == 0 || claim_tags.contains(claim_tag); }
   };

@@ -68,14 +68,24 @@ std::vector<Lsn> LogRepairer::list_unrepairable_lsns(Lsn end_lsn) const {
   return lsns;
 }
 
+LsnRanges LogRepairer::list_unrepairable_ranges(Lsn end_lsn) const {
+  LsnRanges ranges;
+  for (const Lsn lsn : list_unrepairable_lsns(end_lsn)) {
+    // Otherwise: a standby's log ends after the first damaged frame, as inside an unreadable block, and it
+    // asks for the next one for ever instead of copying a checkpoint.
+    const Damage& damage = std::prev(damages_.upper_bound(lsn))->second;
+    if (damage.ranges.empty() || is_mutated("trim_only_first_bad_frame")) {
+      ranges.push_back({lsn, lsn + 1});
+    } else {
+      std::ranges::copy(intersect_ranges(damage.ranges, {{Lsn{}, end_lsn}}), std::back_inserter(ranges));
+    }
+  }
+  return ranges;
+}
+
 std::optional<Lsn> LogRepairer::find_last_unrepairable_lsn(Lsn end_lsn) const {
-  const std::vector<Lsn> lsns = list_unrepairable_lsns(end_lsn);
-  if (lsns.empty()) return std::nullopt;
-  // Otherwise: a standby's log ends after the first damaged frame, as inside an unreadable block, and it asks
-  // for the next one for ever instead of copying a checkpoint.
-  const Damage& damage = std::prev(damages_.upper_bound(lsns.back()))->second;
-  if (damage.ranges.empty() || is_mutated("trim_only_first_bad_frame")) return damage.lsn;
-  return Lsn{std::min(damage.ranges.back().end, end_lsn).get_offset() - 1};
+  const LsnRanges ranges = list_unrepairable_ranges(end_lsn);
+  return ranges.empty() ? std::nullopt : std::optional(Lsn{ranges.back().end.get_offset() - 1});
 }
 
 std::optional<Lsn> LogRepairer::find_damaged_lsn(Lsn min_lsn) const {

@@ -45,6 +45,8 @@ class LogRepairer {
   // Returns each segment's first damaged frame, if that is below `end_lsn` and its repair has failed
   // repeatedly. Ascending.
   std::vector<Lsn> list_unrepairable_lsns(Lsn end_lsn) const;
+  // Returns the damaged frames of those segments, up to `end_lsn`.
+  LsnRanges list_unrepairable_ranges(Lsn end_lsn) const;
   // Returns the last byte below `end_lsn` that this node cannot supply because of such damage.
   std::optional<Lsn> find_last_unrepairable_lsn(Lsn end_lsn) const;
   // Both return the first confirmed damage at or above `min_lsn`; the second only if no member supplies it.

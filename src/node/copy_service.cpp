@@ -225,6 +225,7 @@ bool CopyService::supervise_repairs() {
   replica_.set_unrepairable_lsn(repairer_.find_last_unrepairable_lsn(storage_.get_applied_lsn()));
   server_.get_checkpoints().set_unrepairable_lsns(
       repairer_.list_unrepairable_lsns(storage_.get_applied_lsn()));
+  state_.unrepairable_log = repairer_.list_unrepairable_ranges(storage_.get_applied_lsn());
 
   // Otherwise: the primary counts its own damaged copy for the commit of that frame, or no standby can
   // obtain the frame and commits wait for ever.

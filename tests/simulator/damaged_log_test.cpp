@@ -146,6 +146,23 @@ TEST_P(DamagedLogTest, RecoveryCopiesACheckpointInstead) {
   EXPECT_GT(world_.statistics.rebuild_count, 0);
 }
 
+// A rebuild gives a source that may still repair its log 10 s.
+// Catches: await_failed_repair
+TEST_P(DamagedLogTest, RebuildsDoNotWaitForARepairThatHasFailed) {
+  const std::vector<std::string> lagging_nodes{"dr2", "main3", "main4"};
+  ASSERT_NO_FATAL_FAILURE(damage_missed_frame(lagging_nodes, /*has_payloads=*/true));
+  for (const char* name : {"main1", "main2", "monitors"}) kill_processes(name);
+  for (const std::string& name : lagging_nodes) start_processes(name);
+  start_processes("monitors");
+  ASSERT_TRUE(wait_until(30s, [&] {
+    return std::ranges::any_of(lagging_nodes, [&](const std::string& name) {
+      return get_node(name).is_open() &&
+             get_node(name).get_replica().make_status().catch_up().is_rebuilding();
+    });
+  }));
+  EXPECT_TRUE(wait_for_confirmation(10s)) << get_view("monitor3").reason();
+}
+
 // Catches: await_unusable_holders
 TEST_P(DamagedLogTest, OnlyHolderWithACorruptStoreIsGivenUpByTheAdvisedPromotion) {
   const std::vector<std::string> lagging_nodes{"dr2", "main3", "main4"};

@@ -52,6 +52,34 @@ frames, but only a node with a faulty range of its own asked for them. So no rep
 
 **Test.** `OnlyHolderWithACorruptStoreIsGivenUpByTheAdvisedPromotion`.
 
-## A lead that was not reproduced
+## 6001010 and 6006147: rebuilds added up their timeouts
 
-If the store does not open, the first frame of the log is damaged too, and the saved record has a forced epoch, `NodeStorage::open_log` takes the log's epoch from that record. A trimmed void log would then not be moved aside.
+These seeds are from a run on 0954e973.
+
+**Cause.** Both looked like hangs, and were chains of timeouts. One frame had no intact copy, so the lagging nodes had to copy a checkpoint with the damaged frame in it. A rebuild accepted such a frame only after a source had failed it
+for 10 s, and only if its next source had already failed three repairs. A node that had just been rebuilt had not, and a relay's follower started its own 10 s only when its relay had finished. Three rounds exceeded the 30 s of promise 5.
+
+| Option | Result |
+|---|---|
+| Always accept damaged frames | A checkpoint that precedes its source's verdict still costs 10 s |
+| Holders stop offering what they cannot repair | A running download would wait for an offer instead of failing, and backups would lose their error message |
+| **Each offer names the log that the holder has failed to repair. A download that fails there takes a new checkpoint at once** | Chosen. The timeout remains for a source that may still repair its log. Each such checkpoint counts as lost, so three of them end in another source |
+
+**Test.** `RebuildsDoNotWaitForARepairThatHasFailed`.
+
+## A trimmed void log passed for the new epoch's
+
+This was found by reading, and reproduced by the test below.
+
+**Cause.** If the store does not open and the first frame of the log is damaged, `NodeStorage::open_log` took the log's epoch from the saved record. After a forced promotion, a log that had been trimmed beyond the cut
+then passed for that of the new epoch, and the node reported LSNs of a history that it never had.
+
+| Option | Result |
+|---|---|
+| Move every such log aside once the history has a forced epoch | Gives up valid log for the rest of the cluster's life |
+| Use the saved commit LSN | It can be older than the trim |
+| **`state` has the end of the log at its save** | Chosen. The save that adopts the forced epoch thereby records that the log was void |
+
+A valid log is moved aside needlessly if the node has saved nothing since it dropped a void tail, and then suffers both faults. It knows of that loss.
+
+**Test.** `ResetsTrimmedVoidLogWhoseFirstFrameIsDamaged`.

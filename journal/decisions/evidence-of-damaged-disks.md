@@ -66,7 +66,18 @@ That needs a lost or old `state` and damage in exactly the last applied frame, a
 If `state` is older than the store, the predicate cannot know every void frame. Refusing all older frames would make an intact log unreadable after the loss of `state`. A node serves no reads in that state, so only the payload copier,
 whose mistake would be permanent, waits for the record.
 
-A store does not record the claim id of its position. A `store/` that is restored alone from a discarded history with the same epoch number is therefore not recognized at the open. That needs an etcd that went backwards, which the assumptions exclude.
+## A store of another history
+
+A `store/` that was restored alone from a discarded history with the same epoch number passed the open, because a store did not record its claim id. That needs an etcd that went backwards, which the assumptions exclude.
+But the result would be wrong balances without any alert, if a frame starts at the store's LSN.
+
+| Option | Verdict |
+|---|---|
+| Compare the store's log time with that of the frame before its LSN | Searches a segment at each start, and misses a discarded history that ran later |
+| A file in `store/` with the claim of each epoch | Adds a sync to every failover |
+| **The store's state has the claim id of its last frame** | Chosen. The open compares it with the saved record, and with the log's last frame if that has the same epoch. Such a store counts as corrupt (`trust_store_of_other_claim`) |
+
+It stays unrecognized if `state` is lost too, and the log ends in another epoch than the store or has no intact last frame.
 
 ## The inherited bound
 

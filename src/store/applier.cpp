@@ -40,7 +40,7 @@ Result<bool> Applier::apply_step(bool force) {
   if (!plan) return false;
 
   collector_.collect_rows(tail_.get_arena(), begin, plan->end, std::nullopt);
-  StorageState state = make_state(plan->end.position);
+  StorageState state = make_state(plan->end);
   const LoggedPayloads copied = plan->copies_payloads ? copier_.take_payloads(state) : LoggedPayloads{};
   const Result<> result = storage_.write({collector_.get_rows(), copied.payloads, std::move(state)});
   if (!result) {
@@ -84,9 +84,10 @@ std::optional<Applier::BatchPlan> Applier::plan_batch(const FrameMark& begin, bo
   return std::nullopt;
 }
 
-StorageState Applier::make_state(Position position) {
+StorageState Applier::make_state(const FrameMark& end) {
   StorageState state = storage_.get_applied_state();
-  state.position = position;
+  if (state.position != end.position) state.claim_id = end.claim_id;
+  state.position = end.position;
   state.log_time_us = std::max(state.log_time_us, tail_.get_log_time_us());
   for (const Row& row : collector_.get_rows()) {
     if (row.key.space != KeySpace::kMeta) break;

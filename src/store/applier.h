@@ -32,7 +32,7 @@ class Applier {
   };
 
   std::optional<BatchPlan> plan_batch(const FrameMark& begin, bool force);
-  StorageState make_state(Position position);
+  StorageState make_state(const FrameMark& end);
 
   const DatabaseOptions options_;
   Tail& tail_;

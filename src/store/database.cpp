@@ -167,7 +167,8 @@ void Database::finish_frame(const log::Frame& frame) {
   SITELOG_CHECK(tail_->get_executing_epoch() == frame.get_epoch() && frame.get_lsn() == get_replayed_lsn(),
                 "frame epoch={} lsn={}; executing epoch={} replayed_lsn={}", frame.get_epoch(),
                 frame.get_lsn(), tail_->get_executing_epoch().value_or(Epoch{}), get_replayed_lsn());
-  tail_->finish_frame({frame.get_epoch(), frame.get_end_lsn()}, get_trusted_time_us(frame));
+  tail_->finish_frame({frame.get_epoch(), frame.get_end_lsn()}, get_trusted_time_us(frame),
+                      frame.get_claim_id());
 }
 
 std::int64_t Database::get_log_time_us() const {

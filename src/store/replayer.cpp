@@ -61,7 +61,7 @@ Result<> Replayer::replay_frame(const log::Frame& frame) {
     for (const DecodedChange& change : batch) tail_.insert(change.row.key, change.hash, change.row.version);
     remainder = remainder.subspan(batch.size());
   }
-  tail_.finish_frame({epoch, frame.get_end_lsn()}, get_trusted_time_us(frame));
+  tail_.finish_frame({epoch, frame.get_end_lsn()}, get_trusted_time_us(frame), frame.get_claim_id());
   return {};
 }
 

@@ -172,7 +172,7 @@ std::optional<std::uint64_t> LocalState::get_running_save() const {
 
 void LocalState::start_save(const std::function<void(const Result<>&)>& handler) {
   if (unstarted_work_ == Work::kNone || running_work_ != Work::kNone) return;
-  update_commit_lsn();
+  update_log_positions();
   ++save_count_;
   running_work_ = std::exchange(unstarted_work_, Work::kNone);
   struct Save {
@@ -211,7 +211,7 @@ void LocalState::start_save(const std::function<void(const Result<>&)>& handler)
 Result<> LocalState::save_for_shutdown() {
   // Otherwise: the state of an earlier job replaces this one, which the page then claims.
   if (!is_mutated("overwrite_newer_state")) host_.stop_state_jobs();
-  update_commit_lsn();
+  update_log_positions();
   return storage_.save_state(state_).map([this] { record_saved_state(state_); });
 }
 
@@ -226,8 +226,9 @@ void LocalState::record_saved_state(const DurableState& state) {
   saved_view_ = state.view();
 }
 
-void LocalState::update_commit_lsn() {
+void LocalState::update_log_positions() {
   const std::uint64_t epoch = get_number(storage_.get_end_position().epoch);
+  state_.set_end_lsn(storage_.get_end_lsn().get_offset());
   if (epoch == state_.commit_epoch() && storage_.get_commit_lsn() <= Lsn{state_.commit_lsn()}) return;
   state_.set_commit_epoch(epoch);
   state_.set_commit_lsn(storage_.get_commit_lsn().get_offset());

@@ -85,7 +85,7 @@ class LocalState {
   void request_work(Work work) { unstarted_work_ = std::max(unstarted_work_, work); }
   Work get_pending_work() const;
   void record_saved_state(const DurableState& state);
-  void update_commit_lsn();
+  void update_log_positions();
   bool is_listed_in(const View& view) const;
 
   std::string name_;

@@ -25,6 +25,18 @@ namespace sitelog::node {
 
 using consensus::DataLoss;
 
+namespace {
+
+// Whether `record` knows `epoch` under another claim than `claim_id`. A claim id of 0 is unknown.
+bool has_other_claim(const consensus::ClusterRecord& record, Epoch epoch, std::uint64_t claim_id) {
+  return claim_id != 0 &&
+         std::ranges::any_of(consensus::list_epochs(record), [&](const consensus::EpochView& view) {
+           return view.epoch == epoch && view.claim_id.value_or(0) != 0 && view.claim_id != claim_id;
+         });
+}
+
+}  // namespace
+
 NodeStorage::NodeStorage(env::FileSystem& file_system, std::filesystem::path directory)
     : file_system_(file_system), directory_(std::move(directory)) {}
 
@@ -41,6 +53,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   SITELOG_RETURN_IF_ERROR(node->choose_store(store));
   SITELOG_RETURN_IF_ERROR(node->open_log(options));
   node->reject_void_store();
+  node->reject_store_of_other_history();
   const Position applied_position = node->store_->get_applied_state().position;
   if (std::string reason = node->find_reset_reason(applied_position); !reason.empty())
     return NeedsReset{std::move(reason)};
@@ -119,6 +132,14 @@ Result<> NodeStorage::open_log(const Options& options) {
     end_position_ = applied_position;
   } else if (end_position_.epoch == Epoch{}) {  // The first frame of the scan is damaged.
     end_position_ = consensus::History(initial_state_.record()).get_position(end_position_.lsn);
+    // Otherwise: the store does not open either, so nothing shows the log's epoch. A log that was trimmed
+    // beyond the cut of a forced promotion passes for the new epoch's, and the node reports LSNs that it
+    // lacks.
+    const Position saved_end{Epoch{initial_state_.commit_epoch()},
+                             std::min(Lsn{initial_state_.end_lsn()}, get_start_lsn())};
+    if (!has_store() && consensus::is_cut_by_force(initial_state_.record(), saved_end) &&
+        !is_mutated("guess_epoch_of_void_log"))
+      end_position_.epoch = saved_end.epoch;
   }
   return {};
 }
@@ -184,11 +205,26 @@ void NodeStorage::update_void_check(const consensus::ClusterRecord& record) {
 // valid, so the node replays and acknowledges those frames.
 bool NodeStorage::has_log_of_other_history(const consensus::ClusterRecord& record) const {
   const log::OpenReport& report = log_->get_open_report();
-  if (report.end_claim_id == 0 || is_mutated("trust_log_of_other_claim")) return false;
-  return std::ranges::any_of(consensus::list_epochs(record), [&](const consensus::EpochView& view) {
-    return view.epoch == report.end_position.epoch && view.claim_id.value_or(0) != 0 &&
-           view.claim_id != report.end_claim_id;
-  });
+  return has_other_claim(record, report.end_position.epoch, report.end_claim_id) &&
+         !is_mutated("trust_log_of_other_claim");
+}
+
+// Otherwise: only `store/` is restored from such a history. If a frame starts at its LSN, the node replays
+// the log on top of discarded writes, and serves them.
+void NodeStorage::reject_store_of_other_history() {
+  const store::StorageState state = store_->get_applied_state();
+  const log::OpenReport& report = log_->get_open_report();
+  // The log shows the claim if `state` is lost.
+  const bool contradicts_log = state.claim_id != 0 && report.end_claim_id != 0 &&
+                               report.end_position.epoch == state.position.epoch &&
+                               report.end_claim_id != state.claim_id;
+  if ((!contradicts_log && !has_other_claim(initial_state_.record(), state.position.epoch, state.claim_id)) ||
+      is_mutated("trust_store_of_other_claim"))
+    return;
+  store_error_ = {fmt::format("its store is at position {} of another history, with claim_id={:016x}",
+                              format_position(state.position), state.claim_id),
+                  ErrorCode::kCorruption};
+  store_ = &get_absent_store();
 }
 
 Result<> NodeStorage::check_log_id(const Options& options) {

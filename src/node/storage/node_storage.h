@@ -116,6 +116,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   Result<> drop_restored_void_log(const Options& options);
   Result<> check_log_id(const Options& options);
   void reject_void_store();
+  void reject_store_of_other_history();
   void update_void_check(const consensus::ClusterRecord& record);
   bool has_log_of_other_history(const consensus::ClusterRecord& record) const;
   Result<> check_payloads();

@@ -35,6 +35,7 @@ struct StorageState {
   Lsn payload_expiry_lsn;
   std::vector<LsnRange> log_payload_ranges;  // Ascending; they cover the payloads that only the log holds.
   std::int64_t log_time_us = 0;              // At least the log time of every frame below `position`.
+  std::uint64_t claim_id = 0;                // Of the frame that ends at `position`; 0 before release 0.4.0.
   bool operator==(const StorageState&) const = default;
 };
 

@@ -57,6 +57,7 @@ std::string encode_state(const StorageState& state) {
   append_varint(bytes, state.position.lsn.get_offset());
   append_varint(bytes, state.payload_expiry_lsn.get_offset());
   append_varint(bytes, static_cast<std::uint64_t>(state.log_time_us));
+  append_varint(bytes, state.claim_id);
   for (const LsnRange& range : state.log_payload_ranges) {
     append_varint(bytes, range.begin.get_offset());
     append_varint(bytes, range.end.get_offset());
@@ -75,8 +76,10 @@ Result<StorageState> decode_state(std::string_view bytes) {
   state.position.epoch = Epoch{reader.read_varint()};
   state.position.lsn = Lsn{reader.read_varint()};
   state.payload_expiry_lsn = Lsn{reader.read_varint()};
-  if (version != kStoreVersionWithoutLogTime)
+  if (version != kStoreVersionWithoutLogTime) {
     state.log_time_us = static_cast<std::int64_t>(reader.read_varint());
+    state.claim_id = reader.read_varint();
+  }
   while (!reader.get_remainder().empty()) {
     state.log_payload_ranges.push_back({Lsn{reader.read_varint()}, Lsn{reader.read_varint()}});
   }

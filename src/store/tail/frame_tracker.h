@@ -14,6 +14,7 @@ struct FrameMark {
   TailAddress address = TailArena::kFirstAddress;
   std::uint64_t entry_count = 0;    // Entries ever appended below `address`.
   std::uint64_t payload_bytes = 0;  // The total size of their payloads.
+  std::uint64_t claim_id = 0;       // Of the frame that ends at `position`; 0 in the first mark.
 };
 
 // Holds the marks from the applied frame to the last replayed one, and derives the visible position.

@@ -94,10 +94,10 @@ void Tail::grow_index() {
                        });
 }
 
-void Tail::finish_frame(Position end_position, std::int64_t log_time_us) {
+void Tail::finish_frame(Position end_position, std::int64_t log_time_us, std::uint64_t claim_id) {
   log_time_us_.store(std::max(get_log_time_us(), log_time_us), std::memory_order_release);
   frame_address_ = arena_.get_end_address();
-  frames_.add_frame({end_position, frame_address_, entry_count_, payload_bytes_});
+  frames_.add_frame({end_position, frame_address_, entry_count_, payload_bytes_, claim_id});
 }
 
 void Tail::truncate(Lsn lsn) {

@@ -99,7 +99,7 @@ class Tail {
   void insert(Key key, std::uint64_t hash, const Version& version);
 
   // Ends the frame that holds the entries inserted since the last call.
-  void finish_frame(Position end_position, std::int64_t log_time_us);
+  void finish_frame(Position end_position, std::int64_t log_time_us, std::uint64_t claim_id);
 
   // Discards the unfinished frame and the frames above `lsn`, which is at least the visible LSN.
   void truncate(Lsn lsn);

@@ -22,7 +22,7 @@ class RowCollectorTest : public testing::Test {
       const Key key{KeySpace::kKeyValue, name};
       tail_.insert(key, hash_key(key), {value, {Epoch{1}, lsn_}});
     }
-    tail_.finish_frame({Epoch{1}, lsn_}, /*log_time_us=*/0);
+    tail_.finish_frame({Epoch{1}, lsn_}, /*log_time_us=*/0, /*claim_id=*/0);
     collector_.collect_rows(tail_.get_arena(), begin, tail_.get_frames().find_mark(lsn_), std::nullopt);
 
     using Pairs = std::vector<std::pair<std::string, std::string>>;

@@ -39,13 +39,14 @@ class ForcedCutTest : public testing::Test {
     entry.set_is_forced(is_forced);
     state_.set_commit_epoch(1);
     state_.set_commit_lsn(storage_->get_commit_lsn().get_offset());
+    state_.set_end_lsn(storage_->get_end_lsn().get_offset());
     get_or_throw(storage_->save_state(state_));
   }
 
-  Lsn append_committed_frame() {
+  Lsn append_committed_frame(Epoch epoch = Epoch{1}) {
     log::FrameBuilder builder;
     builder.start_frame(storage_->get_end_lsn(), 0);
-    storage_->append_frame(builder.seal({.epoch = Epoch{1}, .lsn = storage_->get_end_lsn()}));
+    storage_->append_frame(builder.seal({.epoch = epoch, .lsn = storage_->get_end_lsn()}));
     get_or_throw(storage_->get_log().flush());
     storage_->update_flushed_lsn();
     storage_->set_commit_lsn(storage_->get_end_lsn());
@@ -57,6 +58,17 @@ class ForcedCutTest : public testing::Test {
     get_or_throw(storage_->get_database().apply_step(/*force=*/true));
     EXPECT_EQ(storage_->get_applied_lsn(), storage_->get_end_lsn());
   }
+
+  // Trims the first segment, and makes the store fail to open.
+  void trim_log_and_corrupt_store(Epoch epoch = Epoch{1}) {
+    while (storage_->get_log().list_segments().size() < 2) append_committed_frame(epoch);
+    append_committed_frame(epoch);
+    get_or_throw(storage_->get_log().trim(storage_->get_end_lsn()));
+    EXPECT_GT(storage_->get_start_lsn(), end_lsn_);
+    store_result_ = make_error(ErrorCode::kCorruption, "injected damage");
+  }
+
+  void damage_first_frame() { file_system_.flip_bit(storage_->get_log().list_segments().front().path, 20); }
 
   NodeStorage::OpenResult reopen_after_forced_cut() {
     save_epoch(first_frame_end_lsn_, /*is_forced=*/true);
@@ -93,14 +105,28 @@ TEST_F(ForcedCutTest, ResetsStoreThatAppliedVoidLog) {
 
 // Catches: truncate_trimmed_log
 TEST_F(ForcedCutTest, ResetsNodeWithCorruptStoreThatTrimmedVoidLog) {
-  while (storage_->get_log().list_segments().size() < 2) append_committed_frame();
-  append_committed_frame();
-  get_or_throw(storage_->get_log().trim(storage_->get_end_lsn()));
-  ASSERT_GT(storage_->get_start_lsn(), first_frame_end_lsn_);
-  store_result_ = make_error(ErrorCode::kCorruption, "injected damage");
+  trim_log_and_corrupt_store();
   NodeStorage::OpenResult result;
   ASSERT_NO_THROW(result = reopen_after_forced_cut());
   EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(result));
+}
+
+// Catches: guess_epoch_of_void_log
+TEST_F(ForcedCutTest, ResetsTrimmedVoidLogWhoseFirstFrameIsDamaged) {
+  trim_log_and_corrupt_store();
+  damage_first_frame();
+  EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(reopen_after_forced_cut()));
+}
+
+TEST_F(ForcedCutTest, KeepsTrimmedLogOfTheForcedEpochWhoseFirstFrameIsDamaged) {
+  save_epoch(end_lsn_, /*is_forced=*/true);
+  trim_log_and_corrupt_store(Epoch{2});
+  damage_first_frame();
+  const Position expected_position{Epoch{2}, storage_->get_start_lsn()};
+  storage_.reset();
+  const NodeStorage::OpenResult result = open_storage();
+  ASSERT_FALSE(std::holds_alternative<NodeStorage::NeedsReset>(result));
+  EXPECT_EQ(std::get<0>(result)->get_end_position(), expected_position);
 }
 
 TEST_F(ForcedCutTest, KeepsUntrimmedLogOfNodeWithCorruptStore) {

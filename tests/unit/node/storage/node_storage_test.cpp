@@ -293,6 +293,37 @@ TEST_F(NodeStorageTest, LogThatEndsWithAnotherClaimIsNotUsed) {
   EXPECT_TRUE(std::holds_alternative<NodeStorage::NeedsReset>(get_or_throw(try_open())));
 }
 
+// Catches: trust_store_of_other_claim
+TEST_F(NodeStorageTest, StoreOfAnotherClaimIsNotUsed) {
+  log::FrameBuilder builder;
+  builder.start_frame(end_lsn_, 0);
+  const log::Frame frame = builder.seal({.epoch = Epoch{1}, .lsn = end_lsn_, .claim_id = 9});
+  const Lsn applied_lsn = frame.get_end_lsn();
+  {
+    const auto storage = open_storage();
+    storage->append_frame(frame);
+    get_or_throw(storage->get_log().flush());
+    storage->update_flushed_lsn();
+    storage->set_commit_lsn(applied_lsn);
+    get_or_throw(storage->get_database().replay_step());
+    get_or_throw(storage->get_database().apply_step(/*force=*/true));
+  }
+  store::StorageState store_state = store_.get_applied_state();
+  EXPECT_EQ(store_state.claim_id, 9);
+  EXPECT_TRUE(open_storage()->has_store());
+
+  store_state.claim_id = 8;
+  get_or_throw(store_.write({.state = store_state}));
+  EXPECT_FALSE(open_storage()->has_store());
+
+  // The log now ends in a later epoch, so only the record has the claim.
+  append_frames(Epoch{2}, 1, /*claim_id=*/10);
+  add_epoch(applied_lsn);
+  state_.mutable_record()->mutable_history(0)->set_claim_id(9);
+  get_or_throw(write_state_file(file_system_, "/data", state_));
+  EXPECT_FALSE(open_storage()->has_store());
+}
+
 TEST_F(NodeStorageTest, VoidCheckIsIncompleteUntilTheHistoryHasTheEpochOfTheStore) {
   const Lsn applied_lsn = append_frames(Epoch{2}, 1);
   get_or_throw(store_.write({.state = {.position = {Epoch{2}, applied_lsn}}}));

@@ -49,7 +49,7 @@ The backoff is the adaptation that remains: it reacts to failovers, not to stall
 
 Starting from 150 ms would have saved 50 to 60 ms on the two calmest traces, but it caused a failover on the disk's. Hosts like the last row should get a longer `silence_timeout`.
 
-A real cluster of commit 0a2c3fc7 with the defaults ran on the same machine and its disk, at 200 transfers/s. It had no failover in its first 28 minutes.
+A real cluster of commit 0a2c3fc7 with the defaults ran on the same machine and its disk, at 200 transfers/s. It had no failover in an hour, at a mean load of 112 on 32 cores (at most 218). Its longest gap in confirmations was 374 ms.
 
 A closed loop of 512 connections, with the whole cluster on four shared cores, had a p99 of 1 s and no failover in 25 s.
 

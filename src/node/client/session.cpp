@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include "base/mutation.h"
 #include "node/client/io_thread.h"
 #include "node/client/limits.h"
 #include "resp/text.h"
@@ -146,7 +147,8 @@ bool Session::is_throttled() const {
   // answer BUSY, again and again. The other lanes are always read, because their requests may wait for a
   // Cancel.
   if (link_ && role_ == ThreadRole::kWrite && thread_->is_memory_low() &&
-      link_->get_usage().request_bytes > thread_->get_max_connection_request_bytes())
+      link_->get_usage().request_bytes > thread_->get_max_connection_request_bytes() &&
+      !is_mutated("read_link_despite_low_memory"))
     return true;
   return needs_other_thread() || pipeline_.get_byte_count() > thread_->get_max_connection_request_bytes() ||
          pipeline_.get_window().is_full(thread_->get_context().write_admission, thread_->get_time()) ||

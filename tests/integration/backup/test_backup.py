@@ -131,7 +131,8 @@ def test_restore_stops_inside_a_frame(cluster):
 
 def test_trimmed_log_limits_the_positions_and_the_other_nodes_are_rebuilt(make_cluster):
     cluster = make_cluster("--tls", settings=SHORT_LOG | {"storage.payload_storage": "blob"})
-    connection = cluster.connect_primary()
+    # On a busy disk the monitors may replace a slow primary, which ends only a direct connection.
+    connection = cluster.open_connection("gateway")
     positions = write_transfers(connection, "old", mebibytes=1)
     first_digest = get_digest(cluster)
     first = create_backup(cluster, "--node", "dr1")

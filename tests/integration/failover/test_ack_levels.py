@@ -99,9 +99,13 @@ def test_at_clause_raises_level_for_that_clause(make_cluster, start_load):
 def test_primary_flushes_even_if_standbys_only_receive(make_cluster, start_load):
     cluster = make_cluster("--ack=main1=received", *make_ack_options("received"), has_disk_faults=True)
     load = start_load(cluster)
+    # A monitor may replace a stalled primary, and the successor would rightly confirm writes.
+    cluster.kill_processes("monitors")
+    load.wait_for_confirmations()
     cluster.disks.set_fault("stall_sync", "main1", path_prefix="log/")
     load.assert_writes_blocked(BLOCKED_SECONDS)
     cluster.disks.clear_all_faults()
+    cluster.start_processes("monitors")
     load.finish_and_verify()
 
 

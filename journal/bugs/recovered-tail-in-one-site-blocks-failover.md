@@ -14,6 +14,7 @@ To promote `main` without it would give that transfer two outcomes, so only the 
 **Rejected.** Hiding the tail until a second site holds it: after a real loss of `main`, confirmed transfers would be unreadable until new hosts exist. Flushing on the primary before it sends:
 `main` would then hold every frame that `dr` does, unless `main1` is the node that stays away, but each commit would wait for two flushes in a row.
 
-**Outcome.** It is a documented wait, with [a proof](../decisions/necessary-waits.md#a-recovered-tail-in-one-site). `test_recovered_tail_of_a_lost_site_is_given_up_only_by_the_advised_promotion` checks it.
+**Outcome: open.** [A proof](../decisions/necessary-waits.md#a-recovered-tail-in-one-site) shows that the wait is needed once such a tail exists, but [not that the tail must be able to arise](../audits/silent-failures-review.md#the-proofs).
+`test_recovered_tail_of_a_lost_site_is_given_up_only_by_the_advised_promotion` checks the wait and its remedy, and is expected to fail at its last assertion.
 
 **Review.** A model-labelled review, by reading, agrees only for this design. A flush on the primary before it sends would fix the reproduction, at a cost in latency. That was not tried.

@@ -6,4 +6,6 @@
 
 **Cause, by reading.** A recovery does not fence a node while it reports a disk fault.
 
-**Not fixed.** It is a cost of the probe, without which a switchover stops writes for as long as the volume hangs. It counts as a case of the open bug [on very slow disks](very-slow-remote-disks-delay-failover.md).
+**Not fixed.** It is a cost of the probe, without which a switchover stops writes for as long as the volume hangs. The fix for [very slow disks](very-slow-remote-disks-delay-failover.md) does not cover it.
+
+**Test.** `ReportedFaultDoesNotDelayTheSavesOfTheNeededStandbys` is expected to fail.

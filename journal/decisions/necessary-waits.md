@@ -5,13 +5,14 @@
 | Hang | Outcome |
 |---|---|
 | Both `dr` nodes at `received` | Fixed while two local standbys are healthy. The rest is proof 1 |
-| A recovered tail in one site | Proof 2 |
+| A recovered tail in one site | Still a known issue: the review rejected proof 2 |
 | Writes stay stopped without a monitor | Proof 3 |
 | Paused monitors keep a slow successor | [Fixed](../bugs/paused-monitors-keep-slow-successor.md) |
 
 No wait is necessary for *every* program: one that never fails over, or never confirms, has none of them. So each proof names its premises, which are documented properties of
 sitelog, and says what a program that drops one would gain and pay. Each compares two runs in which the deciding processes have the same disks and have received the same messages, so
-they act alike in both. All use the default layout and rule, with `main1` as the primary. The proofs have not been reviewed independently yet.
+they act alike in both. All use the default layout and rule, with `main1` as the primary. A [model-labelled review](../audits/silent-failures-review.md#the-proofs) accepted proofs 1 and 3, within the limits that it states.
+It rejected proof 2, whose premise (c) only describes the code.
 
 ## Both remote standbys at `received`
 
@@ -91,4 +92,4 @@ because every node would need etcd's credentials, and a monitor has no state and
 
 ## Tests
 
-`test_necessary_waits.py` and `ReceivedStandbysTest` check each wait, the remedy that `status` names, and that the remedy ends it. The [replaced tests](../audits/changed-tests-waits.md) are listed separately.
+`test_necessary_waits.py` and `ReceivedStandbysTest` check each wait, the remedy that `status` names, and that the remedy ends it. The [replaced tests](../audits/changed-tests-silent-failures.md#pinned-seeds-and-necessary-waits) are listed separately.

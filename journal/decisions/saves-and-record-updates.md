@@ -115,4 +115,4 @@ but the least amount in flight does not, and one frame was a whole window. So th
 | A status counted a void tail as received, and the probe took it for the longest log | Reading; before, only a failed save showed it | The history limits `received_lsn` and `replayed_lsn` too |
 | A rebuild dropped the node's own copy of a damaged frame in its faulty range | Two seeds of `DamagedLogTest`, whose timing the saves changed | In the copier |
 
-[Changed tests](../audits/changed-tests-saves.md) lists the tests that were replaced.
+[Changed tests](../audits/changed-tests-silent-failures.md#background-saves-and-record-updates) lists the tests that were replaced.

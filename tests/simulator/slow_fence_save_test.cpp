@@ -1,4 +1,6 @@
 // Nodes need longer than the reachability timeout to save a fence or an epoch.
+#include <gtest/gtest-spi.h>
+
 #include "simulator/standard_cluster.h"
 
 namespace sitelog::simulator {
@@ -132,6 +134,21 @@ TEST_P(SlowFenceSaveTest, WritesResumeOnceTheNeededStandbysHaveSaved) {
   kill_processes("main1");
   EXPECT_TRUE(wait_for_confirmation(2 * kSaveDelay + 3s));
   EXPECT_EQ(get_record().epoch(), 2U);
+}
+
+// Expected to fail: see journal/bugs/slow-state-probe-delays-fence.md. Each call takes 14 s, and `dr` already
+// reports its fault when the primary crashes.
+TEST_P(SlowFenceSaveTest, ReportedFaultDoesNotDelayTheSavesOfTheNeededStandbys) {
+  constexpr Duration kSaveDelay = 42s;
+  start_cluster();
+  set_save_delay("dr", kSaveDelay);
+  const auto has_fault = [&] { return get_node("dr1").get_replica().make_status().is_disk_stalled(); };
+  ASSERT_TRUE(wait_until(20s, has_fault));
+  run_for(500ms);
+  kill_processes("main1");
+  const bool is_confirmed = wait_for_confirmation(2 * kSaveDelay + 3s);
+  ASSERT_TRUE(is_confirmed || wait_for_confirmation(kSaveDelay));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_confirmed), "is_confirmed");
 }
 
 // Catches: wait_for_any_saving_node, wait_for_slow_candidate

@@ -8,6 +8,7 @@ import shlex
 import pytest
 
 from ..support.cluster import DR_NODES, MAIN_NODES, NODES, run_sitelog
+from ..support.known_bugs import expect_known_bug
 from ..support.load import read_available_reply
 from ..support.polling import wait_until
 from ..support.storage import list_segments
@@ -55,6 +56,8 @@ def test_recovered_tail_of_a_lost_site_is_given_up_only_by_the_advised_promotion
     connection.send_command("SET", "key", "unconfirmed")
     wait_until(lambda: any(b"unconfirmed" in path.read_bytes() for path in list_segments(cluster, "dr1")),
                "dr1 has written the tail")
+    is_tail_in_main = any(b"unconfirmed" in path.read_bytes()
+                          for name in MAIN_NODES for path in list_segments(cluster, name))
     cluster.kill_processes(*MAIN_NODES)
     cluster.run_cluster_command("disk", *MAIN_NODES, "--heal")
     epoch = cluster.wait_for_status(lambda status: status["primary"] in DR_NODES, "dr is promoted")["epoch"]
@@ -70,6 +73,9 @@ def test_recovered_tail_of_a_lost_site_is_given_up_only_by_the_advised_promotion
     run_sitelog(*arguments)
     cluster.wait_until_writable()
     assert cluster.connect_primary().run_command("GET", "key") == b"confirmed"
+    # The wait is safe, but a primary that flushed each frame before sending it would not cause it.
+    with expect_known_bug("recovered-tail-in-one-site-blocks-failover"):
+        assert is_tail_in_main
 
 
 @pytest.mark.parametrize("case", ["rebooted", "empty", "voter", "frozen"])

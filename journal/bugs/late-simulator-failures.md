@@ -65,7 +65,15 @@ for 10 s, and only if its next source had already failed three repairs. A node t
 | Holders stop offering what they cannot repair | A running download would wait for an offer instead of failing, and backups would lose their error message |
 | **Each offer names the log that the holder has failed to repair. A download that fails there takes a new checkpoint at once** | Chosen. The timeout remains for a source that may still repair its log. Each such checkpoint counts as lost, so three of them end in another source |
 
+With only this change on 0954e973, the last needed rebuild ends 7.9 s after the faults in 6001010, and 3.4 s after them in 6006147.
+
 **Test.** `RebuildsDoNotWaitForARepairThatHasFailed`.
+
+## 6001876 and 6004675: a stale read through the gateway
+
+Both traces show an `INCRBY` that got `UNKNOWN` and committed later, then a write without a record (`DEL`, `SET ... NX`) that was answered, then a `GET` without the increment. Commit 60e4d7c6 fixed that.
+Both seeds pass with it, and fail again with the mutation `unlogged_write_overtakes_record`. A model-labelled review of that commit found one overstatement in the protocol's page: the retry of an id does not wait for earlier writes.
+It has no effect, so it cannot break their order.
 
 ## A trimmed void log passed for the new epoch's
 

@@ -84,8 +84,7 @@ struct BlobRecordHeader {
 
 // The header has no checksum, but is always the same in a family. The two families differ in both
 // parameters, so one damaged byte cannot turn the header of one into that of the other.
-std::string make_blob_header(std::uint32_t family_index, rocksdb::CompressionType compression) {
-  const std::uint32_t family_id = family_index + 1;  // The default family has id 0.
+std::string make_blob_header(std::uint32_t family_id, rocksdb::CompressionType compression) {
   const std::array<std::uint32_t, 3> magic_version_and_family{0x248f37, 1, family_id};
   const std::string flags_and_compression{'\0', static_cast<char>(compression)};
   const std::string expiration_range(16, '\0');
@@ -118,8 +117,8 @@ rocksdb::Status verify_blob_file(rocksdb::FileSystem& file_system, const std::fi
     return compute_masked_checksum({bytes.data(), offset}) == load_value<std::uint32_t>(&bytes[offset]);
   };
 
-  const std::string payload_header = make_blob_header(kPayloadFamilyIndex, rocksdb::kNoCompression);
-  const std::string value_header = make_blob_header(kKeyValueFamilyIndex, kValueBlobCompression);
+  const std::string payload_header = make_blob_header(kPayloadFamilyId, rocksdb::kNoCompression);
+  const std::string value_header = make_blob_header(kKeyValueFamilyId, kValueBlobCompression);
   bool is_valid = read_bytes(payload_header.size()) && (bytes == payload_header || bytes == value_header);
   while (is_valid && file_bytes - end_offset > kBlobFooterBytes) {
     is_valid =

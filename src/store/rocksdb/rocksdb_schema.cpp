@@ -197,4 +197,14 @@ Schema make_schema(const RocksDbOptions& options) {
   return schema;
 }
 
+rocksdb::Status open_database(Schema schema, const std::filesystem::path& directory,
+                              std::vector<rocksdb::ColumnFamilyHandle*>& families, rocksdb::DB*& database) {
+  constexpr std::size_t kPayloadCreationIndex = kPayloadFamilyId - 1;  // The default family has id 0.
+  std::swap(schema.families[kPayloadFamilyIndex], schema.families[kPayloadCreationIndex]);
+  rocksdb::Status status =
+      rocksdb::DB::Open(schema.database, directory, schema.families, &families, &database);
+  if (status.ok()) std::swap(families[kPayloadFamilyIndex], families[kPayloadCreationIndex]);
+  return status;
+}
+
 }  // namespace sitelog::store

@@ -21,6 +21,10 @@ inline constexpr auto kTransferFamilyIndex = static_cast<std::size_t>(KeySpace::
 inline constexpr auto kKeyValueFamilyIndex = static_cast<std::size_t>(KeySpace::kKeyValue);
 inline constexpr std::size_t kPayloadFamilyIndex = kKeySpaceCount;
 inline constexpr std::size_t kStateFamilyIndex = kKeySpaceCount + 1;
+// RocksDB numbers the families in the order of their creation, and writes the number into each blob file.
+// These are the numbers in the stores of every release.
+inline constexpr std::uint32_t kKeyValueFamilyId = 4;
+inline constexpr std::uint32_t kPayloadFamilyId = 5;
 inline constexpr std::string_view kStateKey = "state";
 // A row of the key-value space of at least this size is stored in a blob file.
 inline constexpr std::size_t kMinBlobValueBytes = 1 * kKiB;
@@ -53,6 +57,9 @@ struct Schema {
 };
 
 Schema make_schema(const RocksDbOptions& options);
+// Opens a store for writing, and creates the families that it lacks. `families` gets the order of `schema`.
+rocksdb::Status open_database(Schema schema, const std::filesystem::path& directory,
+                              std::vector<rocksdb::ColumnFamilyHandle*>& families, rocksdb::DB*& database);
 std::shared_ptr<const rocksdb::FilterPolicy> make_filter_policy();
 
 // Every iterator must use these. The store has no range deletions, and unless it ignores them, RocksDB before

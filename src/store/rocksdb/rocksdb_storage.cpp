@@ -132,8 +132,7 @@ class RocksDbStorage final : public Storage {
     schema.database.listeners.push_back(make_read_error_listener(options_.on_read_error));
     schema.database.listeners.push_back(make_scheduling_listener(pacer_));
     rocksdb::DB* database = nullptr;
-    const rocksdb::Status status =
-        rocksdb::DB::Open(schema.database, options_.directory, schema.families, &families_, &database);
+    const rocksdb::Status status = open_database(std::move(schema), options_.directory, families_, database);
     if (!status.ok()) return convert_read_status(status, "open", options_.on_corruption);
     database_.reset(database);
     for (const KeySpaceInfo& info : kKeySpaces) {

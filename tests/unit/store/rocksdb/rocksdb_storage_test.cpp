@@ -1,6 +1,7 @@
 #include "store/rocksdb/rocksdb_storage.h"
 
 #include <gtest/gtest.h>
+#include <rocksdb/db.h>
 #include <rocksdb/perf_context.h>
 
 #include <fstream>
@@ -170,6 +171,31 @@ TEST_F(RocksDbStorageTest, VerificationFindsDamageInAnyByteOfABlobFile) {
     damaged[offset] ^= 1;
     EXPECT_FALSE(verify_bytes(damaged)) << offset;
   }
+}
+
+TEST_F(RocksDbStorageTest, VerificationAcceptsTheBlobFilesOfAStoreThatAnEarlierReleaseCreated) {
+  const std::filesystem::path path = directory_.get_path() / "earlier";
+  rocksdb::DBOptions options;
+  options.create_if_missing = options.create_missing_column_families = true;
+  std::vector<rocksdb::ColumnFamilyDescriptor> descriptors;
+  for (const char* name : {"meta", "account", "transfer", "key_value", "payload", "default"})
+    descriptors.emplace_back(name, rocksdb::ColumnFamilyOptions());
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
+  rocksdb::DB* database = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, path, descriptors, &families, &database).ok());
+  for (rocksdb::ColumnFamilyHandle* family : families) database->DestroyColumnFamilyHandle(family);
+  delete database;
+
+  reopen(path);
+  replica_.start_executing();
+  replica_.put("a", std::string(2 * kKiB, 'v'), "payload");
+  apply_and_flush();
+  int blob_file_count = 0;
+  for (const auto& [number, file_path] : storage_->list_data_files()) {
+    EXPECT_TRUE(verify_store_file(file_path, file_path.extension())) << file_path;
+    blob_file_count += file_path.extension() == ".blob";
+  }
+  EXPECT_EQ(blob_file_count, 2);
 }
 
 // A false alarm would reset every replica.

@@ -52,6 +52,42 @@ frames, but only a node with a faulty range of its own asked for them. So no rep
 
 **Test.** `OnlyHolderWithACorruptStoreIsGivenUpByTheAdvisedPromotion`.
 
-## A lead that was not reproduced
+## 6001010 and 6006147: rebuilds added up their timeouts
 
-If the store does not open, the first frame of the log is damaged too, and the saved record has a forced epoch, `NodeStorage::open_log` takes the log's epoch from that record. A trimmed void log would then not be moved aside.
+These seeds are from a run on 0954e973.
+
+**Cause.** Both looked like hangs, and were chains of timeouts. One frame had no intact copy, so the lagging nodes had to copy a checkpoint with the damaged frame in it. A rebuild accepted such a frame only after a source had failed it
+for 10 s, and only if its next source had already failed three repairs. A node that had just been rebuilt had not, and a relay's follower started its own 10 s only when its relay had finished. Three rounds exceeded the 30 s of promise 5.
+
+| Option | Result |
+|---|---|
+| Always accept damaged frames | A checkpoint that precedes its source's verdict still costs 10 s |
+| Holders stop offering what they cannot repair | A running download would wait for an offer instead of failing, and backups would lose their error message |
+| **Each offer names the log that the holder has failed to repair. A download that fails there takes a new checkpoint at once** | Chosen. The timeout remains for a source that may still repair its log. Each such checkpoint counts as lost, so three of them end in another source |
+
+With only this change on 0954e973, the last needed rebuild ends 7.9 s after the faults in 6001010, and 3.4 s after them in 6006147.
+
+**Test.** `RebuildsDoNotWaitForARepairThatHasFailed`.
+
+## 6001876 and 6004675: a stale read through the gateway
+
+Both traces show an `INCRBY` that got `UNKNOWN` and committed later, then a write without a record (`DEL`, `SET ... NX`) that was answered, then a `GET` without the increment. Commit 60e4d7c6 fixed that.
+Both seeds pass with it, and fail again with the mutation `unlogged_write_overtakes_record`. A model-labelled review of that commit found one overstatement in the protocol's page: the retry of an id does not wait for earlier writes.
+It has no effect, so it cannot break their order.
+
+## A trimmed void log passed for the new epoch's
+
+This was found by reading, and reproduced by the test below.
+
+**Cause.** If the store does not open and the first frame of the log is damaged, `NodeStorage::open_log` took the log's epoch from the saved record. After a forced promotion, a log that had been trimmed beyond the cut
+then passed for that of the new epoch, and the node reported LSNs of a history that it never had.
+
+| Option | Result |
+|---|---|
+| Move every such log aside once the history has a forced epoch | Gives up valid log for the rest of the cluster's life |
+| Use the saved commit LSN | It can be older than the trim |
+| **`state` has the end of the log at its save** | Chosen. The save that adopts the forced epoch thereby records that the log was void |
+
+A valid log is moved aside needlessly if the node has saved nothing since it dropped a void tail, and then suffers both faults. It knows of that loss.
+
+**Test.** `ResetsTrimmedVoidLogWhoseFirstFrameIsDamaged`.

@@ -63,6 +63,7 @@ The [audit](../audits/ledger.md) lists what was tested.
 
 | Bug | Found by | Fix and test |
 |---|---|---|
-| A new primary aborted if its first tick preceded its standbys' clock reports: `Executor::handle_tick` read log time without a write budget. On a loaded machine it hit at least 7 of about 120 cluster tests | Review, and then the cluster tests' logs. The simulator did not call `handle_tick` | The tick only marks its work as due, and a run with a budget does it. A budget check inside the tick would have starved expiry under flow control. `TickReadsLogTimeOnlyWithAWriteBudget` |
+| A new primary aborted if its first tick preceded its standbys' clock reports: `Executor::handle_tick` read log time without a write budget. On a loaded machine it hit at least 7 tests of one run | Review, and then the cluster tests' logs. The simulator did not call `handle_tick` | The tick only marks its work as due, and a run with a budget does it. A budget check inside the tick would have starved expiry under flow control. `TickReadsLogTimeOnlyWithAWriteBudget` |
 | `audit` showed a settled reservation as `reserved`, with the evidence for the record that moved no money | Review | It shows the record that ended the reservation, and prefers a node that has it. `PrefersTheEndOfAReservationToBetterEvidenceOfItsStart`, `test_clearing_commands.py` |
+| The new key spaces moved the payload family's id from 5 to 9, so verification took each payload blob file of an upgraded store for damage | A later review of the store. The compatibility tests passed with the bug | New stores create the families in the old order; a test in `rocksdb_storage_test.cpp` |
 | The manual lacked the overflow of `reserved`, and what a late or unreturnable return stores | The model | `docs/commands.md` |

@@ -1,6 +1,6 @@
 # Audit of reservations, controls, history and returns
 
-This audit is model-labelled. Its author did not write the [design](../decisions/reservations-and-history.md), whose table lists the bugs, but did write two of the fixes.
+This audit is model-labelled. Its author did not write the [design](../decisions/reservations-and-history.md), whose table lists the bugs, but did write three of the fixes.
 All runs shared a machine with a load of 50 to 190 on 32 cores, so none of them measures speed.
 
 ## The model
@@ -19,7 +19,7 @@ The model found no wrong answer. Its first generator applied the log too often t
 | Model, 5,000 seeds of 400 steps | Passed. It fails under `settle_after_deadline` and `skip_unapplied_deadline` |
 | Simulator, 450 seeds, a third with reservations | Passed. It catches `settle_after_deadline` in seed 3 |
 | Command fuzzer, with its seeded driver | Passed |
-| Seven cluster tests in `tests/integration/ledger` | Passed: standbys, the gateway across a failover, roles, the feed, `audit`, `verify`, a rebuild, a restore, and payload expiry, in both payload storages |
+| Eight cluster tests in `tests/integration/ledger` | Passed: standbys, the gateway across a failover, roles, the feed, `audit`, `verify`, a rebuild, a restore, and payload expiry, in both payload storages |
 | The existing tests of clients, the gateway, compatibility, backups and the documentation | 39 of 241 failed at first: from the abort, from the [new fields](changed-tests-ledger.md), from missing npm packages, and one for an unknown reason (see below). Eight load tests then timed out with five clusters on four cores, and passed unchanged one at a time |
 | Black box, short run and gateway run, and three new mutated histories | Passed |
 | Black box, seed 35, group `failures`, 106 s, 24 faults | 268 settlements, 1,314 expiries and no wrong answer. The harness crashed in its restore, on a missing argument, so the run failed `coverage` |

@@ -55,7 +55,7 @@ A query from before the history was turned on is an error. Returning the entries
 - A lowercase currency is refused. It is immutable, and `eur` would never match `EUR`.
 - `FORCE` is not part of a batch's identity, like `BEFORE`. It is stored, for auditors.
 - A return cannot be returned, and an open reservation is `not returnable`.
-- `ERR unknown reservation` and `ERR unknown transfer` are not permanent. So a gateway's resend of a `SETTLE` that was pipelined *before* its `RESERVE` can succeed.
+- `ERR unknown reservation` and `ERR unknown transfer` are not permanent. So a gateway's resend of a `SETTLE` can succeed after the connection's later writes, if another connection reserves the id meanwhile. Preventing that would give every `SETTLE` an `UNKNOWN` at each crash.
 
 ## Bugs found before the release
 
@@ -66,4 +66,5 @@ The [audit](../audits/ledger.md) lists what was tested.
 | A new primary aborted if its first tick preceded its standbys' clock reports: `Executor::handle_tick` read log time without a write budget. On a loaded machine it hit at least 7 tests of one run | Review, and then the cluster tests' logs. The simulator did not call `handle_tick` | The tick only marks its work as due, and a run with a budget does it. A budget check inside the tick would have starved expiry under flow control. `TickReadsLogTimeOnlyWithAWriteBudget` |
 | `audit` showed a settled reservation as `reserved`, with the evidence for the record that moved no money | Review | It shows the record that ended the reservation, and prefers a node that has it. `PrefersTheEndOfAReservationToBetterEvidenceOfItsStart`, `test_clearing_commands.py` |
 | The new key spaces moved the payload family's id from 5 to 9, so verification took each payload blob file of an upgraded store for damage | A later review of the store. The compatibility tests passed with the bug | New stores create the families in the old order; a test in `rocksdb_storage_test.cpp` |
+| A gateway resent a `SETTLE` or `RETURN` that was pipelined before the write that creates its id, and it then moved money out of order | A later review | It gets `UNKNOWN`, and such a transaction is not resent. `test_resent_write_does_not_follow_the_later_write_that_creates_its_id` failed before the fix |
 | The manual lacked the overflow of `reserved`, and what a late or unreturnable return stores | The model | `docs/commands.md` |

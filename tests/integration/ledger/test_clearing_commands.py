@@ -5,10 +5,11 @@ import time
 import pytest
 
 from ..backup.test_backup import create_backup, get_digest, restore_data, start_restored_cluster
-from ..support.cluster import NODES
+from ..gateway.support import get_gateway_metric
+from ..support.cluster import DR_NODES, NODES
 from ..support.polling import wait_until
 from ..support.rebuild import LAYOUT, RECEIVER, wait_for_trimmed_log
-from ..support.resp import ErrorReply, get_error_code, is_position, parse_map
+from ..support.resp import ErrorReply, encode_command, get_error_code, is_position, parse_map
 from ..support.storage import SHORT_LOG, TRIM_TIMEOUT, get_lsn, make_payload
 
 HOUR_MS = 3_600_000
@@ -120,6 +121,29 @@ def test_gateway_resends_each_write_once_and_a_successor_expires_the_rest(cluste
     assert read_map(gateway, "ACCOUNT.GET", "a")["reserved"] == 0
     assert read_statement(gateway, "b") == [(b"paid", 100, 100), (b"back", -60, 40)]
     cluster.verify_replicas()
+
+
+def test_resent_write_does_not_follow_the_later_write_that_creates_its_id(make_cluster):
+    cluster = make_cluster(settings={"timeouts.commit_timeout": "1s", "timeouts.failure_timeout": "20s"})
+    primary = cluster.connect_primary()
+    create_accounts(primary)
+    pipelines = [f"TRANSFER.SETTLE r|TRANSFER.RESERVE r a b 1 DEADLINE {make_deadline()}",
+                 "TRANSFER.RETURN back t 1|TRANSFER t a b 20",
+                 f"MULTI|TRANSFER.SETTLE s|TRANSFER.RESERVE s a b 300 DEADLINE {make_deadline()}|EXEC"]
+    clients = [cluster.open_connection("gateway") for _ in pipelines]
+    for client in clients:
+        client.run_command("GET", "key")
+    cluster.pause_processes(*DR_NODES)
+    for client, pipeline in zip(clients, pipelines):
+        client.send_bytes(b"".join(encode_command(*command.split()) for command in pipeline.split("|")))
+    wait_until(lambda: get_gateway_metric(cluster, "resends_total") >= len(pipelines), "the writes time out")
+    cluster.resume_processes(*DR_NODES)
+    replies = [[client.read_reply() for _ in pipeline.split("|")]
+               for client, pipeline in zip(clients, pipelines)]
+    for first_reply, second_reply in (replies[0], replies[1], replies[2][-1]):
+        assert get_error_code(first_reply) in ("ERR", "UNKNOWN") and is_position(second_reply), replies
+    account = read_map(clients[0], "ACCOUNT.GET", "a")
+    assert (account["balance"], account["reserved"]) == (980, 301)
 
 
 def test_only_an_administrator_settles_blocked_accounts(make_cluster):

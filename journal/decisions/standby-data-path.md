@@ -7,7 +7,7 @@ The targets are 600,000/s, and 22 µs of CPU for each transfer on six nodes. **B
 
 ## Setting
 
-One idle 32-core AMD EPYC machine of family 25. It is slower than that of the time breakdown: the same work costs about 1.3 times as much. Six nodes on tmpfs, 4 ms between the sites,
+One idle 32-core AMD EPYC machine of family 25. It is not that of the time breakdown, so compare only within this entry. Six nodes on tmpfs, 4 ms between the sites,
 payloads of 2 KB, 64 connections with 128 requests each, and every answer checked. The primary already [defers its payload copies](scatter-gather-frames.md).
 Each variant was a switch in a throwaway build, and ran for 3 s. Costs are the threads' CPU time for each transfer.
 
@@ -24,7 +24,7 @@ At the closed-loop peak, in ns, on a remote standby:
 | Replay | 750 | 700 | The tail's index 200 |
 | Apply | 750 | 750 | Collecting and sorting rows 240; the rest is RocksDB |
 
-The kernel takes about 3.2 µs of these 5.5, for TCP and tmpfs. On six nodes, that alone nearly fills the target of 22 µs.
+The kernel takes about 3 µs of these 5.5, for TCP and tmpfs. On six nodes, that alone nearly fills the target of 22 µs.
 The id filter also rescans the store each time that it grows, which ends once it has its full size.
 
 ## Each variant alone

@@ -7,10 +7,11 @@ by a reviewer who wrote none of them. It judged by reading. The verdicts come fi
 
 | Change | Verdict |
 |---|---|
-| The simulator's exemption for lost stores also covers a frame without an intact copy | **Too wide.** A trimmed frame was always committed, but a damaged one need not be, so a needless wait for a tail that nobody saw would be exempt. Not restored yet: that case should also require a frame below `get_final_lsn()` |
-| The black-box check allows `UNKNOWN` from a gateway for every write but `TRANSFER` and `TRANSFER.BATCH` | **Weaker than the manual,** which also promises to resend `TRANSFER.RESOLVE` and `ACCOUNT.CREATE`. Not tightened yet |
+| The simulator's exemption for lost stores also covers a frame without an intact copy | **Too wide.** A trimmed frame was always committed, but a damaged one need not be, so a needless wait for a tail that nobody saw would be exempt. **Narrowed:** that frame must lie below the end of the log that clients have seen |
+| The black-box check allows `UNKNOWN` from a gateway for every write but `TRANSFER` and `TRANSFER.BATCH` | **Weaker than the manual,** which also promises to resend `TRANSFER.RESOLVE` and `ACCOUNT.CREATE`. **Tightened** to those too |
 | That check ignores a gateway's operation without a reply | **A gap.** It would miss a running gateway that closes a connection. Only the gateway's cluster tests check that. It also allows `UNKNOWN` for a transaction of transfers, and outside any failover |
 | `epoch_history` and `deposed_primary` do not compare a gateway's operation with the epoch's primary | Accepted. The client cannot know the node. The check that no write succeeds in an epoch that had ended before it was sent still applies |
+| `rule_checks` counts `isolate` as an outage, until its `--heal` | Accepted. That command drops all packets of the process, so it justifies `site_loss_rule` as a pause does |
 | `availability` ignores confirmations through the gateway | Accepted: that is stricter. The gateway has its own probe after each fault, but no measured gap |
 | The expected failure for a recovered tail in one site became a test of the wait | **Restored,** because [proof 2 is rejected](silent-failures-review.md#the-proofs). The test keeps its new assertions, and ends with an expected failure |
 | No test showed that syncs of over 5 s on the volume of `state` delay a failover, and the README dropped the issue | **Added** as an expected failure: `ReportedFaultDoesNotDelayTheSavesOfTheNeededStandbys` |
@@ -25,7 +26,7 @@ by a reviewer who wrote none of them. It judged by reading. The verdicts come fi
 
 ## Changes by the reviewer
 
-Nobody else has checked these yet. No limit, assertion or workload changed.
+Nobody else has checked these, or the changes in the verdicts. No limit, assertion or workload changed.
 
 | Test | Why it failed once under load | Change |
 |---|---|---|

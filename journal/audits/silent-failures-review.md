@@ -3,7 +3,7 @@
 This is a model-labelled review of `1a3adcae` to `e2097e19`, by a reviewer who wrote none of that code. It read the parts below against their invariants, and ran only the tests that it added or changed.
 It used no sanitizer, so its statements on data races rest on reading. [The changed tests](changed-tests-silent-failures.md) have their own page.
 
-**It found no sequence that loses a write or gives a wrong answer.** Two hangs had left the README without a fix or an accepted proof, and are back.
+**It found no sequence that loses a write.** A gateway can [reorder two of the ledger's new commands](#the-ledgers-new-commands). Two hangs had left the README without a fix or an accepted proof, and are back.
 
 ## The code
 
@@ -22,7 +22,15 @@ It used no sanitizer, so its statements on data races rest on reading. [The chan
 
 Two costs remain. A write that waits in `StaleWrites` has no timeout, so a read that hangs gets no `BUSY`. A paused link reads no ping, so the gateway abandons a healthy primary if that link gets no reply for 6 s.
 
-It did not review the lookups, the routing of blocked paths, the evidence of damaged disks, flow control, or the ledger's new commands.
+It did not review the lookups, the routing of blocked paths, the evidence of damaged disks, or flow control.
+
+## The ledger's new commands
+
+This part covers the execution of reservations and returns, and `ReservationExpirer`, at `12bd8382`. It leaves out history queries, parsing and the encodings.
+No sum can overflow, and log time never decreases, so an expiry cannot release a reservation early.
+
+**Finding, by reading.** A client pipelines `TRANSFER.SETTLE r` and then `TRANSFER.RESERVE r`, and a failover loses both replies. The first got `ERR unknown reservation`, and the second is committed. The gateway resends both,
+and the settlement now moves money, after the later write. The same holds for a return that precedes its original. That breaks the gateway's promise of order. The author of those commands was told.
 
 ## The proofs
 

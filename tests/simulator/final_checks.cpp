@@ -101,8 +101,10 @@ bool is_every_current_store_lost(const World& world, const Cluster& cluster) {
     return node->get_storage().get_start_lsn() <= reachable_lsn &&
            reachable_lsn < node->get_storage().get_end_lsn();
   };
-  return reachable_lsn < end_lsn &&
-         (std::ranges::none_of(members, is_retained) || !find_intact_copy(world, cluster, reachable_lsn));
+  // A trimmed frame was committed. A damaged one may be a tail that a recovery can drop.
+  const bool is_final_frame_lost =
+      reachable_lsn < world.log_oracle.get_final_lsn() && !find_intact_copy(world, cluster, reachable_lsn);
+  return reachable_lsn < end_lsn && (std::ranges::none_of(members, is_retained) || is_final_frame_lost);
 }
 
 bool have_replicas_converged(const World& world, const Cluster& cluster) {

@@ -9,10 +9,11 @@ from .violation import Violation, describe_operation
 
 # The default of `gateway.hold_timeout`. The time counts from the oldest request of a pipeline.
 HOLD_TIMEOUT_SECONDS = 30
+RESENT_COMMANDS = (*TRANSFER_COMMANDS, *RESERVATION_COMMANDS, "TRANSFER.RESOLVE", "ACCOUNT.CREATE")
 
 
 def check_gateway_errors(history: History) -> Iterator[Violation]:
-    """Before the hold timeout, the only error is UNKNOWN, for a write that is no transfer."""
+    """Before the hold timeout, the only error is UNKNOWN, for a write that has no id."""
     for operation in history.operations:
         code = get_error_code(operation.reply)
         if operation.node != GATEWAY or is_result(operation.reply) or code == NO_REPLY:
@@ -20,9 +21,8 @@ def check_gateway_errors(history: History) -> Iterator[Violation]:
         if operation.commands == [["ACCOUNT.SCAN"]] and "cursor" in str(operation.reply):
             continue
         is_held = operation.return_time - operation.invoke_time >= HOLD_TIMEOUT_SECONDS
-        is_transfer = not operation.is_transaction and operation.commands[0][0] in (
-            *TRANSFER_COMMANDS, *RESERVATION_COMMANDS)
-        may_be_unknown = get_request_token(operation) is not None and not is_transfer
+        has_id = not operation.is_transaction and operation.commands[0][0] in RESENT_COMMANDS
+        may_be_unknown = get_request_token(operation) is not None and not has_id
         if code in ("READONLY", "REDIRECT") or not (is_held or (code == "UNKNOWN" and may_be_unknown)):
             yield Violation("gateway_errors", describe_operation(operation))
 

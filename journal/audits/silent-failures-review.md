@@ -3,7 +3,7 @@
 This is a model-labelled review of `1a3adcae` to `e2097e19`, by a reviewer who wrote none of that code. It read the parts below against their invariants, and ran only the tests that it added or changed.
 It used no sanitizer, so its statements on data races rest on reading. [The changed tests](changed-tests-silent-failures.md) have their own page.
 
-**It found no sequence that loses a write.** A gateway can [reorder two of the ledger's new commands](#the-ledgers-new-commands). Two hangs had left the README without a fix or an accepted proof, and are back.
+**It found no sequence that loses a write.** A gateway could [reorder two of the ledger's new commands](#the-ledgers-new-commands). Two hangs had left the README without a fix or an accepted proof, and are back.
 
 ## The code
 
@@ -30,7 +30,8 @@ This part covers the execution of reservations and returns, and `ReservationExpi
 No sum can overflow, and log time never decreases, so an expiry cannot release a reservation early.
 
 **Finding, by reading.** A client pipelines `TRANSFER.SETTLE r` and then `TRANSFER.RESERVE r`, and a failover loses both replies. The first got `ERR unknown reservation`, and the second is committed. The gateway resends both,
-and the settlement now moves money, after the later write. The same holds for a return that precedes its original. That breaks the gateway's promise of order. The author of those commands was told.
+and the settlement now moves money, after the later write. The same holds for a return that precedes its original. That broke the gateway's promise of order.
+It was then reproduced and [fixed](../decisions/reservations-and-history.md#bugs-found-before-the-release): the first write gets `UNKNOWN`. If another connection creates the id between the attempts, the resend still succeeds late, which the manual now states as an exception.
 
 ## The proofs
 

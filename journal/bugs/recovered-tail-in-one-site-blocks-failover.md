@@ -15,6 +15,7 @@ To promote `main` without it would give that transfer two outcomes, so only the 
 `main` would then hold every frame that `dr` does, unless `main1` is the node that stays away, but each commit would wait for two flushes in a row.
 
 **Outcome: open.** [A proof](../decisions/necessary-waits.md#a-recovered-tail-in-one-site) shows that the wait is needed once such a tail exists, but [not that the tail must be able to arise](../audits/silent-failures-review.md#the-proofs).
+If `main1` stays away, it can arise in any program. The open case is that `main1` returns without a frame that it had sent; the same page estimates what its fix would cost.
 `test_recovered_tail_of_a_lost_site_is_given_up_only_by_the_advised_promotion` checks the wait and its remedy, and is expected to fail at its last assertion.
 
 **Review.** A model-labelled review, by reading, agrees only for this design. A flush on the primary before it sends would fix the reproduction, at a cost in latency. That was not tried.

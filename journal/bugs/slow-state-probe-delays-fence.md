@@ -6,6 +6,15 @@
 
 **Cause, by reading.** A recovery does not fence a node while it reports a disk fault.
 
-**Not fixed.** It is a cost of the probe, without which a switchover stops writes for as long as the volume hangs. The fix for [very slow disks](very-slow-remote-disks-delay-failover.md) does not cover it.
+**Fix.** Once the primary has crashed or restarted, the probe of the recovery counts stalled nodes, so they start to save the fence at once. That epoch can never resume, so the claim stops nothing.
 
-**Test.** `ReportedFaultDoesNotDelayTheSavesOfTheNeededStandbys` is expected to fail.
+**A silent primary is still not fenced** until a call of each needed node has finished. Until then, the monitor cannot tell a slow volume from a hung one.
+
+| Option for a silent primary | If it is dead, and the volumes are slow | If it returns, and the volumes hang |
+|---|---|---|
+| Claim at once | Saves less than one disk call, of the seven that the failover takes | Writes stay stopped until a volume recovers |
+| **Wait** (chosen) | Costs that time | Writes resume, because commits need no save |
+
+With calls of over 5 s, the two saves alone take over 30 s, so neither option meets promise 5.
+
+**Tests.** `ReportedFaultDoesNotDelayTheSavesOfTheNeededStandbys` and `SilentPrimaryIsNotFencedWhileTheNeededStandbysCannotSave`.

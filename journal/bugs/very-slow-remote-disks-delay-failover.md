@@ -13,4 +13,4 @@ With syncs of 14 s, [that probe](slow-state-probe-delays-fence.md) adds 5 s. The
 
 **Test.** `RecoveryWaitsForDisksJustBelowTheStallTimeout` is skipped while it shows this.
 
-**Outcome in 0.4.0.** Fixed by [the decision](../decisions/saves-and-record-updates.md). The recovery waits for a node that it hears saving, and the test passes. On real processes with these delays, one recovery replaces main1, and writes stop for 19 s (2 of 2 runs). With syncs of 6.5 s on the needed standbys, writes resume after their two saves, in one epoch (`WritesResumeOnceTheNeededStandbysHaveSaved`). A sync of over 5 s still is a disk fault, as `docs/storage.md` says, so no recovery starts that needs such a node while it reports that fault.
+**Outcome in 0.4.0.** Fixed by [the decision](../decisions/saves-and-record-updates.md). The recovery waits for a node that it hears saving, and the test passes. On real processes with these delays, one recovery replaces main1, and writes stop for 19 s (2 of 2 runs). With syncs of 6.5 s on the needed standbys, writes resume after their two saves, in one epoch (`WritesResumeOnceTheNeededStandbysHaveSaved`). A sync of over 5 s still is a disk fault, as `docs/storage.md` says, so no recovery starts that needs such a node while it reports that fault, [unless the primary has crashed](slow-state-probe-delays-fence.md).

@@ -57,6 +57,21 @@ that `main` could start voids X, against (b). It must wait for an operator.
 **Without (c).** A primary that flushes before it sends would end this wait whenever `main1` itself returns. Every commit would then wait for two flushes in a row instead of one, to save one command after both sites
 have failed in turn. The same wait would remain if `main1` stayed away. That was not built.
 
+**If `main1` stays away, (c) is not needed.** This argument was added after the review, and has had none. It uses (a) and (b), and (d): commits continue while the rule is met, and `dr1` and `dr2` alone meet it.
+Let the local standbys be down. By (d), `main1` sends F to `dr`, in whatever order with its own flush, and both nodes acknowledge it. `main1` is then destroyed, with or without having confirmed X. By (a), `dr` shows X.
+`dr` is destroyed too, and the local standbys start. X exists on no disk, so by (b) they must wait for an operator.
+
+**So exactly one case is a trade-off:** `main1` returns with its disk, and had sent F but not flushed it. A flush before each send would put F on that disk. It would add the primary's flush to every commit, where today it overlaps the round trip.
+
+| Source | One flush | A commit takes today |
+|---|---|---|
+| `fio` on the benchmark machine's disk: direct writes of 64 KiB over written blocks, one writer | 0.18 ms; p99 0.58 ms | |
+| The same with 80 KiB, and six writers on that disk | 0.51 ms; p99 1.44 ms | |
+| [Six nodes on tmpfs](../measurements/time-breakdown.md) at 40,000/s | | 4.7 ms; slowest 1% 5.6 ms |
+
+That suggests 4 to 11% more for a typical commit, plus the wait for the previous flush. It is an estimate; the variant was not measured. Both sites must fail in turn, and the second must lose its disks before any `main` node has fetched the tail.
+No standby that meets the rule survives that, so promise 5 does not apply. The case stays a known issue.
+
 **The wait when nobody has read X.** sitelog also waits then, because it does not record reads. The activation has published the outcome in etcd, and each gateway resolves its unknown writes at once. A program
 that wrote to etcd before the first read of a tail could skip the wait on an idle cluster only.
 

@@ -1,6 +1,4 @@
 // Nodes need longer than the reachability timeout to save a fence or an epoch.
-#include <gtest/gtest-spi.h>
-
 #include "simulator/standard_cluster.h"
 
 namespace sitelog::simulator {
@@ -136,8 +134,8 @@ TEST_P(SlowFenceSaveTest, WritesResumeOnceTheNeededStandbysHaveSaved) {
   EXPECT_EQ(get_record().epoch(), 2U);
 }
 
-// Expected to fail: see journal/bugs/slow-state-probe-delays-fence.md. Each call takes 14 s, and `dr` already
-// reports its fault when the primary crashes.
+// Each call takes 14 s, and `dr` already reports its fault when the primary crashes.
+// Catches: fence_after_slow_probe
 TEST_P(SlowFenceSaveTest, ReportedFaultDoesNotDelayTheSavesOfTheNeededStandbys) {
   constexpr Duration kSaveDelay = 42s;
   start_cluster();
@@ -146,9 +144,22 @@ TEST_P(SlowFenceSaveTest, ReportedFaultDoesNotDelayTheSavesOfTheNeededStandbys) 
   ASSERT_TRUE(wait_until(20s, has_fault));
   run_for(500ms);
   kill_processes("main1");
-  const bool is_confirmed = wait_for_confirmation(2 * kSaveDelay + 3s);
-  ASSERT_TRUE(is_confirmed || wait_for_confirmation(kSaveDelay));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_confirmed), "is_confirmed");
+  EXPECT_TRUE(wait_for_confirmation(2 * kSaveDelay + 3s));
+}
+
+TEST_P(SlowFenceSaveTest, SilentPrimaryIsNotFencedWhileTheNeededStandbysCannotSave) {
+  start_cluster();
+  set_save_delay("dr", 600s);
+  const auto has_fault = [&](const SimulatedNode* node) {
+    return node->get_replica().make_status().is_disk_stalled();
+  };
+  ASSERT_TRUE(wait_until(20s, [&] { return std::ranges::all_of(find_nodes("dr"), has_fault); }));
+  run_for(500ms);
+  pause_processes("main1");
+  run_for(8s);
+  resume_processes("main1");
+  EXPECT_TRUE(wait_for_confirmation(5s));
+  EXPECT_EQ(get_record().fence_epoch(), 1U);
 }
 
 // Catches: wait_for_any_saving_node, wait_for_slow_candidate

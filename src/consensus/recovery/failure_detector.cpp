@@ -58,8 +58,8 @@ rule::NodeSet get_hearing_standbys(const RecoveryContext& context, Duration time
   });
 }
 
-// Returns why the epoch's primary is gone, or an empty string.
-std::string find_primary_failure(const RecoveryContext& context, Duration silence_timeout) {
+// Returns how the process of the epoch's primary has ended, or an empty string.
+std::string find_primary_exit(const RecoveryContext& context) {
   const ClusterRecord& record = context.record;
   const config::TimeoutConfig& timeouts = context.config.timeouts;
   const NodeStatus* status = context.peers.find_node(record.primary());
@@ -72,7 +72,14 @@ std::string find_primary_failure(const RecoveryContext& context, Duration silenc
       get_hearing_standbys(context, timeouts.heartbeat_interval * kCrashConfirmationHeartbeatCount) == 0) {
     return fmt::format("primary {} crashed", record.primary());
   }
-  if (context.peers.get_silence(record.primary()) < silence_timeout ||
+  return "";
+}
+
+// Returns why the epoch's primary counts as silent, or an empty string.
+std::string find_primary_silence(const RecoveryContext& context, Duration silence_timeout) {
+  const ClusterRecord& record = context.record;
+  if (context.peers.find_node(record.primary()) != nullptr ||
+      context.peers.get_silence(record.primary()) < silence_timeout ||
       (context.has_better_monitor &&
        context.peers.get_common_silence(record.primary()) < silence_timeout / 2))
     return "";
@@ -315,7 +322,17 @@ std::optional<Operation> FailureDetector::find_needed_recovery(const RecoveryCon
 }
 
 std::optional<Operation> FailureDetector::find_failover(const RecoveryContext& context) const {
-  if (std::string cause = find_primary_failure(context, get_silence_timeout(context)); !cause.empty()) {
+  if (std::string cause = find_primary_exit(context); !cause.empty()) {
+    const Operation operation = make_operation(std::move(cause));
+    // That epoch cannot resume, so a fence stops nothing. Otherwise: the needed standbys have very slow
+    // disks, and start to save the fence only when their probes have finished.
+    RecoveryContext stalled_context = context;
+    stalled_context.expects_stalled_reports = !is_mutated("fence_after_slow_probe");
+    const bool may_finish = probe_recovery(context, operation) || probe_recovery(stalled_context, operation);
+    return may_finish ? std::optional(operation) : std::nullopt;
+  }
+  // A silent primary may return, and commit with standbys that cannot save a fence.
+  if (std::string cause = find_primary_silence(context, get_silence_timeout(context)); !cause.empty()) {
     const Operation operation = make_operation(std::move(cause));
     return probe_recovery(context, operation) ? std::optional(operation) : std::nullopt;
   }

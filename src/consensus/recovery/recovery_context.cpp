@@ -95,22 +95,13 @@ NodeReport make_current_report(const ClusterRecord& record, const std::string& n
   return report;
 }
 
-std::optional<NodeReport> predict_fence_report(const ClusterRecord& record, const std::string& name,
-                                               const NodeStatus& status) {
-  if (!status.is_registered() || status.cluster_id() != record.cluster_id() ||
-      status.epoch() != record.epoch() || status.is_disk_stalled()) {
-    return std::nullopt;
-  }
-  return make_current_report(record, name, status);
-}
-
 NodeReports predict_fence_reports(const RecoveryContext& context) {
   NodeReports reports;
   for (const Member& member : context.record.configuration().members()) {
-    const NodeStatus* status = context.peers.find_node(member.name());
-    if (status == nullptr) continue;
-    if (const auto report = predict_fence_report(context.record, member.name(), *status))
-      reports.emplace(member.name(), *report);
+    const NodeStatus* status = context.find_registered_node(member.name());
+    if (status != nullptr && status->epoch() == context.record.epoch() &&
+        (!status->is_disk_stalled() || context.expects_stalled_reports))
+      reports.emplace(member.name(), make_current_report(context.record, member.name(), *status));
   }
   return reports;
 }

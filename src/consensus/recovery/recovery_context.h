@@ -29,6 +29,8 @@ struct RecoveryContext {
   bool prefers_holders = false;
   // A plan keeps no more unconfirmed log than it must.
   bool prefers_short_log = false;
+  // A probe assumes that nodes with a stalled disk will answer the fence.
+  bool expects_stalled_reports = false;
   // A plan uses no connection between two nodes that has been silent for this long in either direction.
   Duration max_connection_silence = peers.get_reachability_timeout();
   const View* view = &record.view();  // A probe can replace it.
@@ -60,9 +62,7 @@ NodeReports collect_fence_reports(const RecoveryContext& context, std::span<cons
 // into `status`.
 NodeReport make_current_report(const ClusterRecord& record, const std::string& name,
                                const NodeStatus& status);
-// The same, unless the node would not answer.
-std::optional<NodeReport> predict_fence_report(const ClusterRecord& record, const std::string& name,
-                                               const NodeStatus& status);
+// The same for each node that would answer.
 NodeReports predict_fence_reports(const RecoveryContext& context);
 
 // The result points into `context` and into the statuses of `reports`.

@@ -75,6 +75,21 @@ Both traces show an `INCRBY` that got `UNKNOWN` and committed later, then a writ
 Both seeds pass with it, and fail again with the mutation `unlogged_write_overtakes_record`. A model-labelled review of that commit found one overstatement in the protocol's page: the retry of an id does not wait for earlier writes.
 It has no effect, so it cannot break their order.
 
+## 6103185: a standby never replayed again
+
+This seed is from a run on 966d32cd.
+
+**Cause.** A standby's replay lagged, and a frame that it had flushed but not replayed was damaged. The others had trimmed that frame, because retention follows the flushed LSNs. Its log still grew, so it never asked for a rebuild,
+and its acknowledgements stayed at the damage. One damaged block was enough.
+
+| Option | Result |
+|---|---|
+| Retain log until every member has applied it | A paused replay would fill every disk up to `max_log_bytes`, and the hang would return beyond that |
+| A full rebuild | It needs a checkpoint beyond the end of the log, which keeps growing, and copies the payloads again |
+| **Replace only the store, by one beyond the frame** | Chosen. It is the path of a corrupt store, gives up no log, and also covers a frame that is damaged on every node. It stops if the repair succeeds first |
+
+**Test.** `NewStoreReplacesAnUnreplayedFrameThatTheMembersHaveTrimmed`.
+
 ## A trimmed void log passed for the new epoch's
 
 This was found by reading, and reproduced by the test below.

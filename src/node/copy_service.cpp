@@ -142,9 +142,21 @@ std::string CopyService::get_store_corruption() const {
                                                         : origin_.get_store_corruption();
 }
 
+// Otherwise: a frame is damaged before its replay, and the members have trimmed it because this node had
+// flushed it. Only their stores still have it, so the node never replays or acknowledges again.
+std::optional<Lsn> CopyService::find_lsn_beyond_blocked_replay() const {
+  const Lsn verified_lsn = storage_.get_verified_lsn();
+  const Lsn flushed_lsn = storage_.get_flushed_lsn();
+  if (verified_lsn >= flushed_lsn || !storage_.has_store() || storage_.get_replayed_lsn() > verified_lsn ||
+      is_mutated("await_trimmed_frame"))
+    return std::nullopt;
+  const std::optional<Lsn> lsn = repairer_.find_last_unrepairable_lsn(flushed_lsn);
+  return lsn >= verified_lsn ? std::optional(verified_lsn + 1) : std::nullopt;
+}
+
 // It needs no approval, because the node gives up nothing that it has acknowledged: the log is kept. The
 // Copier turns to the other members if the first cannot deliver.
-void CopyService::start_replacement() {
+void CopyService::start_replacement(Lsn min_lsn) {
   const consensus::ClusterRecord& record = replica_.get_record();
   const consensus::NodeStatus status = replica_.make_status();
   const auto& members = record.configuration().members();
@@ -158,7 +170,7 @@ void CopyService::start_replacement() {
   rebuild_.emplace(client_, replica_.get_engine(), disk_,
                    replication::Copier::Options{.directory = origin_.directory / replication::kRebuildName,
                                                 .history_id = state_.history_id,
-                                                .min_lsn = storage_.get_start_lsn(),
+                                                .min_lsn = min_lsn,
                                                 .kept_log = &storage_.get_log()},
                    list_sources(*source, config_.replication.catch_up_rate));
 }
@@ -242,10 +254,11 @@ bool CopyService::supervise_rebuild() {
   // If the log has grown, another node had it after all, and the checkpoint might lack what is acknowledged.
   const bool is_obsolete = rebuild_base_lsn_ && storage_.get_end_lsn() > *rebuild_base_lsn_;
   if (!rebuild_) {
-    if (!get_store_corruption().empty()) {
+    const std::optional<Lsn> unblocking_lsn = find_lsn_beyond_blocked_replay();
+    if (!get_store_corruption().empty() || unblocking_lsn) {
       if (state_.is_on_history && record_version_ == replica_.get_record().version() &&
           trimmed_lsn_ != storage_.get_end_lsn())
-        start_replacement();
+        start_replacement(unblocking_lsn.value_or(storage_.get_start_lsn()));
     } else if (is_obsolete) {
       is_discarding_ = true;
       client_.get_host().run_job(
@@ -263,6 +276,10 @@ bool CopyService::supervise_rebuild() {
   // Otherwise: the source leaves the cluster, and answers every poll without ever offering a checkpoint.
   if (rebuild_->keeps_log() && state_.is_on_history &&
       !replica_.get_local_state().get_membership().find_index(replacement_source_))
+    rebuild_->request_stop();
+  // The repair has succeeded after all.
+  if (rebuild_->keeps_log() && storage_.get_replayed_lsn() >= rebuild_->get_options().min_lsn &&
+      get_store_corruption().empty())
     rebuild_->request_stop();
   if (state_.is_space_low) rebuild_->limit_log(config_.storage.max_log_bytes);
   rebuild_->set_disk_full(storage_.is_disk_full() || lacks_space_for_replacement());

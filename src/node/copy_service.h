@@ -44,7 +44,9 @@ class CopyService {
   std::string get_store_corruption() const;  // Empty unless the store must be replaced.
   std::string describe_replacement() const;
   replication::CopySources list_sources(const consensus::Member& source, std::uint64_t rate_limit) const;
-  void start_replacement();
+  // Returns the LSN that a new store must have, if the replay has stopped at a frame that no member supplies.
+  std::optional<Lsn> find_lsn_beyond_blocked_replay() const;
+  void start_replacement(Lsn min_lsn);
   bool lacks_space_for_replacement() const;
   bool does_log_cover_replacement() const;
   // Both return true if the node must restart.

@@ -51,6 +51,32 @@ TEST_P(StoreReplacementTest, BothRemoteNodesAcknowledgeDuringTheCopy) {
   expect_replacements({"dr1", "dr2"});
 }
 
+// Catches: await_trimmed_frame
+TEST_P(StoreReplacementTest, NewStoreReplacesAnUnreplayedFrameThatTheMembersHaveTrimmed) {
+  world_.scenario.retained_log_bytes = 16 * kKiB;
+  world_.scenario.storage.database.keep_payloads_in_log = false;
+  start_cluster();
+  SimulatedNode& node = get_node("main4");
+  node.set_replay_paused(true);
+  run_for(100ms);
+  const Lsn lsn = node.get_storage().get_replayed_lsn();
+  const auto has_trimmed_frame = [&](SimulatedNode* member) {
+    return member == &node || member->get_storage().get_start_lsn() > lsn;
+  };
+  ASSERT_TRUE(wait_until(120s, [&] {
+    return node.get_storage().get_flushed_lsn() > lsn + 2 * world_.scenario.storage.log.cache_bytes &&
+           std::ranges::all_of(find_nodes("all"), has_trimmed_frame);
+  }));
+  node.get_disk().flip_log_bit(node.get_storage().get_log(), lsn);
+  node.set_replay_paused(false);
+  const Lsn end_lsn = node.get_storage().get_end_lsn();
+  ASSERT_TRUE(
+      wait_until(10s, [&] { return node.is_open() && node.get_storage().get_replayed_lsn() > end_lsn; }));
+  const consensus::NodeStatus status = node.get_replica().make_status();
+  EXPECT_GE(Lsn{status.verified_lsn()}, end_lsn);
+  EXPECT_FALSE(status.has_loss());
+}
+
 TEST_P(StoreReplacementTest, MembersWithCorruptStoresDelayNoCopy) {
   start_cluster();
   const std::vector<std::string> names{"main2", "main3", "main4", "dr1", "dr2"};

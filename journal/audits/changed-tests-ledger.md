@@ -10,3 +10,5 @@
 | `BenchTest.RunsEveryWorkloadOnOneCluster` | It runs the two new workloads too | `history` has its own accounts, because `HISTORY` is part of an account's creation. `reserve` has no duplicates |
 | `LogPositionTest`, `ReservationExpirerTest` | A tick's work now happens in the next run | They run the executor after the tick. No assertion changed |
 | The black-box check and one third of the simulator's seeds | They did not fail | Their clients also reserve and settle, so a seed's events differ from before |
+| The black-box check `rule_unmet` | In seed 98101 it flagged a `SETTLE` that repeated a decline which was confirmed before the interval. It knew only retries of transfers | A reservation's answers count from the id's first request, and a successful settlement from the first `SETTLE`. `test_rule_unmet.py` has four cases that must be flagged and four that must not |
+| The black-box minimums for settled and expired reservations and late settlements | They did not fail, but depended on races | The minimums are unchanged. After the faults, each client repeats until it has three settlements and three late ones |

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import accumulate, pairwise
 
 from ..history import EXPIRED_DIGEST, GATEWAY, History, Interval, Operation
-from ..replies import is_result, parse_position
+from ..replies import RESERVATION_COMMANDS, get_error_code, is_result, parse_position
 from .reference_log import ReferenceLog
 from .replay import Replay, get_request_token, may_have_written
 from .violation import Violation, describe_operation
@@ -69,12 +69,18 @@ def check_rule_unmet(history: History) -> Iterator[Violation]:
     writes = [operation for operation in history.operations
               if get_request_token(operation) is not None and may_have_written(operation)]
     first_invoke_times: dict[str, float] = {}
+    first_settlement_times: dict[str, float] = {}
     for write in sorted(writes, key=lambda operation: operation.invoke_time):
         for name, subject, *_ in write.commands:
-            if name in ("TRANSFER", "TRANSFER.BATCH", "TRANSFER.RESOLVE"):
+            if name in ("TRANSFER", "TRANSFER.BATCH", "TRANSFER.RESOLVE", *RESERVATION_COMMANDS):
                 first_invoke_times.setdefault(subject, write.invoke_time)
-        # A retry may return an outcome that was confirmed before the interval.
-        invoke_time = first_invoke_times.get(write.commands[-1][1], write.invoke_time)
+        # A retry may return an outcome that was confirmed before the interval. So may the end of a
+        # reservation that was declined or has expired. But only a settlement can cause a settlement's success.
+        name, subject, *_ = write.commands[-1]
+        invoke_time = first_invoke_times.get(subject, write.invoke_time)
+        if name == "TRANSFER.SETTLE":
+            settlement_time = first_settlement_times.setdefault(subject, write.invoke_time)
+            invoke_time = invoke_time if get_error_code(write.reply) else settlement_time
         for interval in intervals if is_result(write.reply) and write.reply != 0 else []:
             if interval.start_time < invoke_time and write.return_time < interval.end_time:
                 yield Violation("rule_unmet", f"{describe_operation(write)} succeeded in {interval}")

@@ -120,11 +120,11 @@ class OperationGenerator:
         self._transfers.append(command)
         return command
 
-    def create_reservation(self) -> tuple[Command, int]:
-        """Returns the command and its deadline."""
-        deadline_ms = int(time.time() * 1000) + self._generator.choice(RESERVATION_TIMEOUTS_MS)
+    def create_reservation(self, timeout_ms: int = 0, amount: int = 0) -> tuple[Command, int]:
+        """Returns the command and its deadline. A `timeout_ms` or `amount` of 0 is chosen at random."""
+        deadline_ms = int(time.time() * 1000) + (timeout_ms or self._generator.choice(RESERVATION_TIMEOUTS_MS))
         accounts = self._generator.sample(self._key_space.accounts[:ACCOUNT_COUNT], 2)
-        amount = self._generator.randint(1, INITIAL_BALANCE // 10)
+        amount = amount or self._generator.randint(1, INITIAL_BALANCE // 10)
         return ["TRANSFER.RESERVE", self.create_unique_name(), *accounts, str(amount),
                 "DEADLINE", str(deadline_ms), "PAYLOAD", self._generator.randbytes(8).hex()], deadline_ms
 

@@ -1,6 +1,7 @@
 """One client process: open-loop load on the primary and the gateway, and load on every node in any role."""
 
 import asyncio
+import itertools
 import random
 import time
 from collections import Counter
@@ -25,6 +26,7 @@ ATTACHED_RATE_PER_NODE = 8
 MAXIMUM_TASKS_PER_NODE = 120
 FINAL_TIMEOUT_SECONDS = 40
 FINAL_PIPELINE_LENGTH = 200
+FINAL_RESERVATION_COUNT = 3  # Of each outcome that checker/coverage.py requires.
 READ_RUN_LENGTHS = (60, 80)
 OLD_RETRIES_PER_SECOND = 5
 OLD_RETRIES_PER_EPOCH = 100
@@ -254,6 +256,29 @@ class Workload:
         await asyncio.gather(*(execute_twice([f"TRANSFER.{name}", transfer_id]) for name in names))
         await self._execute(node, [Operation([["RESERVATION.GET", transfer_id]])], timeout)
 
+    async def _end_reservation(self, is_late: bool) -> None:
+        """Repeats until one reservation has been settled, or with `is_late` has declined a settlement.
+
+        The coverage minimums then do not depend on the outcomes of the races.
+        """
+        for timeout_ms in itertools.count(100 if is_late else 60_000, 100):
+            reservation, deadline_ms = self._operations.create_reservation(timeout_ms, amount=1)
+            reserve = await self._execute_until_result(reservation)
+            if get_error_code(reserve.reply):
+                continue
+            await asyncio.sleep(deadline_ms / 1000 + 0.1 - time.time() if is_late else 0)
+            settle = await self._execute_until_result(["TRANSFER.SETTLE", reservation[1]])
+            if settle.reply == {"error": "DECLINED expired"} if is_late else not get_error_code(settle.reply):
+                return
+
+    async def _execute_until_result(self, command: Command) -> Operation:
+        while True:
+            operation = Operation([command])
+            await self._execute(self._primary, [operation], 15)
+            if is_result(operation.reply):
+                return operation
+            await asyncio.sleep(0.2)
+
     async def _wait_for_expiries(self) -> None:
         """No write ends these reservations, so the primary has to expire those that are open."""
         last_deadline_ms = max((deadline_ms for _, deadline_ms in self._reservations), default=0)
@@ -288,6 +313,7 @@ class Workload:
     async def _read_final_state(self) -> None:
         """Resolves each unknown outcome and reads it on every node, and every other id on one node."""
         await asyncio.gather(*self._tasks, return_exceptions=True)
+        await asyncio.gather(*map(self._end_reservation, [False, True] * FINAL_RESERVATION_COUNT))
         await self._wait_for_expiries()
         indeterminate_ids = list(self._indeterminate_ids)
         resolves = [["TRANSFER.RESOLVE", transfer_id] for transfer_id in indeterminate_ids]

@@ -55,7 +55,7 @@ A query from before the history was turned on is an error. Returning the entries
 - A lowercase currency is refused. It is immutable, and `eur` would never match `EUR`.
 - `FORCE` is not part of a batch's identity, like `BEFORE`. It is stored, for auditors.
 - A return cannot be returned, and an open reservation is `not returnable`.
-- `ERR unknown reservation` and `ERR unknown transfer` are not permanent. So a gateway's resend of a `SETTLE` can succeed after the connection's later writes, if another connection reserves the id meanwhile. Preventing that would give every `SETTLE` an `UNKNOWN` at each crash.
+- `ERR unknown reservation` and `ERR unknown transfer` are not permanent. So the node refuses a gateway's writes that are pipelined behind such an answer, and the gateway resends them once it has that answer. This costs one round trip for each such error. An `UNKNOWN` for every `SETTLE` at each crash would also keep the order, at a much higher price.
 
 ## Bugs found before the release
 
@@ -67,4 +67,5 @@ The [audit](../audits/ledger.md) lists what was tested.
 | `audit` showed a settled reservation as `reserved`, with the evidence for the record that moved no money | Review | It shows the record that ended the reservation, and prefers a node that has it. `PrefersTheEndOfAReservationToBetterEvidenceOfItsStart`, `test_clearing_commands.py` |
 | The new key spaces moved the payload family's id from 5 to 9, so verification took each payload blob file of an upgraded store for damage | A later review of the store. The compatibility tests passed with the bug | New stores create the families in the old order; a test in `rocksdb_storage_test.cpp` |
 | A gateway resent a `SETTLE` or `RETURN` that was pipelined before the write that creates its id, and it then moved money out of order | A later review | It gets `UNKNOWN`, and such a transaction is not resent. `test_resent_write_does_not_follow_the_later_write_that_creates_its_id` failed before the fix |
+| That fix missed an id that another connection creates between two attempts. The resend then followed later writes, or split a transaction into two records | Its author; a later tester reproduced both | The rule above replaces the gateway's comparison of ids. A transaction of several writes with a `SETTLE` or `RETURN` is not resent. `test_resent_write_keeps_its_order_if_another_connection_creates_its_id` failed before the fix; `follow_undecided_write` |
 | The manual lacked the overflow of `reserved`, and what a late or unreturnable return stores | The model | `docs/commands.md` |

@@ -1,5 +1,6 @@
 #include "execution/transaction_runner.h"
 
+#include "base/mutation.h"
 #include "ledger/execute.h"
 
 namespace sitelog::execution {
@@ -47,6 +48,7 @@ std::optional<RunSummary> run_request(Request& request, store::Transaction& tran
 
   if (request.is_exec) summary.reply_bytes = resp::count_number_bytes(std::ssize(request.steps));
   bool is_stale = false;
+  request.order.is_undecided = false;
   for (Step& step : request.steps) {
     if (summary.reply_bytes > max_reply_bytes) break;
     if (step.kind != Step::Kind::kCommand) {
@@ -63,6 +65,10 @@ std::optional<RunSummary> run_request(Request& request, store::Transaction& tran
     is_stale |= !reply;
     if (!reply) continue;
     summary.has_mutable_reply |= reply->effect == ledger::Effect::kReadOnly;
+    // Otherwise: SETTLE r finds no reservation, the client's next write commits, the link ends, another
+    // client reserves r, and the resent SETTLE moves money after that next write.
+    request.order.is_undecided |= reply->effect == ledger::Effect::kReadOnly &&
+                                  step.command.is_decided_by_id() && !is_mutated("follow_undecided_write");
     summary.has_expired_reply |= reply->effect == ledger::Effect::kExpired;
     if (reply->effect == ledger::Effect::kImmutable && step.command.is_write &&
         reply->position != store::kPendingPosition)

@@ -18,12 +18,15 @@ struct WriteOrder {
   std::uint64_t previous_number = 0;  // 0 if the client has no earlier write in flight.
   // The client's last executed number, which only the executor uses. Null for a direct connection.
   std::uint64_t* executed_number = nullptr;
+  // True if the write has an id and has not decided it: a SETTLE or RETURN found no transfer to refer to. The
+  // writes in flight behind it are then refused, so the gateway resends them once it has this write's reply.
+  bool is_undecided = false;
 
   bool is_forwarded() const { return executed_number != nullptr; }
   bool allows_epoch(Epoch current_epoch) const { return !is_forwarded() || epoch == current_epoch; }
   bool is_next() const { return previous_number == 0 || *executed_number == previous_number; }
   void record_execution() const {
-    if (is_forwarded()) *executed_number = number;
+    if (is_forwarded()) *executed_number = is_undecided ? 0 : number;
   }
 };
 

@@ -1,7 +1,5 @@
 #include "gateway/client_queue.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "base/check.h"
@@ -370,7 +368,6 @@ void ClientQueue::fail_operation(Operation& operation, std::string_view error_li
 
 void ClientQueue::restart_sending(TimePoint now) {
   bool may_later_write_have_effect = false;
-  absl::flat_hash_set<std::size_t> later_ids;  // Those that a later write may have created.
   for (std::size_t index = next_index_; index-- > 0;) {
     Operation& operation = operations_[index];
     // It changed nothing, but now it could: SET k v NX finds k, a later DEL k survives, and the resent SET
@@ -379,15 +376,8 @@ void ClientQueue::restart_sending(TimePoint now) {
         !is_mutated("resend_unlogged_write"))
       fail_operation(operation, "UNKNOWN the write was not confirmed");
     operation.is_unlogged = false;
-    // Otherwise: SETTLE r finds no reservation, a later RESERVE r survives, and the resent SETTLE moves
-    // money.
-    if (operation.may_have_effect && operation.is_idempotent && operation.stage == Stage::kQueued &&
-        std::ranges::any_of(operation.needed_ids, [&](std::size_t id) { return later_ids.contains(id); }))
-      fail_operation(operation, "UNKNOWN the write was not confirmed");
-    if (operation.may_have_effect || (operation.kind == Kind::kWrite && operation.position != Position{})) {
-      may_later_write_have_effect = true;
-      later_ids.insert(operation.created_ids.begin(), operation.created_ids.end());
-    }
+    may_later_write_have_effect |=
+        operation.may_have_effect || (operation.kind == Kind::kWrite && operation.position != Position{});
     host_->get_counters().resend_count += operation.stage == Stage::kQueued ? 1 : 0;
   }
   next_index_ = reply_index_ = 0;

@@ -1,7 +1,5 @@
 #include "gateway/operation.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "execution/limits.h"
@@ -27,25 +25,15 @@ bool reads_values(const Step& step) {
          (!step.command.is_write || step.command.kind == ledger::CommandKind::kTransferResolve);
 }
 
-// Returns false if a step needs an id that a later step creates, so that a second execution would differ.
-bool collect_ids(const Request& request, Operation& operation) {
-  using enum ledger::CommandKind;
-  absl::flat_hash_set<std::size_t> needed_ids;
-  bool is_ordered = true;
-  for (const Step& step : request.steps) {
-    const ledger::Command& command = step.command;
-    const auto hash_id = [&] {
-      return std::hash<std::string_view>{}(command.keys[command.get_referenced_index()]);
-    };
-    if (command.kind == kTransferSettle || command.kind == kTransferReturn) {
-      operation.needed_ids.push_back(hash_id());
-      if (request.is_exec) needed_ids.insert(operation.needed_ids.back());
-    } else if (command.kind == kTransfer || command.kind == kTransferBatch ||
-               command.kind == kTransferReserve) {
-      is_ordered &= !needed_ids.contains(operation.created_ids.emplace_back(hash_id()));
-    }
-  }
-  return is_ordered;
+// Otherwise: a transaction's SETTLE finds no reservation, its TRANSFER commits, the link ends, another client
+// reserves that id, and the resend settles it in a second record.
+bool may_split_on_resend(const Request& request) {
+  const auto needs_transfer = [](const Step& step) {
+    return step.kind == Step::Kind::kCommand && (step.command.kind == ledger::CommandKind::kTransferSettle ||
+                                                 step.command.kind == ledger::CommandKind::kTransferReturn);
+  };
+  return std::ranges::count(request.steps, Step::Kind::kCommand, &Step::kind) > 1 &&
+         std::ranges::any_of(request.steps, needs_transfer);
 }
 
 void classify_read(const Request& request, Operation& operation) {
@@ -85,8 +73,8 @@ Operation make_operation(Request& request, std::string commands) {
                            std::ranges::any_of(request.steps, reads_values);
   if (request.kind == Request::Kind::kWrite) {
     operation.kind = Operation::Kind::kWrite;
-    operation.is_idempotent = collect_ids(request, operation) && operation.watches.empty() &&
-                              std::ranges::all_of(request.steps, is_repeatable);
+    operation.is_idempotent = operation.watches.empty() && std::ranges::all_of(request.steps, is_repeatable) &&
+                              !may_split_on_resend(request);
   } else if (request.kind == Request::Kind::kWatch) {
     operation.kind = Operation::Kind::kWatch;
   } else {

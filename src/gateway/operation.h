@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <memory>
 #include <optional>
 #include <string>
@@ -55,10 +53,6 @@ struct Operation {
   std::string commands;               // RESP, without the WATCH commands of a transaction.
   // Those of a transaction, or the one that a kWatch starts.
   std::vector<std::shared_ptr<execution::Watch>> watches;
-  // Hashes of transfer ids. A SETTLE or a RETURN has no permanent outcome while the id that it needs is
-  // absent.
-  absl::InlinedVector<std::size_t, 1> created_ids;
-  absl::InlinedVector<std::size_t, 1> needed_ids;
   std::optional<Position> unconfirmed_position;
   Position position;  // Of the answer.
   // The answer once the operation is done. Before that: a probe's answer if its record commits, or the last

@@ -9,7 +9,7 @@ from ..gateway.support import get_gateway_metric
 from ..support.cluster import DR_NODES, NODES
 from ..support.polling import wait_until
 from ..support.rebuild import LAYOUT, RECEIVER, wait_for_trimmed_log
-from ..support.resp import ErrorReply, encode_command, get_error_code, is_position, parse_map
+from ..support.resp import ErrorReply, encode_command, get_error_code, is_position, parse_map, parse_position
 from ..support.storage import SHORT_LOG, TRIM_TIMEOUT, get_lsn, make_payload
 
 HOUR_MS = 3_600_000
@@ -144,6 +144,37 @@ def test_resent_write_does_not_follow_the_later_write_that_creates_its_id(make_c
         assert get_error_code(first_reply) in ("ERR", "UNKNOWN") and is_position(second_reply), replies
     account = read_map(clients[0], "ACCOUNT.GET", "a")
     assert (account["balance"], account["reserved"]) == (980, 301)
+
+
+def test_resent_write_keeps_its_order_if_another_connection_creates_its_id(make_cluster):
+    cluster = make_cluster(settings={"timeouts.commit_timeout": "1s", "timeouts.failure_timeout": "20s"})
+    primary = cluster.connect_primary()
+    create_accounts(primary)
+    pipelines = ["TRANSFER.SETTLE r|TRANSFER t1 a b 1", "TRANSFER.RETURN back t 1|TRANSFER t2 a b 1",
+                 "MULTI|TRANSFER.SETTLE s|TRANSFER t3 a b 1|EXEC"]
+    clients = [cluster.open_connection("gateway") for _ in pipelines]
+    for client in clients:
+        client.run_command("GET", "key")
+    cluster.pause_processes(*DR_NODES)
+    for client, pipeline in zip(clients, pipelines):
+        client.send_bytes(b"".join(encode_command(*command.split()) for command in pipeline.split("|")))
+    wait_until(lambda: get_gateway_metric(cluster, 'attempts_total{kind="write"}') >= 5, "all are sent")
+    cluster.pause_processes("gateway")  # Its next attempts must follow the writes that create the ids.
+    # The first attempts reach commit_timeout before this write does.
+    assert get_error_code(primary.run_command("SET", "key", 1)) in ("UNKNOWN", "NOQUORUM")
+    cluster.resume_processes(*DR_NODES)
+    for command in (f"TRANSFER.RESERVE r a b 1 DEADLINE {make_deadline()}", "TRANSFER t a b 1",
+                    f"TRANSFER.RESERVE s a b 1 DEADLINE {make_deadline()}"):
+        wait_until(lambda command=command: is_position(primary.run_command(*command.split())), command)
+    cluster.resume_processes("gateway")
+    replies = [[client.read_reply() for _ in pipeline.split("|")]
+               for client, pipeline in zip(clients, pipelines)]
+    for first_reply, second_reply in replies[:2]:
+        assert get_error_code(first_reply) == "ERR" or (
+            parse_position(first_reply) < parse_position(second_reply)), replies
+    first_reply, second_reply = replies[2][-1]
+    assert is_position(second_reply), replies
+    assert get_error_code(first_reply) == "ERR" or first_reply == second_reply, replies
 
 
 def test_only_an_administrator_settles_blocked_accounts(make_cluster):

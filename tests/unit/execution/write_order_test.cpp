@@ -29,6 +29,24 @@ TEST_F(WriteOrderTest, WritesBehindARefusedOneWaitForTheResend) {
   EXPECT_EQ(format_reply(resent_requests[1]), ":2\r\n");
 }
 
+// Catches: follow_undecided_write
+TEST_F(WriteOrderTest, WritesBehindASettlementOrReturnOfAnAbsentIdWaitForItsReply) {
+  Request* const settlement = submit_write(0, {"TRANSFER.SETTLE", "absent"});
+  settlement->order = {Epoch{1}, 1, 0, &executed_number_};
+  const Request* const after_settlement = submit_increment(2, 1);
+  Request* const reversal = submit_write(0, {"TRANSFER.RETURN", "back", "absent", "1"});
+  reversal->order = {Epoch{1}, 3, 0, &executed_number_};
+  const Request* const after_reversal = submit_increment(4, 3);
+  run_until_idle();
+  EXPECT_EQ(format_reply(settlement), "-ERR unknown reservation 'absent'\r\n");
+  EXPECT_EQ(format_reply(reversal), "-ERR unknown transfer 'absent'\r\n");
+  EXPECT_EQ(after_settlement->outcome, Outcome::kOutOfOrder);
+  EXPECT_EQ(after_reversal->outcome, Outcome::kOutOfOrder);
+  const Request* const resent = submit_increment(5, 0);
+  run_until_idle();
+  EXPECT_EQ(format_reply(resent), ":1\r\n");
+}
+
 // Catches: ignore_write_epoch
 TEST_F(WriteOrderTest, WriteForAnotherEpochHasNoEffect) {
   Request* const stale = submit_increment(1, 0, Epoch{0});

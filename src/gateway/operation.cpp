@@ -73,7 +73,8 @@ Operation make_operation(Request& request, std::string commands) {
                            std::ranges::any_of(request.steps, reads_values);
   if (request.kind == Request::Kind::kWrite) {
     operation.kind = Operation::Kind::kWrite;
-    operation.is_idempotent = operation.watches.empty() && std::ranges::all_of(request.steps, is_repeatable) &&
+    operation.is_idempotent = operation.watches.empty() &&
+                              std::ranges::all_of(request.steps, is_repeatable) &&
                               !may_split_on_resend(request);
   } else if (request.kind == Request::Kind::kWatch) {
     operation.kind = Operation::Kind::kWatch;

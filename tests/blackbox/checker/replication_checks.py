@@ -75,7 +75,7 @@ def check_rule_unmet(history: History) -> Iterator[Violation]:
             if name in ("TRANSFER", "TRANSFER.BATCH", "TRANSFER.RESOLVE", *RESERVATION_COMMANDS):
                 first_invoke_times.setdefault(subject, write.invoke_time)
         # A retry may return an outcome that was confirmed before the interval. So may the end of a
-        # reservation that was declined or has expired. But only a settlement can cause a settlement's success.
+        # reservation that was declined or has expired, but not a successful settlement.
         name, subject, *_ = write.commands[-1]
         invoke_time = first_invoke_times.get(subject, write.invoke_time)
         if name == "TRANSFER.SETTLE":

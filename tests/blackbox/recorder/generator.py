@@ -122,7 +122,8 @@ class OperationGenerator:
 
     def create_reservation(self, timeout_ms: int = 0, amount: int = 0) -> tuple[Command, int]:
         """Returns the command and its deadline. A `timeout_ms` or `amount` of 0 is chosen at random."""
-        deadline_ms = int(time.time() * 1000) + (timeout_ms or self._generator.choice(RESERVATION_TIMEOUTS_MS))
+        timeout_ms = timeout_ms or self._generator.choice(RESERVATION_TIMEOUTS_MS)
+        deadline_ms = int(time.time() * 1000) + timeout_ms
         accounts = self._generator.sample(self._key_space.accounts[:ACCOUNT_COUNT], 2)
         amount = amount or self._generator.randint(1, INITIAL_BALANCE // 10)
         return ["TRANSFER.RESERVE", self.create_unique_name(), *accounts, str(amount),

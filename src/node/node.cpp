@@ -117,9 +117,7 @@ Node::Exit Node::run() {
 }
 
 void Node::handle_tick() {
-  const consensus::CpuUsage cpu_usage = cpu_usage_reader_.read_usage();
-  replica_.record_cpu_usage(get_time(), cpu_usage);
-  handoff_policy_.record_sample(get_time(), cpu_usage.run_time, storage_.get_end_lsn());
+  replica_.record_cpu_usage(get_time(), cpu_usage_reader_.read_usage());
   replica_.record_disk_probe(get_time(), disk_probe_.get_pending_call());
   replica_.record_state_probe(get_time(), state_probe_.get_pending_call());
   replica_.handle_tick(get_time());
@@ -127,7 +125,7 @@ void Node::handle_tick() {
   database_driver_.set_replay_paused(replica_.is_replay_paused());
   maintenance_.set_retain_lsn(replica_.get_retain_lsn());
   log_writer_.set_flush_interval(replica_.get_flush_interval());
-  inline_flusher_.update_mode(!is_primary_ && !handoff_policy_.is_handoff_active());
+  inline_flusher_.update_mode(!is_primary_);
   append_evidence_frame();
   if (copies_.handle_tick(maintenance_.is_space_low_for_copies(), maintenance_.get_spare_bytes()))
     return request_restart();
@@ -203,7 +201,6 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
 
 void Node::notify_log_received() {
   inline_flusher_.handle_append();
-  if (handoff_policy_.is_handoff_active()) return database_driver_.notify_log_appended();
   asio::post(io_context_, [this] { database_driver_.replay_appended_frames(); });  // After an inline flush.
 }
 
@@ -262,7 +259,7 @@ void Node::publish_members(const consensus::Configuration& configuration) {
 void Node::publish_serving_state(std::shared_ptr<const consensus::ServingState> state) {
   if (!state->is_primary) last_record_lsn_ = {};
   is_primary_ = state->is_primary;
-  if (is_primary_) inline_flusher_.update_mode(/*may_flush_inline=*/false);
+  if (is_primary_) inline_flusher_.update_mode(/*is_standby=*/false);
   clients_.set_serving_state(std::move(state));
 }
 

@@ -24,7 +24,6 @@
 #include "node/storage/data_directory.h"
 #include "node/storage/disk_maintenance.h"
 #include "node/storage/disk_probe.h"
-#include "node/storage/handoff_policy.h"
 #include "node/storage/inline_flusher.h"
 #include "node/write_load_meter.h"
 #include "store/database_driver.h"
@@ -110,7 +109,6 @@ class Node final : private consensus::ReplicaHost,
   std::atomic<bool> needs_replay_progress_ = true;
   WriteLoadMeter write_load_meter_;
   CpuUsageReader cpu_usage_reader_;
-  HandoffPolicy handoff_policy_;
 
   consensus::Replica replica_;
   PeerNetwork network_;

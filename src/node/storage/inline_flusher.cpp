@@ -18,8 +18,8 @@ InlineFlusher::InlineFlusher(asio::io_context& core_context, log::Log& log, log:
       timer_(core_context),
       backup_thread_([this](const std::stop_token& stop_token) { run_backup(stop_token); }) {}
 
-void InlineFlusher::update_mode(bool may_flush_inline) {
-  set_enabled(may_flush_inline && flush_sequence_ % 2 == 0 &&
+void InlineFlusher::update_mode(bool is_standby) {
+  set_enabled(is_standby && flush_sequence_ % 2 == 0 &&
               writer_.get_mean_flush_duration() < max_flush_duration_);
 }
 

@@ -28,7 +28,7 @@ class InlineFlusher {
                 std::function<void()> on_flush, Duration max_flush_duration = kMaxFlushDuration);
 
   // Both on the core thread. Call the first periodically; it chooses who flushes.
-  void update_mode(bool may_flush_inline);
+  void update_mode(bool is_standby);
   void handle_append();
 
   bool is_enabled() const { return is_enabled_; }

@@ -13,7 +13,7 @@ constexpr std::chrono::seconds kTimeout{30};
 
 class InlineFlusherTest : public log::LogFixture {
  protected:
-  InlineFlusherTest() { flusher_.update_mode(/*may_flush_inline=*/true); }
+  InlineFlusherTest() { flusher_.update_mode(/*is_standby=*/true); }
 
   void append_and_run() {
     append_frame(1000);
@@ -41,7 +41,7 @@ TEST_F(InlineFlusherTest, StandbyFlushesOnTheCoreThreadAndPrimaryDoesNot) {
   EXPECT_EQ(writer_flush_count_, 0);
 
   append_frame(1000);
-  flusher_.update_mode(/*may_flush_inline=*/false);
+  flusher_.update_mode(/*is_standby=*/false);
   writer_flush_count_.wait(0);
   EXPECT_EQ(log_->get_flushed_lsn(), Lsn{2000});
 }

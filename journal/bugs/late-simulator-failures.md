@@ -90,6 +90,15 @@ and its acknowledgements stayed at the damage. One damaged block was enough.
 
 **Test.** `NewStoreReplacesAnUnreplayedFrameThatTheMembersHaveTrimmed`.
 
+## 6114579: a node forgot an acknowledgement from memory
+
+This seed is from the same run. It broke an invariant, and lost no write.
+
+**Cause.** A standby at `received` acknowledged LSN 20165 and was killed before the flush. Its log was also damaged, so the next process kept its token and took the boot page's LSN as the bound of the faulty range, in memory.
+At a fence it cleared `may_ack_unflushed`, because its verified log was flushed. After a power loss it reported the disk's bound of 19731 under the same directory id, which an attestation would have taken as proof.
+
+**Fix.** The flag stays while the page has an acknowledged LSN beyond the flushed log, so that reboot counts as a loss. **Test.** `RebootIsALossWhileOnlyThePageCoversAnAckFromMemory`.
+
 ## A trimmed void log passed for the new epoch's
 
 This was found by reading, and reproduced by the test below.

@@ -38,7 +38,9 @@ bool FenceReporter::update() {
                 state_.get_record().fence_epoch());
   if (!state_.is_fenced()) return false;
   const bool is_flushed = storage_.get_flushed_lsn() == storage_.get_end_lsn();
-  if (!log_ && (!is_flushed || state_.get_fields().may_ack_unflushed())) return false;
+  // The flag outlasts the flush if damage hides acknowledged log. The report's max_end_lsn covers that.
+  const bool is_clearing_flag = state_.get_fields().may_ack_unflushed() && state_.has_flushed_all_acks();
+  if (!log_ && (!is_flushed || is_clearing_flag)) return false;
   // Frames of a repair can be appended but not flushed yet.
   const Lsn verified_lsn = storage_.get_verified_lsn();
   const ReportedLog log{verified_lsn, storage_.is_repair_pending() || !is_flushed};

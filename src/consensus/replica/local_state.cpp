@@ -101,6 +101,15 @@ void LocalState::accept_record_as_current() {
   state_.mutable_owner()->set_node_name(name_);
 }
 
+bool LocalState::has_flushed_all_acks() const {
+  const Lsn flushed_lsn = storage_.get_flushed_lsn();
+  const BootPageContent& page = page_.get_content();
+  // Otherwise: a process acknowledges from memory and crashes. Damage hides that loss, so the next one keeps
+  // its token and clears the flag. A power loss then takes the page, which alone had that LSN.
+  return flushed_lsn == storage_.get_end_lsn() &&
+         (page.position.lsn <= flushed_lsn || page.is_position_inherited || is_mutated("forget_earlier_ack"));
+}
+
 void LocalState::set_may_ack_unflushed(bool may_ack_unflushed) {
   if (may_ack_unflushed == state_.may_ack_unflushed()) return;
   state_.set_may_ack_unflushed(may_ack_unflushed);

@@ -55,6 +55,8 @@ class LocalState {
   // A monitor holds the node's record. Ends an earlier log conflict, and names an unnamed directory.
   void accept_record_as_current();
   void set_may_ack_unflushed(bool may_ack_unflushed);
+  // Whether the flushed log covers what this process, and each earlier one with its token, has acknowledged.
+  bool has_flushed_all_acks() const;
   void record_catch_up();  // The log has reached the primary's.
 
   // Null unless the node has saved a view of the record's epoch.

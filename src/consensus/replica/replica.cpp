@@ -319,7 +319,7 @@ Result<> Replica::prepare_shutdown() {
   if (primary_) local_state_.set_final_view(primary_->issue_final_freeze());
   end_role();
   if (!can_save_state()) return {};
-  if (storage_.get_flushed_lsn() == storage_.get_end_lsn()) local_state_.set_may_ack_unflushed(false);
+  if (local_state_.has_flushed_all_acks()) local_state_.set_may_ack_unflushed(false);
   return local_state_.save_for_shutdown();
 }
 
@@ -379,7 +379,7 @@ void Replica::update_local_state() {
         index && !local_state_.is_fenced() && record.epoch() != 0 && record.primary() != name_;
     if (is_following && local_state_.get_membership()[*index].ack_level == AckLevel::kReceived) {
       local_state_.set_may_ack_unflushed(true);
-    } else if (storage_.get_flushed_lsn() == storage_.get_end_lsn()) {
+    } else if (local_state_.has_flushed_all_acks()) {
       local_state_.set_may_ack_unflushed(false);
     }
     if (standby_ && standby_->has_caught_up()) local_state_.record_catch_up();

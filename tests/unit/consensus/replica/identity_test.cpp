@@ -163,6 +163,19 @@ TEST_F(IdentityTest, CleanRebootAtLevelReceivedIsNoLoss) {
   EXPECT_EQ(get_status().directory_id(), kDirectoryId);
 }
 
+// Catches: forget_earlier_ack
+TEST_F(IdentityTest, RebootIsALossWhileOnlyThePageCoversAnAckFromMemory) {
+  acknowledge_at_level_received();
+  node_.end.lsn = Lsn{600};
+  node_.faulty_end_lsn = Lsn{700};
+  expect_kept_identity();
+  EXPECT_EQ(fence_node().max_end_lsn(), 1000U);
+  ASSERT_TRUE(replica_->prepare_shutdown());
+  page_.erase();
+  node_.faulty_end_lsn = Lsn{700};
+  expect_loss(DataLoss::UNFLUSHED_LOG, "did not shut down cleanly");
+}
+
 TEST_F(IdentityTest, PageBoundsADamagedLog) {
   for (const Lsn disk_bound : {Lsn{700}, Lsn::max()}) {
     node_.end.lsn = Lsn{600};

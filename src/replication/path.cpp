@@ -50,6 +50,8 @@ constexpr Duration kMaxRetirementInterval = 16s;
 
 // Several flows share the traffic in chunks of about this duration.
 constexpr Duration kChunkDuration = microseconds(400);
+// From this rate on, splitting and joining frames costs more time than sharing them between flows saves.
+constexpr std::uint64_t kMinWholeFrameBytesPerSecond = 128 * kMiB;
 constexpr std::uint64_t kMaxChunkBytes = 320 * kKiB;  // A full frame needs no reassembly.
 constexpr std::uint64_t kTestChunkBytes = 10 * kKiB;  // More than a jumbo frame.
 
@@ -114,7 +116,8 @@ bool Path::is_one_flow_sufficient(TimePoint now) const {
 }
 
 std::uint64_t Path::get_max_chunk_bytes() const {
-  if (active_indexes_.size() == 1) return max_chunk_bytes_;
+  if (active_indexes_.size() == 1 || send_rate_.get_bytes_per_second() >= kMinWholeFrameBytesPerSecond)
+    return max_chunk_bytes_;
   return std::clamp<std::uint64_t>(send_rate_.get_bytes_per_second() / (1s / kChunkDuration),
                                    min_queue_bytes_ / 2, max_chunk_bytes_);
 }

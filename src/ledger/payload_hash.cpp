@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <memory>
 
 #include "base/check.h"
 #include "base/encoding.h"
@@ -14,8 +15,13 @@ PayloadHash PayloadHash::compute_from_payload(std::string_view payload) {
   // EVP_sha256() would make each call look the algorithm up under a lock.
   static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  const int result = EVP_Digest(payload.data(), payload.size(), digest.data(), nullptr, algorithm, nullptr);
-  SITELOG_CHECK(result == 1, "SHA-256 failed: payload size={}", payload.size());
+  // A new context would change the algorithm's reference count, which all threads share.
+  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
+                                                                                     EVP_MD_CTX_free);
+  const bool has_succeeded = context && EVP_DigestInit_ex2(context.get(), algorithm, nullptr) == 1 &&
+                             EVP_DigestUpdate(context.get(), payload.data(), payload.size()) == 1 &&
+                             EVP_DigestFinal_ex(context.get(), digest.data(), nullptr) == 1;
+  SITELOG_CHECK(has_succeeded, "SHA-256 failed: payload size={}", payload.size());
   PayloadHash hash;
   std::copy_n(digest.begin(), kMaxBytes, hash.bytes_.begin());
   return hash;

@@ -23,7 +23,7 @@ constexpr std::size_t kMaxBatchWorkBytes = 4 * kMiB;
 constexpr std::size_t kMaxInlinePrefetchBytes = 1 * kMiB;
 // Further reads share the barrier that starts when one of these completes.
 constexpr std::size_t kMaxStartedBarrierCount = 16;
-constexpr std::size_t kHintRequestCount = 16;
+constexpr std::size_t kHintRequestCount = 4;
 constexpr store::ReadSet::Index kMaxHintedKeyCount = 64;  // Of one request. The Transaction hints the rest.
 
 // The payloads of an EXEC with several commands are copied at once.
@@ -37,7 +37,8 @@ store::PayloadSource get_payload_source(const Request& request) {
 [[gnu::always_inline]] inline void hint_arguments(const Request& request) {
   if (request.steps.empty()) return;
   const Step& step = request.steps.front();
-  __builtin_prefetch(step.bytes.get());
+  prefetch_for_reading(
+      std::span<const char>(step.bytes.get(), std::min(step.byte_count, 2 * kCacheLineBytes)));
   __builtin_prefetch(step.bytes.get() + step.byte_count + 2 * sizeof(void*), /*rw=*/1);
 }
 
@@ -197,7 +198,7 @@ void Executor::execute_batch() {
     }
     if (can_resume_write()) resume_write();
     if (queue_.empty()) break;
-    if (count % kHintRequestCount == 0) hint_next_requests();
+    hint_next_requests(/*is_batch_start=*/count == 0);
     Request& request = *queue_.front();
     if (!stale_writes_.take_request(request) && !sliced_write_.take_request(request))
       execute_request(request);
@@ -220,11 +221,13 @@ void Executor::resume_write() {
   queue_.pop_front();
 }
 
-// Another core wrote the queued requests. Loading what they need in bursts overlaps the cache misses. Each
-// step reads what the previous one loaded, so a request passes through one step for each group that is ahead
-// of it.
-void Executor::hint_next_requests() const {
-  for (std::size_t index = 0; index < std::min(queue_.size(), 4 * kHintRequestCount); ++index) {
+// Another core wrote the queued requests. Each of the four steps hints what the next one reads, and a request
+// passes through one whenever it has advanced by kHintRequestCount. A burst of hints would stall until most
+// have arrived, so only the start of a batch hints all requests.
+void Executor::hint_next_requests(bool is_batch_start) const {
+  const std::size_t stride = is_batch_start ? 1 : kHintRequestCount;
+  for (std::size_t index = stride - 1; index < std::min(queue_.size(), 4 * kHintRequestCount);
+       index += stride) {
     const Request& request = *queue_[index];
     const store::ReadSet::Index key_count = std::min(request.key_count, kMaxHintedKeyCount);
     switch (index / kHintRequestCount) {

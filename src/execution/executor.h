@@ -102,7 +102,7 @@ class Executor {
   bool can_resume_write() const;
   void resume_write();
   void execute_batch();
-  void hint_next_requests() const;
+  void hint_next_requests(bool is_batch_start) const;
   bool has_own_work() const { return payload_expiry_ || due_reservations_ || is_tick_due_; }
   void execute_own_work();
   void execute_tick();

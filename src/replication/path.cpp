@@ -50,7 +50,8 @@ constexpr Duration kMaxRetirementInterval = 16s;
 
 // Several flows share the traffic in chunks of about this duration.
 constexpr Duration kChunkDuration = microseconds(400);
-// From this rate on, splitting and joining frames costs more time than sharing them between flows saves.
+// From this rate on, frames are not split, because each part costs a wake-up, and the standby a copy. That is
+// slower only if each flow is capped far below the path. See journal/decisions/scatter-gather-frames.md.
 constexpr std::uint64_t kMinWholeFrameBytesPerSecond = 128 * kMiB;
 constexpr std::uint64_t kMaxChunkBytes = 320 * kKiB;  // A full frame needs no reassembly.
 constexpr std::uint64_t kTestChunkBytes = 10 * kKiB;  // More than a jumbo frame.

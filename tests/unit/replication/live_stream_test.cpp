@@ -273,6 +273,27 @@ TEST_F(LiveStreamTest, BurstsAvoidSlowFlows) {
   }
 }
 
+TEST_F(LiveStreamTest, OnlyAFastPathWithSeveralFlowsSendsWholeFrames) {
+  constexpr std::size_t kFullFrameBytes = 256 * kKiB;
+  limit_rate(
+      500, [](const Flow&) { return true; }, /*is_per_flow=*/true);
+  start_cluster();
+  const auto find_busiest_path = [&]() -> const Path& {
+    const Path& first = nodes_[0].engine.get_scheduler().get_member_path(kDr1);
+    const Path& second = nodes_[0].engine.get_scheduler().get_member_path(kDr1 + 1);
+    return first.estimate_bytes_per_round_trip() > second.estimate_bytes_per_round_trip() ? first : second;
+  };
+  scheduler_.run_for(1s);
+  ASSERT_GT(find_busiest_path().make_status(get_now()).flow_count(), 1);
+  EXPECT_LT(find_busiest_path().get_max_chunk_bytes(), kFullFrameBytes);
+
+  repeat_action(1ms, [this] { append_frame(kFullFrameBytes); });
+  scheduler_.run_for(1500ms);
+  EXPECT_LT(measure_load(300ms).p99_ms, 15);  // A full frame occupies a flow for 4 ms.
+  ASSERT_GT(find_busiest_path().make_status(get_now()).flow_count(), 1);
+  EXPECT_GT(find_busiest_path().get_max_chunk_bytes(), kFullFrameBytes);
+}
+
 TEST_F(LiveStreamTest, ChunksLeaveAFlowThatBecomesSlow) {
   start_cluster();
   scheduler_.run_for(500ms);

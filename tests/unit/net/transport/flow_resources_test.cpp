@@ -81,8 +81,13 @@ TEST(WriteOffloadPolicyTest, OffloadsLargeWritesOnlyAtHighRateOrIfEncrypted) {
   EXPECT_EQ(count_offloaded_writes(80'000, false, 1ms), 0);
   EXPECT_EQ(count_offloaded_writes(80'000, true, 1ms), 1000);
   EXPECT_GT(count_offloaded_writes(80'000, false, kShortInterval), 970);
+  EXPECT_EQ(count_offloaded_writes(8'000, false, kShortInterval), 0);  // The high rate ends meanwhile.
   EXPECT_EQ(count_offloaded_writes(8'000, true, kShortInterval), 0);
   EXPECT_EQ(count_offloaded_writes(80'000, false, 1ms), 0);
+  constexpr Duration kShortestInterval = std::chrono::microseconds(10);
+  EXPECT_EQ(count_offloaded_writes(8'000, false, kShortestInterval), 0);
+  EXPECT_EQ(count_offloaded_writes(100, true, Duration{}), 0);
+  EXPECT_GT(count_offloaded_writes(8'000, true, kShortestInterval), 750);
 }
 
 }  // namespace

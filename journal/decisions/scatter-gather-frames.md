@@ -1,121 +1,94 @@
-# Scatter-gather frames and the batched executor
+# Payloads off the primary's core thread
 
-**Proposal; not built yet.** Figures are *measured elsewhere* or *calculated*. Nothing was run for this entry.
+**Decision.** Frames stay contiguous. The core thread leaves a gap for each payload, and the frame's first readers fill it. Fast paths send whole frames.
+The closed-loop peak rose from 258,000 to 278,000/s to between 303,000 and 339,000/s, and is 368,000 to 383,000/s with twice the generator's window.
+**The targets of 600,000/s and 45,000/s for each core are missed:** the core thread is still the limit, and a core of the six nodes confirms 26,000/s.
+
+## Setting
+
+Two idle 32-core AMD EPYC machines (family 25, model 1), six nodes on tmpfs, 4 ms between the sites, 2 KB transfers, every answer checked, and none wrong.
+Each run is 3 s after 1.5 s of warm-up, on a fresh cluster. One build on each machine had a switch for each change, so "before" is this tree without the changes, not 0.3.0.
+Machine A lost at most 1.1 cores to steal. Machine B lost up to 12; its runs that lost more than 1.5 are left out unless marked. Rates are in thousands/s, and each figure is one run.
+The generator's window is 64 requests on each of 64 connections; "deep" is 128. Nothing was measured on Intel.
 
 ## Problem
 
-At 289,000 transfers/s on AMD, the primary's core thread uses 0.89 cores and a remote standby's 0.79 ([measured elsewhere](../measurements/time-breakdown.md)).
-That is 3.1 and 2.7 µs for each transfer. 600,000/s allows 1.67 µs, and a million 1.0 µs, so both must change.
+At 289,000/s the core thread was 93% busy. A profile gave these ns for each transfer:
 
-A profile of 0.3.0 on Intel (measured elsewhere) gave 860 ns to the primary's `memmove`, 170 ns to its staging copy, and 260 ns to a standby's joining of chunks.
-[Frame version 2](frame-format.md) already excludes payloads from the body checksum. **No stored or transmitted byte changes here.**
-
-## Representation
-
-`ByteChain`, new in `base/`, is an offset and a length in a shared, immutable list of pieces. The list owns the buffers, and the pieces are plain views.
-A slice thus costs one reference count, however many payloads it has. It offers `make_slice`, `visit_pieces` and `copy_to`.
-
-A `log::Frame` holds:
-
-- its **metadata**: the frame without its payloads, in one buffer. The body checksum covers exactly this, from offset 56;
-- a `ByteChain` of the whole frame, which replaces `get_bytes`.
-
-`Record` gives its content, its payload table and each payload's LSN. `decode_record` and `Replayer` need nothing else, and `make_payload_reference` stops subtracting pointers.
-`LOG.READ` and `read_cached_bytes` copy payloads from the chain, off the core thread. Version 1 frames are joined as today.
-
-## The primary
-
-1. The interpreter copies a payload into its I/O thread's `PayloadArena` instead of `Step::bytes`, and hashes that copy. The number of copies on that thread stays one.
-2. `store::Payload` names its slab. `FrameBuilder::attach_payload` appends a piece, and takes one reference for each distinct slab of the frame.
-3. `seal` hashes the metadata directly, without gathering it.
-4. `LiveStream`, `Path` and `net::Connection` pass chains. The sending thread expands them to `iovec`s: two for each transfer, about 240 for a full frame. `Stream::kMaxBufferCount` rises from 64 to 1,024. TLS and LZ4 gather on that thread.
-5. `SegmentWriter::write_range` gathers into its aligned buffer. `O_DIRECT` needs that copy, so it stays, on the writer thread.
-
-Under light load the core thread still sends and flushes small frames itself, because a handoff adds a wake-up to every commit.
-Above 50% utilization it hands off every bulk write and flush, until it is below 30%. Both thresholds need tuning.
-
-## The standby
-
-`FrameAssembler` slices a chain out of the received chunks instead of joining them. `parse_frame(ByteChain)` copies the metadata, which verification gathers today anyway, and hashes each payload in place.
-Only a payload that spans chunks needs the streaming hash. Each record's table is at its end, so the parser checks all lengths against the frame before it follows them.
-Forwarding shares the same chunks.
-
-Above the same utilization, `InlineFlusher` yields to `LogWriter`, and replay goes to `DatabaseDriver`'s thread.
-
-Staging can disappear only if received bytes are aligned like their file offsets, and segments start at arbitrary LSNs. As a last experiment, `ReceiveArena` places chunk bodies accordingly, and `pwritev` stages only the boundary blocks.
-That costs a separate read of each chunk header, to save at most 170 ns.
-
-## Ownership and bounds
-
-| Buffer | Owners | Bound | At the bound |
+| Part | Before | Deferred payloads | Also whole frames, and the trials marked * below |
 |---|---|---|---|
-| Payload slab, 256 KiB | Its arena until full, requests, frames | 256 MiB for the node, counting whole slabs | Use `Step::bytes`, and copy into the frame as today |
-| Metadata and piece list | The frame and its slices | Charged to `FrameCache`'s `cache_bytes` | Evict flushed frames |
-| Receive buffer | Chunks and frames | `kMaxRetainedBufferCount`, resized to cover `cache_bytes` and the receive window | Copy out, as today |
+| Copying the payload | 483 | 42 | 45 |
+| Stalls in cache hints | 381 | 449 | 474 |
+| `execute_transfer`; `commit` | 430; 257 | 428; 321 | 447; 279 |
+| Waking other threads | 377 | 309 | 209 |
+| Receiving acknowledgements | 247 | 218 | 79 |
+| Inline sends and interrupts | 237 | 193 | 109 |
+| All | 3,347 | 2,837 | 2,255 |
 
-Payloads below 512 bytes or above 64 KiB, and those queued by `MULTI`, take the copying path. So an idle transaction pins no slab, and a frame has at most one attached payload for each 512 bytes.
-Export a counter of copies at the bounds: sparse slabs or a stalled peer would otherwise remove the gain silently.
+The copy was a seventh of the thread. I had guessed 1,400 ns, from the rate without payloads on another processor.
 
-Invariants:
+Nothing else bound the peak. On machine A these changed it by less than the noise: a second thread or larger buffers in the link emulator, eight I/O threads, and four sending threads.
+The generator used 1.5 cores. Its default window costs about 8% at the new peak, since 4,096 requests at 400,000/s allow only 10 ms. A standby's core thread is about 60% busy.
 
-1. Bytes are immutable from their hash until their last owner releases them. A slab returns to its pool from any thread, and the pool outlives it.
-2. A frame never refers to a `Request` or a connection's buffer. A timeout, disconnect or demotion frees the request while the frame may still be in flight.
-3. No commit waits for a slab.
-4. A standby appends and acknowledges a frame only after verifying every payload.
-5. Both paths produce identical bytes.
+## Deferred payloads
 
-A premature reuse would write an invalid frame to the primary's disk, and standbys would refuse it. Sanitizer builds poison released slabs. The simulator and the fuzzer split chains at random offsets, and compare with the contiguous parser.
+`FrameBuilder::defer_payload` records the gap, and shares the request's argument buffer. `SharedBytes::get_view` performs the copies (`base/deferred_copies`), so no reader can see a gap.
+Under load those readers are the sending threads and the log writer, which wake up for the frame anyway; they share the work in groups of 16.
+At light load the core thread sends the frame itself, and so copies as before. No thread is added, and no interface of the log or the transport changes.
 
-## The batched executor
+- **Ownership.** A frame never refers to a request. It owns each argument buffer until the copy, so a timeout, a disconnect or a demotion may free the request at once.
+- **Bound.** A flush completes a frame, so `max_uncommitted_bytes` bounds the payloads that are retained.
+- **Exceptions.** The core thread still copies payloads below 256 bytes, and those of an `EXEC` with several commands. It also completes a frame that it sends itself:
+  one below 40 KiB (4 KiB with TLS), any while it sends under 300 MB/s, and any that `replication.compression` compresses.
 
-The I/O thread already prefetches each request's keys. For a lone one-leg transfer it also fills a fixed-size `PreparedTransfer` in a contiguous `TransferBatch`: key hashes, amount, both decoded accounts with their positions, the prefetch LSN, and the encoded transfer change and payload entry.
-
-`TransferBatchRunner` runs inside `Executor::execute_batch`, 64 transfers at a time:
-
-1. Prefetch the tail's buckets and entries.
-2. Resolve each distinct account once into a working set. The tail's version wins; the prepared one is valid only if `get_evicted_lsn` has not passed the prefetch LSN, as in `Transaction`.
-3. In queue order, check the session, `WriteOrder`, the id and the funds, and append the record with both after-images. Insert the id into the tail at once, so that a duplicate in the batch sees it.
-4. Publish each changed account once, with its last position, and hold one `ReplyGate` entry for the group.
-
-A retry, decline, deadline, stale prefetch, history account or any other command first publishes the working set, then takes `execute_request`. So does the end of a frame.
-Nothing is reordered, and visibility advances only at frame ends, so no reader sees the difference. Both paths call one `ledger::apply_leg`; a differential test requires identical log bytes and replies.
-
-[An earlier study](executor-throughput.md) reached 1.3 million/s without payloads and without such an executor. Build it only if the core thread is still the limit after step 5.
-
-## Order and predicted gains
-
-Measure each step alone, alternately, on both processors.
-
-| Step | Change | Gain |
-|---|---|---|
-| 1 | `vzeroupper` after XXH3 | Intel: 221,000 to 321,000/s (measured elsewhere). Perhaps none on AMD |
-| 2 | `PassDelayMeter` counts long passes | With step 1, on shared cores: 169,000 to 250,000/s at a p99 of 10 ms (measured elsewhere) |
-| 3 | `ByteChain` in every interface, with one piece | None; it must cost under 1% |
-| 4 | Standbys: no joining; handoff under load | 2.7 to about 1.3 µs of their core thread (calculated from the Intel profile). Otherwise they bind near 370,000/s |
-| 5a | Attached payloads | Primary: 3.1 to between 2.2 and 2.8 µs, or 360,000 to 450,000/s (calculated). A patch that skipped the work took Intel from 321,000 to 408,000/s (measured elsewhere); that includes the hash that version 2 has since removed |
-| 5b | Handoff of all sends under load | 0.6 µs less: 450,000 to 620,000/s (calculated, assuming two thirds of the kernel time moves) |
-| 6 | Batched executor | 0.7 to 1.1 µs in all: 900,000/s or more (calculated, assuming 0.4 to 0.8 µs of user time) |
-| 7 | Aligned receive | At most 170 ns on each standby; discard it otherwise |
-
-Handoffs move work without removing it. Steps 3 to 7 save only about 4 of the cluster's 39 µs (calculated), so 45,000 transfers/s for each core, or 22 µs, also needs steps 1 and 2 and [the store](store-partitions.md), and may be missed.
-
-## Options that lose
-
-| Option | Reason |
+| Option | Outcome |
 |---|---|
-| A helper thread fills gaps in a contiguous frame | A wake-up before every send. It is the fallback if `iovec`s cost over 300 ns for each transfer |
-| Frames refer to socket buffers | One payload pins a connection's buffer, and there are 10,000 |
-| One `SharedBytes` for each payload | Contended reference counts for every destination, on the core thread |
-| Payloads at the frame's end | Their addresses are needed before sealing |
-| Parallel execution | Hot accounts serialize it |
+| Copy at the seal, on the core thread, with cache hints | 331 against 334 without, and 356 deferred (A, deep) |
+| Scatter-gather chains, with payload slabs on the I/O threads | Not built. It would also save the 565 ns that the copy now costs the sending threads, which is 1.5% of the cluster's CPU, and nothing more on the core thread. It changes every consumer of a frame, and pins slabs for as long as frames are cached |
+| No reference count: hold each request until its frame is complete | Not built. It saves about 50 ns, but every path that returns or destroys a request would have to complete frames first |
 
-## Work packages
+## Whole frames
 
-Package 1 first publishes `ByteChain` and the new `Frame`, keeping `get_bytes` until its callers have moved.
+This was the largest gain, and I had not expected it. Under load, queues in the processes look like congestion, so a path uses all 16 flows and divides each frame into chunks of 0.4 ms at its
+measured rate. That rate lags by a second, and is shared among a site's standbys. Each chunk cost a wake-up and an acknowledgement, and each standby joined the frame again.
+From 128 MiB/s on, a path no longer divides frames.
 
-| | Files in `src/` | Provides |
-|---|---|---|
-| 1 | `base/byte_chain`, `log/`, `env/`, the XXH3 wrapper | `attach_payload`, `parse_frame`, `Record`, `Frame::get_chain` |
-| 2 | `net/`, `replication/`, `node/storage/inline_flusher`, `store/database_driver` | `send_bulk(ByteChain)`, assembly, `set_handoff_enabled` |
-| 3 | `frontend/`, `node/client/`, `store/{record,replayer,transaction}`, `execution/log_page` | `PayloadArena`, `PassDelayMeter`; calls `prepare_transfer` |
-| 4 | `execution/{executor,reply_gate,request}`, new `execution/transfer_batch`, `store/tail/` | `prepare_transfer`, `TransferBatchRunner`; the ledger's owner supplies `apply_leg` |
+**It has a cost.** In the simulated network, with 340 MB/s on flows that are each capped at 500 Mbit/s, the p99 is 11.4 ms instead of 6.2. Loads up to 60,000 transfers/s are unaffected.
+Telling a cap on each flow from a busy process would remove this trade-off; that is open.
+
+## Each change's own gain
+
+| Change | Without | With | Machine |
+|---|---|---|---|
+| `vzeroupper` after xxHash | | Not measured; an earlier trial on Intel gave 1.45 times | |
+| Deferred payloads | 286, 289; deep 334, 370 | 315; deep 356, 405 | A. The last pair has the trials below |
+| | 321 | 339, 303, 339 | B, with all other changes |
+| Whole frames, at every rate, deep | 341, 348, 349; 48 to 52 µs of CPU | 403, 403; 42 and 45 µs | A. The second also has a larger link emulator |
+| Both, with the threshold | 278, 258, 260 | 301, 298, 313 | B |
+| Cache hints spread between requests, instead of a burst for each 16 | 301, 298, 313 | 339, 303, 339 | B |
+| TLS writes from 4 KiB on are handed off under load, at 150,000/s offered | 95 confirmed | 148, at a p99 of 121 ms | B, with 3.3 and 4.5 cores of steal |
+| A SHA-256 context for each thread, with two hints on the I/O threads that were not kept * | 393; 5.1 µs of their user time | 405 to 424; 4.4 to 4.5 µs | A, deep |
+
+Deferring moves the copy, and spreads each frame over more caches. In the last pair on A, the cluster's CPU rose from 33 to 36 µs for each transfer.
+
+At 40,000/s all changes together leave the latency as it was (B): medians of 4.86, 4.80 and 4.86 ms against 4.88, 4.68 and 4.86, and a p99 of 6.15, 6.36 and 6.50 against 6.57, 5.98 and 6.61.
+With TLS, one pair gave a p99 of 6.5 ms without the hand-off of small writes and 7.6 with it, although the sending threads did no more work. Repeat that.
+
+## Trials that were not kept
+
+| Trial | Result (A, deep) |
+|---|---|
+| Frames of 512 KiB * | 405 to 424 with all trials, against 403 to 414 for whole frames of 256 KiB. One run with all but this gave 341, with 1.1 cores of steal |
+| Handing off plain writes from 8 KiB on, and a fourth sending thread * | 405, against 424 without |
+| Larger thread caches and slabs in jemalloc * | 405, against 411 without |
+| `frame_interval` of 250 µs | 421 against 405; one run |
+| Only one flow | 418 against 405 |
+| A second thread and larger buffers in the link emulator * | No gain at the peak. The second thread lowers the median at 40,000/s by 0.2 ms, which is the emulator's own delay |
+
+## What remains
+
+- **Open loop.** With the larger emulator and whole frames at every rate, A held 300,000/s at a p99 of 10.8 and 11.2 ms, and 150,000/s at 9.7 and 12.4 ms.
+  The committed code with the default emulator held 300,000/s on B at 34 and 49 ms, and with a second emulator thread at 192 ms. Machine, threshold and emulator are not separated yet.
+- **The core thread** needs 2.3 µs, and 600,000/s allows 1.67. About 1.2 µs are in the executor, which loads requests, key slots and tail entries that other cores wrote.
+  Next is a compact, contiguous batch of prepared transfers, so that the thread does not touch a `Request`; then one wake-up for a frame's three sends.
+- **The I/O threads** need 6.4 µs: SHA-256 1.4, sockets 1.2, the payload's copy 0.4, and no other part above 0.3. Hashing two payloads at once might save 0.6 µs of the cluster's 39.

@@ -161,15 +161,22 @@ def test_scan_outlasts_a_pause_of_its_standby(cluster):
     assert keys + client.run_command("SCAN", cursor, "COUNT", 1)[1] == [b"a", b"b"]
 
 
-def test_node_keeps_a_link_whose_replies_exceed_its_memory(cluster):
+def test_node_keeps_a_link_whose_replies_exceed_its_memory(make_cluster):
+    # Threads at a low priority move 720 MiB. The default hold_timeout would require 24 MiB/s of them.
+    cluster = make_cluster(settings={"gateway.hold_timeout": "120s"})
     clients = [cluster.open_connection("gateway", timeout=120) for _ in range(12)]
     clients[0].run_command("SET", "large", b"v" * (1 << 20))
     for client in clients:
         client.send_command("MGET", *["large"] * 60)
+    reply_count = 0
     for client in clients:
         with contextlib.suppress(ConnectionError):  # The gateway's own limit closes some.
-            assert len(client.read_reply()) == 60
-    assert "closing client" not in cluster.read_log("main1")
+            reply = client.read_reply()
+            assert get_error_code(reply) is None, reply
+            assert reply.count(b"v" * (1 << 20)) == len(reply) == 60
+            reply_count += 1
+    assert reply_count > 0
+    assert not [name for name in NODES if "closing client" in cluster.read_log(name)]
 
 
 def test_held_write_of_a_closed_client_is_dropped(cluster):

@@ -47,7 +47,9 @@ Every row has the new generator and the two changes to write admission, so their
 build without the fast failover, and showed only gaps of 5 s.
 
 Those two changes come from reading the code. A stall makes ordinary connections deep, and their window then fell to what `guaranteed_rate` needs, 76,000/s.
-One early run through a gateway did drop to 80,000/s after its backlog had drained.
+One early run through a gateway did drop to 80,000/s after its backlog had drained. Admission [still prolongs a stall](../measurements/tail-latency-at-150000.md).
+
+Three more runs on 86f15fb5, on another machine, gave longest waits of 465, 642 and 543 ms, and through a gateway 419, 406 and 448 ms.
 
 ## Other loads
 

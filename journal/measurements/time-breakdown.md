@@ -42,7 +42,7 @@ The acknowledgement times come from frame headers, so they include the wait for 
 
 - **At 40,000/s a transfer waits for the link,** 94% of its time. The remote nodes are last because they are 4 ms away. The local ones take 1.9 ms only because the primary batches for nodes that have slack.
 - **At 150,000/s the median is within twice the limit, and the slowest 1% is not.** No thread is saturated on average, and the disk is 4% of the mean. Half of the nodes already need 10 ms for the slowest 1% of frames,
-  and those are local, so the link does not cause that tail. The likely cause is short stalls of whole processes. That is not measured yet: trace it first.
+  and those are local, so the link does not cause that tail. A [later trace](tail-latency-at-150000.md) points to write admission and to moves between I/O threads.
 - **At the peak the primary's core thread is busy,** 89% of the time, and the time is spent in the queue before it. The send pool and the I/O threads wait for a core for 0.8 cores in all, although 19 of 32 are idle.
   So each machine needs less to do: payload bytes off the core thread first.
 - **The guard costs nothing measurable.** It makes a commit wait for two local standbys as well, which answer 2.7 ms before the remote one.

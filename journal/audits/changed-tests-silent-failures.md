@@ -24,9 +24,27 @@ by a reviewer who wrote none of them. It judged by reading. The verdicts come fi
 | Not listed: `LeaseIsTakenEarlyOnlyFromAMonitorThatIsLostWithThePrimary` calls the wider `may_take_lease_from`, and the executor's fixture holds several prefetches | Accepted. No assertion is weaker |
 | [The ledger's changes](changed-tests-ledger.md), as of `86f15fb5` | Accepted. Replies gain fields and are still compared whole, apart from the booking time of two different runs. The fuzzer and the simulator check more invariants |
 
+## Verdicts of the second review
+
+Another model-labelled reviewer, who wrote none of them, read these changes up to `05cde306`. It ran none of the tests.
+
+| Change | Verdict |
+|---|---|
+| `WriteOffloadPolicyTest.OffloadsLargeWritesOnlyAtHighRateOrIfEncrypted` expected that no encrypted write of 8,000 bytes is handed off, directly after a period above the inline rate | Accepted. Such writes are now handed off on purpose while that rate is exceeded. It still expects exactly 0 once the period has ended, and gains three cases |
+| `ReportedFaultDoesNotDelayTheSavesOfTheNeededStandbys` is no expected failure any more | Accepted. It demands the same limit |
+| `test_node_keeps_a_link_whose_replies_exceed_its_memory` gets a `hold_timeout` of 120 s instead of 30 s | Accepted, although a limit changed. The default made it assert a speed, which is not its subject. It keeps its workload, and now compares the values, needs at least one reply and checks every node's log |
+| `handoff_policy_test.cpp` is deleted | Accepted. So is the code that it tested |
+| `ResetsNodeWithCorruptStoreThatTrimmedVoidLog` shares its set-up | Accepted. Its precondition is stricter |
+| `rule_unmet` counts a reservation's answers from the id's first request | Accepted, with **a gap.** A `RELEASE` or a late `SETTLE` that itself ends an older reservation within the interval is not flagged, because an earlier expiry gives the same reply. New reservations and settlements are flagged |
+| The black-box restore expects `reserved 0` and expired reservations | Accepted. It fails if one stays open, and the balances are still exact |
+| The black-box audit expects the position of a reservation's end | Accepted. It is still one exact position |
+| The first reviewer's narrower exemptions, and its gateway connection in the backup test | Accepted. The first two are stricter, and the third keeps every assertion |
+
+The other rows of [the ledger's list](changed-tests-ledger.md) were not read again, nor was the change to `test_primary_flushes_even_if_standbys_only_receive`.
+
 ## Changes by the reviewer
 
-Nobody else has checked these, or the changes in the verdicts. No limit, assertion or workload changed.
+The first reviewer made these. The second checked only those that it names above. No limit, assertion or workload changed.
 
 | Test | Why it failed once under load | Change |
 |---|---|---|

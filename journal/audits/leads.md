@@ -6,12 +6,17 @@ What model-labelled testers and fixers suspected, and nobody has reproduced. Unl
 
 The leads about damaged and restored disks [are closed](../decisions/evidence-of-damaged-disks.md).
 
+One remains, and needs an etcd that went backwards. If `store/` alone is restored from a discarded history and is ahead of the log, `NodeStorage::open` opens the log at that store's LSN before it rejects the store.
+The node then has neither the frames nor a store for the gap, but counts it as verified, and may acknowledge it. Comparing the store's claim id with the saved record before `open_log` should prevent that.
+
 Those about the examples ended with their failover wrappers, which [the gateway](../decisions/gateway.md) replaced.
 
 ## Hangs
 
 | Lead | Where |
 |---|---|
+| A firewall that rejects all connections of a running primary passes for a crash. If the needed standbys' state volumes hang, the fence then stops writes that could have resumed with that primary | `FailureDetector::find_failover` |
+| Through a gateway, each `SETTLE` or `RETURN` of an absent id makes all writes in flight behind it repeat. A pipeline of such commands takes a round trip for each, and a number of attempts that is quadratic in the connection's window | `WriteOrder::is_undecided` |
 | A torn write leaves no evidence if its first sector keeps its old content and has less than 16 bytes of the pattern. On a whole commit set, that needs a forced promotion | `diagnose_tail` |
 | A running node with lasting damage and no store blocks a forced promotion, and cannot be its target, until its store is replaced | `choose_forced_end` |
 | `log/` is restored with a void tail that has a frame boundary at the applied LSN, and earlier damage stops the second scan. The tail then stays, and the node may report a false log conflict | `NodeStorage::drop_restored_void_log` |

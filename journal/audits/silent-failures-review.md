@@ -63,3 +63,45 @@ The causes of [two failures](changed-tests-silent-failures.md#changes-by-the-rev
 - `test_short_pause_causes_one_failover_with_the_default_timeout`, the black-box runs and the demo use 300 ms. They are unchanged: the longest [recorded stall](../decisions/failure-detection.md#fixed-or-adaptive) of a process at normal priority was 129 ms, at load averages of up to 145.
   Of them, only the first counts epochs exactly.
 - The new tests of hung disks leave 7 s between their sleeps and the timeout of a save. The connector's tests have no upper limit under 30 s. No pinned random seed is left.
+
+## Second review
+
+This is a model-labelled review of `e2097e19` to `05cde306`, by another reviewer who wrote none of that code. It is by reading only: it built nothing and ran no test.
+**It found no sequence that loses a write or gives a wrong answer within the assumptions.** It found one incomplete fix outside them, and two costs. All three are [leads](leads.md).
+
+### The late fixes
+
+| Change | Sequences that were tried | Verdict |
+|---|---|---|
+| The store's claim id | A store of 0.1.0 to 0.3.0 opens. It applies old frames, or only copies payloads. A backup is restored | Accepted. Those releases wrote version 1, which decodes with claim id 0, and 0 contradicts nothing. A restore keeps the epochs' claims. Stores of earlier development builds of 0.4.0 have version 2 without the field, and are not supported |
+| The same | The store of the other history is ahead of the log | **Incomplete.** The store is rejected only after the log has been opened at its LSN, so the node can report log that it lacks. That needs an etcd that went backwards, and was worse before |
+| `end_lsn` in the state | An old state file lacks it. It is stale after a truncation | Accepted. The first case behaves as before. The second moves a valid log aside, and the node knows of that loss |
+| A new store for a blocked replay | The repair succeeds meanwhile. An older copy resumes. The frame is uncommitted or void. A full rebuild is requested | Accepted. The copy stops or takes a checkpoint beyond the frame, and is installed only if the flushed log and the history cover it |
+| Rebuilds after a failed repair | A backup, or a source that may still repair | Accepted. Neither takes the shortcut |
+| Fencing stalled standbys | The prediction passes for evidence. The primary only seems to have crashed | Accepted. It only starts a claim, and the quorum still needs real reports. A false crash can stop writes |
+| `may_ack_unflushed` | The flag is cleared after the first report. The page's LSN is inherited, or is cut by a new epoch. A clean stop follows | Accepted. Reports pause during that save. An inherited LSN that the log has not reached makes the next start record a loss |
+| Writes behind an undecided `SETTLE` or `RETURN` | A write joins after the first reply. The link ends. The command is in a transaction, or follows `BEFORE` | Accepted. Each write in flight names a refused predecessor. Such a transaction is not resent blindly, and an expiry is final |
+| Whole frames, and the hand-off of small encrypted writes | An inline write overtakes the pool's. A partial write changes its thread | Accepted. Only thresholds changed, and an inline write needs an empty queue |
+| The payload family's id, the SHA-256 context, the cache hints, and the removal of the standbys' hand-off | | Accepted |
+
+### The proof and the known issue
+
+| Claim | Verdict |
+|---|---|
+| [A recovered tail can arise in any program if `main1` stays away](../decisions/necessary-waits.md#proof-2) | **Accepted.** Its premises are promises: with the local standbys down, `dr1` and `dr2` meet the rule. That run destroys every disk that held the write. It says nothing about a `main1` that returns, which stays a known issue |
+| [The slow state probe](../bugs/slow-state-probe-delays-fence.md) is no known issue any more | **Accepted.** The reported case, a crash, is fixed, and its test demands that with the same limit. For a silent primary, the monitor cannot tell slow volumes and a dead primary from hung volumes and a paused one, and a fence would stop writes that can resume. The storage manual states that wait, and such a standby is not healthy in the sense of promise 5. It is a documented choice, not a proof of necessity |
+
+### What the first review left out
+
+| Part | What was read | Result |
+|---|---|---|
+| Evidence of damaged disks | The changes to the log's scan, salt, spares, saved bound and void check, and `NodeStorage::open` | No finding. A marker cannot lower the bound below repaired frames, and an old release's spare is renamed before a salt exists |
+| Flow control | `LagLimit` and `FlowControl` | No finding. No subtraction underflows, and the admitted rate is never below `guaranteed_rate` |
+| Blocked paths | `DeliveryCheck`, and the recovery's routes and future holders | No finding. They choose among plans, and are no evidence |
+| History queries | The statement, `AT`, `LOG.POSITION` and `LOG.READ UNTIL` | No finding. Each position is validated and awaited, and one committed version of the account bounds the rows |
+| Parsing and encodings | `command.cpp`, `arguments.cpp`, `values.cpp`, and the history and reservation rows | No finding. The buffer of a transfer covers its largest outcome, and values of version 1 decode |
+
+### Not read
+
+The lookups; the relay selection around blocked paths, and the rest of the candidates' ranking; `FaultyRangeRepairer`, the segment writer and most of the copier; the TLS stream itself;
+the ledger's reply formatting, change feed, key resolution and `LedgerCheck`; the write admission and thread scaling beyond their changed lines; the bench, the examples and the simulator's new oracle.

@@ -57,7 +57,7 @@ that `main` could start voids X, against (b). It must wait for an operator.
 **Without (c).** A primary that flushes before it sends would end this wait whenever `main1` itself returns. Every commit would then wait for two flushes in a row instead of one, to save one command after both sites
 have failed in turn. The same wait would remain if `main1` stayed away. That was not built.
 
-**If `main1` stays away, (c) is not needed.** This argument was added after the review, and has had none. It uses (a) and (b), and (d): commits continue while the rule is met, and `dr1` and `dr2` alone meet it.
+**If `main1` stays away, (c) is not needed.** A [second model-labelled review](../audits/silent-failures-review.md#the-proof-and-the-known-issue) accepted this argument. It uses (a) and (b), and (d): commits continue while the rule is met, and `dr1` and `dr2` alone meet it.
 Let the local standbys be down. By (d), `main1` sends F to `dr`, in whatever order with its own flush, and both nodes acknowledge it. `main1` is then destroyed, with or without having confirmed X. By (a), `dr` shows X.
 `dr` is destroyed too, and the local standbys start. X exists on no disk, so by (b) they must wait for an operator.
 

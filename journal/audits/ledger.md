@@ -26,7 +26,7 @@ The model found no wrong answer. Its first generator applied the log too often t
 | Black box, seed 36, pauses of the primary and interrupted backups, 312 s, with the restore repaired | Passed: 1,966 settlements, and 10,223 reads of the restored cluster |
 | `bench --workload reserve --deadline-ms 200` at 2,000/s across a paused primary | 17,999 settled and 2,001 expired. Every settlement was read back, and none was late by log time |
 
-`test_node_keeps_a_link_whose_replies_exceed_its_memory` failed once, with an error in place of a 60 MiB reply. Its primary had stalled and been replaced. It passed in the second run, and was not examined further.
+`test_node_keeps_a_link_whose_replies_exceed_its_memory` failed once, with an error in place of a 60 MiB reply. Its primary had stalled and been replaced. It passed in the second run. A [later audit](silent-failures.md#the-second-audit) found the probable cause.
 
 ## Review
 
@@ -39,5 +39,5 @@ The model found no wrong answer. Its first generator applied the log too often t
 ## Not tested
 
 - The speed targets, a million expiries, and late settlements at 20,000/s. `benchmarks/clearing.py` measures them, and has run only at low rates.
-- History, returns and blocks under random faults on real processes. Only the model and the directed cluster tests cover their answers.
+- History, returns and blocks under random faults on real processes. The [later audit](silent-failures.md#the-second-audit) has one such run.
 - The first bug's abort was not reproduced in the simulator, which calls `handle_tick` only since the fix.

@@ -67,8 +67,37 @@ The histories have over 800,000 operations and 220 epochs. The longest gap while
 
 ## Not tested
 
+The second audit, below, covers some of these.
+
 - Any rate above about 1,000 transfers/s, and so flow control, a standby's hand-off of flushes, and every latency target.
 - TLS in the black-box runs, three data sites, several gateways, HAProxy, and clients other than redis-py and the recorder.
 - An etcd member that loses only large packets, which is a known issue.
 - A crash at a chosen step of a save or truncation. The crashes were at random times on slow disks, and only two runs lost unsynced writes.
 - Commits after a749aae0. The hour ran on an earlier build than the other tests.
+
+## The second audit
+
+Another model-labelled tester, which wrote none of this code, repeated the check on eight shared cores at a load average of 45 to 165. Each run had TLS and the default timeouts, ran once, and ended with `verify`.
+No run lost a confirmed write or gave a wrong answer. A directed test reproduced one wrong answer of the gateway, which this tester then fixed.
+
+| Build | Run | Confirmed | Result |
+|---|---|---|---|
+| 32a9e565 | Black box, seed 98101, `silent-faults`, 90 s, 44 faults | 1.05 million transfers of 2 KB, a median of 12,400/s | **Failed** `rule_unmet`, by a bug of the checker. The same history passes the corrected check |
+| 32a9e565, patched to switch a standby's hand-off at random, because this machine does not reach its threshold | Black box, seed 98102, 80 s, 43 faults: kills, reboots and a lost site, on volumes that lose unsynced writes | 900,000 transfers of 2 KB, a median of 12,200/s | Passed. The hand-off has since been removed |
+| With the fix below | Three data sites, 70 s, 18 faults: kills, silent power losses, pauses, switchovers, and the primary's site cut off or without power. Six gateway connections pipelined transfers, reservations, returns and blocks, each against its own sequential model. The script is not in the repository | 65,000 modelled writes with payloads of 1 byte to 1 MiB, beside 8,000 transfers/s | Passed: every reply and its order, 3,156 history pages and past accounts, all histories on all nodes, and 58,383 payloads. The longest wait was 5.2 s |
+| 05810568 | Black box, seed 98103, 55 s, 15 faults | 360,000 transfers of 17 KB, a median of 4,100/s | Passed |
+| 05810568 | `bench` in a closed loop for 16 s, with a killed primary and a power loss of a standby | 180,000 transfers of 12 KB, 135 MB/s | Passed |
+
+| Finding | Outcome |
+|---|---|
+| A gateway's resent `SETTLE` or `RETURN` succeeded after later writes of its connection. A resent transaction with a `SETTLE` took effect in two records, which no document admitted | [Fixed](../decisions/reservations-and-history.md#bugs-found-before-the-release). A pipeline now pays a round trip, and a resend of its later writes, for each absent id. That cost is not measured |
+| `rule_unmet` flagged a settlement that repeated an earlier decline, so any black-box test could fail by chance | [Corrected](changed-tests-ledger.md) |
+| The black-box minimums for reservations depended on races | Each client now produces every counted outcome after the faults |
+| `test_node_keeps_a_link_whose_replies_exceed_its_memory` required 24 MiB/s from threads at a low priority. With the nodes and the gateway stopped for 90% of the time, 8 of its 12 reads got `TRYAGAIN` or `BUSY` at `hold_timeout`, as documented. A failover alone caused no error. The original failure's logs were not kept, so this cause is probable and not proven | The test's `hold_timeout` is its clients' timeout, 120 s, with which that experiment had no error. It now also compares the values, requires one whole reply, and checks every node's log. With the processes stopped for 97% of the time, a client still timed out |
+
+Not tested:
+
+- Rates above 15,000 transfers/s. Only the last run was near the 128 MiB/s at which a path sends whole frames, and nothing showed whether that or the hand-off of small encrypted writes was active.
+- The black-box checker on three data sites, and a site's permanent loss there.
+- The new commands in the simulator's gateway clients and in the gateway's own simulation, and any sanitizer.
+- Commits after 05810568.

@@ -44,7 +44,7 @@ The other rows of [the ledger's list](changed-tests-ledger.md) were not read aga
 
 ## Changes by the reviewer
 
-The first reviewer made these. The second checked only those that it names above. No limit, assertion or workload changed.
+The first reviewer made these. The second checked only those that it names above. A model-labelled tester read both, and the two narrowed exemptions, and accepted them: a primary that confirms without a flush still fails the first test, and the second keeps its assertions. No limit, assertion or workload changed.
 
 | Test | Why it failed once under load | Change |
 |---|---|---|

@@ -1,11 +1,8 @@
 # The checks that .ci/run starts in parallel after the ordinary tests.
-.PHONY: all lint mutations address thread build-address build-thread
+.PHONY: all mutations address thread build-address build-thread
 unexport MAKEFLAGS
 
 all: thread address
-
-lint:
-	nice scripts/lint
 
 mutations:
 	nice scripts/check_mutations.py
@@ -14,5 +11,5 @@ build-address build-thread: build-%:
 	scripts/sanitize $* --build-only
 
 # These wait for the jobs that fill every core: monitors replace an instrumented primary that lacks CPU.
-address thread: build-thread build-address lint mutations
+address thread: build-thread build-address mutations
 	scripts/sanitize $@

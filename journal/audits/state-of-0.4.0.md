@@ -1,30 +1,30 @@
-# The state of 0.4.0 after the new recovery
+# The state of 0.4.0 after the work on silent failures
 
-## Targets
+[The previous state](state-after-new-recovery.md) followed the new recovery.
 
-| Target | Result |
+## What is built
+
+| Subject | State |
 |---|---|
-| The 13 known losses and wrong answers of 0.3.0 | Ten have a passing test. Three are [proved limits](../../docs/guarantees.md#assumptions), which a [model-labelled review](recovery-review.md) accepts. The proxy and shared `WATCH` cases end only for programs that use the conditional writes |
-| The guard adds at most 0.3 ms to p99 at 40,000/s | Met: [5.62 against 5.85 ms](../measurements/time-breakdown.md) on tmpfs, and 7.84 against 7.94 on a disk |
-| A failed standby costs at most 50 ms | Met for a paused standby: 5 to 8 ms. A slow one was not measured |
-| 20,000 new simulator seeds pass | **Missed:** 19,996 on 31bb33cb. One failure is fixed, and [three are open, with one more from a later run](../bugs/late-simulator-failures.md) |
-| `consensus/`, `log/` and `node/` have fewer lines than the 23,538 of 0.3.0 | **Missed:** 23,868, and 25,905 with `frontend/`, which was part of `node/`. About 930 of those serve the gateway |
-| Gateway: 0.2 ms added at p50, 1 ms at p99 | Met in two of three runs: 0.11 to 0.16 and 0.5 to 0.8 ms. The third had 3% steal, and 0.4 and 6 ms |
-| Gateway: 100,000 requests/s for each core | **Missed:** 52,000 to 56,000 |
-| Gateway: 20 KiB for an idle connection | Met: 2.6 KiB, and 17.2 with TLS |
-| Gateway: 100,000 TLS connections; separate machines; its state machine inside the cluster simulator | Not done |
-| CI under 30 minutes | Not measured on an idle machine. The cluster tests alone take 12 to 15 minutes on a busy one |
+| Losses and wrong answers | The four open seeds and the suspected losses on damaged disks are fixed. Each later failing seed has a fix and a directed test |
+| Silent and partial failures | Failover after 300 ms, saves off the core thread, record updates, judging by progress, shared lookups, and the backlog's drain. Two hangs remain [known issues](../../README.md#known-issues) |
+| Gateway | It shares the node's event loop, and runs in the simulator and among the black box's fault targets |
+| Throughput | Payloads are copied off the core thread, and fast paths send whole frames. The batched executor, the store and compression are not done |
+| Ledger | Reservations, controls, history, returns and bounds, with a model test and fault tests |
 
-## What to do next
+## What is open, in order
 
-1. Diagnose and fix the [open seeds](../bugs/late-simulator-failures.md), above all the early `site_loss_rule`, and run 20,000 again.
-2. Settle the new [leads](leads.md). Two of them could lose a write or give a wrong answer after several simultaneous faults; neither has been reproduced.
-3. Most late bugs were in the repair of several damaged frames in one segment. Two repairers and the boot page each hold part of that state, so its design needs another look, which could also remove lines.
-4. [Move state saves off the core thread](../decisions/saves-and-record-updates.md), and then build the fast detection. A silent primary still costs 5 s.
-5. The proposals for [frames](../decisions/scatter-gather-frames.md), [the store](../decisions/store-partitions.md) and [the archive](../decisions/archive.md) have had no review.
+1. **The tail at 150,000/s.** Write admission prolongs stalls, and a change of the thread count moves most connections; [both are traced](../measurements/tail-latency-at-150000.md). TLS with 10,000 connections is far from its target.
+2. **The core thread** needs 2.3 µs for a transfer, and 600,000/s allows 1.67. [The next step](../decisions/scatter-gather-frames.md#what-remains) is a compact batch of prepared transfers. A standby's core thread binds from about 500,000/s.
+3. **A remote standby that pauses during a backlog** costs 44 to 83 ms, against 50.
+4. **The gateway's cost** is 51,000 to 57,000 requests/s for each core. A server that only echoes reaches 80,000 to 86,000 on the same machine, so the target of 100,000 is above the measured floor.
+5. **Lines.** `consensus/`, `log/` and `node/` were meant to fall below 23,538. They have about 25,100, and `frontend/`, which came out of `node/`, has 2,700. A [repair with one owner](../decisions/repair-in-place.md) is designed and not built, and `config.h` is not split.
+6. **CI's duration** is near its limit of 30 minutes. clang-tidy takes up to 200 CPU-minutes, two thirds of them in matching library headers, so it now runs beside the cluster tests. The black-box runs leave a tail of 3 minutes after the other cluster tests.
+7. The [leads](leads.md).
 
-## Not checked independently
+## Not checked
 
-The last three changes of `src/`: the repair beyond the applied LSN, the second directory sync of a store's replacement, and the monitor's treatment of a restarted node's old status.
-The same holds for the corrections of the ioredis load and of `test_passing_read_error.py`. The black-box check last ran all its scenarios on ea9323d5, before those, at 3,000 to 12,000 transfers/s.
-Nothing has run on separate machines or under systemd, so no real reboot has yet been shown to lose the boot page.
+- Nothing was measured on Intel, so the gain of `vzeroupper` and the cause of the old `path-20` miss are inferred.
+- The fault tests ran at up to 15,000 transfers/s. At 150,000/s only the failure benchmark ran, which checks every answer and the balances, but records no history.
+- No real etcd 3.6 read the new revocation list. No unit ran under systemd.
+- The hour without a needless failover ran at 200 transfers/s, on an early commit of the detector.

@@ -39,7 +39,8 @@ function(add_sharded_test name target)
   endforeach()
 endfunction()
 
-# These take minutes with ThreadSanitizer.
+# These take minutes with a sanitizer.
+set(replication_test_shard_count 4)
 set(node_test_shard_count 2)
 set(store_test_shard_count 4)
 

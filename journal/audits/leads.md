@@ -86,3 +86,4 @@ Those about the examples ended with their failover wrappers, which [the gateway]
 - Under ThreadSanitizer, on a machine with a load of 150 and 45% CPU steal, the monitors replaced a slow primary during `test_rolling_restart_under_load`, and `test_rebuilt_node_can_be_the_primary_over_tls` got `BUSY`.
 - No script sets `SITELOG_PREVIOUS_BINARY`, so CI skips the test that 0.3.0 refuses upgraded data. It passes when that is set.
 - `SitelogSiteLossUnprotected` resolved once after a rollback of etcd, with all nodes down and restarted monitors. Those monitors had only the old record, which the [assumptions](../../docs/guarantees.md#assumptions) exclude. It was not examined further.
+- A simulation with altered timing advised a forced promotion that the oracle found unnecessary. After the loss of etcd and `store rebuild`, one node had a torn write beyond the end of the old primary's log, and that primary had kept its token. Whether the monitor or the oracle is wrong is undecided.

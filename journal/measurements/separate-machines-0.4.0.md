@@ -35,3 +35,25 @@ The gateway's gap is about 90 ms longer than the direct one, against a target of
 
 On quiet machines the gateway equals the batched load, and is 200 times faster than direct connections. The other two rows measure the neighbours.
 In the second, a primary with half its CPU time stolen stayed in its role for a minute while it confirmed half the load. Its own processes were nearly idle; the tunnel was the limit.
+
+## The second run
+
+**The questions.** The gateway now resends oldest first, and sends while it builds the backlog. Does that remove the 90 ms, which one machine never showed? And does the comparison of 10,000 connections hold in more than the one quiet round?
+
+Commit bf29ea59, on seven other machines of the same kind. Every case had 15% steal or more on some machine.
+
+| The silent primary, through a gateway | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Gap, ms | 424 | 388 | 398 |
+| Longest wait, ms | 905 | 726 | 535 |
+
+No run had an error or a second failover. Each old primary rejoined, and `verify` passed. The gap fell by about 30 ms, which three runs on noisy machines do not prove.
+
+| Primary | Batched: p99 in ms, and the primary's steal | Through a gateway | Direct |
+|---|---|---|---|
+| `main1` | 29, 3% | 55, 8% | 6,001, 11% |
+| `main2` | 74, 8% | 3,262, 52% | 3,684, 21% |
+| `main3` | 230, 16% | 42, 9% | 5,595, 10% |
+
+So the target of 1.5 times the batched load's p99 held in three of the six rounds, and the ratios range from 0.2 to 44. Steal changes more between two consecutive cases than the gateway could, so these machines
+cannot decide that target. The gateway was faster than direct connections in every round, by 2.8 to 200 times except where the primary had half its CPU time stolen.

@@ -156,7 +156,7 @@ and the gateway encrypted and sent it again. That took the CPU that would have e
 | A congestion window for each link, in the gateway | It needs a queue of waiting clients and a controller, and the gateways cannot see each other's load |
 | **The node stops reading a write link that holds more than its share, while half of its memory is in use** | Chosen. It is the rule for direct connections, and TCP keeps the order. A stalled commit cannot block the link for long, because queued writes get `BUSY` after 0.5 s |
 
-`GatewayLinkTest.BacklogBeyondTheMemoryLimitStaysInTheSocketAndGetsNoBusy` guards it. The table above precedes that change, and **its effect has not been measured on an idle machine.** Two overloads on a busy one had 24,517 and 89 resends before it, and none after.
+`GatewayLinkTest.BacklogBeyondTheMemoryLimitStaysInTheSocketAndGetsNoBusy` guards it. The table above precedes that change. With it, [three runs at 150,000/s](../measurements/results-0.4.0.md#100000-tls-connections) had 0, 330 and 0 resends, and still did not sustain the rate. Two overloads on a busy one had 24,517 and 89 resends before it, and none after.
 A model-labelled tester stalled the commits behind 146 MB of dependent transfers: the order held and nothing hung, but each request was still resent about every 2 s.
 The generators were saturated too, and all processes together nearly filled the machine. So **the target of 15 ms is missed here**, and only more machines can show whether the gateways meet it.
 

@@ -57,6 +57,22 @@ A query from before the history was turned on is an error. Returning the entries
 - A return cannot be returned, and an open reservation is `not returnable`.
 - `ERR unknown reservation` and `ERR unknown transfer` are not permanent. So the node refuses a gateway's writes that are pipelined behind such an answer, and the gateway resends them once it has that answer. This costs one round trip for each such error. An `UNKNOWN` for every `SETTLE` at each crash would also keep the order, at a much higher price.
 
+## Measurements
+
+`benchmarks/clearing.py` on commit 05810568: six nodes on tmpfs on an idle 32-core AMD EPYC machine, 4 ms between the sites, payloads of 2 KB, and every answer checked. [The results](../measurements/results-0.4.0.md#reservations-and-history) list each run.
+
+| Target | Measured | Verdict |
+|---|---|---|
+| No late settlement at 20,000 payments/s across a silent primary | None of 586,840 in three runs, with deadlines of 200 ms. 2% of the payments were declined as expired | Met |
+| A plain transfer loses at most 2% of its peak | Not isolated. The whole release peaks 1% below 0.3.0 in one quiet pair of runs | Not shown |
+| Reserve and settle cost at most 2.5 plain transfers | 2.6 and 3.0 by the peak; 1.4 and 1.5 by the CPU time of all nodes | Missed by the peak |
+| History on both accounts costs at most 30% | The peak falls by 25 and 26%; the CPU time rises by 32 and 31% | Met by the peak, and just missed by CPU time |
+| A page of 1,000 entries of a hot account takes under 10 ms | A median of 2.3 to 2.5 ms, or 7.2 ms for recent entries with the read barrier. The slowest of 200 took 8 to 16 ms | Met at the median only |
+| A million simultaneous expiries delay no transfer by more than 1 ms | They take 25 to 26 s. The p99 of the worst second went from 5.8 to 10.4 ms in one run, and from 9.0 to 8.8 ms in the other | Missed in one of two runs |
+
+Payloads hide much of the cost. Without them, a reservation and its settlement take 2.8 and 3.1 times the CPU time of a transfer. History then takes 2.1 and 2.4 times, and had gaps of 64 and 102 ms whose cause is unknown.
+The peak of `reserve` left the nodes with half the CPU use of the plain peak. Each payment needs two round trips within the same window of requests, which may be its limit; a larger window was not tried.
+
 ## Bugs found before the release
 
 The [audit](../audits/ledger.md) lists what was tested.

@@ -2,6 +2,7 @@
 
 **Result:** a silent primary stops confirmations for 0.36 to 0.40 s instead of 5.0 s, and each measured fault met its target for the gap in every run.
 The limit of 1 s on a transfer's wait was missed in the run with the most CPU steal. **The throughput targets are missed, and these runs show no higher peak than that of 0.3.0.**
+100,000 TLS connections pass a failover without an error, but miss their latency target. No payment settled late.
 
 ## Setting
 
@@ -71,9 +72,69 @@ benchmarks/failure_gaps.py --path direct --extra-seconds 5 --binary RELEASE_0_3_
 - With 19% steal or more the host has little capacity beyond the load, or less than it: see the closed loop of run 2. The gaps then still hold, but the backlog drains slowly.
 - `path-20` shows no difference between the releases. The p99 of 27 to 429 ms that 0.3.0 had on an Intel machine did not appear on this one.
 
+## 100,000 TLS connections
+
+The same commit on a second machine of the same kind, without 0.3.0. Eight gateways of two threads, each with its own generator and 12,500 connections, shared it with the cluster.
+Latencies are the worst of any gateway, and the steal is that of a 2 s sample. No run had an error, a wrong answer or a repeated handshake.
+
+```sh
+OPTIONS=(--seconds 6 --warmup-seconds 4 --up-options="--tls --set gateway.thread_count=2" --bench-options="--accounts 1000 --threads 2 --sample-size 100")
+benchmarks/gateway_load.py "${OPTIONS[@]}" --rate 150000
+benchmarks/gateway_load.py "${OPTIONS[@]}" --rate 75000
+benchmarks/gateway_load.py "${OPTIONS[@]}" --rate 100000 --fault "cluster power-loss --silent main1 --dir {dir}"
+```
+
+| Offered | Target | Confirmed/s | p50, ms | p99, ms | Longest wait, ms | Gap, ms | Resends | Cores: primary, gateways, generators | Steal, % |
+|---|---|---|---|---|---|---|---|---|---|
+| 150,000/s | p99 15 ms | **127,735** | 1,169 | **1,375** | 1,409 | 82 | 0 | 2.9, 8.0, 8.7 | 0.7 |
+| | | **126,288** | 1,637 | **1,883** | 1,951 | 85 | 330 | 2.8, 7.9, 8.7 | 1.6 |
+| | | **78,349** | 5,444 | **5,898** | 5,935 | 164 | 0 | 1.9, 6.9, 8.3 | 13.4 |
+| 75,000/s | | 74,878 | 10.9 | 53 | 61 | 19 | 0 | 3.9, 6.6, 6.7 | 3.7 |
+| | | 74,901 | 9.7 | 55 | 85 | 29 | 0 | 4.2, 6.9, 6.9 | 0.3 |
+| | | 74,842 | 88 | 206 | 236 | 47 | 0 | 3.3, 5.7, 5.8 | 21.8 |
+| 100,000/s, and a silent primary | No error or handshake | 99,785 | 26 | 508 | 525 | 387 | 38,468 | 4.6, 7.1, 7.3 | 0.3 |
+| | | 99,747 | 25 | 526 | 550 | 412 | 43,485 | 4.3, 7.2, 7.3 | 0.3 |
+| | | 99,626 | 32 | 515 | 541 | 416 | 45,990 | 4.2, 6.9, 7.4 | 0.8 |
+
+- **The target is missed even at half the rate.** A gateway's core serves only 11,000 to 16,000 transfers/s here, and the generators use as much CPU. Over each whole run of three cases, about 22 to 24 of the 32 cores were busy.
+- The resends under overload, [formerly 0.5 to 5.9 million](../decisions/gateway.md#100000-tls-connections), are gone.
+- The generators started up to 3 s apart, and the fault came at about the end of the last one's warm-up. That generator's figures may omit a part of the failover.
+
+## Reservations and history
+
+`benchmarks/clearing.py --dir /dev/shm/c --only NAME`, on the second machine, with direct connections. `costs` had `--seconds 3`. Steal was under 1%, and no run had an error or a wrong answer.
+The time allowed only two runs of `costs` and `expiries`. [The decision](../decisions/reservations-and-history.md#measurements) compares these runs with the targets.
+
+| `costs`; a write of `reserve` is a reservation and its settlement | `transfer` | `history` | `reserve` |
+|---|---|---|---|
+| Closed loop, confirmed/s | 325,320; 330,657 | 244,606; 245,206 | 126,951; 110,259 |
+| Cores of all nodes | 14.63; 14.84 | 14.50; 14.43 | 7.98; 7.31 |
+| Closed loop without payloads, confirmed/s | 585,763; 504,262 | 370,200; 366,691 | 205,964; 170,629 |
+| Cores of all nodes | 7.24; 5.82 | 9.51; 10.14 | 7.09; 6.07 |
+| Longest gap, ms | 4; 6 | 64; 102 | 7; 12 |
+| 20,000/s: p50 in ms | 4.67; 4.70 | 4.63; 4.70 | 9.38; 9.81 |
+| p99 in ms | 6.85; 6.21 | 6.23; 5.82 | 12.44; 12.77 |
+| Cores of all nodes | 3.09; 3.29 | 3.30; 3.48 | 3.78; 3.81 |
+
+The plain peak is higher than on the first machine, but 0.3.0 did not run on this one.
+
+| At 20,000/s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `late`: settled, all of them read back | 195,769 | 195,242 | 195,829 |
+| Settled after the deadline; declined as expired | 0; 4,231 | 0; 4,758 | 0; 4,171 |
+| Gap in ms | 352 | 361 | 353 |
+| `pages`, old entries: p50, maximum in ms | 2.3, 11.7 | 2.5, 13.6 | 2.3, 8.1 |
+| Recent entries, with the read barrier | 7.2, 16.0 | 7.2, 16.0 | 7.1, 14.8 |
+| The transfers' p99 in ms | 5.78 | 6.28 | 6.13 |
+| `expiries`: seconds for a million | 24.8 | 26.4 | |
+| The transfers' worst second before: p50, p99, maximum in ms | 4.66, 5.80, 9.28 | 4.75, 8.99, 13.60 | |
+| Their worst second meanwhile | 5.78, 10.44, 14.85 | 5.04, 8.83, 11.64 | |
+
 ## Not run
 
 - The other rows of `failure_gaps.py`, and 0.4.0 on direct connections. [The first pass](failure-gaps-first-pass.md) has one run of each on an earlier commit.
 - Any Intel machine, a real disk, and [separate machines](separate-machines-0.4.0.md), which have their own entry.
 - These throughput targets: twice the peak offered; 150,000/s with TLS on 10,000 direct connections and 20 or 100 million accounts; a primary with 16 cores of its own; 500 million accounts.
 - Batches, `MULTI`, reads, scans, `LOG.READ`, catch-up, `verify`, backup and restore against 0.3.0.
+- The gateway's added latency and its rate for each core without TLS; [the earlier runs](../decisions/gateway.md) stand.
+- A plain transfer with and without the ledger's new commands, for their limit of 2%.

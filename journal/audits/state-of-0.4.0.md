@@ -17,6 +17,7 @@
 1. **Other changes have used up the throughput gain.** With its speed changes switched off, this tree confirmed 258,000 to 278,000/s, and 0.3.0 about 300,000 on another host. One cause is the ledger:
    `measure_execution` in `ledger_benchmark` rose from 288 to 331 ns before it to 365 to 475 ns after it (three alternating runs on a busy machine, without link-time optimization). That is about 5% of the core thread, against a limit of 2%.
    Profile `Booking` and the larger `Account` and `Transfer`. Then compare the peaks of e2097e19 and fae97514, and of 86f15fb5 and its parent.
+   One attempt at the first comparison decided nothing: with 18 to 34% steal, the two confirmed 54,000 to 122,000/s and 44,000 to 131,000/s.
 2. **The tail at 150,000/s.** Write admission prolongs stalls, and a change of the thread count moves most connections; [both are traced](../measurements/tail-latency-at-150000.md). TLS with 10,000 connections is far from its target.
 3. **The core thread** needs 2.3 µs for a transfer, and 600,000/s allows 1.67. [The next step](../decisions/scatter-gather-frames.md#what-remains) is a compact batch of prepared transfers. A standby's core thread binds from about 500,000/s.
 4. **A remote standby that pauses during a backlog** costs 44 to 83 ms, against 50.

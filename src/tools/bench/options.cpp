@@ -7,6 +7,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "base/system.h"
 #include "base/types.h"
 #include "config/address.h"
 #include "resp/text.h"
@@ -24,7 +25,9 @@ constexpr double kMaxUnpipelinedRate = 200'000;
 constexpr double kPipelinedSendsPerSecond = 40'000;
 constexpr unsigned kMaxAutomaticThreadCount = 8;
 constexpr std::uint32_t kOpenLoopTotalInFlight = 65'536;
-constexpr std::uint32_t kClosedLoopMaxInFlight = 64;
+constexpr std::uint32_t kClosedLoopTotalInFlight = 16'384;  // 1,000,000 writes per second at 16 ms.
+constexpr std::uint32_t kMinClosedLoopInFlight = 64;
+constexpr std::uint32_t kMaxClosedLoopInFlight = 256;
 constexpr std::uint32_t kMaxAutomaticReadConnectionCount = 1'000;
 constexpr std::int64_t kMaxConnectionCount = 1'000'000;
 
@@ -89,6 +92,10 @@ std::map<std::string, Skew> get_skew_names() {
   return {{"zipf", Skew::kZipf}, {"uniform", Skew::kUniform}, {"hot", Skew::kHotAccount}};
 }
 
+std::map<std::string, IdKind> get_id_names() {
+  return {{"random", IdKind::kRandom}, {"uuid7", IdKind::kTimeOrdered}};
+}
+
 std::map<std::string, PayloadKind> get_payload_names() {
   return {{"random", PayloadKind::kRandom}, {"xml", PayloadKind::kXml}};
 }
@@ -142,7 +149,8 @@ Result<Options> complete_options(Options options, std::uint64_t run_id, unsigned
       options.read_rate > 0 ? std::max(options.read_connection_count, options.thread_count) : 0;
   if (options.max_in_flight == 0) {
     options.max_in_flight = options.is_closed_loop()
-                                ? kClosedLoopMaxInFlight
+                                ? std::clamp(kClosedLoopTotalInFlight / options.connection_count,
+                                             kMinClosedLoopInFlight, kMaxClosedLoopInFlight)
                                 : std::max(8U, kOpenLoopTotalInFlight / options.connection_count);
   }
   if (options.pipeline_depth == 0) {
@@ -151,6 +159,7 @@ Result<Options> complete_options(Options options, std::uint64_t run_id, unsigned
         is_pipelined ? static_cast<std::uint32_t>(options.rate / kPipelinedSendsPerSecond) : 1;
   }
   if (options.workload == WorkloadKind::kIncrement) options.payload_bytes = 0;
+  options.start_unix_time_ms = get_unix_time_ms();
   if (!options.seed) options.seed = run_id >> 32;
   if (options.account_prefix.empty()) options.account_prefix = fmt::format("{:010x}", run_id >> 24);
   return options;

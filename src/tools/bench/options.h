@@ -13,6 +13,7 @@ namespace sitelog::bench {
 
 enum class WorkloadKind : std::uint8_t { kTransfer, kBatch, kMulti, kSet, kIncrement, kReserve, kHistory };
 enum class Skew : std::uint8_t { kZipf, kUniform, kHotAccount };
+enum class IdKind : std::uint8_t { kRandom, kTimeOrdered };
 enum class PayloadKind : std::uint8_t { kRandom, kXml };
 enum class ReadKind : std::uint8_t { kAfter, kTransferGet, kLinearizable };
 enum class DisturbanceKind : std::uint8_t {
@@ -34,6 +35,7 @@ struct Disturbance {
 // The names on the command line and in reports.
 std::map<std::string, WorkloadKind> get_workload_names();
 std::map<std::string, Skew> get_skew_names();
+std::map<std::string, IdKind> get_id_names();
 std::map<std::string, PayloadKind> get_payload_names();
 std::map<std::string, ReadKind> get_read_kind_names();
 std::map<std::string, DisturbanceKind> get_disturbance_names();
@@ -57,7 +59,9 @@ struct Options {
   std::uint64_t account_count = 1'000;
   Skew skew = Skew::kZipf;
   double zipf_exponent = 0.99;
-  std::size_t payload_bytes = 1'850;  // Makes a transfer at least 2,000 bytes of log.
+  IdKind id_kind = IdKind::kRandom;
+  std::int64_t start_unix_time_ms = 0;  // Of the first time-ordered id. complete_options sets it.
+  std::size_t payload_bytes = 1'850;    // Makes a transfer at least 2,000 bytes of log.
   PayloadKind payload_kind = PayloadKind::kRandom;
   double duplicate_percent = 0;
   double read_rate = 0;

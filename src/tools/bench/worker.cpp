@@ -19,6 +19,7 @@ constexpr std::uint32_t kSetupConnectionCount = 64;
 constexpr unsigned kMaxRequestsPerStep = 512;
 constexpr unsigned kMaxHandlersPerStep = 32;
 constexpr std::uint64_t kWritesPerPositionSample = 64;
+constexpr std::uint64_t kWriteNumbersPerBlock = 16;
 
 }  // namespace
 
@@ -179,6 +180,13 @@ TimePoint Worker::send_due_writes(TimePoint now) {
   return TimePoint::max();
 }
 
+// The threads share one sequence, so that time-ordered ids stay in order although their rates differ.
+std::uint64_t Worker::take_write_number() {
+  const std::uint64_t offset = write_count_++ % kWriteNumbersPerBlock;
+  if (offset == 0) first_block_number_ = context_.next_write_number.fetch_add(kWriteNumbersPerBlock);
+  return first_block_number_ + offset;
+}
+
 void Worker::send_write(TimePoint scheduled_time, TimePoint now) {
   if (scheduled_time >= times_.measurement_start) statistics_.send_lag.record_duration(now - scheduled_time);
   ConfirmedSample& sample = checker_.get_sample();
@@ -188,7 +196,7 @@ void Worker::send_write(TimePoint scheduled_time, TimePoint now) {
     return write_pool_.send_request({RequestKind::kDuplicate, write.number, write.position, scheduled_time});
   }
   write_pool_.send_request(
-      {RequestKind::kWrite, get_own_number(write_count_++), checker_.get_highest_position(), scheduled_time});
+      {RequestKind::kWrite, take_write_number(), checker_.get_highest_position(), scheduled_time});
   if (!options_.has_transfers() && write_count_ % kWritesPerPositionSample == 0 &&
       write_pool_.can_send_request()) {
     write_pool_.send_request({.kind = RequestKind::kReadPosition, .scheduled_time = scheduled_time});

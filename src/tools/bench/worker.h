@@ -24,6 +24,7 @@ struct RunContext {
   const Credentials& credentials;
   Discovery& discovery;
   GapTracker& gap_tracker;
+  std::atomic<std::uint64_t>& next_write_number;
   std::stop_token stop_token;
 };
 
@@ -68,6 +69,7 @@ class Worker final : private ConnectionPool::Handler {
   // These return when they can next send, or TimePoint::max() if that depends on a reply.
   TimePoint send_due_writes(TimePoint now);
   TimePoint send_due_reads(TimePoint now);
+  std::uint64_t take_write_number();
   void send_write(TimePoint scheduled_time, TimePoint now);
   void abandon_load(TimePoint now);
 
@@ -91,6 +93,7 @@ class Worker final : private ConnectionPool::Handler {
   Schedule read_schedule_;
   bool has_started_reads_ = false;
   std::uint64_t write_count_ = 0;
+  std::uint64_t first_block_number_ = 0;
   std::deque<Request> due_settlements_;  // They precede new reservations.
   LoadStatistics statistics_;
   std::atomic<std::uint64_t> reply_count_ = 0;

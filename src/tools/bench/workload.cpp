@@ -1,9 +1,10 @@
 #include "tools/bench/workload.h"
 
-#include <fmt/compile.h>
+#include <fmt/format.h>
 
 #include <cstring>
-#include <iterator>
+
+#include "tools/bench/payment_message.h"
 
 namespace sitelog::bench {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr std::uint64_t kMaxAmount = 10'000;
+// A closed loop has no schedule. Its ids' timestamps assume this rate, so that they do not lead the clock.
+constexpr double kClosedLoopIdsPerSecond = 1'000'000;
 
 void write_number(resp::Writer& writer, std::int64_t number) {
   const fmt::format_int text(number);
@@ -26,22 +29,11 @@ void generate_random_bytes(Random& random, std::size_t byte_count, std::string& 
   }
 }
 
-// Resembles an ISO 20022 credit transfer: fixed markup around random references, parties and amounts.
-void generate_xml(Random& random, std::size_t byte_count, std::string& output) {
-  output = R"(<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>)";
-  while (output.size() < byte_count) {
-    const std::array<std::uint64_t, 4> fields{random.draw_bits(), random.draw_bits(), random.draw_bits(),
-                                              random.draw_bits()};
-    output += fmt::format(
-        FMT_COMPILE(
-            "<CdtTrfTxInf><PmtId><EndToEndId>{:x}</EndToEndId></PmtId><PmtTpInf><SvcLvl><Cd>SEPA</Cd>"
-            "</SvcLvl></PmtTpInf><IntrBkSttlmAmt Ccy=\"EUR\">{}.00</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>"
-            "<Dbtr><Nm>Customer {}</Nm></Dbtr><DbtrAcct><Id><IBAN>DE{}</IBAN></Id></DbtrAcct>"
-            "<Cdtr><Nm>Merchant {}</Nm></Cdtr><CdtrAcct><Id><IBAN>FR{}</IBAN></Id></CdtrAcct>"
-            "<RmtInf><Ustrd>Invoice {}</Ustrd></RmtInf></CdtTrfTxInf>"),
-        fields[0], fields[1] % kMaxAmount, fields[2] >> 44, fields[2], fields[3] >> 48, fields[3],
-        fields[1] >> 36);
-  }
+// Writes the low `digit_count` hexadecimal digits of `bits`, and returns their end.
+char* write_hex_digits(char* output, std::uint64_t bits, int digit_count) {
+  for (int shift = 4 * (digit_count - 1); shift >= 0; shift -= 4)
+    *output++ = "0123456789abcdef"[(bits >> shift) & 0xf];
+  return output;
 }
 
 }  // namespace
@@ -66,10 +58,22 @@ std::string_view Workload::make_id(std::uint64_t number) {
   // Two runs would need to collide in both halves to share an id.
   const std::array<std::uint64_t, 2> halves{Random(run_id_, number).draw_bits(),
                                             Random(~run_id_, number).draw_bits()};
-  for (std::size_t index = 0; index < id_.size(); ++index) {
-    id_[index] = "0123456789abcdef"[(halves[index / 16] >> (index % 16 * 4)) & 0xf];
+  char* end = id_.data();
+  if (options_.id_kind == IdKind::kRandom) {
+    for (const std::uint64_t half : halves) end = write_hex_digits(end, half, 16);
+    return {id_.data(), end};
   }
-  return {id_.data(), id_.size()};
+  const double rate = options_.is_closed_loop() ? kClosedLoopIdsPerSecond : options_.rate;
+  const auto time_ms = static_cast<std::uint64_t>(options_.start_unix_time_ms) +
+                       static_cast<std::uint64_t>(static_cast<double>(number) * 1e3 / rate);
+  // RFC 9562: the timestamp, the version 7, 12 random bits, the variant, and 62 random bits.
+  const std::array<std::uint64_t, 4> groups{time_ms >> 16, time_ms, 0x7000 | (halves[1] & 0xfff),
+                                            0x8000 | (halves[0] >> 50)};
+  for (const std::uint64_t group : groups) {
+    end = write_hex_digits(end, group, end == id_.data() ? 8 : 4);
+    *end++ = '-';
+  }
+  return {id_.data(), write_hex_digits(end, halves[0], 12)};
 }
 
 Leg Workload::draw_leg(Random& random) const {
@@ -93,7 +97,8 @@ std::span<const Leg> Workload::make_legs(std::uint64_t number) {
 std::string_view Workload::make_payload(std::uint64_t number) {
   if (options_.payload_bytes == 0) return {};
   Random random(seed_, 2 * number + 1);
-  const auto generate = options_.payload_kind == PayloadKind::kXml ? generate_xml : generate_random_bytes;
+  const auto generate =
+      options_.payload_kind == PayloadKind::kXml ? generate_payment_message : generate_random_bytes;
   generate(random, options_.payload_bytes, payload_);
   return {payload_.data(), options_.payload_bytes};
 }

@@ -33,7 +33,7 @@ class Workload {
 
   const Options& get_options() const { return options_; }
 
-  std::string_view make_id(std::uint64_t number);  // 128 random bits in hexadecimal; unique within the run.
+  std::string_view make_id(std::uint64_t number);  // 32 random hexadecimal digits, or a UUIDv7.
   std::span<const Leg> make_legs(std::uint64_t number);
   std::string_view make_payload(std::uint64_t number);
   std::string_view make_account_name(std::uint64_t index);
@@ -52,7 +52,7 @@ class Workload {
   std::uint64_t run_id_;
   std::uint64_t seed_;
   ZipfDistribution zipf_;
-  std::array<char, 32> id_{};
+  std::array<char, 36> id_{};
   std::vector<Leg> legs_;
   std::string payload_;
   std::string account_name_;

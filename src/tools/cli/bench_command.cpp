@@ -90,9 +90,11 @@ void add_workload_options(CLI::App& command, bench::Options& options) {
   add_choice(command, "--skew", options.skew, bench::get_skew_names(),
              "Choice of accounts; hot credits only one");
   command.add_option("--zipf-exponent", options.zipf_exponent, "Exponent of --skew zipf");
+  add_choice(command, "--ids", options.id_kind, bench::get_id_names(), "Random or time-ordered transfer ids");
   command.add_option("--payload-bytes", options.payload_bytes,
                      "The default makes 2,000 bytes of log per transfer");
-  add_choice(command, "--payload", options.payload_kind, bench::get_payload_names(), "Incompressible or XML");
+  add_choice(command, "--payload", options.payload_kind, bench::get_payload_names(),
+             "Incompressible, or signed ISO 20022 XML");
   command.add_option("--duplicate-percent", options.duplicate_percent, "Writes that repeat a confirmed one");
   command.add_option("--read-rate", options.read_rate, "Reads per second, in addition to the writes");
   add_choice(command, "--read-kind", options.read_kind, bench::get_read_kind_names(),

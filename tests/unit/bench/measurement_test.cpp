@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
@@ -104,6 +105,29 @@ TEST(WorkloadTest, SeedFixesEverythingExceptTheIds) {
   EXPECT_EQ(first_run.make_payload(5), second_run.make_payload(5));
   EXPECT_NE(first_run.make_payload(5), second_run.make_payload(6));
   EXPECT_EQ(first_run.make_legs(5)[0].amount, second_run.make_legs(5)[0].amount);
+}
+
+TEST(WorkloadTest, TimeOrderedIdsAreVersion7UuidsThatFollowTheRate) {
+  Options options = complete_options({.rate = 2000, .id_kind = IdKind::kTimeOrdered}, 1, 1).value();
+  options.start_unix_time_ms = 0x0123'4567'89ab;
+  Workload workload(options, 1);
+  const std::string first_id(workload.make_id(0));
+  EXPECT_THAT(first_id, testing::MatchesRegex("01234567-89ab-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}"));
+  EXPECT_NE(workload.make_id(1), first_id);
+  EXPECT_TRUE(workload.make_id(2 * 0x10000).starts_with("01234568-89ab-7"));
+}
+
+TEST(WorkloadTest, XmlPayloadsHaveTheRequestedSizeAndASignature) {
+  for (const std::size_t byte_count : {1U, 600U, 1850U, 20'000U}) {
+    Workload workload(
+        complete_options({.payload_bytes = byte_count, .payload_kind = PayloadKind::kXml}, 1, 1).value(), 1);
+    const std::string payload(workload.make_payload(5));
+    EXPECT_EQ(payload.size(), byte_count);
+    if (byte_count == 1) continue;
+    EXPECT_TRUE(payload.ends_with("==</SignatureValue></Sgntr></Document>")) << payload;
+    EXPECT_NE(workload.make_payload(6), payload);
+    EXPECT_EQ(workload.make_payload(5), payload);
+  }
 }
 
 TEST(OptionsTest, ErrorNamesTheOption) {

@@ -1,5 +1,6 @@
+#include "env/checksummed_file.h"
+
 #include "base/encoding.h"
-#include "env/file_system.h"
 
 namespace sitelog::env {
 namespace {
@@ -21,13 +22,17 @@ Result<SharedBytes> read_whole_file(FileSystem& file_system, const std::filesyst
   });
 }
 
+std::string encode_checksummed_file(std::uint32_t format_version, std::string_view content) {
+  const FilePrefix prefix{kFileMagic, format_version, compute_checksum(content, format_version)};
+  return std::string(view_bytes(prefix)).append(content);
+}
+
 Result<> write_checksummed_file(FileSystem& file_system, const std::filesystem::path& path,
                                 std::uint32_t format_version, std::string_view content) {
-  const FilePrefix prefix{kFileMagic, format_version, compute_checksum(content, format_version)};
   const std::filesystem::path temporary_path = path.native() + ".tmp";
   const auto file = file_system.open_file(temporary_path, OpenMode::kCreate, Caching::kBuffered);
   SITELOG_RETURN_IF_ERROR(file);
-  SITELOG_RETURN_IF_ERROR((*file)->write(0, std::string(view_bytes(prefix)).append(content)));
+  SITELOG_RETURN_IF_ERROR((*file)->write(0, encode_checksummed_file(format_version, content)));
   (*file)->sync();
   SITELOG_RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
   return file_system.sync_directory(path.parent_path());

@@ -6,7 +6,7 @@
 
 #include "archive/store/object_store.h"
 
-namespace sitelog::test {
+namespace sitelog::test_support {
 
 // An ObjectStore in memory, with the faults of a real one. Thread-safe.
 class FaultyObjectStore : public archive::ObjectStore {
@@ -104,4 +104,4 @@ class FaultyObjectStore : public archive::ObjectStore {
   std::map<std::string, std::string> objects_;
 };
 
-}  // namespace sitelog::test
+}  // namespace sitelog::test_support

@@ -37,11 +37,13 @@ class ArchiveReader {
 
   struct LocationState {
     std::map<Lsn, IndexPointer> indexes;  // A cache, by end LSN.
-    TimePoint failure_time;               // A location that failed recently is tried last.
+    TimePoint penalty_end_time;           // A location that failed is tried last until then.
   };
 
   // Calls `visit` for each location's object that holds `lsn`, until it succeeds.
   Result<> visit_object(Lsn lsn, const ObjectVisitor& visit);
+  Result<> visit_copy(std::size_t location_index, const BranchId& branch, Lsn lsn,
+                      const ObjectVisitor& visit);
   Result<IndexPointer> load_index(std::size_t location_index, const BranchId& branch, Lsn lsn);
   Result<BranchId> find_branch(Lsn lsn);
   std::vector<std::size_t> order_locations();

@@ -25,9 +25,14 @@ struct Branch {
 
 // Creates the branch object and reads it back. Returns ErrorCode::kCorruption if another one is stored.
 Result<> upload_branch(ObjectStore& store, const Branch& branch);
+Result<Branch> parse_branch_object(const BranchId& id, const SharedBytes& bytes);
 // Returns the first valid copy.
 Result<Branch> read_branch(const Locations& locations, const BranchId& id);
-// Returns the branch `id`, its parent and so on.
+// Appends the branch `id`, its parent and so on to `lineage`, which holds the first of them or none, until
+// one starts at or below `lsn`.
+Result<> extend_lineage(const Locations& locations, const BranchId& id, Lsn lsn,
+                        std::vector<Branch>& lineage);
+// Returns the branch `id` and those of its ancestors that hold a part of its log, newest first.
 Result<std::vector<Branch>> read_lineage(const Locations& locations, const BranchId& id);
 // Returns the branches of every cluster, in order. Fails if one of `locations` does.
 Result<std::vector<BranchId>> list_branches(const Locations& locations);
@@ -35,6 +40,8 @@ Result<std::vector<BranchId>> list_branches(const Locations& locations);
 // Stores `record` unless one of its epoch is stored, and verifies the stored one. A restore needs it, so call
 // it before uploading a frame of that epoch.
 Result<> upload_record(ObjectStore& store, const BranchId& branch, const consensus::ClusterRecord& record);
+Result<consensus::ClusterRecord> parse_record_object(const BranchId& branch, const std::string& name,
+                                                     const SharedBytes& bytes);
 // Returns the readable record with the highest epoch.
 Result<consensus::ClusterRecord> read_newest_record(const Locations& locations, const BranchId& branch);
 

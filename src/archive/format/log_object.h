@@ -74,6 +74,8 @@ struct LogObject {
 Result<LogObjectIndex> parse_log_object_index(std::string_view bytes);
 // Returns the verified log of consecutive `blocks`, given their stored bytes.
 Result<SharedBytes> decode_log_blocks(std::span<const LogBlock> blocks, std::string_view stored_bytes);
+// Returns the frames in `bytes`, the log from `lsn` on, without an incomplete last one.
+Result<std::vector<log::Frame>> parse_whole_frames(Lsn lsn, const SharedBytes& bytes);
 // Verifies a whole object: its blocks, its content hash and each frame.
 Result<LogObject> decode_log_object(std::string_view bytes);
 

@@ -23,8 +23,8 @@ struct BranchId {
 std::string format_branch_id(const BranchId& branch);
 std::optional<BranchId> parse_branch_id(std::string_view text);
 
-// Of the object that holds a location's random id.
-std::string format_location_id_name(std::uint64_t cluster_id);
+// The object that holds a location's random id.
+inline constexpr const char* kLocationIdName = "archive-id";
 std::string format_branch_object_name(const BranchId& branch);
 
 std::string format_log_prefix(const BranchId& branch);

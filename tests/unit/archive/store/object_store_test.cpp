@@ -1,0 +1,133 @@
+// Every ObjectStore passes these tests. Those of S3 run if SITELOG_TEST_S3_ENDPOINT and
+// SITELOG_TEST_S3_CREDENTIALS_FILE name a server with the bucket "sitelog".
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <future>
+
+#include "base/system.h"
+#include "env/buffer_pool.h"
+#include "support/faulty_object_store.h"
+#include "support/temporary_directory.h"
+
+namespace sitelog::archive {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ObjectStoreTest : public testing::TestWithParam<std::string> {
+ protected:
+  void SetUp() override {
+    LocationOptions options{"file://" + directory_.get_path().string()};
+    if (GetParam() == "S3") {
+      const char* endpoint = secure_getenv("SITELOG_TEST_S3_ENDPOINT");
+      if (endpoint == nullptr) GTEST_SKIP() << "SITELOG_TEST_S3_ENDPOINT is not set";
+      options = {fmt::format("s3://sitelog/test/{}?endpoint={}", make_random_id(), endpoint),
+                 secure_getenv("SITELOG_TEST_S3_CREDENTIALS_FILE")};
+    }
+    store_ = GetParam() == "Memory" ? std::make_shared<test_support::FaultyObjectStore>()
+                                    : get_or_throw(open_location(options));
+  }
+
+  std::string read_range(const std::string& name, std::uint64_t offset, std::uint64_t byte_count) {
+    return std::string(get_or_throw(store_->read_range(name, offset, byte_count)).get_view());
+  }
+
+  test_support::TemporaryDirectory directory_;
+  std::shared_ptr<ObjectStore> store_;
+};
+
+TEST_P(ObjectStoreTest, OnlyReplaceChangesAnObject) {
+  EXPECT_TRUE(get_or_throw(store_->put_if_absent("a/b", "first")));
+  EXPECT_FALSE(get_or_throw(store_->put_if_absent("a/b", "second")));
+  EXPECT_EQ(read_range("a/b", 0, kMaxObjectBytes), "first");
+  get_or_throw(store_->replace("a/b", "third"));
+  EXPECT_EQ(read_range("a/b", 0, kMaxObjectBytes), "third");
+}
+
+TEST_P(ObjectStoreTest, ReadsRangesUpToTheEnd) {
+  get_or_throw(store_->put_if_absent("digits", "0123456789"));
+  EXPECT_EQ(read_range("digits", 2, 3), "234");
+  EXPECT_EQ(read_range("digits", 8, 100), "89");
+  EXPECT_EQ(read_range("digits", 10, 5), "");
+  EXPECT_EQ(store_->read_object("other").error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(store_->read_range("other/name", 1, 1).error().code, ErrorCode::kNotFound);
+}
+
+TEST_P(ObjectStoreTest, ConcurrentWritersOfOneLargeObjectAllSucceed) {
+  constexpr std::size_t kByteCount = 9 * kMiB + 123;
+  const std::shared_ptr<char> buffer = env::allocate_aligned(kByteCount);
+  std::generate_n(buffer.get(), kByteCount, std::minstd_rand(1));
+  const std::string_view bytes(buffer.get(), kByteCount);
+  std::vector<std::future<Result<bool>>> writes(4);
+  for (auto& write : writes) write = std::async([&] { return store_->put_if_absent("x/y/large", bytes); });
+  for (auto& write : writes) get_or_throw(write.get());
+  EXPECT_FALSE(get_or_throw(store_->put_if_absent("x/y/large", bytes)));
+  EXPECT_TRUE(read_range("x/y/large", 0, kMaxObjectBytes) == bytes);
+  EXPECT_EQ(read_range("x/y/large", 8 * kMiB - 5, 10), bytes.substr(8 * kMiB - 5, 10));
+}
+
+TEST_P(ObjectStoreTest, ListsInOrderAcrossDirectories) {
+  const std::vector<std::string> names{"log/0/1/15", "log/0/1/17", "log/0/3/31", "log/2/0/70", "log/2/5/99"};
+  for (const std::string& name : names) get_or_throw(store_->put_if_absent(name, "x"));
+  for (const char* name : {"a", "logs/1", "z/1"}) get_or_throw(store_->put_if_absent(name, "x"));
+  for (const char* start :
+       {"", "log/0/0/03", "log/0/1/15", "log/0/1/16", "log/0/1/17", "log/0/2/20", "log/0/3/31", "log/0/9/40",
+        "log/1/7/50", "log/2/0/69", "log/2/5/99", "log/3/0/00"}) {
+    for (const std::size_t max_count : {1, 2, 100}) {
+      std::vector expected_names(std::ranges::upper_bound(names, std::string(start)), names.end());
+      expected_names.resize(std::min(expected_names.size(), max_count));
+      EXPECT_EQ(get_or_throw(store_->list_after("log/", start, max_count)), expected_names)
+          << "start=" << start << " max_count=" << max_count;
+    }
+  }
+  EXPECT_THAT(get_or_throw(store_->list_after("none/", "", 10)), IsEmpty());
+  EXPECT_THAT(get_or_throw(store_->list_directories("")), ElementsAre("log", "logs", "z"));
+  EXPECT_THAT(get_or_throw(store_->list_directories("log/0/")), ElementsAre("1", "3"));
+}
+
+TEST_P(ObjectStoreTest, ListsMoreThanOnePage) {
+  if (GetParam() != "S3") GTEST_SKIP() << "only S3 has pages";
+  std::vector<std::string> names;
+  for (int index = 1000; index < 2100; ++index) {
+    names.push_back(fmt::format("log/{}/{}/{}", index / 500, index / 100 % 5, index));
+    get_or_throw(store_->put_if_absent(names.back(), "x"));
+  }
+  EXPECT_EQ(get_or_throw(store_->list_after("log/", "", SIZE_MAX)), names);
+  EXPECT_EQ(get_or_throw(store_->list_after("log/", names[9], SIZE_MAX)),
+            std::vector(names.begin() + 10, names.end()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, ObjectStoreTest, testing::Values("Memory", "Directory", "S3"),
+                         [](const auto& parameter) { return parameter.param; });
+
+TEST(DirectoryStoreTest, MissingRootIsAnOutageAndIsNotCreated) {
+  const test_support::TemporaryDirectory directory;
+  const std::filesystem::path root = directory.get_path() / "unmounted";
+  const auto store = get_or_throw(open_location({"file://" + root.string()}));
+  EXPECT_EQ(store->put_if_absent("a/b", "x").error().code, ErrorCode::kIo);
+  EXPECT_EQ(store->read_object("a/b").error().code, ErrorCode::kIo);
+  EXPECT_EQ(store->list_after("a/", "", 1).error().code, ErrorCode::kIo);
+  EXPECT_FALSE(exists(root));
+}
+
+TEST(LocationTest, RefusesInvalidUrls) {
+  for (const char* url :
+       {"", "/archive", "file://archive", "s3://", "s3://a b", "s3://b/../c", "s3://b?colour=1",
+        "s3://b?endpoint=ftp://127.0.0.1", "s3://b?endpoint=http://user@127.0.0.1/path"})
+    EXPECT_FALSE(check_location_url(url)) << url;
+  EXPECT_TRUE(check_location_url("s3://b/p/q?endpoint=https://127.0.0.1:9000/&region=eu-west-1"));
+}
+
+TEST(LocationTest, InvalidCredentialsAreRefusedAndNotQuoted) {
+  const test_support::TemporaryDirectory directory;
+  const LocationOptions options{"s3://b?endpoint=http://127.0.0.1:1", directory.get_path() / "credentials"};
+  EXPECT_FALSE(open_location(options));
+  std::ofstream(options.credentials_file) << "aws_access_key_id = id\naws_secret_access_key = top secret\n";
+  EXPECT_THAT(open_location(options).error().message,
+              AllOf(testing::HasSubstr("aws_secret_access_key"), Not(testing::HasSubstr("top"))));
+}
+
+}  // namespace
+}  // namespace sitelog::archive

@@ -71,13 +71,11 @@ class BlockCompressor {
 bool decode_block(const LogBlock& block, std::string_view stored_bytes, char* output) {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> kContext(ZSTD_createDCtx(),
                                                                                    ZSTD_freeDCtx);
-  if (block.stored_bytes == block.log_bytes) {
-    std::memcpy(output, stored_bytes.data(), block.log_bytes);
-  } else if (ZSTD_decompressDCtx(kContext.get(), output, block.log_bytes, stored_bytes.data(),
-                                 block.stored_bytes) != block.log_bytes) {
-    return false;
-  }
-  return compute_xxh3({output, block.log_bytes}) == block.checksum;
+  if (compute_xxh3(stored_bytes.substr(0, block.stored_bytes)) != block.checksum) return false;
+  if (block.stored_bytes == block.log_bytes)
+    return stored_bytes.copy(output, block.log_bytes) == block.log_bytes;
+  return ZSTD_decompressDCtx(kContext.get(), output, block.log_bytes, stored_bytes.data(),
+                             block.stored_bytes) == block.log_bytes;
 }
 
 }  // namespace
@@ -116,8 +114,8 @@ EncodedLogObject::EncodedLogObject(const BranchId& branch, std::span<const log::
       parts[frame_index].remove_prefix(copied_bytes);
       if (parts[frame_index].empty()) ++frame_index;
     }
-    entry.checksum = compute_xxh3({block.data(), block.size()});
     entry.stored_bytes = static_cast<std::uint32_t>(compressor.compress_block(block));
+    entry.checksum = compute_xxh3({block.data(), entry.stored_bytes});
     std::memcpy(buffer_.get() + get_index_bytes(offset), &entry, sizeof entry);
     byte_count_ += entry.stored_bytes;
   }

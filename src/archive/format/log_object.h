@@ -55,7 +55,7 @@ struct LogBlock {
   Lsn lsn;
   std::uint32_t log_bytes = 0;  // Equals `stored_bytes` if the block is not compressed.
   Lsn frame_lsn;                // The start of the frame that holds the byte at `lsn`.
-  std::uint64_t checksum = 0;   // Of the uncompressed bytes.
+  std::uint64_t checksum = 0;   // Of the stored bytes.
 };
 
 struct LogObjectIndex {

@@ -98,7 +98,7 @@ class S3Store final : public ObjectStore {
   // Stops when `visit` returns false.
   Result<> visit_pages(const std::string& prefix, S3Client::Request request,
                        const std::function<bool(const S3Listing&)>& visit) {
-    request.parameters["list-type"] = "2";
+    request.parameters.emplace("list-type", "2");
     if (!prefix_.empty() || !prefix.empty()) request.parameters["prefix"] = prefix_ + prefix;
     while (true) {
       const Result<S3Listing> listing = send_request(request, {200}).and_then([](const auto& response) {

@@ -104,6 +104,8 @@ struct StorageConfig {
   std::uint64_t segment_bytes = 64 * kMiB;
   std::uint64_t min_log_bytes = 1 * kGiB;     // Kept for LOG.READ even when every member has it.
   std::uint64_t max_log_bytes = 64 * kGiB;    // Cap on the log that is kept for an absent member.
+  std::uint64_t local_log_bytes = 16 * kGiB;  // Archived log that is kept. It replaces `min_log_bytes`.
+  Duration archive_checkpoint_interval = std::chrono::hours(6);
   std::uint64_t min_free_bytes = 512 * kMiB;  // With less free disk space, a node accepts no more log.
   // The account table, caches, write buffers and the tail together. Unset is "auto": see
   // node/storage/storage_options.h.
@@ -118,6 +120,14 @@ struct StorageConfig {
   // or cloned can then cost confirmed writes. Turn it on if this host's disks have no snapshots. See
   // journal/decisions/boot-page.md.
   bool assume_no_rollback = false;
+};
+
+// See archive::LocationOptions.
+struct ArchiveConfig {
+  std::string site;
+  std::string url;
+  std::filesystem::path credentials_file;
+  std::filesystem::path ca_file;
 };
 
 struct ClientConfig {
@@ -168,6 +178,7 @@ struct Config {
   TimeoutConfig timeouts;
   ReplicationConfig replication;
   StorageConfig storage;
+  std::vector<ArchiveConfig> archives;  // At most one for each site.
   ClientConfig clients;
   std::optional<GatewayConfig> gateway;
   std::optional<TlsConfig> tls;

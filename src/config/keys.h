@@ -75,12 +75,23 @@ void visit_keys(Visitor& visitor, StorageConfig& storage) {
   visitor.visit_key("segment_bytes", storage.segment_bytes, SizeCodec{64 * kKiB, 4 * kGiB});
   visitor.visit_key("min_log_bytes", storage.min_log_bytes, SizeCodec{0});
   visitor.visit_key("max_log_bytes", storage.max_log_bytes, SizeCodec{kMiB});
+  visitor.visit_key("local_log_bytes", storage.local_log_bytes, SizeCodec{0});
+  visitor.visit_key("archive_checkpoint_interval", storage.archive_checkpoint_interval,
+                    DurationCodec{1s, 365 * 86400s});
   visitor.visit_key("min_free_bytes", storage.min_free_bytes, SizeCodec{0});
   visitor.visit_key("memory_bytes", storage.memory_bytes, AutomaticSizeCodec{{64 * kMiB}});
   visitor.visit_key("scrub_rate", storage.scrub_rate, SizeCodec{0});
   visitor.visit_key("scrub_interval", storage.scrub_interval, DurationCodec{1s, 365 * 86400s});
   visitor.visit_key("direct_reads", storage.direct_reads, BooleanCodec{});
   visitor.visit_key("assume_no_rollback", storage.assume_no_rollback, BooleanCodec{});
+}
+
+template <class Visitor>
+void visit_keys(Visitor& visitor, ArchiveConfig& archive) {
+  visitor.visit_key("site", archive.site, kNameCodec, Presence::kRequired);
+  visitor.visit_key("url", archive.url, StringCodec{}, Presence::kRequired);
+  visitor.visit_key("credentials_file", archive.credentials_file, PathCodec{});
+  visitor.visit_key("ca_file", archive.ca_file, PathCodec{});
 }
 
 template <class Visitor>
@@ -126,6 +137,7 @@ void visit_keys(Visitor& visitor, Config& config) {
   visitor.visit_table("clients", config.clients);
   visitor.visit_table("gateway", config.gateway);
   visitor.visit_table("tls", config.tls);
+  visitor.visit_tables("archive", config.archives);
   visitor.visit_tables("user", config.users);
   visitor.visit_tables("node", config.nodes);
   visitor.visit_tables("monitor", config.monitors);

@@ -11,8 +11,8 @@ namespace {
 constexpr auto kInitialKeys = std::to_array<std::string_view>({"rule", "site_loss_rule", "preferred_site"});
 // Paths, routes and HTTP addresses are host settings too; they are in tables that KeyVisitor skips.
 constexpr auto kHostKeys = std::to_array<std::string_view>(
-    {"storage.memory_bytes", "storage.direct_reads", "storage.min_free_bytes", "storage.scrub_rate",
-     "storage.scrub_interval", "storage.assume_no_rollback", "clients.io_thread_count",
+    {"storage.memory_bytes", "storage.direct_reads", "storage.min_free_bytes", "storage.local_log_bytes",
+     "storage.scrub_rate", "storage.scrub_interval", "storage.assume_no_rollback", "clients.io_thread_count",
      "clients.prefetch_thread_count"});
 
 // Calls `function(key, field, codec)` for the keys of the tables that every Config has.

@@ -135,6 +135,25 @@ Finding check_rules(const Config& config) {
   return std::nullopt;
 }
 
+Finding check_archives(const Config& config) {
+  std::vector<KeyValue> sites;
+  std::vector<KeyValue> urls;
+  for (const ArchiveConfig& archive : config.archives) {
+    const std::string path = fmt::format("archive[{}]", sites.size());
+    const bool is_s3 = archive.url.starts_with("s3://");
+    if (!is_s3 && !archive.url.starts_with("file:///")) {
+      return KeyError{path + ".url", fmt::format(R"(expected file:///DIRECTORY or s3://BUCKET, got "{}")",
+                                                 make_printable(archive.url))};
+    }
+    if (is_s3 && archive.credentials_file.empty())
+      return KeyError{path + ".credentials_file", "the key is required for an s3:// location"};
+    sites.push_back({path + ".site", archive.site});
+    urls.push_back({path + ".url", archive.url});
+  }
+  const Finding duplicate_site = find_duplicate(sites);
+  return duplicate_site ? duplicate_site : find_duplicate(urls);
+}
+
 Finding check_limits(const Config& config) {
   if (config.storage.max_log_bytes < config.storage.min_log_bytes) {
     return KeyError{"storage.max_log_bytes", fmt::format("{} is less than min_log_bytes ({})",
@@ -149,7 +168,7 @@ Finding check_limits(const Config& config) {
 std::optional<KeyError> find_inconsistency(const Config& config) {
   for (const auto check :
        {check_counts, check_process_names, check_user_names, check_site_names, check_addresses,
-        check_data_directories, check_security, check_rules, check_limits}) {
+        check_data_directories, check_security, check_rules, check_archives, check_limits}) {
     if (Finding finding = check(config)) return finding;
   }
   return std::nullopt;

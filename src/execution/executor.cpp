@@ -71,6 +71,7 @@ void Executor::set_serving_state(std::shared_ptr<const consensus::ServingState> 
     refuse_queued_requests(TimePoint::max(), Outcome::kReadOnly, format_read_only_error(*state_));
     flush_returned_requests();
     payload_expiry_.reset();
+    meta_values_.clear();
     expirer_ = {};
     loading_reservations_ = due_reservations_ = nullptr;
     is_tick_due_ = false;
@@ -144,6 +145,12 @@ void Executor::expire_payloads(Lsn lsn) {
   start_prefetch(keys, [this, keys, lsn](const auto& status) {
     if (status && state_->is_primary) payload_expiry_ = {keys, lsn};
   });
+}
+
+void Executor::log_meta_key(store::Key key, std::string value) {
+  if (!state_->is_primary) return;
+  meta_values_[key] = std::move(value);
+  dependencies_.host.schedule_run();
 }
 
 void Executor::run(TimePoint now) {
@@ -250,6 +257,7 @@ void Executor::hint_next_requests(bool is_batch_start) const {
 void Executor::execute_own_work() {
   if (std::exchange(is_tick_due_, false) && state_->write_refusal.empty()) execute_tick();
   if (payload_expiry_) execute_payload_expiry();
+  if (!meta_values_.empty() && state_->write_refusal.empty()) execute_meta_writes();
   const auto batch = std::exchange(due_reservations_, nullptr);
   if (!batch) return;
   if (!state_->write_refusal.empty()) return expirer_.abandon_pass();
@@ -268,6 +276,12 @@ void Executor::execute_payload_expiry() {
     SITELOG_CHECK(position.has_value(), "payload expiry failed: {}", position.error().message);
   }
   transaction_.abort();
+}
+
+void Executor::execute_meta_writes() {
+  for (const auto& [key, value] : std::exchange(meta_values_, {})) transaction_.put(key, value);
+  const Result<Position> position = commit_transaction(transaction_);
+  SITELOG_CHECK(position.has_value(), "a write of meta keys failed: {}", position.error().message);
 }
 
 void Executor::execute_request(Request& request) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -76,6 +77,7 @@ class Executor {
   void set_confirmed_lsn(std::optional<Lsn> confirmed_lsn);
   void complete_barrier(std::uint64_t sequence);
   void expire_payloads(Lsn lsn);
+  void log_meta_key(store::Key key, std::string value);
 
  private:
   using PrefetchHandler = StaleWrites::PrefetchHandler;
@@ -103,10 +105,13 @@ class Executor {
   void resume_write();
   void execute_batch();
   void hint_next_requests(bool is_batch_start) const;
-  bool has_own_work() const { return payload_expiry_ || due_reservations_ || is_tick_due_; }
+  bool has_own_work() const {
+    return payload_expiry_ || !meta_values_.empty() || due_reservations_ || is_tick_due_;
+  }
   void execute_own_work();
   void execute_tick();
   void execute_payload_expiry();
+  void execute_meta_writes();
   void execute_request(Request& request);
   std::size_t get_max_reply_bytes(const Request& request) const;
   void record_work(const Request& request, const RunSummary& summary);
@@ -138,6 +143,7 @@ class Executor {
   TimePoint now_;  // When the current run started.
   std::deque<Request*> queue_;
   std::optional<PayloadExpiry> payload_expiry_;
+  std::map<store::Key, std::string> meta_values_;  // Not logged yet.
   TimePoint next_tick_time_;
   ReservationExpirer expirer_;
   std::shared_ptr<ReservationExpirer::Batch> loading_reservations_;

@@ -11,12 +11,8 @@ namespace {
 constexpr std::size_t kFullPageBytes = 4 * kMiB;
 constexpr std::size_t kReadChunkBytes = 256 * kKiB;
 
-// Segments with payloads are kept, so the log can have gaps below its start LSN.
-bool is_trimmed(const log::Log& log, Lsn lsn) { return lsn < log.get_start_lsn() && !log.find_segment(lsn); }
-
-tl::unexpected<Error> make_trimmed_error(const log::Log& log, Position start, Lsn gap_lsn) {
-  const std::optional<log::SegmentInfo> segment = log.find_segment_from(gap_lsn);
-  const Lsn next_lsn = segment ? segment->start_lsn : log.get_start_lsn();
+tl::unexpected<Error> make_trimmed_error(const CommittedLog& log, Position start, Lsn gap_lsn) {
+  const Lsn next_lsn = log.find_retained_lsn(gap_lsn);
   const Result<log::Frame> frame = log.find_frame(next_lsn);
   return make_error("TRIMMED the log after position {} is gone; this node's log continues at {}",
                     format_position(start),
@@ -25,8 +21,8 @@ tl::unexpected<Error> make_trimmed_error(const log::Log& log, Position start, Ls
 }
 
 // The segment may have been trimmed during the read.
-tl::unexpected<Error> make_read_error(const log::Log& log, Position start, Lsn lsn, const Error& cause) {
-  if (is_trimmed(log, lsn)) return make_trimmed_error(log, start, lsn);
+tl::unexpected<Error> make_read_error(const CommittedLog& log, Position start, Lsn lsn, const Error& cause) {
+  if (log.is_trimmed(lsn)) return make_trimmed_error(log, start, lsn);
   return make_error("ERR cannot read the log: {}", cause.message);
 }
 
@@ -38,28 +34,22 @@ bool is_transaction_boundary(const log::Frame& frame, Lsn lsn) {
 
 }  // namespace
 
-Result<LogPage> read_log_page(const log::Log& log, const ReadState::LogRead& request, Lsn commit_lsn,
+Result<LogPage> read_log_page(const CommittedLog& log, const ReadState::LogRead& request, Lsn commit_lsn,
                               Lsn payload_expiry_lsn, resp::Version version) {
   const Position start = request.position;
   const Lsn max_lsn = request.until ? request.until->lsn : Lsn::max();
   LogPage page{.last_position = start};
-  if (is_trimmed(log, start.lsn)) return make_trimmed_error(log, start, start.lsn);
+  if (log.is_trimmed(start.lsn)) return make_trimmed_error(log, start, start.lsn);
   if (start.lsn >= commit_lsn) return page;
 
-  // A consumer that keeps up resumes at a cached frame.
-  std::vector<log::Frame> frames = log.read_cached_frames(start.lsn, kReadChunkBytes);
-  if (frames.empty()) {
-    const Result<log::Frame> frame = log.find_frame(start.lsn);
-    if (!frame) return make_read_error(log, start, start.lsn, frame.error());
-    if (!is_transaction_boundary(*frame, start.lsn)) {
-      return make_error("BADPOSITION no transaction ends at position {}", format_position(start));
-    }
-    frames = {*frame};
-  }
+  Result<std::vector<log::Frame>> frames = log.read_frames(start.lsn, kReadChunkBytes);
+  if (!frames) return make_read_error(log, start, start.lsn, frames.error());
+  if (!is_transaction_boundary(frames->front(), start.lsn))
+    return make_error("BADPOSITION no transaction ends at position {}", format_position(start));
 
   resp::Writer writer(page.records, version);
   while (true) {
-    for (const log::Frame& frame : frames) {
+    for (const log::Frame& frame : *frames) {
       const log::FrameHeader header = frame.get_header();
       for (const log::Record record : frame) {
         if (record.end_lsn <= start.lsn) continue;
@@ -77,20 +67,18 @@ Result<LogPage> read_log_page(const log::Log& log, const ReadState::LogRead& req
       page.is_full = frame.get_end_lsn() >= max_lsn;
       if (page.is_full || frame.get_end_lsn() >= commit_lsn) return page;
     }
-    const Lsn next_lsn = frames.back().get_end_lsn();
-    auto next_frames =
-        log.read_frames(next_lsn, std::min<std::size_t>(kReadChunkBytes, commit_lsn - next_lsn));
+    const Lsn next_lsn = frames->back().get_end_lsn();
+    frames =
+        log.read_frames_at_boundary(next_lsn, std::min<std::size_t>(kReadChunkBytes, commit_lsn - next_lsn));
     // The page ends at a gap, and the next request reports it.
-    page.is_full = !next_frames && page.record_count > 0 && is_trimmed(log, next_lsn);
+    page.is_full = !frames && page.record_count > 0 && log.is_trimmed(next_lsn);
     if (page.is_full) return page;
-    if (!next_frames) return make_read_error(log, start, next_lsn, next_frames.error());
-    if (next_frames->empty()) return make_error("ERR the log ends at LSN {}, below {}", next_lsn, commit_lsn);
-    frames = std::move(*next_frames);
+    if (!frames) return make_read_error(log, start, next_lsn, frames.error());
   }
 }
 
 // A binary search, in which a trimmed LSN has the time of the next frame that is kept.
-Result<std::optional<Position>> find_position_at_time(const log::Log& log, std::int64_t time_us,
+Result<std::optional<Position>> find_position_at_time(const CommittedLog& log, std::int64_t time_us,
                                                       Lsn commit_lsn) {
   Position position;      // No frame below it is later than `time_us`.
   Lsn high = commit_lsn;  // Every frame from here on is later.
@@ -98,9 +86,7 @@ Result<std::optional<Position>> find_position_at_time(const log::Log& log, std::
     // The last frame is first, because it is cached and decides whether there is an answer.
     const Lsn middle =
         position.lsn + (high == commit_lsn ? high - position.lsn - 1 : (high - position.lsn) / 2);
-    const std::optional<log::SegmentInfo> next_segment =
-        is_trimmed(log, middle) ? log.find_segment_from(middle) : std::nullopt;
-    const Lsn lsn = next_segment ? next_segment->start_lsn : middle;
+    const Lsn lsn = log.find_retained_lsn(middle);
     const Result<log::Frame> frame = log.find_frame(lsn);
     if (!frame) return make_read_error(log, position, lsn, frame.error());
     if (frame->get_header().unix_time_us <= time_us) {
@@ -110,7 +96,7 @@ Result<std::optional<Position>> find_position_at_time(const log::Log& log, std::
     }
   }
   if (position.lsn >= commit_lsn) return std::nullopt;
-  if (is_trimmed(log, position.lsn)) return make_trimmed_error(log, position, position.lsn);
+  if (log.is_trimmed(position.lsn)) return make_trimmed_error(log, position, position.lsn);
   return position;
 }
 

@@ -3,8 +3,8 @@
 
 #include <string>
 
+#include "execution/committed_log.h"
 #include "execution/request.h"
-#include "log/log.h"
 #include "resp/writer.h"
 
 namespace sitelog::execution {
@@ -20,12 +20,12 @@ struct LogPage {
 // Blocks. Returns the transactions that `request` asks for and that end at or below `commit_lsn`, a frame
 // end. The page is shorter if it is large or reaches trimmed log, and empty only if there is no such
 // transaction. The request's positions must be on the history. An error's message is the whole error line.
-Result<LogPage> read_log_page(const log::Log& log, const ReadState::LogRead& request, Lsn commit_lsn,
+Result<LogPage> read_log_page(const CommittedLog& log, const ReadState::LogRead& request, Lsn commit_lsn,
                               Lsn payload_expiry_lsn, resp::Version version);
 
 // Blocks. Returns the end of the last frame whose log time is at most `time_us`, or nullopt if no frame below
 // `commit_lsn` is later, so that the answer could still change. An error's message is the whole error line.
-Result<std::optional<Position>> find_position_at_time(const log::Log& log, std::int64_t time_us,
+Result<std::optional<Position>> find_position_at_time(const CommittedLog& log, std::int64_t time_us,
                                                       Lsn commit_lsn);
 
 }  // namespace sitelog::execution

@@ -93,6 +93,23 @@ ReadStatus defer_large_read(Request& request) {
   return ReadStatus::kWouldBlock;
 }
 
+// Makes the request move to the archive's workers, so that a slow archive delays no other read.
+ReadStatus defer_archive_read(Request& request) {
+  request.may_read_archive = true;
+  return ReadStatus::kWouldBlock;
+}
+
+Result<std::optional<std::string>> read_payload(const store::Database& database, const CommittedLog& log,
+                                                const store::PayloadReference& payload) {
+  Result<std::optional<std::string>> local_bytes = database.read_payload(payload);
+  if (local_bytes) return local_bytes;
+  const Result<SharedBytes> bytes =
+      log.read_archived_bytes(payload.address, payload.size, local_bytes.error());
+  SITELOG_RETURN_IF_ERROR(bytes);
+  if (payload.matches(store::make_payload(bytes->get_view()))) return std::string(bytes->get_view());
+  return make_error("the archived payload at lsn={} does not match its checksum", payload.address);
+}
+
 // Returns this thread's empty ReadSet.
 store::ReadSet& get_scratch_keys() {
   thread_local store::ReadSet keys;
@@ -275,7 +292,9 @@ ReadStatus Reader::load_payloads(Request& request, const StateSnapshot& state, s
       continue;
     }
     if (is_too_large) return defer_large_read(request);
-    auto bytes = database_.read_payload(*payload);
+    const CommittedLog log(log_, archived_log_, request.may_read_archive);
+    auto bytes = read_payload(database_, log, *payload);
+    if (log.needs_archive()) return defer_archive_read(request);
     // A transaction that has committed must not be repeated, so only this step of it fails.
     const bool can_repeat = request.kind != Request::Kind::kLoadPayloads || !request.is_exec;
     if (!bytes && can_repeat) return redirect_read(request, *state.serving, bytes.error().message);
@@ -318,7 +337,9 @@ ReadStatus Reader::read_position_at_time(Request& request, const StateSnapshot& 
   const consensus::ServingState& serving = *state.serving;
   const std::int64_t time_us = *request.read->position_time_us;
   const Lsn visible_lsn = database_.get_visible_lsn();
-  const auto position = find_position_at_time(log_, time_us, visible_lsn);
+  const CommittedLog log(log_, archived_log_, request.may_read_archive);
+  const auto position = find_position_at_time(log, time_us, visible_lsn);
+  if (log.needs_archive()) return defer_archive_read(request);
   if (!position) return fail_log_read(request, state, position.error().message);
   if (*position) {
     request.position = **position;
@@ -399,7 +420,9 @@ ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store:
     if (mode == store::IoMode::kNonBlocking) return ReadStatus::kWouldBlock;
     const auto expiry = database_.read_payload_expiry(mode);
     if (!expiry) return redirect_read(request, *state.serving, expiry.error().message);
-    auto result = read_log_page(log_, log_read, visible_lsn, expiry->value().lsn, request.version);
+    const CommittedLog log(log_, archived_log_, request.may_read_archive);
+    auto result = read_log_page(log, log_read, visible_lsn, expiry->value().lsn, request.version);
+    if (log.needs_archive()) return defer_archive_read(request);
     if (!result) return fail_log_read(request, state, result.error().message);
     page = std::move(*result);
     if (page.has_expired_payload) request.expiry_position = expiry->value().position;

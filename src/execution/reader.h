@@ -1,5 +1,6 @@
 #pragma once
 
+#include "execution/committed_log.h"
 #include "execution/published_state.h"
 #include "execution/request.h"
 #include "execution/scan_cursors.h"
@@ -18,8 +19,12 @@ enum class ReadStatus : std::uint8_t {
 class Reader {
  public:
   Reader(const store::Database& database, const log::Log& log, const PublishedState& published_state,
-         ScanCursors& scan_cursors)
-      : database_(database), log_(log), published_state_(published_state), scan_cursors_(scan_cursors) {}
+         ScanCursors& scan_cursors, const ArchivedLog* archived_log = nullptr)
+      : database_(database),
+        log_(log),
+        archived_log_(archived_log),
+        published_state_(published_state),
+        scan_cursors_(scan_cursors) {}
 
   // For every kind of request from kWatch on, except kWrite.
   ReadStatus attempt_read(Request& request, const StateSnapshot& state, store::IoMode mode) const;
@@ -64,6 +69,7 @@ class Reader {
 
   const store::Database& database_;
   const log::Log& log_;
+  const ArchivedLog* const archived_log_;
   const PublishedState& published_state_;
   ScanCursors& scan_cursors_;
   mutable std::atomic<Lsn> last_unreadable_lsn_ = Lsn::max();  // A client's retries are logged once.

@@ -147,6 +147,7 @@ struct Request {
   bool is_logged = false;          // `position` is that of this request's own record.
   bool is_large = false;           // It has too many keys or bytes for a thread that serves small requests.
   bool is_on_bulk_worker = false;  // Only there may a read load more than kMaxSmallRequestBytes.
+  bool may_read_archive = false;   // It goes to the workers that may wait for an archive.
   std::uint32_t max_reply_bytes = 0;  // A gateway's limit, or 0. A longer reply becomes Outcome::kTooLarge.
   std::uint32_t thread_index = 0;
   store::ReadSet::Index first_key_index = 0;

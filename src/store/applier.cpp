@@ -92,6 +92,12 @@ StorageState Applier::make_state(const FrameMark& end) {
   for (const Row& row : collector_.get_rows()) {
     if (row.key.space != KeySpace::kMeta) break;
     if (row.key == kPayloadExpiryKey) state.payload_expiry_lsn = decode_payload_expiry(row.version.value);
+    if (row.key != kArchiveCoverageKey) continue;
+    ByteReader reader(row.version.value.value_or(""));
+    ArchiveCoverage coverage = read_archive_coverage(reader);
+    state.archive.hold_lsn = coverage.hold_lsn;
+    // Otherwise the store keeps every payload, archived or not.
+    if (options_.keep_payloads_in_log) state.archive.ranges = std::move(coverage.ranges);
   }
   if (const auto& payloads = collector_.get_payloads(); !payloads.empty()) {
     std::vector<LsnRange>& ranges = state.log_payload_ranges;
@@ -103,6 +109,7 @@ StorageState Applier::make_state(const FrameMark& end) {
     }
   }
   remove_ranges_below(state.log_payload_ranges, state.payload_expiry_lsn);
+  state.log_payload_ranges = subtract_ranges(state.log_payload_ranges, state.archive.ranges);
   return state;
 }
 

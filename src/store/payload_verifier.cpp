@@ -43,6 +43,7 @@ PayloadVerifier::PayloadVerifier(const Database& database, Lsn end_lsn)
 void PayloadVerifier::add_reference(const PayloadReference& payload) {
   if (payload.size == 0 || payload.address < state_.payload_expiry_lsn) return;
   ++payload_count_;
+  if (contains_address(state_.archive.ranges, payload.address)) return;  // `archive verify` checks it.
   if (!is_kept_in_log(payload.address)) {
     hash_sums_[payload.address.get_offset() / kIntervalBytes] += hash_reference(payload);
     return;
@@ -55,7 +56,7 @@ void PayloadVerifier::add_reference(const PayloadReference& payload) {
 Result<std::uint64_t> PayloadVerifier::verify_payloads(const std::stop_token& stop_token) {
   SITELOG_RETURN_IF_ERROR(storage_.scan_payloads(state_.payload_expiry_lsn, [&](const StoredPayload& stored) {
     if (stored.address >= end_lsn_) return false;
-    if (!is_kept_in_log(stored.address))
+    if (!is_kept_in_log(stored.address) && !contains_address(state_.archive.ranges, stored.address))
       hash_sums_[stored.address.get_offset() / kIntervalBytes] -= hash_payload(stored);
     return !stop_token.stop_requested();
   }));

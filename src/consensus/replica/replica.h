@@ -99,6 +99,7 @@ class Replica {
   void set_store_loading(bool is_loading) { is_store_loading_ = is_loading; }
   void set_write_load(const WriteLoad& write_load) { write_load_ = write_load; }
   void set_log_health(LogHealth health) { log_health_ = std::move(health); }
+  void set_archive_status(std::optional<ArchiveStatus> status) { archive_status_ = std::move(status); }
   void set_unrepairable_lsn(std::optional<Lsn> lsn) { log_source_.set_unrepairable_lsn(lsn); }
 
  private:
@@ -189,6 +190,7 @@ class Replica {
   std::optional<CatchUpStatus> rebuild_status_;
   WriteLoad write_load_;
   LogHealth log_health_;
+  std::optional<ArchiveStatus> archive_status_;
   std::uint64_t status_sequence_ = 0;
   TimePoint next_status_time_;
 };

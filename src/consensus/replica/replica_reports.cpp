@@ -144,6 +144,7 @@ NodeStatus Replica::make_status() const {
     *status.mutable_primary_write_refusal() = standby_->get_write_refusal().value();
   status.set_is_primary_refusing(get_peer_state(get_record().primary()) == PeerState::kRefused);
   *status.mutable_log_health() = log_health_;
+  if (archive_status_ && primary_) *status.mutable_archive() = *archive_status_;
   *status.mutable_replication() = engine_.get_scheduler().make_status(now_);
   if (primary_) primary_->describe_topology(*status.mutable_replication());
   *status.mutable_file_settings() = file_settings_;

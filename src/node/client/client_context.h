@@ -21,6 +21,7 @@ struct ClientContext {
   asio::thread_pool& prefetch_pool;
   asio::thread_pool& read_pool;
   asio::thread_pool& bulk_pool;
+  asio::thread_pool& archive_pool;
 };
 
 }  // namespace sitelog::node

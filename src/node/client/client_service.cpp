@@ -22,6 +22,7 @@ constexpr unsigned kMaxAutomaticThreadCount = 8;
 constexpr unsigned kMaxAutomaticWriteThreadCount = 12;
 constexpr unsigned kMaxHandshakeThreadCount = 16;
 constexpr Duration kMaxBurstGap = std::chrono::milliseconds(500);
+constexpr unsigned kArchiveThreadCount = 16;
 constexpr Duration kMaxBurstDuration = std::chrono::seconds(10);
 constexpr Duration kScanExpiryInterval = std::chrono::seconds(5);
 
@@ -66,13 +67,14 @@ std::vector<std::unique_ptr<IoThread>> start_io_threads(ThreadGroups& groups, co
 
 struct ClientService::Components {
   Components(const config::Config& config, const config::NodeConfig& node, asio::io_context& core_context,
-             store::Database& database, log::Log& log, execution::PrimaryPort& primary_port)
+             store::Database& database, log::Log& log, execution::PrimaryPort& primary_port,
+             const execution::ArchivedLog* archived_log)
       : core_count(config::compute_resource_share(config, node).core_count),
         authenticator(get_or_throw(net::Authenticator::load(config.users))),
         connections([this] {
           for (const auto& io_thread : io_threads) io_thread->notify_state_changed();
         }),
-        reader(database, log, published_state, scan_cursors),
+        reader(database, log, published_state, scan_cursors, archived_log),
         write_admission(config.replication.guaranteed_rate),
         prefetch_pool(net::start_thread_pool("prefetch", config.clients.prefetch_thread_count,
                                              /*is_background=*/false)),
@@ -80,6 +82,8 @@ struct ClientService::Components {
         bulk_pool(net::start_thread_pool("bulk-worker",
                                          std::clamp(core_count / 2, 2U, kMaxAutomaticThreadCount),
                                          /*is_background=*/true)),
+        archive_pool(net::start_thread_pool("archive-read", config.archives.empty() ? 0 : kArchiveThreadCount,
+                                            /*is_background=*/true)),
         groups(make_thread_groups(config, core_count)),
         context{config,
                 {.process_name = node.name,
@@ -100,7 +104,8 @@ struct ClientService::Components {
                 write_admission,
                 *prefetch_pool,
                 *read_pool,
-                *bulk_pool},
+                *bulk_pool,
+                config.archives.empty() ? *read_pool : *archive_pool},
         executor(std::make_shared<ExecutorDriver>(ExecutorDriver::Dependencies{
             core_context, *prefetch_pool, *bulk_pool, database, primary_port, published_state, config,
             [this](std::size_t index, std::vector<Request*>& requests) {
@@ -131,7 +136,8 @@ struct ClientService::Components {
     listener_context.stop();
     listener_thread.join();
     for (const auto& io_thread : io_threads) io_thread->stop();
-    for (asio::thread_pool* pool : {prefetch_pool.get(), read_pool.get(), bulk_pool.get()}) {
+    for (asio::thread_pool* pool :
+         {prefetch_pool.get(), read_pool.get(), bulk_pool.get(), archive_pool.get()}) {
       pool->stop();
       pool->join();
     }
@@ -169,6 +175,7 @@ struct ClientService::Components {
   const std::unique_ptr<asio::thread_pool> prefetch_pool;
   const std::unique_ptr<asio::thread_pool> read_pool;
   const std::unique_ptr<asio::thread_pool> bulk_pool;
+  const std::unique_ptr<asio::thread_pool> archive_pool;
   ThreadGroups groups;
   const ClientContext context;
   const std::shared_ptr<ExecutorDriver> executor;
@@ -185,8 +192,9 @@ struct ClientService::Components {
 
 ClientService::ClientService(const config::Config& config, const config::NodeConfig& node,
                              asio::io_context& core_context, store::Database& database, log::Log& log,
-                             execution::PrimaryPort& primary_port)
-    : components_(std::make_unique<Components>(config, node, core_context, database, log, primary_port)) {}
+                             execution::PrimaryPort& primary_port, const execution::ArchivedLog* archived_log)
+    : components_(std::make_unique<Components>(config, node, core_context, database, log, primary_port,
+                                               archived_log)) {}
 
 ClientService::~ClientService() = default;
 
@@ -219,6 +227,10 @@ void ClientService::notify_visible_lsn() {
 void ClientService::handle_tick(TimePoint now) { components_->executor->get_executor().handle_tick(now); }
 
 void ClientService::expire_payloads(Lsn lsn) { components_->executor->get_executor().expire_payloads(lsn); }
+
+void ClientService::log_meta_key(const store::Key& key, std::string value) {
+  components_->executor->get_executor().log_meta_key(key, std::move(value));
+}
 
 ClientMetrics ClientService::get_metrics() const {
   ClientMetrics metrics;

@@ -14,11 +14,13 @@ class Log;
 
 namespace sitelog::store {
 class Database;
-}
+struct Key;
+}  // namespace sitelog::store
 
 namespace sitelog::execution {
+class ArchivedLog;
 class PrimaryPort;
-}
+}  // namespace sitelog::execution
 
 namespace sitelog::node {
 
@@ -32,7 +34,8 @@ class ClientService {
   // Listens on `node.client_address` and starts the threads; throws if that fails. Until the first
   // set_serving_state, reads and writes are refused. All arguments must outlive this object.
   ClientService(const config::Config& config, const config::NodeConfig& node, asio::io_context& core_context,
-                store::Database& database, log::Log& log, execution::PrimaryPort& primary_port);
+                store::Database& database, log::Log& log, execution::PrimaryPort& primary_port,
+                const execution::ArchivedLog* archived_log = nullptr);
 
   // Closes the listener and every connection, and joins the threads. Call it on the core thread or while
   // `core_context` is not running. Handlers that remain queued in `core_context` do nothing.
@@ -59,6 +62,9 @@ class ClientService {
   // Logs that the payloads below `lsn` have expired. Best effort: nothing is logged unless this node is the
   // primary and accepts writes when the transaction's turn comes, so call it periodically.
   void expire_payloads(Lsn lsn);
+  // Logs `key`, whose name must be static, once writes are accepted, unless the epoch ends first. The keys of
+  // one event on the core thread share a transaction.
+  void log_meta_key(const store::Key& key, std::string value);
   void handle_tick(TimePoint now);  // See Executor::handle_tick.
 
   // Any thread.

@@ -120,7 +120,9 @@ void IoThread::read_on_worker(std::vector<Request*> requests) {
   for (Request* request : requests) {
     request->stage = Stage::kOnWorker;
     request->is_on_bulk_worker = role_ == ThreadRole::kBulk || request->is_large;
+    request->may_read_archive = requests.front()->may_read_archive;
   }
+  if (requests.front()->may_read_archive) return start_worker_job(std::move(requests), context_.archive_pool);
   queued_worker_jobs_.push_back(std::move(requests));
   start_worker_jobs();
 }
@@ -128,24 +130,30 @@ void IoThread::read_on_worker(std::vector<Request*> requests) {
 void IoThread::start_worker_jobs() {
   const bool is_bulk = role_ == ThreadRole::kBulk;
   while (!queued_worker_jobs_.empty() && (!is_bulk || running_worker_job_count_ < kMaxBulkWorkerJobCount)) {
-    ++running_worker_job_count_;
-    auto job = [this, reads = std::move(queued_worker_jobs_.front())]() mutable {
-      StateSnapshot state;
-      context_.published_state.refresh_snapshot(state);
-      const std::size_t done_count = run_blocking_reads(context_.reader, reads, state);
-      post_task([this, attempted_reads = std::move(reads), done_count] {
-        for (std::size_t index = 0; index < attempted_reads.size(); ++index) {
-          attempted_reads[index]->stage = index < done_count ? Stage::kDone : Stage::kQueued;
-          Pipeline::get_owner(*attempted_reads[index]).charge_reply(*attempted_reads[index]);
-        }
-        schedule_owner(*attempted_reads.front());
-        --running_worker_job_count_;
-        start_worker_jobs();
-      });
-    };
-    asio::post(is_bulk ? context_.bulk_pool : context_.read_pool, std::move(job));
+    start_worker_job(std::move(queued_worker_jobs_.front()),
+                     is_bulk ? context_.bulk_pool : context_.read_pool);
     queued_worker_jobs_.pop_front();
   }
+}
+
+// Jobs that wait for an archive are not counted, so that they cannot exhaust kMaxBulkWorkerJobCount.
+void IoThread::start_worker_job(std::vector<Request*> requests, asio::thread_pool& pool) {
+  const unsigned job_count = requests.front()->may_read_archive ? 0 : 1;
+  running_worker_job_count_ += job_count;
+  asio::post(pool, [this, reads = std::move(requests), job_count]() mutable {
+    StateSnapshot state;
+    context_.published_state.refresh_snapshot(state);
+    const std::size_t done_count = run_blocking_reads(context_.reader, reads, state);
+    post_task([this, attempted_reads = std::move(reads), done_count, job_count] {
+      for (std::size_t index = 0; index < attempted_reads.size(); ++index) {
+        attempted_reads[index]->stage = index < done_count ? Stage::kDone : Stage::kQueued;
+        Pipeline::get_owner(*attempted_reads[index]).charge_reply(*attempted_reads[index]);
+      }
+      schedule_owner(*attempted_reads.front());
+      running_worker_job_count_ -= job_count;
+      start_worker_jobs();
+    });
+  });
 }
 
 void IoThread::count_outcome(Outcome outcome) {

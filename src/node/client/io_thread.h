@@ -74,6 +74,7 @@ class IoThread final : public frontend::SessionLoop<Session> {
   void receive_requests();
   void adopt_session(std::unique_ptr<Session> owner, std::uint32_t session_number);
   void start_worker_jobs();
+  void start_worker_job(std::vector<Request*> requests, asio::thread_pool& pool);
   void close_demoted_sessions();
   void schedule_owner(const Request& request);
   bool is_any_wait_over() const;

@@ -113,7 +113,8 @@ bool DiskMaintenance::can_write_store(std::uint64_t free_bytes) const {
 // Only a flush of the store releases log and blob files, and without new writes RocksDB starts none.
 Result<> DiskMaintenance::free_log_space(bool is_space_low) {
   const auto limits =
-      is_space_low ? RetentionLimits{} : RetentionLimits{config_.min_log_bytes, config_.max_log_bytes};
+      is_space_low ? RetentionLimits{}
+                   : RetentionLimits{config_.min_log_bytes, config_.max_log_bytes, config_.local_log_bytes};
   NodeStorage& storage = directory_.get_storage();
   const Result<> trimmed = trim_log(storage, retain_lsn_, limits, [&](Lsn start_lsn, Lsn end_lsn) {
     if (end_lsn > get_pinned_lsn_()) return true;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/mutation.h"
+
 namespace sitelog::node {
 namespace {
 
@@ -11,9 +13,13 @@ class TrimPlan {
  public:
   TrimPlan(store::StorageState state, Lsn end_lsn, Lsn retain_lsn, RetentionLimits limits)
       : payload_ranges_(std::move(state.log_payload_ranges)) {
+    const std::optional<Lsn> hold_lsn = state.archive.hold_lsn;
     const std::uint64_t retained_bytes =
-        std::max(limits.min_bytes, std::min(end_lsn - retain_lsn, limits.max_bytes));
+        std::max(hold_lsn ? 0 : limits.min_bytes, std::min(end_lsn - retain_lsn, limits.max_bytes));
     trim_lsn_ = std::min(state.position.lsn, Lsn{end_lsn - Lsn{retained_bytes}});
+    // Otherwise: log without live payloads is gone before it is archived, and no restore can pass it.
+    if (hold_lsn && !is_mutated("trim_unarchived_log"))
+      trim_lsn_ = std::min(trim_lsn_, Lsn{*hold_lsn - Lsn{limits.archived_bytes}});
   }
 
   Lsn get_trim_lsn() const { return trim_lsn_; }
@@ -32,10 +38,8 @@ class TrimPlan {
 
 Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits,
                   const log::Log::KeepPredicate& should_defer) {
-  const store::Database& database = storage.get_database();
-  const TrimPlan plan(
-      {.position = database.get_durable_position(), .log_payload_ranges = database.get_log_payload_ranges()},
-      storage.get_end_lsn(), retain_lsn, limits);
+  // Only the durable state counts. Otherwise: a crash restores older ranges, whose segments are then missing.
+  const TrimPlan plan(storage.get_store().get_durable_state(), storage.get_end_lsn(), retain_lsn, limits);
   return storage.get_log().trim(plan.get_trim_lsn(), [&](Lsn start_lsn, Lsn end_lsn) {
     return plan.should_keep(start_lsn, end_lsn) || (should_defer && should_defer(start_lsn, end_lsn));
   });

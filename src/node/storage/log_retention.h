@@ -7,12 +7,13 @@
 namespace sitelog::node {
 
 struct RetentionLimits {
-  std::uint64_t min_bytes = 0;  // Kept even if every member has it.
-  std::uint64_t max_bytes = 0;  // The most that is kept for a member that lacks it.
+  std::uint64_t min_bytes = 0;       // Kept even if every member has it.
+  std::uint64_t max_bytes = 0;       // The most that is kept for a member that lacks it.
+  std::uint64_t archived_bytes = 0;  // Archived log that is kept. While archiving, it replaces `min_bytes`.
 };
 
-// Removes the segments that the store has flushed past, that hold no live payload, and that `limits` do not
-// keep. Every member has the log below `retain_lsn`. Blocks; any thread.
+// Removes the segments that the store has flushed past, that are not in store::list_required_ranges,
+// and that `limits` do not keep. Every member has the log below `retain_lsn`. Blocks; any thread.
 // `should_defer` is called before each removal, and can leave that segment to a later call.
 Result<> trim_log(NodeStorage& storage, Lsn retain_lsn, RetentionLimits limits,
                   const log::Log::KeepPredicate& should_defer = {});

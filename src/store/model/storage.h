@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "store/model/archive_coverage.h"
 #include "store/model/change.h"
 #include "store/model/key_ranges.h"
 
@@ -23,11 +24,7 @@ enum class IoMode : std::uint8_t {
   kBlocking,
 };
 
-struct LsnRange {
-  Lsn begin;
-  Lsn end;
-  bool operator==(const LsnRange&) const = default;
-};
+using sitelog::LsnRange;
 
 // Written atomically with each batch.
 struct StorageState {
@@ -36,8 +33,16 @@ struct StorageState {
   std::vector<LsnRange> log_payload_ranges;  // Ascending; they cover the payloads that only the log holds.
   std::int64_t log_time_us = 0;              // At least the log time of every frame below `position`.
   std::uint64_t claim_id = 0;                // Of the frame that ends at `position`; 0 before release 0.4.0.
+  ArchiveCoverage archive;                   // `log_payload_ranges` exclude its ranges.
   bool operator==(const StorageState&) const = default;
 };
+
+// Returns the log below `state.position` that a node must hold: for its payloads, or until it is archived.
+inline LsnRanges list_required_ranges(const StorageState& state) {
+  const Lsn hold_lsn = state.archive.hold_lsn.value_or(Lsn::max());
+  if (hold_lsn >= state.position.lsn) return state.log_payload_ranges;
+  return unite_ranges(state.log_payload_ranges, {{hold_lsn, state.position.lsn}});
+}
 
 struct Row {
   Key key;

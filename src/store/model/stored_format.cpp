@@ -7,6 +7,7 @@ namespace {
 
 // Covers every encoding in the store. It is stored once, in the state.
 constexpr std::uint64_t kStoreVersion = 2;
+constexpr std::uint64_t kStoreVersionWithArchive = 3;  // Only if the log has been archived.
 constexpr std::uint64_t kStoreVersionWithoutLogTime = 1;
 // A payload's encoding is in the same varint as its size, above these bits.
 constexpr unsigned kPayloadSizeBitCount = 24;
@@ -52,12 +53,14 @@ Result<Version> decode_version(std::string_view bytes) {
 
 std::string encode_state(const StorageState& state) {
   std::string bytes;
-  append_varint(bytes, kStoreVersion);
+  const bool has_archive = state.archive != ArchiveCoverage{};
+  append_varint(bytes, has_archive ? kStoreVersionWithArchive : kStoreVersion);
   append_varint(bytes, get_number(state.position.epoch));
   append_varint(bytes, state.position.lsn.get_offset());
   append_varint(bytes, state.payload_expiry_lsn.get_offset());
   append_varint(bytes, static_cast<std::uint64_t>(state.log_time_us));
   append_varint(bytes, state.claim_id);
+  if (has_archive) append_archive_coverage(bytes, state.archive);
   for (const LsnRange& range : state.log_payload_ranges) {
     append_varint(bytes, range.begin.get_offset());
     append_varint(bytes, range.end.get_offset());
@@ -68,9 +71,9 @@ std::string encode_state(const StorageState& state) {
 Result<StorageState> decode_state(std::string_view bytes) {
   ByteReader reader(bytes);
   const std::uint64_t version = reader.read_varint();
-  if (version != kStoreVersion && version != kStoreVersionWithoutLogTime) {
-    return make_error(ErrorCode::kUnsupportedVersion, "the store has format version {}; expected {}", version,
-                      kStoreVersion);
+  if (version < kStoreVersionWithoutLogTime || version > kStoreVersionWithArchive) {
+    return make_error(ErrorCode::kUnsupportedVersion, "the store has format version {}; expected at most {}",
+                      version, kStoreVersionWithArchive);
   }
   StorageState state;
   state.position.epoch = Epoch{reader.read_varint()};
@@ -80,6 +83,7 @@ Result<StorageState> decode_state(std::string_view bytes) {
     state.log_time_us = static_cast<std::int64_t>(reader.read_varint());
     state.claim_id = reader.read_varint();
   }
+  if (version == kStoreVersionWithArchive) state.archive = read_archive_coverage(reader);
   while (!reader.get_remainder().empty()) {
     state.log_payload_ranges.push_back({Lsn{reader.read_varint()}, Lsn{reader.read_varint()}});
   }

@@ -25,7 +25,7 @@ class LogPositionTest : public ExecutorFixture {
   }
 
   std::string find_position(std::int64_t time_us) const {
-    const auto position = find_position_at_time(*log_, time_us, log_->get_end_lsn());
+    const auto position = find_position_at_time(CommittedLog(*log_), time_us, log_->get_end_lsn());
     if (!position) return position.error().message;
     return *position ? format_position(**position) : "undecided";
   }
@@ -70,8 +70,8 @@ TEST_F(LogPositionTest, IdlePrimaryLogsTheTimeOnRequest) {
 TEST_F(LogPositionTest, PageEndsAtItsBoundAndMayOmitPayloads) {
   const ReadState::LogRead request{
       .position = positions_[3], .record_count = 100, .until = positions_[5], .omits_payloads = true};
-  const LogPage page =
-      get_or_throw(read_log_page(*log_, request, log_->get_end_lsn(), {}, resp::Version::kResp2));
+  const LogPage page = get_or_throw(
+      read_log_page(CommittedLog(*log_), request, log_->get_end_lsn(), {}, resp::Version::kResp2));
   EXPECT_EQ(page.record_count, 2U);
   EXPECT_EQ(page.last_position, positions_[5]);
   EXPECT_THAT(page.records, AllOf(Not(HasSubstr("ppp")), Not(HasSubstr("payload_expired"))));

@@ -1,0 +1,48 @@
+#include "execution/committed_log.h"
+
+#include <algorithm>
+
+namespace sitelog::execution {
+
+Lsn CommittedLog::find_retained_lsn(Lsn lsn) const {
+  const Lsn start_lsn = log_.get_start_lsn();
+  if (lsn >= start_lsn) return lsn;
+  const std::optional<log::SegmentInfo> segment = log_.find_segment_from(lsn);
+  const Lsn local_lsn = segment ? std::max(lsn, segment->start_lsn) : start_lsn;
+  if (local_lsn == lsn || archived_log_ == nullptr) return local_lsn;
+  return std::min(local_lsn, archived_log_->find_archived_lsn(lsn));
+}
+
+Result<std::vector<log::Frame>> CommittedLog::read_frames(Lsn lsn, std::size_t max_bytes) const {
+  std::vector<log::Frame> frames = log_.read_cached_frames(lsn, max_bytes);
+  if (!frames.empty()) return frames;
+  const Result<log::Frame> frame = log_.find_frame(lsn);
+  if (frame) return std::vector{*frame};
+  if (!can_read_archive(lsn)) return tl::unexpected(frame.error());
+  return archived_log_->read_frames(lsn, max_bytes);
+}
+
+Result<std::vector<log::Frame>> CommittedLog::read_frames_at_boundary(Lsn lsn, std::size_t max_bytes) const {
+  Result<std::vector<log::Frame>> frames = log_.read_frames(lsn, max_bytes);
+  if (frames && frames->empty()) return make_error("the log ends at LSN {}", lsn);
+  if (frames || !can_read_archive(lsn)) return frames;
+  return archived_log_->read_frames(lsn, max_bytes);
+}
+
+Result<log::Frame> CommittedLog::find_frame(Lsn lsn) const {
+  return read_frames(lsn, 1).map([](const std::vector<log::Frame>& frames) { return frames.front(); });
+}
+
+Result<SharedBytes> CommittedLog::read_archived_bytes(Lsn lsn, std::size_t byte_count,
+                                                      const Error& local_error) const {
+  if (!can_read_archive(lsn)) return tl::unexpected(local_error);
+  return archived_log_->read_bytes(lsn, byte_count);
+}
+
+bool CommittedLog::can_read_archive(Lsn lsn) const {
+  if (archived_log_ == nullptr || archived_log_->find_archived_lsn(lsn) != lsn) return false;
+  needs_archive_ = !may_read_archive_;
+  return may_read_archive_;
+}
+
+}  // namespace sitelog::execution

@@ -27,7 +27,7 @@ constexpr std::size_t kHintRequestCount = 4;
 constexpr store::ReadSet::Index kMaxHintedKeyCount = 64;  // Of one request. The Transaction hints the rest.
 
 // The payloads of an EXEC with several commands are copied at once.
-store::PayloadSource get_payload_source(const Request& request) {
+store::PayloadSource get_payload_source(Request& request) {
   if (request.steps.size() != 1) return {};
   return {&request.steps.front().bytes, request.steps.front().byte_count};
 }
@@ -42,6 +42,33 @@ store::PayloadSource get_payload_source(const Request& request) {
   __builtin_prefetch(step.bytes.get() + step.byte_count + 2 * sizeof(void*), /*rw=*/1);
 }
 
+// `step` is that of Executor::hint_next_requests.
+template <class Write>
+[[gnu::always_inline]] inline void hint_keys(const store::Transaction& transaction, const Write& write,
+                                             std::size_t step) {
+  const store::ReadSet::Index key_count = std::min(write.key_count, kMaxHintedKeyCount);
+  if (step == 0) transaction.hint_versions(*write.keys, write.first_key_index, key_count);
+  if (step == 1) transaction.hint_keys(*write.keys, write.first_key_index, key_count);
+  if (step == 2) store::Transaction::hint_slots(*write.keys, write.first_key_index, key_count);
+}
+
+[[gnu::always_inline]] inline void hint_request(const store::Transaction& transaction, const Request& request,
+                                                std::size_t step) {
+  if (step == 3) return prefetch_for_writing(std::span(&request, 1));
+  hint_keys(transaction, request, step);
+  if (step == 1) hint_arguments(request);
+}
+
+[[gnu::always_inline]] inline void hint_prepared_write(const store::Transaction& transaction,
+                                                       const PreparedWrite& write, std::size_t step) {
+  if (step == 3) return prefetch_for_writing(std::span(&write, 1));
+  hint_keys(transaction, write, step);
+  if (step != 2) return;
+  prefetch_for_reading(std::span(write.values + write.booking.value_offset, write.booking.value_size));
+  __builtin_prefetch(write.is_session_killed);
+  if (write.order.is_forwarded()) __builtin_prefetch(write.order.executed_number, /*rw=*/1);
+}
+
 }  // namespace
 
 Executor::Executor(Dependencies dependencies, std::size_t frame_buffer_bytes)
@@ -49,6 +76,12 @@ Executor::Executor(Dependencies dependencies, std::size_t frame_buffer_bytes)
       transaction_(dependencies_.database),
       stale_writes_(dependencies_.database, std::bind_front(&Executor::start_prefetch, this)),
       frame_builder_(frame_buffer_bytes) {}
+
+void Executor::add_requests(std::span<Request* const> requests) {
+  std::vector<QueuedWrite> writes;
+  prepare_writes(requests, writes);
+  add_writes(writes);
+}
 
 void Executor::set_serving_state(std::shared_ptr<const consensus::ServingState> state) {
   const bool is_demotion = state_->is_primary && (!state->is_primary || state->history.get_last_epoch() !=
@@ -200,15 +233,13 @@ void Executor::execute_batch() {
       // The other connections go first, so that a pipeline of large requests cannot make them time out.
       if (heavy_client_ != ClientHandle{})
         std::ranges::stable_partition(
-            queue_, [&](const Request* request) { return request->client != heavy_client_; });
+            queue_, [&](const QueuedWrite& write) { return write.request->client != heavy_client_; });
       break;
     }
     if (can_resume_write()) resume_write();
     if (queue_.empty()) break;
     hint_next_requests(/*is_batch_start=*/count == 0);
-    Request& request = *queue_.front();
-    if (!stale_writes_.take_request(request) && !sliced_write_.take_request(request))
-      execute_request(request);
+    execute_write(queue_.front());
     queue_.pop_front();
   }
   if (frame_builder_.is_open()) seal_frame();
@@ -218,13 +249,13 @@ void Executor::execute_batch() {
 // A resumed write must not wait, or its keys could become stale again. Nothing precedes a prepared write.
 bool Executor::can_resume_write() const {
   return stale_writes_.has_loaded_write(/*requires_ledger_write=*/sliced_write_.is_running()) &&
-         (queue_.empty() || queue_.front()->slicing != Request::Slicing::kPrepared);
+         (queue_.empty() || queue_.front().request->slicing != Request::Slicing::kPrepared);
 }
 
 void Executor::resume_write() {
   const auto error_line = stale_writes_.resume_write(sliced_write_.is_running(), queue_, now_);
   if (!error_line) return;
-  refuse_request(*queue_.front(), Outcome::kFailed, *error_line);
+  refuse_request(*queue_.front().request, Outcome::kFailed, *error_line);
   queue_.pop_front();
 }
 
@@ -235,21 +266,11 @@ void Executor::hint_next_requests(bool is_batch_start) const {
   const std::size_t stride = is_batch_start ? 1 : kHintRequestCount;
   for (std::size_t index = stride - 1; index < std::min(queue_.size(), 4 * kHintRequestCount);
        index += stride) {
-    const Request& request = *queue_[index];
-    const store::ReadSet::Index key_count = std::min(request.key_count, kMaxHintedKeyCount);
-    switch (index / kHintRequestCount) {
-      case 0:
-        transaction_.hint_versions(*request.keys, request.first_key_index, key_count);
-        break;
-      case 1:
-        transaction_.hint_keys(*request.keys, request.first_key_index, key_count);
-        hint_arguments(request);
-        break;
-      case 2:
-        store::Transaction::hint_slots(*request.keys, request.first_key_index, key_count);
-        break;
-      default:
-        prefetch_for_writing(std::span(&request, 1));
+    const QueuedWrite& write = queue_[index];
+    if (write.prepared != nullptr) {
+      hint_prepared_write(transaction_, *write.prepared, index / kHintRequestCount);
+    } else {
+      hint_request(transaction_, *write.request, index / kHintRequestCount);
     }
   }
 }
@@ -284,20 +305,52 @@ void Executor::execute_meta_writes() {
   SITELOG_CHECK(position.has_value(), "a write of meta keys failed: {}", position.error().message);
 }
 
-void Executor::execute_request(Request& request) {
-  // Only a check on this thread orders the write before every write that follows the reply to CLIENT KILL.
-  if (request.is_session_killed != nullptr && *request.is_session_killed) {
-    return refuse_request(request, Outcome::kBusy, "BUSY CLIENT KILL has closed this connection");
+void Executor::execute_write(const QueuedWrite& write) {
+  Request& request = *write.request;
+  if (stale_writes_.take_request(request)) return;
+  // A prepared write starts no sliced write, and the test for that would load its request.
+  if ((write.prepared == nullptr || sliced_write_.is_running()) && sliced_write_.take_request(request))
+    return;
+  if (write.prepared == nullptr || !execute_prepared_write(&request, *write.prepared))
+    execute_request(request);
+}
+
+bool Executor::execute_prepared_write(Request* request, PreparedWrite& write) {
+  if (!state_->write_refusal.empty() || find_refusal(write.is_session_killed, write.order)) return false;
+  open_frame();
+  if (!ledger::execute_prepared_booking(write.booking, write.values, *write.keys, write.first_key_index,
+                                        transaction_, frame_header_.unix_time_us)) {
+    transaction_.abort();
+    return false;
   }
+  const Result<Position> position =
+      transaction_.commit(frame_builder_, {&write.arguments, write.argument_bytes, /*is_movable=*/true});
+  SITELOG_CHECK(position.has_value(), "a prepared write failed: {}", position.error().message);
+  write.position = last_write_position_ = *position;
+  write.order.record_execution();
+  batch_work_bytes_ += write.byte_count;
+  heavy_client_ = {};
+  add_held_reply({request, write.thread_index, resp::kMaxPositionBytes}, {.lsn = position->lsn});
+  return true;
+}
+
+std::optional<Executor::Refusal> Executor::find_refusal(const std::atomic<bool>* is_session_killed,
+                                                        const WriteOrder& order) const {
+  // Only a check on this thread orders the write before every write that follows the reply to CLIENT KILL.
+  if (is_session_killed != nullptr && *is_session_killed)
+    return Refusal{Outcome::kBusy, "BUSY CLIENT KILL has closed this connection"};
   // Otherwise: a gateway abandons a link to this node, resends through a successor, and this node becomes the
   // primary again before the old write leaves its socket.
-  if (!request.order.allows_epoch(state_->history.get_last_epoch()) && !is_mutated("ignore_write_epoch")) {
-    return refuse_request(request, Outcome::kReadOnly, "READONLY the write is for another epoch");
-  }
-  if (!request.order.is_next() && !is_mutated("ignore_write_order")) {
-    return refuse_request(request, Outcome::kOutOfOrder,
-                          "BUSY an earlier write of this connection was refused");
-  }
+  if (!order.allows_epoch(state_->history.get_last_epoch()) && !is_mutated("ignore_write_epoch"))
+    return Refusal{Outcome::kReadOnly, "READONLY the write is for another epoch"};
+  if (!order.is_next() && !is_mutated("ignore_write_order"))
+    return Refusal{Outcome::kOutOfOrder, "BUSY an earlier write of this connection was refused"};
+  return std::nullopt;
+}
+
+void Executor::execute_request(Request& request) {
+  if (const std::optional<Refusal> refusal = find_refusal(request.is_session_killed, request.order))
+    return refuse_request(request, refusal->outcome, refusal->error_line);
   if (request.slicing == Request::Slicing::kStale) return stale_writes_.add_write(request);
   const std::int64_t log_time_us = find_log_time(request);
   if (request.slicing == Request::Slicing::kPrepared && log_time_us < request.get_earliest_deadline_us()) {
@@ -431,13 +484,16 @@ void Executor::seal_frame() {
   dependencies_.port.append_frame(std::move(frame));
 }
 
-[[gnu::flatten]] void Executor::hold_reply(Request& request, ReleaseCondition condition,
-                                           std::size_t reply_bytes) {
+void Executor::hold_reply(Request& request, ReleaseCondition condition, std::size_t reply_bytes) {
   request.is_executed = true;
   request.order.record_execution();
-  held_reply_bytes_ += reply_bytes;
-  reply_gate_.hold_reply({&request, request.thread_index, static_cast<std::uint32_t>(reply_bytes)}, condition,
-                         now_ + dependencies_.config.timeouts.commit_timeout);
+  add_held_reply({&request, request.thread_index, static_cast<std::uint32_t>(reply_bytes)}, condition);
+}
+
+[[gnu::flatten, gnu::always_inline]] inline void Executor::add_held_reply(const HeldReply& reply,
+                                                                          ReleaseCondition condition) {
+  held_reply_bytes_ += reply.byte_count;
+  reply_gate_.hold_reply(reply, condition, now_ + dependencies_.config.timeouts.commit_timeout);
 }
 
 void Executor::release_replies() {
@@ -455,14 +511,15 @@ void Executor::refuse_request(Request& request, Outcome outcome, std::string_vie
 
 void Executor::refuse_held_reply(const HeldReply& reply, std::string_view error_line) {
   held_reply_bytes_ -= reply.byte_count;
+  reply.request->adopt_result();
   reply.request->unconfirmed_position = reply.request->position;
   refuse_request(*reply.request, Outcome::kUnknown, error_line);
 }
 
 void Executor::refuse_queued_requests(TimePoint max_queue_time, Outcome outcome,
                                       std::string_view error_line) {
-  while (!queue_.empty() && queue_.front()->queue_time <= max_queue_time) {
-    refuse_request(*queue_.front(), outcome, error_line);
+  while (!queue_.empty() && queue_.front().request->queue_time <= max_queue_time) {
+    refuse_request(*queue_.front().request, outcome, error_line);
     queue_.pop_front();
   }
 }

@@ -29,7 +29,8 @@ class ExecutorHost {
   // Calls `job`, which may block, on another thread, and then `on_done` and Executor::run on this one.
   // A large job must not delay the loads of small requests.
   virtual void start_job(std::function<void()> job, std::function<void()> on_done, bool is_large) = 0;
-  // Takes the answered requests with that Request::thread_index out of the vector.
+  // Takes the answered requests with that Request::thread_index out of the vector. Each needs
+  // Request::adopt_result.
   virtual void return_requests(std::size_t thread_index, std::vector<Request*>& requests) = 0;
   virtual void notify_barrier_completed() = 0;
 };
@@ -54,10 +55,11 @@ class Executor {
 
   explicit Executor(Dependencies dependencies, std::size_t frame_buffer_bytes = 2 * kMiB);
 
-  // These two take effect in the next run, which the caller schedules.
-  void add_requests(std::span<Request* const> requests) {
-    queue_.insert(queue_.end(), requests.begin(), requests.end());
+  // These take effect in the next run, which the caller schedules.
+  void add_writes(std::span<const QueuedWrite> writes) {
+    queue_.insert(queue_.end(), writes.begin(), writes.end());
   }
+  void add_requests(std::span<Request* const> requests);  // Calls prepare_writes on this thread.
   // Asks for a barrier for `ticket`, as soon as this node is the primary, unless one has started.
   void request_barrier(std::uint64_t ticket) { requested_ticket_ = std::max(requested_ticket_, ticket); }
 
@@ -90,6 +92,10 @@ class Executor {
     std::shared_ptr<const store::ReadSet> keys;
     Lsn lsn;
   };
+  struct Refusal {
+    Request::Outcome outcome;
+    std::string_view error_line;
+  };
   // By the time of its release, the request has left this core's cache.
   struct HeldReply {
     Request* request = nullptr;
@@ -112,6 +118,11 @@ class Executor {
   void execute_tick();
   void execute_payload_expiry();
   void execute_meta_writes();
+  void execute_write(const QueuedWrite& write);
+  // Returns false, and changes nothing, unless the write succeeds. execute_request finds every other outcome.
+  bool execute_prepared_write(Request* request, PreparedWrite& write);
+  std::optional<Refusal> find_refusal(const std::atomic<bool>* is_session_killed,
+                                      const WriteOrder& order) const;
   void execute_request(Request& request);
   std::size_t get_max_reply_bytes(const Request& request) const;
   void record_work(const Request& request, const RunSummary& summary);
@@ -129,6 +140,7 @@ class Executor {
   void seal_frame();
 
   void hold_reply(Request& request, ReleaseCondition condition, std::size_t reply_bytes);
+  void add_held_reply(const HeldReply& reply, ReleaseCondition condition);
   void release_replies();
   void refuse_request(Request& request, Request::Outcome outcome, std::string_view error_line);
   void refuse_queued_requests(TimePoint max_queue_time, Request::Outcome outcome,
@@ -141,7 +153,7 @@ class Executor {
   std::uint64_t requested_ticket_ = 0;
   std::shared_ptr<const consensus::ServingState> state_ = std::make_shared<consensus::ServingState>();
   TimePoint now_;  // When the current run started.
-  std::deque<Request*> queue_;
+  WriteQueue queue_;
   std::optional<PayloadExpiry> payload_expiry_;
   std::map<store::Key, std::string> meta_values_;  // Not logged yet.
   TimePoint next_tick_time_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "execution/prepared_write.h"
+
 namespace sitelog::execution {
 
 absl::InlinedVector<std::string_view, 8> Step::copy_arguments(std::span<const std::string_view> arguments) {
@@ -32,6 +34,16 @@ void Request::add_keys(store::ReadSet& read_set) {
     if (step.kind == Step::Kind::kCommand) step.command.add_keys(read_set);
   }
   key_count = read_set.get_key_count() - first_key_index;
+}
+
+void Request::adopt_result() {
+  const std::shared_ptr<PreparedWrite> write = std::move(prepared);
+  if (!write) return;
+  write->arguments.reset();  // The batch may outlive this request.
+  if (write->position == Position{}) return;
+  position = write->position;
+  is_executed = is_logged = true;
+  steps.front().reply = {ledger::PositionReply{}, ledger::Effect::kLogged, store::kPendingPosition};
 }
 
 bool Request::is_loaded(const store::ReadSet& read_set) const {

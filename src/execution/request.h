@@ -23,6 +23,8 @@ namespace sitelog::execution {
 // knows what the value means. 0 is no connection.
 enum class ClientHandle : std::uintptr_t {};
 
+struct PreparedWrite;
+
 // One command of a request. Only an EXEC has more or fewer than one.
 struct Step {
   enum class Kind : std::uint8_t {
@@ -121,6 +123,9 @@ struct Request {
 
   // Adds the watched keys and then each step's keys, and sets `first_key_index` and `key_count`.
   void add_keys(store::ReadSet& read_set);
+  // Takes the result from `prepared`, if that has it. Call it first when the executor has returned the
+  // request.
+  void adopt_result();
   bool is_loaded(const store::ReadSet& read_set) const;
   bool has_missing_payload() const;
   bool has_position_step() const;
@@ -153,6 +158,7 @@ struct Request {
   store::ReadSet::Index first_key_index = 0;
   store::ReadSet::Index key_count = 0;
   std::shared_ptr<const store::ReadSet> keys;  // Prefetched, and shared with the rest of its batch.
+  std::shared_ptr<PreparedWrite> prepared;     // See prepare_writes.
   TimePoint queue_time;                        // When it entered the prefetch queue, then the executor's.
   Position position;                           // The newest that the request wrote or read.
   WriteOrder order;

@@ -35,7 +35,7 @@ bool SlicedWrite::hold_request(Request& request) {
   return true;
 }
 
-void SlicedWrite::run_slice(std::deque<Request*>& queue, TimePoint now) {
+void SlicedWrite::run_slice(WriteQueue& queue, TimePoint now) {
   Request& request = *requests_.front();
   // Otherwise a write whose slices take longer than max_queue_delay would get BUSY at every attempt.
   request.queue_time = now;
@@ -56,7 +56,7 @@ void SlicedWrite::run_slice(std::deque<Request*>& queue, TimePoint now) {
   restore_requests(queue);
 }
 
-void SlicedWrite::restore_requests(std::deque<Request*>& queue) {
+void SlicedWrite::restore_requests(WriteQueue& queue) {
   queue.insert(queue.begin(), requests_.begin(), requests_.end());
   requests_.clear();
   clients_.clear();

@@ -2,9 +2,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
 #include <vector>
 
+#include "execution/prepared_write.h"
 #include "execution/transaction_runner.h"
 
 namespace sitelog::execution {
@@ -27,9 +27,9 @@ class SlicedWrite {
   }
   bool is_running() const { return !requests_.empty(); }
   // Requires is_running(). The last slice sets Request::slicing and calls restore_requests.
-  void run_slice(std::deque<Request*>& queue, TimePoint now);
+  void run_slice(WriteQueue& queue, TimePoint now);
   // Moves the running write, if any, and the requests that wait for it to the front of `queue`.
-  void restore_requests(std::deque<Request*>& queue);
+  void restore_requests(WriteQueue& queue);
 
   // These two belong to the request with Slicing::kPrepared, which is the head of the queue.
   store::Transaction& get_transaction() { return transaction_; }

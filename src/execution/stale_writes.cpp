@@ -49,7 +49,7 @@ std::list<StaleWrites::Load>::const_iterator StaleWrites::find_loaded_write(
   });
 }
 
-std::optional<std::string> StaleWrites::resume_write(bool requires_ledger_write, std::deque<Request*>& queue,
+std::optional<std::string> StaleWrites::resume_write(bool requires_ledger_write, WriteQueue& queue,
                                                      TimePoint now) {
   const auto load = find_loaded_write(requires_ledger_write);
   Result<store::LoadStatus> status = load->status.value();
@@ -71,7 +71,7 @@ std::optional<std::string> StaleWrites::resume_write(bool requires_ledger_write,
   return format_load_error(status);
 }
 
-void StaleWrites::restore_requests(std::deque<Request*>& queue) {
+void StaleWrites::restore_requests(WriteQueue& queue) {
   // The order of writes_ differs between processes, and a simulation must replay exactly.
   const auto restore_client = [&](ClientHandle client) {
     const std::vector<Request*>& requests = writes_.at(client);

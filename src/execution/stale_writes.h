@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "execution/prepared_write.h"
 #include "execution/request.h"
 #include "store/database.h"
 #include "store/write_tracker.h"
@@ -46,10 +47,10 @@ class StaleWrites {
   }
   // Requires has_loaded_write. Moves that write and the requests that wait for it to the front of `queue`.
   // The caller must execute it before any other write, or refuse it with the returned error line.
-  [[nodiscard]] std::optional<std::string> resume_write(bool requires_ledger_write,
-                                                        std::deque<Request*>& queue, TimePoint now);
+  [[nodiscard]] std::optional<std::string> resume_write(bool requires_ledger_write, WriteQueue& queue,
+                                                        TimePoint now);
   // Moves every request to the front of `queue`, with its old prefetch.
-  void restore_requests(std::deque<Request*>& queue);
+  void restore_requests(WriteQueue& queue);
 
  private:
   struct Load {

@@ -4,10 +4,9 @@
 namespace sitelog::ledger {
 
 void store_account(Execution& execution, std::uint32_t index, const Account& account) {
-  Account stored_account = account;
-  if (account.creation_position == store::kPendingPosition) stored_account.creation_position = {};
-  AccountBuffer buffer;
-  execution.put_value(index, encode_account(stored_account, buffer));
+  const std::span<char, kMaxAccountValueBytes> buffer(execution.allocate_value(kMaxAccountValueBytes),
+                                                      kMaxAccountValueBytes);
+  execution.put_allocated_value(index, encode_account(account, buffer));
 }
 
 void store_account_state(Execution& execution, std::uint32_t index, Account account) {

@@ -3,13 +3,18 @@
 namespace sitelog::ledger {
 
 Result<> Booking::load_accounts() {
-  accounts_.reserve(command_.get_key_count() - first_index_);
-  for (std::uint32_t index = first_index_; index < command_.get_key_count(); ++index) {
-    const auto account = load_account(execution_, index);
-    SITELOG_RETURN_IF_ERROR(account);
-    accounts_.push_back(*account);
+  accounts_.reserve(end_index_ - first_index_);
+  for (std::uint32_t index = first_index_; index < end_index_; ++index) {
+    if (!read_account_version(execution_.get_version(index), accounts_.emplace_back()))
+      return tl::unexpected(make_corruption_error(execution_.get_key(index)));
   }
   return {};
+}
+
+Outcome Booking::book_leg(const IndexedLeg& leg, std::uint32_t leg_index, bool is_reservation) {
+  const Outcome outcome = check_leg(leg);
+  if (outcome != Outcome::kCommitted) return outcome;
+  return is_reservation ? reserve_money(leg) : move_money(leg, leg_index);
 }
 
 Outcome Booking::check_leg(const IndexedLeg& leg) const {
@@ -18,8 +23,8 @@ Outcome Booking::check_leg(const IndexedLeg& leg) const {
   if (!debit) return Outcome::kUnknownDebitAccount;
   if (!credit) return Outcome::kUnknownCreditAccount;
   if (debit->currency != credit->currency) return Outcome::kCurrencyMismatch;
-  if (debit->is_debit_blocked && !command_.is_forced) return Outcome::kDebitBlocked;
-  if (credit->is_credit_blocked && !command_.is_forced) return Outcome::kCreditBlocked;
+  if (debit->is_debit_blocked && !is_forced_) return Outcome::kDebitBlocked;
+  if (credit->is_credit_blocked && !is_forced_) return Outcome::kCreditBlocked;
   std::int64_t remaining_funds = 0;
   if (__builtin_sub_overflow(debit->balance - debit->reserved, leg.amount, &remaining_funds) ||
       remaining_funds < -debit->overdraft) {
@@ -53,20 +58,20 @@ void Booking::add_amount(std::uint32_t key_index, std::uint32_t counterparty_ind
   entries_.push_back({key_index,
                       ++account.entry_count,
                       {.time_us = execution_.get_log_time_us(),
-                       .id = command_.keys[kIdIndex],
+                       .id = execution_.get_key(kIdIndex).name,
                        .leg_number = leg_index + 1,
-                       .counterparty = command_.keys[counterparty_index],
+                       .counterparty = execution_.get_key(counterparty_index).name,
                        .amount = amount,
                        .balance = account.balance,
                        .reserved = account.reserved}});
 }
 
 void Booking::store_accounts() {
-  for (std::uint32_t index = first_index_; index < command_.get_key_count(); ++index)
+  for (std::uint32_t index = first_index_; index < end_index_; ++index)
     store_account(execution_, index, *get_account(index));
   for (const auto& [key_index, sequence, entry] : entries_) {
     HistoryBuffer buffer;
-    execution_.put_history_row({command_.keys[key_index], HistorySeries::kEntry, sequence},
+    execution_.put_history_row({execution_.get_key(key_index).name, HistorySeries::kEntry, sequence},
                                encode_history_entry(entry, buffer));
   }
 }

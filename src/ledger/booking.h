@@ -15,13 +15,16 @@ class Booking {
  public:
   using IndexedLeg = Command::IndexedLeg;
 
+  // The accounts are the keys from `first_index` to `end_index`.
+  Booking(Execution& execution, std::uint32_t first_index, std::uint32_t end_index, bool is_forced)
+      : execution_(execution), first_index_(first_index), end_index_(end_index), is_forced_(is_forced) {}
   Booking(const Command& command, Execution& execution)
-      : command_(command), execution_(execution), first_index_(command.get_first_account_index()) {}
+      : Booking(execution, command.get_first_account_index(), command.get_key_count(), command.is_forced) {}
 
   Result<> load_accounts();
 
-  // Returns whether the leg may start, by its accounts' existence, currencies, blocks and funds.
-  Outcome check_leg(const IndexedLeg& leg) const;
+  // Checks the accounts' existence, currencies, blocks and funds, and then moves or reserves the amount.
+  Outcome book_leg(const IndexedLeg& leg, std::uint32_t leg_index, bool is_reservation);
   std::array<Currency, 2> get_currencies(const IndexedLeg& leg) const {
     return {get_account(leg.debit_key_index)->currency, get_account(leg.credit_key_index)->currency};
   }
@@ -31,7 +34,6 @@ class Booking {
 
   // These require has_accounts. One that does not return kCommitted has changed nothing.
   Outcome move_money(const IndexedLeg& leg, std::uint32_t leg_index);
-  Outcome reserve_money(const IndexedLeg& leg);
   void release_money(const IndexedLeg& leg) { get_account(leg.debit_key_index)->reserved -= leg.amount; }
 
   // After move_money: writes every account and its history entries.
@@ -39,6 +41,11 @@ class Booking {
   // After a change of only the leg's reserved amount.
   void store_debit_account(const IndexedLeg& leg) {
     store_account_state(execution_, leg.debit_key_index, *get_account(leg.debit_key_index));
+  }
+  // After the reservation of the leg's amount.
+  void store_reservation(const IndexedLeg& leg, std::int64_t deadline_ms) {
+    store_debit_account(leg);
+    execution_.put_deadline_row(deadline_ms);
   }
 
  private:
@@ -52,12 +59,15 @@ class Booking {
   const std::optional<Account>& get_account(std::uint32_t key_index) const {
     return accounts_[key_index - first_index_];
   }
+  Outcome check_leg(const IndexedLeg& leg) const;
+  Outcome reserve_money(const IndexedLeg& leg);
   void add_amount(std::uint32_t key_index, std::uint32_t counterparty_index, std::int64_t amount,
                   std::uint32_t leg_index);
 
-  const Command& command_;
   Execution& execution_;
   const std::uint32_t first_index_;
+  const std::uint32_t end_index_;
+  const bool is_forced_;
   absl::InlinedVector<std::optional<Account>, 2> accounts_;
   absl::InlinedVector<PendingEntry, 2> entries_;
 };

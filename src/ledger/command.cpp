@@ -316,6 +316,7 @@ bool Command::adopt_accounts(std::optional<std::string_view> transfer_value) {
   if (!transfer || transfer->legs.size() != 1 || transfer->type == TransferType::kReturn) return false;
   Leg leg = transfer->legs.front();
   if (kind == CommandKind::kTransferReturn) leg = {leg.credit_account, leg.debit_account, amount};
+  reservation_deadline_ms = transfer->is_reservation() ? transfer->deadline_ms : 0;
   if (!legs.empty() && get_leg(0) == leg) return false;
   adopted_names = std::make_shared<std::string>(std::string(leg.debit_account).append(leg.credit_account));
   const std::string_view names = *adopted_names;

@@ -56,6 +56,11 @@ class Execution {
   void put_value(std::uint32_t index, std::string_view value, store::Payload payload = {}) {
     transaction_->put(keys_, first_index_ + index, value, payload);
   }
+  // For a value that is encoded in place. See store::Transaction::allocate_bytes.
+  char* allocate_value(std::size_t max_byte_count) { return transaction_->allocate_bytes(max_byte_count); }
+  void put_allocated_value(std::uint32_t index, std::string_view value, const store::Payload& payload = {}) {
+    transaction_->put_allocated(keys_, first_index_ + index, value, payload);
+  }
   void remove_value(std::uint32_t index) { transaction_->remove(keys_, first_index_ + index); }
 
   // No command reads these rows, so they have no index.
@@ -63,11 +68,13 @@ class Execution {
     HistoryBuffer buffer;
     transaction_->put({store::KeySpace::kHistory, encode_history_key(key, buffer)}, value);
   }
-  void put_deadline_row(std::int64_t deadline_ms, std::string_view id) {
-    transaction_->put({store::KeySpace::kDeadline, make_deadline_name(deadline_ms, id)}, "");
+  void put_deadline_row(std::int64_t deadline_ms) {
+    transaction_->put({store::KeySpace::kDeadline, make_deadline_name(deadline_ms, get_key(kIdIndex).name)},
+                      "");
   }
-  void remove_deadline_row(std::int64_t deadline_ms, std::string_view id) {
-    transaction_->remove({store::KeySpace::kDeadline, make_deadline_name(deadline_ms, id)});
+  void remove_deadline_row(std::int64_t deadline_ms) {
+    transaction_->remove(
+        {store::KeySpace::kDeadline, make_deadline_name(deadline_ms, get_key(kIdIndex).name)});
   }
 
  private:
@@ -100,6 +107,8 @@ inline constexpr std::string_view kDifferentLegs = "different accounts or amount
 inline constexpr std::string_view kDifferentPayload = "a different payload";
 Reply make_conflict_reply(const Command& command, std::string_view difference, Position position);
 Reply make_outcome_reply(const Transfer& transfer, Effect effect, Position position);
+// Returns the transfer that the arguments of `command` describe.
+Transfer make_transfer(const Command& command, std::int64_t log_time_us);
 bool has_equal_payload(const std::optional<PayloadHash>& first_hash, const Command& retry);
 void store_transfer(Execution& execution, const Transfer& transfer, store::Payload payload);
 

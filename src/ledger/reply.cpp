@@ -189,11 +189,16 @@ Error make_corruption_error(store::Key key) {
                       subject, resp::quote_text(key.name))};
 }
 
-Result<std::optional<Account>> decode_account_version(store::Key key, const store::Version& version) {
-  if (!version.value) return std::nullopt;
-  std::optional<Account> account = decode_account(*version.value);
-  if (!account) return tl::unexpected(make_corruption_error(key));
+bool read_account_version(const store::Version& version, std::optional<Account>& account) {
+  if (!version.value) return true;
+  if (!read_account(*version.value, account.emplace())) return false;
   if (account->creation_position == Position{}) account->creation_position = version.position;
+  return true;
+}
+
+Result<std::optional<Account>> decode_account_version(store::Key key, const store::Version& version) {
+  std::optional<Account> account;
+  if (!read_account_version(version, account)) return tl::unexpected(make_corruption_error(key));
   return account;
 }
 

@@ -95,6 +95,8 @@ Error make_corruption_error(store::Key key);
 
 // Returns nullopt inside the Result if the account is absent. `creation_position` is filled in.
 Result<std::optional<Account>> decode_account_version(store::Key key, const store::Version& version);
+// The same in place, for an empty `account`. Returns false if the value does not decode.
+[[nodiscard]] bool read_account_version(const store::Version& version, std::optional<Account>& account);
 
 // Each writes one name and value of a map.
 void write_field(resp::Writer& writer, std::string_view name, std::int64_t number);

@@ -30,6 +30,7 @@ struct ReservationEnd {
 };
 
 TransferBuffer encode_reservation_end(const ReservationEnd& end);
+inline constexpr std::size_t kReservationEndTimeOffset = 2;  // Of `time_us` in that value.
 // Accepts arbitrary bytes. The account names point into `value`.
 std::optional<ReservationEnd> decode_reservation_end(std::string_view value);
 

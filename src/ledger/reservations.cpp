@@ -68,7 +68,7 @@ Reply end_open_reservation(const Command& command, Execution& execution, std::in
   } else {
     booking.store_debit_account(leg);
   }
-  execution.remove_deadline_row(deadline_ms, command.keys[kIdIndex]);
+  execution.remove_deadline_row(deadline_ms);
   return make_end_reply(command, end, Effect::kLogged, store::kPendingPosition);
 }
 

@@ -5,27 +5,6 @@
 namespace sitelog::ledger {
 namespace {
 
-// Returns the transfer that the arguments of `command` describe.
-Transfer make_transfer(const Command& command, const Execution& execution) {
-  Transfer transfer{.payload_hash = command.payload_hash,
-                    .is_forced = command.is_forced,
-                    .time_us = execution.get_log_time_us()};
-  if (command.kind == CommandKind::kTransferReturn) {
-    transfer.type = TransferType::kReturn;
-    transfer.original_id = command.keys[kOriginalIndex];
-    transfer.legs.push_back({.amount = command.amount});
-    return transfer;
-  }
-  if (command.kind == CommandKind::kTransferReserve) {
-    transfer.type = TransferType::kReservation;
-    transfer.deadline_ms = command.reservation_deadline_ms;
-  }
-  transfer.legs.reserve(command.legs.size());
-  for (std::size_t index = 0; index < command.legs.size(); ++index)
-    transfer.legs.push_back(command.get_leg(index));
-  return transfer;
-}
-
 // Returns what distinguishes the arguments of two transfers, apart from the payload, or an empty string.
 std::string_view describe_difference(const Transfer& first, const Transfer& retry) {
   if (first.type != retry.type) return "a different command";
@@ -61,9 +40,7 @@ Result<> book_legs(const Command& command, Execution& execution, Transfer& trans
   const bool is_reservation = transfer.type == TransferType::kReservation;
   for (std::uint32_t index = 0; index < command.legs.size(); ++index) {
     const Command::IndexedLeg& leg = command.legs[index];
-    transfer.outcome = booking.check_leg(leg);
-    if (transfer.outcome == Outcome::kCommitted)
-      transfer.outcome = is_reservation ? booking.reserve_money(leg) : booking.move_money(leg, index);
+    transfer.outcome = booking.book_leg(leg, index, is_reservation);
     if (transfer.outcome == Outcome::kCommitted) continue;
     transfer.declined_leg_index = index;
     if (transfer.outcome == Outcome::kCurrencyMismatch) transfer.currencies = booking.get_currencies(leg);
@@ -73,8 +50,7 @@ Result<> book_legs(const Command& command, Execution& execution, Transfer& trans
   store_transfer(execution, transfer, command.payload);
   if (transfer.outcome != Outcome::kCommitted) return {};
   if (is_reservation) {
-    booking.store_debit_account(command.legs.front());
-    execution.put_deadline_row(transfer.deadline_ms, command.keys[kIdIndex]);
+    booking.store_reservation(command.legs.front(), transfer.deadline_ms);
   } else {
     booking.store_accounts();
   }
@@ -123,6 +99,25 @@ Result<bool> is_returnable(const Transfer& original, Execution& execution) {
 
 }  // namespace
 
+Transfer make_transfer(const Command& command, std::int64_t log_time_us) {
+  Transfer transfer{
+      .payload_hash = command.payload_hash, .is_forced = command.is_forced, .time_us = log_time_us};
+  if (command.kind == CommandKind::kTransferReturn) {
+    transfer.type = TransferType::kReturn;
+    transfer.original_id = command.keys[kOriginalIndex];
+    transfer.legs.push_back({.amount = command.amount});
+    return transfer;
+  }
+  if (command.kind == CommandKind::kTransferReserve) {
+    transfer.type = TransferType::kReservation;
+    transfer.deadline_ms = command.reservation_deadline_ms;
+  }
+  transfer.legs.reserve(command.legs.size());
+  for (std::size_t index = 0; index < command.legs.size(); ++index)
+    transfer.legs.push_back(command.get_leg(index));
+  return transfer;
+}
+
 void store_transfer(Execution& execution, const Transfer& transfer, store::Payload payload) {
   const TransferBuffer value = encode_transfer(transfer);
   execution.put_value(kIdIndex, {value.data(), value.size()}, payload);
@@ -147,7 +142,7 @@ bool has_equal_payload(const std::optional<PayloadHash>& first_hash, const Comma
 // Inlining everything keeps the versions and accounts in registers
 // (journal/decisions/executor-throughput.md).
 [[gnu::flatten]] Reply execute_transfer(const Command& command, Execution& execution) {
-  Transfer transfer = make_transfer(command, execution);
+  Transfer transfer = make_transfer(command, execution.get_log_time_us());
   if (const store::Version version = execution.get_version(kIdIndex); version.value) {
     return answer_retry(command, transfer, version);
   }

@@ -6,6 +6,7 @@
 
 #include "ledger/value_coding.h"
 #include "resp/text.h"
+#include "store/model/change.h"
 
 namespace sitelog::ledger {
 namespace {
@@ -116,7 +117,7 @@ std::string format_currency(Currency currency) {
 }
 
 // Version 1 suffices for most accounts, and is shorter.
-std::string_view encode_account(const Account& account, AccountBuffer& buffer) {
+std::string_view encode_account(const Account& account, std::span<char, kMaxAccountValueBytes> buffer) {
   static_assert(sizeof(AccountBuffer) >= 2 + 11 * kMaxVarintBytes);
   const std::uint64_t flags = pack_flags(account);
   const bool has_controls = flags != 0 || account.currency != Currency::kNone || account.reserved != 0;
@@ -125,8 +126,9 @@ std::string_view encode_account(const Account& account, AccountBuffer& buffer) {
   end = write_signed(end, account.overdraft);
   end = write_signed(end, account.opening_balance);
   end = write_signed(end, account.opening_overdraft);
-  end = write_varint(end, get_number(account.creation_position.epoch));
-  end = write_varint(end, account.creation_position.lsn.get_offset());
+  const bool is_pending = account.creation_position == store::kPendingPosition;
+  end = write_varint(end, is_pending ? 0 : get_number(account.creation_position.epoch));
+  end = write_varint(end, is_pending ? 0 : account.creation_position.lsn.get_offset());
   if (has_controls) {
     end = write_varint(end, flags);
     end = write_varint(end, static_cast<std::uint64_t>(account.currency));
@@ -137,18 +139,23 @@ std::string_view encode_account(const Account& account, AccountBuffer& buffer) {
   return {buffer.data(), account.version == 0 ? end : write_signed(end, account.version)};
 }
 
-std::optional<Account> decode_account(std::string_view value) {
+bool read_account(std::string_view value, Account& account) {
   ByteReader reader(value);
   const std::uint8_t format_version = reader.read_byte();
-  Account account{.balance = read_signed(reader),
-                  .overdraft = read_signed(reader),
-                  .opening_balance = read_signed(reader),
-                  .opening_overdraft = read_signed(reader),
-                  .creation_position = {Epoch{reader.read_varint()}, Lsn{reader.read_varint()}}};
-  if (format_version != 1 && (format_version != 2 || !read_account_controls(reader, account)))
-    return std::nullopt;
+  account.balance = read_signed(reader);
+  account.overdraft = read_signed(reader);
+  account.opening_balance = read_signed(reader);
+  account.opening_overdraft = read_signed(reader);
+  account.creation_position.epoch = Epoch{reader.read_varint()};
+  account.creation_position.lsn = Lsn{reader.read_varint()};
+  if (format_version != 1 && (format_version != 2 || !read_account_controls(reader, account))) return false;
   if (!reader.get_remainder().empty()) account.version = read_signed(reader);
-  if (!is_fully_read(reader)) return std::nullopt;
+  return is_fully_read(reader);
+}
+
+std::optional<Account> decode_account(std::string_view value) {
+  std::optional<Account> account(std::in_place);
+  if (!read_account(value, *account)) account.reset();
   return account;
 }
 

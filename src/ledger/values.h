@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -43,9 +44,13 @@ struct Account {
   bool operator==(const Account&) const = default;
 };
 
-using AccountBuffer = std::array<char, 112>;
-std::string_view encode_account(const Account& account, AccountBuffer& buffer);  // Points into `buffer`.
-std::optional<Account> decode_account(std::string_view value);                   // Accepts arbitrary bytes.
+inline constexpr std::size_t kMaxAccountValueBytes = 112;
+using AccountBuffer = std::array<char, kMaxAccountValueBytes>;
+// Points into `buffer`. A pending creation position is stored as 0-0.
+std::string_view encode_account(const Account& account, std::span<char, kMaxAccountValueBytes> buffer);
+std::optional<Account> decode_account(std::string_view value);  // Accepts arbitrary bytes.
+// The same in place, into an `account` with default values. Returns false instead of nullopt.
+[[nodiscard]] bool read_account(std::string_view value, Account& account);
 
 // The numbers are part of the format.
 enum class Outcome : std::uint8_t {
@@ -98,6 +103,7 @@ using TransferBuffer = absl::InlinedVector<char, 384>;  // Holds any one-leg pay
 // For any outcome of a transfer with these arguments.
 std::size_t compute_max_encoded_bytes(const Transfer& transfer);
 TransferBuffer encode_transfer(const Transfer& transfer);
+inline constexpr std::size_t kTransferTimeOffset = 4;  // Of `time_us` in the value of a committed transfer.
 // Accepts arbitrary bytes. The views point into `value`.
 std::optional<Transfer> decode_transfer(std::string_view value);
 // The same in constant time: it leaves out every leg after the second, and `declined_leg_index`.

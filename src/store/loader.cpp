@@ -16,8 +16,7 @@ constexpr std::size_t kMinRememberedValueBytes = 4 * kKiB;
 
 template <class EntryVisitor>
 void Loader::visit_newest_entries(const Tail::Reader& reader, bool may_skip_keys, EntryVisitor visit) {
-  keys_.values_.clear();
-  keys_.discarded_byte_count_ = 0;
+  keys_.clear_versions();
   // The executor repeats a prefetch in another mode if a remembered key is not in the tail.
   const auto is_skipped = [&](const ReadSet::Slot& slot) {
     return slot.need == ReadSet::Need::kNothing ||
@@ -43,12 +42,13 @@ void Loader::visit_newest_entries(const Tail::Reader& reader, bool may_skip_keys
 }
 
 Result<LoadStatus> Loader::read() {
+  keys_.uncommitted_lsns_.assign(keys_.get_key_count(), Lsn{});
   {
     const Tail::Reader reader(tail_);
     keys_.position_ = tail_.get_frames().get_visible_position();
     visit_newest_entries(reader, /*may_skip_keys=*/false, [&](ReadSet::Slot& slot, const TailEntry* newest) {
       const TailEntry* visible = reader.find_at(newest, keys_.position_.lsn);
-      slot.uncommitted_lsn = newest == visible ? Lsn{} : newest->get_lsn();
+      if (newest != visible) keys_.uncommitted_lsns_[&slot - keys_.slots_.data()] = newest->get_lsn();
       if (visible != nullptr) set_version(slot, visible->get_version());
     });
   }

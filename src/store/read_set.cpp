@@ -8,15 +8,21 @@ namespace sitelog::store {
 void ReadSet::clear() {
   slots_.clear();
   keys_.clear();
-  values_.clear();
-  discarded_byte_count_ = 0;
+  clear_versions();
   is_tracked_ = false;
   position_ = {};
 }
 
+void ReadSet::clear_versions() {
+  versions_.clear();
+  values_.clear();
+  discarded_byte_count_ = 0;
+}
+
 ReadSet::Index ReadSet::add_key(Key key, Need need) {
+  SITELOG_CHECK(keys_.size() <= UINT32_MAX, "the keys have {} bytes", keys_.size());
   slots_.push_back({.hash = hash_key(key),
-                    .key_offset = keys_.size(),
+                    .key_offset = static_cast<std::uint32_t>(keys_.size()),
                     .key_size = static_cast<std::uint32_t>(key.name.size()),
                     .space = key.space,
                     .need = need});
@@ -39,23 +45,25 @@ void ReadSet::load_version(Index index, Version& version) const {
   const Slot& slot = slots_[index];
   SITELOG_CHECK(slot.state == State::kAbsent || slot.state == State::kPresent, "key index={} was not read",
                 index);
-  version.position = slot.position;
-  version.payload = slot.payload;
-  version.value.reset();
+  version = {};
+  if (slot.version_index == kNoVersion) return;
+  const LoadedVersion& loaded = versions_[slot.version_index];
+  version.position = loaded.position;
+  version.payload = loaded.payload;
   if (slot.state == State::kPresent)
-    version.value.emplace(values_.data() + slot.value_offset, slot.value_size);
+    version.value.emplace(values_.data() + loaded.value_offset, loaded.value_size);
 }
 
 bool ReadSet::set_version(Slot& slot, const Version& version) {
-  if (version.value && slot.need == Need::kValue) {
-    if (values_.size() + version.value->size() > max_value_bytes_) return false;
-    slot.value_offset = static_cast<std::uint32_t>(values_.size());
-    slot.value_size = static_cast<std::uint32_t>(version.value->size());
-    values_.append(*version.value);
-  }
+  const std::string_view value = slot.need == Need::kValue ? version.value.value_or("") : "";
+  if (!value.empty() && values_.size() + value.size() > max_value_bytes_) return false;
   slot.state = version.value ? State::kPresent : State::kAbsent;
-  slot.position = version.position;
-  slot.payload = version.payload;
+  slot.version_index = kNoVersion;
+  if (!version.value && version.position == Position{}) return true;
+  slot.version_index = static_cast<std::uint32_t>(versions_.size());
+  versions_.push_back({static_cast<std::uint32_t>(values_.size()), static_cast<std::uint32_t>(value.size()),
+                       version.position, version.payload});
+  values_.append(value);
   return true;
 }
 

@@ -46,7 +46,7 @@ class ReadSet {
   void load_version(Index index, Version& version) const;  // The same, in place.
 
   // Returns the LSN of the key's newest version if that was replayed but not visible, else Lsn{}.
-  Lsn get_uncommitted_lsn(Index index) const { return slots_[index].uncommitted_lsn; }
+  Lsn get_uncommitted_lsn(Index index) const { return uncommitted_lsns_[index]; }
 
   // Every version is the key's state at this position.
   Position get_position() const { return position_; }
@@ -63,26 +63,34 @@ class ReadSet {
 
   enum class State : std::uint8_t { kUnloaded, kInTail, kAbsent, kPresent };
 
+  static constexpr std::uint32_t kNoVersion = UINT32_MAX;
+
+  // The core thread loads each slot from another core's cache, and needs no version for most of them.
   struct Slot {
     std::uint64_t hash = 0;
-    std::size_t key_offset = 0;
+    std::uint32_t key_offset = 0;
     std::uint32_t key_size = 0;
+    std::uint32_t version_index = kNoVersion;  // In versions_. An absent key without a position has none.
     KeySpace space = KeySpace::kMeta;
     State state = State::kUnloaded;
     Need need = Need::kValue;
+  };
+  struct LoadedVersion {
     std::uint32_t value_offset = 0;
     std::uint32_t value_size = 0;
     Position position;
     PayloadReference payload;
-    Lsn uncommitted_lsn;
   };
 
+  void clear_versions();
   // Returns false, and changes nothing, if the value would exceed max_value_bytes_.
   [[nodiscard]] bool set_version(Slot& slot, const Version& version);
 
   std::vector<Slot> slots_;
   std::string keys_;
+  std::vector<LoadedVersion> versions_;
   std::string values_;
+  std::vector<Lsn> uncommitted_lsns_;  // One for each slot, after Database::read.
   std::size_t discarded_byte_count_ = 0;
   std::size_t max_value_bytes_ = kMaxValueByteCount;
   bool is_tracked_ = false;  // See WriteTracker.

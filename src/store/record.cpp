@@ -135,7 +135,9 @@ void encode_record(std::span<Change> changes, char* output) {
     if (payload.size() < kMinDeferredPayloadBytes || !payload_source.contains(payload)) {
       write_bytes(destination, payload);
     } else {
-      frame.defer_payload(destination, payload, *payload_source.buffer);
+      std::shared_ptr<char[]>& owner = *payload_source.buffer;
+      frame.defer_payload(destination, payload,
+                          payload_source.is_movable ? std::move(owner) : std::shared_ptr(owner));
     }
   });
   return record;

@@ -30,15 +30,21 @@ void Transaction::hint_slots(const ReadSet& keys, ReadSet::Index first_index, Re
 }
 
 void Transaction::hint_keys(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) const {
-  for (ReadSet::Index index = first_index; index < first_index + count; ++index) {
-    tail_.hint(keys.slots_[index].hash);
-    prefetch_for_reading(std::span(keys.get_key(index).name));
+  for (const ReadSet::Slot& slot : std::span(keys.slots_).subspan(first_index, count)) {
+    tail_.hint(slot.hash);
+    __builtin_prefetch(keys.keys_.data() + slot.key_offset + slot.key_size);  // The keys are adjacent.
+    if (slot.state != ReadSet::State::kPresent) continue;
+    prefetch_for_reading(std::span(&keys.versions_[slot.version_index], 1));
   }
+  if (count > 0) __builtin_prefetch(keys.get_key(first_index).name.data());
 }
 
 void Transaction::hint_versions(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) const {
-  for (const ReadSet::Slot& slot : std::span(keys.slots_).subspan(first_index, count))
+  for (const ReadSet::Slot& slot : std::span(keys.slots_).subspan(first_index, count)) {
     tail_.hint_entries(slot.hash);
+    if (slot.state == ReadSet::State::kPresent)
+      __builtin_prefetch(keys.values_.data() + keys.versions_[slot.version_index].value_offset);
+  }
 }
 
 std::optional<Version> Transaction::get(const ReadSet& keys, ReadSet::Index index) {
@@ -81,17 +87,22 @@ std::optional<bool> Transaction::has_changed_since(const ReadSet& keys, ReadSet:
 }
 
 void Transaction::put(Key key, std::string_view value, Payload payload) {
-  put_value(key, hash_key(key), value, payload);
+  put_value(key, hash_key(key), copy_bytes(value), payload);
 }
 
 void Transaction::put(const ReadSet& keys, ReadSet::Index index, std::string_view value, Payload payload) {
+  put_allocated(keys, index, copy_bytes(value), payload);
+}
+
+void Transaction::put_allocated(const ReadSet& keys, ReadSet::Index index, std::string_view value,
+                                const Payload& payload) {
   put_value(keys.get_key(index), keys.slots_[index].hash, value, payload);
 }
 
 void Transaction::put_value(Key key, std::uint64_t hash, std::string_view value, const Payload& payload) {
   Change* const change = add_write(key, hash, value.size(), payload.bytes.size());
   if (change == nullptr) return;
-  change->value.emplace(copy_bytes(value));
+  change->value.emplace(value);
   change->payload = payload;
 }
 
@@ -122,7 +133,7 @@ Payload Transaction::get_pending_payload(Key key) const {
 }
 
 std::string_view Transaction::copy_bytes(std::string_view bytes) {
-  auto* const copy = static_cast<char*>(bytes_.allocate(bytes.size(), /*alignment=*/1));
+  char* const copy = allocate_bytes(bytes.size());
   write_bytes(copy, bytes);
   return {copy, bytes.size()};
 }

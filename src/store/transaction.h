@@ -49,6 +49,13 @@ class Transaction {
   void put(Key key, std::string_view value, Payload payload = {});
   // The same for a key of `keys`, whose hash is known.
   void put(const ReadSet& keys, ReadSet::Index index, std::string_view value, Payload payload = {});
+  // Returns memory that is valid until commit or abort, in which a value can be encoded for put_allocated.
+  char* allocate_bytes(std::size_t byte_count) {
+    return static_cast<char*>(bytes_.allocate(byte_count, /*alignment=*/1));
+  }
+  // The same as put without a copy of `value`.
+  void put_allocated(const ReadSet& keys, ReadSet::Index index, std::string_view value,
+                     const Payload& payload);
   void remove(Key key);
   void remove(const ReadSet& keys, ReadSet::Index index);
 
@@ -78,6 +85,7 @@ class Transaction {
   std::string_view copy_bytes(std::string_view bytes);
   // Returns the change of `key`, whose value and payload the caller sets, or null if a limit is exceeded.
   Change* add_write(Key key, std::uint64_t hash, std::size_t value_bytes, std::size_t payload_bytes);
+  // Does not copy `value`.
   void put_value(Key key, std::uint64_t hash, std::string_view value, const Payload& payload);
   void remove_key(Key key, std::uint64_t hash);
   void hint_following_keys(const ReadSet& keys, ReadSet::Index index) const;

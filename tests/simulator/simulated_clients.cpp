@@ -66,13 +66,16 @@ void SimulatedClients::start_job(std::function<void()> job, std::function<void()
 }
 
 void SimulatedClients::return_requests(std::size_t /*thread_index*/, std::vector<Request*>& requests) {
-  for (Request* request : std::exchange(requests, {})) request->stage = Request::Stage::kDone;
+  for (Request* request : std::exchange(requests, {})) {
+    request->adopt_result();
+    request->stage = Request::Stage::kDone;
+  }
 }
 
 void SimulatedClients::append_frame(log::Frame frame) {
   std::map<Position, Call*> executed_calls;
   for (Call& call : calls_) {
-    if (!call.request.is_logged || std::exchange(call.is_execution_reported, true)) continue;
+    if (!check_logged(call.request) || std::exchange(call.is_execution_reported, true)) continue;
     if (call.is_for_reservation_oracle) {
       world_.reservation_oracle.observe_execution(call.arguments, get_answer(call.request).is_declined,
                                                   frame.get_header().unix_time_us);

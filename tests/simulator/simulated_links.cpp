@@ -31,7 +31,8 @@ class SimulatedLinks::Link final : private frontend::LinkEndpoint::Host {
   void report_executions() {
     for (auto& [client_index, entries] : pipelines_) {
       for (Entry& entry : entries) {
-        if (!entry.request || !entry.request->is_logged || std::exchange(entry.is_execution_reported, true))
+        if (!entry.request || !check_logged(*entry.request) ||
+            std::exchange(entry.is_execution_reported, true))
           continue;
         const execution::Step& step = entry.request->steps.front();
         peer_.oracle->observe_execution({step.bytes.get(), step.byte_count}, entry.request->position);
@@ -138,6 +139,11 @@ bool SimulatedLinks::handle_bytes(std::uint64_t connection_id, std::string bytes
 
 void SimulatedLinks::close_link(std::uint64_t connection_id) {
   if (const auto entry = links_.find(connection_id); entry != links_.end()) entry->second->close();
+}
+
+bool check_logged(execution::Request& request) {
+  if (request.prepared && request.prepared->position != Position{}) request.adopt_result();
+  return request.is_logged;
 }
 
 void SimulatedLinks::report_executions() {

@@ -14,6 +14,10 @@ struct ServerContext;
 
 namespace sitelog::simulator {
 
+// Returns whether the executor has logged `request`, which it may still hold. If so, the request has its
+// result.
+bool check_logged(execution::Request& request);
+
 class GatewayOracle;
 class SimulatedClients;
 

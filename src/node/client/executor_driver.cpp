@@ -14,7 +14,10 @@ ExecutorDriver::ExecutorDriver(Dependencies dependencies)
       timeout_timer_(dependencies_.core_context) {}
 
 void ExecutorDriver::submit_requests(std::vector<Request*>& requests) {
-  if (inbox_.push_items(requests)) schedule_run();
+  thread_local std::vector<execution::QueuedWrite> writes;
+  execution::prepare_writes(requests, writes);
+  requests.clear();
+  if (inbox_.push_items(writes)) schedule_run();
 }
 
 void ExecutorDriver::request_barrier(std::uint64_t ticket) {
@@ -51,8 +54,8 @@ void ExecutorDriver::run_when_due() {
 
 void ExecutorDriver::run() {
   is_run_scheduled_ = false;
-  inbox_.take_items(received_requests_);
-  executor_.add_requests(received_requests_);
+  inbox_.take_items(received_writes_);
+  executor_.add_writes(received_writes_);
   executor_.request_barrier(requested_ticket_);
   executor_.run(get_time());
   start_timeout_timer();

@@ -38,7 +38,8 @@ class ExecutorDriver final : public std::enable_shared_from_this<ExecutorDriver>
 
   // ---- Any thread ----
 
-  // Empties `requests`. Those of one thread execute in the order of submission.
+  // Prepares the writes on the calling thread, and empties `requests`. Those of one thread execute in the
+  // order of submission.
   void submit_requests(std::vector<Request*>& requests);
   // See Executor::request_barrier.
   void request_barrier(std::uint64_t ticket);
@@ -58,14 +59,14 @@ class ExecutorDriver final : public std::enable_shared_from_this<ExecutorDriver>
   void start_timeout_timer();
 
   const Dependencies dependencies_;
-  frontend::Mailbox<Request*> inbox_;
+  frontend::Mailbox<execution::QueuedWrite> inbox_;
   std::atomic<bool> is_run_scheduled_ = false;
   std::atomic<bool> is_waiting_for_tail_ = false;
   std::atomic<std::uint64_t> requested_ticket_ = 0;
 
   // The members below belong to the core thread.
   execution::Executor executor_;
-  std::vector<Request*> received_requests_;
+  std::vector<execution::QueuedWrite> received_writes_;
   asio::steady_timer frame_timer_;
   asio::steady_timer timeout_timer_;
   bool is_timer_running_ = false;

@@ -209,6 +209,7 @@ void IoThread::run_pass() {
 void IoThread::receive_requests() {
   returned_requests_.take_items(received_requests_);
   for (Request* request : received_requests_) {
+    request->adopt_result();
     request->stage = Stage::kDone;
     request->keys.reset();
     Pipeline::get_owner(*request).charge_reply(*request);

@@ -52,8 +52,10 @@ struct Payload {
 
 // An immutable buffer that a frame may share, so that the core thread need not copy the payloads in it.
 struct PayloadSource {
-  const std::shared_ptr<char[]>* buffer = nullptr;
+  std::shared_ptr<char[]>* buffer = nullptr;
   std::size_t byte_count = 0;
+  // The frame may take `*buffer`, which saves an atomic increment on a cache line of another core.
+  bool is_movable = false;
 
   bool contains(std::string_view bytes) const {
     return buffer != nullptr && std::less_equal<const char*>()(buffer->get(), bytes.data()) &&

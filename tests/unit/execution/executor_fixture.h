@@ -108,6 +108,7 @@ class ExecutorFixture : public testing::Test, private ExecutorHost, private Prim
     prefetches_.emplace_back(job, on_done);
   }
   void return_requests(std::size_t, std::vector<Request*>& requests) override {
+    for (Request* request : requests) request->adopt_result();
     answered_requests_.insert(answered_requests_.end(), requests.begin(), requests.end());
     requests.clear();
   }

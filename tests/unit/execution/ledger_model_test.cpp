@@ -468,6 +468,7 @@ class ModelRun : private ExecutorHost, private PrimaryPort {
     jobs_.push_back(std::move(on_done));
   }
   void return_requests(std::size_t /*thread_index*/, std::vector<Request*>& requests) override {
+    for (Request* request : requests) request->adopt_result();
     answered_requests_.insert(answered_requests_.end(), requests.begin(), requests.end());
     requests.clear();
   }

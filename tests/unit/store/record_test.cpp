@@ -52,7 +52,7 @@ TEST(RecordTest, RefusesAnUnknownPayloadEncodingInTheLogAndInTheStore) {
 
 TEST(RecordTest, DeferringPayloadsChangesNoByteOfAFrame) {
   constexpr std::size_t kSourceBytes = 4 * kMinDeferredPayloadBytes;
-  const auto source = std::make_shared<char[]>(kSourceBytes);
+  auto source = std::make_shared<char[]>(kSourceBytes);
   std::generate_n(source.get(), kSourceBytes, std::minstd_rand());
   // Each record is a list of payloads, each of which is an offset and a size in `source`.
   using Records = std::vector<std::vector<std::pair<std::uint16_t, std::uint16_t>>>;

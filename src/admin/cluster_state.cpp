@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "consensus/record/cluster_identity.h"
+#include "consensus/record/feature_level.h"
 #include "consensus/record/history.h"
 
 namespace sitelog::admin {
@@ -50,6 +51,11 @@ bool may_have_missed_epoch(const ClusterState& state) {
 const consensus::NodeView& ClusterState::get_node(std::string_view name) const {
   const auto node = std::ranges::find(view.nodes(), name, &consensus::NodeView::name);
   return node == view.nodes().end() ? consensus::NodeView::default_instance() : *node;
+}
+
+const consensus::MonitorView& ClusterState::get_monitor(std::string_view name) const {
+  const auto monitor = std::ranges::find(view.monitors(), name, &consensus::MonitorView::name);
+  return monitor == view.monitors().end() ? consensus::MonitorView::default_instance() : *monitor;
 }
 
 std::vector<consensus::Member> ClusterState::list_members(const config::Config& config) const {
@@ -159,6 +165,7 @@ ClusterView make_view_from_nodes(const std::vector<NodeState>& nodes) {
 }
 
 Result<ClusterState> make_cluster_state(ClusterView view, std::string monitor_name) {
+  SITELOG_RETURN_IF_ERROR(consensus::check_record_level(view.record()));
   ClusterState state{std::move(view), std::move(monitor_name)};
   const auto add_member = [&](const std::string& name) {
     const consensus::NodeView& node = state.get_node(name);

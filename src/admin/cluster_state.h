@@ -16,6 +16,7 @@ namespace sitelog::admin {
 struct ClusterState {
   // Returns the node's entry in `view`, or an unreachable one with an empty status.
   const consensus::NodeView& get_node(std::string_view name) const;
+  const consensus::MonitorView& get_monitor(std::string_view name) const;  // Likewise.
   // Those of the record, or without one the nodes of `config`.
   std::vector<consensus::Member> list_members(const config::Config& config) const;
   // Empty unless a primary is in service.
@@ -38,6 +39,7 @@ struct ClusterState {
   std::optional<consensus::Membership> membership;  // Of `view.record`; unset if nobody has a record.
   std::map<std::string, consensus::MemberState, std::less<>> members;  // Derived from `view`.
   std::map<std::string, std::string> node_errors;                      // By node name; see fetch_node_errors.
+  std::vector<node::LinkedGateway> gateways;                           // See fetch_gateways.
   std::string unknown_reason;  // Set if a primary that `view` lacks may be accepting writes.
 };
 
@@ -51,7 +53,7 @@ std::vector<consensus::NodeState> fetch_node_states(const ClusterClient& client)
 // Builds the view that a monitor would give, as far as the nodes know it.
 consensus::ClusterView make_view_from_nodes(const std::vector<consensus::NodeState>& nodes);
 
-// Fails only if the record is invalid.
+// Fails only if the record is invalid, or has a feature level that this release does not support.
 Result<ClusterState> make_cluster_state(consensus::ClusterView view, std::string monitor_name);
 
 // Selects the cluster that the file describes, for all later calls of `client`. Prefers the newest epoch,

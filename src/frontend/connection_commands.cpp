@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/feature_level.h"
 #include "config/address.h"
 #include "frontend/limits.h"
 #include "net/authenticator.h"
@@ -106,7 +107,7 @@ std::string format_server_section(const CommandCall& call) {
   return fmt::format(
       "redis_version:{}\r\nredis_mode:standalone\r\nsitelog_version:{}\r\nnode_name:{}\r\nsite:{}\r\n"
       "process_id:{}\r\nuptime_in_seconds:{}\r\n",
-      kRedisVersion, SITELOG_VERSION, call.context.process_name, call.context.site, getpid(),
+      kRedisVersion, get_release().name, call.context.process_name, call.context.site, getpid(),
       std::chrono::floor<std::chrono::seconds>(uptime).count());
 }
 

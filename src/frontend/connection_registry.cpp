@@ -18,6 +18,7 @@ void ConnectionRegistry::put_connection(const ConnectionInfo& info) {
 void ConnectionRegistry::remove_connection(std::uint64_t id) {
   const std::scoped_lock lock(mutex_);
   connections_.erase(id);
+  gateways_.erase(id);
 }
 
 bool ConnectionRegistry::kill_connection(std::uint64_t id, std::string_view user) {
@@ -48,6 +49,19 @@ std::string ConnectionRegistry::format_connections() const {
   std::string lines;
   for (const auto& [id, info] : connections_) lines += format_connection_info(info);
   return lines;
+}
+
+void ConnectionRegistry::put_gateway(std::uint64_t id, std::string name, Release release) {
+  const std::scoped_lock lock(mutex_);
+  gateways_[id] = {std::move(name), std::move(release)};
+}
+
+// After a gateway's restart, its newest link decides.
+std::map<std::string, Release> ConnectionRegistry::list_gateways() const {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, Release> releases;
+  for (const auto& [id, gateway] : gateways_) releases[gateway.first] = gateway.second;
+  return releases;
 }
 
 }  // namespace sitelog::frontend

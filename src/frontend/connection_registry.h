@@ -9,6 +9,7 @@
 #include <set>
 #include <string>
 
+#include "base/feature_level.h"
 #include "base/types.h"
 
 namespace sitelog::frontend {
@@ -45,11 +46,17 @@ class ConnectionRegistry {
   std::size_t get_connection_count() const;
   std::string format_connections() const;
 
+  // States that the connection `id` is a link of the gateway `name`.
+  void put_gateway(std::uint64_t id, std::string name, Release release);
+  // Returns the release of each gateway that has a link, by name.
+  std::map<std::string, Release> list_gateways() const;
+
  private:
   const std::function<void()> on_kill_;
   std::atomic<std::uint64_t> kill_count_ = 0;
   mutable std::mutex mutex_;
   std::map<std::uint64_t, ConnectionInfo> connections_;
+  std::map<std::uint64_t, std::pair<std::string, Release>> gateways_;  // By connection id.
 };
 
 }  // namespace sitelog::frontend

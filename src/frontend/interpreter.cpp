@@ -157,6 +157,13 @@ Output Interpreter::reject_request(resp::Arguments arguments, std::string& reply
 Result<> Interpreter::parse_permitted_step(const ledger::CommandSpec& spec, const Input& input,
                                            Step& step) const {
   SITELOG_RETURN_IF_ERROR(parse_step(spec, input.arguments, *context_, step));
+  // Otherwise: a standby of the previous release acknowledges a record that it cannot replay.
+  if (step.command.min_level > input.state.feature_level && !context_->is_gateway) {
+    return make_error(
+        "ERR this {} command needs feature level {}, but the cluster is at level {} until `sitelog upgrade "
+        "finalize`",
+        spec.name, step.command.min_level, input.state.feature_level);
+  }
   if (!step.command.is_forced || settings_.role >= config::Role::kAdmin) return {};
   return make_error("NOPERM FORCE needs the admin role, which user {} does not have",
                     resp::quote_text(settings_.info.user));

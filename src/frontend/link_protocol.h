@@ -1,9 +1,9 @@
 // The protocol of a link: a connection from a gateway to a node's client address, which carries the requests
 // of many clients. docs/gateway-protocol.md describes it.
 //
-// The gateway authenticates in RESP as a user with Role::kDiscover, and sends `GATEWAY.LINK version lane`.
-// The reply is the connection's id. From then on both sides send frames: a FrameHeader, one of the structs
-// below, and a body.
+// The gateway authenticates in RESP as a user with Role::kDiscover, and sends `GATEWAY.LINK`
+// (link_opening.h). The reply is the connection's id. From then on both sides send frames: a FrameHeader, one
+// of the structs below, and a body.
 #pragma once
 
 #include <cstdint>
@@ -21,7 +21,6 @@ namespace sitelog::frontend::link {
 inline constexpr std::string_view kOpenCommand = "GATEWAY.LINK";
 // Inside a forwarded MULTI: queues its argument, a reply that the gateway has computed.
 inline constexpr std::string_view kConstantCommand = "GATEWAY.REPLY";
-inline constexpr std::int64_t kVersion = 1;
 
 inline constexpr std::size_t kMaxRequestFrameBytes = 48 * kMiB;  // A full MULTI queue and its watches.
 inline constexpr std::size_t kMaxReplyFrameBytes = 128 * kMiB;

@@ -6,6 +6,7 @@
 #include <asio/write.hpp>
 
 #include "config/address.h"
+#include "frontend/link_opening.h"
 #include "net/authenticator.h"
 #include "net/connector.h"
 #include "resp/reply_parser.h"
@@ -140,9 +141,10 @@ void Dialer::Exchange::read_replies() {
   finish(all_tokens);
 }
 
-Dialer::Dialer(asio::io_context& io_context, const config::Config& config)
+Dialer::Dialer(asio::io_context& io_context, const config::Config& config, std::string listen_address)
     : io_context_(io_context),
       config_(config),
+      listen_address_(std::move(listen_address)),
       tls_(get_or_throw(net::TlsContext::create(config.tls, net::TlsMode::kClient))),
       login_command_(format_login_command(config)) {}
 
@@ -157,9 +159,8 @@ void Dialer::open_links(std::string address, std::function<void(std::shared_ptr<
   asio::post(io_context_, [this, attempt = std::make_shared<Attempt>(
                                      Attempt{std::move(address), std::move(handler)})] {
     for (std::size_t lane = 0; lane < frontend::link::kLaneCount; ++lane) {
-      std::string command;
-      resp::Writer(command).write_string_array(
-          {frontend::link::kOpenCommand, fmt::to_string(frontend::link::kVersion), fmt::to_string(lane)});
+      const std::string command = frontend::link::format_opening(
+          {static_cast<frontend::link::Lane>(lane), get_release(), listen_address_});
       const auto on_reply = [this, attempt, lane](const auto& tokens, std::unique_ptr<net::Stream>& stream) {
         if (tokens) {
           asio::error_code ignored;  // A close must also drop the writes that the kernel has not delivered.

@@ -24,7 +24,7 @@ class Dialer {
 
   // Throws if the cluster has users but no readable password of one with Role::kDiscover, or if ca.crt is
   // invalid.
-  Dialer(asio::io_context& io_context, const config::Config& config);
+  Dialer(asio::io_context& io_context, const config::Config& config, std::string listen_address);
 
   // Any thread. Opens one link for each lane. Passes null, and logs the reason, if any fails.
   void open_links(std::string address, std::function<void(std::shared_ptr<OpenLinks>)> handler);
@@ -38,6 +38,7 @@ class Dialer {
 
   asio::io_context& io_context_;
   const config::Config& config_;
+  const std::string listen_address_;
   const std::shared_ptr<net::TlsContext> tls_;
   const std::string login_command_;                       // Empty without users.
   std::map<std::string, std::string> errors_by_address_;  // The last, so that each is logged once.

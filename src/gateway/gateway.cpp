@@ -50,7 +50,7 @@ class Gateway::Process {
                                                                       "gateway.max_connection_count"),
                 .is_authentication_required = !config.users.empty(),
                 .is_gateway = true},
-        dialer_(io_context_, config),
+        dialer_(io_context_, config, listen_address),
         listener_(io_context_, listen_address, config.tls, server_,
                   std::bind_front(&Process::admit_connection, this)),
         handshake_pool_(net::start_thread_pool("gateway-tls", config.tls ? settings_.thread_count : 1,

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 
+#include "base/feature_level.h"
+
 namespace sitelog::http {
 
 using prometheus::MetricType;
 
-MetricSet::MetricSet() { add_gauge("build_info", "Always 1.", 1, {{"version", SITELOG_VERSION}}); }
+MetricSet::MetricSet() { add_gauge("build_info", "Always 1.", 1, {{"version", get_release().name}}); }
 
 void MetricSet::add_histogram(std::string_view name, std::string_view help,
                               prometheus::ClientMetric::Histogram histogram) {

@@ -14,6 +14,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/feature_level.h"
 #include "base/result.h"
 #include "ledger/values.h"
 #include "resp/request_parser.h"
@@ -84,6 +85,7 @@ struct Command {
   std::int64_t amount = 0;                          // An opening balance, a return's amount or an increment.
   std::optional<std::int64_t> overdraft;
   Currency currency = Currency::kNone;
+  FeatureLevel min_level = FeatureLevel::kInitial;  // The parser raises it for a later command or option.
   std::int64_t reservation_deadline_ms = 0;
   std::int64_t deadline_us = kNoDeadline;  // BEFORE: the write is valid while log time is lower.
   // IFEQ, or the value of a CHECK. Without one, a CHECK expects an absent key.

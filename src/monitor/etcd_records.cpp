@@ -3,6 +3,7 @@
 #include <thread>
 #include <tuple>
 
+#include "consensus/record/feature_level.h"
 #include "consensus/record/record.h"
 #include "net/tls/tls.h"
 
@@ -47,6 +48,7 @@ Result<consensus::EtcdSnapshot> EtcdRecords::read_snapshot(consensus::ReadOrder 
   if (snapshot.record_revision != 0 && !snapshot.record.emplace().ParseFromString(record_.expected.value)) {
     return make_error("etcd key {} is not a cluster record", record_.key);
   }
+  if (snapshot.record) SITELOG_RETURN_IF_ERROR(consensus::check_record_level(*snapshot.record));
   // The monitor reports an unknown format itself, as a fault that no retry ends.
   if (snapshot.record) std::ignore = consensus::upgrade_record(*snapshot.record);
   if (!snapshot.observations.ParseFromString(observations_.expected.value)) {

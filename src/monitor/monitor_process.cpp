@@ -78,6 +78,8 @@ void MonitorProcess::send_message(const std::string& peer, const consensus::Peer
 void MonitorProcess::read_etcd(consensus::ReadOrder order) {
   asio::post(etcd_thread_, [this, order] {
     auto result = etcd_.read_snapshot(order);
+    if (!result && result.error().code == ErrorCode::kUnsupportedVersion)
+      return asio::post(io_context_, [error = result.error()] { throw ErrorException(error); });
     log_etcd_health(result ? "" : result.error().message);
     post_event(&Monitor::handle_etcd_read, result ? std::optional(std::move(*result)) : std::nullopt);
   });

@@ -29,7 +29,7 @@ class MonitorProcess final : private consensus::MonitorHost, private net::Transp
   // Releases the lease.
   ~MonitorProcess() override = default;
 
-  // Returns after SIGINT or SIGTERM.
+  // Returns after SIGINT or SIGTERM. Throws if this release does not support the cluster's feature level.
   void run();
 
   asio::io_context& get_core_context() { return io_context_; }

@@ -1,5 +1,6 @@
 #include "monitor/sentinel_query.h"
 
+#include "base/feature_level.h"
 #include "resp/text.h"
 
 namespace sitelog::monitor {
@@ -93,7 +94,7 @@ void write_info_reply(const Discovery& discovery, resp::Writer& writer) {
   std::string text = fmt::format(
       "# Server\r\nsitelog_version:{}\r\nredis_mode:sentinel\r\nloading:0\r\n\r\n# "
       "Sentinel\r\nsentinel_masters:{}\r\n",
-      SITELOG_VERSION, discovery.primary ? 1 : 0);
+      get_release().name, discovery.primary ? 1 : 0);
   if (const auto& primary = discovery.primary) {
     text += fmt::format("master0:name={},status={},address={}:{},slaves={},sentinels={}\r\n", kServiceName,
                         primary->is_down ? "sdown" : "ok", primary->host, primary->port,

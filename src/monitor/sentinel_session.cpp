@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/feature_level.h"
 #include "monitor/sentinel_query.h"
 #include "resp/hello.h"
 #include "resp/text.h"
@@ -156,7 +157,7 @@ void SentinelSession::run_hello(Arguments arguments) {
   resp::Writer writer = make_writer();
   writer.write_map_header(6);
   for (const std::string_view text :
-       {"server", "sitelog", "version", SITELOG_VERSION, "mode", "sentinel", "proto"}) {
+       {"server", "sitelog", "version", get_release().name.c_str(), "mode", "sentinel", "proto"}) {
     writer.write_bulk_string(text);
   }
   writer.write_integer(static_cast<std::int64_t>(version_));

@@ -12,6 +12,7 @@
 #include "base/system.h"
 #include "config/resource_share.h"
 #include "config/runtime_directory.h"
+#include "consensus/record/feature_level.h"
 #include "net/tls/tls.h"
 #include "node/admin/peer_probe.h"
 #include "node/storage/boot_page_file.h"
@@ -20,6 +21,8 @@ namespace sitelog::node {
 namespace {
 
 constexpr std::size_t kReadThreadCount = 4;
+// Leaves time for a clean shutdown before the SIGKILL that Docker sends after 10 s.
+constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -81,6 +84,16 @@ AdminService::Callbacks Node::make_admin_callbacks() {
       .verify_store =
           [this](const std::stop_token& stop_token) { return directory_.verify_store(stop_token, [] {}); },
       .attest = [this] { return replica_.attest(); },
+      .list_gateways =
+          [this] {
+            ListGatewaysResponse response;
+            for (const auto& [name, release] : clients_.list_gateways()) {
+              LinkedGateway& gateway = *response.add_gateways();
+              gateway.set_name(name);
+              *gateway.mutable_release() = consensus::encode_release(release);
+            }
+            return response;
+          },
       .probe_peer = std::bind_front(probe_peer, config_, node_config_)};
 }
 
@@ -101,22 +114,39 @@ replication::CopyOrigin Node::make_copy_origin() {
 Node::Exit Node::run() {
   spdlog::info("node {} started with the log from lsn={} to lsn={}", node_config_.name,
                storage_.get_start_lsn(), storage_.get_end_lsn());
-  stop_signals_.async_wait([this](const asio::error_code& error, int /*signal*/) {
-    if (error) return;
-    exit_ = Exit::kStop;
-    io_context_.stop();
-  });
+  wait_for_stop_signal();
   publish_log_health();  // The first status can precede the first tick.
   io_context_.run();
 
   const auto shutdown =
       storage_.get_log().flush().and_then([this](const auto&) { return replica_.prepare_shutdown(); });
-  if (!shutdown && exit_ == Exit::kStop)
-    spdlog::warn("the shutdown is not clean: {}", shutdown.error().message);
-  return exit_;
+  get_or_throw(replica_.get_level_check());
+  if (!stop_deadline_) return Exit::kRestart;
+  if (!shutdown) spdlog::warn("the shutdown is not clean: {}", shutdown.error().message);
+  return Exit::kStop;
+}
+
+// A second signal ends the wait for a successor.
+void Node::wait_for_stop_signal() {
+  stop_signals_.async_wait([this](const asio::error_code& error, int /*signal*/) {
+    if (error) return;
+    stop_deadline_ = get_time() + (stop_deadline_ ? Duration{} : kHandoverTimeout);
+    replica_.request_handover();
+    stop_after_handover();
+    wait_for_stop_signal();
+  });
+}
+
+void Node::stop_after_handover() {
+  if (replica_.is_awaiting_successor()) {
+    if (get_time() < stop_deadline_.value()) return;
+    spdlog::warn("stopping as the primary, because no standby has taken over");
+  }
+  io_context_.stop();
 }
 
 void Node::handle_tick() {
+  if (stop_deadline_) stop_after_handover();
   replica_.record_cpu_usage(get_time(), cpu_usage_reader_.read_usage());
   replica_.record_disk_probe(get_time(), disk_probe_.get_pending_call());
   replica_.record_state_probe(get_time(), state_probe_.get_pending_call());
@@ -195,6 +225,7 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
   if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
   replica_.handle_message(get_time(), peer, message);
   if (!message.has_record() && !message.has_record_update()) return;
+  if (!replica_.get_level_check()) return io_context_.stop();
   if (replica_.get_record().version() != 0) network_.set_cluster_id(replica_.get_record().cluster_id());
   needs_replay_progress_ = replica_.needs_replay_progress();
 }
@@ -278,10 +309,7 @@ void Node::request_rebuild(const std::string& source, std::uint64_t rate_limit) 
   copies_.request_rebuild(source, rate_limit);
 }
 
-void Node::request_restart() {
-  exit_ = Exit::kRestart;
-  io_context_.stop();
-}
+void Node::request_restart() { io_context_.stop(); }
 
 std::int64_t Node::get_unix_time_us() {
   return std::chrono::duration_cast<std::chrono::microseconds>(

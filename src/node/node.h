@@ -42,7 +42,8 @@ class Node final : private consensus::ReplicaHost,
   Node(const config::Config& config, const config::NodeConfig& node_config);
   ~Node() override { copy_host_.stop_jobs(); }
 
-  // Returns after SIGTERM or SIGINT, or when the storage has to be reopened.
+  // Returns after SIGTERM or SIGINT, or when the storage has to be reopened. A primary first hands over.
+  // Throws if this release does not support the cluster's feature level.
   Exit run();
 
   asio::io_context& get_core_context() { return io_context_; }
@@ -83,6 +84,8 @@ class Node final : private consensus::ReplicaHost,
   Duration get_frame_interval() override { return replica_.get_frame_interval(); }
   std::uint64_t start_barrier() override;
 
+  void wait_for_stop_signal();
+  void stop_after_handover();
   void handle_tick();
   void supervise_store();
   void publish_log_health();
@@ -101,7 +104,7 @@ class Node final : private consensus::ReplicaHost,
   NodeStorage& storage_;
   const std::unique_ptr<consensus::BootPageStorage> boot_page_;
   asio::io_context io_context_{1};
-  Exit exit_ = Exit::kStop;
+  std::optional<TimePoint> stop_deadline_;  // Set by a stop signal.
   bool is_primary_ = false;
   Lsn last_record_lsn_;  // The end of the last frame with records that this node wrote as the primary.
   log::FrameBuilder evidence_frame_builder_{64 * kKiB};  // The frame cache retains each frame's buffer.

@@ -1,6 +1,7 @@
 #include "admin/operations/address_checks.h"
 
 #include "admin/operations/address_change.h"
+#include "consensus/record/feature_level.h"
 
 namespace sitelog::admin {
 namespace {
@@ -31,6 +32,15 @@ Result<> check_new_member(const Member& member, const consensus::NodeStatus& sta
   const consensus::NodeCondition condition(status);
   if (const auto* fault = condition.find_fault({consensus::NodeFault::kDiskFault}))
     return make_error("{} {}", member.name(), fault->describe());
+  return {};
+}
+
+// The node would exit as soon as it got the record.
+Result<> check_member_release(const Member& member, const consensus::NodeStatus& status,
+                              const ClusterState& state) {
+  const Result<> result = check_feature_level(consensus::get_feature_level(state.view.record()),
+                                              consensus::decode_release(status.release()));
+  if (!result) return make_error("node {}: {}", member.name(), result.error().message);
   return {};
 }
 
@@ -77,6 +87,7 @@ Result<std::vector<std::string>> check_new_addresses(const ClusterClient& client
           member.name(), own_entry->peer_address(), own_entry->client_address(), member.peer_address(),
           member.client_address());
     }
+    if (own_status) SITELOG_RETURN_IF_ERROR(check_member_release(member, *own_status, state));
     const bool has_new_peer_address =
         old_member == nullptr || member.peer_address() != old_member->peer_address();
     if (own_entry) {

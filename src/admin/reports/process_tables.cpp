@@ -4,6 +4,7 @@
 
 #include "admin/commit_outlook.h"
 #include "base/text.h"
+#include "consensus/record/feature_level.h"
 
 namespace sitelog::admin {
 namespace {
@@ -118,6 +119,7 @@ Json report_node(const ClusterState& state, const consensus::Member& member, boo
   const consensus::NodeCondition::Fault* suspicion = condition.find_suspicion();
   Json faults = Json::array();
   for (const auto& fault : condition.get_faults()) faults.push_back(consensus::get_fault_name(fault.kind));
+  const std::string release = consensus::decode_release(status.release()).name;
   const Lsn target_lsn = get_target_lsn(state);
   const rule::AckedLsns progress = get_progress(state, node);
   const std::uint64_t lag_bytes = target_lsn - progress.flushed_lsn;
@@ -131,6 +133,7 @@ Json report_node(const ClusterState& state, const consensus::Member& member, boo
       {"role", role},
       {"ack", member.ack_level()},
       {"client_address", member.client_address()},
+      {"release", make_optional_string(release)},
       {"received_lsn", status.received_lsn()},
       {"flushed_lsn", status.flushed_lsn()},
       {"replayed_lsn", status.replayed_lsn()},
@@ -164,7 +167,7 @@ Json report_node(const ClusterState& state, const consensus::Member& member, boo
                                                         : "no"});
   if (node.has_status()) {
     row.insert(row.end(), {fmt::to_string(status.flushed_lsn()), format_rounded_byte_count(lag_bytes),
-                           format_rounded_byte_count(replay_lag_bytes)});
+                           format_rounded_byte_count(replay_lag_bytes), release});
   }
   row.resize(rows.front().size() - 2, "-");
   row.insert(row.end(), {member.client_address(), fmt::to_string(fmt::join(notes, "; "))});
@@ -174,8 +177,8 @@ Json report_node(const ClusterState& state, const consensus::Member& member, boo
 }  // namespace
 
 void add_node_table(const ClusterState& state, const config::Config& config, Report& report) {
-  std::vector<TableRow> rows{
-      {"NODE", "SITE", "ROLE", "ACK", "VOTER", "FLUSHED LSN", "LAG", "REPLAY LAG", "CLIENT ADDRESS", ""}};
+  std::vector<TableRow> rows{{"NODE", "SITE", "ROLE", "ACK", "VOTER", "FLUSHED LSN", "LAG", "REPLAY LAG",
+                              "RELEASE", "CLIENT ADDRESS", ""}};
   const auto outlook = CommitOutlook::create(state);
   const rule::NodeSet ready_nodes = outlook ? outlook->get_forecast().find_ready_nodes() &
                                                   state.get_healthy_voters() & ~state.find_corrupt_standbys()
@@ -186,14 +189,14 @@ void add_node_table(const ClusterState& state, const config::Config& config, Rep
 }
 
 void add_monitor_table(const ClusterState& state, const config::Config& config, Report& report) {
-  std::vector<TableRow> rows{{"MONITOR", "SITE", "ROLE", "ETCD", "CLIENT ADDRESS"}};
+  std::vector<TableRow> rows{{"MONITOR", "SITE", "ROLE", "ETCD", "RELEASE", "CLIENT ADDRESS"}};
   for (const config::ProcessConfig& monitor : config.monitors) {
-    const auto entry = std::ranges::find(state.view.monitors(), monitor.name, &consensus::MonitorView::name);
-    const consensus::MonitorView& view =
-        entry == state.view.monitors().end() ? consensus::MonitorView::default_instance() : *entry;
+    const consensus::MonitorView& view = state.get_monitor(monitor.name);
+    const std::string release = consensus::decode_release(view.status().release()).name;
     report.json["monitors"].push_back({{"name", monitor.name},
                                        {"site", monitor.site},
                                        {"client_address", monitor.client_address},
+                                       {"release", make_optional_string(release)},
                                        {"reachable", view.is_reachable()},
                                        {"active", view.status().is_active()},
                                        {"etcd_reachable", view.status().is_etcd_reachable()}});
@@ -201,9 +204,21 @@ void add_monitor_table(const ClusterState& state, const config::Config& config, 
     // The flag is also false if etcd answers, but went backwards or refuses writes.
     const char* const etcd_state = view.status().is_etcd_reachable() ? "reachable" : "unusable";
     rows.push_back({monitor.name, monitor.site, view.is_reachable() ? role : "unreachable",
-                    view.is_reachable() ? etcd_state : "-", monitor.client_address});
+                    view.is_reachable() ? etcd_state : "-", release.empty() ? "-" : release,
+                    monitor.client_address});
   }
   report.text += '\n' + format_table(rows);
+}
+
+void add_gateway_table(const ClusterState& state, Report& report) {
+  report.json["gateways"] = Json::array();
+  std::vector<TableRow> rows{{"GATEWAY", "RELEASE"}};
+  for (const node::LinkedGateway& gateway : state.gateways) {
+    const std::string release = consensus::decode_release(gateway.release()).name;
+    report.json["gateways"].push_back({{"name", gateway.name()}, {"release", release}});
+    rows.push_back({gateway.name(), release});
+  }
+  if (!state.gateways.empty()) report.text += '\n' + format_table(rows);
 }
 
 }  // namespace sitelog::admin

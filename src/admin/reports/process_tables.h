@@ -9,5 +9,6 @@ namespace sitelog::admin {
 // Each appends a table to the report's text, and sets the JSON key "nodes" or "monitors".
 void add_node_table(const ClusterState& state, const config::Config& config, Report& report);
 void add_monitor_table(const ClusterState& state, const config::Config& config, Report& report);
+void add_gateway_table(const ClusterState& state, Report& report);
 
 }  // namespace sitelog::admin

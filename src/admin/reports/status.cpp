@@ -12,6 +12,7 @@
 #include "admin/reports/recovery_wait.h"
 #include "admin/reports/setting_differences.h"
 #include "admin/reports/topology.h"
+#include "admin/upgrade/upgrade_status.h"
 #include "base/text.h"
 #include "consensus/record/cluster_settings.h"
 #include "consensus/record/record.h"
@@ -95,6 +96,12 @@ void add_silence_timeout(const consensus::ClusterRecord& record, config::Config 
   if (timeout <= config.timeouts.silence_timeout) return;
   rows.push_back({"Backoff:", fmt::format("after {} fast failovers, a silent primary is replaced after {}",
                                           record.fast_failover_count(), format_duration(timeout))});
+}
+
+void add_upgrade(const UpgradeStatus& upgrade, Json& json, std::vector<TableRow>& rows) {
+  json["feature_level"] = get_number(upgrade.level);
+  json["next_upgrade_step"] = make_optional_string(upgrade.next_step);
+  std::ranges::move(format_upgrade_rows(upgrade), std::back_inserter(rows));
 }
 
 void add_warnings(const ClusterState& state, const config::Config& config, Json& json,
@@ -226,11 +233,13 @@ Report report_status(const ClusterState& state, const config::Config& config,
   }
   add_silence_timeout(view.record(), config, report.json, rows);
   add_latency_rows(state, rows);
+  if (state.membership) add_upgrade(assess_upgrade(state, config), report.json, rows);
   add_warnings(state, config, report.json, rows);
   report.text = format_table(rows);
   add_node_table(state, config, report);
   add_topology_tables(state, report);
   add_monitor_table(state, config, report);
+  add_gateway_table(state, report);
   return report;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/reports/recovery_wait.h"
+#include "base/feature_level.h"
 #include "monitor/etcd_records.h"
 
 namespace sitelog::admin {
@@ -209,7 +210,7 @@ void check_unheard_nodes(const ClusterClient& client, ClusterState& state) {
   for (const Connection& connection : connections) {
     if (connection || connection.error().code != ErrorCode::kUnsupportedVersion) continue;
     state.unknown_reason = fmt::format("this command is of release {}, and a node runs another: {}",
-                                       SITELOG_VERSION, connection.error().message);
+                                       get_release().name, connection.error().message);
     state.view.set_next_command("run status with the release that the nodes run");
     return;
   }

@@ -6,6 +6,7 @@
 #include "consensus/quorum/view.h"
 #include "consensus/record/cluster_settings.h"
 #include "consensus/record/epoch_list.h"
+#include "consensus/record/feature_level.h"
 #include "consensus/record/history.h"
 
 namespace sitelog::consensus {
@@ -80,6 +81,8 @@ void replace_view(const std::vector<NodeState>& nodes, RebuiltRecords& records) 
 }  // namespace
 
 Result<> upgrade_record(ClusterRecord& record) {
+  // The data of a lower level than this release's stays readable.
+  if (get_feature_level(record) > get_release().max_level) return check_record_level(record);
   if (record.version() == 0 || record.format_version() == kRecordFormatVersion) return {};
   if (record.format_version() != 1) {
     return make_error(ErrorCode::kUnsupportedVersion, "the cluster record has format version {}; expected {}",
@@ -97,6 +100,7 @@ Result<> upgrade_record(ClusterRecord& record) {
 }
 
 Result<> check_record(const ClusterRecord& record) {
+  SITELOG_RETURN_IF_ERROR(check_record_level(record));
   const Result<Membership> membership = Membership::parse(record.configuration());
   SITELOG_RETURN_IF_ERROR(membership);
   const View& view = record.view();
@@ -141,6 +145,7 @@ Result<ClusterRecord> make_initial_record(const config::Config& config, std::uin
   record.set_version(1);
   Configuration& configuration = *record.mutable_configuration();
   for (const config::NodeConfig& node : config.nodes) *configuration.add_members() = make_member(node);
+  configuration.set_feature_level(get_number(get_release().max_level));
   configuration.set_rule(config.rule);
   configuration.set_site_loss_rule(config.site_loss_rule);
   configuration.set_preferred_site(config.preferred_site);
@@ -223,6 +228,7 @@ Result<RebuiltRecords> rebuild_records(const std::vector<NodeState>& nodes,
   if (newest == nodes.end() || newest->record.version() == 0) {
     return make_error("no reachable node holds a cluster record");
   }
+  SITELOG_RETURN_IF_ERROR(check_record_level(newest->record));
   RebuiltRecords records{newest->record, {}};
   ClusterRecord& record = records.record;
   for (const Member& member : record.configuration().members()) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/mutation.h"
+#include "consensus/recovery/handover.h"
 #include "consensus/recovery/operation_check.h"
 #include "consensus/recovery/slow_primary.h"
 
@@ -312,6 +313,7 @@ std::optional<Operation> FailureDetector::find_needed_recovery(const RecoveryCon
     if (is_claim_in_progress(context)) return std::nullopt;
     return make_operation(fmt::format("the claim of epoch {} was abandoned", record.fence_epoch()));
   }
+  if (auto operation = find_handover(context)) return operation;
   if (auto operation = is_committing(context) ? find_rule_restoration(context) : find_failover(context))
     return operation;
   if (is_committing(context) && timers_.corruption.has_held_for({})) {

@@ -5,8 +5,10 @@
 #include <utility>
 
 #include "base/mutation.h"
+#include "consensus/record/feature_level.h"
 #include "consensus/record/record.h"
 #include "consensus/recovery/cluster_view.h"
+#include "consensus/recovery/level_change.h"
 #include "consensus/recovery/operation_check.h"
 #include "consensus/recovery/slow_primary.h"
 
@@ -178,6 +180,8 @@ void Monitor::handle_operation(TimePoint now, std::uint64_t operation_id, const 
     result.set_error(problem.empty() ? fmt::format("monitor {} is not the active monitor", name_) : problem);
   } else if (operation_) {
     result.set_error(fmt::format("another operation is in progress: {}", operation_->operation.cause()));
+  } else if (const Result<> level = check_level_change(make_context(), name_, operation); !level) {
+    result.set_error(level.error().message);
   } else if (auto approval = check_operation(make_context(), operation); !approval) {
     result.set_error(approval.error().message);
     result.set_is_view_outdated(is_view_outdated(make_context(), operation));
@@ -227,6 +231,7 @@ MonitorStatus Monitor::make_status() const {
     *status.mutable_commit_position() = commit_evidence_.make_position(*record);
   *status.mutable_reachable_nodes() = peers_.get_reachable_nodes();
   *status.mutable_file_settings() = file_settings_;
+  *status.mutable_release() = encode_release(get_release());
   return status;
 }
 
@@ -315,6 +320,10 @@ void Monitor::update_operation() {
     finish_operation("the monitor lost its lease, so the outcome is unknown; check `sitelog history`");
   } else if (is_awaiting_etcd) {
     if (operation_->etcd_wait_timer.has_held_for(kOperationTimeout)) finish_operation(kEtcdTimeoutError);
+  } else if (const Result<> level = check_level_change(make_context(), name_, operation_->operation);
+             !level) {
+    // A process can be replaced between the approval and the activation.
+    finish_operation(etcd_.has_call_fault(now) ? kEtcdTimeoutError : level.error().message);
   } else if (recovery_ && recovery_->is_operation_stalled(make_context())) {
     // A lost write can still arrive.
     finish_operation(etcd_.has_call_fault(now)

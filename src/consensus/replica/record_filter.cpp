@@ -4,8 +4,10 @@
 
 #include <utility>
 
+#include "base/mutation.h"
 #include "consensus/record/cluster_identity.h"
 #include "consensus/record/cluster_settings.h"
+#include "consensus/record/feature_level.h"
 
 namespace sitelog::consensus {
 
@@ -24,16 +26,20 @@ RecordFilter::RecordFilter(const config::Config& config, const FileSettings& fil
 
 // A log that is newer than the record, as after the loss of the state file, is not on that record's history.
 bool RecordFilter::is_joined() const {
-  return (is_registered_ || can_follow_saved_record_) && site_conflict_.empty() &&
+  return (is_registered_ || can_follow_saved_record_) && site_conflict_.empty() && level_check_ &&
          state_.get_fields().log_conflict().empty() &&
          storage_.get_end_position().epoch <= Epoch{state_.get_record().epoch()};
 }
 
 RecordFilter::Verdict RecordFilter::check_record(const ClusterRecord& record, bool is_from_monitor) {
-  if (has_refused_history_) return Verdict::kIgnore;
+  if (has_refused_history_ || !level_check_) return Verdict::kIgnore;
   // The directory and the monitor may both be from another cluster than the file describes.
   if (!is_joined() && (!is_from_monitor || count_shared_members(record, config_) == 0))
     return Verdict::kIgnore;
+  // Otherwise: the node acknowledges a record that it cannot replay, and a commit depends on that copy.
+  if (state_.can_adopt(record) && !is_mutated("adopt_unsupported_level"))
+    level_check_ = check_record_level(record);
+  if (!level_check_) return Verdict::kLeave;
   has_refused_history_ = state_.record_log_conflict(record);
   if (has_refused_history_) return Verdict::kLeave;
   const bool is_new = state_.can_adopt(record);

@@ -16,7 +16,8 @@ class RecordFilter {
   enum class Verdict : std::uint8_t {
     kIgnore,
     kAdopt,
-    kLeave,  // It conflicts with the node's site or log. The node keeps its own record, and ends its role.
+    kLeave,  // It conflicts with the node's site, log or release. The node keeps its record, and ends its
+             // role.
   };
 
   // The references must outlive this object.
@@ -33,6 +34,9 @@ class RecordFilter {
   bool is_joined() const;
   bool is_registered() const { return is_registered_ && is_joined(); }  // As in NodeStatus.
   const std::string& get_site_conflict() const { return site_conflict_; }
+  // Fails once the cluster has a feature level that this release does not support. The process must then
+  // exit.
+  const Result<>& get_level_check() const { return level_check_; }
 
  private:
   bool check_site(const ClusterRecord& record);
@@ -42,6 +46,7 @@ class RecordFilter {
   LocalState& state_;
   const ReplicaStorage& storage_;
   std::string site_conflict_;
+  Result<> level_check_;
   bool can_follow_saved_record_ = false;
   bool has_refused_history_ = false;  // For the rest of this incarnation.
   bool is_registered_ = false;

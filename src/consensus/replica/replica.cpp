@@ -315,6 +315,19 @@ void Replica::handle_engine_timer(TimePoint now) {
   engine_.handle_timer();
 }
 
+void Replica::request_handover() {
+  is_stopping_ = true;
+  next_status_time_ = now_;
+}
+
+bool Replica::is_awaiting_successor() const {
+  const auto is_connected = [&](const config::ProcessConfig& monitor) {
+    return get_peer_state(monitor.name) == PeerState::kConnected;
+  };
+  return get_record().primary() == name_ && get_record().primary_incarnation() == incarnation_ &&
+         std::ranges::any_of(config_.monitors, is_connected);
+}
+
 Result<> Replica::prepare_shutdown() {
   if (primary_) local_state_.set_final_view(primary_->issue_final_freeze());
   end_role();

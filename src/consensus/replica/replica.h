@@ -66,6 +66,11 @@ class Replica {
   bool append_repaired_frames(std::span<const log::Frame> frames);
   // As in MemberContacts, for this node's end LSN. Zero while a primary can supply the log.
   Lsn find_hidden_end_lsn() const;
+  // Asks the monitors to replace this process as the primary. The host stops it once
+  // !is_awaiting_successor().
+  void request_handover();
+  // Whether this process is the primary of the record's epoch, and has a monitor that could replace it.
+  bool is_awaiting_successor() const;
   // Call it last, after the whole log is flushed. It sends messages, which the host should still deliver.
   Result<> prepare_shutdown();
   Result<> attest();  // See FenceReporter.
@@ -80,6 +85,7 @@ class Replica {
   const LocalState& get_local_state() const { return local_state_; }
   bool is_joined() const { return record_filter_.is_joined(); }
   bool is_registered() const { return record_filter_.is_registered(); }
+  const Result<>& get_level_check() const { return record_filter_.get_level_check(); }
   const ClusterRecord& get_record() const { return local_state_.get_record(); }
   const config::Config& get_config() const { return config_; }
   NodeStatus make_status() const;
@@ -165,6 +171,7 @@ class Replica {
   bool is_storage_executing_ = false;  // Outlasts `is_executing_` until the executor has been told.
   bool is_replay_paused_ = false;
   bool is_store_loading_ = false;
+  bool is_stopping_ = false;
   std::uint64_t last_barrier_ = 0;
 
   // The highest known in the record's history. It can exceed this node's log.

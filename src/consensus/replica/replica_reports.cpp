@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/mutation.h"
+#include "consensus/record/feature_level.h"
 #include "consensus/replica/replica.h"
 
 namespace sitelog::consensus {
@@ -148,6 +149,8 @@ NodeStatus Replica::make_status() const {
   *status.mutable_replication() = engine_.get_scheduler().make_status(now_);
   if (primary_) primary_->describe_topology(*status.mutable_replication());
   *status.mutable_file_settings() = file_settings_;
+  *status.mutable_release() = encode_release(get_release());
+  status.set_is_stopping(is_stopping_);
   status.set_site_conflict(record_filter_.get_site_conflict());
   if (const auto report = fence_reporter_.make_report(commit_lsn_)) *status.mutable_fence_report() = *report;
   if (primary_) {

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/feature_level.h"
 #include "base/types.h"
 #include "consensus/record/history.h"
 
@@ -14,6 +15,7 @@ struct ServingState {
   // The node is a registered member whose token a view has listed, so its committed state may be read.
   bool is_readable = false;
   History history;
+  FeatureLevel feature_level = FeatureLevel::kInitial;  // Of `history.get_last_epoch()`.
   AckLevel ack_level = AckLevel::kFlushed;
   // The node's earlier processes acknowledged no log of `history` beyond this LSN. This process may not have
   // replayed that far yet.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/mutation.h"
+#include "consensus/record/feature_level.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -31,6 +32,7 @@ void ServingStatePublisher::publish_state(const Inputs& inputs, TimePoint now) {
     return;
   }
   state.history = local_state_.get_history();
+  state.feature_level = get_feature_level(local_state_.get_record());
   published_state_ = std::make_shared<const ServingState>(std::move(state));
   host_.publish_serving_state(published_state_);
 }

@@ -64,6 +64,9 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
       return confirm_epoch(request.confirm_epoch().epoch(), send_result);
     case NodeRequest::kAttest:
       return send_result(callbacks_.attest().map([&] { return response; }));
+    case NodeRequest::kListGateways:
+      *response.mutable_gateways() = callbacks_.list_gateways();
+      return send_result(response);
     case NodeRequest::kProbePeer:
       return start_read(
           [this, peer = request.probe_peer()] {

@@ -26,6 +26,7 @@ class AdminService {
     std::function<std::uint64_t()> start_barrier;  // As PrimaryPort::start_barrier.
     StoreCheck verify_store;                       // Unlike the others, called on the verification's thread.
     std::function<Result<>()> attest;
+    std::function<ListGatewaysResponse()> list_gateways;
     std::function<Result<>(const ProbePeerRequest&)> probe_peer;  // Blocks, so it runs on the read thread.
   };
 

@@ -232,6 +232,10 @@ void ClientService::log_meta_key(const store::Key& key, std::string value) {
   components_->executor->get_executor().log_meta_key(key, std::move(value));
 }
 
+std::map<std::string, Release> ClientService::list_gateways() const {
+  return components_->connections.list_gateways();
+}
+
 ClientMetrics ClientService::get_metrics() const {
   ClientMetrics metrics;
   components_->listener.add_metrics(metrics);

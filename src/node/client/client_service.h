@@ -2,7 +2,9 @@
 
 #include <asio/io_context.hpp>
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <string>
 
 #include "config/config.h"
 #include "consensus/replica/serving_state.h"
@@ -69,6 +71,7 @@ class ClientService {
 
   // Any thread.
   ClientMetrics get_metrics() const;
+  std::map<std::string, Release> list_gateways() const;  // As in ConnectionRegistry.
 
  private:
   struct Components;

@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 
 #include "base/mutation.h"
+#include "frontend/link_opening.h"
 #include "node/client/io_thread.h"
 #include "node/client/limits.h"
 #include "resp/text.h"
@@ -169,16 +170,13 @@ void Session::open_link(resp::Arguments arguments, std::string& reply) {
   if (thread_->get_context().server.is_authentication_required &&
       interpreter_.get_settings().role != config::Role::kDiscover)
     return writer.write_error("NOPERM GATEWAY.LINK needs a user with the discover role");
-  if (arguments.size() != 3 || resp::parse_integer(arguments[1]) != link::kVersion)
-    return writer.write_error(
-        fmt::format("ERR expected GATEWAY.LINK {} lane; the gateway's release may differ from this node's",
-                    link::kVersion));
-  const std::int64_t lane = resp::parse_integer(arguments[2]).value_or(-1);
-  if (lane < 0 || std::cmp_greater_equal(lane, link::kLaneCount) || !pipeline_.is_empty())
-    return writer.write_error(
-        fmt::format("ERR GATEWAY.LINK needs a lane below {} and no unanswered request", link::kLaneCount));
+  const Result<link::Opening> opening = link::parse_opening(arguments);
+  if (!opening) return writer.write_error(opening.error().message);
+  if (!pipeline_.is_empty()) return writer.write_error("ERR GATEWAY.LINK follows an unanswered request");
+  thread_->get_context().server.connections.put_gateway(
+      get_info().id, link::format_gateway_name(*opening, get_info().address), opening->release);
   constexpr std::array kRolesByLane{ThreadRole::kWrite, ThreadRole::kRead, ThreadRole::kBulk};
-  role_ = kRolesByLane.at(static_cast<std::size_t>(lane));
+  role_ = kRolesByLane.at(static_cast<std::size_t>(opening->lane));
   link_ = std::make_unique<GatewayLink>(*thread_, *this);
   connection_.retain_buffers();
   writer.write_integer(static_cast<std::int64_t>(get_info().id));

@@ -9,6 +9,7 @@
 #include "base/mutation.h"
 #include "base/text.h"
 #include "consensus/quorum/view.h"
+#include "consensus/record/feature_level.h"
 #include "consensus/record/record.h"
 #include "consensus/replica/data_loss.h"
 
@@ -104,7 +105,10 @@ Result<std::optional<DurableState>> read_state_file(env::FileSystem& file_system
     if (state && *state) SITELOG_RETURN_IF_ERROR(upgrade_state(**state));
   }
   if (!state || !*state || !(*state)->has_record()) return state;
-  if (const Result<> upgraded = consensus::upgrade_record(*(*state)->mutable_record()); !upgraded)
+  consensus::ClusterRecord& record = *(*state)->mutable_record();
+  const Result<> upgraded =
+      consensus::check_record_level(record).and_then([&] { return consensus::upgrade_record(record); });
+  if (!upgraded)
     return make_error(ErrorCode::kUnsupportedVersion, "{}: {}", file_path.string(), upgraded.error().message);
   return state;
 }

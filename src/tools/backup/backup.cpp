@@ -8,6 +8,7 @@
 
 #include "base/system.h"
 #include "base/text.h"
+#include "consensus/record/feature_level.h"
 #include "consensus/record/history.h"
 #include "log/segments/segment_set.h"
 #include "node/copy_service.h"
@@ -79,6 +80,7 @@ BackupManifest make_manifest(const ClusterClient& client, const SourcePlan& plan
                              const std::filesystem::path& mirror_path) {
   BackupManifest manifest;
   *manifest.mutable_record() = fetch_newest_record(client, plan.record);
+  get_or_throw(consensus::check_record_level(manifest.record()));  // It can have risen during the copy.
   if (consensus::History(manifest.record()).check_position(copy.position) !=
       consensus::History::Validity::kValid) {
     throw std::runtime_error(fmt::format("position {} of {} is not in the cluster's current history",

@@ -7,6 +7,7 @@
 #include "base/system.h"
 #include "config/settings.h"
 #include "consensus/record/epoch_list.h"
+#include "consensus/record/feature_level.h"
 #include "consensus/record/record.h"
 #include "copy/copy_check.h"
 #include "ledger/ledger_check.h"
@@ -101,6 +102,7 @@ consensus::ClusterRecord make_restored_record(const config::Config& config, cons
                                               Position position) {
   consensus::ClusterRecord record = get_or_throw(consensus::make_initial_record(config, make_random_id()));
   const consensus::ClusterRecord& old_record = plan.log_source->manifest.record();
+  consensus::inherit_feature_level(old_record, record);
   consensus::copy_epochs(old_record, position.epoch, record);
   for (const Backup& backup : backups)
     record.set_epoch(std::max(record.epoch(), backup.manifest.record().fence_epoch() + 1));

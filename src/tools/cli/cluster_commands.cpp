@@ -321,6 +321,8 @@ void add_cluster_commands(CLI::App& application) {
   add_directory_command(parent, "ps", "List the processes", [is_json](const Directory& directory) {
     print_processes(Cluster(directory), *is_json);
   })->add_flag("--json", *is_json, "Print JSON");
+  add_target_command(parent, "terminate", "Send SIGTERM, on which a primary hands over",
+                     &Cluster::terminate_targets);
   add_target_command(parent, "kill", "Send SIGKILL; nothing restarts by itself", &Cluster::kill_targets);
   add_flag_command(parent, "power-loss",
                    "Kill processes and delete the boot pages of nodes, as a reboot does", "--silent",

@@ -17,6 +17,7 @@ void add_inspection_commands(CLI::App& application);  // status, verify, history
 void add_rule_commands(CLI::App& application);
 void add_settings_commands(CLI::App& application);
 void add_member_commands(CLI::App& application);  // switchover, promote, member, replay
+void add_upgrade_commands(CLI::App& application);
 void add_backup_commands(CLI::App& application);  // backup, restore
 void add_store_commands(CLI::App& application);
 void add_bench_command(CLI::App& application);

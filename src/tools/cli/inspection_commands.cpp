@@ -8,6 +8,7 @@
 #include "admin/reports/status.h"
 #include "admin/reports/verify.h"
 #include "admin/reports/view_check.h"
+#include "admin/upgrade/upgrade_status.h"
 #include "base/text.h"
 #include "tools/cli/report_options.h"
 
@@ -29,6 +30,7 @@ void add_status_command(CLI::App& application) {
                        while (true) {
                          ClusterState state = get_or_throw(admin::fetch_checked_state(client));
                          state.node_errors = admin::fetch_node_errors(client, state);
+                         state.gateways = admin::fetch_gateways(client, state);
                          admin::Report report =
                              admin::report_status(state, client.get_config(), options.config_path);
                          if (!*is_watching) return report;

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <exception>
 
+#include "base/feature_level.h"
 #include "base/text.h"
 #include "tools/cli/commands.h"
 
@@ -37,14 +38,14 @@ std::string format_usage_error(const CLI::App& application, const CLI::ParseErro
 int run_command_line(int argument_count, char** arguments) {
   CLI::App application{"A replicated database log with a site-aware commit rule and a payments ledger.",
                        "sitelog"};
-  application.set_version_flag("--version", SITELOG_VERSION);
+  application.set_version_flag("--version", get_release().name);
   application.require_subcommand(1);
   // In the order of --help.
   for (const auto add_commands :
        {add_demo_command, add_process_commands, add_gateway_command, add_certificates_command,
         add_setup_commands, add_inspection_commands, add_rule_commands, add_settings_commands,
-        add_member_commands, add_backup_commands, add_store_commands, add_bench_command, add_cluster_commands,
-        add_log_commands}) {
+        add_member_commands, add_upgrade_commands, add_backup_commands, add_store_commands, add_bench_command,
+        add_cluster_commands, add_log_commands}) {
     add_commands(application);
   }
   try {

@@ -326,6 +326,10 @@ void Cluster::terminate_processes(const Processes& processes) const {
   kill_processes(processes);
 }
 
+void Cluster::terminate_targets(const Targets& targets) const {
+  terminate_processes(select_targets(targets));
+}
+
 void Cluster::kill_targets(const Targets& targets) const { kill_processes(select_targets(targets)); }
 
 void Cluster::cut_power_of_targets(const Targets& targets) const { cut_power(select_targets(targets)); }

@@ -43,7 +43,8 @@ class Cluster {
 
   // Returns when the processes listen.
   void start_targets(const Targets& targets) const;
-  // Returns when the processes have exited.
+  // Both return when the processes have exited.
+  void terminate_targets(const Targets& targets) const;
   void kill_targets(const Targets& targets) const;
   // Kills the processes and deletes the nodes' boot pages. Their unsynced writes are not undone.
   void cut_power_of_targets(const Targets& targets) const;

@@ -28,9 +28,9 @@ FAST_FAILOVER_SETTINGS = {"timeouts.silence_timeout": "300ms"}
 COMMAND_TIMEOUT = 180
 
 
-def run_sitelog(*arguments, check=True, environment=None):
+def run_sitelog(*arguments, check=True, environment=None, binary=BINARY):
     """Returns the CompletedProcess, with text output. With `check`, the exit status must be 0."""
-    command = [str(argument) for argument in (BINARY, *arguments)]
+    command = [str(argument) for argument in (binary, *arguments)]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace",
                             timeout=COMMAND_TIMEOUT, env={**os.environ, **(environment or {})})
     assert not check or result.returncode == 0, (
@@ -45,19 +45,28 @@ class Cluster:
         self.directory = directory.resolve()
         self.config_path = self.directory / "cluster.toml"
         self.base_port = base_port
+        self.binary = BINARY  # Of the commands, and of the processes that they start.
         self.disks = None
         if has_disk_faults:
             self.disks = Disks(self.directory, BINARY.parent / "tests/integration/libdisk_faults.so")
         self._connections = contextlib.ExitStack()
         self._addresses = {}
 
+    @contextlib.contextmanager
+    def use_binary(self, binary):
+        old_binary, self.binary = self.binary, binary
+        try:
+            yield
+        finally:
+            self.binary = old_binary
+
     def run_cluster_command(self, name, *arguments, check=True):
         return run_sitelog("cluster", name, "--dir", self.directory, *arguments, check=check,
-                           environment=self.disks and self.disks.environment)
+                           environment=self.disks and self.disks.environment, binary=self.binary)
 
     def run_admin_command(self, *arguments, check=True):
         """Runs `sitelog <arguments> --config <this cluster>`."""
-        return run_sitelog(*arguments, "--config", self.config_path, check=check)
+        return run_sitelog(*arguments, "--config", self.config_path, check=check, binary=self.binary)
 
     def run_json_command(self, *arguments, check=True):
         result = self.run_admin_command(*arguments, "--json", check=check)

@@ -45,8 +45,7 @@ TEST(GatewayLinkTest, BacklogBeyondTheMemoryLimitStaysInTheSocketAndGetsNoBusy) 
   ASSERT_THAT(position, match_position());
 
   TestClient gateway = node.connect();
-  ASSERT_THAT(gateway.call(fmt::format("{} {} 0", link::kOpenCommand, link::kVersion)),
-              testing::MatchesRegex("[0-9]+"));
+  ASSERT_THAT(gateway.call(fmt::format("{} 1 0", link::kOpenCommand)), testing::MatchesRegex("[0-9]+"));
   node.set_write_budget(0);
   std::jthread sender([&] {
     for (std::uint32_t index = 0; index < kClientCount; ++index) {

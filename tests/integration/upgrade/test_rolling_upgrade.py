@@ -1,0 +1,206 @@
+"""The procedure of docs/upgrades.md, between this build and the one of tests/next_release."""
+
+import contextlib
+import json
+import os
+import signal
+
+from ..gateway.support import get_spare_address, is_listening
+from ..support.cluster import NODES
+from ..support.polling import wait_until
+from ..support.rebuild import BLOB_PAYLOADS, write_beyond_retention
+from ..support.resp import Connection, get_error_code
+from ..support.storage import assert_payloads
+from .support import (NEW_BINARY, OLD_BINARY, GatewayLoad, get_release, get_releases, get_upgrade_status,
+                      replace_process, start_release)
+
+MONITORS = ("monitor1", "monitor2", "monitor3")
+MEMO_RECORD_PREFIX = b"\x7fmemo:"
+GREETING_LINE = "received a Greeting"
+LEVEL_REFUSAL = "the cluster was finalized at feature level 2"
+
+
+def assert_refused(cluster, binary, message, *arguments):
+    with cluster.use_binary(binary):
+        result = cluster.run_admin_command(*arguments, check=False)
+    assert result.returncode == 1 and message in result.stderr, result.stdout + result.stderr
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def switch_over(cluster, name):
+    wait_until(lambda: cluster.run_admin_command("switchover", "--to", name, check=False).returncode == 0,
+               f"{name} is the primary", interval=0.2)
+
+
+def crash_primary(cluster, binary):
+    """Restarts it with `binary` after the failover."""
+    status = cluster.wait_until_healthy()
+    cluster.kill_processes(status["primary"])
+    cluster.wait_for_new_epoch(status["epoch"])
+    start_release(cluster, binary, status["primary"])
+
+
+def rebuild_node(cluster, binary, name):
+    """Requires a log that has been trimmed."""
+    cluster.wipe_processes(name)
+    copy_count = cluster.read_log(name).count("bytes of the checkpoint")
+    start_release(cluster, binary, name)
+    wait_until(lambda: cluster.read_log(name).count("bytes of the checkpoint") > copy_count,
+               f"{name} has copied a checkpoint")
+    cluster.wait_until_healthy()
+
+
+def create_backup(cluster, binary, source):
+    with cluster.use_binary(binary):
+        return cluster.run_json_command("backup", "--to", cluster.directory / "backups", "--node", source)
+
+
+def follow_next_steps(cluster):
+    """Replaces the processes that `upgrade status` names, except a gateway. Returns their names."""
+    names = []
+    while True:
+        def get_next_action():
+            status = get_upgrade_status(cluster)
+            return (status["next_process"] or status["state"] != "upgrading") and status
+
+        name = wait_until(get_next_action, "the upgrade can continue")["next_process"]
+        if name not in (*MONITORS, *NODES):
+            return names
+        names.append(name)
+        replace_process(cluster, NEW_BINARY, name)
+
+
+def finalize_upgrade(cluster):
+    cluster.binary = NEW_BINARY
+    cluster.wait_until_healthy()
+    assert cluster.run_json_command("upgrade", "finalize")["feature_level"] == 2
+
+
+def test_rolling_upgrade_and_rollback_show_clients_no_error(make_cluster, start_program):
+    cluster = make_cluster(settings=BLOB_PAYLOADS)
+    old_release, new_release = get_release(OLD_BINARY), get_release(NEW_BINARY)
+    positions = write_beyond_retention(cluster, absent_name=None, mebibytes=2)
+    old_gateway, new_gateway = cluster.get_address("gateway"), get_spare_address(cluster, 0)
+    assert get_upgrade_status(cluster, OLD_BINARY)["state"] == "complete"
+    start_program(cluster, NEW_BINARY, "gateway", "--config", cluster.config_path, "--listen", new_gateway)
+    wait_until(lambda: get_releases(cluster).get(new_gateway) == new_release, "the new gateway has links")
+    assert is_listening(new_gateway)
+
+    with contextlib.ExitStack() as stack:
+        load = GatewayLoad(cluster, [old_gateway, new_gateway])
+        stack.callback(load.cancel)
+        new_client = stack.enter_context(Connection(new_gateway))
+
+        # Both sites and the monitors run both releases.
+        new_names = ["monitor1", "monitor2", "main2", "main3", "dr1"]
+        for name in new_names:
+            replace_process(cluster, NEW_BINARY, name)
+        status = cluster.get_status()
+        assert {process["name"] for kind in ("nodes", "monitors", "gateways") for process in status[kind]
+                if process["release"] == new_release} == {*new_names, new_gateway}
+        assert f"{old_release} and {new_release}, at feature level 1" in cluster.run_admin_command(
+            "status", check=False).stdout
+        assert_refused(cluster, NEW_BINARY, f"main4 runs release {old_release}", "upgrade", "finalize")
+        assert_refused(cluster, OLD_BINARY, "run that release's command", "upgrade", "finalize")
+
+        # Each release is the primary, fails over, rebuilds from the other, and backs the other up.
+        crash_primary(cluster, OLD_BINARY)
+        switch_over(cluster, "main2")
+        refusal = new_client.run_command("MEMO.SET", "early")
+        assert get_error_code(refusal) == "ERR" and "needs feature level 2" in refusal.message
+        create_backup(cluster, OLD_BINARY, source="main3")
+        rebuild_node(cluster, OLD_BINARY, "dr2")
+        crash_primary(cluster, NEW_BINARY)
+        switch_over(cluster, "main1")
+        rebuild_node(cluster, NEW_BINARY, "dr1")
+        create_backup(cluster, NEW_BINARY, source="main4")
+        load.wait_for_confirmations()
+
+        # Every process runs the new release, and can still return.
+        assert sorted(follow_next_steps(cluster)) == ["dr2", "main1", "main4", "monitor3"]
+        load.wait_for_confirmations()
+        for name in (*MONITORS, *NODES):
+            replace_process(cluster, OLD_BINARY, name)
+        load.wait_for_confirmations()
+        cluster.verify_replicas()
+        assert not any(GREETING_LINE in cluster.read_log(name) for name in NODES)
+
+        assert sorted(follow_next_steps(cluster)[:len(MONITORS)]) == list(MONITORS)
+        finalize_upgrade(cluster)
+        assert new_client.run_command("MEMO.SET", "late") == b"OK"
+        memo_position = new_client.run_command("POSITION")
+        wait_until(lambda: all(GREETING_LINE in cluster.read_log(name) for name in NODES),
+                   "every node has received the new message")
+        assert get_upgrade_status(cluster)["next_process"] == old_gateway
+        load.finish_and_verify()
+
+    for name in NODES:
+        connection = cluster.open_connection(name)
+        assert_payloads(connection, positions)
+        assert connection.run_command("AFTER", memo_position, "GET", "next/memo") == b"late"
+    replace_process(cluster, NEW_BINARY, "gateway")
+    assert get_upgrade_status(cluster)["state"] == "complete"
+
+
+def test_old_release_refuses_a_finalized_cluster(make_cluster):
+    cluster = make_cluster("--sites", "main=2,dr=1", "--spare", "main3=main", "--rule", "ANY 1 OF standbys",
+                           "--no-gateway")
+    old_position = create_backup(cluster, OLD_BINARY, source="main2")["position"]
+    assert cluster.run_json_command("upgrade", "finalize")["feature_level"] == 1
+    assert len(follow_next_steps(cluster)) == 6
+    assert "upgrade finalize" in cluster.get_status()["next_upgrade_step"]
+    for name in ("monitor3", "dr1"):
+        cluster.kill_processes(name)
+        wait_until(lambda: get_releases(cluster)[name] is None, f"{name} is unreachable")
+        assert_refused(cluster, NEW_BINARY, f"{name} is not running", "upgrade", "finalize", "--dry-run")
+        start_release(cluster, NEW_BINARY, name)
+    finalize_upgrade(cluster)
+    assert cluster.connect_primary().run_command("MEMO.SET", "text") == b"OK"
+    cluster.verify_replicas()
+    create_backup(cluster, NEW_BINARY, source="main2")
+
+    assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, "status")
+    assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, "backup", "--to", cluster.directory / "backups")
+    with cluster.use_binary(OLD_BINARY):
+        cluster.start_processes("main3")
+    assert_refused(cluster, NEW_BINARY, LEVEL_REFUSAL, "member", "add", "main3")
+
+    cluster.run_cluster_command("terminate", "monitor3", "dr1")
+    assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, "monitor", "--name", "monitor3")
+    files = read_files(cluster.directory / "dr1")
+    assert any(MEMO_RECORD_PREFIX + b"text" in content for content in files.values())
+    assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, "node", "--name", "dr1")
+    assert read_files(cluster.directory / "dr1") == files
+    cluster.wipe_processes("dr1")  # An empty node learns the level from a monitor.
+    assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, "node", "--name", "dr1")
+
+    # The backup from before the finalization gives a cluster that the old release can run.
+    cluster.wipe_processes("all")
+    restore = ("restore", "--from", cluster.directory / "backups", "--node")
+    assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, *restore, "main1")
+    cluster.run_admin_command(*restore, "main2")
+    assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, "node", "--name", "main2")
+    for path in sorted((cluster.directory / "backups").glob("backup-*"))[1:]:
+        path.rename(cluster.directory / path.name)
+    assert json.loads(cluster.run_admin_command(*restore, "main1", "--json").stdout)["position"] == old_position
+    with cluster.use_binary(OLD_BINARY):
+        cluster.start_processes("main1")
+
+
+def test_primary_hands_over_before_it_stops(make_cluster, start_load):
+    cluster = make_cluster("--sites", "main=2,dr=1", "--rule", "ANY 1 OF standbys", "--no-gateway")
+    load = start_load(cluster)
+    cluster.run_cluster_command("terminate", "main1")
+    history = cluster.run_json_command("history")["epochs"]
+    assert (history[-1]["cause"], history[-1]["primary"]) == ("primary main1 was stopping", "main2")
+    load.wait_for_confirmations()
+
+    # The last standby could not confirm a write by itself, so the primary keeps its role until it exits.
+    os.kill(cluster.list_processes()["main2"]["pid"], signal.SIGTERM)
+    wait_until(lambda: "main2" not in cluster.list_running("node"), "main2 exits")
+    assert "no standby has taken over" in cluster.read_log("main2")
+    cluster.start_processes("nodes")
+    load.finish_and_verify()

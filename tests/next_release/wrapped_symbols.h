@@ -1,0 +1,11 @@
+// The functions that next_release.cpp wraps, as `nm` prints them. If a signature changes, the link fails with
+// an undefined reference to the old name.
+#pragma once
+
+// clang-format off
+#define FIND_COMMAND_SPEC_SYMBOL "_ZN7sitelog6ledger17find_command_specESt17basic_string_viewIcSt11char_traitsIcEE"
+#define APPEND_RECORD_SYMBOL "_ZN7sitelog5store13append_recordESt4spanINS0_6ChangeELm18446744073709551615EERNS_3log12FrameBuilderERKNS0_13PayloadSourceE"
+#define DECODE_RECORD_SYMBOL "_ZN7sitelog5store13decode_recordESt17basic_string_viewIcSt11char_traitsIcEERSt6vectorINS0_6ChangeESaIS6_EE"
+#define HANDLE_MESSAGE_SYMBOL "_ZN7sitelog9consensus7Replica14handle_messageENSt6chrono10time_pointINS2_3_V212steady_clockENS2_8durationIlSt5ratioILl1ELl1000000000EEEEEERKNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEEERKNS0_11PeerMessageE"
+#define SEND_MESSAGE_SYMBOL "_ZN7sitelog4node11PeerNetwork12send_messageERKNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEEERKNS_9consensus11PeerMessageE"
+// clang-format on

@@ -16,10 +16,9 @@ constexpr Duration kProtectionDuration = 500ms;
 constexpr double kRequestBytesPerLogByte = 1.5;
 constexpr Duration kBacklogDuration = 2s;
 constexpr std::size_t kInitialConnectionWindowBytes = 2 * WriteAdmission::kMinDeepBytes;
-// A stall makes shallow connections deep. They may then send this multiple of their usual rate, which drains
-// their backlog before the average has forgotten that rate.
-constexpr double kBacklogRateFactor = 3;
-constexpr double kUsualRateSeconds = 1;
+// A deep connection may have this multiple of a shallow one's bytes in flight. With a factor of 1, an
+// ordinary connection that became deep would never drain its backlog.
+constexpr double kMinDeepShareFactor = 1.5;
 
 constexpr double kMinLatencyMarginSeconds = 400e-6;
 constexpr double kLatencyMarginRatio = 0.06;
@@ -75,6 +74,9 @@ void WriteAdmission::end_interval(TimePoint now) {
   const bool was_protecting = has_steady_writes(now);
   if (shallow.write_count >= kMinProtectedWritesPerSecond * interval_seconds) {
     protection_end_time_ = now + kProtectionDuration;
+    min_connection_window_bytes_ =
+        static_cast<std::size_t>(kMinDeepShareFactor * std::min(shallow.in_flight_bytes / shallow.write_count,
+                                                                static_cast<double>(deep_threshold_bytes_)));
     window_bytes_ = std::min(
         kMaxWindowBytes, static_cast<std::size_t>(compute_window_bytes(interval_seconds, was_protecting)));
   } else if (!was_protecting) {
@@ -82,9 +84,6 @@ void WriteAdmission::end_interval(TimePoint now) {
   }
   if (now < backlog_end_time_) window_bytes_ = kMaxWindowBytes;
   max_connection_window_bytes_ = std::min(kMaxWindowBytes, max_connection_window_bytes_ * 5 / 4);
-  usual_shallow_bytes_per_second_ +=
-      std::min(1.0, interval_seconds / kUsualRateSeconds) *
-      (shallow.byte_count / interval_seconds - usual_shallow_bytes_per_second_);
   sample_ = {};
 }
 
@@ -99,13 +98,11 @@ double WriteAdmission::compute_window_bytes(double interval_seconds, bool was_pr
     baseline_seconds_ += kBaselineRiseWeight * std::min(excess_seconds, baseline_seconds_);
   }
 
-  const double shallow_bytes_per_second = shallow.byte_count / interval_seconds;
-  const double min_bytes_per_second =
-      std::max(guaranteed_bytes_per_second_ - shallow_bytes_per_second,
-               kBacklogRateFactor * (usual_shallow_bytes_per_second_ - shallow_bytes_per_second));
-  // Both terms of the minimum, and the bytes in use, follow from Little's law.
-  const double min_bytes = std::max(min_bytes_per_second * baseline_seconds_,
-                                    shallow.in_flight_bytes / shallow.write_count * deep_connection_count_);
+  // The minimum and the bytes in use follow from Little's law.
+  const double guaranteed_bytes =
+      std::max(0.0, guaranteed_bytes_per_second_ - shallow.byte_count / interval_seconds) * baseline_seconds_;
+  const double min_bytes =
+      std::max(guaranteed_bytes, static_cast<double>(min_connection_window_bytes_) * deep_connection_count_);
   const double used_bytes = deep.byte_count / interval_seconds * latency_seconds;
   const auto old_bytes = static_cast<double>(was_protecting ? window_bytes_.load() : 0);
   // Latency far below the baseline shows that the baseline was measured behind a queue, which must drain.

@@ -22,6 +22,7 @@ Pipeline& GatewayLink::open_pipeline(std::uint32_t client_index) {
   Client& client = clients_[client_index];
   if (!client.pipeline) {
     client.pipeline = std::make_unique<Pipeline>(*thread_, session_, client_index);
+    client.pipeline->get_window() = client.idle_window;
     ++pipeline_count_;
   }
   schedule_client(client_index);
@@ -134,6 +135,7 @@ void GatewayLink::update_client(std::uint32_t client_index) {
   const Pipeline::Usage usage = client.pipeline->get_usage();
   usage_.replace_part(std::exchange(client.usage, usage), usage);
   if (!client.pipeline->is_empty()) return;
+  client.idle_window = client.pipeline->get_window();
   client.pipeline.reset();
   --pipeline_count_;
 }

@@ -42,6 +42,7 @@ class GatewayLink final : private frontend::LinkEndpoint::Host {
  private:
   struct Client {
     std::unique_ptr<Pipeline> pipeline;
+    execution::ConnectionWindow idle_window;  // Keeps the burst credit while there is no pipeline.
     Pipeline::Usage usage;
     bool is_scheduled = false;
   };

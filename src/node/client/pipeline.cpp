@@ -215,13 +215,13 @@ Pipeline::Usage Pipeline::get_usage() const {
   return {refusable_bytes_, buffer_bytes_, window_.is_deep(thread_->get_time()) ? 1 : 0};
 }
 
-// A shallow client may send up to the threshold, beyond which its backlog makes it deep.
+// A shallow client may send up to the threshold and its credit, beyond which its backlog makes it deep.
 std::uint32_t Pipeline::get_window_bytes() const {
   const WriteAdmission& admission = thread_->get_context().write_admission;
-  return static_cast<std::uint32_t>(
-      std::min(kMaxConnectionRequestBytes, window_.is_deep(thread_->get_time())
-                                               ? admission.get_connection_window_bytes()
-                                               : admission.get_deep_threshold_bytes()));
+  return static_cast<std::uint32_t>(std::min(
+      kMaxConnectionRequestBytes, window_.is_deep(thread_->get_time())
+                                      ? admission.get_connection_window_bytes()
+                                      : admission.get_deep_threshold_bytes() + window_.get_credit_bytes()));
 }
 
 bool Pipeline::has_referenced_request() const { return std::ranges::any_of(requests_, is_referenced); }

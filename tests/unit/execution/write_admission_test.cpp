@@ -45,7 +45,9 @@ class WriteAdmissionTest : public testing::Test {
       }
       admission_.add_sample(sample_, now_);
       if (steady_count * step_count < step * steady_rate) {
-        start_write(++steady_count % kSteadyConnectionCount).end_backlog();
+        ConnectionWindow& window = start_write(++steady_count % kSteadyConnectionCount);
+        window.end_backlog();
+        steady_deep_count_ += window.is_deep(now_) ? 1 : 0;
       }
       if (step % 10 == 0) fill_greedy_windows();
     }
@@ -79,6 +81,7 @@ class WriteAdmissionTest : public testing::Test {
   TimePoint now_ = TimePoint{} + 1h;
   TimePoint idle_time_;
   int deep_count_ = 0;
+  std::size_t steady_deep_count_ = 0;  // Writes that left a steady connection deep.
 };
 
 TEST_F(WriteAdmissionTest, GreedyConnectionsGetSpareCapacityWithoutDelayingSteadyOnes) {
@@ -112,21 +115,46 @@ TEST_F(WriteAdmissionTest, FirstConnectionOfANewPrimaryGetsTheWholeWindowOnlyGra
   EXPECT_EQ(admission_.get_connection_window_bytes(), WriteAdmission::kMaxWindowBytes);
 }
 
-TEST_F(WriteAdmissionTest, ConnectionsThatAStallMadeDeepKeepMoreThanTheirUsualRate) {
-  constexpr double kRate = 150'000;
-  constexpr Duration kLatency = 5ms;
-  const auto confirm_writes = [&](double shallow_rate, double deep_rate, Duration latency) {
-    const auto make_sums = [&](double count) {
-      return WriteAdmission::WriteSums{count, count * kWriteBytes, count * to_seconds(latency),
-                                       count * kWriteBytes};
-    };
-    WriteAdmission::Sample sample{make_sums(shallow_rate / 100), make_sums(deep_rate / 100)};
+TEST_F(WriteAdmissionTest, BacklogOfAStallIsNotHeldBack) {
+  run_load(150'000, 0);
+  for (int stall_count = 0; stall_count < 5; ++stall_count) {
+    idle_time_ = now_ + 50ms;
+    EXPECT_GT(run_load(150'000, 0).steady_p99, 50ms);
+    EXPECT_EQ(steady_deep_count_, 0U);
+  }
+}
+
+TEST_F(WriteAdmissionTest, SteadyConnectionThatStartsABulkLoadBecomesDeepAfterItsCredit) {
+  run_load(40'000, 0);
+  const std::size_t credit_bytes = windows_[0].get_credit_bytes();
+  ASSERT_GT(credit_bytes, WriteAdmission::kMinDeepBytes);
+  std::size_t sent_bytes = 0;
+  for (; !windows_[0].is_deep(now_); sent_bytes += kWriteBytes) start_write(0);
+  EXPECT_GT(sent_bytes, credit_bytes);
+  EXPECT_LT(sent_bytes, credit_bytes + 2 * WriteAdmission::kMinDeepBytes);
+}
+
+TEST_F(WriteAdmissionTest, RepeatedPipelinesEarnNoCredit) {
+  ConnectionWindow window;
+  for (int round = 0; round < 100; ++round, now_ += round_trip_) {
+    window.end_backlog();
+    for (int count = 0; count < 64; ++count) window.add_write(kWriteBytes, admission_, now_);
+    EXPECT_TRUE(window.is_deep(now_)) << "round " << round;
+    window.remove_write(64 * kWriteBytes);
+  }
+}
+
+TEST_F(WriteAdmissionTest, DeepConnectionsGetMoreThanAShallowOneHoweverManyBecomeDeep) {
+  constexpr double kInFlightBytes = 12 * kWriteBytes;
+  constexpr double kWriteCount = 1'500;
+  for (int count = 0; count < 10; ++count) {
+    WriteAdmission::Sample sample{{kWriteCount, kWriteCount * kWriteBytes,
+                                   kWriteCount * to_seconds(round_trip_), kWriteCount * kInFlightBytes},
+                                  {}};
     admission_.add_sample(sample, now_ += 10ms);
-  };
-  for (int count = 0; count < 300; ++count) confirm_writes(kRate, 0, kLatency);
-  for (int count = 0; count < 50; ++count) confirm_writes(0.1 * kRate, 0.9 * kRate, 2 * kLatency);
-  EXPECT_GT(static_cast<double>(admission_.get_connection_window_bytes()),
-            1.3 * kRate * kWriteBytes * to_seconds(kLatency));
+  }
+  admission_.add_deep_connections(64);
+  EXPECT_GT(static_cast<double>(admission_.get_connection_window_bytes()), 1.3 * kInFlightBytes);
 }
 
 TEST_F(WriteAdmissionTest, OccasionalWritesDoNotSlowBulkLoad) {

@@ -56,8 +56,8 @@ std::vector<std::unique_ptr<IoThread>> start_io_threads(ThreadGroups& groups, co
   for (const ThreadRole role : {kWrite, kRead, kBulk, kHandshake}) {
     for (unsigned count = 0; count < groups[role].get_thread_count(); ++count) {
       const auto index = static_cast<std::uint32_t>(io_threads.size());
-      groups[role].add_thread(
-          *io_threads.emplace_back(std::make_unique<IoThread>(index, role, groups, context, executor)));
+      groups[role].add_thread(*io_threads.emplace_back(
+          std::make_unique<IoThread>(index, count, role, groups, context, executor)));
     }
   }
   return io_threads;
@@ -158,11 +158,11 @@ struct ClientService::Components {
 
   void assign_connection(net::Stream stream, frontend::ConnectionInfo info) {
     ThreadGroup& group = groups[stream.is_tls() ? ThreadRole::kHandshake : ThreadRole::kRead];
-    const std::uint32_t session_number = group.add_session();
     // Handshakes get all their threads only while the load itself waits for them.
     const bool is_urgent = stream.is_tls() && record_arrival(info.accept_time);
-    group.get_thread(session_number, is_urgent ? group.get_thread_count() : group.get_used_count())
-        .add_connection(std::move(stream), std::move(info), session_number);
+    const unsigned index =
+        group.get_balancer().add_session(is_urgent ? group.get_thread_count() : group.get_used_count());
+    group.get_thread(index).add_connection(std::move(stream), std::move(info));
   }
 
   const unsigned core_count;

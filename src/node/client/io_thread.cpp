@@ -35,9 +35,10 @@ std::size_t run_blocking_reads(const Reader& reader, const std::vector<Request*>
 
 }  // namespace
 
-IoThread::IoThread(std::uint32_t index, ThreadRole role, ThreadGroups& groups, const ClientContext& context,
-                   ExecutorDriver& executor)
+IoThread::IoThread(std::uint32_t index, unsigned index_in_group, ThreadRole role, ThreadGroups& groups,
+                   const ClientContext& context, ExecutorDriver& executor)
     : index_(index),
+      index_in_group_(index_in_group),
       role_(role),
       groups_(groups),
       context_(context),
@@ -52,39 +53,53 @@ IoThread::IoThread(std::uint32_t index, ThreadRole role, ThreadGroups& groups, c
   start_thread(kThreadNames.at(static_cast<std::size_t>(role)), /*is_background=*/role >= ThreadRole::kBulk);
 }
 
-void IoThread::add_connection(net::Stream stream, frontend::ConnectionInfo info,
-                              std::uint32_t session_number) {
+void IoThread::add_connection(net::Stream stream, frontend::ConnectionInfo info) {
   stream.detach_socket();
   StateSnapshot state;
   context_.published_state.refresh_snapshot(state);
-  post_task([this, session_number, shared_stream = std::make_shared<net::Stream>(std::move(stream)),
+  post_task([this, shared_stream = std::make_shared<net::Stream>(std::move(stream)),
              connection_info = std::move(info), demotion_count = state.demotion_count] {
     adopt_session(
-        std::make_unique<Session>(*this, std::move(*shared_stream), connection_info, demotion_count),
-        session_number);
+        std::make_unique<Session>(*this, std::move(*shared_stream), connection_info, demotion_count));
   });
 }
 
-void IoThread::adopt_session(std::unique_ptr<Session> owner, std::uint32_t session_number) {
-  owner->set_thread(*this, session_number);
+void IoThread::adopt_session(std::unique_ptr<Session> owner) {
+  owner->set_thread(*this);
   Session& session = add_session(std::move(owner));
   if (session.get_demotion_count() < handled_demotion_count_ && !session.is_link()) session.start_closing();
 }
 
 void IoThread::release_session(std::unique_ptr<Session> session) {
-  if (session->is_finished()) return groups_[role_].remove_session();
+  unsigned target_index = session->get_assigned_index();
+  if (session->is_finished()) return groups_[role_].get_balancer().remove_session(target_index);
   ++counters_.connection_move_count;
   ThreadGroup& group = groups_[session->get_role()];
-  std::uint32_t number = session->get_number();
-  if (session->get_role() != role_) {
-    groups_[role_].remove_session();
-    number = group.add_session();
+  if (session->get_role() != role_ || session->is_link() || target_index == index_in_group_) {
+    groups_[role_].get_balancer().remove_session(target_index);
+    // Links carry many clients and cannot move under load, so they are spread over all threads.
+    target_index = group.get_balancer().add_session(session->is_link() ? group.get_thread_count()
+                                                                       : group.get_used_count());
   }
-  IoThread& target =
-      group.get_thread(number, session->is_link() ? group.get_thread_count() : group.get_used_count());
-  target.post_task([&target, number, owner = std::make_shared<std::unique_ptr<Session>>(std::move(session))] {
-    target.adopt_session(std::move(*owner), number);
+  IoThread& target = group.get_thread(target_index);
+  target.post_task([&target, owner = std::make_shared<std::unique_ptr<Session>>(std::move(session))] {
+    target.adopt_session(std::move(*owner));
   });
+}
+
+// Takes sessions at even intervals, because neighbors tend to belong to one client and to be equally busy.
+void IoThread::reassign_excess_sessions() {
+  SessionBalancer& balancer = groups_[role_].get_balancer();
+  std::vector<Session*> sessions;
+  for (Session& session : list_sessions()) {
+    if (!session.is_link() && session.get_assigned_index() == index_in_group_) sessions.push_back(&session);
+  }
+  const std::size_t count =
+      std::min(sessions.size(), balancer.count_excess_sessions(index_in_group_, used_thread_count_));
+  for (std::size_t index = 0; index < count; ++index) {
+    sessions[index * sessions.size() / count]->set_assigned_index(
+        balancer.reassign_session(index_in_group_, used_thread_count_));
+  }
 }
 
 void IoThread::return_requests(std::vector<Request*>& requests) {
@@ -175,7 +190,8 @@ void IoThread::count_reply(const Request& request) {
 
 void IoThread::run_pass() {
   const std::span<const epoll_event> events = wait_for_events(publish_waits());
-  used_thread_count_ = groups_[role_].get_used_count();
+  const unsigned old_thread_count = std::exchange(used_thread_count_, groups_[role_].get_used_count());
+  if (used_thread_count_ > old_thread_count && role_ != ThreadRole::kHandshake) reassign_excess_sessions();
   publish_usage();
   receive_requests();
   run_tasks();

@@ -17,15 +17,15 @@ class ExecutorDriver;
 // batch, and writes each session's replies with one system call.
 class IoThread final : public frontend::SessionLoop<Session> {
  public:
-  IoThread(std::uint32_t index, ThreadRole role, ThreadGroups& groups, const ClientContext& context,
-           ExecutorDriver& executor);
+  IoThread(std::uint32_t index, unsigned index_in_group, ThreadRole role, ThreadGroups& groups,
+           const ClientContext& context, ExecutorDriver& executor);
   // No worker or executor may refer to its requests any more.
   ~IoThread() override { shut_down(); }
 
   // ---- Any thread ----
 
-  // `session_number` is from ThreadGroup::add_session.
-  void add_connection(net::Stream stream, frontend::ConnectionInfo info, std::uint32_t session_number);
+  // The group's SessionBalancer must have assigned the connection to this thread.
+  void add_connection(net::Stream stream, frontend::ConnectionInfo info);
   // Takes back requests from the executor. Empties `requests`.
   void return_requests(std::vector<Request*>& requests);
   void notify_state_changed() { wake(); }
@@ -41,12 +41,9 @@ class IoThread final : public frontend::SessionLoop<Session> {
   const StateSnapshot& get_state() const { return state_; }
   void refresh_state() { context_.published_state.refresh_snapshot(state_); }
   ThreadRole get_role() const { return role_; }
-  // Links carry many clients and cannot move under load, so they are spread over all threads.
-  bool is_assigned(std::uint32_t session_number, bool is_link) const {
-    const ThreadGroup& group = groups_[role_];
-    return role_ == ThreadRole::kHandshake ||
-           &group.get_thread(session_number, is_link ? group.get_thread_count() : used_thread_count_) == this;
-  }
+  unsigned get_index_in_group() const { return index_in_group_; }
+  // True if the group's load did not need this thread at the start of this pass.
+  bool is_surplus() const { return index_in_group_ >= used_thread_count_ && role_ != ThreadRole::kHandshake; }
   // The ThreadGroup's limits, as of the last pass or large request.
   bool is_overloaded() const { return is_overloaded_; }
   bool is_memory_low() const { return is_memory_low_; }
@@ -72,7 +69,8 @@ class IoThread final : public frontend::SessionLoop<Session> {
   void release_session(std::unique_ptr<Session> session) override;
 
   void receive_requests();
-  void adopt_session(std::unique_ptr<Session> owner, std::uint32_t session_number);
+  void adopt_session(std::unique_ptr<Session> owner);
+  void reassign_excess_sessions();
   void start_worker_jobs();
   void start_worker_job(std::vector<Request*> requests, asio::thread_pool& pool);
   void close_demoted_sessions();
@@ -85,6 +83,7 @@ class IoThread final : public frontend::SessionLoop<Session> {
   TimePoint publish_waits();
 
   const std::uint32_t index_;
+  const unsigned index_in_group_;
   const ThreadRole role_;
   ThreadGroups& groups_;
   const ClientContext& context_;

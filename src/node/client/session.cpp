@@ -82,8 +82,9 @@ bool Session::has_pending_work() const {
   return has_pending_input();
 }
 
-void Session::set_thread(IoThread& thread, std::uint32_t number) {
-  number_ = number;
+void Session::set_thread(IoThread& thread) {
+  assigned_index_ = thread.get_index_in_group();
+  is_new_link_ = false;
   thread_ = &thread;
   pipeline_.set_thread(thread);
   if (link_) link_->set_thread(thread);
@@ -130,8 +131,12 @@ void Session::update_role() {
   if (!needs_other_thread()) pipeline_.start_new_write();
 }
 
+// A move waits for the writes in flight, which delays the next ones. That is worthwhile only for relieving a
+// busy thread, so a session stays on a surplus thread until it is idle anyway.
 bool Session::needs_other_thread() const {
-  return role_ != thread_->get_role() || !thread_->is_assigned(number_, is_link());
+  if (role_ != thread_->get_role()) return true;
+  if (link_) return is_new_link_;
+  return assigned_index_ != thread_->get_index_in_group() || (thread_->is_surplus() && pipeline_.is_empty());
 }
 
 // Input that cannot be admitted soon stays in the socket, where it slows the client and costs no copy.
@@ -178,6 +183,7 @@ void Session::open_link(resp::Arguments arguments, std::string& reply) {
   constexpr std::array kRolesByLane{ThreadRole::kWrite, ThreadRole::kRead, ThreadRole::kBulk};
   role_ = kRolesByLane.at(static_cast<std::size_t>(opening->lane));
   link_ = std::make_unique<GatewayLink>(*thread_, *this);
+  is_new_link_ = true;
   connection_.retain_buffers();
   writer.write_integer(static_cast<std::int64_t>(get_info().id));
 }

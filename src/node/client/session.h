@@ -31,13 +31,15 @@ class Session final : public frontend::Session {
   // True if the session has work that no event will announce.
   bool has_pending_work() const;
 
-  // On another thread than its role and number select, the session starts no new request until it has moved.
+  // While it needs another thread, the session starts no new request until it has moved.
   ThreadRole get_role() const { return role_; }
   bool can_change_thread() const {
     return needs_other_thread() && !is_closed() && !pipeline_.has_referenced_request();
   }
-  void set_thread(IoThread& thread, std::uint32_t number);  // Requires can_change_thread().
-  std::uint32_t get_number() const { return number_; }      // In its ThreadGroup.
+  void set_thread(IoThread& thread);  // Requires can_change_thread().
+  // The thread that the SessionBalancer of the current thread's group counts the session for.
+  unsigned get_assigned_index() const { return assigned_index_; }
+  void set_assigned_index(unsigned index) { assigned_index_ = index; }
 
   // The client has ended its input, of which some may be unread.
   void handle_input_end() { pipeline_.stop_blocking(); }
@@ -78,10 +80,11 @@ class Session final : public frontend::Session {
   std::unique_ptr<GatewayLink> link_;   // Once it is set, it takes all input, and pipeline_ is empty.
   const std::uint64_t demotion_count_;  // When the connection was accepted.
   ThreadRole role_;
-  std::uint32_t number_ = 0;
+  unsigned assigned_index_ = 0;
   std::uint64_t command_count_since_write_ = kMinReadOnlyCommandCount;
   TimePoint bulk_end_time_;
-  bool is_paging_ = false;  // The last request was a scan or a log read, so the next probably is one too.
+  bool is_paging_ = false;    // The last request was a scan or a log read, so the next probably is one too.
+  bool is_new_link_ = false;  // It has not moved since it became a link.
   bool has_paused_reads_ = false;  // The pipeline stopped at a limit.
 };
 

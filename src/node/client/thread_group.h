@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "node/client/session_balancer.h"
 #include "node/client/thread_scaler.h"
 
 namespace sitelog::node {
@@ -33,19 +34,14 @@ class ThreadGroup {
   // ---- Any thread ----
 
   unsigned get_thread_count() const { return thread_count_; }
-  unsigned get_used_count() const { return scaler_.get_used_count(session_count_); }
-  void record_delay(Duration delay, TimePoint now) { scaler_.record_delay(delay, session_count_, now); }
+  unsigned get_used_count() const { return scaler_.get_used_count(balancer_.get_session_count()); }
+  void record_delay(Duration delay, TimePoint now) {
+    scaler_.record_delay(delay, balancer_.get_session_count(), now);
+  }
   void expect_backlog(TimePoint now) { scaler_.expect_backlog(now); }
 
-  // Returns the session's number in this group.
-  std::uint32_t add_session() {
-    ++session_count_;
-    return next_session_number_++;
-  }
-  void remove_session() { --session_count_; }
-  IoThread& get_thread(std::uint32_t session_number, unsigned used_count) const {
-    return *threads_[session_number % used_count];
-  }
+  SessionBalancer& get_balancer() { return balancer_; }
+  IoThread& get_thread(unsigned index) const { return *threads_[index]; }
 
   // `session_count` is that of the sessions with requests. Both arguments may be negative.
   void add_request_usage(std::ptrdiff_t byte_count, std::ptrdiff_t session_count) {
@@ -66,8 +62,7 @@ class ThreadGroup {
   std::vector<IoThread*> threads_;
   const unsigned thread_count_;
   ThreadScaler scaler_;
-  std::atomic<std::size_t> session_count_ = 0;
-  std::atomic<std::uint32_t> next_session_number_ = 0;
+  SessionBalancer balancer_{thread_count_};
   alignas(64) std::atomic<std::ptrdiff_t> request_bytes_ = 0;
   std::atomic<std::ptrdiff_t> active_session_count_ = 0;
   std::atomic<std::ptrdiff_t> buffer_bytes_ = 0;

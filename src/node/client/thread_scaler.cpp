@@ -15,7 +15,7 @@ constexpr Duration kMaxCountedPass = 1ms;
 constexpr unsigned kMinPassCount = 3;
 constexpr Duration kHighDelay = 200us;
 constexpr Duration kLowDelay = 120us;
-// A change moves sessions, and each of those first waits for its writes in flight.
+// An increase moves sessions, and each of those first waits for its writes in flight.
 constexpr Duration kIncreaseInterval = 30ms;
 constexpr Duration kMinDecreaseInterval = 200ms;
 constexpr unsigned kMaxBackoffFactor = 32;

@@ -24,6 +24,9 @@ class Poller {
   Poller(const Poller&) = delete;
   Poller& operator=(const Poller&) = delete;
 
+  // It is readable while an event is ready.
+  int get_descriptor() const { return epoll_descriptor_; }
+
   // Closing a descriptor removes it. Returns false if the kernel refuses.
   [[nodiscard]] bool add_descriptor(int descriptor, std::uint32_t events, Tag tag);
   void set_events(int descriptor, std::uint32_t events, Tag tag);

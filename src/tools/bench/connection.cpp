@@ -22,7 +22,10 @@ std::shared_ptr<Connection> Connection::open(asio::io_context& io_context, const
 }
 
 Connection::Connection(asio::io_context& io_context, const Credentials& credentials, Listener& listener)
-    : credentials_(credentials), listener_(&listener), executor_(io_context.get_executor()) {}
+    : credentials_(credentials),
+      listener_(&listener),
+      executor_(io_context.get_executor()),
+      poller_(asio::use_service<SocketPoller>(io_context)) {}
 
 void Connection::connect_socket(asio::io_context& io_context, const std::string& address) {
   connector_ = net::Connector::start(
@@ -51,11 +54,13 @@ void Connection::start_session() {
     writer.write_string_array({"AUTH", credentials_.user_name, credentials_.password});
   }
   input_.resize(kInitialInputBytes);
+  stream_->detach_socket();
   flush_output();
-  read_input();
+  if (stream_->has_buffered_input()) read_input();
 }
 
 void Connection::flush_output() {
+  if (listener_ == nullptr) return;
   asio::error_code error;
   while (written_bytes_ < output_.size() && !error) {
     written_bytes_ += stream_->write_some(asio::buffer(output_) + written_bytes_, error);
@@ -65,26 +70,39 @@ void Connection::flush_output() {
     output_.clear();
     written_bytes_ = 0;
   } else if (error != asio::error::would_block) {
-    post_failure(error.message());
-  } else {
-    stream_->get_socket().async_wait(net::Stream::Socket::wait_write,
-                                     [this, self = shared_from_this()](asio::error_code result) {
-                                       if (result || listener_ == nullptr)
-                                         return report_failure(result.message());
-                                       flush_output();
-                                       if (is_writable()) listener_->handle_writable();
-                                     });
+    return post_failure(error.message());
   }
+  update_events();
+}
+
+void Connection::stop_reading() {
+  is_reading_ = false;
+  update_events();
+}
+
+void Connection::update_events() {
+  const std::uint32_t events =
+      listener_ == nullptr ? 0 : (is_reading_ ? EPOLLIN : 0U) | (is_write_blocked_ ? EPOLLOUT : 0U);
+  if (std::exchange(awaited_events_, events) == events) return;
+  if (!poller_.set_events(stream_->get_descriptor(), events, events == 0 ? nullptr : shared_from_this()))
+    post_failure(std::system_category().message(errno));
+}
+
+void Connection::handle_events(std::uint32_t events) {
+  if (is_reading_ && (events & ~std::uint32_t{EPOLLOUT}) != 0) read_input();
+  if (!is_write_blocked_) return;
+  flush_output();
+  if (is_writable()) listener_->handle_writable();
 }
 
 void Connection::read_input() {
-  stream_->async_read_some(asio::buffer(input_) + input_bytes_,
-                           [this, self = shared_from_this()](asio::error_code error, std::size_t byte_count) {
-                             if (error) return report_failure(error.message());
-                             input_bytes_ += byte_count;
-                             dispatch_replies();
-                             if (listener_ != nullptr && is_reading_) read_input();
-                           });
+  do {
+    asio::error_code error;
+    input_bytes_ += stream_->read_some(asio::buffer(input_) + input_bytes_, error);
+    if (error == asio::error::would_block) return;
+    if (error) return report_failure(error.message());
+    dispatch_replies();
+  } while (listener_ != nullptr && is_reading_ && stream_->has_buffered_input());
 }
 
 void Connection::dispatch_replies() {
@@ -128,6 +146,7 @@ void Connection::close() {
   listener_ = nullptr;
   is_accepted_ = false;
   handshake_.wait_for_pool();
+  update_events();
   if (stream_) stream_->close();
   if (connector_) std::exchange(connector_, nullptr)->cancel();
 }

@@ -11,6 +11,7 @@
 #include "net/pooled_handshake.h"
 #include "net/stream.h"
 #include "tools/bench/request.h"
+#include "tools/bench/socket_poller.h"
 
 namespace sitelog::bench {
 
@@ -23,7 +24,7 @@ struct Credentials {
 };
 
 // One pipelined RESP2 connection. Use it only on its io_context's thread. It cannot be reopened.
-class Connection : public std::enable_shared_from_this<Connection> {
+class Connection final : public std::enable_shared_from_this<Connection>, public SocketPoller::Handler {
  public:
   // No function is called from within a call on the Connection, or after close().
   class Listener {
@@ -45,13 +46,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string& get_output() { return output_; }
   void flush_output();
   // Call it from the listener. Further replies, and the server's close, stay in the socket.
-  void stop_reading() { is_reading_ = false; }
+  void stop_reading();
   void close();  // Must precede the destruction of the io_context.
 
  private:
   void connect_socket(asio::io_context& io_context, const std::string& address);
   void start_handshake();
   void start_session();
+  void handle_events(std::uint32_t events) override;
+  void update_events();
   void read_input();
   void dispatch_replies();
   void post_failure(std::string reason);
@@ -61,6 +64,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Listener* listener_;                         // Null once closed.
   std::shared_ptr<net::Connector> connector_;  // Set until it has finished.
   asio::io_context::executor_type executor_;
+  SocketPoller& poller_;
+  std::uint32_t awaited_events_ = 0;
   std::optional<net::Stream> stream_;
   net::PooledHandshake handshake_;
   bool is_accepted_ = false;

@@ -1,6 +1,7 @@
 #include "tools/bench/worker.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/system.h"
 
@@ -11,6 +12,10 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaxSleep = 1ms;
 constexpr Duration kMaxBusyPollDuration = 300us;
+// Above this rate a thread sleeps between steps, instead of waking for each request and each reply. The wait
+// counts as latency. See journal/decisions/load-generator.md.
+constexpr double kMaxUnpacedRate = 50'000;
+constexpr Duration kPacedStepInterval = 100us;
 constexpr Duration kSilenceBeforePolling = 20ms;
 constexpr std::chrono::seconds kStageTimeout = 30s;   // Without progress; covers a failover.
 constexpr std::uint64_t kBulkTotalInFlight = 32'768;  // Commands.
@@ -67,7 +72,12 @@ void Worker::finish_step(TimePoint wake_time) {
   write_pool_.flush_requests();
   read_pool_.flush_requests();
   const TimePoint now = get_time();
-  if (wake_time > now + (options_.is_busy_polling ? kMaxBusyPollDuration : Duration::zero())) {
+  const std::uint64_t batch_count = socket_poller_.get_batch_count();
+  if (options_.rate + options_.read_rate > kMaxUnpacedRate && !options_.is_busy_polling &&
+      wake_time < now + kMaxSleep) {
+    std::this_thread::sleep_until(next_step_time_);
+    next_step_time_ = get_time() + kPacedStepInterval;
+  } else if (wake_time > now + (options_.is_busy_polling ? kMaxBusyPollDuration : Duration::zero())) {
     wake_time = std::min(wake_time, now + kMaxSleep);
     if (wake_time < timer_expiry_) {
       timer_expiry_ = wake_time;
@@ -78,7 +88,9 @@ void Worker::finish_step(TimePoint wake_time) {
     }
     io_context_.run_one();
   }
-  for (unsigned count = 0; count < kMaxHandlersPerStep && io_context_.poll_one() > 0; ++count) {
+  for (unsigned count = 0; count < kMaxHandlersPerStep && socket_poller_.get_batch_count() == batch_count;
+       ++count) {
+    if (io_context_.poll_one() == 0) break;
   }
 }
 

@@ -81,6 +81,8 @@ class Worker final : private ConnectionPool::Handler {
 
   asio::io_context io_context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context_.get_executor()};
+  const SocketPoller& socket_poller_ = asio::use_service<SocketPoller>(io_context_);
+  TimePoint next_step_time_;
   asio::steady_timer timer_{io_context_};
   TimePoint timer_expiry_ = TimePoint::max();  // The maximum means that the timer is not armed.
   ConnectionPool write_pool_;

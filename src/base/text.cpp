@@ -5,6 +5,7 @@
 #include <cctype>
 #include <charconv>
 #include <numeric>
+#include <ranges>
 #include <vector>
 
 namespace sitelog {
@@ -13,6 +14,7 @@ namespace {
 struct Unit {
   std::string_view name;
   std::uint64_t factor;
+  bool is_input_only = false;
 };
 
 constexpr std::uint64_t kNanosecondsPerSecond = 1'000'000'000;
@@ -26,8 +28,15 @@ constexpr auto kByteUnits = std::to_array<Unit>({{"TiB", 1024 * kGiB},
                                                  {"MB", 1'000'000},
                                                  {"KiB", kKiB},
                                                  {"KB", 1'000},
-                                                 {"B", 1}});
-constexpr auto kDurationUnits = std::to_array<Unit>({{"d", 86'400 * kNanosecondsPerSecond},
+                                                 {"B", 1},
+                                                 {"Ti", 1024 * kGiB, true},
+                                                 {"Gi", kGiB, true},
+                                                 {"Mi", kMiB, true},
+                                                 {"Ki", kKiB, true}});
+// A year has 366 days, so that a retention of "7y" is never shorter than seven calendar years.
+constexpr auto kDurationUnits = std::to_array<Unit>({{"y", 366 * 86'400 * kNanosecondsPerSecond, true},
+                                                     {"w", 7 * 86'400 * kNanosecondsPerSecond, true},
+                                                     {"d", 86'400 * kNanosecondsPerSecond},
                                                      {"h", 3'600 * kNanosecondsPerSecond},
                                                      {"min", 60 * kNanosecondsPerSecond},
                                                      {"m", 60 * kNanosecondsPerSecond},
@@ -60,17 +69,25 @@ Result<std::uint64_t> parse_quantity(std::string_view text, std::span<const Unit
   std::uint64_t count = 0;
   const auto [number_end, error] = std::from_chars(text.data(), text.data() + text.size(), count);
   std::string_view unit_name = text.substr(number_end - text.data());
+  std::string_view decimals;
+  if (unit_name.size() > 1 && unit_name.front() == '.' && unit_name[1] >= '0' && unit_name[1] <= '9') {
+    decimals = unit_name.substr(1, unit_name.find_first_not_of("0123456789", 1) - 1);
+    unit_name.remove_prefix(1 + decimals.size());
+  }
   if (unit_name.starts_with(' ')) unit_name.remove_prefix(1);
   const auto unit = std::ranges::find_if(
       units, [&](const Unit& candidate) { return equals_ignoring_case(candidate.name, unit_name); });
   if (error == std::errc::invalid_argument || unit == units.end()) {
-    return make_error(R"(expected a whole number with a unit, such as {}; got "{}")", example,
+    return make_error(R"(expected a number with a unit, such as {}; got "{}")", example,
                       make_printable(text));
   }
-  if (error != std::errc{} || count > std::numeric_limits<std::int64_t>::max() / unit->factor) {
+  std::uint64_t fraction = 0;  // Rounded down to a whole byte or nanosecond.
+  for (const char digit : std::views::reverse(decimals))
+    fraction = (fraction + (digit - '0') * unit->factor) / 10;
+  if (error != std::errc{} || count > (std::numeric_limits<std::int64_t>::max() - fraction) / unit->factor) {
     return make_error(R"("{}" is too large)", text);
   }
-  return count * unit->factor;
+  return count * unit->factor + fraction;
 }
 
 tl::unexpected<Error> make_minute_or_month_error(std::string_view text) {
@@ -80,8 +97,9 @@ tl::unexpected<Error> make_minute_or_month_error(std::string_view text) {
 }
 
 std::string format_quantity(std::uint64_t value, std::span<const Unit> units) {
-  const Unit& unit =
-      *std::ranges::find_if(units, [&](const Unit& candidate) { return value % candidate.factor == 0; });
+  const Unit& unit = *std::ranges::find_if(units, [&](const Unit& candidate) {
+    return !candidate.is_input_only && value % candidate.factor == 0;
+  });
   return fmt::format("{}{}", value / unit.factor, unit.name);
 }
 

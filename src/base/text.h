@@ -19,10 +19,10 @@ std::string make_printable(std::string_view text);
 // Returns `; did you mean "<name>"?` if one of `valid_names` is close to `name`, and otherwise lists them.
 std::string format_suggestion(std::string_view name, std::span<const std::string> valid_names);
 
-// Accepts a whole number with a unit in any letter case: B, KiB, MiB, GiB, TiB, KB, MB, GB or TB.
+// Accepts a decimal number with a unit in any letter case: B, KiB to TiB, Ki to Ti, or KB to TB.
 // Refuses the spellings of bits, such as "Mb".
 Result<std::uint64_t> parse_byte_count(std::string_view text);
-// Accepts a whole number with a unit in any letter case: ns, us, ms, s, min, m, h or d. Refuses "M".
+// Accepts a decimal number with a unit in any letter case: ns, us, ms, s, min, m, h, d, w or y. Refuses "M".
 Result<Duration> parse_duration(std::string_view text);
 // For a value that could plausibly be months: also refuses "m".
 Result<Duration> parse_long_duration(std::string_view text);

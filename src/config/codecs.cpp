@@ -79,7 +79,7 @@ std::string DurationCodec::encode(Duration duration) {
 
 Result<std::optional<Duration>> RetentionCodec::decode(const toml::node& node) {
   if (equals_ignoring_case(node.value_or(""), kForever)) return std::nullopt;
-  return DurationCodec{std::chrono::seconds{1}, std::chrono::days{36500}}.decode(node);
+  return DurationCodec{std::chrono::seconds{1}, std::chrono::days{36600}}.decode(node);
 }
 
 std::string RetentionCodec::encode(std::optional<Duration> retention) {
@@ -115,19 +115,46 @@ Result<std::filesystem::path> PathCodec::decode(const toml::node& node) {
   const Result<std::string> text = StringCodec{}.decode(node);
   if (!text) return tl::unexpected(text.error());
   if (text->empty()) return make_error("the path is empty");
-  return std::filesystem::absolute(*node.source().path).parent_path() / *text;
+  const std::filesystem::path base_directory = std::filesystem::absolute(*node.source().path).parent_path();
+  if (*text != "~" && !text->starts_with("~/")) {
+    if (!text->starts_with('~')) return base_directory / *text;
+    return make_error(R"(only "~/" is expanded; write an absolute path, or "./{}" for this literal name)",
+                      *text);
+  }
+  // Release 0.3.0 took "~" literally, so the home directory would hide that data.
+  if (std::error_code error; std::filesystem::exists(base_directory / *text, error)) {
+    return make_error(
+        R"("{0}" is ambiguous, because {1} exists; write "./{0}" for that, or an absolute path)", *text,
+        (base_directory / *text).string());
+  }
+  const char* const home_directory = std::getenv("HOME");  // NOLINT(concurrency-mt-unsafe)
+  if (home_directory == nullptr || *home_directory != '/')
+    return make_error(R"("{}" needs the environment variable HOME; write an absolute path)", *text);
+  return std::filesystem::path(home_directory + text->substr(1));
 }
 
 std::string PathCodec::encode(const std::filesystem::path& path) {
   return StringCodec::encode(path.string());
 }
 
-Result<std::vector<std::string>> AddressListCodec::decode(const toml::node& node) {
+std::string get_url_scheme(std::string_view text) {
+  for (const std::string_view scheme : {kHttpScheme, kHttpsScheme}) {
+    if (equals_ignoring_case(text.substr(0, scheme.size()), scheme)) return std::string(scheme);
+  }
+  return "";
+}
+
+Result<std::vector<std::string>> AddressListCodec::decode(const toml::node& node) const {
   if (!node.is_array()) return make_type_error(node, R"(an array such as ["host:2379"])");
   std::vector<std::string> addresses;
   for (const toml::node& element : *node.as_array()) {
-    const Result<std::string> address = kAddressCodec.decode(element);
-    if (!address) return tl::unexpected(address.error());
+    Result<std::string> address = StringCodec{}.decode(element);
+    SITELOG_RETURN_IF_ERROR(address);
+    if (const std::string scheme = get_url_scheme(*address); accepts_urls && !scheme.empty()) {
+      address->erase(0, scheme.size());
+      if (address->ends_with('/')) address->pop_back();
+    }
+    SITELOG_RETURN_IF_ERROR(check_address(*address));
     addresses.push_back(*address);
   }
   if (addresses.empty()) return make_error("expected at least one address");

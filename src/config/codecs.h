@@ -75,15 +75,22 @@ Result<> check_address(std::string_view text);
 inline constexpr StringCodec kNameCodec{check_name};
 inline constexpr StringCodec kAddressCodec{check_address};
 
-// Resolves a relative path against the directory of the file that contains it.
+// Resolves a relative path against the directory of the file that contains it, and "~/" against $HOME.
 struct PathCodec {
   static Result<std::filesystem::path> decode(const toml::node& node);
   static std::string encode(const std::filesystem::path& path);
 };
 
+inline constexpr std::string_view kHttpScheme = "http://";
+inline constexpr std::string_view kHttpsScheme = "https://";
+// Returns the one of these two with which `text` starts, or an empty string.
+std::string get_url_scheme(std::string_view text);
+
 struct AddressListCodec {
-  static Result<std::vector<std::string>> decode(const toml::node& node);
+  Result<std::vector<std::string>> decode(const toml::node& node) const;
   static std::string encode(const std::vector<std::string>& addresses);
+
+  bool accepts_urls = false;  // Reduces "https://host:port" to "host:port".
 };
 
 struct RouteCodec {

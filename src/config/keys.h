@@ -36,7 +36,7 @@ void visit_keys(Visitor& visitor, NodeConfig& node) {
 
 template <class Visitor>
 void visit_keys(Visitor& visitor, EtcdConfig& etcd) {
-  visitor.visit_key("endpoints", etcd.endpoints, AddressListCodec{}, Presence::kRequired);
+  visitor.visit_key("endpoints", etcd.endpoints, AddressListCodec{.accepts_urls = true}, Presence::kRequired);
   visitor.visit_key("key_prefix", etcd.key_prefix, StringCodec{});
   // The record, which can be half of this, must fit in a peer message.
   visitor.visit_key("max_request_bytes", etcd.max_request_bytes, SizeCodec{kMiB, 10 * kMiB});

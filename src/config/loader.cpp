@@ -145,6 +145,19 @@ Result<toml::table> parse_toml(const std::string& text, const std::filesystem::p
   }
 }
 
+// The [tls] table alone decides whether etcd is called over TLS, so a URL must not say otherwise.
+std::optional<KeyError> find_scheme_mismatch(const toml::table& root, const Config& config) {
+  for (const toml::node& endpoint : *root.at_path("etcd.endpoints").as_array()) {
+    const std::string text = endpoint.value_or("");
+    if (get_url_scheme(text) != (config.tls ? kHttpScheme : kHttpsScheme)) continue;
+    return KeyError{"etcd.endpoints",
+                    fmt::format(R"("{}" {})", text,
+                                config.tls ? "must start with https://, because the file has a [tls] table"
+                                           : "needs a [tls] table")};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<Config> load_config(const std::filesystem::path& path) {
@@ -158,7 +171,8 @@ Result<Config> load_config(const std::filesystem::path& path) {
   if (config.preferred_site.empty() && !config.nodes.empty())
     config.preferred_site = config.nodes.front().site;
 
-  const std::optional<KeyError> error = find_inconsistency(config);
+  std::optional<KeyError> error = find_inconsistency(config);
+  if (!error) error = find_scheme_mismatch(*root, config);
   if (!error) return config;
   const toml::node* const node = root->at_path(error->key_path).node();
   if (node == nullptr)

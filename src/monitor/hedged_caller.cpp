@@ -52,6 +52,11 @@ class CallResults {
       return std::nullopt;
     }
     reason = fmt::format("HTTP {}: {}", result.http_status, make_printable(result.text.substr(0, 200)));
+    // etcd's own "not found" errors, as for a lease, have a JSON body.
+    if (result.http_status == 404 && !result.text.starts_with('{'))
+      reason =
+          "it has no JSON gateway (HTTP 404); use etcd 3.4 or later with enable-grpc-gateway=true, which a "
+          "YAML configuration file must set explicitly";
     if (result.http_status != 200) return std::nullopt;
     try {
       const Verdict verdict = judge(json::parse(result.text), result.endpoint_index);

@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -11,6 +12,7 @@
 
 #include "admin/doctor/doctor.h"
 #include "base/text.h"
+#include "config/address.h"
 #include "config/free_space.h"
 
 namespace sitelog::admin {
@@ -54,6 +56,44 @@ bool is_same_file_system(const fs::path& left, const fs::path& right) {
                            left_status.st_dev == right_status.st_dev);
 }
 
+// The mount points of a file in the format of fstab.
+std::vector<fs::path> read_mount_points(const fs::path& table_path) {
+  std::vector<fs::path> mount_points;
+  FILE* const table = setmntent(table_path.c_str(), "re");
+  if (table == nullptr) return mount_points;
+  std::string buffer(16 * kKiB, '\0');
+  for (mntent entry{};
+       getmntent_r(table, &entry, buffer.data(), static_cast<int>(buffer.size())) != nullptr;) {
+    if (*entry.mnt_dir == '/') mount_points.push_back((fs::path(entry.mnt_dir) / "").lexically_normal());
+  }
+  endmntent(table);
+  return mount_points;
+}
+
+fs::path resolve_directory(const fs::path& directory) {
+  std::error_code error;
+  return (fs::weakly_canonical(directory, error) / "").lexically_normal();
+}
+
+// Without its disk, a node would copy the whole database into the empty mount point.
+Findings check_mounts(const config::NodeConfig& node, const fs::path& fstab_path) {
+  const std::vector<fs::path> mounted_points = read_mount_points("/proc/self/mounts");
+  Findings findings;
+  for (const fs::path& listed_point : read_mount_points(fstab_path)) {
+    const fs::path mount_point = resolve_directory(listed_point);
+    const auto contains_directory = [&](const char* name) {
+      return resolve_directory(node.data_directory / name).native().starts_with(mount_point.native());
+    };
+    if ((contains_directory("log") || contains_directory("store") || contains_directory(".")) &&
+        std::ranges::count(mounted_points, mount_point) == 0) {
+      findings.push_back({Severity::kFailure, node.name,
+                          fmt::format("{} lists {}, but it is not mounted", fstab_path.string(),
+                                      listed_point.parent_path().string())});
+    }
+  }
+  return findings;
+}
+
 Finding check_disk(const config::NodeConfig& node, const config::StorageConfig& storage,
                    const fs::path& directory, std::uint64_t min_free_bytes, bool holds_log) {
   struct statfs file_system {};
@@ -75,6 +115,8 @@ Finding check_disk(const config::NodeConfig& node, const config::StorageConfig& 
   if (free_bytes < min_free_bytes) return make_finding(Severity::kFailure, "below min_free_bytes");
   if (file_system.f_type == TMPFS_MAGIC)
     return make_finding(Severity::kWarning, "tmpfs loses its data at a reboot");
+  if (is_same_file_system(directory, "/") && !config::parse_address(node.peer_address).value().is_loopback())
+    return make_finding(Severity::kWarning, "this is the root file system; is the data disk mounted?");
   if (holds_log && *flush_duration > kSlowFlushDuration)
     return make_finding(Severity::kWarning, "commits wait for this flush");
   if (holds_log && free_bytes < storage.max_log_bytes)
@@ -84,10 +126,11 @@ Finding check_disk(const config::NodeConfig& node, const config::StorageConfig& 
 
 }  // namespace
 
-Findings check_disks(const config::Config& config) {
+Findings check_disks(const config::Config& config, const fs::path& fstab_path) {
   Findings findings;
   for (const config::NodeConfig& node : config.nodes) {
     if (!is_on_this_host(node)) continue;
+    std::ranges::move(check_mounts(node, fstab_path), std::back_inserter(findings));
     // Each of the two directories can be a volume.
     const fs::path log_directory = find_existing_directory(node.data_directory / "log");
     const fs::path store_directory = find_existing_directory(node.data_directory / "store");

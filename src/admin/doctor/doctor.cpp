@@ -13,13 +13,15 @@ struct Check {
   Findings (*run_check)(const config::Config&);
 };
 
-constexpr auto kChecks = std::to_array<Check>({{"cluster", check_cluster},
-                                               {"layout", check_layout},
-                                               {"certificate", check_certificates},
-                                               {"password", check_passwords},
-                                               {"disk", check_disks},
-                                               {"etcd", check_etcd},
-                                               {"process", check_processes}});
+constexpr auto kChecks =
+    std::to_array<Check>({{"cluster", check_cluster},
+                          {"layout", check_layout},
+                          {"certificate", check_certificates},
+                          {"password", check_passwords},
+                          {"disk", [](const config::Config& config) { return check_disks(config); }},
+                          {"name", check_host_names},
+                          {"etcd", check_etcd},
+                          {"process", check_processes}});
 constexpr auto kSeverityNames = std::to_array<std::string_view>({"ok", "warning", "failure"});
 
 }  // namespace

@@ -33,9 +33,11 @@ Findings check_layout(const config::Config& config);
 Findings check_certificates(const config::Config& config);
 // Whether every node and monitor accepts the passwords in this host's files.
 Findings check_passwords(const config::Config& config);
-// The data directories of this host's nodes.
-Findings check_disks(const config::Config& config);
-// Each etcd endpoint.
+// The data directories of this host's nodes, and whether their entries in `fstab_path` are mounted.
+Findings check_disks(const config::Config& config, const std::filesystem::path& fstab_path = "/etc/fstab");
+// Whether a process would listen only on loopback, although other hosts must reach it.
+Findings check_host_names(const config::Config& config);
+// One finding for each etcd endpoint, in their order, or none if this host's certificate may not use etcd.
 Findings check_etcd(const config::Config& config);
 // Each node and monitor and, for the administrator, the connections between nodes.
 Findings check_processes(const config::Config& config);

@@ -3,6 +3,7 @@
 
 #include "admin/cluster_state.h"
 #include "admin/doctor/doctor.h"
+#include "config/address.h"
 #include "consensus/record/record.h"
 #include "net/address.h"
 
@@ -67,6 +68,35 @@ bool is_on_this_host(const config::ProcessConfig& process) {
            socket.bind(endpoint, error);
            return !error;
          });
+}
+
+Findings check_host_names(const config::Config& config) {
+  const std::vector<config::ProcessConfig> processes = config.list_processes();
+  const auto resolves_to_loopback = [](const std::string& address) {
+    return net::resolve_address(address).map([](const net::Endpoints& endpoints) {
+      return std::ranges::all_of(endpoints,
+                                 [](const auto& endpoint) { return endpoint.address().is_loopback(); });
+    });
+  };
+  const auto peer_results = map_in_parallel(processes, [&](const config::ProcessConfig& process) {
+    return resolves_to_loopback(process.peer_address);
+  });
+  if (std::ranges::all_of(peer_results, [](const Result<bool>& result) { return result.value_or(true); }))
+    return {};  // The whole cluster is on this host.
+  Findings findings = map_in_parallel(processes, [&](const config::ProcessConfig& process) -> Finding {
+    for (const std::string& text : {process.peer_address, process.client_address}) {
+      const config::Address address = config::parse_address(text).value();
+      if (address.is_loopback() || !resolves_to_loopback(text).value_or(false)) continue;
+      return {
+          Severity::kFailure, process.name,
+          fmt::format("{} resolves only to a loopback address here, so no other host can connect; correct "
+                      "its line in /etc/hosts, and restart the process",
+                      address.host)};
+    }
+    return {};
+  });
+  std::erase_if(findings, [](const Finding& finding) { return finding.severity == Severity::kOk; });
+  return findings;
 }
 
 Findings check_processes(const config::Config& config) {

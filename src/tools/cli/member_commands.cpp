@@ -2,6 +2,7 @@
 #include "admin/operations/attestation.h"
 #include "admin/operations/forced_promotion.h"
 #include "admin/operations/operations.h"
+#include "admin/reports/host_stop.h"
 #include "admin/reports/status.h"
 #include "tools/cli/report_options.h"
 
@@ -80,6 +81,26 @@ Result<admin::Report> check_can_stop(const ClusterClient& client, const ClusterS
       .and_then([&](const ClusterState& node_state) { return admin::report_can_stop(node_state, names); });
 }
 
+void add_can_stop_command(CLI::App& parent) {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  const auto hosts = std::make_shared<std::vector<std::string>>();
+  CLI::App& command = add_cluster_report_command(
+      parent, "can-stop", "Exit with 0 if writes would continue without these nodes or hosts",
+      [names, hosts](const ClusterClient& client, const ClusterState& state) -> Result<admin::Report> {
+        if (hosts->empty()) return check_can_stop(client, state, *names);
+        const auto processes = get_or_throw(admin::find_hosted_processes(state, client.get_config(), *hosts));
+        names->insert(names->end(), processes.nodes.begin(), processes.nodes.end());
+        const admin::Findings etcd_findings = admin::check_etcd(client.get_config());
+        return admin::report_can_stop_hosts(get_or_throw(check_can_stop(client, state, *names)), state,
+                                            processes, etcd_findings);
+      });
+  CLI::App& targets = *command.add_option_group("Targets")->require_option();
+  targets.add_option("NODE", *names, "The members to stop together");
+  targets.add_option("--host", *hosts, "Covers the host's nodes, monitors and etcd members; repeatable")
+      ->allow_extra_args(false)
+      ->type_name("HOST");
+}
+
 void add_membership_commands(CLI::App& application) {
   CLI::App& parent =
       *application.add_subcommand("member", "Add, remove or change nodes online")->require_subcommand(1);
@@ -99,13 +120,7 @@ void add_membership_commands(CLI::App& application) {
       .add_option("NODE", *name, "The member")
       ->required();
   add_member_set_command(parent);
-  const auto names = std::make_shared<std::vector<std::string>>();
-  add_cluster_report_command(parent, "can-stop", "Exit with 0 if writes would continue without these nodes",
-                             [names](const ClusterClient& client, const ClusterState& state) {
-                               return check_can_stop(client, state, *names);
-                             })
-      .add_option("NODE", *names, "The members to stop together")
-      ->required();
+  add_can_stop_command(parent);
 }
 
 void add_replay_command(CLI::App& parent, const std::string& verb, const std::string& description,

@@ -101,7 +101,7 @@ def test_status_watch_repeats(shared_cluster):
     (["member", "set", "dr1"], "expected --ack"),
     (["member", "set", "dr1", "--ack", "synced"], "synced"),
     (["replay", "pause", "--node", "main1"], "is the primary"),
-    (["verify", "--timeout", "5"], "--timeout: expected a whole number with a unit"),
+    (["verify", "--timeout", "5"], "--timeout: expected a number with a unit"),
     (["audit", ""], "is empty"),
     (["audit", "x" * 129], "the limit is 128"),
 ], ids=lambda value: "-".join(value)[:40] if isinstance(value, list) else "")

@@ -38,7 +38,11 @@ def test_failover_after_primary_and_received_standbys_crash_together(make_cluste
     epoch = cluster.get_status()["epoch"]
     kill_together(cluster, "main1", *DR_NODES)
     cluster.start_processes(*DR_NODES)
-    cluster.wait_for_new_epoch(epoch)
+    # The epoch can start before dr has joined it, and a write is refused until then.
+    cluster.wait_for_status(
+        lambda status: status["epoch"] > epoch and status["writable"]
+        and any(node["voter"] for node in status["nodes"] if node["name"] in DR_NODES),
+        "dr has joined a new epoch")
     connection = cluster.connect_primary()
     assert connection.run_command("GET", "key") == b"value"
     assert connection.run_command("SET", "key", "new") == b"OK"

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "net/tls/certificates.h"
 #include "support/temporary_directory.h"
 
@@ -99,6 +101,29 @@ TEST_F(DoctorTest, ChecksTheVolumesOfTheLogAndTheStore) {
       fs::remove(path);
     }
   }
+}
+
+TEST_F(DoctorTest, FailsForADataDiskThatIsListedButNotMounted) {
+  config.storage.min_free_bytes = 0;
+  const fs::path fstab_path = directory.get_path() / "fstab";
+  const auto list_failures = [&](const fs::path& mount_point) {
+    std::ofstream(fstab_path) << fmt::format("UUID=1 / ext4 defaults 0 1\n/dev/sdb {} xfs nofail 0 2\n",
+                                             mount_point.string());
+    return list_subjects(check_disks(config, fstab_path), Severity::kFailure);
+  };
+  EXPECT_THAT(list_failures(directory.get_path() / "new"), ElementsAre("main1"));
+  EXPECT_THAT(list_failures(directory.get_path() / "store/"), ElementsAre("dr1"));
+  EXPECT_THAT(list_failures(directory.get_path() / "ne"), IsEmpty());
+  config.nodes = {{config.nodes[0], "/dev/shm/main1"}};
+  EXPECT_THAT(list_failures("/dev/shm"), IsEmpty());
+}
+
+TEST_F(DoctorTest, FailsForANameThatResolvesToLoopbackBesideOtherHosts) {
+  config.nodes[0].peer_address =
+      "127.1:1";  // The resolver, but not the file's parser, reads it as 127.0.0.1.
+  EXPECT_THAT(check_host_names(config), IsEmpty());
+  config.nodes[1].peer_address = "192.0.2.1:3";  // The check connects to no address.
+  EXPECT_THAT(list_subjects(check_host_names(config), Severity::kFailure), ElementsAre("main1"));
 }
 
 TEST_F(DoctorTest, ChecksFreeSpaceAndLeavesNoFile) {

@@ -9,6 +9,7 @@
 #include "admin/reports/audit.h"
 #include "admin/reports/explain.h"
 #include "admin/reports/history.h"
+#include "admin/reports/host_stop.h"
 #include "admin/reports/status.h"
 #include "admin/reports/verify.h"
 #include "admin/reports/view_check.h"
@@ -100,6 +101,29 @@ class ReportTest : public testing::Test {
   consensus::ClusterRecord record;
   std::vector<consensus::NodeState> nodes;
 };
+
+TEST_F(ReportTest, HostCanStopOnlyIfAMonitorAndAMajorityOfEtcdRemain) {
+  ClusterState state = make_state();
+  for (const char* name : {"monitor1", "monitor2"}) {
+    consensus::MonitorView& monitor = *state.view.add_monitors();
+    monitor.set_name(name);
+    monitor.set_is_reachable(true);
+    monitor.mutable_status()->set_is_etcd_reachable(true);
+  }
+  Findings etcd_findings{{Severity::kOk, "a:1"}, {Severity::kOk, "b:1"}, {Severity::kOk, "c:1"}};
+  const auto check_host = [&] {
+    return report_can_stop_hosts(get_or_throw(report_can_stop(state, {"dr1"})), state,
+                                 {{"dr1"}, {"monitor2"}, {"b:1"}}, etcd_findings)
+        .text;
+  };
+  EXPECT_THAT(check_host(), testing::AllOf(HasSubstr("Yes"), HasSubstr("dr1, monitor2, etcd at b:1")));
+  state.view.mutable_monitors(0)->mutable_status()->set_is_etcd_reachable(false);
+  EXPECT_THAT(check_host(), HasSubstr("No: no other monitor"));
+  etcd_findings[2].severity = Severity::kFailure;
+  EXPECT_THAT(check_host(), HasSubstr("b:1 would stop, c:1 is unusable"));
+  etcd_findings.clear();
+  EXPECT_THAT(check_host(), HasSubstr("No: a node's certificate cannot check etcd"));
+}
 
 TEST_F(ReportTest, StatusCountsTheFailuresThatStopWrites) {
   EXPECT_EQ(report_status(make_state(), config, "f").json["failures_until_writes_stop"], 2);

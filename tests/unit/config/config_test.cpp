@@ -1,12 +1,12 @@
 #include "config/config.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <fstream>
 #include <regex>
 
 #include "config/address.h"
+#include "support/temporary_directory.h"
 
 namespace sitelog::config {
 namespace {
@@ -45,8 +45,6 @@ std::string replace_text(std::string text, std::string_view old_text, std::strin
 
 class ConfigTest : public testing::Test {
  protected:
-  ~ConfigTest() override { std::filesystem::remove(path); }
-
   Result<Config> load_text(const std::string& text) const {
     std::ofstream(path, std::ios::binary) << text;
     return load_config(path);
@@ -57,8 +55,8 @@ class ConfigTest : public testing::Test {
     return config ? "no error" : config.error().message;
   }
 
-  std::filesystem::path path =
-      std::filesystem::temp_directory_path() / fmt::format("{}-cluster.toml", getpid());
+  test_support::TemporaryDirectory directory;
+  std::filesystem::path path = directory.get_path() / "cluster.toml";
 };
 
 TEST_F(ConfigTest, AppliesDefaultsAndResolvesRelativePaths) {
@@ -127,7 +125,15 @@ TEST_F(ConfigTest, ErrorsNameTheLineTheKeyAndTheCause) {
       {make_text("", "priority = 4294967296"), ":21: node[1].priority: expected -1000 to 1000"},
       {make_text("", "insecure = true"), ":21: node[1].insecure: this key belongs at the top of the file"},
       {make_text("", "[timeouts]\nread_timeout = 5"), ":22: timeouts.read_timeout: expected a duration"},
-      {make_text("", "[timeouts]\nread_timeout = '1.5s'"), "expected a whole number with a unit"},
+      {make_text("", "[timeouts]\nread_timeout = '1,5s'"), "expected a number with a unit"},
+      {make_text("", "[timeouts]\nread_timeout = '1.s'"), "expected a number with a unit"},
+      {make_text("", "[storage]\npayload_retention = '292.5y'"), "too large"},
+      {change_text("/var/lib/dr1", "~dr1/data"), R"(only "~/" is expanded)"},
+      {change_text("127.0.0.1:2379", "https://127.0.0.1:2379"),
+       ":3: etcd.endpoints: \"https://127.0.0.1:2379\" needs a [tls]"},
+      {change_text("127.0.0.1:2379", "http://127.0.0.1:2379") + "[tls]\ndirectory = 'tls'",
+       "must start with https://"},
+      {change_text("127.0.0.1:2379", "http://127.0.0.1:2379/v3"), "expected \"host:port\""},
       {make_text("", "[timeouts]\nread_timeout = '0s'"), R"(expected "1ms" to "1h", got "0s")"},
       {make_text("", "[storage]\nmax_log_bytes = '99999999999TiB'"), "too large"},
       {make_text("", "[storage]\nmax_log_bytes = '8MiB'"), ":22: storage.max_log_bytes: 8MiB is less than"},
@@ -154,6 +160,39 @@ TEST_F(ConfigTest, ErrorsNameTheLineTheKeyAndTheCause) {
   };
   for (const auto& [text, expected_message] : cases)
     EXPECT_THAT(get_error(text), HasSubstr(expected_message));
+}
+
+TEST_F(ConfigTest, AcceptsFractionsYearsAndEtcdUrls) {
+  const Config config = get_or_throw(load_text(replace_text(make_text("", R"([timeouts]
+read_timeout = "1.5s"
+commit_timeout = "0.1 min"
+[storage]
+payload_retention = "7y"
+scrub_interval = "2w"
+memory_bytes = "8Gi"
+max_log_bytes = "1.25TB"
+[tls]
+directory = "tls"
+)"),
+                                                            "127.0.0.1:2379", "HTTPS://127.0.0.1:2379/")));
+  EXPECT_EQ(config.timeouts.read_timeout, 1500ms);
+  EXPECT_EQ(config.timeouts.commit_timeout, 6s);
+  EXPECT_EQ(config.storage.payload_retention, std::chrono::days{7 * 366});
+  EXPECT_EQ(config.storage.scrub_interval, std::chrono::days{14});
+  EXPECT_EQ(config.storage.memory_bytes, 8 * kGiB);
+  EXPECT_EQ(config.storage.max_log_bytes, 1'250'000'000'000);
+  EXPECT_THAT(config.etcd.endpoints, testing::ElementsAre("127.0.0.1:2379"));
+  EXPECT_THAT(format_config(config), testing::AllOf(HasSubstr("\"2562d\""), HasSubstr("\"8GiB\"")));
+}
+
+TEST_F(ConfigTest, ExpandsTheHomeDirectoryUnlessThatWouldHideData) {
+  setenv("HOME", "/home/operator", /*replace=*/1);  // NOLINT(concurrency-mt-unsafe)
+  const std::string text = replace_text(make_text(), "/var/lib/dr1", "~/dr1");
+  EXPECT_EQ(get_or_throw(load_text(text)).nodes[1].data_directory, "/home/operator/dr1");
+  std::filesystem::create_directories(directory.get_path() / "~/dr1");
+  EXPECT_THAT(get_error(text), HasSubstr(R"(write "./~/dr1" for that)"));
+  EXPECT_TRUE(std::filesystem::exists(
+      get_or_throw(load_text(replace_text(text, "~", "./~"))).nodes[1].data_directory));
 }
 
 TEST_F(ConfigTest, IgnoresARetiredKey) {

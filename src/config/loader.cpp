@@ -1,4 +1,6 @@
 // Reads a TOML file into a Config.
+#include "config/loader.h"
+
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -160,9 +162,11 @@ std::optional<KeyError> find_scheme_mismatch(const toml::table& root, const Conf
 
 }  // namespace
 
-Result<Config> load_config(const std::filesystem::path& path) {
+Result<Config> load_config(const std::filesystem::path& path) { return load_config_as(path, path); }
+
+Result<Config> load_config_as(const std::filesystem::path& source_path, const std::filesystem::path& path) {
   const Result<toml::table> root =
-      read_text(path).and_then([&](const std::string& text) { return parse_toml(text, path); });
+      read_text(source_path).and_then([&](const std::string& text) { return parse_toml(text, path); });
   if (!root) return tl::unexpected(root.error());
 
   Config config;

@@ -1,5 +1,6 @@
-// sitelog init, doctor and store rebuild.
+// sitelog host-files, init, doctor and store rebuild.
 #include "admin/doctor/doctor.h"
+#include "admin/installation/host_files.h"
 #include "admin/operations/record_setup.h"
 #include "admin/sites.h"
 #include "tools/cli/report_options.h"
@@ -7,6 +8,21 @@
 namespace sitelog::cli {
 
 void add_setup_commands(CLI::App& application) {
+  const auto output_directory = std::make_shared<std::filesystem::path>();
+  add_report_command(application, "host-files",
+                     "Write each host's configuration, credentials and installation script",
+                     [output_directory](const ReportOptions& options) {
+                       const std::vector<std::string> names =
+                           admin::write_host_files(options.config_path, *output_directory);
+                       return admin::Report{
+                           {{"directories", names}},
+                           fmt::format("Wrote these directories in {}:\n  {}\nCopy each to its host, install "
+                                       "the package there, and run the script `install` as root.\n",
+                                       output_directory->string(), fmt::join(names, "\n  "))};
+                     })
+      .add_option("--output", *output_directory, "A new or empty directory")
+      ->required()
+      ->type_name("DIRECTORY");
   const auto sites = std::make_shared<std::set<std::string>>();
   add_sites_option(add_report_command(application, "init", "Create the cluster record in etcd, once",
                                       [sites](const ReportOptions& options) {

@@ -1,7 +1,7 @@
 #include "tools/local_cluster/credentials.h"
 
-#include "base/system.h"
 #include "net/tls/certificates.h"
+#include "net/tls/password_file.h"
 #include "tools/local_cluster/text_file.h"
 
 namespace sitelog::local_cluster {
@@ -16,12 +16,8 @@ void add_security_settings(const Directory& directory, config::Config& config) {
 }
 
 void create_credentials(const config::Config& config) {
-  using std::filesystem::perms;
   get_or_throw(net::issue_certificates(*config.tls, get_or_throw(net::list_certificate_subjects(config))));
-  for (const config::UserConfig& user : config.users) {
-    write_text_file(user.password_file, fmt::format("{:016x}{:016x}\n", make_random_id(), make_random_id()));
-    permissions(user.password_file, perms::owner_read | perms::owner_write);
-  }
+  for (const config::UserConfig& user : config.users) net::create_missing_password(user);
 }
 
 }  // namespace sitelog::local_cluster

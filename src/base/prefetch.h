@@ -10,15 +10,22 @@ namespace sitelog {
 
 inline constexpr std::size_t kCacheLineBytes = 64;
 
+// GCC regards a function that only prefetches as free of side effects, and deletes the calls to it, with
+// link-time optimization across files too. The empty statement prevents that.
+template <bool kIsForWriting = false>
+[[gnu::always_inline]] inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address, kIsForWriting);
+  asm volatile("");
+}
+
 template <bool kIsForWriting, class Item>
 [[gnu::always_inline]] inline void prefetch_items(std::span<const Item> items) {
   const std::span<const std::byte> bytes = std::as_bytes(items);
   for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes)
-    __builtin_prefetch(&bytes[offset], kIsForWriting);
-  if (!bytes.empty()) __builtin_prefetch(&bytes.back(), kIsForWriting);
+    prefetch_line<kIsForWriting>(&bytes[offset]);
+  if (!bytes.empty()) prefetch_line<kIsForWriting>(&bytes.back());
 }
 
-// These are always inlined, because GCC deletes a call to a function that only prefetches.
 template <class Item>
 [[gnu::always_inline]] inline void prefetch_for_reading(std::span<const Item> items) {
   prefetch_items<false>(items);
@@ -36,8 +43,7 @@ template <class Item>
   constexpr std::size_t kMaxHintedBytes = 256;  // The hardware follows a longer copy by itself.
   const std::uintptr_t start = reinterpret_cast<std::uintptr_t>(address) + kDistanceBytes;
   for (std::size_t offset = 0; offset < std::min(byte_count, kMaxHintedBytes); offset += kCacheLineBytes)
-    __builtin_prefetch(reinterpret_cast<const void*>(start + offset),
-                       /*rw=*/1);  // NOLINT(performance-no-int-to-ptr)
+    prefetch_line<true>(reinterpret_cast<const void*>(start + offset));  // NOLINT(performance-no-int-to-ptr)
 }
 
 }  // namespace sitelog

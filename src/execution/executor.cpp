@@ -39,7 +39,7 @@ store::PayloadSource get_payload_source(Request& request) {
   const Step& step = request.steps.front();
   prefetch_for_reading(
       std::span<const char>(step.bytes.get(), std::min(step.byte_count, 2 * kCacheLineBytes)));
-  __builtin_prefetch(step.bytes.get() + step.byte_count + 2 * sizeof(void*), /*rw=*/1);
+  prefetch_line<true>(step.bytes.get() + step.byte_count + 2 * sizeof(void*));
 }
 
 // `step` is that of Executor::hint_next_requests.
@@ -65,8 +65,8 @@ template <class Write>
   hint_keys(transaction, write, step);
   if (step != 2) return;
   prefetch_for_reading(std::span(write.values + write.booking.value_offset, write.booking.value_size));
-  __builtin_prefetch(write.is_session_killed);
-  if (write.order.is_forwarded()) __builtin_prefetch(write.order.executed_number, /*rw=*/1);
+  prefetch_line(write.is_session_killed);
+  if (write.order.is_forwarded()) prefetch_line<true>(write.order.executed_number);
 }
 
 }  // namespace

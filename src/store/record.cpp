@@ -106,7 +106,7 @@ void write_record(std::span<Change> changes, const RecordLayout& layout, char* o
                                kDistanceRecordCount * (log::kRecordPrefixBytes + record.size());
   for (std::size_t index = 0; index < kHintedLineCount; ++index) {
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    __builtin_prefetch(reinterpret_cast<const void*>(start + index * kCacheLineBytes), /*rw=*/1);
+    prefetch_line<true>(reinterpret_cast<const void*>(start + index * kCacheLineBytes));
   }
 }
 

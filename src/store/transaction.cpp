@@ -32,18 +32,18 @@ void Transaction::hint_slots(const ReadSet& keys, ReadSet::Index first_index, Re
 void Transaction::hint_keys(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) const {
   for (const ReadSet::Slot& slot : std::span(keys.slots_).subspan(first_index, count)) {
     tail_.hint(slot.hash);
-    __builtin_prefetch(keys.keys_.data() + slot.key_offset + slot.key_size);  // The keys are adjacent.
+    prefetch_line(keys.keys_.data() + slot.key_offset + slot.key_size);  // The keys are adjacent.
     if (slot.state != ReadSet::State::kPresent) continue;
     prefetch_for_reading(std::span(&keys.versions_[slot.version_index], 1));
   }
-  if (count > 0) __builtin_prefetch(keys.get_key(first_index).name.data());
+  if (count > 0) prefetch_line(keys.get_key(first_index).name.data());
 }
 
 void Transaction::hint_versions(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) const {
   for (const ReadSet::Slot& slot : std::span(keys.slots_).subspan(first_index, count)) {
     tail_.hint_entries(slot.hash);
     if (slot.state == ReadSet::State::kPresent)
-      __builtin_prefetch(keys.values_.data() + keys.versions_[slot.version_index].value_offset);
+      prefetch_line(keys.values_.data() + keys.versions_[slot.version_index].value_offset);
   }
 }
 
@@ -202,7 +202,7 @@ std::size_t Transaction::find_write(Key key, std::uint64_t hash) const {
       continue;
     }
     tail_.hint_entries(hash);
-    if (!write_table_.empty()) __builtin_prefetch(&write_table_[hash & (write_table_.size() - 1)]);
+    if (!write_table_.empty()) prefetch_line(&write_table_[hash & (write_table_.size() - 1)]);
   }
 }
 

@@ -1,2 +1,3 @@
-add_executable(ledger_benchmark ledger_benchmark.cpp)
-target_link_libraries(ledger_benchmark PRIVATE sitelog_bench test_support benchmark::benchmark_main)
+add_executable(ledger_benchmark executor_benchmark.cpp ledger_benchmark.cpp)
+target_link_libraries(ledger_benchmark PRIVATE sitelog_bench sitelog_execution test_support benchmark::benchmark_main
+                                               PkgConfig::jemalloc)

@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/mapped_memory.h"
+#include "base/prefetch.h"
 #include "store/tail/tail_arena.h"
 
 namespace sitelog::store {
@@ -37,7 +38,7 @@ class TailIndex {
   // The first few keys would otherwise fault in all huge pages, at milliseconds each. Changes no slot.
   void prefault_buckets() const { prefault_memory(memory_); }
 
-  void hint(std::uint64_t hash) const { __builtin_prefetch(&get_bucket(get_home_index(hash))); }
+  void hint(std::uint64_t hash) const { prefetch_line(&get_bucket(get_home_index(hash))); }
 
   // Hints the entries that `find` would compare first. Reads the bucket, so it should follow `hint` by a
   // while.
@@ -47,8 +48,8 @@ class TailIndex {
       const std::uint64_t word = bucket.slots[std::countr_zero(mask)].load(std::memory_order_acquire);
       if (get_address(word) < begin_address) continue;
       const auto* entry = reinterpret_cast<const char*>(&arena.get_entry(get_address(word)));
-      __builtin_prefetch(entry, /*rw=*/1);
-      __builtin_prefetch(entry + 64, /*rw=*/1);
+      prefetch_line<true>(entry);
+      prefetch_line<true>(entry + 64);
     }
   }
 

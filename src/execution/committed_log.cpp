@@ -33,10 +33,13 @@ Result<log::Frame> CommittedLog::find_frame(Lsn lsn) const {
   return read_frames(lsn, 1).map([](const std::vector<log::Frame>& frames) { return frames.front(); });
 }
 
-Result<SharedBytes> CommittedLog::read_archived_bytes(Lsn lsn, std::size_t byte_count,
-                                                      const Error& local_error) const {
-  if (!can_read_archive(lsn)) return tl::unexpected(local_error);
-  return archived_log_->read_bytes(lsn, byte_count);
+Result<std::optional<std::string>> CommittedLog::read_payload(const store::Database& database, const store::PayloadReference& payload) const {
+  Result<std::optional<std::string>> local_bytes = database.read_payload(payload);
+  if (local_bytes || !can_read_archive(payload.address)) return local_bytes;
+  const Result<SharedBytes> bytes = archived_log_->read_bytes(payload.address, payload.size);
+  SITELOG_RETURN_IF_ERROR(bytes);
+  if (payload.matches(store::make_payload(bytes->get_view()))) return std::string(bytes->get_view());
+  return make_error("the archived payload at lsn={} does not match its checksum", payload.address);
 }
 
 bool CommittedLog::can_read_archive(Lsn lsn) const {

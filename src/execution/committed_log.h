@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "log/log.h"
+#include "store/database.h"
 
 namespace sitelog::execution {
 
@@ -40,8 +41,8 @@ class CommittedLog {
   Result<std::vector<log::Frame>> read_frames_at_boundary(Lsn lsn, std::size_t max_bytes) const;
   Result<log::Frame> find_frame(Lsn lsn) const;
 
-  // For bytes that this node could not read. Returns `local_error` unless they are archived.
-  Result<SharedBytes> read_archived_bytes(Lsn lsn, std::size_t byte_count, const Error& local_error) const;
+  // As Database::read_payload.
+  Result<std::optional<std::string>> read_payload(const store::Database& database, const store::PayloadReference& payload) const;
 
  private:
   bool can_read_archive(Lsn lsn) const;

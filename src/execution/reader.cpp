@@ -99,17 +99,6 @@ ReadStatus defer_archive_read(Request& request) {
   return ReadStatus::kWouldBlock;
 }
 
-Result<std::optional<std::string>> read_payload(const store::Database& database, const CommittedLog& log,
-                                                const store::PayloadReference& payload) {
-  Result<std::optional<std::string>> local_bytes = database.read_payload(payload);
-  if (local_bytes) return local_bytes;
-  const Result<SharedBytes> bytes =
-      log.read_archived_bytes(payload.address, payload.size, local_bytes.error());
-  SITELOG_RETURN_IF_ERROR(bytes);
-  if (payload.matches(store::make_payload(bytes->get_view()))) return std::string(bytes->get_view());
-  return make_error("the archived payload at lsn={} does not match its checksum", payload.address);
-}
-
 // Returns this thread's empty ReadSet.
 store::ReadSet& get_scratch_keys() {
   thread_local store::ReadSet keys;
@@ -293,7 +282,7 @@ ReadStatus Reader::load_payloads(Request& request, const StateSnapshot& state, s
     }
     if (is_too_large) return defer_large_read(request);
     const CommittedLog log(log_, archived_log_, request.may_read_archive);
-    auto bytes = read_payload(database_, log, *payload);
+    auto bytes = log.read_payload(database_, *payload);
     if (log.needs_archive()) return defer_archive_read(request);
     // A transaction that has committed must not be repeated, so only this step of it fails.
     const bool can_repeat = request.kind != Request::Kind::kLoadPayloads || !request.is_exec;

@@ -112,6 +112,33 @@ void add_margin_metrics(const Json& status, MetricSet& metrics) {
       stall_ms.is_null() ? std::numeric_limits<double>::infinity() : stall_ms.get<double>() / 1000);
 }
 
+void add_archive_metrics(const Json& archive, MetricSet& metrics) {
+  const bool is_running = !archive.is_null() && archive.at("state") == "running";
+  metrics.add_gauge("archive_running", "1 while the log is being archived.", is_running);
+  metrics.add_gauge("archive_problems", "The problems that `sitelog archive status` lists.",
+                    archive.is_null() ? 0 : archive.at("problems").size());
+  metrics.add_gauge("archive_rule_weakened", "1 while one site's archive suffices for trimming.",
+                    is_running && !archive.at("only_site").is_null());
+  const Json seconds = is_running ? archive.at("seconds_until_full") : Json();
+  metrics.add_gauge("archive_disk_full_seconds",
+                    "Time until the fullest node's disk is full if nothing is trimmed.",
+                    seconds.is_null() ? std::numeric_limits<double>::infinity() : seconds.get<double>());
+  if (!is_running) return;
+  metrics.add_gauge("archive_gaps", "Ranges of the log that no archive holds.", archive.at("gaps").size());
+  metrics.add_gauge("archive_untrimmable_bytes", "Committed log that the required archives lack.",
+                    archive.at("lag_bytes"));
+  for (const Json& entry : archive.at("archives")) {
+    const MetricSet::Labels labels{{"site", entry.at("site")}};
+    metrics.add_gauge("archive_lag_seconds",
+                      "The age of the oldest committed write that the site's archive lacks.",
+                      entry.at("lag_ms").get<double>() / 1000, labels);
+    metrics.add_gauge("archive_lag_bytes", "Committed log that the site's archive lacks.",
+                      entry.at("lag_bytes"), labels);
+    metrics.add_gauge("archive_failing", "1 while uploads to the site's archive fail.",
+                      !entry.at("error").get<std::string>().empty(), labels);
+  }
+}
+
 }  // namespace
 
 MetricSet make_cluster_metrics(const Json& status) {
@@ -150,6 +177,7 @@ MetricSet make_cluster_metrics(const Json& status) {
                     "The rate limit of each catch-up that commits do not wait for; 0 without one.",
                     status.at("granted_catch_up_rate"));
   add_margin_metrics(status, metrics);
+  add_archive_metrics(status.at("archive"), metrics);
   add_latency_metrics(status, metrics);
   add_topology_metrics(status, metrics);
   add_clause_metrics(status.at("clauses"), metrics);

@@ -169,6 +169,10 @@ Routes make_node_routes(node::Node& node, const config::Config& config,
                                snapshot.is_rule_weakened);
              add_path_metrics(snapshot.status.replication(), metrics);
              add_client_metrics(node.get_client_metrics(), metrics);
+             metrics.add_counter("archive_reads_total", "Reads of log that this node took from an archive.",
+                                 node.get_archived_log().get_read_count());
+             metrics.add_counter("archive_failed_reads_total", "Those of them that no archive answered.",
+                                 node.get_archived_log().get_failed_read_count());
              add_disk_metrics(node_config.data_directory, config.storage, metrics);
              process_metrics.add_metrics(metrics);
              return metrics.make_response();

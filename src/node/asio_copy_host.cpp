@@ -29,7 +29,7 @@ void AsioCopyHost::set_timer(Duration delay, Callback on_expiry) {
 void AsioCopyHost::post_job(std::function<Callback()> job) {
   asio::post(pool_, [this, job = std::move(job)] {
     if (thread_local bool is_configured = false; !std::exchange(is_configured, true)) {
-      pthread_setname_np(pthread_self(), "copy");
+      pthread_setname_np(pthread_self(), thread_name_);
       lower_thread_priority();
     }
     asio::post(io_context_, job());

@@ -14,8 +14,15 @@ class AsioCopyHost final : public replication::CopyHost {
  public:
   using RequestSender = std::function<void(const std::string& peer, const replication::CopyRequest& request)>;
 
-  AsioCopyHost(asio::io_context& io_context, RequestSender send_request)
-      : io_context_(io_context), send_request_(std::move(send_request)) {}
+  // One for each download of a Copier, and some for serving others. They mostly wait for the disk.
+  static constexpr std::size_t kThreadCount = 12;
+
+  AsioCopyHost(asio::io_context& io_context, RequestSender send_request, const char* thread_name = "copy",
+               std::size_t thread_count = kThreadCount)
+      : io_context_(io_context),
+        send_request_(std::move(send_request)),
+        thread_name_(thread_name),
+        pool_(thread_count) {}
 
   // Waits for the running jobs that are not detached, and drops the others. Call it before destroying the
   // state machines.
@@ -30,9 +37,6 @@ class AsioCopyHost final : public replication::CopyHost {
   void post_detached_job(std::function<Callback()> job) override;
 
  private:
-  // One for each download of a Copier, and some for serving others. They mostly wait for the disk.
-  static constexpr std::size_t kThreadCount = 12;
-
   // Shared with the detached threads, which may use `io_context_` only while `is_stopped` is false.
   struct StopState {
     std::mutex mutex;
@@ -42,7 +46,8 @@ class AsioCopyHost final : public replication::CopyHost {
   const std::shared_ptr<StopState> stop_state_ = std::make_shared<StopState>();
   asio::io_context& io_context_;
   const RequestSender send_request_;
-  asio::thread_pool pool_{kThreadCount};
+  const char* const thread_name_;
+  asio::thread_pool pool_;
 };
 
 }  // namespace sitelog::node

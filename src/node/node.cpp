@@ -15,12 +15,16 @@
 #include "consensus/record/feature_level.h"
 #include "net/tls/tls.h"
 #include "node/admin/peer_probe.h"
+#include "node/archive/site_locations.h"
 #include "node/storage/boot_page_file.h"
 
 namespace sitelog::node {
 namespace {
 
 constexpr std::size_t kReadThreadCount = 4;
+// For a request to an archive that makes no progress. A client waits for a read.
+constexpr Duration kArchiveReadTimeout = 2s;
+constexpr Duration kArchiveUploadTimeout = 10s;
 // Leaves time for a clean shutdown before the SIGKILL that Docker sends after 10 s.
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
 
@@ -37,13 +41,25 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
                *boot_page_, get_time()),
       network_(io_context_, config, node_config, storage_.get_initial_state().owner().cluster_id(), *this,
                replica_.get_engine()),
-      clients_(config, node_config, io_context_, storage_.get_database(), storage_.get_log(), *this),
+      archived_log_(storage_.get_database(),
+                    get_or_throw(open_site_locations(config, node_config.site, kArchiveReadTimeout))),
+      clients_(config, node_config, io_context_, storage_.get_database(), storage_.get_log(), *this,
+               &archived_log_),
       database_driver_(storage_.get_database(), make_driver_callbacks(), replica_.is_replay_paused()),
       copy_host_(io_context_, std::bind_front(&PeerNetwork::send_copy_request, &network_)),
       copies_(config, node_config, copy_host_, directory_.get_copy_disk(), make_copy_origin(), storage_,
               replica_, make_random_id()),
+      archive_host_(io_context_, /*send_request=*/{}, "archive",
+                    ArchiveService::count_jobs(config.archives.size())),
+      archive_(node_config.name,
+               get_or_throw(open_site_locations(config, node_config.site, kArchiveUploadTimeout)),
+               archive_host_, storage_, replica_,
+               {std::bind_front(&PeerNetwork::send_message, &network_),
+                std::bind_front(&ClientService::log_meta_key, &clients_)},
+               make_random_id()),
       admin_(storage_.get_database(), storage_.get_log(), make_admin_callbacks()),
-      maintenance_(config.storage, directory_, [this] { return copies_.get_pinned_lsn(); }),
+      maintenance_(config.storage, directory_,
+                   [this] { return std::min(copies_.get_pinned_lsn(), archive_.get_pinned_lsn()); }),
       log_scrubber_(config.storage, directory_.get_path(), storage_.get_log(), storage_.get_commit_lsn()),
       store_scrubber_(config.storage, directory_),
       log_writer_(
@@ -52,6 +68,13 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
       read_pool_(kReadThreadCount),
       stop_signals_(io_context_, SIGTERM, SIGINT),
       tick_timer_(io_context_, kTickInterval, [this] { handle_tick(); }) {}
+
+Node::~Node() {
+  archived_log_.cancel_requests();
+  archive_.cancel_requests();
+  copy_host_.stop_jobs();
+  archive_host_.stop_jobs();
+}
 
 store::DatabaseDriver::Callbacks Node::make_driver_callbacks() {
   return {.on_replayed =
@@ -94,6 +117,7 @@ AdminService::Callbacks Node::make_admin_callbacks() {
             }
             return response;
           },
+      .apply_archive_command = std::bind_front(&ArchiveService::apply_command, &archive_),
       .probe_peer = std::bind_front(probe_peer, config_, node_config_)};
 }
 
@@ -165,6 +189,7 @@ void Node::handle_tick() {
   supervise_store();
   const auto expiry_lsn = maintenance_.take_payload_expiry(replica_.get_config().storage.payload_retention);
   if (expiry_lsn && is_primary_) clients_.expire_payloads(*expiry_lsn);
+  archive_.handle_tick(is_primary_, maintenance_.get_spare_bytes());
   clients_.handle_tick(get_time());
 }
 
@@ -223,6 +248,7 @@ void Node::handle_message(const std::string& peer, const consensus::PeerMessage&
         std::bind_front(&PeerNetwork::send_copy_reply, &network_, peer, message.copy_request().request_id()));
   }
   if (message.has_copy_response()) return copies_.get_client().handle_response(peer, message.copy_response());
+  if (message.has_archive_report()) return archive_.handle_report(peer, message.archive_report());
   replica_.handle_message(get_time(), peer, message);
   if (!message.has_record() && !message.has_record_update()) return;
   if (!replica_.get_level_check()) return io_context_.stop();

@@ -14,6 +14,8 @@
 #include "log/log_writer.h"
 #include "net/periodic_timer.h"
 #include "node/admin/admin_service.h"
+#include "node/archive/archive_service.h"
+#include "node/archive/archived_log_reader.h"
 #include "node/asio_copy_host.h"
 #include "node/client/client_service.h"
 #include "node/copy_service.h"
@@ -40,7 +42,7 @@ class Node final : private consensus::ReplicaHost,
 
   // Opens the data directory and the ports; throws on failure. The references must outlive the node.
   Node(const config::Config& config, const config::NodeConfig& node_config);
-  ~Node() override { copy_host_.stop_jobs(); }
+  ~Node() override;
 
   // Returns after SIGTERM or SIGINT, or when the storage has to be reopened. A primary first hands over.
   // Throws if this release does not support the cluster's feature level.
@@ -50,6 +52,7 @@ class Node final : private consensus::ReplicaHost,
   const consensus::ClusterRecord& get_record() const { return replica_.get_record(); }  // On the core thread.
   consensus::NodeStatus make_status() const { return replica_.make_status(); }          // On the core thread.
   ClientMetrics get_client_metrics() const { return clients_.get_metrics(); }           // On any thread.
+  const ArchivedLogReader& get_archived_log() const { return archived_log_; }
 
  private:
   // PeerNetwork::Handler.
@@ -115,10 +118,13 @@ class Node final : private consensus::ReplicaHost,
 
   consensus::Replica replica_;
   PeerNetwork network_;
+  ArchivedLogReader archived_log_;
   ClientService clients_;
   store::DatabaseDriver database_driver_;
   AsioCopyHost copy_host_;
   CopyService copies_;
+  AsioCopyHost archive_host_;
+  ArchiveService archive_;
   AdminService admin_;
   DiskMaintenance maintenance_;
   DiskProbe disk_probe_{env::get_posix_file_system(), directory_.get_path() / "log", storage_};

@@ -13,6 +13,8 @@ target_link_libraries(simulator PRIVATE simulator_library CLI11::CLI11)
 cmake_host_system_information(RESULT core_count QUERY NUMBER_OF_LOGICAL_CORES)
 math(EXPR seed_count "${core_count} * 100")
 add_test(NAME simulator COMMAND simulator --seeds ${seed_count})
+math(EXPR archive_seed_count "${core_count} * 10")
+add_test(NAME simulator_archive COMMAND simulator --first-seed 1000000000000 --seeds ${archive_seed_count})
 add_test(NAME simulator_determinism COMMAND simulator --first-seed 1000000 --seeds 20 --repeat)
 
 set(SITELOG_SIMULATOR_TESTS "*" CACHE STRING "The files NAME_test.cpp in simulator_test, as a list of patterns for NAME")

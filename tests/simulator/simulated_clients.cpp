@@ -32,7 +32,8 @@ SimulatedClients::SimulatedClients(World& world, Process& process, node::NodeSto
       database_(storage.get_database()),
       log_(storage.get_log()),
       replica_(replica),
-      reader_(database_, log_, published_state_, scan_cursors_),
+      archived_log_(database_, world.archives ? world.archives->list_locations() : std::vector<archive::SiteLocation>{}),
+      reader_(database_, log_, published_state_, scan_cursors_, &archived_log_),
       executor_({*this, database_, *this, published_state_, world.scenario.config},
                 /*frame_buffer_bytes=*/16 * kKiB) {}
 
@@ -183,6 +184,7 @@ void SimulatedClients::submit_read() {
 void SimulatedClients::advance_read(Request& request, TimePoint deadline) {
   const execution::ReadState& read = *request.read;
   if (!read.wait || reader_.is_wait_over(read, state_)) {
+    request.may_read_archive = true;
     if (reader_.attempt_read(request, state_, store::IoMode::kBlocking) == execution::ReadStatus::kDone) {
       request.stage = Request::Stage::kDone;
     } else if (read.wait.value().is_for_barrier) {
@@ -281,7 +283,7 @@ void SimulatedClients::check_write_is_stored(const Write& write, LedgerOracle::A
   CHECK_INVARIANT(reply.position == answer.position, "id {} was confirmed at {}, but is stored at {}",
                   write.id, format_position(answer.position), format_position(reply.position));
   if (const auto reference = reply.get_missing_payload()) {
-    const auto payload = database_.read_payload(*reference);
+    const auto payload = execution::CommittedLog(log_, &archived_log_).read_payload(database_, *reference);
     if (!payload && may_be_unreadable(reference->address)) return;
     if (payload && !*payload && reference->address < world_.max_expiry_lsn) return;
     CHECK_INVARIANT(payload && *payload == write.make_request().back(), "id {} has lost its payload: {}",

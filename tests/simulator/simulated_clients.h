@@ -8,6 +8,7 @@
 #include "consensus/replica/replica.h"
 #include "execution/executor.h"
 #include "execution/reader.h"
+#include "node/archive/archived_log_reader.h"
 #include "node/storage/node_storage.h"
 #include "simulator/simulated_links.h"
 #include "simulator/world.h"
@@ -33,6 +34,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   // Sends one of the kinds of request that log nothing.
   void submit_read();
   void handle_tick();
+  void log_meta_key(const store::Key& key, std::string value) { executor_.log_meta_key(key, std::move(value)); }
   // Gives clients the answers that have become due.
   void release_replies();
 
@@ -96,6 +98,7 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   execution::PublishedState published_state_;
   execution::StateSnapshot state_;
   execution::ScanCursors scan_cursors_;
+  node::ArchivedLogReader archived_log_;
   execution::Reader reader_;
   execution::Executor executor_;
   std::list<Call> calls_;

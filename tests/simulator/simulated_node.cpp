@@ -41,6 +41,7 @@ void SimulatedNode::open() {
                    storage_->get_initial_state(), static_cast<ReplicaHost&>(*this), *storage_, boot_page_,
                    get_time());
   copies_.start_service(*disk_, *storage_, *replica_);
+  if (world_.archives) archive_.emplace(world_, *this, *storage_, *replica_, *clients_);
   publish_store_health();
   if (storage_->get_log().has_faulty_range()) ++world_.statistics.faulty_start_count;
   spdlog::info("started with the log ending at {} and max_end_lsn={}",
@@ -48,6 +49,7 @@ void SimulatedNode::open() {
 }
 
 void SimulatedNode::close() {
+  archive_.reset();
   copies_.stop_service();
   replica_.reset();
   clients_.reset();
@@ -107,6 +109,10 @@ void SimulatedNode::submit_read() {
   run_step([this] { clients_.value().submit_read(); });
 }
 
+void SimulatedNode::submit_archive_command(const consensus::ArchiveCommand& command) {
+  schedule_step(0ms, [this, command] { archive_.value().get_service().apply_command(command, [](const Result<>&) {}); });
+}
+
 void SimulatedNode::handle_tick() {
   if (get_or_throw(replica_.value().get_config().find_node(get_name()))->site != get_site() &&
       (!world_.are_faults_enabled || world_.random.draw_percent(1)))
@@ -118,6 +124,7 @@ void SimulatedNode::handle_tick() {
   replica_.value().handle_tick(get_time());
   clients_.value().handle_tick();
   copies_.handle_tick(storage_->is_disk_full());
+  if (archive_) archive_->get_service().handle_tick(clients_.value().get_serving_state().is_primary, kGiB);
   publish_store_health();
   if (world_.random.draw_percent(20)) maintain_store();
 }
@@ -150,7 +157,13 @@ void SimulatedNode::maintain_store() {
   std::ignore =
       node::trim_log(*storage_, replica_.value().get_retain_lsn(),
                      {.min_bytes = retained_bytes / 4, .max_bytes = retained_bytes},
-                     [this](Lsn, Lsn end_lsn) { return end_lsn > copies_.get_service().get_pinned_lsn(); });
+                     [this](Lsn begin_lsn, Lsn end_lsn) {
+    if (end_lsn > copies_.get_service().get_pinned_lsn()) return true;
+    if (!archive_) return false;
+    if (end_lsn > archive_->get_service().get_pinned_lsn()) return true;
+    world_.archives.value().check_trim(storage_->get_database(), {begin_lsn, end_lsn});
+    return false;
+  });
   if (storage_->get_start_lsn() > start_lsn) ++world_.statistics.trim_count;
 }
 
@@ -158,6 +171,7 @@ void SimulatedNode::handle_message(const std::string& peer, const consensus::Pee
   world_.rule_oracle.observe_delivery(peer, get_name(), message);
   if (message.has_copy_request() || message.has_copy_response())
     return copies_.handle_message(find_node(peer), message);
+  if (message.has_archive_report()) return archive_.value().get_service().handle_report(peer, message.archive_report());
   replica_.value().handle_message(get_time(), peer, message);
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulator/process.h"
+#include "simulator/simulated_archive_host.h"
 #include "simulator/simulated_clients.h"
 #include "simulator/simulated_copy_host.h"
 #include "simulator/simulated_cpu.h"
@@ -27,6 +28,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
 
   void submit_writes(std::vector<Write> writes);
   void submit_read();
+  void submit_archive_command(const consensus::ArchiveCommand& command);
   void shut_down();
   // Kills the process, and loses the boot page and a random part of the unsynced writes. A kill alone keeps
   // both.
@@ -141,6 +143,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   std::optional<SimulatedClients> clients_;
   std::optional<consensus::Replica> replica_;
   SimulatedCopyHost copies_{world_, *this, copy_stall_count_};
+  std::optional<SimulatedArchiveHost> archive_;
   struct Progress {
     bool is_flushing = false;
     bool is_replaying = false;

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "consensus/record/record.h"
+#include "simulator/archive_scenario.h"
 #include "simulator/cluster.h"
 #include "simulator/fault_injector.h"
 #include "simulator/final_checks.h"
@@ -25,6 +26,7 @@ class Simulation {
     if (seed % 8 == 1)
       world_.etcd.contents.record.value().mutable_configuration()->clear_settings();  // To migrate.
     if (seed % 5 < 2) gateway_.emplace(world_, cluster_);
+    if (seed >= kFirstArchiveSeed) archive_.emplace(world_, cluster_);
   }
 
   Statistics run(bool checks_progress) {
@@ -51,6 +53,7 @@ class Simulation {
     if (gateway_) gateway_->check_progress([this](const auto& predicate) { return wait_until(predicate); });
     if (world_.random.draw_percent(50)) check_takeover();
     cluster_.stop_load();
+    if (archive_) archive_->check_archives();
     SITELOG_CHECK(wait_until([this] { return have_replicas_converged(world_, cluster_); }),
                   "the replicas did not converge: {}", describe_cluster());
     check_replicas(world_, cluster_);
@@ -246,6 +249,7 @@ class Simulation {
   Cluster cluster_{world_};
   FaultInjector faults_{world_, cluster_};
   std::optional<GatewayScenario> gateway_;
+  std::optional<ArchiveScenario> archive_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "consensus/recovery/monitor_host.h"
+#include "simulator/archive_sites.h"
 #include "simulator/ledger_oracle.h"
 #include "simulator/log_oracle.h"
 #include "simulator/network.h"
@@ -91,6 +92,7 @@ struct World {
   LedgerOracle ledger_oracle{log_oracle};
   ReservationOracle reservation_oracle{log_oracle, ledger_oracle};
   RuleOracle rule_oracle{scenario, scheduler};
+  std::optional<ArchiveSites> archives;  // Set it before the nodes start.
   Statistics statistics;
   Lsn max_expiry_lsn;  // No primary has expired a payload at or above this.
   bool are_faults_enabled = true;

@@ -5,6 +5,7 @@
 #include "admin/commit_outlook.h"
 #include "admin/operations/address_change.h"
 #include "admin/operations/address_checks.h"
+#include "admin/operations/archive_operations.h"
 #include "admin/operations/forced_promotion.h"
 #include "admin/reports/log_copies.h"
 #include "admin/sites.h"
@@ -251,7 +252,10 @@ Result<Report> run_operation(const ClusterClient& client, const ClusterState& st
     if (const auto new_state = wait_for_epoch(client, result->epoch()))
       add_state_warnings(client, state, *new_state, warnings);
   }
-  return report_operation(operation, *result, warnings);
+  Report report = report_operation(operation, *result, warnings);
+  if (operation.accept_data_loss())
+    add_discarded_archive_commits(client.get_config(), state.view.record(), Lsn{result->start_lsn()}, report);
+  return report;
 }
 
 }  // namespace sitelog::admin

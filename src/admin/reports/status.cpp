@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "admin/commit_outlook.h"
+#include "admin/reports/archive_status.h"
 #include "admin/reports/commit_progress.h"
 #include "admin/reports/explain.h"
 #include "admin/reports/log_copies.h"
@@ -232,6 +233,7 @@ Report report_status(const ClusterState& state, const config::Config& config,
                                      : "UNAVAILABLE: " + view.failover_blocker()});
   }
   add_silence_timeout(view.record(), config, report.json, rows);
+  add_archive_summary(state, config, report.json, rows);
   add_latency_rows(state, rows);
   if (state.membership) add_upgrade(assess_upgrade(state, config), report.json, rows);
   add_warnings(state, config, report.json, rows);

@@ -67,6 +67,10 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
     case NodeRequest::kListGateways:
       *response.mutable_gateways() = callbacks_.list_gateways();
       return send_result(response);
+    case NodeRequest::kArchiveCommand:
+      return callbacks_.apply_archive_command(
+          request.archive_command(),
+          [send_result](const Result<>& result) { send_result(result.map([] { return NodeResponse(); })); });
     case NodeRequest::kProbePeer:
       return start_read(
           [this, peer = request.probe_peer()] {

@@ -27,6 +27,8 @@ class AdminService {
     StoreCheck verify_store;                       // Unlike the others, called on the verification's thread.
     std::function<Result<>()> attest;
     std::function<ListGatewaysResponse()> list_gateways;
+    std::function<void(const consensus::ArchiveCommand&, std::function<void(const Result<>&)>)>
+        apply_archive_command;
     std::function<Result<>(const ProbePeerRequest&)> probe_peer;  // Blocks, so it runs on the read thread.
   };
 

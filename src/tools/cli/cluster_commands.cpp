@@ -54,6 +54,8 @@ void add_topology_options(CLI::App& command, UpOptions& options) {
       "--tls", [&] { options.has_tls = true; },
       "Require TLS and passwords; DIR/tls gets the certificates and the users admin, writer, reader and "
       "gateway");
+  command.add_flag("--archive", options.adds_archives,
+                   "Archive the log to DIR/archive/SITE, one directory for each data site");
   command.add_flag_callback(
       "--intra-site-links", [&] { options.has_intra_site_links = true; },
       "Route the traffic inside each site through the link emulator too");

@@ -19,6 +19,7 @@ void add_settings_commands(CLI::App& application);
 void add_member_commands(CLI::App& application);  // switchover, promote, member, replay
 void add_upgrade_commands(CLI::App& application);
 void add_backup_commands(CLI::App& application);  // backup, restore
+void add_archive_commands(CLI::App& application);
 void add_store_commands(CLI::App& application);
 void add_bench_command(CLI::App& application);
 void add_cluster_commands(CLI::App& application);

@@ -44,8 +44,8 @@ int run_command_line(int argument_count, char** arguments) {
   for (const auto add_commands :
        {add_demo_command, add_process_commands, add_gateway_command, add_certificates_command,
         add_setup_commands, add_inspection_commands, add_rule_commands, add_settings_commands,
-        add_member_commands, add_upgrade_commands, add_backup_commands, add_store_commands, add_bench_command,
-        add_cluster_commands, add_log_commands}) {
+        add_member_commands, add_upgrade_commands, add_backup_commands, add_archive_commands,
+        add_store_commands, add_bench_command, add_cluster_commands, add_log_commands}) {
     add_commands(application);
   }
   try {

@@ -210,12 +210,18 @@ void prepare_cluster_files(const Directory& directory, const UpOptions& options)
                                  : get_or_throw(config::load_config(directory.get_config_path()));
   if (is_new && topology.has_tls) add_security_settings(directory, config);
   apply_rule_options(is_new, options, config);
+  const bool adds_archives = options.adds_archives && config.archives.empty();
+  const std::vector<SiteSize> archived_sites = adds_archives ? topology.sites : std::vector<SiteSize>{};
+  for (const SiteSize& site : archived_sites)
+    config.archives.push_back({site.name, "file://" + directory.get_archive_directory(site.name).string()});
   std::string config_text = config::format_config(config);
   for (const std::string& setting : options.settings)
     config_text = get_or_throw(apply_setting(config_text, setting));
   create_private_directory(directory.get_root());
   spread_subdirectories(directory.get_root());
-  if (is_new || !options.settings.empty()) install_config(directory, config_text);
+  if (is_new || adds_archives || !options.settings.empty()) install_config(directory, config_text);
+  for (const SiteSize& site : archived_sites)
+    create_private_directory(directory.get_archive_directory(site.name));
 
   if (is_new && topology.has_tls) create_credentials(config);
 

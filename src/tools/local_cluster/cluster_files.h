@@ -12,7 +12,7 @@
 namespace sitelog::local_cluster {
 
 // An unset value is the default for a new cluster, and the stored value for an existing one. Only the last
-// three options may differ from those that an existing cluster was created with.
+// four options may differ from those that an existing cluster was created with.
 struct UpOptions {
   std::optional<int> base_port;
   std::optional<std::vector<SiteSize>> sites;
@@ -25,6 +25,7 @@ struct UpOptions {
   std::optional<std::string> rule;
   std::optional<std::string> site_loss_rule;
   std::map<std::string, AckLevel> ack_levels;
+  bool adds_archives = false;  // Unless the configuration has some.
   std::optional<double> round_trip_ms;
   std::vector<std::string> settings;  // Each is "section.key=value".
   bool is_session_shared = false;     // Not stored.

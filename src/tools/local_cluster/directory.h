@@ -14,6 +14,9 @@ class Directory {
   const std::filesystem::path& get_root() const { return root_; }
   std::filesystem::path get_config_path() const { return root_ / "cluster.toml"; }
   std::filesystem::path get_data_directory(const std::string& name) const { return root_ / name; }
+  std::filesystem::path get_archive_directory(const std::string& site) const {
+    return root_ / "archive" / site;
+  }
   std::filesystem::path get_tls_directory() const { return root_ / "tls"; }
   std::filesystem::path get_log_directory() const { return root_ / "logs"; }
   std::filesystem::path get_log_path(const std::string& name) const {

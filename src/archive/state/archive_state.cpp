@@ -1,0 +1,115 @@
+#include "archive/state/archive_state.h"
+
+#include <algorithm>
+
+#include "base/mutation.h"
+#include "consensus/record/record.h"
+#include "store/record.h"
+
+namespace sitelog::archive {
+namespace {
+
+BranchId get_branch_id(const consensus::ArchiveBranch& branch) {
+  return {branch.cluster_id(), Epoch{branch.epoch()}, branch.claim_id()};
+}
+
+}  // namespace
+
+Result<VisibleState> read_archive_state(const store::Database& database) {
+  store::ReadSet keys;
+  const store::ReadSet::Index index = keys.add_key(kArchiveStateKey);
+  SITELOG_RETURN_IF_ERROR(database.read(keys, store::IoMode::kBlocking));
+  VisibleState result{keys.get_position().lsn};
+  const std::optional<std::string_view> value = keys.get_version(index).value;
+  if (!value) return result;
+  ArchiveState& state = result.state.emplace();
+  if (state.ParseFromArray(value->data(), static_cast<int>(value->size())) && !state.branches().empty())
+    return result;
+  return make_error(ErrorCode::kCorruption, "the trim record of {} bytes is malformed", value->size());
+}
+
+std::string encode_chain(const Sha256& chain) { return {chain.begin(), chain.end()}; }
+
+Sha256 decode_chain(std::string_view bytes) {
+  Sha256 chain{};
+  std::ranges::copy(bytes.substr(0, chain.size()), chain.begin());
+  return chain;
+}
+
+int find_branch_index(const ArchiveState& state, Lsn lsn) {
+  int index = state.branches_size() - 1;
+  while (index > 0 && Lsn{state.branches(index).base_lsn()} > lsn) --index;
+  return index;
+}
+
+Branch make_branch(const ArchiveState& state, int index) {
+  const consensus::ArchiveBranch& branch = state.branches(index);
+  return {.id = get_branch_id(branch),
+          .parent = index == 0 ? std::nullopt : std::optional(get_branch_id(state.branches(index - 1))),
+          .fork_lsn = Lsn{branch.fork_lsn()},
+          .base_lsn = Lsn{branch.base_lsn()},
+          .base_chain = decode_chain(branch.base_chain())};
+}
+
+BranchId get_last_branch_id(const ArchiveState& state) { return get_branch_id(*state.branches().rbegin()); }
+
+bool is_on_branch(const ArchiveState& state, const consensus::ClusterRecord& record) {
+  const BranchId branch = get_last_branch_id(state);
+  // Otherwise: after a forced promotion, two histories compete for the names of one branch.
+  return branch.cluster_id == record.cluster_id() &&
+         (branch.epoch == consensus::find_last_branch_epoch(record) || is_mutated("archive_without_branches"));
+}
+
+const ArchiveEntry* find_entry(const ArchiveState& state, std::string_view site) {
+  const auto entry = std::ranges::find(state.archives(), site, &ArchiveEntry::site);
+  return entry == state.archives().end() ? nullptr : &*entry;
+}
+
+ArchivePoint get_start_point(const ArchiveState& state) {
+  ArchivePoint point;
+  point.set_lsn(state.branches(0).base_lsn());
+  return point;
+}
+
+ArchivePoint find_hold_point(const ArchiveState& state) {
+  ArchivePoint point = get_start_point(state);
+  for (const ArchiveEntry& entry : state.archives()) {
+    // Otherwise: the nodes trim log whose only copy is in one site, or in one bucket with two URLs.
+    const auto is_second_copy = [&](const ArchiveEntry& other) {
+      return (other.location_id() != entry.location_id() && other.end().lsn() >= entry.end().lsn()) ||
+             is_mutated("trim_after_one_archive");
+    };
+    const bool is_sufficient = state.only_site().empty() ? std::ranges::any_of(state.archives(), is_second_copy)
+                                                         : entry.site() == state.only_site();
+    if (is_sufficient && entry.end().lsn() > point.lsn()) point = entry.end();
+  }
+  return point;
+}
+
+LsnRanges list_object_ranges(const ArchiveState& state, Lsn end_lsn) {
+  const Lsn start_lsn{state.branches(0).base_lsn()};
+  if (start_lsn >= end_lsn) return {};
+  LsnRanges gaps;
+  for (const consensus::ArchiveGap& gap : state.gaps())
+    gaps.push_back({Lsn{gap.begin_lsn()}, Lsn{gap.end_lsn()}});
+  return subtract_ranges({{start_lsn, end_lsn}}, gaps);
+}
+
+store::ArchiveCoverage make_coverage(const ArchiveState& state) {
+  return {.ranges = list_object_ranges(state, Lsn{state.archived_lsn()}),
+          .hold_lsn = state.is_stopped() ? std::nullopt : std::optional(Lsn{find_hold_point(state).lsn()})};
+}
+
+Result<FrameContent> inspect_frame(const log::Frame& frame) {
+  thread_local std::vector<store::Change> changes;
+  FrameContent content;
+  for (const log::Record record : frame) {
+    SITELOG_RETURN_IF_ERROR(store::decode_record(record.bytes, changes));
+    const bool is_client_write = std::ranges::any_of(changes, [](const store::Change& change) { return change.key.space != store::KeySpace::kMeta; });
+    content.client_write_count += is_client_write ? 1 : 0;
+    content.has_cut |= !is_client_write && std::ranges::count(changes, kArchiveCutKey, &store::Change::key) != 0;
+  }
+  return content;
+}
+
+}  // namespace sitelog::archive

@@ -1,0 +1,262 @@
+// The archive under the faults of its locations. ArchiveSites checks every trim.
+#include "archive/state/coordinator.h"
+#include "simulator/archive_scenario.h"
+#include "simulator/final_checks.h"
+#include "simulator/standard_cluster.h"
+
+namespace sitelog::simulator {
+namespace {
+
+using Fault = ArchiveSites::Fault;
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr std::size_t kMain = 0;
+constexpr std::size_t kDr = 1;
+
+class ArchiveTest : public StandardClusterTest {
+ protected:
+  ArchiveTest() {
+    world_.scenario.storage.database.keep_payloads_in_log = true;
+    world_.scenario.payload_retention_bytes = 0;
+  }
+
+  void start_archiving() {
+    start_cluster();
+    ASSERT_TRUE(wait_for_trim("main1"));
+  }
+
+  consensus::ArchiveStatus get_status() { return get_archive_status(world_, get_cluster()); }
+  Lsn get_start_lsn(const std::string& name) { return get_node(name).get_storage().get_start_lsn(); }
+
+  // Waits until the node has trimmed all the log that it has now.
+  bool wait_for_trim(const std::string& name, Duration timeout = 40s) {
+    const Lsn end_lsn = get_node(name).get_storage().get_end_lsn();
+    return wait_until(timeout, [&] { return get_start_lsn(name) > end_lsn; });
+  }
+
+  void set_only_site(const std::string& site) {
+    consensus::ArchiveCommand command;
+    command.set_only_site(site);
+    submit_archive_command(world_, get_cluster(), command);
+  }
+  void set_stopped(bool is_stopped) {
+    consensus::ArchiveCommand command;
+    command.set_is_stopped(is_stopped);
+    submit_archive_command(world_, get_cluster(), command);
+  }
+
+  void store_objects(std::size_t index, const std::map<std::string, std::string>& objects) {
+    for (const auto& [name, bytes] : objects) get_or_throw(sites_.get_store(index).replace(name, bytes));
+  }
+
+  // Ends the load, and checks both locations and every node's payloads.
+  void check_archives() {
+    get_cluster().stop_load();
+    run_for(6s);
+    ASSERT_TRUE(wait_until(60s, [&] { return have_archives_caught_up(world_, get_cluster()); }))
+        << get_status().DebugString();
+    sites_.check_locations(get_status().state());
+    ASSERT_TRUE(wait_until(30s, [&] { return have_replicas_converged(world_, get_cluster()); }));
+    check_replicas(world_, get_cluster());
+  }
+
+  ArchiveSites& sites_ = world_.archives.emplace(std::array<std::string, 2>{"main", "dr"}, world_.log_oracle);
+};
+
+TEST_P(ArchiveTest, StandbysUploadWithinFiveSecondsAndAnIdleClusterLogsNothing) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  const consensus::ArchiveStatus status = get_status();
+  for (const consensus::ArchiveEntry& entry : status.state().archives()) {
+    EXPECT_THAT(entry.uploader(), testing::StartsWith(entry.site()));
+    EXPECT_NE(entry.uploader(), "main1");
+  }
+  EXPECT_FALSE(wait_until(10s, [&] { return get_status().lag_ms() > 5000; }));
+  ASSERT_NO_FATAL_FAILURE(check_archives());
+  run_for(2s);
+  const Lsn end_lsn = get_node("main1").get_storage().get_end_lsn();
+  run_for(20s);
+  EXPECT_EQ(get_node("main1").get_storage().get_end_lsn(), end_lsn);
+}
+
+// Catches: trim_after_one_archive, trim_unarchived_log
+TEST_P(ArchiveTest, OutageStopsTrimmingButNoCommit) {
+  world_.scenario.storage.database.keep_payloads_in_log = GetParam() % 2 == 0;
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  sites_.set_fault(kDr, Fault::kOutage);
+  EXPECT_FALSE(wait_for_trim("main1", 15s));
+  EXPECT_TRUE(wait_for_confirmation(1s));
+  EXPECT_THAT(get_status().problems(), Contains(HasSubstr("site dr fails")));
+  EXPECT_GT(get_status().lag_ms(), 10'000);
+  EXPECT_TRUE(get_status().has_seconds_until_full());
+  sites_.set_fault(kDr, Fault::kNone);
+  EXPECT_TRUE(wait_for_trim("main1"));
+  check_archives();
+}
+
+// Catches: count_object_without_read_back
+TEST_P(ArchiveTest, LostOrTruncatedWriteDoesNotCount) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  for (const Fault fault : {Fault::kLostWrite, Fault::kTruncatedWrite}) {
+    sites_.set_fault(kDr, fault);
+    EXPECT_FALSE(wait_for_trim("main1", 6s));
+    sites_.set_fault(kDr, Fault::kNone);
+    EXPECT_TRUE(wait_for_trim("main1"));
+  }
+  check_archives();
+}
+
+// Catches: archive_uncommitted_log
+TEST_P(ArchiveTest, UploadsOnlyCommittedLog) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  for (SimulatedNode* node : find_nodes("dr")) node->add_flush_delay(400ms);
+  const archive::BranchId branch = archive::get_last_branch_id(get_status().state());
+  EXPECT_FALSE(wait_until(10s, [&] {
+    return get_or_throw(archive::find_last_log_object(sites_.get_store(kMain), branch)) >
+           get_node("main1").get_storage().get_commit_lsn();
+  }));
+}
+
+// Catches: trust_emptied_archive
+TEST_P(ArchiveTest, EmptiedLocationIsFilledFromTheOther) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  sites_.empty_location(kDr);
+  run_for(3s);
+  check_archives();
+}
+
+// Catches: extend_emptied_archive
+TEST_P(ArchiveTest, ObjectsInAnEmptyMountPointDoNotCountForTheVolume) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  for (int count = 0; count < 3; ++count) {
+    const std::map<std::string, std::string> objects = sites_.get_store(kDr).copy_objects();
+    sites_.empty_location(kDr);
+    run_for(2500ms);
+    sites_.empty_location(kDr);
+    store_objects(kDr, objects);
+    run_for(7s);
+  }
+  check_archives();
+}
+
+// Catches: fill_across_missing_object
+TEST_P(ArchiveTest, ReplacementDoesNotCountWhileItsSourceLacksAnObject) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  run_for(4s);
+  for (const auto& node : get_cluster().get_nodes()) ASSERT_TRUE(wait_for_trim(node->get_name()));
+  const archive::BranchId branch = archive::get_last_branch_id(get_status().state());
+  const std::vector<Lsn> end_lsns = get_or_throw(archive::list_log_objects(sites_.get_store(kMain), branch, {}, 2));
+  const std::map<std::string, std::string> objects = sites_.get_store(kMain).copy_objects();
+  sites_.allow_unarchived_trims();
+  sites_.get_store(kMain).remove_object(archive::format_log_object_name(branch, end_lsns.back()));
+  sites_.empty_location(kDr);
+  run_for(15s);
+  EXPECT_LE(Lsn{get_status().hold_lsn()}, end_lsns.front());
+  EXPECT_THAT(get_status().problems(), Contains(HasSubstr("archive verify")));
+  store_objects(kMain, objects);
+  check_archives();
+}
+
+TEST_P(ArchiveTest, OneArchiveRuleTrimsByTheNamedSiteOnly) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  sites_.allow_unarchived_trims();
+  sites_.set_fault(kMain, Fault::kOutage);
+  set_only_site("main");
+  EXPECT_FALSE(wait_for_trim("main1", 10s));
+  set_only_site("dr");
+  EXPECT_TRUE(wait_for_trim("main1"));
+  sites_.set_fault(kMain, Fault::kNone);
+  set_only_site("");
+  check_archives();
+}
+
+// Catches: archive_without_branches
+TEST_P(ArchiveTest, ForcedPromotionStartsABranchAndLeavesTheDiscardedLog) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  const archive::BranchId parent = archive::get_last_branch_id(get_status().state());
+  kill_processes("dr2");
+  run_for(8s);
+  consensus::Operation operation;
+  operation.set_primary("dr2");
+  operation.set_accept_data_loss(true);
+  for (const char* name : {"main1", "main2", "main3", "main4", "dr1"}) {
+    kill_processes(name);
+    operation.add_destroyed_nodes(name);
+  }
+  start_processes("dr2");
+  run_for(12s);
+  get_cluster().submit_operation(operation);
+  ASSERT_TRUE(wait_for_new_epoch(30s));
+  const Lsn fork_lsn{get_record().history().rbegin()->start_lsn()};
+  start_processes("all");
+  ASSERT_TRUE(wait_for_confirmation(60s));
+  run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(check_archives());
+  const archive::Branch branch = archive::make_branch(get_status().state(), get_status().state().branches_size() - 1);
+  EXPECT_EQ(branch.parent, parent);
+  EXPECT_EQ(branch.fork_lsn, fork_lsn);
+  EXPECT_GT(get_or_throw(archive::find_last_log_object(sites_.get_store(kDr), parent)), fork_lsn);
+}
+
+// Catches: accept_report_of_other_branch
+TEST_P(ArchiveTest, PrimaryIgnoresAReportOfAnotherBranch) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  const consensus::ArchiveState state = get_status().state();
+  node::NodeStorage& storage = get_node("main1").get_storage();
+  archive::Coordinator coordinator(
+      state, get_record(), {}, storage.get_log(), storage.get_commit_lsn(), [](const auto&, const auto&) {}, {});
+  const consensus::ArchiveEntry& entry = state.archives(0);
+  archive::NodeReport node;
+  consensus::LocationReport& location = *node.report.add_locations();
+  location.set_site(entry.site());
+  location.set_location_id(entry.location_id());
+  location.set_is_uploader(true);
+  location.set_generation(state.generation());
+  location.mutable_end()->set_lsn(state.head().lsn() + 1);
+  for (const std::uint64_t branch_epoch : {1, 0}) {
+    node.report.set_branch_epoch(branch_epoch);
+    coordinator.handle_report(entry.uploader(), node);
+    EXPECT_EQ(coordinator.get_state().head().lsn() > state.head().lsn(), branch_epoch == 0);
+  }
+}
+
+TEST_P(ArchiveTest, OperatorSkipsAFrameThatIsDamagedOnEveryNode) {
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  for (const std::size_t index : {kMain, kDr}) sites_.set_fault(index, Fault::kOutage);
+  run_for(3s);
+  const Lsn lsn = get_node("main1").get_storage().get_end_lsn();
+  run_for(10s);
+  for (const auto& node : get_cluster().get_nodes()) node->get_disk().flip_log_bit(node->get_storage().get_log(), lsn);
+  for (const std::size_t index : {kMain, kDr}) sites_.set_fault(index, Fault::kNone);
+  run_for(5s);
+  EXPECT_THAT(get_status().problems(), Contains(HasSubstr("sitelog archive skip")));
+  consensus::ArchiveCommand command;
+  command.set_skips_unreadable_log(true);
+  submit_archive_command(world_, get_cluster(), command);
+  EXPECT_TRUE(wait_for_trim("main1"));
+  ASSERT_EQ(get_status().state().gaps_size(), 1);
+  EXPECT_LE(Lsn{get_status().state().gaps(0).begin_lsn()}, lsn);
+  check_archives();
+}
+
+TEST_P(ArchiveTest, StopLeavesAGapOnlyIfLogWasTrimmedMeanwhile) {
+  const bool keeps_payloads = GetParam() % 2 == 0;
+  world_.scenario.storage.database.keep_payloads_in_log = keeps_payloads;
+  world_.scenario.retained_log_bytes = keeps_payloads ? kGiB : 16 * kKiB;
+  ASSERT_NO_FATAL_FAILURE(start_archiving());
+  sites_.allow_unarchived_trims();
+  set_stopped(true);
+  run_for(1s);
+  const std::size_t object_count = sites_.get_store(kMain).copy_objects().size();
+  EXPECT_EQ(wait_for_trim("main1", 15s), !keeps_payloads);
+  EXPECT_EQ(sites_.get_store(kMain).copy_objects().size(), object_count);
+  set_stopped(false);
+  EXPECT_TRUE(wait_for_trim("main1"));
+  EXPECT_EQ(get_status().state().gaps_size(), keeps_payloads ? 0 : 1);
+  check_archives();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ArchiveTest, testing::Range<std::uint64_t>(0, 2));
+
+}  // namespace
+}  // namespace sitelog::simulator

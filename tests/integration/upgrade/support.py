@@ -54,9 +54,9 @@ class GatewayLoad(Load):
         try:
             with Connection(address, RECOVERY_TIMEOUT) as connection:
                 while not self._is_cancelled and not self._is_draining:
-                    transfers = [Transfer(next(ids), *generator.sample(ACCOUNTS, 2), generator.randint(1, 1000),
-                                          generator.randbytes(PAYLOAD_BYTES), time.monotonic())
-                                 for _ in range(BATCH_SIZE)]
+                    transfers = [Transfer(next(ids), *generator.sample(ACCOUNTS, 2),
+                                          generator.randint(1, 1000), generator.randbytes(PAYLOAD_BYTES),
+                                          time.monotonic()) for _ in range(BATCH_SIZE)]
                     self._send_transfers(connection, transfers)
                     self._failures += [f"{transfer.id} got an error from {address}" for transfer in transfers
                                        if transfer.position is None]

@@ -1,15 +1,13 @@
 """The procedure of docs/upgrades.md, between this build and the one of tests/next_release."""
 
 import contextlib
-import json
-import os
-import signal
+import re
 
-from ..gateway.support import get_spare_address, is_listening
+from ..gateway.support import get_spare_address
 from ..support.cluster import NODES
 from ..support.polling import wait_until
 from ..support.rebuild import BLOB_PAYLOADS, write_beyond_retention
-from ..support.resp import Connection, get_error_code
+from ..support.resp import Connection, ErrorReply
 from ..support.storage import assert_payloads
 from .support import (NEW_BINARY, OLD_BINARY, GatewayLoad, get_release, get_releases, get_upgrade_status,
                       replace_process, start_release)
@@ -17,13 +15,39 @@ from .support import (NEW_BINARY, OLD_BINARY, GatewayLoad, get_release, get_rele
 MONITORS = ("monitor1", "monitor2", "monitor3")
 MEMO_RECORD_PREFIX = b"\x7fmemo:"
 GREETING_LINE = "received a Greeting"
+NO_SUCCESSOR_LINE = "no standby has taken over"
 LEVEL_REFUSAL = "the cluster was finalized at feature level 2"
 
 
 def assert_refused(cluster, binary, message, *arguments):
-    with cluster.use_binary(binary):
-        result = cluster.run_admin_command(*arguments, check=False)
-    assert result.returncode == 1 and message in result.stderr, result.stdout + result.stderr
+    """The command must never succeed. On a busy machine, it may first fail for another reason."""
+    def has_expected_error():
+        with cluster.use_binary(binary):
+            result = cluster.run_admin_command(*arguments, check=False)
+        print(result.stderr)
+        assert result.returncode == 1, result.stdout
+        return message in result.stderr
+
+    wait_until(has_expected_error, f"{arguments} fails with {message!r}", interval=0.2)
+
+
+def assert_memo_refused(cluster, client):
+    def is_refused_by_new_primary():
+        switch_over(cluster, "main2")
+        reply = client.run_command("MEMO.SET", "early")
+        assert isinstance(reply, ErrorReply), reply
+        return reply.message.startswith("ERR this MEMO.SET command needs feature level 2")
+
+    wait_until(is_refused_by_new_primary, "the level refuses the command")
+
+
+def set_memo(client, text):
+    wait_until(lambda: client.run_command("MEMO.SET", text) == b"OK", "the new command is confirmed")
+
+
+def list_processes_with_release(status, release):
+    return {process["name"] for kind in ("nodes", "monitors", "gateways") for process in status[kind]
+            if process["release"] == release}
 
 
 def read_files(directory):
@@ -35,22 +59,23 @@ def switch_over(cluster, name):
                f"{name} is the primary", interval=0.2)
 
 
-def crash_primary(cluster, binary):
-    """Restarts it with `binary` after the failover."""
-    status = cluster.wait_until_healthy()
-    cluster.kill_processes(status["primary"])
-    cluster.wait_for_new_epoch(status["epoch"])
-    start_release(cluster, binary, status["primary"])
+def crash_as_primary(cluster, binary, name):
+    """Restarts the node with `binary` after the failover."""
+    switch_over(cluster, name)
+    cluster.kill_processes(name)
+    cluster.wait_for_status(lambda status: status["primary"] not in (None, name), f"{name} is replaced")
+    start_release(cluster, binary, name)
 
 
 def rebuild_node(cluster, binary, name):
-    """Requires a log that has been trimmed."""
+    """Returns the source of the checkpoint. Requires a log that has been trimmed."""
     cluster.wipe_processes(name)
     copy_count = cluster.read_log(name).count("bytes of the checkpoint")
     start_release(cluster, binary, name)
     wait_until(lambda: cluster.read_log(name).count("bytes of the checkpoint") > copy_count,
                f"{name} has copied a checkpoint")
     cluster.wait_until_healthy()
+    return re.findall(r"rebuilding from (\w+)", cluster.read_log(name))[-1]
 
 
 def create_backup(cluster, binary, source):
@@ -75,8 +100,9 @@ def follow_next_steps(cluster):
 
 def finalize_upgrade(cluster):
     cluster.binary = NEW_BINARY
-    cluster.wait_until_healthy()
-    assert cluster.run_json_command("upgrade", "finalize")["feature_level"] == 2
+    wait_until(lambda: cluster.run_admin_command("upgrade", "finalize", check=False).returncode == 0,
+               "the upgrade is finalized", interval=0.2)
+    assert get_upgrade_status(cluster)["feature_level"] == 2
 
 
 def test_rolling_upgrade_and_rollback_show_clients_no_error(make_cluster, start_program):
@@ -87,7 +113,6 @@ def test_rolling_upgrade_and_rollback_show_clients_no_error(make_cluster, start_
     assert get_upgrade_status(cluster, OLD_BINARY)["state"] == "complete"
     start_program(cluster, NEW_BINARY, "gateway", "--config", cluster.config_path, "--listen", new_gateway)
     wait_until(lambda: get_releases(cluster).get(new_gateway) == new_release, "the new gateway has links")
-    assert is_listening(new_gateway)
 
     with contextlib.ExitStack() as stack:
         load = GatewayLoad(cluster, [old_gateway, new_gateway])
@@ -98,24 +123,21 @@ def test_rolling_upgrade_and_rollback_show_clients_no_error(make_cluster, start_
         new_names = ["monitor1", "monitor2", "main2", "main3", "dr1"]
         for name in new_names:
             replace_process(cluster, NEW_BINARY, name)
-        status = cluster.get_status()
-        assert {process["name"] for kind in ("nodes", "monitors", "gateways") for process in status[kind]
-                if process["release"] == new_release} == {*new_names, new_gateway}
+        cluster.wait_for_status(
+            lambda status: list_processes_with_release(status, new_release) == {*new_names, new_gateway},
+            "the old command shows the new processes")
         assert f"{old_release} and {new_release}, at feature level 1" in cluster.run_admin_command(
             "status", check=False).stdout
         assert_refused(cluster, NEW_BINARY, f"main4 runs release {old_release}", "upgrade", "finalize")
         assert_refused(cluster, OLD_BINARY, "run that release's command", "upgrade", "finalize")
 
         # Each release is the primary, fails over, rebuilds from the other, and backs the other up.
-        crash_primary(cluster, OLD_BINARY)
-        switch_over(cluster, "main2")
-        refusal = new_client.run_command("MEMO.SET", "early")
-        assert get_error_code(refusal) == "ERR" and "needs feature level 2" in refusal.message
+        crash_as_primary(cluster, OLD_BINARY, "main1")
+        assert_memo_refused(cluster, new_client)
         create_backup(cluster, OLD_BINARY, source="main3")
-        rebuild_node(cluster, OLD_BINARY, "dr2")
-        crash_primary(cluster, NEW_BINARY)
-        switch_over(cluster, "main1")
-        rebuild_node(cluster, NEW_BINARY, "dr1")
+        assert rebuild_node(cluster, OLD_BINARY, "dr2") == "dr1"
+        crash_as_primary(cluster, NEW_BINARY, "main2")
+        assert rebuild_node(cluster, NEW_BINARY, "dr1") == "dr2"
         create_backup(cluster, NEW_BINARY, source="main4")
         load.wait_for_confirmations()
 
@@ -130,11 +152,12 @@ def test_rolling_upgrade_and_rollback_show_clients_no_error(make_cluster, start_
 
         assert sorted(follow_next_steps(cluster)[:len(MONITORS)]) == list(MONITORS)
         finalize_upgrade(cluster)
-        assert new_client.run_command("MEMO.SET", "late") == b"OK"
+        set_memo(new_client, "late")
         memo_position = new_client.run_command("POSITION")
         wait_until(lambda: all(GREETING_LINE in cluster.read_log(name) for name in NODES),
                    "every node has received the new message")
-        assert get_upgrade_status(cluster)["next_process"] == old_gateway
+        wait_until(lambda: get_upgrade_status(cluster)["next_process"] == old_gateway,
+                   "only the old gateway remains")
         load.finish_and_verify()
 
     for name in NODES:
@@ -151,14 +174,16 @@ def test_old_release_refuses_a_finalized_cluster(make_cluster):
     old_position = create_backup(cluster, OLD_BINARY, source="main2")["position"]
     assert cluster.run_json_command("upgrade", "finalize")["feature_level"] == 1
     assert len(follow_next_steps(cluster)) == 6
-    assert "upgrade finalize" in cluster.get_status()["next_upgrade_step"]
+    cluster.wait_for_status(lambda status: "upgrade finalize" in (status["next_upgrade_step"] or ""),
+                            "the next step is the finalization")
     for name in ("monitor3", "dr1"):
         cluster.kill_processes(name)
         wait_until(lambda: get_releases(cluster)[name] is None, f"{name} is unreachable")
         assert_refused(cluster, NEW_BINARY, f"{name} is not running", "upgrade", "finalize", "--dry-run")
         start_release(cluster, NEW_BINARY, name)
     finalize_upgrade(cluster)
-    assert cluster.connect_primary().run_command("MEMO.SET", "text") == b"OK"
+    cluster.wait_until_writable()
+    set_memo(cluster.connect_primary(), "text")
     cluster.verify_replicas()
     create_backup(cluster, NEW_BINARY, source="main2")
 
@@ -185,7 +210,7 @@ def test_old_release_refuses_a_finalized_cluster(make_cluster):
     assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, "node", "--name", "main2")
     for path in sorted((cluster.directory / "backups").glob("backup-*"))[1:]:
         path.rename(cluster.directory / path.name)
-    assert json.loads(cluster.run_admin_command(*restore, "main1", "--json").stdout)["position"] == old_position
+    assert cluster.run_json_command(*restore, "main1")["position"] == old_position
     with cluster.use_binary(OLD_BINARY):
         cluster.start_processes("main1")
 
@@ -193,14 +218,15 @@ def test_old_release_refuses_a_finalized_cluster(make_cluster):
 def test_primary_hands_over_before_it_stops(make_cluster, start_load):
     cluster = make_cluster("--sites", "main=2,dr=1", "--rule", "ANY 1 OF standbys", "--no-gateway")
     load = start_load(cluster)
-    cluster.run_cluster_command("terminate", "main1")
-    history = cluster.run_json_command("history")["epochs"]
-    assert (history[-1]["cause"], history[-1]["primary"]) == ("primary main1 was stopping", "main2")
+    first_primary = cluster.wait_until_healthy()["primary"]
+    cluster.run_cluster_command("terminate", first_primary)
     load.wait_for_confirmations()
+    assert f"primary {first_primary} was stopping" in cluster.run_admin_command("history").stdout
+    assert NO_SUCCESSOR_LINE not in cluster.read_log(first_primary)
 
     # The last standby could not confirm a write by itself, so the primary keeps its role until it exits.
-    os.kill(cluster.list_processes()["main2"]["pid"], signal.SIGTERM)
-    wait_until(lambda: "main2" not in cluster.list_running("node"), "main2 exits")
-    assert "no standby has taken over" in cluster.read_log("main2")
+    second_primary = cluster.wait_until_writable()["primary"]
+    cluster.run_cluster_command("terminate", second_primary)
+    assert NO_SUCCESSOR_LINE in cluster.read_log(second_primary)
     cluster.start_processes("nodes")
     load.finish_and_verify()

@@ -110,6 +110,8 @@ struct StorageConfig {
   // The account table, caches, write buffers and the tail together. Unset is "auto": see
   // node/storage/storage_options.h.
   std::optional<std::uint64_t> memory_bytes;
+  // The log that a start after a crash may have to replay. A larger value rewrites the store less often.
+  std::uint64_t max_replay_bytes = 4 * kGiB;
   std::uint64_t scrub_rate =
       16 * kMiB;  // Bytes of log that are verified per second; 0 disables the scrubber.
   Duration scrub_interval = std::chrono::hours(24);  // The least time between the starts of two passes.

@@ -80,6 +80,7 @@ void visit_keys(Visitor& visitor, StorageConfig& storage) {
                     DurationCodec{1s, 365 * 86400s});
   visitor.visit_key("min_free_bytes", storage.min_free_bytes, SizeCodec{0});
   visitor.visit_key("memory_bytes", storage.memory_bytes, AutomaticSizeCodec{{64 * kMiB}});
+  visitor.visit_key("max_replay_bytes", storage.max_replay_bytes, SizeCodec{kMiB});
   visitor.visit_key("scrub_rate", storage.scrub_rate, SizeCodec{0});
   visitor.visit_key("scrub_interval", storage.scrub_interval, DurationCodec{1s, 365 * 86400s});
   visitor.visit_key("direct_reads", storage.direct_reads, BooleanCodec{});

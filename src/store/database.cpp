@@ -18,6 +18,7 @@ std::shared_ptr<const Snapshot> make_snapshot(const Tail& tail, Lsn lsn, std::op
   RowCollector collector;
   collector.collect_rows(tail.get_arena(), tail.get_applied_mark(), end, space);
   std::shared_ptr<const StorageSnapshot> base = Tail::Reader(tail).get_base();
+  if (space) base = base->select_space(*space);
   return std::make_shared<const Snapshot>(end.position, std::move(base), std::move(collector.get_rows()));
 }
 

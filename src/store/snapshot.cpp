@@ -5,7 +5,22 @@
 #include <algorithm>
 #include <array>
 
+#include "store/model/row_overlay.h"
+
 namespace sitelog::store {
+namespace {
+
+struct SpanCursor {
+  const Row* get_row() const { return rows.empty() ? nullptr : rows.data(); }
+  Result<> advance() {
+    rows = rows.subspan(1);
+    return {};
+  }
+
+  std::span<const Row> rows;
+};
+
+}  // namespace
 
 Snapshot::Snapshot(Position position, std::shared_ptr<const StorageSnapshot> base,
                    std::vector<Row> recent_rows)
@@ -25,22 +40,11 @@ Snapshot::Snapshot(Position position, std::shared_ptr<const StorageSnapshot> bas
 }
 
 Result<> Snapshot::scan(Key start, const RowVisitor& visit) const {
-  auto recent = std::ranges::lower_bound(recent_rows_, start, {}, &Row::key);
-  const auto recent_end =
-      std::ranges::upper_bound(recent_rows_, start.space, {}, [](const Row& row) { return row.key.space; });
-  bool should_continue = true;
-  const auto emit = [&](const Row& row) {
-    if (row.version.value) should_continue = visit(row);
-    return should_continue;
-  };
-  Result<> result = base_->scan(start, [&](const Row& stored) {
-    while (recent != recent_end && recent->key < stored.key) {
-      if (!emit(*recent++)) return false;
-    }
-    return emit(recent != recent_end && recent->key == stored.key ? *recent++ : stored);
-  });
-  while (result && should_continue && recent != recent_end) emit(*recent++);
-  return result;
+  SpanCursor recent{{std::ranges::lower_bound(recent_rows_, start, {}, &Row::key),
+                     std::ranges::upper_bound(recent_rows_, start.space, {},
+                                              [](const Row& row) { return row.key.space; })}};
+  return scan_overlay(
+      recent, [&](const RowVisitor& visit_stored) { return base_->scan(start, visit_stored); }, visit);
 }
 
 Result<StateDigest> compute_digest(const Snapshot& snapshot, const RowVisitor& visit) {

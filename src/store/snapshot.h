@@ -19,7 +19,9 @@ class Snapshot {
   Snapshot& operator=(const Snapshot&) = delete;
 
   Position get_position() const { return position_; }
-  std::size_t get_memory_bytes() const { return bytes_.size() + recent_rows_.size() * sizeof(Row); }
+  std::size_t get_memory_bytes() const {
+    return bytes_.size() + recent_rows_.size() * sizeof(Row) + base_->get_memory_bytes();
+  }
 
   // Visits the present keys of `start.space` whose name is at least `start.name`, in ascending order. Blocks.
   // To resume after the name N, start at N + '\0'.

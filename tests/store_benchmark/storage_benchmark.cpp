@@ -17,6 +17,8 @@ constexpr std::size_t kLookupKeyCount = 30;
 constexpr std::uint64_t kCreationBatchRowCount = 2'000'000;
 constexpr std::size_t kAccountValueBytes = 21;
 constexpr std::size_t kTransferValueBytes = 62;
+constexpr std::uint64_t kTransferLogBytes = 2250;
+constexpr std::int64_t kBatchTimeUs = 1'000'000;
 
 struct Settings {
   RocksDbOptions storage;
@@ -25,6 +27,7 @@ struct Settings {
   std::uint64_t batch_count = 60;
   int batch_interval_ms = 1000;
   int settle_seconds = 0;
+  bool uses_time_ids = false;
 };
 
 std::string make_account_name(std::uint64_t number) { return fmt::format("0123456789:{:08}", number); }
@@ -32,7 +35,9 @@ std::string make_account_name(std::uint64_t number) { return fmt::format("012345
 // `names` is indexed by key space.
 void write_batch(Storage& storage, std::array<std::vector<std::string>, kKeySpaceCount> names,
                  PhaseTimer& timer) {
-  const Position position{Epoch{1}, storage.get_applied_state().position.lsn + kGiB};
+  const StorageState state = storage.get_applied_state();
+  const std::uint64_t transfer_count = names[static_cast<std::size_t>(KeySpace::kTransfer)].size();
+  const Position position{Epoch{1}, state.position.lsn + 1 + transfer_count * kTransferLogBytes};
   const std::string bytes(kTransferValueBytes, 'v');
   std::vector<Row> rows;
   for (const KeySpace space : {KeySpace::kAccount, KeySpace::kTransfer}) {
@@ -44,7 +49,8 @@ void write_batch(Storage& storage, std::array<std::vector<std::string>, kKeySpac
     for (const std::string& name : space_names) rows.push_back({{space, name}, {value, position, {}}});
   }
   timer.end_phase("generate");
-  get_or_throw(storage.write({.rows = rows, .state = {position}}));
+  get_or_throw(storage.write(
+      {.rows = rows, .state = {.position = position, .log_time_us = state.log_time_us + kBatchTimeUs}}));
   timer.end_phase("write");
 }
 
@@ -81,7 +87,14 @@ void run_transfers(Storage& storage, const Settings& settings) {
   for (std::uint64_t batch_index = 0; batch_index < settings.batch_count; ++batch_index) {
     std::vector<std::string> ids(settings.batch_transfer_count);
     std::vector<std::string> accounts(2 * ids.size());
-    for (std::string& id : ids) id = fmt::format("{:016x}{:016x}", random(), random());
+    const std::uint64_t begin_time_us = storage.get_applied_state().log_time_us;
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      const std::uint64_t time_ms = (begin_time_us + index * kBatchTimeUs / ids.size()) / 1000;
+      ids[index] = settings.uses_time_ids
+                       ? fmt::format("{:08x}-{:04x}-7{:03x}-8{:03x}-{:012x}", time_ms >> 16, time_ms & 0xFFFF,
+                                     random() >> 52, random() >> 52, random() >> 16)
+                       : fmt::format("{:016x}{:016x}", random(), random());
+    }
     for (std::string& name : accounts) name = make_account_name(random() % settings.account_count);
     std::vector<Key> keys;
     for (std::size_t index = 0; index < accounts.size(); ++index) {
@@ -119,6 +132,7 @@ int main(int argc, char** argv) {
   app.add_option("--batch-transfers", settings.batch_transfer_count)->check(CLI::PositiveNumber);
   app.add_option("--batch-interval-ms", settings.batch_interval_ms);
   app.add_option("--settle-seconds", settings.settle_seconds, "Idle time before the first batch");
+  app.add_flag("--time-ids", settings.uses_time_ids, "UUIDv7 instead of random ids");
   int round_count = 1;
   app.add_option("--rounds", round_count, "Each has --batches and a report");
   CLI11_PARSE(app, argc, argv);

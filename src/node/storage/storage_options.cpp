@@ -44,6 +44,7 @@ store::RocksDbOptions make_store_options(const config::StorageConfig& config,
   const std::uint64_t database_bytes = database.tail_bytes / 2 * 3 + database.payload_cache_bytes;
   return {.directory = data_directory / "store",
           .memory_bytes = get_memory_bytes(config) - database_bytes,
+          .max_replay_bytes = config.max_replay_bytes,
           .min_free_bytes = config.min_free_bytes,
           .use_direct_reads = config.direct_reads};
 }

@@ -17,6 +17,10 @@ class AccountSnapshot final : public StorageSnapshot {
   Result<> scan_range(KeySpace space, const KeyRange& range, const RowVisitor& visit) const override {
     return base_->scan_range(space, range, visit);
   }
+  std::shared_ptr<const StorageSnapshot> select_space(KeySpace space) const override {
+    return std::make_shared<const AccountSnapshot>(table_, base_->select_space(space), lsn_);
+  }
+  std::size_t get_memory_bytes() const override { return base_->get_memory_bytes(); }
 
  private:
   AccountTable& table_;

@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint32_t kFormatVersion = 1;
 // Removing a file of this size does not delay the log's flushes.
 constexpr std::uint64_t kFullFileBytes = 2 * kMiB;
+// Nor does the sync of this many bytes.
+constexpr std::size_t kSyncedPieceBytes = 512 * kKiB;
 constexpr std::string_view kNamePrefix = "filter-";
 
 struct RecordHeader {
@@ -64,9 +66,12 @@ Result<> FilterJournal::append_batch(Position begin, Position end, std::span<con
       view_bytes(RecordHeader{0, kFormatVersion, static_cast<std::uint32_t>(hashes.size()), begin, end}));
   record.append(reinterpret_cast<const char*>(hashes.data()), hashes.size_bytes());
   write_fixed64(record.data(), compute_record_checksum(record, seed_));
-  SITELOG_RETURN_IF_ERROR(file_->write(file_bytes_, record).or_else([&](const Error&) { close_file(); }));
-  file_->sync();
-  file_bytes_ += record.size();
+  for (std::size_t offset = 0; offset < record.size(); offset += kSyncedPieceBytes) {
+    const std::string_view piece = std::string_view(record).substr(offset, kSyncedPieceBytes);
+    SITELOG_RETURN_IF_ERROR(file_->write(file_bytes_, piece).or_else([&](const Error&) { close_file(); }));
+    file_->sync();
+    file_bytes_ += piece.size();
+  }
   end_position_ = end;
   return {};
 }

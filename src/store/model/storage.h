@@ -69,7 +69,7 @@ using RowVisitor = std::function<bool(const Row&)>;
 using PayloadVisitor = std::function<bool(const StoredPayload&)>;
 
 // An immutable state of a Storage, which must outlive it. Thread-safe.
-class StorageSnapshot {
+class StorageSnapshot : public std::enable_shared_from_this<StorageSnapshot> {
  public:
   using VersionVisitor = std::function<void(std::size_t key_index, const Version&)>;
 
@@ -85,6 +85,13 @@ class StorageSnapshot {
   Result<> scan(Key start, const RowVisitor& visit) const {
     return scan_range(start.space, {start.name}, visit);
   }
+
+  // Returns a snapshot that is valid only for `space`, and so may hold less memory.
+  virtual std::shared_ptr<const StorageSnapshot> select_space(KeySpace /*space*/) const {
+    return shared_from_this();
+  }
+  // Returns this snapshot's share of the rows that it keeps in memory together with their other owners.
+  virtual std::size_t get_memory_bytes() const { return 0; }
 };
 
 // By a number that is larger for newer files.
@@ -102,7 +109,8 @@ class Storage {
   // Returns whether lookups are slow because a large account table or id filter is not in memory yet.
   virtual bool is_loading() const { return false; }
 
-  // Atomic. After an error the state is unchanged, and the write may be repeated.
+  // Atomic. After an error the state is unchanged, and the write may be repeated. Blocks while too many
+  // earlier batches are not durable.
   virtual Result<> write(const StorageBatch& batch) = 0;
 
   // Blocks until every batch written so far is durable.

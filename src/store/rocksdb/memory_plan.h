@@ -10,9 +10,10 @@ namespace sitelog::store {
 // The upper limits of the parts of RocksDbOptions::memory_bytes. Each part grows with the data.
 struct MemoryPlan {
   std::uint64_t account_table_bytes = 0;
-  std::uint64_t block_cache_bytes = 0;  // The next two take what they use from it.
+  std::uint64_t block_cache_bytes = 0;  // The next three take what they use from it.
   std::uint64_t transfer_filter_bytes = 0;
-  std::uint64_t write_buffer_bytes = 0;  // Ingestion leaves the buffers empty under a heavy load.
+  std::uint64_t pending_bytes = 0;       // The batches that await a checkpoint.
+  std::uint64_t write_buffer_bytes = 0;  // Only a checkpoint that is not ingested uses them.
 };
 
 inline MemoryPlan plan_memory(std::uint64_t memory_bytes) {
@@ -25,6 +26,7 @@ inline MemoryPlan plan_memory(std::uint64_t memory_bytes) {
       std::max(std::min(memory_bytes / 3, 512 * kMiB + memory_bytes / 32), filter_bytes / 4);
   MemoryPlan plan{.block_cache_bytes = filter_bytes + block_bytes,
                   .transfer_filter_bytes = filter_bytes,
+                  .pending_bytes = std::min(block_bytes / 3 * 2, 2 * kGiB),
                   .write_buffer_bytes = std::min(memory_bytes / 3, 512 * kMiB)};
   plan.account_table_bytes = memory_bytes - plan.block_cache_bytes;
   return plan;

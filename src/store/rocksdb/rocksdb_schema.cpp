@@ -16,6 +16,8 @@
 namespace sitelog::store {
 namespace {
 
+constexpr int kUnlimitedRunCount = 1 << 30;
+
 // Sends RocksDB's warnings and errors to the process log. Its own file logger fails an assertion, which
 // Debian's build keeps, on the first message after the disk was full.
 class ProcessLogger final : public rocksdb::Logger {
@@ -46,8 +48,6 @@ rocksdb::BlockBasedTableOptions make_table_options(std::shared_ptr<rocksdb::Cach
   table.cache_index_and_filter_blocks = true;
   table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
   table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
-  // Every lookup asks each ingested file's filter. Unpinned, the threads would contend for its cache entry.
-  table.metadata_cache_options.unpartitioned_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
   return table;
 }
 
@@ -63,6 +63,9 @@ rocksdb::ColumnFamilyOptions make_row_options(const RocksDbOptions& options,
   family.level_compaction_dynamic_level_bytes = true;
   family.max_bytes_for_level_base = 4 * family.write_buffer_size;
   family.target_file_size_base = 128 * kMiB;
+  // A checkpoint never waits for a compaction. See count_excess_runs.
+  family.level0_slowdown_writes_trigger = family.level0_stop_writes_trigger = kUnlimitedRunCount;
+  family.hard_pending_compaction_bytes_limit = 0;
   return family;
 }
 
@@ -76,8 +79,6 @@ rocksdb::ColumnFamilyOptions make_tiered_options(rocksdb::ColumnFamilyOptions fa
   // whole filter is in memory while the file is written, and is read when the store opens.
   family.num_levels = 50;
   family.level0_file_num_compaction_trigger = policy.trigger_run_count;
-  family.level0_slowdown_writes_trigger = 2 * policy.trigger_run_count + 16;
-  family.level0_stop_writes_trigger = family.level0_slowdown_writes_trigger + 8;
   // With any tolerance, the next merge of small runs would rewrite the output of the last one.
   family.compaction_options_universal.size_ratio = 0;
   family.compaction_options_universal.min_merge_width = policy.min_merged_run_count;
@@ -85,7 +86,6 @@ rocksdb::ColumnFamilyOptions make_tiered_options(rocksdb::ColumnFamilyOptions fa
   family.compaction_options_universal.max_size_amplification_percent = policy.max_new_run_percent;
   // Otherwise RocksDB runs one compaction at a time until it is behind, and a paced one would block the rest.
   family.soft_pending_compaction_bytes_limit = 0;
-  family.hard_pending_compaction_bytes_limit = 0;  // RocksDB replaces a soft limit of 0 by this one.
 
   family.ttl = 0;
   family.periodic_compaction_seconds = 0;
@@ -188,7 +188,7 @@ Schema make_schema(const RocksDbOptions& options) {
                            /*strict_capacity_limit=*/false,
                            /*high_pri_pool_ratio=*/0.8, get_huge_page_allocator());
   const rocksdb::ColumnFamilyOptions rows = make_row_options(options, block_cache);
-  Schema schema{make_database_options(options, block_cache), {}};
+  Schema schema{make_database_options(options, block_cache), {}, block_cache};
   for (const KeySpaceInfo& info : kKeySpaces)
     schema.families.emplace_back(std::string(info.family_name),
                                  make_family_options(info.layout, rows, block_cache));

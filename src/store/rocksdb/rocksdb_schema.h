@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "store/checkpoint/generation.h"
 #include "store/model/key_spaces.h"
 #include "store/rocksdb/rocksdb_storage.h"
 
@@ -26,8 +27,6 @@ inline constexpr std::size_t kStateFamilyIndex = kKeySpaceCount + 1;
 inline constexpr std::uint32_t kKeyValueFamilyId = 4;
 inline constexpr std::uint32_t kPayloadFamilyId = 5;
 inline constexpr std::string_view kStateKey = "state";
-// A row of the key-value space of at least this size is stored in a blob file.
-inline constexpr std::size_t kMinBlobValueBytes = 1 * kKiB;
 inline constexpr rocksdb::CompressionType kValueBlobCompression = rocksdb::kLZ4Compression;
 
 struct MergePolicy {
@@ -54,6 +53,7 @@ inline constexpr MergePolicy kResidentAccountMerges{24, 14, 16, 50};
 struct Schema {
   rocksdb::DBOptions database;
   std::vector<rocksdb::ColumnFamilyDescriptor> families;
+  std::shared_ptr<rocksdb::Cache> block_cache;
 };
 
 Schema make_schema(const RocksDbOptions& options);

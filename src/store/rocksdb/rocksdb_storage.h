@@ -20,11 +20,12 @@ using ReadErrorHandler = std::function<void(const FileRange& range)>;
 
 struct RocksDbOptions {
   std::filesystem::path directory;  // Created if absent.
-  // Block cache (with indexes and filters), transfer id filter and write buffers together.
+  // The account table, block cache (with indexes and filters), transfer id filter and the batches that await
+  // a checkpoint together.
   std::uint64_t memory_bytes = 1536 * kMiB;
-  // A flush starts when this much log has been applied since the last one, which bounds replay at restart.
-  std::uint64_t max_unflushed_log_bytes = 512 * kMiB;
-  // A batch with this many rows and no payloads becomes sorted files directly, without the memtables.
+  // The applied position leads the durable one by at most this much log and two batches.
+  std::uint64_t max_replay_bytes = 4 * kGiB;
+  // A checkpoint with this many rows and no payloads becomes sorted files directly, without the memtables.
   std::size_t min_ingested_row_count = 20000;
   // Optional. Called on any thread, also while opening, whenever RocksDB finds a damaged or missing file.
   CorruptionHandler on_corruption;
@@ -36,7 +37,7 @@ struct RocksDbOptions {
   std::function<Result<>(const StorageState& state, const std::set<std::filesystem::path>& unlisted_paths)>
       check_deletion;
   // Optional. Called on any thread after a failed background write, such as a flush to a full disk. Reads
-  // still work, but no write does until the store is opened again, at its durable state.
+  // still work, but no checkpoint does until the store is opened again, at its durable state.
   std::function<void()> on_write_failure;
   std::uint64_t min_free_bytes = 0;  // A compaction waits if it would leave less disk space.
   bool use_direct_reads = false;     // Bypasses the page cache.

@@ -8,13 +8,11 @@
 #include <array>
 
 #include "base/encoding.h"
-#include "base/prefetch.h"
 #include "base/scheduling.h"
 #include "base/system.h"
 #include "base/text.h"
 #include "store/rocksdb/key_range_split.h"
 #include "store/rocksdb/rocksdb_schema.h"
-#include "store/tail/tail_index.h"
 
 namespace sitelog::store {
 namespace {
@@ -32,7 +30,7 @@ constexpr std::uint64_t kMinScanRangeBytes = 256 * kKiB;
 // With fewer ids a scan takes under a second, so nothing about the filter is logged.
 constexpr std::uint64_t kMinLoggedIdCount = 1 << 20;
 constexpr Duration kRetryInterval = std::chrono::seconds(60);
-// A flush makes a save due without a notification.
+// A checkpoint makes a save due without a notification.
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 // Leaves the disk to the log while all parts of a new filter are saved.
 constexpr Duration kSaveInterval = std::chrono::milliseconds(20);
@@ -72,16 +70,9 @@ TransferFilter::TransferFilter(Dependencies dependencies, std::uint64_t max_byte
       is_loading_(id_count_ >= kMinLoggedIdCount),
       thread_([this](const std::stop_token& stop_token) { run_maintenance(stop_token); }) {}
 
-void TransferFilter::add_batch(const StorageBatch& batch) {
-  const std::span<const Row> rows = get_space_rows(batch, KeySpace::kTransfer);
-  batch_hashes_.clear();
-  for (std::size_t index = 0; index < rows.size(); ++index) {
-    if (index + kHintBatchSize < rows.size())
-      prefetch_for_reading(std::span(rows[index + kHintBatchSize].key.name));
-    batch_hashes_.push_back(hash_id(rows[index].key.name));
-  }
-  const Result<> appended = dependencies_.files.append_batch(
-      dependencies_.storage.get_applied_state().position, batch.state.position, batch_hashes_);
+void TransferFilter::add_ids(std::span<const std::uint64_t> hashes, Position end_position) {
+  const Result<> appended =
+      dependencies_.files.append_batch(dependencies_.get_stored_position(), end_position, hashes);
   if (!std::exchange(is_journal_failing_, !appended) && !appended)
     spdlog::warn("cannot store the transfer id filter: {}", appended.error().message);
 
@@ -89,11 +80,11 @@ void TransferFilter::add_batch(const StorageBatch& batch) {
   {
     const std::lock_guard lock(mutex_);
     filters = {complete_filter_, pending_filter_};
-    id_count_ += rows.size();
+    id_count_ += hashes.size();
   }
   condition_.notify_one();
   for (const std::shared_ptr<KeyFilter>& filter : filters) {
-    if (filter) filter->insert_hashes(batch_hashes_);
+    if (filter) filter->insert_hashes(hashes);
   }
 }
 
@@ -125,8 +116,7 @@ bool TransferFilter::is_build_due() const {
 }
 
 bool TransferFilter::is_save_due() const {
-  return complete_filter_ &&
-         dependencies_.files.is_save_due(dependencies_.storage.get_durable_state().position);
+  return complete_filter_ && dependencies_.files.is_save_due(dependencies_.get_stored_position());
 }
 
 void TransferFilter::run_maintenance(const std::stop_token& stop_token) {
@@ -147,7 +137,7 @@ void TransferFilter::run_maintenance(const std::stop_token& stop_token) {
     const bool should_build = is_build_due();
     lock.unlock();
     // The durable position is read first, so the filter contains every id below it.
-    const Position durable_position = dependencies_.storage.get_durable_state().position;
+    const Position durable_position = dependencies_.get_stored_position();
     const Result<> result = should_build
                                 ? build_filter(stop_token)
                                 : dependencies_.files.save_part(*get_complete_filter(), durable_position);
@@ -207,7 +197,7 @@ Position TransferFilter::set_pending_filter(std::shared_ptr<KeyFilter> filter) {
   const std::lock_guard write_lock(dependencies_.write_mutex);
   const std::lock_guard lock(mutex_);
   pending_filter_ = std::move(filter);
-  return dependencies_.storage.get_applied_state().position;
+  return dependencies_.get_stored_position();
 }
 
 void TransferFilter::finish_pending_filter(bool is_complete) {

@@ -1,5 +1,5 @@
-// Keeps one in-memory filter over all stored transfer ids, so that the lookup of a new id does not search
-// RocksDB's sorted runs. journal/decisions/transfer-id-lookup.md has the measurements.
+// Keeps one in-memory filter over the ids in the `transfer` column family, so that the lookup of a new id
+// does not search RocksDB's sorted runs. journal/decisions/transfer-id-lookup.md has the measurements.
 #pragma once
 
 #include <rocksdb/db.h>
@@ -33,8 +33,8 @@ class TransferFilter {
   struct Dependencies {
     rocksdb::DB& database;
     rocksdb::ColumnFamilyHandle* family;
-    const Storage& storage;  // Only its applied and durable states are read.
-    // Every write must hold it from before add_batch until the applied state is updated.
+    std::function<Position()> get_stored_position;  // Of the durable rows in `database`.
+    // Every write must hold it from before add_ids until the stored position is updated.
     std::mutex& write_mutex;
     FilterFiles& files;
     CorruptionHandler on_corruption;
@@ -44,8 +44,8 @@ class TransferFilter {
   // The filter grows to at most `max_byte_count`, and the block cache of the family shrinks by its size.
   TransferFilter(Dependencies dependencies, std::uint64_t max_byte_count);
 
-  // Call it before `batch` is written.
-  void add_batch(const StorageBatch& batch);
+  // Call it with the hash_id of each id of a write that leads to `end_position`, before that write.
+  void add_ids(std::span<const std::uint64_t> hashes, Position end_position);
 
   std::uint64_t hash_id(std::string_view id) const;
 
@@ -64,7 +64,7 @@ class TransferFilter {
   Result<> load_filter(const std::stop_token& stop_token);
   Result<> build_filter(const std::stop_token& stop_token);
   std::shared_ptr<KeyFilter> allocate_filter(std::uint64_t byte_count);
-  // Returns the position from which add_batch inserts the ids.
+  // Returns the position from which add_ids inserts the ids.
   Position set_pending_filter(std::shared_ptr<KeyFilter> filter);
   void finish_pending_filter(bool is_complete);
   Result<std::uint64_t> insert_stored_ids(KeyFilter& filter, const std::stop_token& stop_token) const;
@@ -79,15 +79,14 @@ class TransferFilter {
   const std::shared_ptr<rocksdb::Cache> block_cache_;
   const std::uint64_t shared_byte_count_;  // Of the block cache and the filters together.
 
-  std::vector<std::uint64_t> batch_hashes_;  // Guarded by the write mutex, like the next member.
-  bool is_journal_failing_ = false;
+  bool is_journal_failing_ = false;  // Guarded by the write mutex.
 
   mutable std::mutex mutex_;  // Locked after the write mutex.
   std::condition_variable_any condition_;
   std::shared_ptr<KeyFilter> complete_filter_;
   std::weak_ptr<const KeyFilter> loaded_filter_;
   // Invariant: each id is in a write that ended before this was set, so the scan or the load finds it, or
-  // add_batch inserts it here.
+  // add_ids inserts it here.
   std::shared_ptr<KeyFilter> pending_filter_;
   std::uint64_t id_count_ = 0;  // An estimate, which only chooses the size.
 

@@ -147,6 +147,7 @@ TEST(AccountTableTest, LookupOfADamagedAccountOutsideTheTableFails) {
   const Accounts accounts = make_accounts(20000, "balance");
   std::unique_ptr<Storage> storage = get_or_throw(open_rocksdb_storage(options));
   write_accounts(*storage, accounts);
+  ASSERT_TRUE(storage->flush());
   const DataFiles files = storage->list_data_files();
   const std::filesystem::path path =
       std::ranges::max_element(files, {}, [](const auto& file) { return file_size(file.second); })->second;
@@ -181,6 +182,7 @@ TEST_P(ConcurrentAccountTest, ReadersSeeTheirSnapshotWhileAReopenedStoreLoadsAnd
   for (int start_count = 0; start_count < 4; ++start_count) {
     const auto storage = get_or_throw(open_rocksdb_storage({.directory = directory.get_path() / "store",
                                                             .memory_bytes = GetParam(),
+                                                            .max_replay_bytes = 8,
                                                             .min_ingested_row_count = 1}));
     std::mutex mutex;
     std::pair published{storage->create_snapshot(), batch_count};

@@ -9,7 +9,6 @@
 #include "store/rocksdb/rocksdb_schema.h"
 #include "store/rocksdb/rocksdb_snapshot.h"
 #include "store/rocksdb/transfer_filter.h"
-#include "support/memory_storage.h"
 #include "support/temporary_directory.h"
 
 namespace sitelog::store {
@@ -59,10 +58,10 @@ TEST_F(DamagedScanTest, SnapshotScanFails) {
 
 TEST_F(DamagedScanTest, TransferFilterIsNotPublished) {
   std::mutex write_mutex;
-  const test_support::MemoryStorage positions;
   FilterFiles files(env::get_posix_file_system(), directory_.get_path(), /*seed=*/1);
-  const TransferFilter filter(
-      {*database_, database_->DefaultColumnFamily(), positions, write_mutex, files, on_corruption_}, kMiB);
+  const TransferFilter filter({*database_, database_->DefaultColumnFamily(), [] { return Position{}; },
+                               write_mutex, files, on_corruption_},
+                              kMiB);
   while (!is_corruption_reported_ && !filter.get_complete_filter()) std::this_thread::yield();
   EXPECT_EQ(filter.get_complete_filter(), nullptr);
 }

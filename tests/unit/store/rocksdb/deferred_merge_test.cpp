@@ -43,6 +43,7 @@ class RunWriter {
     for (const std::string& name : names) rows.push_back({{space_, name}, {value}});
     get_or_throw(storage_->write(
         {.rows = rows, .state = {{Epoch{1}, storage_->get_applied_state().position.lsn + 1}}}));
+    get_or_throw(storage_->flush());
   }
 
   void limit_merge_space(std::uint64_t byte_count) const {

@@ -117,6 +117,7 @@ TEST_P(ColdLookupTest, BatchesOfAnySizeAgreeWithTheModel) {
     for (const auto& [name, value] : changes)
       rows.push_back({{KeySpace::kAccount, name}, {model[name] = value}});
     ASSERT_TRUE(storage.value()->write({.rows = rows, .state = {{Epoch{1}, Lsn{step}}}}));
+    ASSERT_TRUE(storage.value()->flush());
     evict_files(directory.get_path() / "store");
 
     std::vector<std::string> names(1 + random() % 200);

@@ -214,6 +214,7 @@ TEST_F(RocksDbStorageTest, ScrubAcceptsEveryKindOfIntactFileAndReadsAllOfIt) {
           {{space, name}, {std::string_view(large_value).substr(0, is_ingested ? 10 : offset * 20000)}});
     const StoredPayload payload{Lsn{offset}, large_value};
     ASSERT_TRUE(storage->write({rows, {&payload, is_ingested ? 0U : 1U}, {{Epoch{1}, Lsn{offset}}}}));
+    ASSERT_TRUE(storage->flush());
   }
   std::map<std::filesystem::path, int> counts_by_extension;
   for (const auto& [number, path] : storage->list_data_files()) {
@@ -235,7 +236,7 @@ TEST_F(RocksDbStorageTest, ScrubAcceptsEveryKindOfIntactFileAndReadsAllOfIt) {
 
 TEST_F(RocksDbStorageTest, FlushesOnceEnoughLogIsApplied) {
   const auto storage = get_or_throw(
-      open_rocksdb_storage({.directory = directory_.get_path() / "other", .max_unflushed_log_bytes = 1000}));
+      open_rocksdb_storage({.directory = directory_.get_path() / "other", .max_replay_bytes = 1000}));
   for (const std::uint64_t offset : {2000, 2001})
     ASSERT_TRUE(storage->write({.state = {{Epoch{1}, Lsn{offset}}}}));
   while (storage->get_durable_state().position.lsn < Lsn{2000}) std::this_thread::yield();

@@ -26,13 +26,18 @@ class StoragePair {
   using SnapshotPair =
       std::pair<std::shared_ptr<const StorageSnapshot>, std::shared_ptr<const StorageSnapshot>>;
 
-  explicit StoragePair(std::filesystem::path directory) : directory_(std::move(directory)) { reopen(); }
+  // A batch is one byte of log.
+  StoragePair(std::filesystem::path directory, std::uint64_t max_replay_bytes)
+      : directory_(std::move(directory)), max_replay_bytes_(max_replay_bytes) {
+    reopen();
+  }
 
   void reopen() {
     actual_.reset();
     has_failed_ = false;
     actual_ = get_or_throw(open_rocksdb_storage({.directory = directory_,
                                                  .memory_bytes = 24 * kMiB,
+                                                 .max_replay_bytes = max_replay_bytes_,
                                                  .min_ingested_row_count = kMinIngestedRowCount,
                                                  .on_write_failure = [this] { has_failed_ = true; }}));
   }
@@ -72,12 +77,28 @@ class StoragePair {
 
   static bool is_equal(const SnapshotPair& snapshots) {
     const auto visit = [](const Row&) { return true; };
-    return get_or_throw(compute_digest(Snapshot({}, snapshots.first, {}), visit)) ==
-           get_or_throw(compute_digest(Snapshot({}, snapshots.second, {}), visit));
+    return look_up_keys(*snapshots.first) == look_up_keys(*snapshots.second) &&
+           get_or_throw(compute_digest(Snapshot({}, snapshots.first, {}), visit)) ==
+               get_or_throw(compute_digest(Snapshot({}, snapshots.second, {}), visit));
   }
 
  private:
   using Changes = std::map<std::pair<KeySpace, std::string>, std::optional<std::string>>;
+
+  static std::vector<std::optional<std::string>> look_up_keys(const StorageSnapshot& snapshot) {
+    std::vector<std::string> names;
+    for (int number = 0; number < 100; ++number) names.push_back(fmt::format("{:08}", number));
+    std::vector<Key> keys;
+    for (const std::string& name : names) {
+      for (std::size_t space = 0; space < kKeySpaceCount; ++space)
+        keys.push_back({static_cast<KeySpace>(space), name});
+    }
+    std::vector<std::optional<std::string>> values(keys.size(), "not visited");
+    get_or_throw(snapshot.get_versions(
+        keys, IoMode::kBlocking,
+        [&](std::size_t index, const Version& version) { values[index] = version.value; }));
+    return values;
+  }
 
   static Result<> write_changes(Storage& storage, const Changes& changes) {
     const Position position{Epoch{1}, storage.get_applied_state().position.lsn + 1};
@@ -87,6 +108,7 @@ class StoragePair {
   }
 
   const std::filesystem::path directory_;
+  const std::uint64_t max_replay_bytes_;
   std::vector<Changes> batches_;  // The batch at index N starts at LSN N.
   std::atomic<bool> has_failed_ = false;
   std::unique_ptr<Storage> actual_;
@@ -95,9 +117,14 @@ class StoragePair {
   std::uint64_t transfer_count_ = 0;
 };
 
-TEST(StorageModelTest, OldSnapshotsAndReopenedStoresAgreeWithTheModel) {
+class CheckpointModelTest : public testing::TestWithParam<std::uint64_t> {};
+
+// A checkpoint for each batch, for a few, and for so many that their runs are merged in memory.
+INSTANTIATE_TEST_SUITE_P(MaxReplayBytes, CheckpointModelTest, testing::Values(0, 8, kGiB));
+
+TEST_P(CheckpointModelTest, OldSnapshotsAndReopenedStoresAgreeWithTheModel) {
   const test_support::TemporaryDirectory directory;
-  StoragePair storages(directory.get_path() / "store");
+  StoragePair storages(directory.get_path() / "store", GetParam());
   std::deque<StoragePair::SnapshotPair> snapshots;
   std::mt19937_64 random(2);
   for (int step = 1; step <= 240; ++step) {
@@ -122,6 +149,7 @@ TEST(StorageModelTest, IngestionMakesEarlierBatchesDurableToo) {
   ASSERT_TRUE(storage->write({.rows = std::span(rows).first(1), .state = {{Epoch{1}, Lsn{1}}}}));
   EXPECT_EQ(storage->get_durable_state().position.lsn, Lsn{});
   ASSERT_TRUE(storage->write({.rows = std::span(rows).last(2), .state = {{Epoch{1}, Lsn{2}}}}));
+  ASSERT_TRUE(storage->flush());
   EXPECT_EQ(storage->get_durable_state().position.lsn, Lsn{2});
 
   copy_crash_image(directory.get_path() / "store", directory.get_path() / "image");
@@ -133,7 +161,7 @@ TEST(StorageModelTest, IngestionMakesEarlierBatchesDurableToo) {
 }
 
 void fill_disk_and_recover(const std::filesystem::path& directory, std::size_t change_count) {
-  StoragePair storages(directory / "store");
+  StoragePair storages(directory / "store", /*max_replay_bytes=*/0);
   for (int round = 0; round < 2; ++round) {
     for (int index = 0; index < 5; ++index) get_or_throw(storages.write_batch(change_count, 10000));
     const std::string block(kMiB, 'x');

@@ -62,7 +62,11 @@ class TransferFilterTest : public testing::Test {
     id_count_ += count;
     const std::lock_guard lock(write_mutex_);
     const StorageState state{{Epoch{1}, Lsn{id_count_}}};
-    if (filter_) filter_->add_batch({.rows = make_rows(ids), .state = state});
+    if (filter_) {
+      std::vector<std::uint64_t> hashes;
+      for (const std::string& id : ids) hashes.push_back(filter_->hash_id(id));
+      filter_->add_ids(hashes, state.position);
+    }
     rocksdb::WriteBatch batch;
     for (const std::string& id : ids) batch.Put(id, "");
     rocksdb::WriteOptions options;
@@ -75,10 +79,13 @@ class TransferFilterTest : public testing::Test {
     filter_.reset();
     files_.emplace(env::get_posix_file_system(), directory_.get_path(),
                    get_or_throw(load_filter_seed(*database_, database_->DefaultColumnFamily(), {})));
-    filter_.emplace(
-        TransferFilter::Dependencies{
-            *database_, database_->DefaultColumnFamily(), positions_, write_mutex_, *files_, {}},
-        max_byte_count);
+    filter_.emplace(TransferFilter::Dependencies{*database_,
+                                                 database_->DefaultColumnFamily(),
+                                                 [this] { return positions_.get_durable_state().position; },
+                                                 write_mutex_,
+                                                 *files_,
+                                                 {}},
+                    max_byte_count);
   }
 
   void wait_until_saved() {
@@ -172,6 +179,7 @@ class StoredFilterTest : public testing::Test {
     const std::vector<std::string> ids =
         make_sorted_ids(first_number + offset, first_number + offset + count);
     ASSERT_TRUE(storage.write({.rows = make_rows(ids), .state = {{Epoch{1}, Lsn{offset + count}}}}));
+    ASSERT_TRUE(storage.flush());
   }
 
   void wait_until_stored(const char* name, const Storage& storage) const {
@@ -256,6 +264,7 @@ TEST(TransferLookupTest, SnapshotsFindExactlyTheirIdsAcrossGrowthAndReopening) {
     const auto storage =
         get_or_throw(open_rocksdb_storage({.directory = directory.get_path() / "store",
                                            .memory_bytes = 24 * kMiB,
+                                           .max_replay_bytes = 3 * kMaxBatchRowCount,
                                            .min_ingested_row_count = kMaxBatchRowCount / 2}));
     std::vector<std::pair<std::shared_ptr<const StorageSnapshot>, std::uint64_t>> snapshots;
     for (int step = 0; step < 20; ++step) {

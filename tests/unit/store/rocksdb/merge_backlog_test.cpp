@@ -1,5 +1,5 @@
 // The inputs of a running merge must not stop writes, but runs that no merge has taken must.
-#include "store/rocksdb/run_limit.h"
+#include "store/rocksdb/merge_backlog.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -18,9 +18,9 @@ namespace {
 using Priority = rocksdb::Env::Priority;
 
 constexpr unsigned kHangTimeoutSeconds = 120;
-constexpr int kStopRunCount = 72;
+constexpr int kStopRunCount = kResidentAccountMerges.trigger_run_count + kWriteStopRunCount;
 // Leaves room for fewer new runs than a merge needs.
-constexpr int kInputRunCount = 60;
+constexpr int kInputRunCount = kStopRunCount - 12;
 
 template <class Predicate>
 void wait_until(const Predicate& is_done) {
@@ -81,18 +81,19 @@ void create_unmerged_store(const RocksDbOptions& options) {
   for (rocksdb::ColumnFamilyHandle* family : families) database->DestroyColumnFamilyHandle(family);
 }
 
-class RunLimitTest : public testing::Test {
+class MergeBacklogTest : public testing::Test {
  protected:
-  RunLimitTest() { alarm(kHangTimeoutSeconds); }
-  ~RunLimitTest() override { alarm(0); }
+  MergeBacklogTest() { alarm(kHangTimeoutSeconds); }
+  ~MergeBacklogTest() override { alarm(0); }
 
   const test_support::TemporaryDirectory directory_;
-  const RocksDbOptions options_{.directory = directory_.get_path(), .min_ingested_row_count = 1};
+  const RocksDbOptions options_{
+      .directory = directory_.get_path(), .max_replay_bytes = 0, .min_ingested_row_count = 1};
   std::unique_ptr<Storage> storage_;  // Outlives the blockers, because it waits for its queued jobs.
 };
 
 // RocksDB chooses a merge's inputs in the low-priority pool, and moves a full merge to the bottom pool.
-TEST_F(RunLimitTest, WritesContinueDuringAFullMergeOfManyRuns) {
+TEST_F(MergeBacklogTest, WritesContinueDuringAFullMergeOfManyRuns) {
   create_unmerged_store(options_);
   const PoolBlocker full_merge_blocker(Priority::BOTTOM);
   storage_ = get_or_throw(open_rocksdb_storage(options_));
@@ -111,41 +112,30 @@ TEST_F(RunLimitTest, WritesContinueDuringAFullMergeOfManyRuns) {
   EXPECT_EQ(row_count, kStopRunCount);
 }
 
-TEST_F(RunLimitTest, OnlyARunningMergeRaisesTheLimit) {
-  Schema schema = make_schema(options_);
-  schema.database.env = get_rocksdb_environment();
-  rocksdb::DB* pointer = nullptr;
-  ASSERT_TRUE(rocksdb::DB::Open({schema.database, schema.families[kAccountFamilyIndex].options},
-                                options_.directory, &pointer)
-                  .ok());
-  const std::unique_ptr<rocksdb::DB> database(pointer);
-  RunLimit limit(*database, database->DefaultColumnFamily());
-  const auto update_stop_trigger = [&] {
-    get_or_throw(limit.update_triggers());
-    return database->GetOptions().level0_stop_writes_trigger;
+TEST_F(MergeBacklogTest, RunsThatNoMergeHasTakenStopWritesButNotFlushes) {
+  storage_ = get_or_throw(open_rocksdb_storage(options_));
+  std::atomic<std::uint64_t> written_count = 0;
+  const auto write_run = [&] {
+    const Row row{{KeySpace::kAccount, "a"}, {"value"}};
+    get_or_throw(storage_->write({.rows = {&row, 1}, .state = {{Epoch{1}, Lsn{written_count + 1}}}}));
+    ++written_count;
   };
-  const auto is_write_stopped = [&] {
-    std::uint64_t value = 0;
-    return database->GetIntProperty(rocksdb::DB::Properties::kIsWriteStopped, &value) && value != 0;
-  };
+  const PoolBlocker full_merge_blocker(Priority::BOTTOM);
+  std::jthread writer;
   {
-    const PoolBlocker full_merge_blocker(Priority::BOTTOM);
-    {
-      const PoolBlocker merge_blocker(Priority::LOW);
-      rocksdb::FlushOptions flush_options;
-      flush_options.allow_write_stall = true;
-      for (int index = 0; index < kStopRunCount; ++index)
-        ASSERT_TRUE(database->Put({}, "key", "value").ok() && database->Flush(flush_options).ok());
-      EXPECT_EQ(update_stop_trigger(), kStopRunCount);
-      EXPECT_TRUE(is_write_stopped());
+    const PoolBlocker merge_blocker(Priority::LOW);
+    while (written_count < kStopRunCount) {
+      write_run();
+      get_or_throw(storage_->flush());
     }
-    wait_until([&] { return full_merge_blocker.has_queued_job(); });
-    EXPECT_EQ(update_stop_trigger(), 2 * kStopRunCount);
-    EXPECT_FALSE(is_write_stopped());
-    EXPECT_TRUE(limit.is_raised());
+    writer = std::jthread(write_run);
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    EXPECT_TRUE(storage_->flush());
+    EXPECT_EQ(written_count, kStopRunCount);
   }
-  wait_until([&] { return update_stop_trigger() == kStopRunCount; });
-  EXPECT_FALSE(limit.is_raised());
+  // The merge has taken the runs, but cannot start.
+  wait_until([&] { return written_count == kStopRunCount + 1; });
+  wait_until([&] { return full_merge_blocker.has_queued_job(); });
 }
 
 }  // namespace

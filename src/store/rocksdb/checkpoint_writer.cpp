@@ -1,0 +1,180 @@
+#include "store/rocksdb/checkpoint_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/checkpoint/run_merger.h"
+#include "store/model/stored_format.h"
+#include "store/rocksdb/ingestion.h"
+#include "store/rocksdb/live_files.h"
+#include "store/rocksdb/memory_plan.h"
+#include "store/rocksdb/rocksdb_schema.h"
+
+namespace sitelog::store {
+namespace {
+
+constexpr std::size_t kHintDistance = 8;
+constexpr std::uint64_t kPacingStepBytes = 256 * kKiB;
+constexpr std::uint64_t kMaxUnreclaimedBlobBytes = 64 * kKiB;
+
+// Reports the bytes of each row to `on_row`.
+template <class RowCallback>
+rocksdb::Status add_rows(rocksdb::SstFileWriter& writer, std::span<const PendingRow> rows,
+                         const RowCallback& on_row) {
+  rocksdb::Status status;
+  for (std::size_t index = 0; index < rows.size() && status.ok(); ++index) {
+    if (index + kHintDistance < rows.size()) rows[index + kHintDistance].hint_bytes();
+    const PendingRow row = rows[index];
+    const std::string_view value = row.get_stored_value();
+    status = value.empty() ? writer.Delete(row.get_name()) : writer.Put(row.get_name(), value);
+    on_row(row.get_bytes().size());
+  }
+  return status;
+}
+
+}  // namespace
+
+Result<StorageState> read_durable_state(rocksdb::DB& database, const CorruptionHandler& on_corruption) {
+  rocksdb::ReadOptions options;
+  options.read_tier = rocksdb::kPersistedTier;
+  std::string bytes;
+  const rocksdb::Status status = database.Get(options, kStateKey, &bytes);
+  if (status.IsNotFound()) return StorageState{};
+  SITELOG_RETURN_IF_ERROR(convert_read_status(status, "read of the state", on_corruption));
+  return decode_state(bytes);
+}
+
+CheckpointWriter::CheckpointWriter(Dependencies dependencies, const StorageState& state,
+                                   std::uint64_t filter_seed)
+    : database_(dependencies.database),
+      families_(dependencies.families),
+      options_(dependencies.options),
+      stored_state_(state),
+      filter_files_(env::get_posix_file_system(), options_.directory, filter_seed),
+      transfer_filter_(
+          {database_, families_[kTransferFamilyIndex], [this] { return get_stored_state().position; },
+           commit_mutex_, filter_files_, options_.on_corruption, std::move(dependencies.pacer)},
+          plan_memory(options_.memory_bytes).transfer_filter_bytes) {}
+
+Result<> CheckpointWriter::write_checkpoint(const Generation& generation,
+                                            const CheckpointBuffer::PacingFunction& pace) {
+  std::vector<FileRows> files;
+  for (std::size_t space = 0; space < kKeySpaceCount; ++space)
+    files.push_back({space, merge_runs(generation.get_row_runs()[space])});
+  id_hashes_.clear();
+  for (const PendingRow row : files[kTransferFamilyIndex].rows)
+    id_hashes_.push_back(transfer_filter_.hash_id(row.get_name()));
+
+  if (generation.get_added_row_count() < options_.min_ingested_row_count || generation.needs_blob_files())
+    return flush_rows(files, generation);
+  return ingest_rows(files, generation, pace);
+}
+
+Result<> CheckpointWriter::ingest_rows(std::span<const FileRows> files, const Generation& generation,
+                                       const CheckpointBuffer::PacingFunction& pace) {
+  const StorageState& state = generation.get_end_state();
+  Ingestion ingestion(database_, options_.directory);
+  rocksdb::Status status = ingestion.write_file(
+      families_[kStateFamilyIndex],
+      [&](rocksdb::SstFileWriter& writer) { return writer.Put(kStateKey, encode_state(state)); });
+  const auto total_bytes = static_cast<double>(generation.get_memory_bytes());
+  std::uint64_t written_bytes = 0;
+  std::uint64_t paced_bytes = 0;
+  const auto on_row = [&](std::size_t byte_count) {
+    written_bytes += byte_count;
+    if (written_bytes < paced_bytes + kPacingStepBytes) return;
+    paced_bytes = written_bytes;
+    pace(static_cast<double>(written_bytes) / total_bytes);
+  };
+  for (const FileRows& file : files) {
+    if (file.rows.empty() || !status.ok()) continue;
+    status = ingestion.write_file(families_[file.family_index], [&](rocksdb::SstFileWriter& writer) {
+      return add_rows(writer, file.rows, on_row);
+    });
+  }
+  SITELOG_RETURN_IF_ERROR(convert_status(status, "write of a table file"));
+  return commit_checkpoint(
+      state, [&] { return convert_read_status(ingestion.commit(), "ingestion", options_.on_corruption); });
+}
+
+Result<> CheckpointWriter::flush_rows(std::span<const FileRows> files, const Generation& generation) {
+  rocksdb::WriteBatch batch(/*reserved_bytes=*/generation.get_memory_bytes());
+  for (const auto& [family_index, rows] : files) {
+    for (const PendingRow row : rows) {
+      const std::string_view value = row.get_stored_value();
+      std::ignore = value.empty() ? batch.Delete(families_[family_index], row.get_name())
+                                  : batch.Put(families_[family_index], row.get_name(), value);
+    }
+  }
+  for (const PendingRow row : merge_runs(generation.get_payload_runs()))
+    batch.Put(families_[kPayloadFamilyIndex], row.get_name(), *row.decode_version().value);
+
+  const StorageState& state = generation.get_end_state();
+  std::uint64_t blob_bytes = 0;
+  database_.GetIntProperty(families_[kPayloadFamilyIndex], rocksdb::DB::Properties::kLiveBlobFileSize,
+                           &blob_bytes);
+  if (state.payload_expiry_lsn > generation.get_begin_state().payload_expiry_lsn &&
+      blob_bytes > kMaxUnreclaimedBlobBytes)
+    add_blob_placeholder(batch, state);
+  return commit_checkpoint(state, [&] { return flush_batch(batch, state); });
+}
+
+// The stored state decides, so that a flush which RocksDB did not wait for counts as failed.
+Result<> CheckpointWriter::flush_batch(rocksdb::WriteBatch& batch, const StorageState& state) {
+  batch.Put(families_[kStateFamilyIndex], kStateKey, encode_state(state));
+  rocksdb::WriteOptions write_options;
+  write_options.disableWAL = true;
+  SITELOG_RETURN_IF_ERROR(convert_status(database_.Write(write_options, &batch), "write"));
+  rocksdb::FlushOptions flush_options;
+  flush_options.allow_write_stall = true;
+  SITELOG_RETURN_IF_ERROR(
+      convert_status(database_.Flush(flush_options, {families_.begin(), families_.end()}), "flush"));
+  const Result<StorageState> durable_state = read_durable_state(database_, options_.on_corruption);
+  SITELOG_RETURN_IF_ERROR(durable_state);
+  if (*durable_state == state) return {};
+  return make_error("RocksDB did not flush: durable_lsn={} applied_lsn={}", durable_state->position.lsn,
+                    state.position.lsn);
+}
+
+Result<> CheckpointWriter::commit_checkpoint(const StorageState& state, const CommitFunction& commit) {
+  const std::lock_guard lock(commit_mutex_);
+  if (state.position != get_stored_state().position) transfer_filter_.add_ids(id_hashes_, state.position);
+  SITELOG_RETURN_IF_ERROR(commit());
+  const std::lock_guard state_lock(state_mutex_);
+  stored_state_ = state;
+  return {};
+}
+
+// RocksDB 7.8 deletes a blob file only once a newer one is in use, so the last payloads would never be
+// deleted. The key is longer than any payload's, and expires like one. It precedes the payloads that are not
+// copied yet, so that files do not overlap.
+void CheckpointWriter::add_blob_placeholder(rocksdb::WriteBatch& batch, const StorageState& state) const {
+  const std::vector<LsnRange>& ranges = state.log_payload_ranges;
+  const Lsn lsn = ranges.empty() ? state.position.lsn : Lsn{ranges.front().begin - Lsn{1}};
+  batch.Put(families_[kPayloadFamilyIndex], encode_payload_key(lsn) + '\0', "-");
+}
+
+// A copy would fail to link those that are deleted.
+Result<> CheckpointWriter::drop_unreferenced_blob_files() {
+  rocksdb::ColumnFamilyMetaData family;
+  database_.GetColumnFamilyMetaData(families_[kPayloadFamilyIndex], &family);
+  if (!has_unreferenced_blob_files(family)) return {};
+  rocksdb::WriteBatch batch;
+  add_blob_placeholder(batch, get_stored_state());
+  return flush_batch(batch, get_stored_state());
+}
+
+Result<StorageState> CheckpointWriter::create_copy(const std::filesystem::path& directory,
+                                                   const std::function<Result<>()>& link_files) {
+  const std::lock_guard lock(commit_mutex_);
+  SITELOG_RETURN_IF_ERROR(link_files());
+  if (const Result<> linked = filter_files_.link_files(directory); !linked)
+    spdlog::warn("the checkpoint lacks the transfer id filter: {}", linked.error().message);
+  return get_stored_state();
+}
+
+StorageState CheckpointWriter::get_stored_state() const {
+  const std::lock_guard lock(state_mutex_);
+  return stored_state_;
+}
+
+}  // namespace sitelog::store

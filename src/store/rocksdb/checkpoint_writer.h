@@ -1,0 +1,76 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <span>
+
+#include "store/checkpoint/checkpoint_buffer.h"
+#include "store/rocksdb/rocksdb_storage.h"
+#include "store/rocksdb/transfer_filter.h"
+
+namespace sitelog::store {
+
+// Returns the state that the table files hold.
+Result<StorageState> read_durable_state(rocksdb::DB& database, const CorruptionHandler& on_corruption);
+
+// The only writer of rows to RocksDB. A large generation becomes one sorted file for each column family, and
+// these are ingested together. A small one, and one that needs blob files, is one write and one atomic flush.
+// So the memtables are empty between checkpoints. journal/decisions/rocksdb-tuning.md compares the two paths.
+//
+// One thread at a time may write. The other functions are thread-safe.
+class CheckpointWriter {
+ public:
+  // The references and the families must outlive the object.
+  struct Dependencies {
+    rocksdb::DB& database;
+    std::span<rocksdb::ColumnFamilyHandle* const> families;  // Those of Schema::families.
+    const RocksDbOptions& options;
+    std::shared_ptr<const BackgroundPacer> pacer;
+  };
+
+  // `state` comes from read_durable_state, and `filter_seed` from load_filter_seed.
+  CheckpointWriter(Dependencies dependencies, const StorageState& state, std::uint64_t filter_seed);
+
+  // See CheckpointBuffer::Callbacks. `generation` starts at the stored state.
+  Result<> write_checkpoint(const Generation& generation, const CheckpointBuffer::PacingFunction& pace);
+
+  // Call it before the first checkpoint. See has_unreferenced_blob_files.
+  Result<> drop_unreferenced_blob_files();
+
+  // Calls `link_files`, which creates `directory`, between two checkpoints, and adds the transfer id filter.
+  // Returns the state of that copy.
+  Result<StorageState> create_copy(const std::filesystem::path& directory,
+                                   const std::function<Result<>()>& link_files);
+
+  const TransferFilter& get_transfer_filter() const { return transfer_filter_; }
+
+ private:
+  // The sorted rows of one file.
+  struct FileRows {
+    std::size_t family_index = 0;
+    std::vector<PendingRow> rows;
+  };
+  // Makes the prepared rows durable, atomically.
+  using CommitFunction = std::function<Result<>()>;
+
+  Result<> ingest_rows(std::span<const FileRows> files, const Generation& generation,
+                       const CheckpointBuffer::PacingFunction& pace);
+  Result<> flush_rows(std::span<const FileRows> files, const Generation& generation);
+  Result<> flush_batch(rocksdb::WriteBatch& batch, const StorageState& state);
+  Result<> commit_checkpoint(const StorageState& state, const CommitFunction& commit);
+  void add_blob_placeholder(rocksdb::WriteBatch& batch, const StorageState& state) const;
+  StorageState get_stored_state() const;
+
+  rocksdb::DB& database_;
+  const std::span<rocksdb::ColumnFamilyHandle* const> families_;
+  const RocksDbOptions& options_;
+  std::vector<std::uint64_t> id_hashes_;  // Of the transfers of the running checkpoint.
+
+  std::mutex commit_mutex_;  // Held while the stored rows change.
+  mutable std::mutex state_mutex_;
+  StorageState stored_state_;
+  FilterFiles filter_files_;
+  TransferFilter transfer_filter_;
+};
+
+}  // namespace sitelog::store

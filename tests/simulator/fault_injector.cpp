@@ -11,7 +11,7 @@ namespace sitelog::simulator {
 
 FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {
   std::vector<NamedFault> faults{{"kill", &FaultInjector::kill_processes},
-                                 {"shut down", &FaultInjector::shut_down_nodes},
+                                 {"SIGTERM", &FaultInjector::terminate_nodes},
                                  {"reboot", &FaultInjector::reboot_hosts},
                                  {"attestation", &FaultInjector::attest_nodes},
                                  {"power loss", &FaultInjector::cut_power},
@@ -166,6 +166,20 @@ void FaultInjector::shut_down_nodes(const Targets& targets) {
   for_each_node(targets, [this](SimulatedNode& node) {
     node.shut_down();
     restart_later(node);
+  });
+}
+
+void FaultInjector::terminate_nodes(const Targets& targets) {
+  for_each_node(targets, [this](SimulatedNode& node) {
+    if (!node.is_open() || !node.get_replica().is_awaiting_successor()) return shut_down_nodes({&node});
+    node.terminate();
+    schedule_undo([&node] {
+      if (node.is_terminating()) {  // Its wait times out.
+        node.shut_down();
+        node.kill();
+      }
+      node.start();
+    });
   });
 }
 

@@ -43,6 +43,7 @@ class FaultInjector {
 
   void kill_processes(const Targets& targets);
   void shut_down_nodes(const Targets& targets);
+  void terminate_nodes(const Targets& targets);
   void reboot_hosts(const Targets& targets);
   void cut_power(const Targets& targets);
   void cut_power_silently(const Targets& targets);

@@ -1,5 +1,6 @@
 #include "simulator/process.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "simulator/trace.h"
@@ -10,6 +11,8 @@ namespace {
 
 // A supervisor restarts a process that crashed by itself.
 constexpr Duration kRestartDelay = 200ms;
+
+thread_local const Release* running_release = nullptr;  // Of the process whose step runs.
 
 }  // namespace
 
@@ -47,6 +50,9 @@ void Process::run_step(const Scheduler::Action& action) {
     return;
   }
   set_trace_context(scheduler_.get_time(), get_name());
+  const absl::Cleanup restore_release = [outer_release = std::exchange(running_release, &release_)] {
+    running_release = outer_release;
+  };
   try {
     action();
     if (is_running_) finish_step();
@@ -66,3 +72,9 @@ void Process::schedule_tick() {
 }
 
 }  // namespace sitelog::simulator
+
+// Replaces the product's function.
+const sitelog::Release& sitelog::get_release() {
+  static const Release default_release{SITELOG_VERSION, kMinFeatureLevel, kMaxFeatureLevel};
+  return simulator::running_release != nullptr ? *simulator::running_release : default_release;
+}

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/feature_level.h"
 #include "base/timing.h"
 #include "config/config.h"
 #include "consensus/messages.pb.h"
@@ -30,6 +31,8 @@ class Process {
   void kill();
   void pause() { is_paused_ = is_running_; }
   void resume();
+  // get_release() returns it in the steps of this process. Requires a stopped process.
+  void install_release(Release release) { release_ = std::move(release); }
 
   // Runs `action` as one step of this process, unless it is killed first. A pause defers it.
   void schedule_step(Duration delay, Scheduler::Action action);
@@ -56,6 +59,7 @@ class Process {
 
   Scheduler& scheduler_;
   const config::ProcessConfig& config_;
+  Release release_ = get_release();
   bool is_running_ = false;
   bool is_paused_ = false;
   std::uint64_t generation_ = 0;

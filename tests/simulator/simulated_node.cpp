@@ -49,6 +49,7 @@ void SimulatedNode::open() {
 }
 
 void SimulatedNode::close() {
+  is_terminating_ = false;
   archive_.reset();
   copies_.stop_service();
   replica_.reset();
@@ -110,10 +111,16 @@ void SimulatedNode::submit_read() {
 }
 
 void SimulatedNode::submit_archive_command(const consensus::ArchiveCommand& command) {
-  schedule_step(0ms, [this, command] { archive_.value().get_service().apply_command(command, [](const Result<>&) {}); });
+  schedule_step(0ms, [this, command] {
+    archive_.value().get_service().apply_command(command, [](const Result<>&) {});
+  });
 }
 
 void SimulatedNode::handle_tick() {
+  if (is_terminating_) {
+    replica_.value().request_handover();
+    if (!replica_.value().is_awaiting_successor()) return shut_down();
+  }
   if (get_or_throw(replica_.value().get_config().find_node(get_name()))->site != get_site() &&
       (!world_.are_faults_enabled || world_.random.draw_percent(1)))
     throw test_support::SimulatedCrash("the operator corrected its site");
@@ -154,16 +161,15 @@ void SimulatedNode::maintain_store() {
   if (!world_.random.draw_percent(15) || !disk_->store.flush()) return;
   const std::uint64_t retained_bytes = world_.scenario.retained_log_bytes;
   const Lsn start_lsn = storage_->get_start_lsn();
-  std::ignore =
-      node::trim_log(*storage_, replica_.value().get_retain_lsn(),
-                     {.min_bytes = retained_bytes / 4, .max_bytes = retained_bytes},
-                     [this](Lsn begin_lsn, Lsn end_lsn) {
-    if (end_lsn > copies_.get_service().get_pinned_lsn()) return true;
-    if (!archive_) return false;
-    if (end_lsn > archive_->get_service().get_pinned_lsn()) return true;
-    world_.archives.value().check_trim(storage_->get_database(), {begin_lsn, end_lsn});
-    return false;
-  });
+  std::ignore = node::trim_log(
+      *storage_, replica_.value().get_retain_lsn(),
+      {.min_bytes = retained_bytes / 4, .max_bytes = retained_bytes}, [this](Lsn begin_lsn, Lsn end_lsn) {
+        if (end_lsn > copies_.get_service().get_pinned_lsn()) return true;
+        if (!archive_) return false;
+        if (end_lsn > archive_->get_service().get_pinned_lsn()) return true;
+        world_.archives.value().check_trim(storage_->get_database(), {begin_lsn, end_lsn});
+        return false;
+      });
   if (storage_->get_start_lsn() > start_lsn) ++world_.statistics.trim_count;
 }
 
@@ -171,8 +177,11 @@ void SimulatedNode::handle_message(const std::string& peer, const consensus::Pee
   world_.rule_oracle.observe_delivery(peer, get_name(), message);
   if (message.has_copy_request() || message.has_copy_response())
     return copies_.handle_message(find_node(peer), message);
-  if (message.has_archive_report()) return archive_.value().get_service().handle_report(peer, message.archive_report());
+  if (message.has_archive_report())
+    return archive_.value().get_service().handle_report(peer, message.archive_report());
   replica_.value().handle_message(get_time(), peer, message);
+  if (const Result<>& level = replica_.value().get_level_check(); !level)
+    throw test_support::SimulatedCrash(level.error().message);
 }
 
 void SimulatedNode::handle_chunk(const std::string& peer, std::size_t flow_index, const SharedBytes& bytes) {

@@ -30,6 +30,9 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   void submit_read();
   void submit_archive_command(const consensus::ArchiveCommand& command);
   void shut_down();
+  // As SIGTERM, but a primary waits for its successor without a timeout.
+  void terminate() { is_terminating_ = is_running(); }
+  bool is_terminating() const { return is_terminating_; }
   // Kills the process, and loses the boot page and a random part of the unsynced writes. A kill alone keeps
   // both.
   void cut_power();
@@ -127,6 +130,7 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   std::unique_ptr<SimulatedDisk> disk_;
   consensus::MemoryBootPageStorage boot_page_;
   bool reports_corrupt_store_ = false;
+  bool is_terminating_ = false;
   bool is_store_loading_ = false;
   int flush_stall_count_ = 0;
   int save_stall_count_ = 0;

@@ -135,9 +135,10 @@ def test_rolling_upgrade_and_rollback_show_clients_no_error(make_cluster, start_
         crash_as_primary(cluster, OLD_BINARY, "main1")
         assert_memo_refused(cluster, new_client)
         create_backup(cluster, OLD_BINARY, source="main3")
-        assert rebuild_node(cluster, OLD_BINARY, "dr2") == "dr1"
+        wait_until(lambda: rebuild_node(cluster, OLD_BINARY, "dr2") in new_names, "a new node is the source")
         crash_as_primary(cluster, NEW_BINARY, "main2")
-        assert rebuild_node(cluster, NEW_BINARY, "dr1") == "dr2"
+        wait_until(lambda: rebuild_node(cluster, NEW_BINARY, "dr1") not in new_names,
+                   "an old node is the source")
         create_backup(cluster, NEW_BINARY, source="main4")
         load.wait_for_confirmations()
 

@@ -45,7 +45,7 @@ add_module(consensus DEPENDS sitelog_replication absl::strings)
 add_module(archive DEPENDS sitelog_consensus sitelog_copy OpenSSL::Crypto PkgConfig::libcurl PkgConfig::libzstd
                            PkgConfig::pugixml)
 add_module(resp DEPENDS sitelog_base absl::inlined_vector absl::strings)
-add_module(ledger DEPENDS sitelog_resp sitelog_store OpenSSL::Crypto)
+add_module(ledger DEPENDS sitelog_resp sitelog_store OpenSSL::Crypto PkgConfig::libzstd)
 add_module(execution DEPENDS sitelog_consensus sitelog_ledger)
 add_module(monitor DEPENDS sitelog_consensus sitelog_net sitelog_resp PkgConfig::httplib)
 add_module(frontend DEPENDS sitelog_net sitelog_execution)

@@ -35,7 +35,8 @@ bool is_transaction_boundary(const log::Frame& frame, Lsn lsn) {
 }  // namespace
 
 Result<LogPage> read_log_page(const CommittedLog& log, const ReadState::LogRead& request, Lsn commit_lsn,
-                              Lsn payload_expiry_lsn, resp::Version version) {
+                              Lsn payload_expiry_lsn, resp::Version version,
+                              const ledger::DictionaryFinder& find_dictionary) {
   const Position start = request.position;
   const Lsn max_lsn = request.until ? request.until->lsn : Lsn::max();
   LogPage page{.last_position = start};
@@ -58,7 +59,7 @@ Result<LogPage> read_log_page(const CommittedLog& log, const ReadState::LogRead&
         page.last_position = {header.epoch, record.end_lsn};
         const Result<bool> has_expired_payload =
             ledger::write_log_transaction(writer, record.bytes, page.last_position, header.unix_time_us,
-                                          payload_expiry_lsn, request.omits_payloads);
+                                          payload_expiry_lsn, request.omits_payloads, find_dictionary);
         if (!has_expired_payload) return tl::unexpected(has_expired_payload.error());
         page.has_expired_payload |= *has_expired_payload;
         page.is_full = ++page.record_count == request.record_count || page.records.size() >= kFullPageBytes;

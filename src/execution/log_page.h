@@ -5,6 +5,7 @@
 
 #include "execution/committed_log.h"
 #include "execution/request.h"
+#include "ledger/payload_dictionary.h"
 #include "resp/writer.h"
 
 namespace sitelog::execution {
@@ -21,7 +22,8 @@ struct LogPage {
 // end. The page is shorter if it is large or reaches trimmed log, and empty only if there is no such
 // transaction. The request's positions must be on the history. An error's message is the whole error line.
 Result<LogPage> read_log_page(const CommittedLog& log, const ReadState::LogRead& request, Lsn commit_lsn,
-                              Lsn payload_expiry_lsn, resp::Version version);
+                              Lsn payload_expiry_lsn, resp::Version version,
+                              const ledger::DictionaryFinder& find_dictionary = {});
 
 // Blocks. Returns the end of the last frame whose log time is at most `time_us`, or nullopt if no frame below
 // `commit_lsn` is later, so that the answer could still change. An error's message is the whole error line.

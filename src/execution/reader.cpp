@@ -269,20 +269,25 @@ ReadStatus Reader::load_payloads(Request& request, const StateSnapshot& state, s
   const bool is_too_large = mode == store::IoMode::kBlocking && !request.is_on_bulk_worker &&
                             request.count_reply_bytes() > kMaxSmallRequestBytes;
   for (Step& step : request.steps) {
-    const std::optional<store::PayloadReference> payload = step.reply.get_missing_payload();
-    if (!payload) continue;
+    const ledger::RowReply* const row = step.reply.get_missing_payload();
+    if (row == nullptr) continue;
+    const auto expand_bytes = [&](std::optional<std::string> bytes) -> Result<std::optional<std::string>> {
+      if (!bytes || !row->payload_hash || !row->payload_hash->is_compressed()) return bytes;
+      return ledger::expand_payload(*bytes, *row->payload_hash, dictionaries_.make_finder(mode));
+    };
     if (mode == store::IoMode::kNonBlocking) {
       std::optional<std::string> bytes;
-      request.is_large |= payload->size > remaining_bytes;
-      if (payload->size <= remaining_bytes) bytes = database_.read_cached_payload(*payload);
+      request.is_large |= row->get_payload_size() > remaining_bytes;
+      if (row->get_payload_size() <= remaining_bytes)
+        bytes = expand_bytes(database_.read_cached_payload(row->reference)).value_or(std::nullopt);
       if (!bytes) return ReadStatus::kWouldBlock;
-      remaining_bytes -= payload->size;
+      remaining_bytes -= bytes->size();
       step.reply.set_payload(std::move(bytes));
       continue;
     }
     if (is_too_large) return defer_large_read(request);
     const CommittedLog log(log_, archived_log_, request.may_read_archive);
-    auto bytes = log.read_payload(database_, *payload);
+    auto bytes = log.read_payload(database_, row->reference).and_then(expand_bytes);
     if (log.needs_archive()) return defer_archive_read(request);
     // A transaction that has committed must not be repeated, so only this step of it fails.
     const bool can_repeat = request.kind != Request::Kind::kLoadPayloads || !request.is_exec;
@@ -410,7 +415,8 @@ ReadStatus Reader::read_log(Request& request, const StateSnapshot& state, store:
     const auto expiry = database_.read_payload_expiry(mode);
     if (!expiry) return redirect_read(request, *state.serving, expiry.error().message);
     const CommittedLog log(log_, archived_log_, request.may_read_archive);
-    auto result = read_log_page(log, log_read, visible_lsn, expiry->value().lsn, request.version);
+    auto result = read_log_page(log, log_read, visible_lsn, expiry->value().lsn, request.version,
+                                dictionaries_.make_finder(mode));
     if (log.needs_archive()) return defer_archive_read(request);
     if (!result) return fail_log_read(request, state, result.error().message);
     page = std::move(*result);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "execution/committed_log.h"
+#include "execution/dictionary_cache.h"
 #include "execution/published_state.h"
 #include "execution/request.h"
 #include "execution/scan_cursors.h"
@@ -25,6 +26,8 @@ class Reader {
         archived_log_(archived_log),
         published_state_(published_state),
         scan_cursors_(scan_cursors) {}
+
+  DictionaryCache& get_dictionaries() const { return dictionaries_; }
 
   // For every kind of request from kWatch on, except kWrite.
   ReadStatus attempt_read(Request& request, const StateSnapshot& state, store::IoMode mode) const;
@@ -72,6 +75,7 @@ class Reader {
   const ArchivedLog* const archived_log_;
   const PublishedState& published_state_;
   ScanCursors& scan_cursors_;
+  mutable DictionaryCache dictionaries_{database_};
   mutable std::atomic<Lsn> last_unreadable_lsn_ = Lsn::max();  // A client's retries are logged once.
 };
 

@@ -55,7 +55,7 @@ bool Request::is_loaded(const store::ReadSet& read_set) const {
 
 bool Request::has_missing_payload() const {
   return outcome == Outcome::kSucceeded && std::ranges::any_of(steps, [](const Step& step) {
-           return step.reply.get_missing_payload().has_value();
+           return step.reply.get_missing_payload() != nullptr;
          });
 }
 
@@ -87,7 +87,8 @@ bool Request::is_lone_ledger_write() const {
   if (is_exec) return false;
   const ledger::Command& command = steps.front().command;
   return command.is_write && !command.is_key_value_command() &&
-         command.kind != ledger::CommandKind::kTransferResolve;
+         command.kind != ledger::CommandKind::kTransferResolve &&
+         command.kind != ledger::CommandKind::kSetDictionary;
 }
 
 std::size_t Request::count_reply_bytes() const {

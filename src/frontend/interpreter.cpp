@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "execution/dictionary_cache.h"
 #include "execution/error_lines.h"
 #include "frontend/limits.h"
 #include "frontend/link_protocol.h"
@@ -164,9 +165,10 @@ Result<> Interpreter::parse_permitted_step(const ledger::CommandSpec& spec, cons
         "finalize`",
         spec.name, step.command.min_level, input.state.feature_level);
   }
-  if (!step.command.is_forced || settings_.role >= config::Role::kAdmin) return {};
-  return make_error("NOPERM FORCE needs the admin role, which user {} does not have",
-                    resp::quote_text(settings_.info.user));
+  const bool needs_admin = step.command.is_forced || step.command.kind == ledger::CommandKind::kSetDictionary;
+  if (!needs_admin || settings_.role >= config::Role::kAdmin) return {};
+  return make_error("NOPERM {} needs the admin role, which user {} does not have",
+                    step.command.is_forced ? "FORCE" : spec.name, resp::quote_text(settings_.info.user));
 }
 
 Output Interpreter::interpret_data_command(const ledger::CommandSpec& spec, const Input& input) {
@@ -187,6 +189,10 @@ Output Interpreter::interpret_data_command(const ledger::CommandSpec& spec, cons
   Step& step = request->steps.emplace_back();
   if (const Result<> parsed = parse_permitted_step(spec, input, step); !parsed) {
     return answer_error(input.reply, parsed.error().message);
+  }
+  if (context_->dictionaries != nullptr) {
+    if (const auto* dictionary = context_->dictionaries->get_current())
+      dictionary->compress_payload(step.command);
   }
   request->byte_count += count_step_bytes(step) - sizeof(Step);
   return {std::move(request)};

@@ -16,7 +16,7 @@ Verdict classify_request(const Request& request, const consensus::ServingState& 
   if (request.outcome != Request::Outcome::kUnknown) return Verdict::kUnknown;  // Its reply is lost.
   if (!request.is_logged) return Verdict::kUnlogged;
   const bool is_reply_complete = std::ranges::none_of(
-      request.steps, [](const Step& step) { return step.reply.get_missing_payload().has_value(); });
+      request.steps, [](const Step& step) { return step.reply.get_missing_payload() != nullptr; });
   return is_reply_complete ? Verdict::kUnconfirmed : Verdict::kUnknown;
 }
 

@@ -7,6 +7,10 @@
 #include "config/config.h"
 #include "frontend/connection_registry.h"
 
+namespace sitelog::execution {
+class DictionaryCache;
+}
+
 namespace sitelog::frontend {
 
 struct Login {
@@ -23,7 +27,8 @@ struct ServerContext {
   std::size_t max_connection_count = 0;
   bool is_authentication_required = false;  // If false, every client has Role::kAdmin.
   std::function<std::optional<Login>(std::string_view user, std::string_view password)> authenticate_user;
-  std::function<Position()> get_visible_position;  // For INFO and ROLE.
+  std::function<Position()> get_visible_position;            // For INFO and ROLE.
+  const execution::DictionaryCache* dictionaries = nullptr;  // Only on a node.
   bool is_gateway = false;  // Data commands are validated here, and executed elsewhere.
   TimePoint start_time = std::chrono::steady_clock::now();
 };

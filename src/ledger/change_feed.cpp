@@ -22,22 +22,32 @@ void write_change_header(resp::Writer& writer, std::string_view type, store::Key
 // The rows of the other key spaces only index what these changes say.
 bool is_reported(const store::Change& change) { return change.key.space <= store::KeySpace::kReservationEnd; }
 
-// Returns false if the value does not decode.
-bool write_change(resp::Writer& writer, const store::Change& change, const PayloadField& payload) {
+Result<> write_change(resp::Writer& writer, const store::Change& change, PayloadField payload,
+                      const DictionaryFinder& find_dictionary) {
+  std::string plain_bytes;
+  const auto expand_field = [&](const std::optional<PayloadHash>& hash) -> Result<> {
+    if (!payload.bytes || !hash || !hash->is_compressed()) return {};
+    Result<std::string> bytes = expand_payload(*payload.bytes, *hash, find_dictionary);
+    if (!bytes) return make_error("ERR {}", bytes.error().message);
+    payload.bytes = plain_bytes = std::move(*bytes);
+    return {};
+  };
   if (change.key.space == store::KeySpace::kAccount) {
     const auto account = decode_account(change.value.value_or(""));
-    if (!account) return false;
+    if (!account) return tl::unexpected(make_corruption_error(change.key));
     const AccountReply fields = make_account_reply(*account);
     write_change_header(writer, "account", change.key, count_account_fields(fields));
     write_account_fields(writer, fields, std::nullopt);
   } else if (change.key.space == store::KeySpace::kTransfer) {
     const auto transfer = decode_transfer(change.value.value_or(""));
-    if (!transfer) return false;
+    if (!transfer) return tl::unexpected(make_corruption_error(change.key));
+    SITELOG_RETURN_IF_ERROR(expand_field(transfer->payload_hash));
     write_change_header(writer, "transfer", change.key, count_transfer_fields(*transfer, payload));
     write_transfer_fields(writer, *transfer, payload);
   } else if (change.key.space == store::KeySpace::kReservationEnd) {
     const auto end = decode_reservation_end(change.value.value_or(""));
-    if (!end) return false;
+    if (!end) return tl::unexpected(make_corruption_error(change.key));
+    SITELOG_RETURN_IF_ERROR(expand_field(end->payload_hash));
     write_change_header(writer, "reservation", change.key, count_reservation_fields(*end, payload));
     write_reservation_fields(writer, *end, payload);
   } else if (change.key.space == store::KeySpace::kMeta) {
@@ -48,13 +58,14 @@ bool write_change(resp::Writer& writer, const store::Change& change, const Paylo
   } else {
     write_change_header(writer, "del", change.key, 0);
   }
-  return true;
+  return {};
 }
 
 }  // namespace
 
 Result<bool> write_log_transaction(resp::Writer& writer, std::string_view record, Position position,
-                                   std::int64_t unix_time_us, Lsn payload_expiry_lsn, bool omits_payloads) {
+                                   std::int64_t unix_time_us, Lsn payload_expiry_lsn, bool omits_payloads,
+                                   const DictionaryFinder& find_dictionary) {
   std::vector<store::Change> changes;
   if (const auto decoded = store::decode_record(record, changes); !decoded) {
     return make_error("ERR invalid record at {}: {}", format_position(position), decoded.error().message);
@@ -75,7 +86,7 @@ Result<bool> write_log_transaction(resp::Writer& writer, std::string_view record
       has_expired_payload |= has_expired;
       if (!has_expired) payload.bytes = change.payload.bytes;
     }
-    if (!write_change(writer, change, payload)) return tl::unexpected(make_corruption_error(change.key));
+    SITELOG_RETURN_IF_ERROR(write_change(writer, change, payload, find_dictionary));
   }
   return has_expired_payload;
 }

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "ledger/payload_dictionary.h"
 #include "resp/writer.h"
 
 namespace sitelog::ledger {
@@ -14,6 +15,6 @@ namespace sitelog::ledger {
 // error, whose message is the whole error line, discard the writer's output.
 Result<bool> write_log_transaction(resp::Writer& writer, std::string_view record, Position position,
                                    std::int64_t unix_time_us, Lsn payload_expiry_lsn,
-                                   bool omits_payloads = false);
+                                   bool omits_payloads = false, const DictionaryFinder& find_dictionary = {});
 
 }  // namespace sitelog::ledger

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "ledger/arguments.h"
+#include "ledger/payload_dictionary.h"
 #include "resp/text.h"
 
 namespace sitelog::ledger {
@@ -249,6 +250,19 @@ Result<> parse_before(Arguments arguments, Command& command) {
   return {};
 }
 
+Result<> parse_dictionary(Arguments arguments, Command& command) {
+  const std::string_view bytes = arguments[1];
+  SITELOG_RETURN_IF_ERROR(check_size("dictionary", bytes, kMaxDictionaryBytes));
+  command.keys = {kCurrentDictionaryKey.name};
+  command.values = {bytes};
+  if (bytes.empty()) return {};
+  if (const auto dictionary = PayloadDictionary::create(bytes, {}); !dictionary)
+    return make_error("ERR {}", dictionary.error().message);
+  command.adopted_names = std::make_shared<std::string>(make_dictionary_name(bytes));
+  command.keys.emplace_back(*command.adopted_names);
+  return {};
+}
+
 Result<> parse_increment(Arguments arguments, Command& command) {
   const auto increment = arguments.size() > 2 ? resp::parse_integer(arguments[2]) : 1;
   if (!increment) return make_error("ERR value is not an integer or out of range");
@@ -289,6 +303,7 @@ constexpr CommandSpec kCommandSpecs[] = {
     {"MGET", CommandKind::kMultiGet, false, -2, -1, 1, parse_keys},
     {"MSET", CommandKind::kSet, true, -3, -1, 2, parse_pairs},
     {"CHECK", CommandKind::kCheck, false, -2, 1, 1, parse_check},
+    {"PAYLOAD.DICTIONARY", CommandKind::kSetDictionary, true, 2, 0, 0, parse_dictionary},
 };
 
 store::ReadSet::Need get_key_need(CommandKind kind) {
@@ -308,7 +323,8 @@ store::ReadSet::Need get_key_need(CommandKind kind) {
 }  // namespace
 
 bool Command::is_decided_by_id() const {
-  return is_write && !is_key_value_command() && kind != CommandKind::kAccountUpdate;
+  return is_write && !is_key_value_command() && kind != CommandKind::kAccountUpdate &&
+         kind != CommandKind::kSetDictionary;
 }
 
 bool Command::adopt_accounts(std::optional<std::string_view> transfer_value) {
@@ -349,6 +365,8 @@ store::Key Command::get_key(std::uint32_t index) const {
     case CommandKind::kAccountUpdate:
     case CommandKind::kAccountGet:
       return {kAccount, keys[index]};
+    case CommandKind::kSetDictionary:
+      return {kMeta, keys[index]};
     default:
       return {kKeyValue, keys[index]};
   }

@@ -41,6 +41,7 @@ enum class CommandKind : std::uint8_t {
   kAccountCreate,
   kAccountUpdate,
   kAccountGet,
+  kSetDictionary,
   kGet,  // This kind and the later ones use KeySpace::kKeyValue.
   kMultiGet,
   kExists,
@@ -78,6 +79,7 @@ struct Command {
   std::optional<bool> blocks_debits;
   std::optional<bool> blocks_credits;
   std::optional<PayloadHash> payload_hash;
+  PayloadHash::OldHash old_payload_hash{};        // Of the plain bytes. Set only if `payload` is compressed.
   absl::InlinedVector<std::string_view, 3> keys;  // For a transfer: its id, then each distinct account.
   absl::InlinedVector<IndexedLeg, 1> legs;
   store::Payload payload;
@@ -91,7 +93,7 @@ struct Command {
   // IFEQ, or the value of a CHECK. Without one, a CHECK expects an absent key.
   std::optional<std::string_view> expected_value;
   std::optional<std::int64_t> expected_version;      // IFVERSION.
-  std::shared_ptr<const std::string> adopted_names;  // The accounts in `keys`, after adopt_accounts.
+  std::shared_ptr<const std::string> adopted_names;  // Those of `keys` that are not in the request.
 
   bool is_key_value_command() const { return kind >= CommandKind::kGet; }
   // True if its first outcome is permanent, so that a repetition has no effect.

@@ -29,6 +29,8 @@ Reply dispatch_command(const Command& command, Execution& execution, std::size_t
       return update_account(command, execution);
     case CommandKind::kAccountGet:
       return get_account(execution);
+    case CommandKind::kSetDictionary:
+      return set_dictionary(command, execution);
     case CommandKind::kGet:
       return get_value(execution);
     case CommandKind::kMultiGet:
@@ -66,15 +68,16 @@ Reply make_expired_reply(const Command& command, const Execution& execution) {
 }
 
 Reply Execution::make_row_reply(std::uint32_t index, RowReply::Kind kind, std::size_t field_bytes,
-                                Effect effect) {
+                                Effect effect, const std::optional<PayloadHash>& payload_hash) {
   const store::Version version = get_version(index);
   auto reply = std::make_unique<RowReply>(RowReply{kind, std::string(*version.value), field_bytes});
   if (kind == RowReply::Kind::kOpenReservation) return {std::move(reply), effect, version.position};
   if (version.position != store::kPendingPosition) {
     reply->reference = version.payload;
+    reply->payload_hash = payload_hash;
   } else if (const store::Payload payload = transaction_->get_pending_payload(get_key(index));
              !payload.bytes.empty()) {
-    reply->payload = payload.bytes;
+    reply->payload = payload.bytes;  // It is plain, because nothing inside MULTI is compressed.
   }
   return {std::move(reply), effect, version.position};
 }

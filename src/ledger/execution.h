@@ -51,7 +51,8 @@ class Execution {
   }
 
   // The key must be present.
-  Reply make_row_reply(std::uint32_t index, RowReply::Kind kind, std::size_t field_bytes, Effect effect);
+  Reply make_row_reply(std::uint32_t index, RowReply::Kind kind, std::size_t field_bytes, Effect effect,
+                       const std::optional<PayloadHash>& payload_hash = {});
 
   void put_value(std::uint32_t index, std::string_view value, store::Payload payload = {}) {
     transaction_->put(keys_, first_index_ + index, value, payload);
@@ -118,6 +119,8 @@ Reply end_reservation(const Command& command, Execution& execution);
 Reply get_reservation(Execution& execution);
 Reply get_transfer(Execution& execution);
 Reply resolve_transfer(Execution& execution);
+
+Reply set_dictionary(const Command& command, Execution& execution);
 
 Reply get_value(Execution& execution);
 Reply get_values(const Command& command, Execution& execution, std::size_t max_bytes);

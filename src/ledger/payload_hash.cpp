@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/encoding.h"
+#include "store/model/change.h"
 
 namespace sitelog::ledger {
 
@@ -23,23 +24,31 @@ PayloadHash PayloadHash::compute_from_payload(std::string_view payload) {
                              EVP_DigestFinal_ex(context.get(), digest.data(), nullptr) == 1;
   SITELOG_CHECK(has_succeeded, "SHA-256 failed: payload size={}", payload.size());
   PayloadHash hash;
-  std::copy_n(digest.begin(), kMaxBytes, hash.bytes_.begin());
+  std::copy_n(digest.begin(), kDigestBytes, hash.bytes_.begin());
   return hash;
 }
 
 std::optional<PayloadHash> PayloadHash::decode_bytes(std::string_view bytes) {
-  if (bytes.size() != kMaxBytes && bytes.size() != sizeof(XXH128_canonical_t)) return std::nullopt;
+  if (bytes.size() != kDigestBytes && bytes.size() != kMaxBytes && bytes.size() != sizeof(OldHash))
+    return std::nullopt;
   PayloadHash hash;
   std::ranges::copy(bytes, hash.bytes_.begin());
   hash.byte_count_ = static_cast<std::uint8_t>(bytes.size());
+  if (hash.is_compressed() && hash.get_plain_size() > store::kMaxPayloadBytes) return std::nullopt;
   return hash;
 }
 
-bool PayloadHash::matches_payload(std::string_view payload, const PayloadHash& payload_hash) const {
-  if (byte_count_ == kMaxBytes) return *this == payload_hash;
-  XXH128_canonical_t old_hash;
-  XXH128_canonicalFromHash(&old_hash, XXH3_128bits(payload.data(), payload.size()));
-  return get_bytes() == view_bytes(old_hash);
+PayloadHash::OldHash PayloadHash::compute_old_hash(std::string_view payload) {
+  XXH128_canonical_t hash;
+  XXH128_canonicalFromHash(&hash, XXH3_128bits(payload.data(), payload.size()));
+  return std::bit_cast<OldHash>(hash);
+}
+
+std::uint32_t PayloadHash::get_plain_size() const { return load_value<std::uint32_t>(&bytes_[kDigestBytes]); }
+
+void PayloadHash::set_plain_size(std::uint32_t byte_count) {
+  std::ranges::copy(view_bytes(byte_count), &bytes_[kDigestBytes]);
+  byte_count_ = kMaxBytes;
 }
 
 }  // namespace sitelog::ledger

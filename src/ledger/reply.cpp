@@ -143,7 +143,7 @@ struct ReplySizeCounter {
   }
 
   std::size_t operator()(const std::unique_ptr<RowReply>& reply) const {
-    return reply->field_bytes + (reply->payload ? reply->payload->size() : reply->reference.size);
+    return reply->field_bytes + reply->get_payload_size();
   }
 };
 
@@ -161,10 +161,9 @@ std::size_t Reply::get_memory_bytes() const {
   return sizeof(reply) + reply.value.size() + (reply.payload ? reply.payload->size() : 0);
 }
 
-std::optional<store::PayloadReference> Reply::get_missing_payload() const {
+const RowReply* Reply::get_missing_payload() const {
   const auto* transfer = std::get_if<std::unique_ptr<RowReply>>(&value);
-  if (transfer == nullptr || (*transfer)->reference.size == 0) return std::nullopt;
-  return (*transfer)->reference;
+  return transfer == nullptr || (*transfer)->reference.size == 0 ? nullptr : transfer->get();
 }
 
 void Reply::set_payload(Result<std::optional<std::string>> payload) {

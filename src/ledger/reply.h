@@ -58,6 +58,13 @@ struct RowReply {
   std::size_t field_bytes = 0;        // From compute_max_field_bytes.
   store::PayloadReference reference;  // Empty once `payload` is final.
   std::optional<std::string> payload;
+  std::optional<PayloadHash> payload_hash;  // That of `value`.
+
+  // As the client gets it.
+  std::size_t get_payload_size() const {
+    if (reference.size == 0) return payload ? payload->size() : 0;
+    return payload_hash && payload_hash->is_compressed() ? payload_hash->get_plain_size() : reference.size;
+  }
 };
 
 // Stands for values that were not copied, because they exceed the caller's limit.
@@ -82,8 +89,8 @@ struct Reply {
   std::size_t get_byte_count() const;
   std::size_t get_memory_bytes() const;  // Of the heap memory that it owns.
 
-  // If this is set, pass the result of Database::read_payload to set_payload before write_reply.
-  std::optional<store::PayloadReference> get_missing_payload() const;
+  // Unless this is null, read its `reference`, and pass the plain payload to set_payload before write_reply.
+  const RowReply* get_missing_payload() const;
   void set_payload(Result<std::optional<std::string>> payload);
 };
 

@@ -95,7 +95,8 @@ Reply get_reservation(Execution& execution) {
   if (!end) return {end.error()};
   if (*end) {
     return execution.make_row_reply(kEndIndex, RowReply::Kind::kEndedReservation,
-                                    compute_max_field_bytes((*end)->leg), Effect::kReadOnly);
+                                    compute_max_field_bytes((*end)->leg), Effect::kReadOnly,
+                                    (*end)->payload_hash);
   }
   const auto transfer = execution.load_value(kIdIndex, decode_transfer_start);
   if (!transfer) return {transfer.error()};

@@ -136,7 +136,11 @@ Reply make_conflict_reply(const Command& command, std::string_view difference, P
 
 bool has_equal_payload(const std::optional<PayloadHash>& first_hash, const Command& retry) {
   if (!first_hash || !retry.payload_hash) return first_hash == retry.payload_hash;
-  return first_hash->matches_payload(retry.payload.bytes, *retry.payload_hash);
+  if (!first_hash->is_old()) return first_hash->has_digest_of(*retry.payload_hash);
+  const PayloadHash::OldHash old_hash = retry.payload_hash->is_compressed()
+                                            ? retry.old_payload_hash
+                                            : PayloadHash::compute_old_hash(retry.payload.bytes);
+  return first_hash->get_bytes() == std::string_view(old_hash.data(), old_hash.size());
 }
 
 // Inlining everything keeps the versions and accounts in registers
@@ -165,7 +169,7 @@ Reply get_transfer(Execution& execution) {
   if (!transfer) return {transfer.error()};
   if (!*transfer) return {NullReply{}};
   return execution.make_row_reply(kIdIndex, RowReply::Kind::kTransfer, compute_max_field_bytes(**transfer),
-                                  Effect::kImmutable);
+                                  Effect::kImmutable, (*transfer)->payload_hash);
 }
 
 Reply resolve_transfer(Execution& execution) {

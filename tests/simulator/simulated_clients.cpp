@@ -282,7 +282,8 @@ void SimulatedClients::check_write_is_stored(const Write& write, LedgerOracle::A
   const ledger::Reply reply = ledger::execute_read(command, keys, first_index);
   CHECK_INVARIANT(reply.position == answer.position, "id {} was confirmed at {}, but is stored at {}",
                   write.id, format_position(answer.position), format_position(reply.position));
-  if (const auto reference = reply.get_missing_payload()) {
+  if (const ledger::RowReply* row = reply.get_missing_payload()) {
+    const store::PayloadReference* const reference = &row->reference;
     const auto payload = execution::CommittedLog(log_, &archived_log_).read_payload(database_, *reference);
     if (!payload && may_be_unreadable(reference->address)) return;
     if (payload && !*payload && reference->address < world_.max_expiry_lsn) return;

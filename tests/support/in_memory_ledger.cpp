@@ -116,8 +116,8 @@ void InMemoryLedger::commit_transaction() {
 }
 
 InMemoryLedger::Answer InMemoryLedger::make_answer(ledger::Reply reply) const {
-  if (const auto reference = reply.get_missing_payload())
-    reply.set_payload(database_.read_payload(*reference));
+  if (const ledger::RowReply* row = reply.get_missing_payload())
+    reply.set_payload(database_.read_payload(row->reference));
   Answer answer{.effect = reply.effect};
   resp::Writer writer(answer.bytes, version_);
   ledger::write_reply(writer, reply, last_position_);

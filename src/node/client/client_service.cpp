@@ -24,6 +24,7 @@ constexpr unsigned kMaxHandshakeThreadCount = 16;
 constexpr Duration kMaxBurstGap = std::chrono::milliseconds(500);
 constexpr unsigned kArchiveThreadCount = 16;
 constexpr Duration kMaxBurstDuration = std::chrono::seconds(10);
+constexpr Duration kDictionaryRefreshInterval = std::chrono::milliseconds(500);
 constexpr Duration kScanExpiryInterval = std::chrono::seconds(5);
 
 ThreadGroups make_thread_groups(const config::Config& config, unsigned core_count) {
@@ -97,7 +98,8 @@ struct ClientService::Components {
                            authenticator.authenticate_user(user, password);
                        return role ? std::optional(frontend::Login{*role}) : std::nullopt;
                      },
-                 .get_visible_position = [&database] { return database.get_visible_position(); }},
+                 .get_visible_position = [&database] { return database.get_visible_position(); },
+                 .dictionaries = &reader.get_dictionaries()},
                 database,
                 published_state,
                 reader,
@@ -121,6 +123,7 @@ struct ClientService::Components {
                  }),
         scan_expiry_timer(listener_context, kScanExpiryInterval,
                           [this] { scan_cursors.expire_scans(std::chrono::steady_clock::now()); }),
+        dictionary_timer(listener_context, kDictionaryRefreshInterval, [this] { refresh_dictionary(); }),
         core_watchdog(listener_context, core_context,
                       [this](bool is_blocked) {
                         published_state.set_core_blocked(is_blocked);
@@ -148,6 +151,17 @@ struct ClientService::Components {
     if (now - std::exchange(last_arrival_time, now) > kMaxBurstGap) burst_end_time = {};
     if (!write_admission.has_steady_writes(now)) burst_end_time = now + kMaxBurstDuration;
     return now < burst_end_time;
+  }
+
+  // Also on a standby, so that it compresses from the start of its epoch. An error keeps the last dictionary.
+  void refresh_dictionary() {
+    execution::StateSnapshot state;
+    published_state.refresh_snapshot(state);
+    if (!state.serving->is_readable || is_refreshing_dictionary.exchange(true)) return;
+    asio::post(*read_pool, [this] {
+      std::ignore = reader.get_dictionaries().refresh_current();
+      is_refreshing_dictionary = false;
+    });
   }
 
   // After a promotion, every client arrives at once with the writes that it could not send.
@@ -186,6 +200,8 @@ struct ClientService::Components {
   TimePoint burst_end_time;
   frontend::Listener listener;
   net::PeriodicTimer scan_expiry_timer;
+  std::atomic<bool> is_refreshing_dictionary = false;
+  net::PeriodicTimer dictionary_timer;
   CoreWatchdog core_watchdog;
   std::thread listener_thread;
 };

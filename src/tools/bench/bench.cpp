@@ -11,6 +11,7 @@
 #include "base/system.h"
 #include "net/authenticator.h"
 #include "net/thread_pool.h"
+#include "tools/bench/dictionary_setup.h"
 #include "tools/bench/disturber.h"
 #include "tools/bench/ledger_guard.h"
 #include "tools/bench/worker.h"
@@ -151,6 +152,8 @@ class Run {
     if (result && !options_.allows_real_accounts) {
       result = check_only_bench_accounts(context_.discovery, context_.credentials, context_.stop_token);
     }
+    if (result && options_.installs_dictionary)
+      result = install_dictionary(context_.discovery, context_.credentials, options_.payload_bytes);
     if (result && options_.has_transfers() && !options_.skip_account_creation) {
       result = run_account_stage("creating", RequestKind::kCreateAccounts, options_.account_count);
     }

@@ -63,6 +63,7 @@ struct Options {
   std::int64_t start_unix_time_ms = 0;  // Of the first time-ordered id. complete_options sets it.
   std::size_t payload_bytes = 1'850;    // Makes a transfer at least 2,000 bytes of log.
   PayloadKind payload_kind = PayloadKind::kRandom;
+  bool installs_dictionary = false;
   double duplicate_percent = 0;
   double read_rate = 0;
   ReadKind read_kind = ReadKind::kAfter;

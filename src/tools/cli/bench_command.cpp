@@ -95,6 +95,8 @@ void add_workload_options(CLI::App& command, bench::Options& options) {
                      "The default makes 2,000 bytes of log per transfer");
   add_choice(command, "--payload", options.payload_kind, bench::get_payload_names(),
              "Incompressible, or signed ISO 20022 XML");
+  command.add_flag("--dictionary", options.installs_dictionary,
+                   "First make the cluster compress payloads like those of --payload xml");
   command.add_option("--duplicate-percent", options.duplicate_percent, "Writes that repeat a confirmed one");
   command.add_option("--read-rate", options.read_rate, "Reads per second, in addition to the writes");
   add_choice(command, "--read-kind", options.read_kind, bench::get_read_kind_names(),

@@ -6,7 +6,7 @@ import random
 from ..support.cluster import NODES
 from ..support.polling import wait_until
 from ..support.resp import get_error_code, is_position, parse_map, parse_position
-from .test_clearing_commands import make_deadline
+from .test_clearing_commands import make_deadline, run_writes
 
 DICTIONARIES = [random.Random(seed).randbytes(2000) for seed in range(2)]
 
@@ -23,8 +23,8 @@ class PayloadWriter:
         """Returns whether the record is smaller than the payload."""
         transfer_id = f"t{next(self._numbers)}"
         payload = self.payloads[transfer_id] = dictionary + transfer_id.encode()
-        start, end = self.connection.run_pipeline(
-            [("ACCOUNT.UPDATE", "a", "OVERDRAFT", len(self.payloads)), ("TRANSFER", transfer_id, "a", "b", 1, payload)])
+        start, end = self.connection.run_pipeline([("ACCOUNT.UPDATE", "a", "OVERDRAFT", len(self.payloads)),
+                                                   ("TRANSFER", transfer_id, "a", "b", 1, payload)])
         assert is_position(end), end
         return parse_position(end)[1] - parse_position(start)[1] < len(dictionary) / 2
 
@@ -46,11 +46,11 @@ def test_payloads_survive_a_change_of_the_dictionary_and_a_restart(make_cluster)
         wait_until(lambda: writer.write_transfer(dictionary), "a payload is compressed")
 
     payload = DICTIONARIES[1] + b"settled"
-    assert is_position(connection.run_command("TRANSFER.RESERVE", "r", "a", "b", 1, "DEADLINE", make_deadline()))
-    assert is_position(connection.run_command("TRANSFER.SETTLE", "r", "PAYLOAD", payload))
+    run_writes(connection, f"TRANSFER.RESERVE r a b 1 DEADLINE {make_deadline()}",
+               ("TRANSFER.SETTLE", "r", "PAYLOAD", payload))
     assert parse_map(connection.run_command("RESERVATION.GET", "r"))["payload"] == payload
-    *_, results = connection.run_pipeline(
-        [("MULTI",), ("TRANSFER", "m", "a", "b", 1, payload), ("TRANSFER.GET", "m"), ("RESERVATION.GET", "r"), ("EXEC",)])
+    *_, results = connection.run_pipeline([("MULTI",), ("TRANSFER", "m", "a", "b", 1, payload),
+                                           ("TRANSFER.GET", "m"), ("RESERVATION.GET", "r"), ("EXEC",)])
     assert [parse_map(result)["payload"] for result in results[1:]] == [payload, payload]
     assert connection.run_command("PAYLOAD.DICTIONARY", "") == b"OK"
     wait_until(lambda: not writer.write_transfer(DICTIONARIES[1]), "compression ends")
@@ -67,7 +67,8 @@ def test_payloads_survive_a_change_of_the_dictionary_and_a_restart(make_cluster)
         assert read_feed_payloads(reader) == writer.payloads | {"r": payload, "m": payload}
     for transfer_id, expected_payload in writer.payloads.items():
         assert is_position(connection.run_command("TRANSFER", transfer_id, "a", "b", 1, expected_payload))
-        assert get_error_code(connection.run_command("TRANSFER", transfer_id, "a", "b", 1, payload)) == "CONFLICT"
+        reply = connection.run_command("TRANSFER", transfer_id, "a", "b", 1, payload)
+        assert get_error_code(reply) == "CONFLICT"
     cluster.verify_replicas()
 
     password = (cluster.directory / "tls/writer.password").read_text().strip()

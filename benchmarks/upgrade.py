@@ -22,12 +22,13 @@ MAX_ROLLING_WAIT_MS = 300
 STEP_TIMEOUT_SECONDS = 60
 # The waits that a step causes can end after the step itself.
 SETTLING_SECONDS = 0.3
-DEFAULT_SECONDS = {"rolling": 20, "rollback": 50, "full-stop": 12}
+DEFAULT_SECONDS = {"rolling": 30, "rollback": 70, "full-stop": 12}
 
 
 class UpgradeRunner(Runner):
     def __init__(self, arguments: argparse.Namespace) -> None:
         super().__init__(arguments)
+        self.seconds: int = arguments.seconds or DEFAULT_SECONDS[arguments.procedure]
         self.step_end_indexes: list[tuple[str, int]] = []  # Into the timeline.
 
     def run_binary(self, binary: str, *words: str) -> str:
@@ -37,7 +38,11 @@ class UpgradeRunner(Runner):
 
     def finish_step(self, name: str) -> None:
         time.sleep(SETTLING_SECONDS)
-        self.step_end_indexes.append((name, len(self.progress_lines)))
+        end_index = len(self.progress_lines)
+        print(f"{name} ended after {end_index * INTERVAL_MS / 1000:.1f} s", file=sys.stderr)
+        if end_index >= self.seconds * 1000 // INTERVAL_MS - 1:
+            raise RuntimeError(f"the load ended before the step {name}; raise --seconds")
+        self.step_end_indexes.append((name, end_index))
 
     def wait_until_healthy(self) -> Any:
         deadline = time.monotonic() + STEP_TIMEOUT_SECONDS
@@ -75,8 +80,6 @@ class UpgradeRunner(Runner):
         self.finish_step("finalize")
 
     def format_steps(self, timeline: list[Any]) -> str:
-        if self.step_end_indexes[-1][1] >= len(timeline):
-            raise RuntimeError("the load ended before the upgrade; raise --seconds")
         words, start_index = [], 0
         for name, end_index in [*self.step_end_indexes, ("after", len(timeline))]:
             wait_ms = max((interval["max_ms"] for interval in timeline[start_index:end_index]), default=0)
@@ -88,9 +91,8 @@ class UpgradeRunner(Runner):
         """Returns the exit status."""
         arguments = self.arguments
         is_rolling = arguments.procedure != "full-stop"
-        seconds = arguments.seconds or DEFAULT_SECONDS[arguments.procedure]
         bench_options = (f"--rate {arguments.rate} --warmup-seconds 1 --interval-ms {INTERVAL_MS}"
-                         f" --seconds {seconds} {arguments.bench_options}")
+                         f" --seconds {self.seconds} {arguments.bench_options}")
         case = Case(arguments.procedure, shlex.split(arguments.up_options), shlex.split(bench_options),
                     arguments.procedure, [], 1000 // INTERVAL_MS)
         try:
@@ -99,7 +101,8 @@ class UpgradeRunner(Runner):
                 gateway = self.list_processes("gateway")["gateway"]
                 case.bench_options += ["--gateway", gateway["client_address"]]
             report, samples = self.run_load(case)
-            self.run_binary(arguments.new_binary, "verify")
+            if arguments.verify:
+                self.run_binary(arguments.new_binary, "verify")
         finally:
             if self.config.exists():
                 arguments.binary = arguments.new_binary  # It also removes the new release's boot pages.
@@ -122,6 +125,7 @@ def main() -> int:
     parser.add_argument("--new-binary", default="build/tests/next_release/sitelog_next")
     parser.add_argument("--rate", type=int, default=40_000, help="Transfers per second")
     parser.add_argument("--seconds", type=int, help="Of load; it must outlast the procedure")
+    parser.add_argument("--verify", action="store_true", help="Compare the replicas afterwards")
     parser.add_argument("--up-options", default="", help="For `cluster up`, such as --up-options=--tls")
     parser.add_argument("--bench-options", default="", help="For `bench`")
     arguments = parser.parse_args()

@@ -1,8 +1,8 @@
 // sitelog switchover, promote, attest, member and replay: changes to the roles of nodes.
+#include "admin/doctor/host_stop.h"
 #include "admin/operations/attestation.h"
 #include "admin/operations/forced_promotion.h"
 #include "admin/operations/operations.h"
-#include "admin/reports/host_stop.h"
 #include "admin/reports/status.h"
 #include "tools/cli/report_options.h"
 

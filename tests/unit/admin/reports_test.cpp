@@ -3,13 +3,13 @@
 
 #include <set>
 
+#include "admin/doctor/host_stop.h"
 #include "admin/operations/forced_promotion.h"
 #include "admin/operations/operations.h"
 #include "admin/operations/record_setup.h"
 #include "admin/reports/audit.h"
 #include "admin/reports/explain.h"
 #include "admin/reports/history.h"
-#include "admin/reports/host_stop.h"
 #include "admin/reports/status.h"
 #include "admin/reports/verify.h"
 #include "admin/reports/view_check.h"

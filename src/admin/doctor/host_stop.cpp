@@ -1,4 +1,4 @@
-#include "admin/reports/host_stop.h"
+#include "admin/doctor/host_stop.h"
 
 #include <algorithm>
 

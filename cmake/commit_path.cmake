@@ -12,6 +12,7 @@ set_source_files_properties(
   src/log/frame.cpp
   src/execution/executor.cpp
   src/execution/transaction_runner.cpp
+  src/execution/write_hinter.cpp
   src/store/read_set.cpp
   src/store/record.cpp
   src/store/tail/tail.cpp

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/mutation.h"
-#include "base/prefetch.h"
 #include "base/text.h"
 #include "execution/error_lines.h"
 #include "execution/limits.h"
@@ -23,50 +22,11 @@ constexpr std::size_t kMaxBatchWorkBytes = 4 * kMiB;
 constexpr std::size_t kMaxInlinePrefetchBytes = 1 * kMiB;
 // Further reads share the barrier that starts when one of these completes.
 constexpr std::size_t kMaxStartedBarrierCount = 16;
-constexpr std::size_t kHintRequestCount = 4;
-constexpr store::ReadSet::Index kMaxHintedKeyCount = 64;  // Of one request. The Transaction hints the rest.
 
 // The payloads of an EXEC with several commands are copied at once.
 store::PayloadSource get_payload_source(Request& request) {
   if (request.steps.size() != 1) return {};
   return {&request.steps.front().bytes, request.steps.front().byte_count};
-}
-
-// Hints the first arguments, and the reference count that a frame increments, which libstdc++ puts after
-// them.
-[[gnu::always_inline]] inline void hint_arguments(const Request& request) {
-  if (request.steps.empty()) return;
-  const Step& step = request.steps.front();
-  prefetch_for_reading(
-      std::span<const char>(step.bytes.get(), std::min(step.byte_count, 2 * kCacheLineBytes)));
-  prefetch_line<true>(step.bytes.get() + step.byte_count + 2 * sizeof(void*));
-}
-
-// `step` is that of Executor::hint_next_requests.
-template <class Write>
-[[gnu::always_inline]] inline void hint_keys(const store::Transaction& transaction, const Write& write,
-                                             std::size_t step) {
-  const store::ReadSet::Index key_count = std::min(write.key_count, kMaxHintedKeyCount);
-  if (step == 0) transaction.hint_versions(*write.keys, write.first_key_index, key_count);
-  if (step == 1) transaction.hint_keys(*write.keys, write.first_key_index, key_count);
-  if (step == 2) store::Transaction::hint_slots(*write.keys, write.first_key_index, key_count);
-}
-
-[[gnu::always_inline]] inline void hint_request(const store::Transaction& transaction, const Request& request,
-                                                std::size_t step) {
-  if (step == 3) return prefetch_for_writing(std::span(&request, 1));
-  hint_keys(transaction, request, step);
-  if (step == 1) hint_arguments(request);
-}
-
-[[gnu::always_inline]] inline void hint_prepared_write(const store::Transaction& transaction,
-                                                       const PreparedWrite& write, std::size_t step) {
-  if (step == 3) return prefetch_for_writing(std::span(&write, 1));
-  hint_keys(transaction, write, step);
-  if (step != 2) return;
-  prefetch_for_reading(std::span(write.values + write.booking.value_offset, write.booking.value_size));
-  prefetch_line(write.is_session_killed);
-  if (write.order.is_forwarded()) prefetch_line<true>(write.order.executed_number);
 }
 
 }  // namespace
@@ -238,7 +198,7 @@ void Executor::execute_batch() {
     }
     if (can_resume_write()) resume_write();
     if (queue_.empty()) break;
-    hint_next_requests(/*is_batch_start=*/count == 0);
+    hinter_.hint_writes(queue_, transaction_);
     execute_write(queue_.front());
     queue_.pop_front();
   }
@@ -257,22 +217,6 @@ void Executor::resume_write() {
   if (!error_line) return;
   refuse_request(*queue_.front().request, Outcome::kFailed, *error_line);
   queue_.pop_front();
-}
-
-// Another core wrote the queued requests. Each of the four steps hints what the next one reads, and a request
-// passes through one whenever it has advanced by kHintRequestCount. A burst of hints would stall until most
-// have arrived, so only the start of a batch hints all requests.
-void Executor::hint_next_requests(bool is_batch_start) const {
-  const std::size_t stride = is_batch_start ? 1 : kHintRequestCount;
-  for (std::size_t index = stride - 1; index < std::min(queue_.size(), 4 * kHintRequestCount);
-       index += stride) {
-    const QueuedWrite& write = queue_[index];
-    if (write.prepared != nullptr) {
-      hint_prepared_write(transaction_, *write.prepared, index / kHintRequestCount);
-    } else {
-      hint_request(transaction_, *write.request, index / kHintRequestCount);
-    }
-  }
 }
 
 void Executor::execute_own_work() {

@@ -15,6 +15,7 @@
 #include "execution/sliced_write.h"
 #include "execution/stale_writes.h"
 #include "execution/transaction_runner.h"
+#include "execution/write_hinter.h"
 #include "store/database.h"
 
 namespace sitelog::execution {
@@ -110,7 +111,6 @@ class Executor {
   bool can_resume_write() const;
   void resume_write();
   void execute_batch();
-  void hint_next_requests(bool is_batch_start) const;
   bool has_own_work() const {
     return payload_expiry_ || !meta_values_.empty() || due_reservations_ || is_tick_due_;
   }
@@ -154,6 +154,7 @@ class Executor {
   std::shared_ptr<const consensus::ServingState> state_ = std::make_shared<consensus::ServingState>();
   TimePoint now_;  // When the current run started.
   WriteQueue queue_;
+  WriteHinter hinter_;
   std::optional<PayloadExpiry> payload_expiry_;
   std::map<store::Key, std::string> meta_values_;  // Not logged yet.
   TimePoint next_tick_time_;

@@ -34,12 +34,11 @@ class ReplyGate {
 
   // Barrier sequence numbers must not decrease between calls.
   void hold_reply(Reply reply, ReleaseCondition condition, TimePoint deadline) {
-    Entry entry{std::move(reply), condition, deadline};
-    if (condition.barrier_sequence > completed_barrier_) {
-      barrier_queue_.push_back(std::move(entry));
-    } else {
-      insert_by_lsn(std::move(entry));
-    }
+    Entry& entry = condition.barrier_sequence > completed_barrier_ ? barrier_queue_.emplace_back()
+                                                                   : insert_by_lsn(condition.lsn);
+    entry.reply = std::move(reply);
+    entry.condition = condition;
+    entry.deadline = deadline;
   }
 
   void set_confirmed_lsn(std::optional<Lsn> confirmed_lsn) { confirmed_lsn_ = confirmed_lsn; }
@@ -48,7 +47,7 @@ class ReplyGate {
     completed_barrier_ = std::max(completed_barrier_, sequence);
     while (!barrier_queue_.empty() &&
            barrier_queue_.front().condition.barrier_sequence <= completed_barrier_) {
-      insert_by_lsn(std::move(barrier_queue_.front()));
+      insert_by_lsn(barrier_queue_.front().condition.lsn) = std::move(barrier_queue_.front());
       barrier_queue_.pop_front();
     }
   }
@@ -88,15 +87,11 @@ class ReplyGate {
     TimePoint deadline;
   };
 
-  // Only retries and outcomes that waited for a barrier arrive out of order.
-  void insert_by_lsn(Entry entry) {
-    if (lsn_queue_.empty() || lsn_queue_.back().condition.lsn <= entry.condition.lsn) {
-      lsn_queue_.push_back(std::move(entry));
-      return;
-    }
-    const auto successor = std::ranges::upper_bound(lsn_queue_, entry.condition.lsn, {},
-                                                    [](const Entry& other) { return other.condition.lsn; });
-    lsn_queue_.insert(successor, std::move(entry));
+  // Returns an empty entry. Only retries and outcomes that waited for a barrier arrive out of order.
+  Entry& insert_by_lsn(Lsn lsn) {
+    if (lsn_queue_.empty() || lsn_queue_.back().condition.lsn <= lsn) return lsn_queue_.emplace_back();
+    return *lsn_queue_.emplace(std::ranges::upper_bound(
+        lsn_queue_, lsn, {}, [](const Entry& other) { return other.condition.lsn; }));
   }
 
   std::deque<Entry> barrier_queue_;  // Ordered by barrier sequence.

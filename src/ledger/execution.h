@@ -70,12 +70,14 @@ class Execution {
     transaction_->put({store::KeySpace::kHistory, encode_history_key(key, buffer)}, value);
   }
   void put_deadline_row(std::int64_t deadline_ms) {
-    transaction_->put({store::KeySpace::kDeadline, make_deadline_name(deadline_ms, get_key(kIdIndex).name)},
-                      "");
+    DeadlineBuffer buffer;
+    transaction_->put(
+        {store::KeySpace::kDeadline, encode_deadline_name(deadline_ms, get_key(kIdIndex).name, buffer)}, "");
   }
   void remove_deadline_row(std::int64_t deadline_ms) {
+    DeadlineBuffer buffer;
     transaction_->remove(
-        {store::KeySpace::kDeadline, make_deadline_name(deadline_ms, get_key(kIdIndex).name)});
+        {store::KeySpace::kDeadline, encode_deadline_name(deadline_ms, get_key(kIdIndex).name, buffer)});
   }
 
  private:

@@ -1,5 +1,6 @@
 #include "ledger/reservation_rows.h"
 
+#include "base/check.h"
 #include "ledger/value_coding.h"
 
 namespace sitelog::ledger {
@@ -44,9 +45,15 @@ std::string_view format_state(ReservationEnd::Cause cause) {
   return cause == ReservationEnd::Cause::kExpired ? "expired" : "released";
 }
 
+std::string_view encode_deadline_name(std::int64_t deadline_ms, std::string_view id, std::span<char> buffer) {
+  SITELOG_CHECK(kDeadlineBytes + id.size() <= buffer.size(), "id has {} bytes", id.size());
+  return {buffer.data(),
+          store::write_bytes(write_big_endian(buffer.data(), static_cast<std::uint64_t>(deadline_ms)), id)};
+}
+
 std::string make_deadline_name(std::int64_t deadline_ms, std::string_view id) {
   std::string name(kDeadlineBytes + id.size(), '\0');
-  store::write_bytes(write_big_endian(name.data(), static_cast<std::uint64_t>(deadline_ms)), id);
+  encode_deadline_name(deadline_ms, id, name);
   return name;
 }
 

@@ -38,6 +38,9 @@ std::string_view format_state(ReservationEnd::Cause cause);  // "settled", "rele
 
 // Names sort by the deadline, which must not be negative. The row's value is empty.
 std::string make_deadline_name(std::int64_t deadline_ms, std::string_view id);
+// The same in `buffer`, for an id of at most kMaxIdBytes.
+using DeadlineBuffer = std::array<char, sizeof(std::uint64_t) + kMaxIdBytes>;
+std::string_view encode_deadline_name(std::int64_t deadline_ms, std::string_view id, std::span<char> buffer);
 std::string_view get_deadline_id(std::string_view name);
 
 }  // namespace sitelog::ledger

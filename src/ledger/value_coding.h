@@ -11,10 +11,12 @@ namespace sitelog::ledger {
 using store::ByteReader;
 using store::kMaxVarintBytes;
 using store::write_varint;
+using store::write_wide_varint;
 
+// `output` must have space for kMaxVarintBytes.
 inline char* write_signed(char* output, std::int64_t number) {
-  return write_varint(output,
-                      (static_cast<std::uint64_t>(number) << 1) ^ static_cast<std::uint64_t>(number >> 63));
+  return write_wide_varint(
+      output, (static_cast<std::uint64_t>(number) << 1) ^ static_cast<std::uint64_t>(number >> 63));
 }
 
 inline std::int64_t read_signed(ByteReader& reader) {

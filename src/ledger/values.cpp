@@ -128,7 +128,7 @@ std::string_view encode_account(const Account& account, std::span<char, kMaxAcco
   end = write_signed(end, account.opening_overdraft);
   const bool is_pending = account.creation_position == store::kPendingPosition;
   end = write_varint(end, is_pending ? 0 : get_number(account.creation_position.epoch));
-  end = write_varint(end, is_pending ? 0 : account.creation_position.lsn.get_offset());
+  end = write_wide_varint(end, is_pending ? 0 : account.creation_position.lsn.get_offset());
   if (has_controls) {
     end = write_varint(end, flags);
     end = write_varint(end, static_cast<std::uint64_t>(account.currency));

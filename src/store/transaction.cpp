@@ -41,7 +41,7 @@ void Transaction::hint_keys(const ReadSet& keys, ReadSet::Index first_index, Rea
 
 void Transaction::hint_versions(const ReadSet& keys, ReadSet::Index first_index, ReadSet::Index count) const {
   for (const ReadSet::Slot& slot : std::span(keys.slots_).subspan(first_index, count)) {
-    tail_.hint_entries(slot.hash);
+    if (slot.state != ReadSet::State::kAbsent) tail_.hint_entries(slot.hash);
     if (slot.state == ReadSet::State::kPresent)
       prefetch_line(keys.values_.data() + keys.versions_[slot.version_index].value_offset);
   }
@@ -66,6 +66,7 @@ bool Transaction::load_version(const ReadSet& keys, ReadSet::Index index, Versio
 
 bool Transaction::load_published_version(const ReadSet& keys, ReadSet::Index index, Version& version) {
   const ReadSet::Slot& slot = keys.slots_[index];
+  if (Tail::is_indexed_late(slot.space)) tail_.index_pending_entries();
   if (const TailEntry* entry = tail_.find_newest(keys.get_key(index), slot.hash)) {
     entry->load_version(version);
   } else if (slot.state >= ReadSet::State::kAbsent &&
@@ -142,10 +143,10 @@ Change* Transaction::add_write(Key key, std::uint64_t hash, std::size_t value_by
                                std::size_t payload_bytes) {
   // A replaced write still counts, because its bytes stay in bytes_.
   byte_count_ += kChangeOverheadBytes + key.name.size() + value_bytes + payload_bytes;
-  check_limit("key", key.name.size(), kMaxKeyBytes);
-  check_limit("value", value_bytes, kMaxValueBytes);
-  check_limit("payload", payload_bytes, kMaxPayloadBytes);
-  check_limit("transaction", byte_count_, kMaxTransactionBytes);
+  if (key.name.size() > kMaxKeyBytes || value_bytes > kMaxValueBytes || payload_bytes > kMaxPayloadBytes ||
+      byte_count_ > kMaxTransactionBytes) {
+    report_limit(key.name.size(), value_bytes, payload_bytes);
+  }
   if (limit_error_) return nullptr;
 
   if (const std::size_t write_index = find_write(key, hash); write_index != kNoWrite)
@@ -154,14 +155,22 @@ Change* Transaction::add_write(Key key, std::uint64_t hash, std::size_t value_by
   change.key.space = key.space;
   change.key.name = copy_bytes(key.name);
   hashes_.push_back(hash);
+  hash_bits_ |= std::uint64_t{1} << hash % 64;
   if (changes_.size() > kMaxLinearSearchWriteCount) index_writes();
   return &change;
 }
 
-void Transaction::check_limit(std::string_view name, std::size_t byte_count, std::size_t max_bytes) {
-  if (byte_count <= max_bytes || limit_error_) return;
-  limit_error_ =
-      Error{fmt::format("{} of {} bytes exceeds the limit of {} bytes", name, byte_count, max_bytes)};
+[[gnu::noinline]] void Transaction::report_limit(std::size_t key_bytes, std::size_t value_bytes,
+                                                 std::size_t payload_bytes) {
+  const auto check_limit = [this](std::string_view name, std::size_t byte_count, std::size_t max_bytes) {
+    if (byte_count <= max_bytes || limit_error_) return;
+    limit_error_ =
+        Error{fmt::format("{} of {} bytes exceeds the limit of {} bytes", name, byte_count, max_bytes)};
+  };
+  check_limit("key", key_bytes, kMaxKeyBytes);
+  check_limit("value", value_bytes, kMaxValueBytes);
+  check_limit("payload", payload_bytes, kMaxPayloadBytes);
+  check_limit("transaction", byte_count_, kMaxTransactionBytes);
 }
 
 [[gnu::noinline]] void Transaction::index_writes() {
@@ -179,6 +188,7 @@ void Transaction::check_limit(std::string_view name, std::size_t byte_count, std
 }
 
 std::size_t Transaction::find_write(Key key, std::uint64_t hash) const {
+  if ((hash_bits_ >> hash % 64 & 1) == 0) return kNoWrite;
   if (hashes_.size() <= kMaxLinearSearchWriteCount) {
     for (std::size_t index = 0; index < hashes_.size(); ++index) {
       if (hashes_[index] == hash && changes_[index].key == key) return index;
@@ -242,6 +252,7 @@ std::size_t Transaction::find_write(Key key, std::uint64_t hash) const {
 void Transaction::abort() {
   changes_.clear();
   hashes_.clear();
+  hash_bits_ = 0;
   write_table_.clear();
   load_count_ = 0;
   bytes_.release();

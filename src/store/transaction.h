@@ -40,8 +40,9 @@ class Transaction {
   [[nodiscard]] bool load_version(const ReadSet& keys, ReadSet::Index index, Version& version);
 
   // WATCH: returns whether another transaction wrote or deleted the key after `lsn`, or nullopt as `get`
-  // does. `lsn` is a visible LSN of this Database. Never misses a change. For an absent key and
-  // an `lsn` that has left the tail, it may also report the deletion of another key with a similar hash.
+  // does. `lsn` is a visible LSN of this Database. Never misses a change of a key-value key. For an absent
+  // key and an `lsn` that has left the tail, it may also report the deletion of another key with a similar
+  // hash.
   std::optional<bool> has_changed_since(const ReadSet& keys, ReadSet::Index index, Lsn lsn);
 
   // Copies `key` and `value`. The bytes of `payload` must stay valid until commit or abort. A write that
@@ -90,7 +91,7 @@ class Transaction {
   void remove_key(Key key, std::uint64_t hash);
   void hint_following_keys(const ReadSet& keys, ReadSet::Index index) const;
   void hint_inserts(std::size_t first_index) const;
-  void check_limit(std::string_view name, std::size_t byte_count, std::size_t max_bytes);
+  void report_limit(std::size_t key_bytes, std::size_t value_bytes, std::size_t payload_bytes);
   void index_writes();
   // Returns an index in changes_, or kNoWrite.
   std::size_t find_write(Key key, std::uint64_t hash) const;
@@ -100,6 +101,7 @@ class Transaction {
   const std::vector<WriteTracker*>& write_trackers_;
   std::vector<Change> changes_;        // At most one for each key.
   std::vector<std::uint64_t> hashes_;  // Of their keys.
+  std::uint64_t hash_bits_ = 0;        // Bit `hash % 64` is set for each of them.
   // A hash table with linear probing of 1 + an index in changes_, or 0. Empty unless the transaction is too
   // large for a linear search. With 4 bytes a slot, it stays in the CPU cache.
   std::vector<std::uint32_t> write_table_;

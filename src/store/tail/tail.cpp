@@ -51,20 +51,40 @@ std::uint64_t Tail::get_unapplied_bytes() const {
 Lsn Tail::get_max_deletion_lsn(Key key) const { return deletions_.get_max_deletion_lsn(key); }
 
 void Tail::insert(Key key, std::uint64_t hash, const Version& version) {
-  if (!version.value) deletions_.record_deletion(key, version.position.lsn);
-  if (key.space == KeySpace::kKeyValue)
-    max_key_value_lsn_ = std::max(max_key_value_lsn_, version.position.lsn);
   if (entry_count_ - evicted_entry_count_ >= index_.get_max_key_count()) grow_index();
-
   const TailAddress begin_address = begin_address_;
-  const TailIndex::Match match = index_.find(key, hash, arena_, begin_address);
-  if (match.address != 0) {
-    if (try_overwrite(match.address, version)) return;
-    arena_.get_entry(match.address).superseded_lsn.store(version.position.lsn, std::memory_order_relaxed);
+  if (is_indexed_late(key.space)) {
+    if (pending_entries_.size() == kMaxPendingEntryCount) index_pending_entries();
+    index_.hint(hash);
+    pending_entries_.push_back({hash, arena_.append(key, version, 0, begin_address)});
+  } else {
+    if (!version.value) deletions_.record_deletion(key, version.position.lsn);
+    if (key.space == KeySpace::kKeyValue)
+      max_key_value_lsn_ = std::max(max_key_value_lsn_, version.position.lsn);
+    const TailIndex::Match match = index_.find(key, hash, arena_, begin_address);
+    if (match.address != 0) {
+      if (try_overwrite(match.address, version)) return;
+      arena_.get_entry(match.address).superseded_lsn.store(version.position.lsn, std::memory_order_relaxed);
+    }
+    index_.update(match, hash, arena_.append(key, version, match.address, begin_address), begin_address);
   }
-  index_.update(match, hash, arena_.append(key, version, match.address, begin_address), begin_address);
   ++entry_count_;
   payload_bytes_ += version.payload.size;
+}
+
+[[gnu::noinline]] void Tail::index_pending_entries() {
+  const TailAddress begin_address = begin_address_;
+  for (const PendingEntry& pending : pending_entries_)
+    index_.hint_entries(pending.hash, arena_, begin_address);
+  for (const auto [hash, address] : pending_entries_) {
+    TailEntry& entry = arena_.get_entry(address);
+    const TailIndex::Match match = index_.find(entry.get_key(), hash, arena_, begin_address);
+    entry.previous_address = match.address;
+    if (match.address != 0)
+      arena_.get_entry(match.address).superseded_lsn.store(entry.get_lsn(), std::memory_order_relaxed);
+    index_.update(match, hash, address, begin_address);
+  }
+  pending_entries_.clear();
 }
 
 // Only frame ends become visible, so a hot key needs one entry per frame. No reader looks at the value of an
@@ -84,7 +104,8 @@ void Tail::forget_unapplied_keys() {
   for (std::atomic<std::uint64_t>& hash : unapplied_hashes_) hash.store(0, std::memory_order_relaxed);
 }
 
-void Tail::grow_index() {
+[[gnu::noinline]] void Tail::grow_index() {
+  index_pending_entries();
   const std::unique_lock lock(mutex_);
   index_ = TailIndex(index_.get_bucket_count() * 2, use_huge_pages_);
   arena_.visit_entries(begin_address_, arena_.get_end_address(),
@@ -95,12 +116,14 @@ void Tail::grow_index() {
 }
 
 void Tail::finish_frame(Position end_position, std::int64_t log_time_us, std::uint64_t claim_id) {
+  index_pending_entries();
   log_time_us_.store(std::max(get_log_time_us(), log_time_us), std::memory_order_release);
   frame_address_ = arena_.get_end_address();
   frames_.add_frame({end_position, frame_address_, entry_count_, payload_bytes_, claim_id});
 }
 
 void Tail::truncate(Lsn lsn) {
+  index_pending_entries();
   const FrameMark mark = frames_.truncate(lsn);
   if (mark.address == arena_.get_end_address()) return;
 

@@ -94,9 +94,18 @@ class Tail {
   }
 
   // Returns an upper bound of the LSN at which `key` was last deleted, since this Tail was constructed.
+  // Requires that it is not indexed late.
   Lsn get_max_deletion_lsn(Key key) const;
 
   void insert(Key key, std::uint64_t hash, const Version& version);
+
+  // Commands write the keys of these spaces without reading them, so their buckets cannot be hinted in
+  // advance. `insert` hints the bucket instead, and leaves the entry out of the index until some inserts
+  // later, the end of the frame or index_pending_entries.
+  static bool is_indexed_late(KeySpace space) {
+    return space == KeySpace::kHistory || space == KeySpace::kDeadline;
+  }
+  void index_pending_entries();
 
   // Ends the frame that holds the entries inserted since the last call.
   void finish_frame(Position end_position, std::int64_t log_time_us, std::uint64_t claim_id);
@@ -115,6 +124,13 @@ class Tail {
 
  private:
   static constexpr std::size_t kUnappliedHashCount = 16384;
+
+  static constexpr std::size_t kMaxPendingEntryCount = 32;
+
+  struct PendingEntry {
+    std::uint64_t hash = 0;
+    TailAddress address = 0;
+  };
 
   void forget_unapplied_keys();
   bool try_overwrite(TailAddress address, const Version& version);
@@ -138,6 +154,7 @@ class Tail {
   std::atomic<std::int64_t> log_time_us_ = 0;
   TailAddress frame_address_ = TailArena::kFirstAddress;  // Where the unfinished frame starts.
   std::optional<Epoch> executing_epoch_;
+  std::vector<PendingEntry> pending_entries_;  // Of the unfinished frame, in order.
   DeletionHistory deletions_;
   Lsn max_key_value_lsn_;  // No key of KeySpace::kKeyValue was written above it. truncate does not lower it.
 

@@ -1,9 +1,14 @@
 // Maps a key to the address of its newest entry in the tail.
 #pragma once
 
+#if defined(__SSE2__)
+#include <emmintrin.h>
+#endif
+
 #include <atomic>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 
 #include "base/mapped_memory.h"
 #include "base/prefetch.h"
@@ -13,6 +18,18 @@ namespace sitelog::store {
 
 // Seeded for each process, so that clients cannot choose colliding keys. No behaviour depends on the seed.
 std::uint64_t hash_key(Key key);
+
+// The same as ==, without a call for names of 8 to 32 bytes.
+inline bool is_same_key(Key first, Key second) {
+  const std::size_t size = first.name.size();
+  if (first.space != second.space || size != second.name.size()) return false;
+  if (size < 8 || size > 32) return first.name == second.name;
+  const auto is_same_word = [&](std::size_t offset) {
+    return std::memcmp(first.name.data() + offset, second.name.data() + offset, 8) == 0;
+  };
+  return is_same_word(0) && is_same_word(size - 8) &&
+         (size <= 16 || (is_same_word(8) && is_same_word(size - 16)));
+}
 
 // A hint that misses the TLB stalls until its page walk ends, and only adjacent hints overlap their walks. So
 // give this many at once rather than one for each lookup (journal/decisions/tail.md).
@@ -60,7 +77,8 @@ class TailIndex {
       for (unsigned mask = bucket.match_tags(hash); mask != 0; mask &= mask - 1) {
         Slot& slot = bucket.slots[std::countr_zero(mask)];
         const TailAddress address = get_address(slot.load(std::memory_order_acquire));
-        if (address >= begin_address && arena.get_entry(address).get_key() == key) return {address, &slot};
+        if (address >= begin_address && is_same_key(arena.get_entry(address).get_key(), key))
+          return {address, &slot};
       }
       if (bucket.overflow_address.load(std::memory_order_acquire) < begin_address) break;
       index = get_next_index(index);
@@ -99,24 +117,34 @@ class TailIndex {
     Slot* find_slot(Slot* slot) { return slot >= slots && slot < slots + kSlotCount ? slot : nullptr; }
 
     Slot* find_free_slot(TailAddress begin_address) {
-      const unsigned mask =
-          select_slots([&](std::uint64_t word) { return get_address(word) < begin_address; });
-      return mask == 0 ? nullptr : &slots[std::countr_zero(mask)];
-    }
-
-    unsigned match_tags(std::uint64_t hash) const {
-      return select_slots([&](std::uint64_t word) { return ((word ^ hash) & kTagMask) == 0; });
-    }
-
-    // Returns one bit for each slot. A loop that stops at the first match would mispredict its exit.
-    template <class Predicate>
-    unsigned select_slots(Predicate is_selected) const {
-      unsigned mask = 0;
-#pragma GCC unroll 7
-      for (unsigned index = 0; index < kSlotCount; ++index) {
-        mask |= static_cast<unsigned>(is_selected(slots[index].load(std::memory_order_acquire))) << index;
+      const std::uint64_t min_word = begin_address / 8 << kTagBits;
+      for (Slot& slot : slots) {
+        if (slot.load(std::memory_order_relaxed) < min_word) return &slot;
       }
+      return nullptr;
+    }
+
+    // Returns one bit for each slot. A loop that stops at the first match would mispredict its exit. Callers
+    // load a selected slot again, atomically.
+    unsigned match_tags(std::uint64_t hash) const {
+#if defined(__SSE2__) && !defined(__SANITIZE_THREAD__)
+      // An aligned vector load tears no slot.
+      const auto match_four = [&](const Slot* first) {
+        const auto* words = reinterpret_cast<const float*>(first);
+        const __m128i low_halves = _mm_castps_si128(
+            _mm_shuffle_ps(_mm_load_ps(words), _mm_load_ps(words + 4), _MM_SHUFFLE(2, 0, 2, 0)));
+        const __m128i matches = _mm_cmpeq_epi32(_mm_and_si128(low_halves, _mm_set1_epi32(kTagMask)),
+                                                _mm_set1_epi32(static_cast<int>(hash & kTagMask)));
+        return static_cast<unsigned>(_mm_movemask_ps(_mm_castsi128_ps(matches)));
+      };
+      return (match_four(slots) | match_four(slots + 4) << 4) & ((1U << kSlotCount) - 1);
+#else
+      unsigned mask = 0;
+      for (unsigned index = 0; index < kSlotCount; ++index)
+        mask |= static_cast<unsigned>(((slots[index].load(std::memory_order_acquire) ^ hash) & kTagMask) == 0)
+                << index;
       return mask;
+#endif
     }
   };
 

@@ -55,7 +55,8 @@ struct StoredPayload {
 };
 
 struct StorageBatch {
-  std::span<const Row> rows;                // Ascending by key, without duplicates.
+  // Ascending by key, without duplicates. A transfer with an id time is never changed or deleted.
+  std::span<const Row> rows;
   std::span<const StoredPayload> payloads;  // Ascending by address.
   StorageState state;                       // Stored payloads below its payload_expiry_lsn are deleted.
 };

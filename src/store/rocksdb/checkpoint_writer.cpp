@@ -8,6 +8,7 @@
 #include "store/rocksdb/live_files.h"
 #include "store/rocksdb/memory_plan.h"
 #include "store/rocksdb/rocksdb_schema.h"
+#include "store/rocksdb/transfer_partitions.h"
 
 namespace sitelog::store {
 namespace {
@@ -18,14 +19,17 @@ constexpr std::uint64_t kMaxUnreclaimedBlobBytes = 64 * kKiB;
 
 // Reports the bytes of each row to `on_row`.
 template <class RowCallback>
-rocksdb::Status add_rows(rocksdb::SstFileWriter& writer, std::span<const PendingRow> rows,
-                         const RowCallback& on_row) {
+rocksdb::Status add_rows(rocksdb::SstFileWriter& writer, std::string_view key_prefix,
+                         std::span<const PendingRow> rows, const RowCallback& on_row) {
+  std::string key(key_prefix);
   rocksdb::Status status;
   for (std::size_t index = 0; index < rows.size() && status.ok(); ++index) {
     if (index + kHintDistance < rows.size()) rows[index + kHintDistance].hint_bytes();
     const PendingRow row = rows[index];
     const std::string_view value = row.get_stored_value();
-    status = value.empty() ? writer.Delete(row.get_name()) : writer.Put(row.get_name(), value);
+    key.resize(key_prefix.size());
+    key.append(row.get_name());
+    status = value.empty() ? writer.Delete(key) : writer.Put(key, value);
     on_row(row.get_bytes().size());
   }
   return status;
@@ -49,6 +53,7 @@ CheckpointWriter::CheckpointWriter(Dependencies dependencies, const StorageState
       families_(dependencies.families),
       options_(dependencies.options),
       stored_state_(state),
+      partitions_(load_partition_index(database_, families_[kPartitionFamilyIndex])),
       filter_files_(env::get_posix_file_system(), options_.directory, filter_seed),
       transfer_filter_(
           {database_, families_[kTransferFamilyIndex], [this] { return get_stored_state().position; },
@@ -57,16 +62,30 @@ CheckpointWriter::CheckpointWriter(Dependencies dependencies, const StorageState
 
 Result<> CheckpointWriter::write_checkpoint(const Generation& generation,
                                             const CheckpointBuffer::PacingFunction& pace) {
-  std::vector<FileRows> files;
-  for (std::size_t space = 0; space < kKeySpaceCount; ++space)
-    files.push_back({space, merge_runs(generation.get_row_runs()[space])});
+  // A flush would put a partition in level 0, where every lookup examines every file.
+  const bool should_ingest =
+      generation.get_added_row_count() >= options_.min_ingested_row_count && !generation.needs_blob_files();
+  const std::vector<FileRows> files = merge_rows(
+      generation, should_ingest ? options_.min_ingested_row_count : std::numeric_limits<std::size_t>::max());
   id_hashes_.clear();
   for (const PendingRow row : files[kTransferFamilyIndex].rows)
     id_hashes_.push_back(transfer_filter_.hash_id(row.get_name()));
+  return should_ingest ? ingest_rows(files, generation, pace) : flush_rows(files, generation);
+}
 
-  if (generation.get_added_row_count() < options_.min_ingested_row_count || generation.needs_blob_files())
-    return flush_rows(files, generation);
-  return ingest_rows(files, generation, pace);
+// Returns the rows of each key space, in their order, and then those of each new partition.
+std::vector<CheckpointWriter::FileRows> CheckpointWriter::merge_rows(
+    const Generation& generation, std::size_t min_partition_row_count) const {
+  TransferSplit transfers = split_transfers(generation, min_partition_row_count);
+  std::vector<FileRows> files;
+  for (std::size_t space = 0; space < kKeySpaceCount; ++space) {
+    files.push_back({space, space == kTransferFamilyIndex ? std::exchange(transfers.other_rows, {})
+                                                          : merge_runs(generation.get_row_runs()[space])});
+  }
+  std::uint64_t number = get_partition_index()->get_next_number();
+  for (std::vector<PendingRow>& rows : transfers.partitions)
+    files.push_back({kPartitionFamilyIndex, std::move(rows), encode_partition_prefix(number++)});
+  return files;
 }
 
 Result<> CheckpointWriter::ingest_rows(std::span<const FileRows> files, const Generation& generation,
@@ -88,21 +107,29 @@ Result<> CheckpointWriter::ingest_rows(std::span<const FileRows> files, const Ge
   for (const FileRows& file : files) {
     if (file.rows.empty() || !status.ok()) continue;
     status = ingestion.write_file(families_[file.family_index], [&](rocksdb::SstFileWriter& writer) {
-      return add_rows(writer, file.rows, on_row);
+      return add_rows(writer, file.key_prefix, file.rows, on_row);
     });
   }
   SITELOG_RETURN_IF_ERROR(convert_status(status, "write of a table file"));
-  return commit_checkpoint(
-      state, [&] { return convert_read_status(ingestion.commit(), "ingestion", options_.on_corruption); });
+  return commit_checkpoint(state, [&]() -> Result<> {
+    SITELOG_RETURN_IF_ERROR(convert_read_status(ingestion.commit(), "ingestion", options_.on_corruption));
+    if (files.back().family_index != kPartitionFamilyIndex) return {};
+    std::shared_ptr<const PartitionIndex> partitions =
+        load_partition_index(database_, families_[kPartitionFamilyIndex]);
+    const std::lock_guard lock(state_mutex_);
+    partitions_.swap(partitions);
+    return {};
+  });
 }
 
 Result<> CheckpointWriter::flush_rows(std::span<const FileRows> files, const Generation& generation) {
   rocksdb::WriteBatch batch(/*reserved_bytes=*/generation.get_memory_bytes());
-  for (const auto& [family_index, rows] : files) {
-    for (const PendingRow row : rows) {
+  for (const FileRows& file : files) {
+    rocksdb::ColumnFamilyHandle* const family = families_[file.family_index];
+    for (const PendingRow row : file.rows) {
       const std::string_view value = row.get_stored_value();
-      std::ignore = value.empty() ? batch.Delete(families_[family_index], row.get_name())
-                                  : batch.Put(families_[family_index], row.get_name(), value);
+      std::ignore =
+          value.empty() ? batch.Delete(family, row.get_name()) : batch.Put(family, row.get_name(), value);
     }
   }
   for (const PendingRow row : merge_runs(generation.get_payload_runs()))
@@ -170,6 +197,11 @@ Result<StorageState> CheckpointWriter::create_copy(const std::filesystem::path& 
   if (const Result<> linked = filter_files_.link_files(directory); !linked)
     spdlog::warn("the checkpoint lacks the transfer id filter: {}", linked.error().message);
   return get_stored_state();
+}
+
+std::shared_ptr<const PartitionIndex> CheckpointWriter::get_partition_index() const {
+  const std::lock_guard lock(state_mutex_);
+  return partitions_;
 }
 
 StorageState CheckpointWriter::get_stored_state() const {

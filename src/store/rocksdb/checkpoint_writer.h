@@ -5,6 +5,7 @@
 #include <span>
 
 #include "store/checkpoint/checkpoint_buffer.h"
+#include "store/partitions/partition_index.h"
 #include "store/rocksdb/rocksdb_storage.h"
 #include "store/rocksdb/transfer_filter.h"
 
@@ -43,16 +44,20 @@ class CheckpointWriter {
                                    const std::function<Result<>()>& link_files);
 
   const TransferFilter& get_transfer_filter() const { return transfer_filter_; }
+  // Lists the partitions of every checkpoint whose write_checkpoint has returned.
+  std::shared_ptr<const PartitionIndex> get_partition_index() const;
 
  private:
   // The sorted rows of one file.
   struct FileRows {
     std::size_t family_index = 0;
     std::vector<PendingRow> rows;
+    std::string key_prefix;
   };
   // Makes the prepared rows durable, atomically.
   using CommitFunction = std::function<Result<>()>;
 
+  std::vector<FileRows> merge_rows(const Generation& generation, std::size_t min_partition_row_count) const;
   Result<> ingest_rows(std::span<const FileRows> files, const Generation& generation,
                        const CheckpointBuffer::PacingFunction& pace);
   Result<> flush_rows(std::span<const FileRows> files, const Generation& generation);
@@ -64,11 +69,12 @@ class CheckpointWriter {
   rocksdb::DB& database_;
   const std::span<rocksdb::ColumnFamilyHandle* const> families_;
   const RocksDbOptions& options_;
-  std::vector<std::uint64_t> id_hashes_;  // Of the transfers of the running checkpoint.
+  std::vector<std::uint64_t> id_hashes_;  // Of the running checkpoint's transfers outside partitions.
 
-  std::mutex commit_mutex_;  // Held while the stored rows change.
-  mutable std::mutex state_mutex_;
+  std::mutex commit_mutex_;         // Held while the stored rows change.
+  mutable std::mutex state_mutex_;  // Guards the next two.
   StorageState stored_state_;
+  std::shared_ptr<const PartitionIndex> partitions_;
   FilterFiles filter_files_;
   TransferFilter transfer_filter_;
 };

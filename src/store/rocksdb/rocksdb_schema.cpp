@@ -148,6 +148,13 @@ rocksdb::ColumnFamilyOptions make_payload_options(rocksdb::ColumnFamilyOptions f
   return family;
 }
 
+// Ingested files that overlap no other go to the last level, and stay there.
+rocksdb::ColumnFamilyOptions make_partition_options(rocksdb::ColumnFamilyOptions family) {
+  family.disable_auto_compactions = true;
+  family.ttl = 0;
+  return family;
+}
+
 rocksdb::DBOptions make_database_options(const RocksDbOptions& options,
                                          const std::shared_ptr<rocksdb::Cache>& block_cache) {
   rocksdb::DBOptions database;
@@ -194,6 +201,7 @@ Schema make_schema(const RocksDbOptions& options) {
                                  make_family_options(info.layout, rows, block_cache));
   schema.families.emplace_back("payload", make_payload_options(rows));
   schema.families.emplace_back(rocksdb::kDefaultColumnFamilyName, rows);
+  schema.families.emplace_back("transfer_partition", make_partition_options(rows));
   return schema;
 }
 

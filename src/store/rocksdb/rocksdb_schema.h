@@ -22,6 +22,7 @@ inline constexpr auto kTransferFamilyIndex = static_cast<std::size_t>(KeySpace::
 inline constexpr auto kKeyValueFamilyIndex = static_cast<std::size_t>(KeySpace::kKeyValue);
 inline constexpr std::size_t kPayloadFamilyIndex = kKeySpaceCount;
 inline constexpr std::size_t kStateFamilyIndex = kKeySpaceCount + 1;
+inline constexpr std::size_t kPartitionFamilyIndex = kKeySpaceCount + 2;
 // RocksDB numbers the families in the order of their creation, and writes the number into each blob file.
 // These are the numbers in the stores of every release.
 inline constexpr std::uint32_t kKeyValueFamilyId = 4;

@@ -1,8 +1,10 @@
 #include "store/rocksdb/rocksdb_snapshot.h"
 
+#include "store/model/row_overlay.h"
 #include "store/model/stored_format.h"
 #include "store/rocksdb/read_batch.h"
 #include "store/rocksdb/rocksdb_schema.h"
+#include "store/rocksdb/transfer_partitions.h"
 
 namespace sitelog::store {
 namespace {
@@ -24,13 +26,15 @@ bool is_cache_miss(const rocksdb::Status& status, const rocksdb::Slice& value) {
 RocksDbSnapshot::RocksDbSnapshot(rocksdb::DB& database,
                                  std::span<rocksdb::ColumnFamilyHandle* const> families,
                                  const TransferFilter* transfer_filter, CacheMissTracker& cache_misses,
-                                 const CorruptionHandler& on_corruption)
+                                 const CorruptionHandler& on_corruption,
+                                 std::shared_ptr<const PartitionIndex> partitions)
     : database_(database),
       families_(families),
       transfer_filter_(transfer_filter),
       initial_filter_(transfer_filter != nullptr ? transfer_filter->get_complete_filter() : nullptr),
       cache_misses_(cache_misses),
       on_corruption_(on_corruption),
+      partitions_(std::move(partitions)),
       snapshot_(&database) {
   read_options_.snapshot = snapshot_.snapshot();
 }
@@ -50,13 +54,30 @@ RocksDbSnapshot::KeyIndexes RocksDbSnapshot::filter_keys(std::span<const Key> ke
   for (const std::uint64_t hash : hashes) filter->hint_hash(hash);
   KeyIndexes remaining_indexes;
   for (std::size_t index = 0, hash_index = 0; index < keys.size(); ++index) {
-    if (is_filtered(keys[index]) && !filter->may_contain_hash(hashes[hash_index++])) {
+    if (is_filtered(keys[index]) && !filter->may_contain_hash(hashes[hash_index++]) &&
+        !partitions_->any_candidate(keys[index].name, [](const Partition&) { return true; })) {
       visit(index, Version{});
     } else {
       remaining_indexes.push_back(index);
     }
   }
   return remaining_indexes;
+}
+
+rocksdb::Status RocksDbSnapshot::get_row(const rocksdb::ReadOptions& options, Key key,
+                                         rocksdb::PinnableSlice& value) const {
+  if (key.space == KeySpace::kTransfer) {
+    rocksdb::Status status = rocksdb::Status::NotFound();
+    const auto ends_search = [&](const Partition& partition) {
+      status = database_.Get(options, families_[kPartitionFamilyIndex],
+                             encode_partition_prefix(partition.number).append(key.name), &value);
+      return !status.IsNotFound();
+    };
+    if (partitions_->any_candidate(key.name, ends_search) ||
+        (initial_filter_ && !initial_filter_->may_contain_hash(transfer_filter_->hash_id(key.name))))
+      return status;
+  }
+  return database_.Get(options, get_family(key.space), key.name, &value);
 }
 
 Result<> RocksDbSnapshot::get_versions(std::span<const Key> keys, IoMode mode,
@@ -78,8 +99,7 @@ Result<> RocksDbSnapshot::get_cached_versions(std::span<const Key> keys, const K
   std::size_t miss_count = 0;
   for (const std::size_t index : indexes) {
     rocksdb::PinnableSlice value;
-    const rocksdb::Status status =
-        database_.Get(options, get_family(keys[index].space), keys[index].name, &value);
+    const rocksdb::Status status = get_row(options, keys[index], value);
     if (is_cache_miss(status, value)) {
       ++miss_count;
       continue;
@@ -111,9 +131,7 @@ Result<> RocksDbSnapshot::read_together(std::span<const Key> keys, KeyIndexes in
     for (const std::size_t index : indexes) {
       rocksdb::PinnableSlice value;
       rocksdb::Status status;
-      const auto look_up = [&] {
-        status = database_.Get(read_options_, get_family(keys[index].space), keys[index].name, &value);
-      };
+      const auto look_up = [&] { status = get_row(read_options_, keys[index], value); };
       if (is_single_key || round == kMaxRoundCount) {
         look_up();
       } else if (!batch.try_lookup(look_up)) {
@@ -137,6 +155,15 @@ Result<Version> RocksDbSnapshot::decode_lookup(const rocksdb::Status& status,
 }
 
 Result<> RocksDbSnapshot::scan_range(KeySpace space, const KeyRange& range, const RowVisitor& visit) const {
+  if (space != KeySpace::kTransfer) return scan_family(space, range, visit);
+  PartitionCursor cursor(database_, families_[kPartitionFamilyIndex], read_options_.snapshot, *partitions_,
+                         range, on_corruption_);
+  SITELOG_RETURN_IF_ERROR(cursor.advance());
+  return scan_overlay(
+      cursor, [&](const RowVisitor& visit_other) { return scan_family(space, range, visit_other); }, visit);
+}
+
+Result<> RocksDbSnapshot::scan_family(KeySpace space, const KeyRange& range, const RowVisitor& visit) const {
   rocksdb::ReadOptions options = make_scan_options(read_options_.snapshot);
   const rocksdb::Slice end_name(range.end_name.value_or(""));
   if (range.end_name) options.iterate_upper_bound = &end_name;

@@ -209,7 +209,8 @@ class RocksDbStorage final : public Storage {
  private:
   std::shared_ptr<const StorageSnapshot> create_rocksdb_snapshot() const {
     return std::make_shared<const RocksDbSnapshot>(*database_, families_, &writer_->get_transfer_filter(),
-                                                   cache_misses_, options_.on_corruption);
+                                                   cache_misses_, options_.on_corruption,
+                                                   writer_->get_partition_index());
   }
 
   Result<> link_checkpoint_files(const std::filesystem::path& directory) {

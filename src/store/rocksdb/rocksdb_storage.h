@@ -26,6 +26,7 @@ struct RocksDbOptions {
   // The applied position leads the durable one by at most this much log and two batches.
   std::uint64_t max_replay_bytes = 4 * kGiB;
   // A checkpoint with this many rows and no payloads becomes sorted files directly, without the memtables.
+  // A partition of transfers needs as many.
   std::size_t min_ingested_row_count = 20000;
   // Optional. Called on any thread, also while opening, whenever RocksDB finds a damaged or missing file.
   CorruptionHandler on_corruption;

@@ -11,6 +11,8 @@ namespace sitelog::store {
 namespace {
 
 constexpr std::uint64_t kMemoryBytes = 24 * kMiB;
+constexpr std::array<std::string_view, 6> kOriginalFamilyNames{"meta",      "account", "transfer",
+                                                               "key_value", "payload", "default"};
 
 // RocksDB takes some damage for the end of MANIFEST, and then reports a column family that it has not seen as
 // an invalid argument.
@@ -27,16 +29,14 @@ Result<std::unique_ptr<rocksdb::DB>> open_for_reading(const std::filesystem::pat
   Schema schema = make_schema({.directory = directory, .memory_bytes = kMemoryBytes});
   schema.database.create_if_missing = false;
   schema.database.listeners.push_back(make_read_error_listener(on_read_error));
-  // A store of an earlier release lacks the newer key spaces until it is opened for writing.
+  // A store of an earlier release lacks the newer column families until it is opened for writing.
   std::vector<std::string> stored_names;
   SITELOG_RETURN_IF_ERROR(convert_inspection_status(
       rocksdb::DB::ListColumnFamilies(schema.database, directory, &stored_names), directory));
-  const auto newer_end = schema.families.begin() + kKeySpaceCount;
-  schema.families.erase(std::remove_if(schema.families.begin() + kKeyValueFamilyIndex + 1, newer_end,
-                                       [&](const rocksdb::ColumnFamilyDescriptor& family) {
-                                         return std::ranges::count(stored_names, family.name) == 0;
-                                       }),
-                        newer_end);
+  std::erase_if(schema.families, [&](const rocksdb::ColumnFamilyDescriptor& family) {
+    return std::ranges::count(stored_names, family.name) == 0 &&
+           std::ranges::count(kOriginalFamilyNames, family.name) == 0;
+  });
   std::vector<rocksdb::ColumnFamilyHandle*> families;
   rocksdb::DB* opened = nullptr;
   SITELOG_RETURN_IF_ERROR(convert_inspection_status(

@@ -39,6 +39,18 @@ LsnRanges list_segments(const log::Log& log, Lsn end_lsn, const store::StorageSt
   return segments;
 }
 
+Result<store::StorageState> create_store_checkpoint(const CopyDisk& disk, const CopyOrigin& origin,
+                                                    const std::filesystem::path& directory) {
+  SITELOG_RETURN_IF_ERROR(disk.file_system.create_directory(directory.parent_path()));
+  Result<store::StorageState> state = origin.create_checkpoint(directory);
+  SITELOG_RETURN_IF_ERROR(
+      state.and_then([&](const auto& value) { return check_store_copy(disk, directory, value.position); })
+          .or_else([&](const Error& error) {
+            if (error.code == ErrorCode::kCorruption) origin.report_store_corruption(error.message);
+          }));
+  return state;
+}
+
 CheckpointSet::CheckpointSet(CopyHost& host, const CopyDisk& disk, const CopyOrigin& origin)
     : host_(host), disk_(disk), origin_(origin), root_(origin.directory / "checkpoints") {
   for (const std::string& name : disk.file_system.list_directory(root_).value_or(std::vector<std::string>{}))
@@ -101,13 +113,8 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
                                                        const std::vector<Lsn>& unrepairable_lsns) const {
   env::FileSystem& file_system = disk_.file_system;
   const log::Log::Pin pin = origin_.log.pin_segments();
-  SITELOG_RETURN_IF_ERROR(file_system.create_directory(root_));
-  const Result<store::StorageState> state = origin_.create_checkpoint(path);
-  SITELOG_RETURN_IF_ERROR(
-      state.and_then([&](const auto& value) { return check_store_copy(disk_, path, value.position); })
-          .or_else([&](const Error& error) {
-            if (error.code == ErrorCode::kCorruption) origin_.report_store_corruption(error.message);
-          }));
+  const Result<store::StorageState> state = create_store_checkpoint(disk_, origin_, path);
+  SITELOG_RETURN_IF_ERROR(state);
 
   CheckpointManifest manifest;
   manifest.set_checkpoint_id(id);

@@ -30,6 +30,10 @@ struct CopyOrigin {
 LsnRanges list_segments(const log::Log& log, Lsn end_lsn, const store::StorageState* state = nullptr,
                         std::uint64_t min_bytes = 0);
 
+// Blocks. Creates `directory` as a checkpoint of the store, and checks that it opens.
+Result<store::StorageState> create_store_checkpoint(const CopyDisk& disk, const CopyOrigin& origin,
+                                                    const std::filesystem::path& directory);
+
 // The checkpoints that a node keeps for other processes, one for each caller: hard links to store files, in
 // `checkpoints/`. They survive a restart, and hold only the files and the log that the caller still lacks.
 class CheckpointSet {

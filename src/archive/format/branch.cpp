@@ -74,6 +74,15 @@ Result<std::vector<Branch>> read_lineage(const Locations& locations, const Branc
   return lineage;
 }
 
+std::vector<BranchRange> list_branch_ranges(const std::vector<Branch>& lineage, Lsn end_lsn) {
+  std::vector<BranchRange> ranges;
+  for (const Branch& branch : lineage) {
+    if (branch.base_lsn >= end_lsn) continue;
+    ranges.insert(ranges.begin(), {branch, std::exchange(end_lsn, branch.base_lsn)});
+  }
+  return ranges;
+}
+
 Result<std::vector<BranchId>> list_branches(const Locations& locations) {
   const auto list_directories = [&](const std::string& prefix) {
     return merge_listings(locations, [&](ObjectStore& store) { return store.list_directories(prefix); });

@@ -34,6 +34,14 @@ Result<> extend_lineage(const Locations& locations, const BranchId& id, Lsn lsn,
                         std::vector<Branch>& lineage);
 // Returns the branch `id` and those of its ancestors that hold a part of its log, newest first.
 Result<std::vector<Branch>> read_lineage(const Locations& locations, const BranchId& id);
+// The objects of `branch` up to `end_lsn` belong to a history.
+struct BranchRange {
+  Branch branch;
+  Lsn end_lsn;
+};
+// Returns the branches of `lineage` that hold log below `end_lsn`, oldest first.
+std::vector<BranchRange> list_branch_ranges(const std::vector<Branch>& lineage, Lsn end_lsn);
+
 // Returns the branches of every cluster, in order. Fails if one of `locations` does.
 Result<std::vector<BranchId>> list_branches(const Locations& locations);
 

@@ -3,17 +3,13 @@
 #include <charconv>
 
 namespace sitelog::archive {
-namespace {
 
-// Parses the digits at the start of `text`, and removes them and one separator.
 std::uint64_t take_number(std::string_view& text, int base) {
   std::uint64_t number = 0;
   const char* end = std::from_chars(text.data(), text.data() + text.size(), number, base).ptr;
   text.remove_prefix(std::min<std::size_t>(end - text.data() + 1, text.size()));
   return number;
 }
-
-}  // namespace
 
 std::string format_branch_id(const BranchId& branch) {
   return fmt::format("{:016x}/{}-{:016x}", branch.cluster_id, branch.epoch, branch.claim_id);

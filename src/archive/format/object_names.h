@@ -35,4 +35,7 @@ std::optional<Lsn> parse_log_object_name(const BranchId& branch, std::string_vie
 std::string format_record_prefix(const BranchId& branch);
 std::string format_checkpoint_prefix(const BranchId& branch);
 
+// Parses the digits at the start of `text`, and removes them and one separator. Returns 0 if there are none.
+std::uint64_t take_number(std::string_view& text, int base);
+
 }  // namespace sitelog::archive

@@ -2,9 +2,10 @@
 
 namespace sitelog::archive {
 
-Result<> upload_object(ObjectStore& store, const std::string& name, std::string_view bytes,
-                       const EquivalenceCheck& check_equivalence) {
-  SITELOG_RETURN_IF_ERROR(store.put_if_absent(name, bytes));
+namespace {
+
+Result<> read_back(ObjectStore& store, const std::string& name, std::string_view bytes,
+                   const EquivalenceCheck& check_equivalence) {
   const Result<SharedBytes> stored_bytes = store.read_object(name);
   if (!stored_bytes) return wrap_error(stored_bytes.error(), "cannot read an uploaded object back");
   if (stored_bytes->get_view() == bytes) return {};
@@ -13,6 +14,19 @@ Result<> upload_object(ObjectStore& store, const std::string& name, std::string_
   if (checked) return {};
   return make_error(ErrorCode::kCorruption, "{} holds another {} than the uploaded one: {}", store.get_url(),
                     name, checked.error().message);
+}
+
+}  // namespace
+
+Result<> upload_object(ObjectStore& store, const std::string& name, std::string_view bytes,
+                       const EquivalenceCheck& check_equivalence) {
+  SITELOG_RETURN_IF_ERROR(store.put_if_absent(name, bytes));
+  return read_back(store, name, bytes, check_equivalence);
+}
+
+Result<> replace_object(ObjectStore& store, const std::string& name, std::string_view bytes) {
+  SITELOG_RETURN_IF_ERROR(store.replace(name, bytes));
+  return read_back(store, name, bytes, {});
 }
 
 Result<> upload_log_object(ObjectStore& store, const EncodedLogObject& object) {

@@ -19,4 +19,7 @@ Result<> upload_object(ObjectStore& store, const std::string& name, std::string_
 // The same. Accepts a stored object that was only compressed differently.
 Result<> upload_log_object(ObjectStore& store, const EncodedLogObject& object);
 
+// Overwrites a damaged object, and reads it back.
+Result<> replace_object(ObjectStore& store, const std::string& name, std::string_view bytes);
+
 }  // namespace sitelog::archive

@@ -55,6 +55,11 @@ Result<> check_epoch_range(const EpochRange& range, const consensus::History& hi
                     range.start_lsn, range.claim_id, claim_id);
 }
 
+Result<> check_frame_epoch(const log::Frame& frame, const consensus::History& history) {
+  return check_epoch_range({frame.get_epoch(), frame.get_lsn(), frame.get_end_lsn(), frame.get_claim_id()},
+                           history);
+}
+
 Result<> FileInspection::check_content(const consensus::History& history) const {
   SITELOG_RETURN_IF_ERROR(status);
   for (const EpochRange& range : epoch_ranges) SITELOG_RETURN_IF_ERROR(check_epoch_range(range, history));

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "consensus/record/history.h"
+#include "log/frame.h"
 
 namespace sitelog::admin {
 
@@ -20,6 +21,7 @@ struct EpochRange {
 
 // Returns an error unless `history` has the epoch and the claim id of `range` throughout `range`.
 Result<> check_epoch_range(const EpochRange& range, const consensus::History& history);
+Result<> check_frame_epoch(const log::Frame& frame, const consensus::History& history);
 
 struct FileInspection {
   // Returns the first error among `status` and the results of check_epoch_range.

@@ -1,18 +1,22 @@
 #pragma once
 
-#include <filesystem>
+#include <functional>
 
-#include "consensus/record/history.h"
 #include "log/log.h"
 #include "store/database.h"
 
 namespace sitelog::admin {
 
-// Continues `log` up to `target` with the segments in `source_directory`, which it only reads, and applies
-// that log to `database`. If `target` is inside a frame, that frame is written without its later records.
-// Throws DamagedFileError if the segments are damaged or not of `history`, and another error if no
-// transaction ends at `target`.
-void replay_backup_log(const std::filesystem::path& source_directory, const consensus::History& history,
-                       Position target, log::Log& log, store::Database& database);
+// Returns the next verified frames, of which the first starts at `lsn`, and none at or beyond the replay's
+// target. Throws on failure.
+using FrameSource = std::function<std::vector<log::Frame>(Lsn lsn)>;
+
+// Returns `frame` without its records after `target`. Throws if no transaction ends there.
+log::Frame cut_last_frame(const log::Frame& frame, Position target);
+
+// Continues `log` up to `target`, and durably applies it to `database`, whose Storage is `store`. It trims
+// the log that the archive holds as it goes, so it needs no more disk than a node.
+void replay_log(const FrameSource& read_frames, Position target, log::Log& log, store::Storage& store,
+                store::Database& database);
 
 }  // namespace sitelog::admin

@@ -4,65 +4,25 @@
 
 #include <algorithm>
 
-#include "base/system.h"
-#include "config/settings.h"
-#include "consensus/record/epoch_list.h"
-#include "consensus/record/feature_level.h"
-#include "consensus/record/record.h"
-#include "copy/copy_check.h"
-#include "ledger/ledger_check.h"
-#include "node/storage/data_directory.h"
-#include "node/storage/identity_file.h"
-#include "node/storage/payload_coverage.h"
-#include "node/storage/state_file.h"
-#include "store/payload_verifier.h"
+#include "log/segments/segment_set.h"
 #include "tools/backup/backup_set.h"
 #include "tools/backup/damaged_file_error.h"
 #include "tools/backup/file_inspection.h"
-#include "tools/backup/log_replay.h"
-#include "tools/backup/restored_configuration.h"
 
 namespace sitelog::admin {
 namespace {
 
 using std::filesystem::path;
 
-// The old cluster, and any cluster restored from it earlier, used epochs that no backup knows. A random gap
-// keeps their positions from being valid in the new cluster.
-constexpr std::uint64_t kEpochGapRange = 2'000'000;
-
-// Returns `log/` and `store/`, if they exist. They can be volumes.
-std::set<path> check_empty(const path& data_directory) {
-  std::set<path> volumes;
-  for (const path& entry : list_volume_entries(data_directory)) {
-    if (entry.filename() == "lock") continue;
-    if (std::ranges::count(kBackupSubdirectories, entry.filename()) != 0 && is_directory(entry) &&
-        list_volume_entries(entry).empty()) {
-      volumes.insert(entry);
-      continue;
-    }
-    throw std::runtime_error(
-        fmt::format("the data directory {} is not empty: it has {}. Move its contents away",
-                    data_directory.string(), entry.filename().string()));
-  }
-  return volumes;
-}
-
-void remove_restored_data(const path& data_directory, const std::set<path>& volumes) {
-  for (const char* name : {"state", "identity", "store", "log"}) {
-    const path entry = data_directory / name;
-    for (const path& removed : volumes.contains(entry) ? list_volume_entries(entry) : std::vector{entry})
-      std::filesystem::remove_all(removed);
-  }
-}
+constexpr std::size_t kBatchBytes = 4 * kMiB;
 
 // The default is the newest backup, and never an older one in its place.
-Position choose_position(const BackupSet& set, const RestoreOptions& options) {
+Position choose_position(const BackupSet& set, const path& directory, const RestoreTarget& target) {
   for (const UnreadableBackup& backup : set.unreadable_backups)
     spdlog::warn("cannot use {}: {}", backup.path.string(), backup.reason);
   if (set.backups.empty())
-    throw std::runtime_error(fmt::format("--from: {} holds no complete backup", options.directory.string()));
-  if (options.position) return *options.position;
+    throw std::runtime_error(fmt::format("--from: {} holds no complete backup", directory.string()));
+  if (target.position) return *target.position;
   get_or_throw(check_single_history(set.backups));
   const Backup& newest = *find_newest_backup(set.backups);
   for (const UnreadableBackup& backup : set.unreadable_backups) {
@@ -95,126 +55,71 @@ void copy_backup(const Backup& backup, const path& data_directory) {
     get_or_throw(file_system.sync_directory(data_directory / name));
 }
 
-// The new cluster keeps the history up to `position`, so that clients' positions stay valid or void. Its last
-// epoch starts at `position`, so no recovery can choose a shorter log; no process ever serves that epoch.
-consensus::ClusterRecord make_restored_record(const config::Config& config, const std::string& node_name,
-                                              const std::vector<Backup>& backups, const RestorePlan& plan,
-                                              Position position) {
-  consensus::ClusterRecord record = get_or_throw(consensus::make_initial_record(config, make_random_id()));
-  const consensus::ClusterRecord& old_record = plan.log_source->manifest.record();
-  consensus::inherit_feature_level(old_record, record);
-  consensus::copy_epochs(old_record, position.epoch, record);
-  for (const Backup& backup : backups)
-    record.set_epoch(std::max(record.epoch(), backup.manifest.record().fence_epoch() + 1));
-  record.set_epoch(record.epoch() + make_random_id() % kEpochGapRange);
-  record.set_fence_epoch(record.epoch());
-  record.set_claim_id(make_random_id());
-  record.set_primary(node_name);
+// Reads the segments of a backup. Throws DamagedFileError if they are damaged or not of its history.
+class SegmentSource {
+ public:
+  SegmentSource(const Backup& backup, Lsn end_lsn)
+      : backup_path_(backup.path), history_(backup.manifest.record()), end_lsn_(end_lsn) {}
 
-  consensus::EpochEntry& entry = *record.add_history();
-  entry.set_epoch(record.epoch());
-  entry.set_start_lsn(position.lsn.get_offset());
-  entry.set_claim_id(record.claim_id());
-  entry.set_primary(node_name);
-  entry.set_unix_time_ms(get_unix_time_ms());
-  entry.set_cause(fmt::format("restored position {} of cluster {:016x}", format_position(position),
-                              old_record.cluster_id()));
-  *entry.mutable_configuration() = record.configuration();
-  return record;
-}
-
-store::StateDigest verify_state(const store::Database& database) {
-  ledger::LedgerCheck ledger_check;
-  store::PayloadVerifier payloads(database, database.get_visible_lsn());
-  store::StateDigest digest =
-      get_or_throw(store::compute_digest(*database.create_snapshot(), [&](const store::Row& row) {
-        ledger_check.add_row(row);
-        payloads.add_reference(row.version.payload);
-        return true;
-      }));
-  if (const Result<> checked = ledger_check.check_invariants(); !checked)
-    throw std::runtime_error("the restored ledger is inconsistent: " + checked.error().message);
-  const Result<> verified =
-      payloads.verify_payloads({}).and_then([&](std::uint64_t) { return payloads.verify_logged_payloads(); });
-  if (!verified) throw std::runtime_error("the restored data is damaged: " + verified.error().message);
-  return digest;
-}
-
-store::StateDigest restore_data(const config::StorageConfig& config, const RestorePlan& plan,
-                                Position position, const path& data_directory) {
-  if (plan.base != nullptr) {
-    copy_backup(*plan.base, data_directory);
-    get_or_throw(log::mark_as_copy(env::get_posix_file_system(), data_directory / "log"));
-  }
-  const auto store =
-      get_or_throw(store::open_rocksdb_storage(node::make_store_options(config, data_directory)));
-  const Lsn base_lsn = store->get_applied_state().position.lsn;
-  if (plan.base != nullptr && base_lsn != plan.base->get_position().lsn) {
-    throw DamagedFileError(
-        plan.base->path, "store",
-        {fmt::format("it opens at lsn={}, expected lsn={}", base_lsn, plan.base->get_position().lsn)});
-  }
-  const node::NodeStorage::Options options = node::make_storage_options(config, data_directory);
-  const auto log = get_or_throw(
-      log::Log::open(env::get_posix_file_system(), data_directory / "log", options.log, base_lsn));
-  if (log->get_open_report().has_lost_data() || log->get_end_lsn() != base_lsn)
-    throw std::runtime_error(fmt::format("the backup's log does not end at its store's lsn={}", base_lsn));
-  if (const auto gaps = get_or_throw(node::find_missing_payloads(*store, *log)); !gaps.empty()) {
-    throw std::runtime_error(fmt::format("{} is incomplete: {}", plan.base->path.string(),
-                                         replication::make_missing_payload_error(gaps.front()).message));
+  std::vector<log::Frame> read_frames(Lsn lsn) {
+    if (!segments_) open_segments(lsn);
+    const Result<log::SegmentFile> segment = segments_.value().open_segment(lsn);
+    if (!segment) throw make_damage_error("", lsn, segment.error().message);
+    const std::string name = log::format_segment_name(
+        *std::ranges::find(names_, segment->start_lsn, &log::SegmentName::start_lsn));
+    Result<log::FrameBatch> batch = log::read_segment_frames(*segment, lsn, kBatchBytes);
+    if (!batch || batch->frames.empty())
+      throw make_damage_error(name, lsn, batch ? batch->failure : batch.error().message);
+    std::erase_if(batch->frames, [&](const log::Frame& frame) { return frame.get_lsn() >= end_lsn_; });
+    for (const log::Frame& frame : batch->frames) {
+      if (const Result<> checked = check_frame_epoch(frame, history_); !checked)
+        throw make_damage_error(name, frame.get_lsn(), checked.error().message);
+    }
+    return std::move(batch->frames);
   }
 
-  store::Database database(options.database, *store, *log);
-  replay_backup_log(plan.log_source->path / "log", consensus::History(plan.log_source->manifest.record()),
-                    position, *log, database);
-  get_or_throw(store->flush());
-  return verify_state(database);
-}
+ private:
+  void open_segments(Lsn lsn) {
+    const auto names = log::list_segment_names(env::get_posix_file_system(), backup_path_ / "log");
+    if (!names || names->empty())
+      throw make_damage_error("", lsn, names ? "it has no segment" : names.error().message);
+    names_ = *names;
+    segments_.emplace(env::get_posix_file_system(), backup_path_ / "log", names_, /*max_open_count=*/1);
+  }
 
-Report execute_plan(const config::Config& file_config, const RestoreOptions& options,
+  DamagedFileError make_damage_error(const path& name, Lsn lsn, const std::string& reason) const {
+    return {backup_path_, "log" / name, {fmt::format("at lsn={}: {}", lsn, reason)}};
+  }
+
+  const path backup_path_;
+  const consensus::History history_;
+  const Lsn end_lsn_;
+  std::vector<log::SegmentName> names_;
+  std::optional<log::SegmentSet> segments_;
+};
+
+Report execute_plan(const config::Config& config, const RestoreTarget& target,
                     const std::vector<Backup>& backups, const RestorePlan& plan, Position position) {
-  const config::Config config = get_or_throw(
-      make_restored_config(file_config,
-                           merge_old_configurations(plan.log_source->manifest.record(), position.epoch,
-                                                    find_newest_backup(backups)->manifest.record()),
-                           options.stated_sites));
-  const path& data_directory = get_or_throw(config.find_node(options.node_name))->data_directory;
-  consensus::DurableState state;
-  *state.mutable_record() = make_restored_record(config, options.node_name, backups, plan, position);
-  state.mutable_owner()->set_node_name(options.node_name);
-
-  const node::DirectoryLock lock(data_directory);
-  const std::set<path> volumes = check_empty(data_directory);
-  store::StateDigest digest;
-  try {
-    digest = restore_data(config.storage, plan, position, data_directory);
-    // The state file comes last: without it, a node discards the log and the store of an interrupted restore.
-    node::write_identity(data_directory / "identity");
-    get_or_throw(node::write_state_file(env::get_posix_file_system(), data_directory, state));
-  } catch (const std::exception&) {
-    remove_restored_data(data_directory, volumes);
-    throw;
-  }
-
-  const std::string cluster_id = fmt::format("{:016x}", state.record().cluster_id());
-  return {{{"position", format_position(position)},
-           {"state_digest", digest.hash},
-           {"key_count", digest.row_count},
-           {"cluster_id", cluster_id},
-           {"payload_retention", config::list_settings(config).at(std::string(config::kPayloadRetentionKey))},
-           {"data_directory", data_directory}},
-          fmt::format(
-              "Restored position {} to {}: {} keys, state digest {}.\n"
-              "It belongs to the new cluster {}. Start etcd, the monitors and every node, the others with "
-              "empty data directories, and run `sitelog store rebuild`.\n",
-              format_position(position), data_directory.string(), digest.row_count, digest.hash, cluster_id)};
+  SegmentSource segments(*plan.log_source, position.lsn);
+  RestoreSource source{.position = position,
+                       .record = plan.log_source->manifest.record(),
+                       .newest_record = find_newest_backup(backups)->manifest.record(),
+                       .read_frames = std::bind_front(&SegmentSource::read_frames, &segments)};
+  for (const Backup& backup : backups)
+    source.max_fence_epoch = std::max(source.max_fence_epoch, backup.manifest.record().fence_epoch());
+  source.copy_base = [&](const path& data_directory) -> std::optional<RestoreBase> {
+    if (plan.base == nullptr) return std::nullopt;
+    copy_backup(*plan.base, data_directory);
+    return RestoreBase{plan.base->path, plan.base->get_position().lsn};
+  };
+  return create_restored_node(config, target, source);
 }
 
 }  // namespace
 
-Report restore_backup(const config::Config& config, const RestoreOptions& options) {
-  const BackupSet set = load_backups(options.directory);
-  const Position position = choose_position(set, options);
+Report restore_backup(const config::Config& config, const path& directory, const RestoreTarget& target) {
+  const BackupSet set = load_backups(directory);
+  const Position position = choose_position(set, directory, target);
   std::vector<Backup> usable_backups = get_or_throw(select_history(set.backups, position));
   if (usable_backups.size() != set.backups.size()) {
     spdlog::warn("ignoring the backups of another history that also has an epoch {}: {} of {}",
@@ -223,7 +128,7 @@ Report restore_backup(const config::Config& config, const RestoreOptions& option
   // Every plan for one position of one history gives the same state.
   while (true) {
     try {
-      return execute_plan(config, options, set.backups, get_or_throw(plan_restore(usable_backups, position)),
+      return execute_plan(config, target, set.backups, get_or_throw(plan_restore(usable_backups, position)),
                           position);
     } catch (const DamagedFileError& error) {
       std::erase_if(usable_backups, [&](const Backup& backup) { return error.affects_backup(backup); });

@@ -1,0 +1,244 @@
+#include "archive/format/verification.h"
+
+#include <ranges>
+#include <set>
+
+#include "archive/format/archive_reader.h"
+#include "archive/format/checkpoint.h"
+#include "archive/format/object_download.h"
+#include "archive/format/object_upload.h"
+#include "archive/format/read_ahead.h"
+
+namespace sitelog::archive {
+namespace {
+
+using ContentCheck = std::function<Result<>(const SharedBytes& bytes)>;
+
+template <class Parser>
+ContentCheck make_content_check(Parser parse) {
+  return [parse](const SharedBytes& bytes) { return parse(bytes).map([](const auto&) {}); };
+}
+
+Result<std::uint64_t> inspect_copy(ObjectStore& store, const std::string& name, const ContentCheck& check) {
+  return store.read_object(name).and_then(
+      [&](const SharedBytes& bytes) { return check(bytes).map([&] { return bytes.size(); }); });
+}
+
+Result<LogObjectHeader> parse_named_object(const BranchId& branch, Lsn end_lsn, const SharedBytes& bytes) {
+  return decode_log_object(bytes.get_view())
+      .and_then([&](const LogObject& object) -> Result<LogObjectHeader> {
+        if (object.header.branch == branch && object.header.end_lsn == end_lsn) return object.header;
+        return make_error(ErrorCode::kCorruption, "it has the header of another object");
+      });
+}
+
+// One log object in each location.
+struct LogCopies {
+  Lsn end_lsn;
+  std::vector<Result<std::uint64_t>> sizes;
+  std::vector<LogObjectHeader> headers;  // Valid where the size is.
+
+  // Returns the valid copy with `chain` or, without one, the header on which all valid copies agree.
+  std::optional<LogObjectHeader> select_header(const std::optional<Sha256>& chain) const {
+    std::optional<LogObjectHeader> selected;
+    for (std::size_t index = 0; index < headers.size(); ++index) {
+      if (!sizes[index] || (chain && headers[index].compute_chain() != *chain)) continue;
+      if (selected && *selected != headers[index]) return std::nullopt;
+      selected = headers[index];
+    }
+    return selected;
+  }
+};
+
+class Verifier {
+ public:
+  Verifier(const Locations& locations, const VerificationOptions& options)
+      : locations_(locations), options_(options) {}
+
+  Result<VerificationReport> verify_history() {
+    const Result<std::vector<Branch>> lineage = read_lineage(locations_, options_.branch);
+    SITELOG_RETURN_IF_ERROR(lineage);
+    report_.start_lsn = lineage->back().base_lsn;
+    report_.end_lsn = options_.head ? options_.head->lsn : lineage->front().base_lsn;
+    // The walk goes backwards, because each trusted object vouches for the one before it.
+    expected_ = options_.head;
+    const std::vector<BranchRange> ranges =
+        list_branch_ranges(*lineage, options_.head ? options_.head->lsn : Lsn::max());
+    for (const BranchRange& range : std::views::reverse(ranges)) SITELOG_RETURN_IF_ERROR(verify_log(range));
+    for (const Branch& branch : *lineage) {
+      SITELOG_RETURN_IF_ERROR(verify_descriptions(branch.id));
+      for (std::size_t index = 0; index < locations_.size(); ++index)
+        SITELOG_RETURN_IF_ERROR(verify_checkpoints(index, branch.id));
+    }
+    return report_;
+  }
+
+ private:
+  // Counts a valid copy, and replaces another by the first that passes `check`.
+  void settle_copy(std::size_t index, const std::string& name, const Result<std::uint64_t>& size,
+                   const ContentCheck& check) {
+    if (size) {
+      ++report_.object_count;
+      report_.byte_count += *size;
+      return;
+    }
+    ObjectStore& store = *locations_[index];
+    const ErrorCode code = size.error().code;
+    ObjectProblem& problem = report_.problems.emplace_back(ObjectProblem{
+        store.get_url(), name, code == ErrorCode::kNotFound ? "it is missing" : size.error().message});
+    // A later release's object is no damage.
+    if (!options_.should_repair || code == ErrorCode::kUnsupportedVersion) return;
+    const Result<SharedBytes> valid_bytes = download_object(
+        locations_, name, [&](const SharedBytes& bytes) { return check(bytes).map([&] { return bytes; }); });
+    if (!valid_bytes) {
+      problem.description += ", and no location has a valid copy";
+      return;
+    }
+    const Result<> repaired = code == ErrorCode::kNotFound
+                                  ? upload_object(store, name, valid_bytes->get_view(), check)
+                                  : replace_object(store, name, valid_bytes->get_view());
+    problem.is_repaired = repaired.has_value();
+    if (!repaired) problem.description += ", and its repair failed: " + repaired.error().message;
+  }
+
+  void verify_copy(std::size_t index, const std::string& name, const ContentCheck& check) {
+    settle_copy(index, name, inspect_copy(*locations_[index], name, check), check);
+  }
+
+  void report_missing_log(Lsn start_lsn, Lsn end_lsn) {
+    report_.problems.push_back(
+        {"", fmt::format("the log from LSN {} to LSN {}", start_lsn, end_lsn), "no location has it"});
+  }
+
+  Result<> verify_log(const BranchRange& range) {
+    const BranchId& branch = range.branch.id;
+    std::vector<Lsn> end_lsns;
+    for (const auto& store : locations_) {
+      const Result<std::vector<Lsn>> listed =
+          list_log_objects(*store, branch, range.branch.base_lsn, SIZE_MAX);
+      SITELOG_RETURN_IF_ERROR(listed);
+      std::ranges::copy_if(*listed, std::back_inserter(end_lsns), [&](Lsn lsn) {
+        return lsn <= range.end_lsn && !overlaps_range(options_.gaps, {Lsn{lsn - Lsn{1}}, lsn});
+      });
+    }
+    std::ranges::sort(end_lsns, std::greater());
+    end_lsns.erase(std::unique(end_lsns.begin(), end_lsns.end()), end_lsns.end());
+    if (!end_lsns.empty()) report_.end_lsn = std::max(report_.end_lsn, end_lsns.front());
+
+    ReadAhead<LogCopies> objects(end_lsns, [&](Lsn end_lsn) {
+      LogCopies copies{end_lsn};
+      for (const auto& store : locations_) {
+        LogObjectHeader& header = copies.headers.emplace_back();
+        copies.sizes.push_back(
+            inspect_copy(*store, format_log_object_name(branch, end_lsn), [&](const SharedBytes& bytes) {
+              return parse_named_object(branch, end_lsn, bytes).map([&](const auto& parsed) {
+                header = parsed;
+              });
+            }));
+      }
+      return copies;
+    });
+    while (std::optional<LogCopies> copies = objects.take_next())
+      verify_log_object(branch, std::move(*copies));
+
+    if (expected_ && expected_->chain != range.branch.base_chain) {
+      if (expected_->lsn > range.branch.base_lsn) {
+        report_missing_log(range.branch.base_lsn, expected_->lsn);
+      } else {
+        report_.problems.push_back(
+            {"", format_branch_object_name(branch), "the hash chain does not start at it"});
+      }
+    }
+    expected_ = {range.branch.base_lsn, range.branch.base_chain};
+    return {};
+  }
+
+  void verify_log_object(const BranchId& branch, LogCopies copies) {
+    const std::string name = format_log_object_name(branch, copies.end_lsn);
+    if (expected_ && copies.end_lsn > expected_->lsn) {
+      report_.problems.push_back({"", name, "it overlaps the next object, and is not in the hash chain"});
+      return;
+    }
+    // If the chain continues over log that no object holds, that log was never archived.
+    std::optional<LogObjectHeader> header = expected_ ? copies.select_header(expected_->chain) : std::nullopt;
+    if (!header && (!expected_ || copies.end_lsn < expected_->lsn)) {
+      if (expected_) report_missing_log(copies.end_lsn, expected_->lsn);
+      header = copies.select_header(std::nullopt);
+    }
+    const ContentCheck check = [&](const SharedBytes& bytes) {
+      return parse_named_object(branch, copies.end_lsn, bytes).and_then([&](const auto& parsed) -> Result<> {
+        return parsed == header ? Result<>() : make_chain_error();
+      });
+    };
+    for (std::size_t index = 0; index < locations_.size(); ++index) {
+      if (copies.sizes[index] && copies.headers[index] != header) copies.sizes[index] = make_chain_error();
+      if (options_.due_lsns.empty() || copies.end_lsn <= options_.due_lsns[index])
+        settle_copy(index, name, copies.sizes[index], check);
+    }
+    expected_.reset();
+    if (header) expected_ = {header->start_lsn, header->previous_chain};
+  }
+
+  static tl::unexpected<Error> make_chain_error() {
+    return make_error(ErrorCode::kCorruption, "the hash chain does not confirm its content");
+  }
+
+  Result<> verify_descriptions(const BranchId& branch) {
+    const Result<std::vector<std::string>> record_names =
+        list_objects(locations_, format_record_prefix(branch));
+    SITELOG_RETURN_IF_ERROR(record_names);
+    if (record_names->empty() && branch == options_.branch)
+      report_.problems.push_back({"", format_record_prefix(branch), "no location has a cluster record"});
+    for (std::size_t index = 0; index < locations_.size(); ++index) {
+      verify_copy(index, format_branch_object_name(branch),
+                  make_content_check(std::bind_front(parse_branch_object, branch)));
+      for (const std::string& name : *record_names)
+        verify_copy(index, name, make_content_check(std::bind_front(parse_record_object, branch, name)));
+    }
+    return {};
+  }
+
+  // Each location has the checkpoints of its own site, so another one rarely has a copy.
+  Result<> verify_checkpoints(std::size_t index, const BranchId& branch) {
+    const Result<std::vector<CheckpointName>> names = list_checkpoints({locations_[index]}, branch);
+    SITELOG_RETURN_IF_ERROR(names);
+    std::map<std::string, bool> is_valid_by_chunk;
+    for (const CheckpointName& name : *names) {
+      verify_copy(index, format_manifest_name(name),
+                  make_content_check(std::bind_front(parse_manifest, name)));
+      bool is_valid = true;
+      const CheckpointManifest manifest =
+          read_manifest({locations_[index]}, name).value_or(CheckpointManifest());
+      for (const CheckpointFile& file : manifest.files()) {
+        for (const std::string& hash : file.chunk_hashes()) {
+          const auto [entry, is_new] = is_valid_by_chunk.try_emplace(format_chunk_name(name, hash));
+          if (is_new) {
+            const std::size_t problem_count = report_.problems.size();
+            verify_copy(index, entry->first, make_content_check(std::bind_front(check_chunk, hash)));
+            entry->second = report_.problems.size() == problem_count || report_.problems.back().is_repaired;
+          }
+          is_valid &= entry->second;
+        }
+      }
+      if (!is_valid) {
+        report_.problems.push_back(
+            {locations_[index]->get_url(), format_manifest_name(name),
+             "a chunk of this checkpoint is invalid, so a restore uses another; delete this manifest"});
+      }
+    }
+    return {};
+  }
+
+  const Locations& locations_;
+  const VerificationOptions& options_;
+  VerificationReport report_;
+  std::optional<ChainPoint> expected_;  // Of the next older object. Unset after one without a valid copy.
+};
+
+}  // namespace
+
+Result<VerificationReport> verify_archive(const Locations& locations, const VerificationOptions& options) {
+  return Verifier(locations, options).verify_history();
+}
+
+}  // namespace sitelog::archive

@@ -1,0 +1,45 @@
+// Checks every object of a history in every location, and repairs it from another location.
+#pragma once
+
+#include <optional>
+
+#include "archive/format/branch.h"
+#include "base/lsn_ranges.h"
+
+namespace sitelog::archive {
+
+// The end of a log object and its chain hash.
+struct ChainPoint {
+  Lsn lsn;
+  Sha256 chain{};
+};
+
+struct VerificationOptions {
+  BranchId branch;
+  // From the cluster's log. Without it, the last object is trusted, and its loss everywhere goes unnoticed.
+  std::optional<ChainPoint> head;
+  LsnRanges gaps;  // Likewise. An object in one never counted.
+                   // By location: the end of the log that it must hold already. Empty means all of it.
+  std::vector<Lsn> due_lsns;
+  bool should_repair = true;
+};
+
+struct ObjectProblem {
+  std::string url;  // Empty if it concerns every location.
+  std::string subject;
+  std::string description;
+  bool is_repaired = false;
+};
+
+struct VerificationReport {
+  std::uint64_t object_count = 0;  // Of the copies that were valid.
+  std::uint64_t byte_count = 0;
+  Lsn start_lsn;
+  Lsn end_lsn;
+  std::vector<ObjectProblem> problems;
+};
+
+// Fails only if a listing fails, or if no location has a valid branch object.
+Result<VerificationReport> verify_archive(const Locations& locations, const VerificationOptions& options);
+
+}  // namespace sitelog::archive

@@ -1,0 +1,80 @@
+#include "tools/backup/archive/transfer_listing.h"
+
+#include <algorithm>
+
+#include "store/record.h"
+#include "tools/backup/archive/transaction_json.h"
+
+namespace sitelog::admin {
+namespace {
+
+class TransferFilter {
+ public:
+  TransferFilter(const TransferQuery& query, const TransferVisitor& visit) : query_(query), visit_(visit) {}
+
+  // Whether the queried id can have no further change.
+  bool is_finished() const { return is_finished_; }
+
+  void add_frame(const log::Frame& frame) {
+    const std::int64_t time_us = frame.get_header().unix_time_us;
+    if (time_us < query_.start_time_us.value_or(INT64_MIN) ||
+        time_us > query_.end_time_us.value_or(INT64_MAX))
+      return;
+    for (const log::Record record : frame) {
+      get_or_throw(store::decode_record(record.bytes, changes_));
+      // Decoding into JSON costs far more.
+      if (std::ranges::none_of(changes_, [&](const store::Change& change) { return is_match(change.key); }))
+        continue;
+      const Json transaction = decode_transaction(frame, record, query_.has_payloads);
+      for (const Json& change : transaction.at("changes")) {
+        if (change.at("type") != "transfer" && change.at("type") != "reservation") continue;
+        if (query_.id && change.at("id") != *query_.id) continue;
+        visit_(transaction, change);
+        is_finished_ = query_.id && change.value("status", "") != "reserved";
+      }
+    }
+  }
+
+ private:
+  bool is_match(store::Key key) const {
+    return (key.space == store::KeySpace::kTransfer || key.space == store::KeySpace::kReservationEnd) &&
+           (!query_.id || key.name == *query_.id);
+  }
+
+  const TransferQuery& query_;
+  const TransferVisitor& visit_;
+  std::vector<store::Change> changes_;
+  bool is_finished_ = false;
+};
+
+}  // namespace
+
+std::vector<std::string> list_transfers(ArchivedHistory& history, const TransferQuery& query,
+                                        const TransferVisitor& visit) {
+  Lsn lsn;
+  Lsn end_lsn = history.get_end_lsn();
+  if (query.start_time_us) {
+    if (const auto previous = history.find_neighbors(*query.start_time_us - 1).previous)
+      lsn = previous->end_lsn;
+  }
+  if (query.end_time_us) {
+    if (const auto next = history.find_neighbors(*query.end_time_us).next) end_lsn = next->end_lsn;
+  }
+  std::vector<std::string> omissions;
+  const auto skip_to = [&](Lsn next_lsn) {
+    if (lsn < next_lsn)
+      omissions.push_back(fmt::format("the archive lacks the log from LSN {} to LSN {}", lsn, next_lsn));
+  };
+  TransferFilter filter(query, visit);
+  ObjectStream stream(history, lsn, end_lsn);
+  for (std::vector<log::Frame> frames; !(frames = stream.read_frames()).empty();) {
+    skip_to(frames.front().get_lsn());
+    lsn = frames.back().get_end_lsn();
+    for (const log::Frame& frame : frames) filter.add_frame(frame);
+    if (filter.is_finished()) return {};
+  }
+  skip_to(end_lsn);
+  return omissions;
+}
+
+}  // namespace sitelog::admin

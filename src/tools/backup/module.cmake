@@ -1,0 +1,1 @@
+target_link_libraries(sitelog_backup PRIVATE absl::time)

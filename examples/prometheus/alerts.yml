@@ -138,6 +138,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The disk of the data directory, log/ or store/ has under 10% left, or will be full within 2 hours."}
 
+      # max_over_time spans a restart or a failover, after which the checkpoint's time is unknown for a moment.
+      - alert: SitelogNoRecentBackup
+        expr: >
+          time() - max by (job) (max_over_time(sitelog_node_backup_timestamp_seconds[1h])) > 26 * 3600
+          unless time() - max by (job) (max_over_time(sitelog_node_archive_checkpoint_timestamp_seconds[1h])) <= 26 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The cluster has neither a backup nor an archived checkpoint from the last 26 hours."}
+
       - alert: SitelogCertificateExpiring
         expr: sitelog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -101,6 +101,14 @@ void add_status_metrics(const NodeStatus& status, MetricSet& metrics) {
                     status.log_health().damaged_segment_count());
   metrics.add_gauge("node_repaired_log_segments", "Log segments repaired since the node opened its storage.",
                     status.log_health().repaired_segment_count());
+  metrics.add_gauge("node_backup_timestamp_seconds", "The time of the cluster's last backup; 0 without one.",
+                    status.log_health().backup_time_ms() / 1000);
+  std::int64_t checkpoint_time_ms = 0;
+  for (const consensus::ArchiveHealth& health : status.archive().archives())
+    checkpoint_time_ms = std::max(checkpoint_time_ms, health.checkpoint_time_ms());
+  metrics.add_gauge("node_archive_checkpoint_timestamp_seconds",
+                    "On the primary, the time of the newest checkpoint in an archive; otherwise 0.",
+                    checkpoint_time_ms / 1000);
   metrics.add_gauge("node_connected_peers", "Connected nodes and monitors.", status.connected_peers_size());
   metrics.add_gauge("node_catch_up_remaining_bytes", "Bytes left in a catch-up or rebuild.",
                     status.catch_up().remaining_bytes());

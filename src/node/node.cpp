@@ -57,6 +57,8 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
                {std::bind_front(&PeerNetwork::send_message, &network_),
                 std::bind_front(&ClientService::log_meta_key, &clients_)},
                make_random_id()),
+      checkpoints_(archive_, directory_.get_copy_disk(), make_copy_origin(), storage_.get_database(),
+                   config.storage.archive_checkpoint_interval),
       admin_(storage_.get_database(), storage_.get_log(), make_admin_callbacks()),
       maintenance_(config.storage, directory_,
                    [this] { return std::min(copies_.get_pinned_lsn(), archive_.get_pinned_lsn()); }),
@@ -118,7 +120,8 @@ AdminService::Callbacks Node::make_admin_callbacks() {
             return response;
           },
       .apply_archive_command = std::bind_front(&ArchiveService::apply_command, &archive_),
-      .probe_peer = std::bind_front(probe_peer, config_, node_config_)};
+      .probe_peer = std::bind_front(probe_peer, config_, node_config_),
+      .save_backup_time = std::bind_front(&BackupTime::save_time, &backup_time_)};
 }
 
 replication::CopyOrigin Node::make_copy_origin() {
@@ -190,6 +193,7 @@ void Node::handle_tick() {
   const auto expiry_lsn = maintenance_.take_payload_expiry(replica_.get_config().storage.payload_retention);
   if (expiry_lsn && is_primary_) clients_.expire_payloads(*expiry_lsn);
   archive_.handle_tick(is_primary_, maintenance_.get_spare_bytes());
+  checkpoints_.handle_tick(maintenance_.is_space_low_for_copies());
   clients_.handle_tick(get_time());
 }
 
@@ -203,7 +207,9 @@ void Node::supervise_store() {
 }
 
 void Node::publish_log_health() {
-  replica_.set_log_health(copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms()));
+  consensus::LogHealth health = copies_.get_log_health(log_scrubber_.get_completed_pass_time_ms());
+  health.set_backup_time_ms(backup_time_.get_unix_time_ms());
+  replica_.set_log_health(std::move(health));
 }
 
 // A frame's header is the evidence for the commits before it, so the last writes before a pause get an

@@ -16,6 +16,7 @@
 #include "node/admin/admin_service.h"
 #include "node/archive/archive_service.h"
 #include "node/archive/archived_log_reader.h"
+#include "node/archive/checkpoint_service.h"
 #include "node/asio_copy_host.h"
 #include "node/client/client_service.h"
 #include "node/copy_service.h"
@@ -23,6 +24,7 @@
 #include "node/peer_network.h"
 #include "node/repair/log_scrubber.h"
 #include "node/repair/store_scrubber.h"
+#include "node/storage/backup_time.h"
 #include "node/storage/data_directory.h"
 #include "node/storage/disk_maintenance.h"
 #include "node/storage/disk_probe.h"
@@ -125,6 +127,8 @@ class Node final : private consensus::ReplicaHost,
   CopyService copies_;
   AsioCopyHost archive_host_;
   ArchiveService archive_;
+  CheckpointService checkpoints_;
+  BackupTime backup_time_{directory_.get_path()};
   AdminService admin_;
   DiskMaintenance maintenance_;
   DiskProbe disk_probe_{env::get_posix_file_system(), directory_.get_path() / "log", storage_};

@@ -112,6 +112,7 @@ Findings check_cluster(const config::Config& config) {
   }
   for (const Json& difference : report_setting_differences(*state))
     findings.push_back({Severity::kWarning, "settings", difference.at("message")});
+  std::ranges::move(check_backups(config, *state), std::back_inserter(findings));
   std::ranges::move(compare_with_record(config, *state->membership), std::back_inserter(findings));
   return findings;
 }

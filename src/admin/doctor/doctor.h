@@ -9,6 +9,8 @@
 
 namespace sitelog::admin {
 
+struct ClusterState;
+
 enum class Severity : std::uint8_t { kOk, kWarning, kFailure };
 
 struct Finding {
@@ -27,6 +29,8 @@ std::string select_caller_name(const config::Config& config);
 // Whether writes, a failover and the loss of a site would succeed, each node's health, and whether the files
 // match the record. Without a record, it checks the file's rule.
 Findings check_cluster(const config::Config& config);
+// A part of check_cluster: whether a recent backup or a working archive would allow a restore.
+Findings check_backups(const config::Config& config, const ClusterState& state);
 // Whether the monitors and etcd survive the loss of a site. Performs no I/O.
 Findings check_layout(const config::Config& config);
 // The certificates that are on this host, and those that this host's processes need.

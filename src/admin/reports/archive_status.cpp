@@ -10,11 +10,6 @@ namespace {
 
 using consensus::ArchiveStatus;
 
-const ArchiveStatus* find_archive_status(const ClusterState& state) {
-  const consensus::NodeStatus& primary = state.get_node(state.view.serving_primary()).status();
-  return primary.archive().state().branches().empty() ? nullptr : &primary.archive();
-}
-
 std::string explain_missing_status(const ClusterState& state) {
   if (state.view.serving_primary().empty()) return "UNKNOWN: no primary is in service";
   return "NOT STARTED: the primary needs [[archive]] tables in its file, a commit and all old payloads; "
@@ -109,6 +104,11 @@ std::string format_archive_table(const Json& archives) {
 }
 
 }  // namespace
+
+const ArchiveStatus* find_archive_status(const ClusterState& state) {
+  const consensus::NodeStatus& primary = state.get_node(state.view.serving_primary()).status();
+  return primary.archive().state().branches().empty() ? nullptr : &primary.archive();
+}
 
 Report report_archive_status(const ClusterState& state, const config::Config& config) {
   const ArchiveStatus* status = find_archive_status(state);

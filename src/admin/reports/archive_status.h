@@ -8,6 +8,9 @@
 
 namespace sitelog::admin {
 
+// Returns null unless a primary is in service and has a trim record.
+const consensus::ArchiveStatus* find_archive_status(const ClusterState& state);
+
 // `sitelog archive status`. It is a success if the log is archived without a problem.
 Report report_archive_status(const ClusterState& state, const config::Config& config);
 

@@ -130,7 +130,7 @@ Result<consensus::ClusterRecord> read_newest_record(const Locations& locations, 
   for (const std::string& name : std::views::reverse(*names)) {
     record = download_object(
         locations, name, [&](const SharedBytes& bytes) { return parse_record_object(branch, name, bytes); });
-    if (record) break;
+    if (record || record.error().code != ErrorCode::kCorruption) break;
   }
   return record;
 }

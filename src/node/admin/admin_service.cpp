@@ -71,6 +71,12 @@ void AdminService::handle_rpc(const std::string& caller, std::string_view reques
       return callbacks_.apply_archive_command(
           request.archive_command(),
           [send_result](const Result<>& result) { send_result(result.map([] { return NodeResponse(); })); });
+    case NodeRequest::kBackupTimeMs:
+      return start_read(
+          [this, time_ms = request.backup_time_ms()] {
+            return callbacks_.save_backup_time(time_ms).map([] { return NodeResponse(); });
+          },
+          send_result);
     case NodeRequest::kProbePeer:
       return start_read(
           [this, peer = request.probe_peer()] {

@@ -30,6 +30,7 @@ class AdminService {
     std::function<void(const consensus::ArchiveCommand&, std::function<void(const Result<>&)>)>
         apply_archive_command;
     std::function<Result<>(const ProbePeerRequest&)> probe_peer;  // Blocks, so it runs on the read thread.
+    std::function<Result<>(std::int64_t unix_time_ms)> save_backup_time;  // Likewise.
   };
 
   // The references must outlive the service, whose destructor cancels and joins its threads.

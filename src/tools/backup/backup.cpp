@@ -114,6 +114,15 @@ Report make_report(const Backup& backup, std::vector<Backup> backups, std::uint6
               format_rounded_byte_count(transferred_bytes), fmt::join(ranges, ", "))};
 }
 
+// The backup is complete even if no member hears of it.
+void announce_backup(const ClusterClient& client, const BackupManifest& manifest) {
+  node::NodeRequest request;
+  request.set_backup_time_ms(manifest.unix_time_ms());
+  map_in_parallel(manifest.record().configuration().members(), [&](const consensus::Member& member) {
+    return client.call_member(member, request, kProbeTimeout);
+  });
+}
+
 void repair_backups(const std::vector<DamagedFile>& damaged_files, const Backup& intact, Report& report) {
   report.json["repaired_files"] = report.json["damaged_files"] = Json::array();
   BackupRepairer repairer(intact);
@@ -185,6 +194,7 @@ Report create_backup(const ClusterClient& client, const ClusterState& state, con
       const Backup backup = publish_backup(staging_path, std::move(manifest));
       Report report = make_report(backup, backups, transferred_bytes);
       repair_backups(damaged_files, backup, report);
+      if (plan.has_confirmed_epoch) announce_backup(client, backup.manifest);
       return report;
     }
     if (attempt_count == kMaxCopyAttemptCount) {

@@ -1,6 +1,7 @@
 // sitelog archive status, set-rule, stop, start and skip.
 #include "admin/operations/archive_operations.h"
 #include "admin/reports/archive_status.h"
+#include "tools/cli/archive_options.h"
 #include "tools/cli/report_options.h"
 
 namespace sitelog::cli {
@@ -50,6 +51,7 @@ void add_archive_commands(CLI::App& application) {
                              [](const ClusterClient& client, const ClusterState& state) {
                                return admin::report_archive_status(state, client.get_config());
                              });
+  add_archive_object_commands(parent);
   add_rule_command(parent);
   consensus::ArchiveCommand command;
   command.set_is_stopped(true);

@@ -41,6 +41,7 @@ def test_example_alerts_pass_their_unit_tests():
     run_promtool("check", "config", "--syntax-only", ALERTS_PATH.with_name("prometheus.yml"))
     run_promtool("test", "rules", RULE_TEST_DIRECTORY / "alerts_test.yml")
     run_promtool("test", "rules", RULE_TEST_DIRECTORY / "slow_alerts_test.yml")
+    run_promtool("test", "rules", RULE_TEST_DIRECTORY / "backup_alerts_test.yml")
 
 
 def test_two_failovers_in_a_row_fire_the_alert_on_stopped_writes():

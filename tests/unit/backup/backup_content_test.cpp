@@ -87,8 +87,7 @@ class BackupContentTest : public testing::Test {
                                                  {.segment_bytes = kMiB}, Lsn{}));
     store::Database database({.tail_bytes = 8 * kMiB, .keep_payloads_in_log = keeps_payloads_in_log}, *store,
                              *log);
-    replay_backup_log(mirror_path / "log", consensus::History(empty_manifest.record()),
-                      {Epoch{1}, Lsn{empty_manifest.lsn()}}, *log, database);
+    replay_log([&](Lsn) { return frames; }, {Epoch{1}, Lsn{empty_manifest.lsn()}}, *log, *store, database);
     get_or_throw(store->create_checkpoint(mirror_path / "store"));
   }
 
@@ -121,7 +120,7 @@ class BackupContentTest : public testing::Test {
 
   void restore_directory(std::optional<Position> position = std::nullopt) const {
     std::filesystem::remove_all(config.nodes[0].data_directory);
-    restore_backup(config, {directory, "main1", position});
+    restore_backup(config, directory, {"main1", position});
   }
 
   void expect_refusal(const std::string& message, std::optional<Position> position = std::nullopt) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "archive/store/retrying_store.h"
+
 namespace sitelog::admin {
 
 Result<std::shared_ptr<archive::ObjectStore>> open_configured_location(const config::ArchiveConfig& table) {
@@ -20,7 +22,7 @@ archive::Locations open_locations(const LocationArguments& arguments,
   for (config::ArchiveConfig& table : selected) {
     if (!arguments.credentials_file.empty()) table.credentials_file = arguments.credentials_file;
     if (!arguments.ca_file.empty()) table.ca_file = arguments.ca_file;
-    locations.push_back(get_or_throw(open_configured_location(table)));
+    locations.push_back(archive::make_retrying_store(get_or_throw(open_configured_location(table))));
   }
   return locations;
 }

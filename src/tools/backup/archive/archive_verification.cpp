@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "admin/cluster_state.h"
+#include "admin/reports/archive_status.h"
 #include "archive/format/verification.h"
 #include "archive/state/archive_state.h"
 #include "base/text.h"
@@ -13,8 +13,7 @@ namespace {
 
 archive::ArchiveState fetch_trim_record(const config::Config& config) {
   const ClusterState state = get_or_throw(ClusterClient::create(config).and_then(fetch_current_state));
-  const consensus::NodeStatus& status = state.get_node(state.view.record().primary()).status();
-  if (!status.archive().state().branches().empty()) return status.archive().state();
+  if (const consensus::ArchiveStatus* status = find_archive_status(state)) return status->state();
   throw std::runtime_error(
       "no primary reports what the archives must hold. To verify them without the cluster, pass each with "
       "--archive");

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <future>
 
+#include "archive/store/retrying_store.h"
 #include "base/system.h"
 #include "env/buffer_pool.h"
 #include "support/faulty_object_store.h"
@@ -25,6 +26,7 @@ class ObjectStoreTest : public testing::TestWithParam<std::string> {
       if (endpoint == nullptr) GTEST_SKIP() << "SITELOG_TEST_S3_ENDPOINT is not set";
       options = {fmt::format("s3://sitelog/test/{}?endpoint={}", make_random_id(), endpoint),
                  secure_getenv("SITELOG_TEST_S3_CREDENTIALS_FILE")};
+      options.timeout = std::chrono::minutes(2);  // A new SeaweedFS can take 15 s to create its volumes.
     }
     store_ = GetParam() == "Memory" ? std::make_shared<test_support::FaultyObjectStore>()
                                     : get_or_throw(open_location(options));
@@ -110,6 +112,25 @@ TEST(DirectoryStoreTest, MissingRootIsAnOutageAndIsNotCreated) {
   EXPECT_EQ(store->read_object("a/b").error().code, ErrorCode::kIo);
   EXPECT_EQ(store->list_after("a/", "", 1).error().code, ErrorCode::kIo);
   EXPECT_FALSE(exists(root));
+}
+
+TEST(RetryingStoreTest, RepeatsOnlyWhileTheLocationWasWorking) {
+  using Fault = test_support::FaultyObjectStore::Fault;
+  const auto faulty_store = std::make_shared<test_support::FaultyObjectStore>();
+  int failure_count = 0;
+  faulty_store->set_request_hook([&](const std::string&) {
+    faulty_store->set_fault(failure_count-- > 0 ? Fault::kOutage : Fault::kNone);
+  });
+  const auto store = make_retrying_store(faulty_store, Duration{});
+  const auto survives_failures = [&](int count) {
+    failure_count = count;
+    return store->replace("name", "x").has_value();
+  };
+  EXPECT_FALSE(survives_failures(1));
+  EXPECT_TRUE(survives_failures(0));
+  EXPECT_TRUE(survives_failures(4));
+  EXPECT_FALSE(survives_failures(5));
+  EXPECT_FALSE(survives_failures(1));
 }
 
 TEST(LocationTest, RefusesInvalidUrls) {

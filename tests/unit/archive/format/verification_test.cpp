@@ -1,0 +1,112 @@
+#include "archive/format/verification.h"
+
+#include <gmock/gmock.h>
+
+#include "archived_log.h"
+
+namespace sitelog::archive {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Three objects of a parent branch, a discarded one, and three of its child.
+class VerificationTest : public testing::Test {
+ protected:
+  VerificationTest() {
+    for (int count = 0; count < 3; ++count) objects_.push_back(log_.add_object({100, 200}));
+    const LogObjectHeader base = objects_.back().get_header();
+    log_.add_object({50});
+    log_.start_branch({{7, Epoch{9}, 1}, log_.branch.id, base.end_lsn, base.end_lsn, base.compute_chain()});
+    for (int count = 0; count < 3; ++count) objects_.push_back(log_.add_object({100, 200}));
+    consensus::ClusterRecord record;
+    record.set_cluster_id(7);
+    for (const auto& store : log_.stores) get_or_throw(upload_record(*store, log_.branch.id, record));
+    options_ = {.branch = log_.branch.id, .head = ChainPoint{Lsn{log_.bytes.size()}, log_.chain}};
+  }
+
+  std::vector<std::string> list_problems() {
+    std::vector<std::string> problems;
+    for (const ObjectProblem& problem : get_or_throw(verify_archive(log_.get_locations(), options_)).problems)
+      problems.push_back(
+          fmt::format("{} {}{}", problem.is_repaired ? "repaired" : "damaged", problem.url, problem.subject));
+    return problems;
+  }
+
+  // Stores other frames under the name of `original`, with valid checksums.
+  void forge_object(ObjectStore& store, const EncodedLogObject& original) {
+    ArchivedLog other_log;
+    other_log.bytes.resize(original.get_header().start_lsn.get_offset());
+    EncodedLogObject forged(original.get_header().branch, other_log.make_frames({150, 150}, false));
+    forged.set_previous_chain(original.get_header().previous_chain);
+    get_or_throw(store.replace(original.get_name(), forged.get_bytes()));
+  }
+
+  ArchivedLog log_;
+  std::vector<EncodedLogObject> objects_;
+  VerificationOptions options_;
+};
+
+TEST_F(VerificationTest, RepairsEachKindOfDamageToEachObject) {
+  const auto expected_objects = log_.stores[0]->copy_objects();
+  for (const auto& store : log_.stores) {
+    for (const EncodedLogObject& object : objects_) {
+      const std::string name = object.get_name();
+      for (const auto& damage : std::vector<std::function<void()>>{
+               [&] { store->remove_object(name); }, [&] { store->flip_bit(name, 300); },
+               [&] { get_or_throw(store->replace(name, object.get_bytes().substr(0, 200))); },
+               [&] { forge_object(*store, object); }}) {
+        damage();
+        EXPECT_THAT(list_problems(), ElementsAre("repaired " + store->get_url() + name));
+        ASSERT_EQ(store->copy_objects(), expected_objects);
+      }
+    }
+  }
+}
+
+TEST_F(VerificationTest, DryRunChangesNothing) {
+  const std::string name = format_branch_object_name(log_.branch.id);
+  log_.stores[0]->flip_bit(name, 20);
+  options_.should_repair = false;
+  EXPECT_THAT(list_problems(), ElementsAre("damaged first://" + name));
+  options_.should_repair = true;
+  EXPECT_THAT(list_problems(), ElementsAre("repaired first://" + name));
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+TEST_F(VerificationTest, ReportsLogThatEveryLocationLacks) {
+  for (const EncodedLogObject& object : objects_) {
+    for (const auto& store : log_.stores) store->remove_object(object.get_name());
+    EXPECT_THAT(list_problems(),
+                ElementsAre(fmt::format("damaged the log from LSN {} to LSN {}",
+                                        object.get_header().start_lsn, object.get_header().end_lsn)));
+    for (const auto& store : log_.stores) get_or_throw(upload_log_object(*store, object));
+  }
+}
+
+TEST_F(VerificationTest, NeverSpreadsAForgedObject) {
+  const std::string name = objects_[4].get_name();
+  forge_object(*log_.stores[0], objects_[4]);
+  log_.stores[1]->remove_object(name);
+  EXPECT_THAT(list_problems(), ElementsAre("damaged first://" + name, "damaged second://" + name));
+  EXPECT_FALSE(log_.stores[1]->copy_objects().contains(name));
+}
+
+TEST_F(VerificationTest, WithoutTheLoggedHashTwoVersionsOfTheLastObjectAreBothKept) {
+  const std::string name = objects_.back().get_name();
+  forge_object(*log_.stores[0], objects_.back());
+  options_.head.reset();
+  EXPECT_THAT(list_problems(), ElementsAre("damaged first://" + name, "damaged second://" + name));
+}
+
+TEST_F(VerificationTest, AcceptsALaggingLocationAndLogThatWasNeverArchived) {
+  log_.make_frames({500}, false);
+  const EncodedLogObject last = log_.add_object({100});
+  log_.stores[1]->remove_object(last.get_name());
+  options_.head = {last.get_header().end_lsn, log_.chain};
+  options_.due_lsns = {last.get_header().end_lsn, objects_.back().get_header().end_lsn};
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace sitelog::archive

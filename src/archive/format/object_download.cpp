@@ -6,7 +6,7 @@ namespace sitelog::archive {
 
 void LocationErrors::add_error(const ObjectStore& store, const Error& error) {
   messages_.push_back(fmt::format("{}: {}", store.get_url(), error.message));
-  if (code_ == ErrorCode::kNotFound) code_ = error.code;
+  if (code_ == ErrorCode::kNotFound || error.code == ErrorCode::kUnsupportedVersion) code_ = error.code;
 }
 
 tl::unexpected<Error> LocationErrors::make_merged_error(std::string_view subject) const {

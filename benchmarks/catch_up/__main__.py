@@ -27,6 +27,7 @@ def parse_options() -> argparse.Namespace:
             command.add_argument("--limit-gb", type=float,
                                  help="size of the disk's measurement; 0 skips it (default: --gap-gb)")
             command.add_argument("--spare-mb-s", type=int, default=150, help="bandwidth of dr2 in a burst")
+            command.add_argument("--link-mbit", type=int, default=400, help="bandwidth to a returning site")
         else:
             command.add_argument("--config", type=pathlib.Path, required=True)
         command.add_argument("--summary", action="store_true", help="print the main figures in one line")

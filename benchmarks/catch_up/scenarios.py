@@ -10,6 +10,7 @@ from .machine_load import measure_machine_load, read_cpu_ticks
 from .measurements import (LEAD_SECONDS, measure_burst, measure_catch_up, measure_replay, summarize_bench,
                            summarize_intervals, write_gap)
 from .observation import SAMPLE_INTERVAL, get_log_end
+from .site_return import run_site_return
 
 KEEP_LOG = "storage.max_log_bytes=1TiB"
 PERIOD_COUNT = 10
@@ -20,7 +21,7 @@ CRASH_DOWNTIME = 2
 def list_up_options(scenario: str) -> list[str]:
     """Short retention keeps six replicas of a long run on one disk."""
     options = [] if scenario == "burst" else ["--set=storage.max_log_bytes=1GiB"]
-    if scenario not in ("empty", "rebuild"):
+    if scenario not in ("empty", "rebuild", "site-return"):
         options.append("--set=storage.payload_retention=10s")
     if scenario in ("site-loss", "site-rejoin"):
         options.append("--site-loss-rule=ANY 1 OF standbys")
@@ -183,4 +184,4 @@ SCENARIOS: dict[str, Callable[[LocalCluster, argparse.Namespace], Json]] = {
     "peer": run_peer, "awaited": run_awaited, "failover": run_failover, "site-loss": run_site_loss,
     "replay": measure_replay, "empty": run_empty, "rebuild": run_empty, "burst": run_burst,
     "rebuild-faults": run_rebuild_faults, "site-rebuild": run_site_rebuild, "site-rejoin": run_site_rejoin,
-    "endurance": run_endurance}
+    "site-return": run_site_return, "endurance": run_endurance}

@@ -27,12 +27,13 @@ std::filesystem::path get_file_name(const CheckpointFile& file) {
 
 LsnRanges list_segments(const log::Log& log, Lsn end_lsn, const store::StorageState* state,
                         std::uint64_t min_bytes) {
+  const LsnRanges required_log = state != nullptr ? store::list_required_ranges(*state) : LsnRanges{};
   LsnRanges segments;
   for (const auto& [start_lsn, segment_end_lsn] : log.list_segment_ranges()) {
     const store::LsnRange segment{start_lsn, std::min(segment_end_lsn, end_lsn)};
     if (segment.begin < segment.end &&
         (state == nullptr || segment_end_lsn + min_bytes > state->position.lsn ||
-         overlaps_range(state->log_payload_ranges, segment))) {
+         overlaps_range(required_log, segment))) {
       segments.push_back(segment);
     }
   }
@@ -113,6 +114,8 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
                                                        const std::vector<Lsn>& unrepairable_lsns) const {
   env::FileSystem& file_system = disk_.file_system;
   const log::Log::Pin pin = origin_.log.pin_segments();
+  // Read first, because a range leaves it when its segment arrives, or when a later state has no need for it.
+  const LsnRanges missing_log = origin_.log.get_missing_ranges();
   const Result<store::StorageState> state = create_store_checkpoint(disk_, origin_, path);
   SITELOG_RETURN_IF_ERROR(state);
 
@@ -126,10 +129,22 @@ Result<CheckpointManifest> CheckpointSet::create_files(const std::string& caller
   LsnRanges ranges = list_segments(origin_.log, state->position.lsn,
                                    request.is_for_backup() ? nullptr : &*state, origin_.min_log_bytes);
   if (!request.is_for_backup()) {
+    const LsnRanges required_log = store::list_required_ranges(*state);
     std::erase_if(ranges, [&](store::LsnRange segment) {
       return !unrepairable_lsns.empty() && segment.begin <= unrepairable_lsns.back() &&
-             !overlaps_range(state->log_payload_ranges, segment);
+             !overlaps_range(required_log, segment);
     });
+    if (request.accepts_deferred_log()) {
+      LsnRanges deferred_log = count_bytes(ranges) > origin_.max_accompanying_bytes ? ranges : LsnRanges{};
+      // These segments accompany the store, so that the receiver can keep its own bytes of their damage.
+      std::erase_if(deferred_log, [&](LsnRange segment) {
+        const auto lsn = std::ranges::lower_bound(unrepairable_lsns, segment.begin);
+        return lsn != unrepairable_lsns.end() && *lsn < segment.end;
+      });
+      ranges = subtract_ranges(ranges, deferred_log);
+      *manifest.mutable_deferred_log() =
+          encode_ranges(subtract_ranges(unite_ranges(deferred_log, missing_log), ranges));
+    }
     for (const Lsn lsn : unrepairable_lsns) {
       if (!request.accepts_damaged_frames() || !overlaps_range(ranges, {lsn, lsn + 1})) continue;
       const auto damaged_ranges =

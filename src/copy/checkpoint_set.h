@@ -20,12 +20,15 @@ struct CopyOrigin {
   std::function<std::string()> get_store_corruption = [] {
     return std::string();
   };                                // Empty if none is known.
-  std::uint64_t min_log_bytes = 0;  // This much log before a rebuild's checkpoint accompanies it.
+  std::uint64_t min_log_bytes = 0;  // A rebuilt node also gets this much log before its checkpoint.
   // A rebuild's checkpoint survives low disk space unless removing it would free more than this.
   std::uint64_t negligible_bytes = 0;
+  // A rebuild's checkpoint defers the log below its position if that is more than this.
+  std::uint64_t max_accompanying_bytes = UINT64_MAX;
+  std::function<store::StorageState()> get_durable_state;
 };
 
-// Returns the segments of `log` below `end_lsn`. With a `state`, only those that hold its payloads or that
+// Returns the segments of `log` below `end_lsn`. With a `state`, only those that it requires or that
 // end within `min_bytes` of its position.
 LsnRanges list_segments(const log::Log& log, Lsn end_lsn, const store::StorageState* state = nullptr,
                         std::uint64_t min_bytes = 0);

@@ -12,8 +12,6 @@
 namespace sitelog::replication {
 namespace {
 
-// So few segments are copied beside the store. The checkpoint's source retains them meanwhile.
-constexpr std::uint64_t kMaxPinnedSegmentCount = 64;
 constexpr std::size_t kMaxDownloadCount = 4;  // Of segments, and as many of store files.
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kPollTimeout = 3s;
@@ -27,6 +25,10 @@ bool is_valid_manifest(const CheckpointManifest& manifest, const Copier::Options
     return path.parent_path() == "store" && path.has_filename() && !path.filename().native().starts_with('.');
   };
   const Result<LsnRanges> ranges = parse_ranges(manifest.log_ranges());
+  const Result<LsnRanges> deferred_log = parse_ranges(manifest.deferred_log());
+  if (!deferred_log || (!deferred_log->empty() &&
+                        (!options.accepts_deferred_log || deferred_log->back().end > Lsn{manifest.lsn()})))
+    return false;
   return manifest.checkpoint_id() != 0 && Lsn{manifest.lsn()} >= options.min_lsn && ranges &&
          contains_range(*ranges, {Lsn{manifest.lsn()}, Lsn::max()}) != options.is_for_backup &&
          std::ranges::all_of(manifest.files(), is_valid_path, &CheckpointFile::path);
@@ -209,15 +211,20 @@ void Copier::supervise_checkpoint() {
   new_source_ =
       holders_.choose_new_source({progress, total_file_bytes_ - remaining_bytes, remaining_bytes,
                                   needs_source, fetcher_.is_waiting_for_store(), needs_new_checkpoint_});
-  if (!progress.has_manifest() && !options_.is_for_backup && has_old_log()) new_source_ = nullptr;
   // The order of a backup's sources already considers which of them has the mirror's store files.
   if (options_.is_for_backup && !has_adopted_checkpoint_) new_source_ = &holders_.get_assigned();
 }
 
-bool Copier::has_old_log() {
-  if (holders_.get_assigned().failure_count != 0) return false;
-  const std::optional<CopyOffer>& offer = holders_.get_assigned().offer;
-  return !offer || offer->missing_segment_count() > kMaxPinnedSegmentCount;
+bool Copier::have_all_sources_failed() {
+  bool has_failure = false;
+  for (const CopyPeer& peer : holders_.get_sources().peers) {
+    const Holder& holder = holders_.get_holder(peer);
+    has_failure |= holder.failure_count != 0;
+    if (!holder.has_poll_result || (holder.failure_count == 0 && holder.offer &&
+                                    !holder.offer->is_forwarding() && !holder.offer->lacks_intact_store()))
+      return false;
+  }
+  return has_failure;
 }
 
 void Copier::poll_holder(Holder& holder) {
@@ -225,16 +232,15 @@ void Copier::poll_holder(Holder& holder) {
   *request.mutable_history_id() = options_.history_id;
   CopyPoll& poll = *request.mutable_poll();
   *poll.mutable_missing_log() = encode_ranges(missing_log_);
-  poll.set_omits_trimmable(!copy_.value().progress.has_manifest());
-  poll.set_is_newest_first(poll.omits_trimmable() && is_newest_first_);
   poll.set_remaining_bytes(remaining_bytes_);
-  poll.set_checkpoint_id(copy_->get_manifest().checkpoint_id());
+  poll.set_checkpoint_id(copy_.value().get_manifest().checkpoint_id());
   for (const auto& [index, offset] : copy_->missing_files) poll.add_missing_file_indexes(index);
   if (&holder == new_source_ && get_time() >= reopen_time_) {
     poll.mutable_open()->set_open_id(open_id_);
     poll.mutable_open()->set_min_lsn(options_.min_lsn.get_offset());
     poll.mutable_open()->set_is_for_backup(options_.is_for_backup);
     poll.mutable_open()->set_accepts_damaged_frames(accepts_damaged_frames_);
+    poll.mutable_open()->set_accepts_deferred_log(options_.accepts_deferred_log);
   }
   holder.is_polling = true;
   holder.poll_time = get_time();
@@ -263,8 +269,6 @@ void Copier::handle_offer(Holder& holder) {
     open_id_ = client_.make_id();
     open_retry_time_ = get_time() + kOpenRetryDelay;
   }
-  if (!copy_.value().progress.has_manifest() && &holder == &holders_.get_assigned())
-    remove_expired_log(Lsn{offer.oldest_lsn()});
   start_downloads();
 }
 
@@ -292,38 +296,18 @@ void Copier::adopt_checkpoint(const Holder& holder, const CheckpointManifest& ma
   });
 }
 
-// While payloads expire, the oldest segment can be trimmed before it arrives, so the newest then go first.
-void Copier::remove_expired_log(Lsn oldest_lsn) {
-  is_newest_first_ |= std::exchange(oldest_lsn_, oldest_lsn).value_or(Lsn::max()) < oldest_lsn;
-  std::vector<std::filesystem::path> paths;
-  std::erase_if(copy_.value().segments, [&](store::LsnRange segment) {
-    if (segment.end <= oldest_lsn) paths.push_back(copy_->get_segment_path(segment));
-    return segment.end <= oldest_lsn;
-  });
-  if (paths.empty()) return;
-  ++job_count_;
-  const auto remove_files = [this, paths] {  // change_checkpoint removes any that remain.
-    return std::ranges::count_if(
-        paths, [&](const auto& path) { return disk_.file_system.remove_file(path).has_value(); });
-  };
-  client_.get_host().run_job(remove_files, [this](std::ptrdiff_t /*removed_count*/) { --job_count_; });
-}
-
 void Copier::start_downloads() {
   if (!copy_ || is_finishing_) return;
-  const bool can_copy_log =
-      copy_->progress.has_manifest() ? !needs_new_checkpoint_ : !options_.is_for_backup && has_old_log();
-  if (can_copy_log && get_time() >= log_retry_time_) start_log_downloads();
+  if (!needs_new_checkpoint_ && get_time() >= log_retry_time_) start_log_downloads();
   if (!needs_new_checkpoint_ && get_time() >= file_retry_time_) start_file_downloads();
   fetcher_.update_downloads();
 }
 
 void Copier::start_log_downloads() {
-  const bool has_manifest = copy_.value().progress.has_manifest();
-  for (const Holder* holder : holders_.select_holders(copy_->progress)) {
+  for (const Holder* holder : holders_.select_holders(copy_.value().progress)) {
     const LsnRanges downloads = fetcher_.list_segment_downloads();
     if (downloads.size() >= kMaxDownloadCount) return;
-    if (!holder->offer || (!has_manifest && holder != &holders_.get_assigned())) continue;
+    if (!holder->offer) continue;
     LsnRanges segments = intersect_ranges(parse_ranges(holder->offer->segments()).value_or(LsnRanges{}),
                                           subtract_ranges(missing_log_, downloads));
     // Copying the holder's last segment while it grows would split it into many files. But the holder can
@@ -333,15 +317,11 @@ void Copier::start_log_downloads() {
         segments.back().end - segments.back().begin <= options_.final_log_bytes) {
       segments.pop_back();
     }
-    if (!has_manifest && is_newest_first_) std::ranges::reverse(segments);
     segments.resize(std::min(segments.size(), kMaxDownloadCount - downloads.size()));
     for (const store::LsnRange segment : segments) {
       if (segment.begin >= end_lsn_.value_or(Lsn::max())) break;
       const store::LsnRange part{segment.begin, std::min(segment.end, end_lsn_.value_or(Lsn::max()))};
-      ByteRange range;
-      range.set_offset(part.begin.get_offset());
-      range.set_byte_count(part.end - part.begin);
-      fetcher_.start_download(range, copy_->get_segment_path(part));
+      fetcher_.start_download(make_byte_range(part), copy_->get_segment_path(part));
     }
   }
 }
@@ -461,12 +441,10 @@ Lsn Copier::find_offered_lsn() {
 // New log does not count while the store is incomplete, so that a stalled store is noticed.
 void Copier::update_remaining_bytes() {
   const Holder& assigned = holders_.get_assigned();
-  LsnRanges ranges = missing_log_;
   Lsn end_lsn{copy_.value().get_manifest().lsn()};
   if (copy_->missing_files.empty()) end_lsn = end_lsn_.value_or(std::max(end_lsn, find_offered_lsn()));
-  if (!copy_->progress.has_manifest())
-    ranges = has_old_log() ? intersect_ranges(ranges, assigned.log_ranges) : LsnRanges{};
-  const std::uint64_t missing_bytes = missing_file_bytes_ + count_bytes(ranges, end_lsn);
+  const std::uint64_t missing_bytes =
+      copy_->progress.has_manifest() ? missing_file_bytes_ + count_bytes(missing_log_, end_lsn) : 0;
   remaining_bytes_ = missing_bytes - std::min(missing_bytes, fetcher_.count_written_bytes(end_lsn));
   // A node that waits for its relay's next file is as far from the end as the relay.
   if (assigned.offer && assigned.offer->is_forwarding() && fetcher_.is_idle())

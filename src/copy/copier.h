@@ -1,8 +1,8 @@
 // Collects a store and its log from running nodes, for a rebuild or a backup.
 //
-// 1. A rebuild first copies the segments that hold payloads, which are most of the bytes.
-// 2. One holder creates a checkpoint. The copier takes its files, and the log that it needs from all holders.
-// 3. A rebuild follows the log until little is missing. Then the copy is opened and checked.
+// 1. One holder creates a checkpoint. The copier takes its files, and the log that must accompany them from
+//    all holders. A rebuild leaves the older log, which is most of the bytes, to PayloadBackfill.
+// 2. A rebuild follows the log until little is missing. Then the copy is opened and checked.
 //
 // A failure of any node repeats only a few chunks, unless the checkpoint itself is lost. See
 // journal/decisions/copy-engine.md.
@@ -23,8 +23,9 @@ class Copier {
   struct Options {
     std::filesystem::path directory;
     HistoryId history_id;
-    Lsn min_lsn;                 // Of the checkpoint.
-    bool is_for_backup = false;  // Takes a new checkpoint, with all the log before it and none after.
+    Lsn min_lsn;                        // Of the checkpoint.
+    bool is_for_backup = false;         // Takes a new checkpoint, with all the log before it and none after.
+    bool accepts_deferred_log = false;  // As in OpenCheckpoint.
     // Once the store is complete and at most this much log is missing, the copy stops following new log.
     std::uint64_t final_log_bytes = 0;
     const log::Log* old_log = nullptr;  // The one that a rebuild replaces. It must outlive the copier.
@@ -61,8 +62,9 @@ class Copier {
   std::string get_source_name();
   std::uint64_t get_drain_rate() const { return drain_rate_.get_bytes_per_second(); }
   std::uint64_t get_remaining_bytes() const { return remaining_bytes_; }
-  std::uint64_t get_copied_bytes() const { return copied_bytes_; }    // Of complete files.
-  Lsn get_oldest_lsn() const { return oldest_lsn_.value_or(Lsn{}); }  // As in CopyOffer.
+  std::uint64_t get_copied_bytes() const { return copied_bytes_; }  // Of complete files.
+  // Whether every member that answers, and is not being rebuilt, has failed as the source.
+  bool have_all_sources_failed();
   const std::string& get_last_error() const { return last_error_; }
 
  private:
@@ -76,7 +78,6 @@ class Copier {
   void poll_holder(Holder& holder);
   void handle_offer(Holder& holder);
   void adopt_checkpoint(const Holder& holder, const CheckpointManifest& manifest);
-  void remove_expired_log(Lsn oldest_lsn);
   void start_downloads();
   void start_log_downloads();
   void start_file_downloads();
@@ -86,7 +87,6 @@ class Copier {
   void update_remaining_bytes();
   LsnRanges list_kept_log() const;
   bool is_log_unavailable();
-  bool has_old_log();
   Lsn find_offered_lsn();
   void record_error(const std::string& subject, const Error& error, bool is_local);
   TimePoint get_time() const { return client_.get_host().get_time(); }
@@ -115,8 +115,6 @@ class Copier {
   CopyPeer source_;
   Holder* new_source_ = nullptr;
   std::uint64_t open_id_;
-  std::optional<Lsn> oldest_lsn_;
-  bool is_newest_first_ = false;
 
   TimePoint directory_retry_time_;
   TimePoint reopen_time_;

@@ -1,5 +1,6 @@
 #include "copy/copy_check.h"
 
+#include "copy/missing_log.h"
 #include "log/segment_file.h"
 
 namespace sitelog::replication {
@@ -25,11 +26,14 @@ Result<> check_copy(const CopyDisk& disk, const std::filesystem::path& directory
   for (const log::SegmentName& name : *names) {
     const auto status = disk.file_system.get_file_status(directory / "log" / log::format_segment_name(name));
     SITELOG_RETURN_IF_ERROR(status);
-    end_lsn = name.start_lsn + status->byte_count;  // A copied segment has no preallocated space.
+    // Only a segment that was kept from the old log has preallocated space, and its name states its end.
+    end_lsn = std::min(name.start_lsn + status->byte_count, name.end_lsn.value_or(Lsn::max()));
     if (name.start_lsn < end_lsn) segments.push_back({name.start_lsn, end_lsn});
   }
-  if (const LsnRanges gaps = subtract_ranges(state->log_payload_ranges, segments); !gaps.empty())
-    return tl::unexpected(make_missing_payload_error(gaps.front()));
+  const Result<LsnRanges> missing_log = load_missing_log(disk.file_system, directory / "log");
+  SITELOG_RETURN_IF_ERROR(missing_log);
+  const LsnRanges gaps = subtract_ranges(state->log_payload_ranges, unite_ranges(segments, *missing_log));
+  if (!gaps.empty()) return tl::unexpected(make_missing_payload_error(gaps.front()));
   if (end_lsn < expected_position.lsn ||
       !subtract_ranges({{expected_position.lsn, end_lsn}}, segments).empty()) {
     return make_error(ErrorCode::kCorruption,

@@ -14,8 +14,8 @@ Result<store::StorageState> check_store_copy(const CopyDisk& disk,
                                              const std::filesystem::path& store_directory,
                                              Position expected_position);
 
-// The same for `<directory>/store`. `<directory>/log` must have its payloads, and be contiguous from its
-// position.
+// The same for `<directory>/store`. `<directory>/log` must have its payloads or list them as missing, and be
+// contiguous from its position.
 Result<> check_copy(const CopyDisk& disk, const std::filesystem::path& directory, Position expected_position);
 
 // Returns the ranges of the segments in `log_directory` by their names, so the last one has no end.

@@ -8,6 +8,7 @@
 #include "copy/copy_check.h"
 #include "copy/damaged_frames.h"
 #include "copy/file_writer.h"
+#include "copy/missing_log.h"
 #include "log/segment_file.h"
 
 namespace sitelog::replication {
@@ -151,6 +152,8 @@ Result<> finish_copy(const CopyDisk& disk, const CopyDirectory& copy, Lsn end_ls
     (*file)->sync();
     SITELOG_RETURN_IF_ERROR(file_system.sync_directory(copy.path / "log"));
   }
+  if (const LsnRanges deferred_log = list_deferred_log(copy.get_manifest()); !deferred_log.empty())
+    SITELOG_RETURN_IF_ERROR(save_missing_log(file_system, copy.path / "log", deferred_log));
   const Position position = get_position(copy.get_manifest());
   Result<> checked = keeps_log ? check_store_copy(disk, copy.path / "store", position).map([](const auto&) {})
                                : check_copy(disk, copy.path, position);

@@ -73,6 +73,13 @@ inline Object make_object(const HistoryId& history_id, const ByteRange& range = 
   return {ObjectKind::kCheckpoint, static_cast<std::uint32_t>(range.file_index()), range.checkpoint_id()};
 }
 
+inline ByteRange make_byte_range(LsnRange log_range) {
+  ByteRange range;
+  range.set_offset(log_range.begin.get_offset());
+  range.set_byte_count(log_range.end - log_range.begin);
+  return range;
+}
+
 inline Position get_position(const CheckpointManifest& manifest) {
   return {Epoch{manifest.epoch()}, Lsn{manifest.lsn()}};
 }

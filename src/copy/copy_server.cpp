@@ -4,6 +4,7 @@
 
 #include "base/mutation.h"
 #include "base/timing.h"
+#include "log/segment_file.h"
 
 namespace sitelog::replication {
 namespace {
@@ -12,13 +13,14 @@ constexpr std::size_t kMaxOfferedSegmentCount = 64;
 // Callers repeat the requests that a stalled disk does not answer.
 constexpr std::size_t kMaxPendingRequestCount = 1024;
 
-void describe_log(const LsnRanges& segments, const CopyPoll& poll, CopyOffer& offer) {
-  *offer.mutable_log_ranges() = encode_ranges(merge_ranges(segments));
-  LsnRanges missing = intersect_ranges(segments, parse_ranges(poll.missing_log()).value_or(LsnRanges{}));
-  offer.set_missing_segment_count(missing.size());
-  const auto count = static_cast<std::ptrdiff_t>(std::min(missing.size(), kMaxOfferedSegmentCount));
-  const auto first = poll.is_newest_first() ? missing.end() - count : missing.begin();
-  *offer.mutable_segments() = encode_ranges({first, first + count});
+LogRangeList encode_first_ranges(LsnRanges ranges) {
+  ranges.resize(std::min(ranges.size(), kMaxOfferedSegmentCount));
+  return encode_ranges(ranges);
+}
+
+LsnRanges select_overlapping_ranges(LsnRanges ranges, const LsnRanges& other_ranges) {
+  std::erase_if(ranges, [&](LsnRange range) { return !overlaps_range(other_ranges, range); });
+  return ranges;
 }
 
 }  // namespace
@@ -34,10 +36,12 @@ void CopyServer::handle_request(const std::string& caller, const CopyRequest& re
   if (pending_request_count_ >= kMaxPendingRequestCount)
     return respond(make_error("{} requests are waiting for its disk", kMaxPendingRequestCount));
   ++pending_request_count_;
-  handle_poll(caller, request.poll(), [this, respond](Result<CopyOffer> reply) {
+  const ReplyHandler finish = [this, respond](Result<CopyOffer> reply) {
     --pending_request_count_;
     respond(std::move(reply));
-  });
+  };
+  if (request.has_backfill_poll()) return handle_backfill_poll(request.backfill_poll(), finish);
+  handle_poll(caller, request.poll(), finish);
 }
 
 std::string CopyServer::find_refusal(const OpenCheckpoint& request) const {
@@ -45,6 +49,10 @@ std::string CopyServer::find_refusal(const OpenCheckpoint& request) const {
   // A suspect node may lack log, but what it has applied is committed. After a loss it can be the only
   // source.
   if (!state_.is_trusted && request.is_for_backup()) return "it is unregistered or suspect";
+  // Otherwise: the caller gives up a store whose blob files have the last copy of those payloads.
+  if (state_.backfill != nullptr && !state_.backfill->get_missing_payloads().empty() &&
+      !request.accepts_deferred_log() && !is_mutated("offer_incomplete_checkpoint"))
+    return "it lacks old payloads";
   if (state_.is_lagging && !request.is_for_backup()) return "it is catching up";
   return state_.is_space_low ? "it has less than twice min_free_bytes of free disk space" : "";
 }
@@ -52,7 +60,6 @@ std::string CopyServer::find_refusal(const OpenCheckpoint& request) const {
 void CopyServer::describe_rebuild(const std::string& caller, const CopyPoll& poll, CopyOffer& offer) {
   offer.set_is_forwarding(true);
   offer.set_remaining_bytes(state_.rebuild->get_remaining_bytes());
-  offer.set_oldest_lsn(state_.rebuild->get_oldest_lsn().get_offset());
   if (poll.open().is_for_backup()) return offer.set_open_error("it is being rebuilt");
   const CopyDirectory* copy = find_forwarded_copy();
   if (copy == nullptr || !copy->progress.has_manifest()) return;
@@ -66,7 +73,36 @@ void CopyServer::describe_rebuild(const std::string& caller, const CopyPoll& pol
   for (const auto& [index, offset] : copy->missing_files) offer.add_missing_file_indexes(index);
 }
 
+void CopyServer::describe_own_data(const LsnRanges& requested_log, CopyOffer& offer) const {
+  offer.set_store_id(origin_.store_id);
+  offer.set_lacks_intact_store(!state_.is_store_intact || state_.rebuild != nullptr);
+  offer.set_end_lsn(state_.committed_lsn.get_offset());
+  *offer.mutable_unrepairable_log() =
+      encode_first_ranges(select_overlapping_ranges(state_.unrepairable_log, requested_log));
+}
+
+// The progress is read before the segments, so a download that ends meanwhile is in one of the two.
+void CopyServer::handle_backfill_poll(const BackfillPoll& poll, const ReplyHandler& respond) {
+  const LsnRanges needed_log = parse_ranges(poll.needed_log()).value_or(LsnRanges{});
+  CopyOffer offer;
+  describe_own_data(needed_log, offer);
+  if (state_.backfill != nullptr && state_.backfill->is_active())
+    *offer.mutable_backfill() = state_.backfill->make_progress();
+  host_.run_job(
+      [this, needed_log, offer = std::move(offer)] {
+        CopyOffer reply = offer;
+        const LsnRanges segments =
+            select_overlapping_ranges(list_segments(origin_.log, Lsn{offer.end_lsn()}), needed_log);
+        *reply.mutable_log_ranges() = encode_ranges(merge_ranges(segments));
+        const auto count = static_cast<std::ptrdiff_t>(std::min(segments.size(), kMaxOfferedSegmentCount));
+        *reply.mutable_segments() = encode_ranges({segments.end() - count, segments.end()});
+        return reply;
+      },
+      respond);
+}
+
 void CopyServer::handle_poll(const std::string& caller, const CopyPoll& poll, const ReplyHandler& respond) {
+  const LsnRanges missing_log = parse_ranges(poll.missing_log()).value_or(LsnRanges{});
   CopyOffer offer;
   LsnRanges forwarded_segments;
   if (state_.rebuild != nullptr) {
@@ -76,26 +112,17 @@ void CopyServer::handle_poll(const std::string& caller, const CopyPoll& poll, co
     if (!forwarded_segments.empty())
       offer.set_end_lsn(std::max(offer.end_lsn(), forwarded_segments.back().end.get_offset()));
   } else {
-    offer.set_store_id(origin_.store_id);
-    offer.set_lacks_intact_store(!state_.is_store_intact);
-    offer.set_end_lsn(state_.committed_lsn.get_offset());
-    offer.set_oldest_lsn(
-        origin_.log.find_segment_from(Lsn{}).value_or(log::SegmentInfo{}).start_lsn.get_offset());
-    LsnRanges unrepairable_log =
-        intersect_ranges(state_.unrepairable_log, parse_ranges(poll.missing_log()).value_or(LsnRanges{}));
-    unrepairable_log.resize(std::min(unrepairable_log.size(), kMaxOfferedSegmentCount));
-    *offer.mutable_unrepairable_log() = encode_ranges(unrepairable_log);
+    describe_own_data(missing_log, offer);
     checkpoints_.handle_poll(caller, poll, find_refusal(poll.open()), offer);
   }
   // A large database has tens of thousands of segments.
   host_.run_job(
-      [this, poll, offer = std::move(offer), segments = std::move(forwarded_segments)] {
+      [this, missing_log, offer = std::move(offer), forwarded_segments = std::move(forwarded_segments)] {
         CopyOffer reply = offer;
-        const store::StorageState state = origin_.get_applied_state();
-        describe_log(offer.is_forwarding() ? segments
-                                           : list_segments(origin_.log, Lsn{offer.end_lsn()},
-                                                           poll.omits_trimmable() ? &state : nullptr),
-                     poll, reply);
+        const LsnRanges segments =
+            offer.is_forwarding() ? forwarded_segments : list_segments(origin_.log, Lsn{offer.end_lsn()});
+        *reply.mutable_log_ranges() = encode_ranges(merge_ranges(segments));
+        *reply.mutable_segments() = encode_first_ranges(intersect_ranges(segments, missing_log));
         return reply;
       },
       respond);
@@ -165,10 +192,17 @@ void CopyServer::start_read(const Object& object, std::uint64_t offset, std::uin
   std::optional<Extent> found = find_extent(object, offset);
   if (!found) return host_.set_timer({}, [handler] { handler(make_error("it does not have those bytes")); });
   found->byte_count = std::min({found->byte_count, byte_count, kMaxSubscriptionBytes});
-  const auto read_extent = [this, extent = *found]() -> Result<SharedBytes> {
-    auto bytes =
-        disk_.file_system.open_file(extent.path, env::OpenMode::kRead, env::Caching::kDirect)
-            .and_then([&](const auto& file) { return file->read(extent.offset, extent.byte_count); });
+  // A request for just such frames is that of a backfill, which takes what is left of them.
+  const bool is_unrepairable =
+      object.kind == ObjectKind::kCommittedLog &&
+      contains_range(state_.unrepairable_log, {Lsn{offset}, Lsn{offset + found->byte_count}});
+  const auto read_extent = [this, extent = *found, is_unrepairable]() -> Result<SharedBytes> {
+    auto bytes = disk_.file_system.open_file(extent.path, env::OpenMode::kRead, env::Caching::kDirect)
+                     .and_then([&](const auto& file) -> Result<SharedBytes> {
+                       if (is_unrepairable)
+                         return log::read_around_bad_blocks(*file, extent.offset, extent.byte_count);
+                       return file->read(extent.offset, extent.byte_count);
+                     });
     if (!bytes || bytes->size() == extent.byte_count) return bytes;
     return make_error("{} ends before offset {}", extent.path.native(), extent.offset + extent.byte_count);
   };

@@ -4,6 +4,7 @@
 
 #include "copy/checkpoint_set.h"
 #include "copy/copier.h"
+#include "copy/payload_backfill.h"
 
 namespace sitelog::replication {
 
@@ -22,6 +23,7 @@ class CopyServer final : public ByteSource {
     bool is_lagging = false;
     bool is_space_low = false;
     const Copier* rebuild = nullptr;
+    const PayloadBackfill* backfill = nullptr;
     LsnRanges unrepairable_log;  // A new checkpoint would omit or carry it.
 
     bool has_claim(std::uint32_t claim_tag) const { return claim_tag == 0 || claim_tags.contains(claim_tag); }
@@ -49,6 +51,8 @@ class CopyServer final : public ByteSource {
   };
 
   void handle_poll(const std::string& caller, const CopyPoll& poll, const ReplyHandler& respond);
+  void handle_backfill_poll(const BackfillPoll& poll, const ReplyHandler& respond);
+  void describe_own_data(const LsnRanges& requested_log, CopyOffer& offer) const;
   bool has_log_object(const Object& object) const;
   void describe_rebuild(const std::string& caller, const CopyPoll& poll, CopyOffer& offer);
   std::string find_refusal(const OpenCheckpoint& request) const;

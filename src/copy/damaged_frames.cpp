@@ -121,15 +121,19 @@ LsnRanges find_damaged_frames(const log::Log& log, Lsn first_lsn, Lsn end_lsn) {
 
 Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log::Log& log, Lsn first_lsn,
                                         Lsn end_lsn, const path& output_directory) {
-  const log::SegmentInfo segment = log.find_segment(first_lsn).value_or(log::SegmentInfo{});
   const LsnRanges ranges = find_damaged_frames(log, first_lsn, end_lsn);
-  for (const store::LsnRange range : ranges) {
-    SITELOG_RETURN_IF_ERROR(write_range(file_system, output_directory / format_file_name(range), range,
-                                        [&](Lsn lsn, std::size_t byte_count) {
-                                          return read_unverified_bytes(log, segment, lsn, byte_count);
-                                        }));
-  }
+  for (const store::LsnRange range : ranges)
+    SITELOG_RETURN_IF_ERROR(
+        copy_stored_range(file_system, log, range, output_directory / format_file_name(range)));
   return ranges;
+}
+
+Result<> copy_stored_range(env::FileSystem& file_system, const log::Log& log, LsnRange range,
+                           const path& output_path) {
+  const log::SegmentInfo segment = log.find_segment(range.begin).value_or(log::SegmentInfo{});
+  return write_range(file_system, output_path, range, [&](Lsn lsn, std::size_t byte_count) {
+    return read_unverified_bytes(log, segment, lsn, byte_count);
+  });
 }
 
 LsnRanges list_damaged_frames(const CheckpointManifest& manifest) {

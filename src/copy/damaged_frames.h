@@ -17,6 +17,10 @@ LsnRanges find_damaged_frames(const log::Log& log, Lsn first_lsn, Lsn end_lsn);
 Result<LsnRanges> export_damaged_frames(env::FileSystem& file_system, const log::Log& log, Lsn first_lsn,
                                         Lsn end_lsn, const std::filesystem::path& output_directory);
 
+// Writes `range`, which lies within one segment, to `output_path` in the same way.
+Result<> copy_stored_range(env::FileSystem& file_system, const log::Log& log, LsnRange range,
+                           const std::filesystem::path& output_path);
+
 // Returns the ranges of the files of that kind in `manifest`.
 LsnRanges list_damaged_frames(const CheckpointManifest& manifest);
 

@@ -9,10 +9,11 @@ constexpr std::uint64_t kWindowChunkCount = 32;
 
 }  // namespace
 
-void FileFetcher::start_download(const ByteRange& range, const std::filesystem::path& path) {
+void FileFetcher::start_download(const ByteRange& range, const std::filesystem::path& path,
+                                 FrameCheck check) {
   const bool is_segment = range.checkpoint_id() == 0;
-  Download& download =
-      downloads_.emplace_back(Download{range, FileWriter(disk_, path, is_segment ? 0 : range.offset())});
+  Download& download = downloads_.emplace_back(
+      Download{range, FileWriter(disk_, path, is_segment ? 0 : range.offset(), std::move(check))});
   download.receiver = std::make_unique<Receiver>(engine_, make_object(history_id_, range), range.offset(),
                                                  [this, &download] { advance_download(download); });
 }
@@ -29,7 +30,7 @@ void FileFetcher::update_downloads() {
   for (Download& download : downloads_) {
     Receiver& receiver = *download.receiver;
     Sources sources = holders_.find_sources(download.range, receiver.get_offset());
-    if (download.is_segment() && damaged_lsn_ == Lsn{download.range.offset()})
+    if (download.is_segment() && damaged_lsn_ == Lsn{download.range.offset()} && !copy_sources.peers.empty())
       sources = {{copy_sources.peers[damaged_attempt_count_ % copy_sources.peers.size()].name()}};
     receiver.set_sources(sources);
     receiver.set_priority(copy_sources.is_awaited ? Priority::kCommit : Priority::kBackground);

@@ -25,7 +25,7 @@ class FileFetcher {
         on_finish_(std::move(on_finish)) {}
 
   // Writes `range` to `path`: a segment, or a store file from its resume offset.
-  void start_download(const ByteRange& range, const std::filesystem::path& path);
+  void start_download(const ByteRange& range, const std::filesystem::path& path, FrameCheck check = {});
   // They finish with an error, and keep what they can.
   void cancel_downloads();
   // Call it whenever the holders or the rate limit may have changed.

@@ -17,12 +17,13 @@ std::uint64_t find_resume_offset(const CopyDisk& disk, const std::filesystem::pa
   return align_down(status->byte_count - 1, kChunksPerResumeStep * disk.chunk_bytes);
 }
 
-FileWriter::FileWriter(const CopyDisk& disk, std::filesystem::path path, std::uint64_t offset)
+FileWriter::FileWriter(const CopyDisk& disk, std::filesystem::path path, std::uint64_t offset,
+                       FrameCheck check)
     : disk_(disk),
       path_(std::move(path)),
       partial_path_(path_.native() + kPartialExtension),
       offset_(offset),
-      verifier_(path_) {}
+      verifier_(path_, std::move(check)) {}
 
 // Pads the last block of the file, which publish_file truncates.
 Result<> FileWriter::write_buffer() {

@@ -23,7 +23,7 @@ class FileWriter {
   };
 
   // `offset` is 0 or the result of find_resume_offset. `disk` must outlive the writer.
-  FileWriter(const CopyDisk& disk, std::filesystem::path path, std::uint64_t offset);
+  FileWriter(const CopyDisk& disk, std::filesystem::path path, std::uint64_t offset, FrameCheck check = {});
 
   // Invalid frames give ErrorCode::kCorruption.
   Result<> append_parts(std::span<const SharedBytes> parts);

@@ -4,6 +4,7 @@
 
 #include "copy/copy_check.h"
 #include "copy/copy_directory.h"
+#include "copy/missing_log.h"
 #include "log/segment_file.h"
 
 namespace sitelog::replication {
@@ -50,6 +51,12 @@ Result<> prepare_installation(const CopyDisk& disk, const path& copy_directory, 
   const Position position = get_position(progress->manifest());
   if (!progress->keeps_log()) return check_copy(disk, copy_directory, position);
   SITELOG_RETURN_IF_ERROR(check_store_copy(disk, copy_directory / "store", position));
+  if (const LsnRanges deferred_log = list_deferred_log(progress->manifest()); !deferred_log.empty()) {
+    const path log_directory = data_directory / "log";
+    const LsnRanges missing_log = load_missing_log(disk.file_system, log_directory).value_or(LsnRanges{});
+    SITELOG_RETURN_IF_ERROR(
+        save_missing_log(disk.file_system, log_directory, unite_ranges(missing_log, deferred_log)));
+  }
   // This precedes the store, so that no crash lets the partial `log/` replace the node's own.
   return merge_segments(disk.file_system, copy_directory, data_directory / "log");
 }

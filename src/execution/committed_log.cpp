@@ -2,13 +2,20 @@
 
 #include <algorithm>
 
+#include "base/mutation.h"
+
 namespace sitelog::execution {
 
 Lsn CommittedLog::find_retained_lsn(Lsn lsn) const {
   const Lsn start_lsn = log_.get_start_lsn();
   if (lsn >= start_lsn) return lsn;
+  // Read first, because a range leaves it when its segment arrives.
+  const LsnRanges missing_log = intersect_ranges(log_.get_missing_ranges(), {{lsn, Lsn::max()}});
   const std::optional<log::SegmentInfo> segment = log_.find_segment_from(lsn);
-  const Lsn local_lsn = segment ? std::max(lsn, segment->start_lsn) : start_lsn;
+  Lsn local_lsn = segment ? std::max(lsn, segment->start_lsn) : start_lsn;
+  // Otherwise: a consumer is told to skip transactions that another node still has.
+  if (!missing_log.empty() && !is_mutated("report_missing_log_as_trimmed"))
+    local_lsn = std::min(local_lsn, missing_log.front().begin);
   if (local_lsn == lsn || archived_log_ == nullptr) return local_lsn;
   return std::min(local_lsn, archived_log_->find_archived_lsn(lsn));
 }

@@ -31,7 +31,7 @@ class CommittedLog {
   bool needs_archive() const { return needs_archive_; }
 
   // Returns the first LSN from `lsn` on that is not trimmed. Segments with payloads are kept, so the log can
-  // have gaps below its start LSN.
+  // have gaps below its start LSN. Log that this node has not copied yet is not trimmed, but fails to read.
   Lsn find_retained_lsn(Lsn lsn) const;
   bool is_trimmed(Lsn lsn) const { return find_retained_lsn(lsn) != lsn; }
 

@@ -287,9 +287,23 @@ void ClientQueue::handle_read_reply(Operation& operation, const link::Reply& rep
     answer_operation(operation, reply, body);
   } else if (operation.is_blocking && !can_block_) {
     fail_operation(operation, "TRYAGAIN the gateway stopped waiting before a transaction arrived");
-  } else {
+  } else if (!try_other_log_holder(operation)) {
     record_refusal(operation, reply, body);
   }
+}
+
+// A rebuilt node can be the primary before it has copied the old payloads. Returns false once every node has
+// refused, so that the next round is delayed.
+bool ClientQueue::try_other_log_holder(Operation& operation) {
+  if (!operation.may_need_old_log) return false;
+  if (route_.is_primary && operation.target == Target::kLogHolder) {
+    operation.target = Target::kPrimary;
+    operation.tried_node_mask = 0;
+    return false;
+  }
+  operation.target = Target::kLogHolder;
+  skip_scan_node(operation);
+  return true;
 }
 
 // `operation` has just ended its attempt.
@@ -309,8 +323,8 @@ void ClientQueue::skip_scan_node(Operation& operation) {
 }
 
 bool ClientQueue::is_cursor_lost(const Operation& operation) const {
-  return operation.tried_node_mask != 0 && !operation.reply.empty() &&
-         !host_->get_routes().has_untried_node(operation.tried_node_mask);
+  return operation.target == Target::kScanNode && operation.tried_node_mask != 0 &&
+         !operation.reply.empty() && !host_->get_routes().has_untried_node(operation.tried_node_mask);
 }
 
 void ClientQueue::handle_probe_reply(Operation& operation, const link::Reply& reply) {

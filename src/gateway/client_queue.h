@@ -108,6 +108,7 @@ class ClientQueue {
   void handle_read_reply(Operation& operation, const link::Reply& reply, std::string_view body);
   void handle_large_reply(const Operation& operation);
   void skip_scan_node(Operation& operation);
+  bool try_other_log_holder(Operation& operation);
   bool is_cursor_lost(const Operation& operation) const;
   void handle_probe_reply(Operation& operation, const link::Reply& reply);
   void handle_unknown_outcome(Operation& operation, std::string_view reason);

@@ -44,6 +44,7 @@ void classify_read(const Request& request, Operation& operation) {
       request.kind == Request::Kind::kPosition ? Operation::Kind::kPosition : Operation::Kind::kRead;
   operation.allows_standby = read.allows_standby;
   operation.is_blocking = read.log_read && read.log_read->block_timeout;
+  operation.may_need_old_log = is_transfer_lookup || read.log_read || read.position_time_us;
   operation.is_large |= request.kind == Request::Kind::kScan || read.log_read;
   if (read.scan && read.scan->cursor != 0) {
     operation.target = Operation::Target::kScanNode;

@@ -23,8 +23,9 @@ struct Operation {
   };
   enum class Target : std::uint8_t {
     kPrimary,
-    kStandby,   // A nearby standby if there is one, and otherwise the primary.
-    kScanNode,  // Whichever node has the cursor.
+    kStandby,    // A nearby standby if there is one, and otherwise the primary.
+    kScanNode,   // Whichever node has the cursor.
+    kLogHolder,  // The primary has refused, so each current standby in turn, and then the primary again.
   };
   enum class Stage : std::uint8_t { kQueued, kSent, kDone };
 
@@ -39,7 +40,8 @@ struct Operation {
   bool is_large = false;
   bool reads_values = false;  // The request's size does not bound its reply.
   bool is_blocking = false;
-  bool allows_standby = false;  // The client has sent READONLY.
+  bool may_need_old_log = false;  // Any node that has that log can answer, and the primary may lack it.
+  bool allows_standby = false;    // The client has sent READONLY.
   bool needs_min_position =
       true;  // False for a read whose result cannot be older than the client's position.
   // A second execution changes nothing and has the same reply, because each write has an id.
@@ -49,7 +51,7 @@ struct Operation {
   std::uint64_t credential_index = 0;
   std::uint32_t max_reply_bytes = 0;  // Of the last attempt, or 0 without a limit.
   std::size_t byte_count = 0;         // Request::byte_count, by which a node admits writes.
-  std::uint64_t tried_node_mask = 0;  // The nodes that lack the cursor.
+  std::uint64_t tried_node_mask = 0;  // The nodes that lack the cursor or the log.
   std::string commands;               // RESP, without the WATCH commands of a transaction.
   // Those of a transaction, or the one that a kWatch starts.
   std::vector<std::shared_ptr<execution::Watch>> watches;

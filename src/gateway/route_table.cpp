@@ -109,6 +109,15 @@ std::optional<std::uint32_t> RouteTable::select_node(const Operation& operation,
     if (!standby_indexes_.empty()) return get_standby();
     return primary_index_ ? primary_index_ : readable_index_;
   }
+  if (operation.target == Operation::Target::kLogHolder) {
+    for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
+      const link::Status* status = get_status(index);
+      if ((operation.tried_node_mask >> index & 1) == 0 && status != nullptr && status->is_primary == 0 &&
+          status->is_readable != 0 && status->is_current != 0)
+        return index;
+    }
+    return primary_index_;
+  }
   // The scan probably started on the node that its first page would go to now.
   const std::uint64_t untried_mask = reporting_mask_ & ~operation.tried_node_mask;
   const auto likely_index =

@@ -109,6 +109,8 @@ void add_status_metrics(const NodeStatus& status, MetricSet& metrics) {
   metrics.add_gauge("node_archive_checkpoint_timestamp_seconds",
                     "On the primary, the time of the newest checkpoint in an archive; otherwise 0.",
                     checkpoint_time_ms / 1000);
+  metrics.add_gauge("node_missing_payload_bytes", "Old log with payloads that the node has not copied yet.",
+                    status.log_health().backfill().missing_payload_bytes());
   metrics.add_gauge("node_connected_peers", "Connected nodes and monitors.", status.connected_peers_size());
   metrics.add_gauge("node_catch_up_remaining_bytes", "Bytes left in a catch-up or rebuild.",
                     status.catch_up().remaining_bytes());

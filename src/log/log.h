@@ -10,6 +10,7 @@
 #include <stop_token>
 #include <vector>
 
+#include "base/lsn_ranges.h"
 #include "env/file_system.h"
 #include "log/frame.h"
 #include "log/log_types.h"
@@ -152,6 +153,14 @@ class Log {
   // unless one segment ends at `start_lsn` and the next starts at `end_lsn`. Call it before other threads use
   // the log.
   bool add_missing_segment(Lsn start_lsn, Lsn end_lsn);
+
+  // The missing ranges are gaps below the start LSN that were not trimmed, but have not been copied yet. None
+  // of these functions waits for the disk. The first omits the parts of `ranges` that the log has.
+  void set_missing_ranges(const LsnRanges& ranges);
+  LsnRanges get_missing_ranges() const;
+  // Adds a segment within a missing range. Its file is durable in the log's directory, with both ends in its
+  // name. This can lower the start LSN.
+  void insert_missing_segment(LsnRange segment);
 
   // Blocks. Removes each segment that ends at or below `below_lsn`, unless `should_keep` returns true for
   // it. Never removes the last flushed frame. Does nothing while the log is pinned.

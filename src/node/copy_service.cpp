@@ -6,12 +6,25 @@
 
 #include "base/mutation.h"
 #include "base/text.h"
+#include "consensus/health/payload_copies.h"
 #include "consensus/record/record.h"
 #include "copy/damaged_frames.h"
+#include "copy/missing_log.h"
 #include "copy/rebuild_directory.h"
 #include "node/storage/log_id.h"
 
 namespace sitelog::node {
+namespace {
+
+replication::CopyOrigin add_backfill_settings(replication::CopyOrigin origin, const config::Config& config,
+                                              NodeStorage& storage) {
+  // A node that moves payloads to blob files would trim the deferred log before the receiver has fetched it.
+  if (storage.keeps_payloads_in_log()) origin.max_accompanying_bytes = config.replication.window_bytes;
+  origin.get_durable_state = [&storage] { return storage.get_store().get_durable_state(); };
+  return origin;
+}
+
+}  // namespace
 
 replication::HistoryId make_history_id(const consensus::ClusterRecord& record) {
   replication::HistoryId id;
@@ -27,7 +40,7 @@ CopyService::CopyService(const config::Config& config, const config::ProcessConf
     : config_(config),
       node_(node),
       disk_(disk),
-      origin_(std::move(origin)),
+      origin_(add_backfill_settings(std::move(origin), config, storage)),
       storage_(storage),
       replica_(replica),
       client_(host, seed),
@@ -36,7 +49,9 @@ CopyService::CopyService(const config::Config& config, const config::ProcessConf
                 origin_.directory),
       range_repairer_(host, replica.get_engine(), storage.share_log(), repair_context_,
                       {std::bind_front(&consensus::Replica::can_append_repaired_frames, &replica),
-                       std::bind_front(&consensus::Replica::append_repaired_frames, &replica)}) {
+                       std::bind_front(&consensus::Replica::append_repaired_frames, &replica)}),
+      backfill_(client_, replica.get_engine(), disk, origin_, repair_context_, node.name) {
+  state_.backfill = &backfill_;
   for (const auto kind : {replication::ObjectKind::kCommittedLog, replication::ObjectKind::kCheckpoint,
                           replication::ObjectKind::kRawLog})
     replica.get_engine().get_sender().set_source(kind, &server_);
@@ -72,6 +87,7 @@ void CopyService::update_state() {
         (member.site() == node_.site ? sources.holders : sources.fallback_holders).push_back(member.name());
     }
     sources.min_rate = config_.replication.catch_up_rate / replication::kSlowRateDivisor;
+    backfill_.set_peers(list_sources(consensus::Member{}, /*rate_limit=*/0).peers, node_.site);
   }
   state_.committed_lsn = std::min(storage_.get_commit_lsn(), storage_.get_flushed_lsn());
 }
@@ -131,9 +147,15 @@ void CopyService::request_rebuild(const std::string& source, std::uint64_t rate_
           .directory = origin_.directory / replication::kRebuildName,
           .history_id = state_.history_id,
           .min_lsn = storage_.get_end_lsn() + 1,
+          .accepts_deferred_log = can_accept_deferred_log(),
           .final_log_bytes = 2 * config_.storage.segment_bytes + config_.replication.window_bytes,
           .old_log = &storage_.get_log()},
       std::move(sources));
+}
+
+// A copy keeps the node's segments, but not the blob files of its store.
+bool CopyService::can_accept_deferred_log() const {
+  return storage_.keeps_payloads_in_log() || storage_.get_end_lsn() == Lsn{};
 }
 
 std::string CopyService::get_store_corruption() const {
@@ -160,29 +182,50 @@ void CopyService::start_replacement(Lsn min_lsn) {
   const consensus::ClusterRecord& record = replica_.get_record();
   const consensus::NodeStatus status = replica_.make_status();
   const auto& members = record.configuration().members();
+  const std::string superseding_member = backfill_.find_superseding_member();
   const auto source = std::ranges::max_element(members, {}, [&](const consensus::Member& member) {
     return std::tuple(std::ranges::count(status.connected_peers(), member.name()),
-                      member.site() == node_.site, member.name() != record.primary());
+                      member.name() == superseding_member, member.site() == node_.site,
+                      member.name() != record.primary());
   });
   if (source == members.end() || std::ranges::count(status.connected_peers(), source->name()) == 0) return;
   rebuild_base_lsn_ = storage_.get_end_lsn();
   replacement_source_ = source->name();
+  if (!superseding_member.empty())
+    spdlog::warn("replacing the store, because only that of {} has the missing payloads", superseding_member);
   rebuild_.emplace(client_, replica_.get_engine(), disk_,
-                   replication::Copier::Options{.directory = origin_.directory / replication::kRebuildName,
-                                                .history_id = state_.history_id,
-                                                .min_lsn = min_lsn,
-                                                .kept_log = &storage_.get_log()},
+                   replication::Copier::Options{
+                       .directory = origin_.directory / replication::kRebuildName,
+                       .history_id = state_.history_id,
+                       .min_lsn = min_lsn,
+                       .accepts_deferred_log = superseding_member.empty() && can_accept_deferred_log(),
+                       .kept_log = &storage_.get_log()},
                    list_sources(*source, config_.replication.catch_up_rate));
 }
 
-// The source can be ahead, even by an epoch that voids this node's last frames. The new store would then
-// continue with void log, or the log would have a gap.
-bool CopyService::does_log_cover_replacement() const {
+// The source can be ahead, even by an epoch that voids this node's last frames.
+bool CopyService::is_checkpoint_on_history() const {
   const consensus::LocalState& state = replica_.get_local_state();
   const Position position = get_position(rebuild_.value().find_directory()->get_manifest());
+  return state.is_durable() &&
+         state.get_history().check_position(position) == consensus::History::Validity::kValid;
+}
+
+// Otherwise the new store would continue with void log, or the log would have a gap.
+bool CopyService::does_log_cover_replacement() const {
   return is_mutated("install_store_beyond_log") ||
-         (state.is_durable() && storage_.get_flushed_lsn() >= position.lsn &&
-          state.get_history().check_position(position) == consensus::History::Validity::kValid);
+         (is_checkpoint_on_history() &&
+          storage_.get_flushed_lsn() >= Lsn{rebuild_.value().find_directory()->get_manifest().lsn()});
+}
+
+// The current log goes first: it shares the rate limit and the link with the backfill.
+std::string_view CopyService::find_backfill_pause_reason() const {
+  if (!backfill_.is_active()) return "";
+  if (!state_.is_on_history) return "it is not registered";
+  if (state_.is_space_low || storage_.is_disk_full()) return "its disk space is low";
+  if (rebuild_ && !rebuild_->keeps_log()) return "it is being rebuilt";
+  if (rebuild_ && rebuild_->is_copying_store()) return "it is replacing its store";
+  return replica_.is_catching_up() ? "it is catching up" : "";
 }
 
 // Otherwise: the copy fills the disk, and a node that the commits need stops acknowledging.
@@ -213,6 +256,7 @@ bool CopyService::handle_tick(bool is_space_low, std::uint64_t spare_bytes) {
   client_.handle_tick();
   server_.get_checkpoints().handle_tick(is_space_low, replica_.get_retain_lsn());
   if (supervise_repairs() || supervise_rebuild()) return true;
+  backfill_.handle_tick(find_backfill_pause_reason());
   is_log_pinned_ = rebuild_ && rebuild_->keeps_log() && !is_space_low;
 
   std::optional<consensus::CatchUpStatus> status;
@@ -253,9 +297,10 @@ bool CopyService::supervise_rebuild() {
   if (is_discarding_) return false;
   // If the log has grown, another node had it after all, and the checkpoint might lack what is acknowledged.
   const bool is_obsolete = rebuild_base_lsn_ && storage_.get_end_lsn() > *rebuild_base_lsn_;
+  const bool is_superseded = !backfill_.find_superseding_member().empty();
   if (!rebuild_) {
     const std::optional<Lsn> unblocking_lsn = find_lsn_beyond_blocked_replay();
-    if (!get_store_corruption().empty() || unblocking_lsn) {
+    if (!get_store_corruption().empty() || unblocking_lsn || is_superseded) {
       if (state_.is_on_history && record_version_ == replica_.get_record().version() &&
           trimmed_lsn_ != storage_.get_end_lsn())
         start_replacement(unblocking_lsn.value_or(storage_.get_start_lsn()));
@@ -279,11 +324,13 @@ bool CopyService::supervise_rebuild() {
     rebuild_->request_stop();
   // The repair has succeeded after all.
   if (rebuild_->keeps_log() && storage_.get_replayed_lsn() >= rebuild_->get_options().min_lsn &&
-      get_store_corruption().empty())
+      get_store_corruption().empty() && !is_superseded)
     rebuild_->request_stop();
   if (state_.is_space_low) rebuild_->limit_log(config_.storage.max_log_bytes);
   rebuild_->set_disk_full(storage_.is_disk_full() || lacks_space_for_replacement());
   rebuild_->handle_tick();
+  if (!rebuild_->keeps_log() && storage_.get_end_lsn() == Lsn{} && rebuild_->have_all_sources_failed())
+    replica_.allow_log_from_start();
   if (handover_ == Handover::kRunning) return false;
   if (rebuild_->is_stopped()) {
     state_.rebuild = nullptr;
@@ -294,6 +341,10 @@ bool CopyService::supervise_rebuild() {
   if (rebuild_->keeps_log())
     return does_log_cover_replacement() && replication::commit_rebuild(disk_.file_system, origin_.directory);
   if (handover_ == Handover::kDone) return replication::commit_rebuild(disk_.file_system, origin_.directory);
+  // The segments that the copy keeps must hold no void frame.
+  if (storage_.get_end_lsn() != Lsn{} && !rebuild_->find_directory()->get_manifest().deferred_log().empty() &&
+      !is_checkpoint_on_history())
+    return false;
 
   handover_ = Handover::kRunning;
   client_.get_host().run_job(
@@ -312,6 +363,7 @@ Result<> CopyService::hand_over_copy(const replication::CopyDirectory& copy,
       std::max(Lsn{copy.get_manifest().lsn()}, copy.segments.empty() ? Lsn{} : copy.segments.back().end);
   if (max_end_lsn > end_lsn)
     SITELOG_RETURN_IF_ERROR(log::save_max_end_lsn(disk_.file_system, copy.path / "log", max_end_lsn));
+  SITELOG_RETURN_IF_ERROR(replication::keep_old_segments(disk_.file_system, copy, origin_.log));
   SITELOG_RETURN_IF_ERROR(log::mark_as_copy(disk_.file_system, copy.path / "log"));
   SITELOG_RETURN_IF_ERROR(save_log_id(disk_.file_system, copy.path / "log", storage_.get_log_id()));
   // After an error, the followers take another checkpoint.
@@ -341,6 +393,12 @@ consensus::LogHealth CopyService::get_log_health(std::int64_t scrub_time_ms) con
     health.set_blocked_repair_lsn(storage_.get_verified_lsn().get_offset());
   if (const auto lsn = repairer_.find_last_unrepairable_lsn(storage_.get_verification_start_lsn()))
     health.set_last_unrepairable_lsn(lsn->get_offset());
+  if (backfill_.is_active()) {
+    consensus::BackfillStatus& status = *health.mutable_backfill();
+    consensus::set_missing_payloads(backfill_.get_missing_payloads(), status);
+    status.set_bytes_per_second(backfill_.get_bytes_per_second());
+    status.set_blocker(make_printable(backfill_.describe_blocker()));
+  }
   health.set_store_corruption(get_store_corruption());
   if (!health.store_corruption().empty()) health.set_reset_blocker(make_printable(describe_replacement()));
   if (!storage_.has_store())

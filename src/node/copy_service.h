@@ -13,8 +13,8 @@ namespace sitelog::node {
 // Takes time linear in the number of epochs.
 replication::HistoryId make_history_id(const consensus::ClusterRecord& record);
 
-// Connects the rebuild, the replacement of a corrupt store, the repair and the server of copy/ to a node's
-// Replica. Starts no threads, so the simulator runs it too.
+// Connects the rebuild, the backfill, the replacement of a store, the repair and the server of copy/ to a
+// node's Replica. Starts no threads, so the simulator runs it too.
 class CopyService {
  public:
   // The references must outlive the service. `seed` is random.
@@ -47,6 +47,9 @@ class CopyService {
   // Returns the LSN that a new store must have, if the replay has stopped at a frame that no member supplies.
   std::optional<Lsn> find_lsn_beyond_blocked_replay() const;
   void start_replacement(Lsn min_lsn);
+  bool can_accept_deferred_log() const;
+  bool is_checkpoint_on_history() const;
+  std::string_view find_backfill_pause_reason() const;
   bool lacks_space_for_replacement() const;
   bool does_log_cover_replacement() const;
   // Both return true if the node must restart.
@@ -68,6 +71,7 @@ class CopyService {
   replication::CopyServer server_;
   replication::LogRepairer repairer_;
   replication::FaultyRangeRepairer range_repairer_;
+  replication::PayloadBackfill backfill_;
   std::optional<replication::Copier> rebuild_;  // Of everything, or only of the store.
   std::uint64_t spare_bytes_ = UINT64_MAX;
   std::string replacement_source_;  // The member that a replacement of the store asks first.

@@ -14,6 +14,7 @@ constexpr double kMinRateOverLogRate = 1.25;
 constexpr double kMinGainRate = 8 * kMiB;
 // Each pass of a rebuild copies the log that was written during the previous one, so this halves their sizes.
 constexpr double kMinRebuildRateOverLogRate = 2;
+constexpr double kMinBackfillRate = 1 * kMiB;
 
 // The changes in one interval. A small increase exceeds a bottleneck by little before its queue is noticed.
 constexpr double kStartGrowthFactor = 1.25;  // Until the first decrease.
@@ -88,7 +89,7 @@ bool CatchUpThrottle::update(Demand demand, Lsn end_lsn, TimePoint now) {
   log_rate_.update(static_cast<double>(end_lsn.get_offset()), now);
   const std::uint64_t old_rate = get_rate();
   demand_ = demand;
-  const bool is_paced = demand == Demand::kPaced || demand == Demand::kPacedRebuild;
+  const bool is_paced = demand != Demand::kNone && demand != Demand::kAwaited;
   if (!is_paced) {
     rate_ = 0;
     has_yielded_ = false;
@@ -119,6 +120,7 @@ bool CatchUpThrottle::update(Demand demand, Lsn end_lsn, TimePoint now) {
 }
 
 double CatchUpThrottle::get_min_rate() const {
+  if (demand_ == Demand::kBackfill) return kMinBackfillRate;
   const double factor = demand_ == Demand::kPacedRebuild ? kMinRebuildRateOverLogRate : kMinRateOverLogRate;
   return static_cast<double>(log_rate_.get_bytes_per_second()) * factor + kMinGainRate;
 }

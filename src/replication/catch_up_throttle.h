@@ -17,6 +17,7 @@ class CatchUpThrottle {
  public:
   enum class Demand : std::uint8_t {
     kNone,          // No standby has a backlog.
+    kBackfill,      // None has, but one copies old payloads, which need not outrun the log.
     kPaced,         // Some have, and commits do not wait for them.
     kPacedRebuild,  // The same, and one of them copies a checkpoint.
     kAwaited,       // Commits wait for a catch-up, so all others get the minimum.
@@ -31,7 +32,8 @@ class CatchUpThrottle {
   // Call it every tick. Returns whether the rate was lowered.
   bool update(Demand demand, Lsn end_lsn, TimePoint now);
 
-  // In bytes per second. Unless `max_rate` is lower, it exceeds the log's own rate, so every catch-up ends.
+  // In bytes per second. Except for a backfill or a lower `max_rate`, it exceeds the log's own rate, so every
+  // catch-up ends.
   std::uint64_t get_rate() const;
   double get_min_rate() const;
   bool has_demand() const { return demand_ != Demand::kNone; }

@@ -47,7 +47,8 @@ ProgressSnapshot LogRouting::make_snapshot(const ProgressTable& standbys, Lsn st
     const bool has_peer_source = routes_[index].source != primary_index_;
     const bool is_lagging =
         has_peer_source ? !standbys.has_caught_up(received_lsn) : standbys.is_lagging(received_lsn);
-    if (is_lagging || received_lsn < start_lsn) {
+    if (is_lagging || received_lsn < start_lsn ||
+        should_start_from_checkpoint(received_lsn, end_lsn, config_)) {
       snapshot.receivers |= make_node_set(index);
     } else if (!has_peer_source && contains(standbys.get_healthy(), index)) {
       // Only a standby that follows the primary directly is a holder, so sources never form a cycle.

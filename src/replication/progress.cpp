@@ -58,6 +58,7 @@ void ProgressTable::record_ack(std::size_t index, const Ack& ack, TimePoint now)
   standby.has_disk_fault = ack.has_disk_fault();
   standby.is_replay_blocked = ack.is_replay_blocked();
   standby.has_no_store = ack.has_no_store();
+  standby.is_backfilling = ack.is_backfilling();
   standby.checkpoint_bytes =
       ack.has_checkpoint_bytes() ? std::optional(ack.checkpoint_bytes()) : std::nullopt;
   if (ack.arrived_bytes() != standby.arrived_bytes) standby.arrival_time = now;

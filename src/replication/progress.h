@@ -36,6 +36,7 @@ struct Progress {
   bool has_disk_fault = false;
   bool is_replay_blocked = false;
   bool has_no_store = false;
+  bool is_backfilling = false;
   std::optional<std::uint64_t> checkpoint_bytes;  // Left to copy, while it is being rebuilt.
   std::uint64_t arrived_bytes = 0;
   TimePoint arrival_time;  // When `arrived_bytes` last changed.

@@ -66,7 +66,8 @@ Route SourceSelector::choose_holder(std::span<const rule::Member> members, const
                                     std::size_t index) const {
   const ProgressSnapshot::Member& receiver = snapshot.members[index];
   const auto retains_log = [&](std::size_t holder) {
-    return snapshot.members[holder].start_lsn <= receiver.end_lsn;
+    return snapshot.members[holder].start_lsn <= receiver.end_lsn &&
+           !should_start_from_checkpoint(receiver.end_lsn, snapshot.target_lsn, config_);
   };
   // Inside a site, a standby spares the primary. Across the link, the primary saves a hop.
   const auto rank_holder = [&](std::size_t holder) {

@@ -41,6 +41,13 @@ struct Route {
   bool operator==(const Route&) const = default;
 };
 
+// An empty node takes a checkpoint even if the whole log is retained. It can then become a voter after a time
+// that depends on the store, and fetch the old payloads later.
+inline bool should_start_from_checkpoint(Lsn end_lsn, Lsn target_lsn,
+                                         const config::ReplicationConfig& config) {
+  return end_lsn == Lsn{} && target_lsn > Lsn{config.window_bytes};
+}
+
 // Returns the order for the receiver `index`, which also lists the holders that share the work with its
 // source.
 SourceOrder make_source_order(std::span<const rule::Member> members, const ProgressSnapshot& snapshot,

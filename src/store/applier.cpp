@@ -75,8 +75,8 @@ std::optional<Applier::BatchPlan> Applier::plan_batch(const FrameMark& begin, bo
   // See journal/decisions/standby-lag.md.
   const bool is_replay_behind = flushed_lsn_.load() - frames.get_replayed_lsn() > options_.apply_batch_bytes;
   // A payload of a void frame would replace the confirmed one for good.
-  const bool copies_payloads =
-      !options_.keep_payloads_in_log && !is_batch_full && !is_replay_behind && log_.is_void_check_complete();
+  const bool copies_payloads = !options_.keep_payloads_in_log && !is_batch_full && !is_replay_behind &&
+                               log_.is_void_check_complete() && log_.get_missing_ranges().empty();
   const bool is_copy_due =
       copies_payloads &&
       (copier_.poll_for_work() || end.payload_bytes - begin.payload_bytes >= options_.apply_batch_bytes / 2);

@@ -54,6 +54,21 @@ bool has_repairable_damage(const World& world, const Cluster& cluster, Simulated
   });
 }
 
+LsnRanges list_missing_payloads(SimulatedNode& node) {
+  node::NodeStorage& storage = node.get_storage();
+  return intersect_ranges(storage.get_log().get_missing_ranges(),
+                          storage.get_store().get_applied_state().log_payload_ranges);
+}
+
+bool can_copy_missing_payloads(const std::vector<SimulatedNode*>& members, SimulatedNode& node) {
+  const LsnRanges ranges = list_missing_payloads(node);
+  return !ranges.empty() && std::ranges::any_of(members, [&](SimulatedNode* member) {
+    if (!member->is_open() || list_missing_payloads(*member).empty()) return true;
+    return !intersect_ranges(ranges, replication::list_segments(member->get_storage().get_log(), Lsn::max()))
+                .empty();
+  });
+}
+
 }  // namespace
 
 NecessaryRemedy find_necessary_remedy(const World& world, const Cluster& cluster) {
@@ -128,11 +143,17 @@ bool have_replicas_converged(const World& world, const Cluster& cluster) {
     if (node->get_clients().has_due_reservation()) return false;
     if (node->get_disk().store_damage != StoreDamage::kNone || has_repairable_damage(world, cluster, *node))
       return false;
+    if (can_copy_missing_payloads(get_members(world, cluster), *node)) return false;
     node::NodeStorage& storage = node->get_storage();
     lsns.insert({storage.get_end_lsn(), storage.get_flushed_lsn(), storage.get_database().get_visible_lsn(),
                  Lsn{node->get_replica().make_status().max_end_lsn()}});
   }
   return lsns.size() == 1;
+}
+
+bool has_lost_payloads(const World& world, const Cluster& cluster) {
+  return std::ranges::any_of(get_members(world, cluster),
+                             [](SimulatedNode* node) { return !list_missing_payloads(*node).empty(); });
 }
 
 void check_replicas(const World& world, const Cluster& cluster) {
@@ -150,9 +171,12 @@ void check_replicas(const World& world, const Cluster& cluster) {
     const Result<> checked = ledger_check.check_invariants();
     SITELOG_CHECK(checked.has_value(), "on {}, {}", node->get_name(), checked.error().message);
     world.reservation_oracle.check_database(node->get_storage().get_database());
-    // A payload may be unreadable only in a segment whose damage no member can repair.
+    // A payload may be unreadable only in a segment whose damage no member can repair, or if a fault has
+    // destroyed its last copy.
+    const LsnRanges lost_payloads = intersect_ranges(list_missing_payloads(*node), world.destroyed_log);
     const log::Log& log = node->get_storage().get_log();
     const auto may_be_unreadable = [&](Lsn address) {
+      if (overlaps_range(lost_payloads, {address, address + 1})) return true;
       const std::optional<Lsn> frame_lsn = find_damaged_frame(log, address);
       return frame_lsn && !is_repairable(world, cluster, log, *frame_lsn);
     };

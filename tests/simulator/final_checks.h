@@ -22,4 +22,7 @@ bool have_replicas_converged(const World& world, const Cluster& cluster);
 // Every member has the same state, which holds each confirmed write and conserves money.
 void check_replicas(const World& world, const Cluster& cluster);
 
+// Whether converged replicas lack old payloads.
+bool has_lost_payloads(const World& world, const Cluster& cluster);
+
 }  // namespace sitelog::simulator

@@ -59,6 +59,8 @@ constexpr std::array kCounters{
     Counter{"settlements", &Statistics::settlement_count},
     Counter{"late settlements", &Statistics::late_settlement_count},
     Counter{"rebuilds", &Statistics::rebuild_count},
+    Counter{"starts with missing payloads", &Statistics::backfill_start_count},
+    Counter{"runs that lost the last copy of payloads", &Statistics::lost_payload_count},
     Counter{"rollbacks", &Statistics::rollback_count},
     Counter{"damaged log ranges", &Statistics::damage_count},
     Counter{"starts with a faulty range", &Statistics::faulty_start_count},

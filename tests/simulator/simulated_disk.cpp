@@ -46,6 +46,7 @@ std::unique_ptr<SimulatedDisk> SimulatedDisk::make_copy(Random& random) const {
   copy->store.copy_from(store);
   copy->store_id = store_id;
   copy->damaged_lsns = damaged_lsns;
+  copy->committed_log = committed_log;
   copy->has_had_log_damage = has_had_log_damage;
   copy->store_damage = store_damage;
   copy->is_file_copy = is_file_copy;

@@ -46,6 +46,7 @@ struct SimulatedDisk {
   test_support::MemoryStorage store;
   std::uint64_t store_id;
   std::set<Lsn> damaged_lsns;  // What the scrubber would find. Directed tests add theirs if they need it.
+  LsnRanges committed_log;     // What its node last had; it can have more.
   bool has_had_log_damage = false;
   StoreDamage store_damage = StoreDamage::kNone;
   bool is_file_copy = false;  // What the identity file would reveal.

@@ -29,6 +29,7 @@ void SimulatedNode::open() {
   }
   disk_->is_file_copy = false;
   if (const auto* reset = std::get_if<node::NodeStorage::NeedsReset>(&*result)) {
+    record_destroyed_log();
     disk_ = disk_->make_reset_copy(world_.random);
     throw test_support::SimulatedCrash(reset->reason);
   }
@@ -43,6 +44,8 @@ void SimulatedNode::open() {
   copies_.start_service(*disk_, *storage_, *replica_);
   if (world_.archives) archive_.emplace(world_, *this, *storage_, *replica_, *clients_);
   publish_store_health();
+  if (!storage_->get_log().get_missing_ranges().empty()) ++world_.statistics.backfill_start_count;
+  record_committed_log();
   if (storage_->get_log().has_faulty_range()) ++world_.statistics.faulty_start_count;
   spdlog::info("started with the log ending at {} and max_end_lsn={}",
                format_position(storage_->get_end_position()), storage_->get_max_end_lsn());
@@ -51,6 +54,7 @@ void SimulatedNode::open() {
 void SimulatedNode::close() {
   is_terminating_ = false;
   archive_.reset();
+  if (storage_) record_committed_log();
   copies_.stop_service();
   replica_.reset();
   clients_.reset();
@@ -92,8 +96,25 @@ void SimulatedNode::restore_snapshot(const SimulatedDisk& snapshot) {
 
 void SimulatedNode::replace_disk(std::unique_ptr<SimulatedDisk> disk) {
   kill();
+  record_destroyed_log();
   disk_ = std::move(disk);
   add_full_disk(0);
+}
+
+void SimulatedNode::record_committed_log() {
+  const Lsn end_lsn = std::min(storage_->get_commit_lsn(), storage_->get_flushed_lsn());
+  disk_->committed_log = merge_ranges(replication::list_segments(storage_->get_log(), end_lsn));
+}
+
+void SimulatedNode::record_destroyed_log() {
+  LsnRanges ranges{{Lsn{}, world_.log_oracle.get_final_lsn() + 1}};
+  for (const consensus::Member& member : world_.log_oracle.get_record().configuration().members()) {
+    SimulatedNode& node = find_node(member.name());
+    if (node.is_open()) node.record_committed_log();
+    if (&node != this && !node.disk_->is_misplaced)
+      ranges = subtract_ranges(ranges, node.disk_->committed_log);
+  }
+  world_.destroyed_log = unite_ranges(world_.destroyed_log, ranges);
 }
 
 void SimulatedNode::add_full_disk(int count) {

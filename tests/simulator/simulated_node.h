@@ -124,6 +124,8 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   std::optional<std::uint64_t> update_disk_probe();
   std::optional<std::uint64_t> get_state_probe_call() const;
   void maintain_store();
+  void record_committed_log();
+  void record_destroyed_log();  // Before this node's disk is replaced.
 
   World& world_;
   const NodeList& nodes_;

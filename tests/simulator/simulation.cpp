@@ -57,6 +57,7 @@ class Simulation {
     SITELOG_CHECK(wait_until([this] { return have_replicas_converged(world_, cluster_); }),
                   "the replicas did not converge: {}", describe_cluster());
     check_replicas(world_, cluster_);
+    if (has_lost_payloads(world_, cluster_)) ++world_.statistics.lost_payload_count;
   }
 
   void announce_phase(std::string_view text) const {

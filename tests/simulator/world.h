@@ -38,6 +38,8 @@ struct Statistics {
   std::uint64_t settlement_count = 0;
   std::uint64_t late_settlement_count = 0;  // Declined as expired.
   std::uint64_t rebuild_count = 0;
+  std::uint64_t backfill_start_count = 0;  // Starts of a node that lacks old payloads.
+  std::uint64_t lost_payload_count = 0;    // Runs that destroyed the last copy of some.
   std::uint64_t rollback_count = 0;
   std::uint64_t damage_count = 0;
   std::uint64_t faulty_start_count = 0;  // Starts with a faulty range.
@@ -94,7 +96,8 @@ struct World {
   RuleOracle rule_oracle{scenario, scheduler};
   std::optional<ArchiveSites> archives;  // Set it before the nodes start.
   Statistics statistics;
-  Lsn max_expiry_lsn;  // No primary has expired a payload at or above this.
+  Lsn max_expiry_lsn;       // No primary has expired a payload at or above this.
+  LsnRanges destroyed_log;  // No other member had it when a fault replaced a disk.
   bool are_faults_enabled = true;
   // Called at the steps of a recovery or a view change, so that faults can aim at them.
   std::function<void(Process& process)> on_protocol_step = [](Process&) {};

@@ -1,12 +1,14 @@
 #include "admin/reports/log_copies.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 #include <vector>
 
 #include "admin/sites.h"
+#include "base/text.h"
 #include "consensus/health/ack_forecast.h"
 #include "consensus/health/log_damage.h"
+#include "consensus/health/payload_copies.h"
 #include "consensus/record/history.h"
 
 namespace sitelog::admin {
@@ -75,23 +77,66 @@ Lsn find_held_lsn(const ClusterState& state, const NodeStatus* primary, const ru
   return is_ack_valid ? std::max(reported_lsn, acked_lsn) : reported_lsn;
 }
 
+// `missing_payloads` has, for each site with the confirmed log, the payloads that all its holders lack.
+std::string describe_single_site_payloads(const std::map<std::string, LsnRanges>& missing_payloads) {
+  LsnRanges lost_ranges{{Lsn{}, Lsn::max()}};
+  for (const auto& [site, ranges] : missing_payloads) lost_ranges = intersect_ranges(lost_ranges, ranges);
+  constexpr std::string_view kProtection = "balances, outcomes and all newer writes are in two sites";
+  if (!lost_ranges.empty()) {
+    return fmt::format("no current node holds {} of old payloads; {}",
+                       format_rounded_byte_count(count_bytes(lost_ranges)), kProtection);
+  }
+  for (const auto& [site, own_ranges] : missing_payloads) {
+    LsnRanges ranges{{Lsn{}, Lsn::max()}};
+    for (const auto& [other_site, other_ranges] : missing_payloads) {
+      if (other_site != site) ranges = intersect_ranges(ranges, other_ranges);
+    }
+    if (ranges.empty()) continue;
+    return fmt::format("only site {} holds {} of old payloads, so losing that site loses them; {}", site,
+                       format_rounded_byte_count(count_bytes(ranges)), kProtection);
+  }
+  return "";
+}
+
 }  // namespace
 
 std::string find_missing_site_copy(const ClusterState& state, std::span<const rule::Member> members) {
   const NodeStatus* primary = find_primary_heartbeat(state);
   const Lsn confirmed_lsn = find_confirmed_lsn(state, primary);
   if (confirmed_lsn == Lsn{}) return "";
-  std::set<std::string> sites;
+  std::map<std::string, LsnRanges> sites;  // The payloads that each lacks.
   for (const rule::Member& member : members) {
-    if (find_held_lsn(state, primary, member) >= confirmed_lsn) sites.insert(member.site);
+    if (find_held_lsn(state, primary, member) < confirmed_lsn) continue;
+    const LsnRanges ranges = consensus::list_missing_payloads(state.get_node(member.name).status());
+    LsnRanges& site_ranges = sites.emplace(member.site, ranges).first->second;
+    site_ranges = intersect_ranges(site_ranges, ranges);
   }
-  if (sites.size() >= 2) return "";
+  if (sites.size() >= 2) return describe_single_site_payloads(sites);
   if (sites.empty())
     return fmt::format("no reachable node holds the confirmed log up to LSN {}", confirmed_lsn);
   return fmt::format(
       "no reachable node outside site {} holds the confirmed log up to LSN {}, so losing that site can lose "
       "confirmed writes",
-      *sites.begin(), confirmed_lsn);
+      sites.begin()->first, confirmed_lsn);
+}
+
+std::string find_last_payload_holder(const ClusterState& state, const std::vector<std::string>& names) {
+  std::vector<const NodeStatus*> statuses;
+  for (const rule::Member& member : state.membership->get_rule().get_members()) {
+    const NodeView& node = state.get_node(member.name);
+    if (node.is_reachable() && std::ranges::count(names, member.name) == 0)
+      statuses.push_back(&node.status());
+  }
+  for (const std::string& name : names) {
+    const NodeView& node = state.get_node(name);
+    if (!node.is_reachable()) continue;
+    if (const LsnRanges ranges = consensus::find_last_payload_copies(statuses, &node.status());
+        !ranges.empty()) {
+      return fmt::format("{} holds the last reachable copy of {} of old payloads", name,
+                         format_rounded_byte_count(count_bytes(ranges)));
+    }
+  }
+  return "";
 }
 
 std::string find_current_site_loss_risk(const ClusterState& state) {

@@ -42,6 +42,27 @@ Json report_catch_up(const consensus::CatchUpStatus& catch_up, std::vector<std::
   return json;
 }
 
+Json report_backfill(const consensus::BackfillStatus& backfill, std::vector<std::string>& notes) {
+  const std::uint64_t rate = backfill.bytes_per_second();
+  Json json{{"missing_payload_bytes", backfill.missing_payload_bytes()},
+            {"bytes_per_second", rate},
+            {"remaining_ms", nullptr},
+            {"blocker", backfill.blocker()}};
+  std::string progress =
+      backfill.blocker().empty() ? "copying" : "not copying, because " + backfill.blocker();
+  if (backfill.blocker().empty() && rate > 0) {
+    const milliseconds remaining_time(backfill.missing_payload_bytes() * 1000 / rate);
+    json["remaining_ms"] = remaining_time.count();
+    progress = fmt::format("copying at {}/s, {} left", format_rounded_byte_count(rate),
+                           format_rounded_duration(remaining_time));
+  }
+  if (backfill.missing_payload_bytes() != 0) {
+    notes.push_back(fmt::format("lacks {} of old payloads: {}",
+                                format_rounded_byte_count(backfill.missing_payload_bytes()), progress));
+  }
+  return json;
+}
+
 Json report_log_health(const consensus::LogHealth& health, std::vector<std::string>& notes) {
   const bool is_damaged = health.damaged_segment_count() != 0;
   if (const std::uint64_t count = health.repaired_segment_count(); count != 0)
@@ -158,6 +179,8 @@ Json report_node(const ClusterState& state, const consensus::Member& member, boo
       {"disk_fault", condition.get_detail(NodeFault::kDiskFault)},
       {"flush_ms", make_optional_milliseconds(status.health().flush_us())},
       {"log_health", report_log_health(status.log_health(), notes)},
+      {"backfill",
+       status.log_health().has_backfill() ? report_backfill(status.log_health().backfill(), notes) : Json()},
       {"catch_up",
        node.is_reachable() && status.has_catch_up() ? report_catch_up(status.catch_up(), notes) : Json()}};
   json["notes"] = notes;

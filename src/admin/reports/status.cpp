@@ -271,6 +271,7 @@ Result<Report> report_can_stop(const ClusterState& state, const std::vector<std:
       reason = "writes would depend on the corrupt store of " +
                rule::format_node_set(corrupt_nodes, state.membership->get_rule().get_members());
     }
+    if (reason.empty()) reason = find_last_payload_holder(state, names);
   }
   return Report{{{"nodes", names}, {"can_stop", reason.empty()}, {"reason", reason}},
                 reason.empty() ? fmt::format("Yes: writes continue without {}.\n", fmt::join(names, ", "))

@@ -141,6 +141,7 @@ CandidateRanking::Rank CandidateRanking::rank_candidate(std::size_t index) const
       .has_intact_store = is_primary_process || !report.condition.has_unusable_store(),
       .has_loaded_store = is_primary_process || !status.is_store_loading() || context_.record.epoch() == 0,
       .is_old_primary = membership_[index].name == context_.record.primary(),
+      .has_all_payloads = status.log_health().backfill().missing_payload_bytes() == 0,
       .has_fast_commit_set =
           contains(fast_nodes, index) && membership_.get_rule().is_satisfied(index, fast_nodes),
       .is_in_preferred_site = membership_[index].site == membership_.get_configuration().preferred_site(),

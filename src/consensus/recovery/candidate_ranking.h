@@ -41,6 +41,7 @@ class CandidateRanking {
     bool has_intact_store = false;
     bool has_loaded_store = false;
     bool is_old_primary = false;
+    bool has_all_payloads = false;  // The primary is the node to which the others redirect reads.
     bool has_fast_commit_set = false;
     bool is_in_preferred_site = false;
     bool has_no_blocked_path = false;  // Otherwise its idle paths may be blocked too.

@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "base/mutation.h"
+#include "base/text.h"
 #include "consensus/health/log_damage.h"
+#include "consensus/health/payload_copies.h"
 #include "consensus/recovery/commit_sets.h"
 
 namespace sitelog::consensus {
@@ -95,7 +97,7 @@ std::string LogCopies::find_leaving_holder(std::size_t primary_index, NodeSet ho
 Result<> LogCopies::check_leaving_holders(std::size_t primary_index) const {
   const NodeSet reporters = members_.get_reporters();
   const std::string name = find_leaving_holder(primary_index, reporters);
-  if (name.empty()) return {};
+  if (name.empty()) return check_leaving_payloads();
   constexpr std::string_view kRisk =
       "may hold confirmed writes that the remaining members do not hold as the rule requires";
   if (const NodeSet corrupt_nodes = find_corrupt_nodes(); corrupt_nodes != 0) {
@@ -114,6 +116,27 @@ Result<> LogCopies::check_leaving_holders(std::size_t primary_index) const {
       "writes would stop without node {}, and it {}: {}; first start or add standbys, or `sitelog rule set` "
       "a rule that they meet",
       name, kRisk, membership_.get_normal_rule().describe_unmet_clauses(primary_index, reporters));
+}
+
+// Otherwise: the remaining members are rebuilt and meet the rule, and the operator removes the only node from
+// which they could copy the old payloads.
+Result<> LogCopies::check_leaving_payloads() const {
+  std::vector<const NodeStatus*> statuses;
+  for (const auto& [name, report] : reports_) {
+    if (membership_.find_index(name)) statuses.push_back(report.status);
+  }
+  for (const rule::Member& member : context_.membership.get_rule().get_members()) {
+    if (membership_.find_index(member.name) || is_mutated("remove_last_payload_copy")) continue;
+    const auto report = reports_.find(member.name);
+    const bool is_silent = report == reports_.end();
+    const LsnRanges ranges = find_last_payload_copies(statuses, is_silent ? nullptr : report->second.status);
+    if (ranges.empty()) continue;
+    return make_error("node {} may hold the last copy of {} of old payloads; {}", member.name,
+                      format_rounded_byte_count(count_bytes(ranges)),
+                      is_silent ? "first start it, with an empty data directory if its disk is lost"
+                                : "wait until another member has copied them");
+  }
+  return {};
 }
 
 NodeSet LogCopies::find_corrupt_nodes() const {

@@ -29,10 +29,12 @@ class LogCopies {
   // leaves without a report. `site_loss_rule` is no operator's consent to give up a copy. A corrupt store
   // replaces no copy, because the log that it has applied may be trimmed. Nor does a damaged log.
   std::string find_leaving_holder(std::size_t primary_index, rule::NodeSet holders) const;
-  // Fails if such a member would remain even after every reporter had fetched the log.
+  // Fails if such a member would remain even after every reporter had fetched the log, or if a member
+  // that leaves may have the last copy of old payloads.
   Result<> check_leaving_holders(std::size_t primary_index) const;
 
  private:
+  Result<> check_leaving_payloads() const;
   rule::NodeSet find_corrupt_nodes() const;
   rule::NodeSet find_damaged_nodes() const;
 

@@ -179,13 +179,17 @@ rule::NodeSet Primary::update_throttle(TimePoint now) {
         return storage_.get_end_lsn() - standbys_.get_acked_lsns()[index].received_lsn >
                config_.replication.window_bytes;
       }));
-  auto demand = lagging != 0 ? kPaced : kNone;
+  const rule::NodeSet backfilling =
+      standbys_.get_reachable() &
+      membership_.select_nodes([&](std::size_t index) { return standbys_[index].is_backfilling; });
+  auto demand = backfilling != 0 ? kBackfill : kNone;
+  if (lagging != 0) demand = kPaced;
   if (rebuilding != 0) demand = kPacedRebuild;
   if ((lagging & routing_.get_awaited()) != 0) demand = kAwaited;
   const rule::NodeSet catching_up = lagging & ~standbys_.get_healthy();
   held_retain_lsn_ = catching_up != 0 ? get_retain_lsn() : Lsn::max();
   unawaited_nodes_ = catching_up & ~routing_.get_awaited();
-  return throttle_.update(demand, storage_.get_end_lsn(), now) ? lagging : 0;
+  return throttle_.update(demand, storage_.get_end_lsn(), now) ? lagging | backfilling : 0;
 }
 
 void Primary::update_write_refusal(const Conditions& conditions, TimePoint now) {

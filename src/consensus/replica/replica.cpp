@@ -9,6 +9,7 @@
 #include "base/mutation.h"
 #include "consensus/record/record.h"
 #include "consensus/timeouts.h"
+#include "replication/source_selector.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -61,6 +62,7 @@ void Replica::handle_tick(TimePoint now) {
       rebuild_status_ ? std::optional(rebuild_status_->remaining_bytes()) : std::nullopt;
   rebuild_stall_detector_.update(checkpoint_bytes, now);
   if (standby_) {
+    standby_->set_backfilling(log_health_.has_backfill() && log_health_.backfill().blocker().empty());
     standby_->set_condition(checkpoint_bytes, !find_disk_fault().empty(),
                             is_replay_paused() || storage_stalls_.is_replay_stalled(), engine_, now);
   }
@@ -491,8 +493,13 @@ void Replica::update_fetch_goal() {
     goal = {
         .sources = fetch_order_->sources(), .target_lsn = end_lsn, .pull_lsn = end_lsn, .max_lsn = end_lsn};
   }
+  const bool skips_old_log = goal && !may_fetch_log_from_start_ &&
+                             replication::should_start_from_checkpoint(storage_.get_end_lsn(),
+                                                                       goal->target_lsn, config_.replication);
+  if (skips_old_log) goal->sources.set_is_deferred(true);
   log_fetcher_.set_goal(goal, now_);
-  if (!goal) return;
+  // Until the primary has assigned a source, every node of a site would begin a copy across the link.
+  if (!goal || (skips_old_log && standby_ && !standby_->is_known_to_primary())) return;
   // Only new log ends a needless rebuild, and the order can be from before this node installed a checkpoint.
   if ((goal->sources.is_deferred() && storage_.get_end_lsn() < goal->target_lsn) ||
       (log_fetcher_.is_log_trimmed() && (!standby_ || standby_->is_known_to_primary())))

@@ -102,6 +102,9 @@ class Replica {
   }
   // Replaces the catch-up status while the host copies a checkpoint.
   void set_rebuild_status(std::optional<CatchUpStatus> status) { rebuild_status_ = std::move(status); }
+  // No member supplies a checkpoint, so an empty node may fetch the whole log instead.
+  void allow_log_from_start() { may_fetch_log_from_start_ = true; }
+  bool is_catching_up() const { return log_fetcher_.get_catch_up_status().has_value(); }
   void set_store_loading(bool is_loading) { is_store_loading_ = is_loading; }
   void set_write_load(const WriteLoad& write_load) { write_load_ = write_load; }
   void set_log_health(LogHealth health) { log_health_ = std::move(health); }
@@ -195,6 +198,7 @@ class Replica {
   std::string save_error_;
   TimePoint next_save_time_;
   std::optional<CatchUpStatus> rebuild_status_;
+  bool may_fetch_log_from_start_ = false;
   WriteLoad write_load_;
   LogHealth log_health_;
   std::optional<ArchiveStatus> archive_status_;

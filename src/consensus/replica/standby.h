@@ -32,6 +32,9 @@ class Standby {
   // For the next Ack. `checkpoint_bytes` is what a rebuild has left to copy.
   void set_condition(std::optional<std::uint64_t> checkpoint_bytes, bool has_disk_fault,
                      bool is_replay_blocked, const replication::Engine& engine, TimePoint now);
+  void set_backfilling(bool is_backfilling) {
+    ack_message_.mutable_ack()->set_is_backfilling(is_backfilling);
+  }
 
   // Copies a checkpoint from the primary for a while, because the assigned source does not deliver.
   void avoid_assigned_source(TimePoint now);

@@ -135,6 +135,12 @@ bool Log::add_missing_segment(Lsn start_lsn, Lsn end_lsn) {
   return is_added;
 }
 
+void Log::set_missing_ranges(const LsnRanges& ranges) { state_->segments.set_missing_ranges(ranges); }
+
+LsnRanges Log::get_missing_ranges() const { return state_->segments.get_missing_ranges(); }
+
+void Log::insert_missing_segment(LsnRange segment) { state_->segments.insert_missing_segment(segment); }
+
 Result<> Log::trim(Lsn below_lsn, const KeepPredicate& should_keep) {
   const Lsn flushed_lsn = get_flushed_lsn();
   for (const SegmentRange& segment : state_->segments.list_ranges(flushed_lsn)) {

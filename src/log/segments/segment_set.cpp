@@ -11,11 +11,10 @@ SegmentSet::SegmentSet(env::FileSystem& file_system, std::filesystem::path direc
     : file_system_(file_system), directory_(std::move(directory)), max_open_count_(max_open_count) {
   for (const SegmentName& name : names)
     entries_.emplace_hint(entries_.end(), name.start_lsn, Entry{name.end_lsn});
-  if (!entries_.empty()) update_start_lsn();
+  if (!entries_.empty()) update_start_lsn(std::prev(entries_.end()));
 }
 
-void SegmentSet::update_start_lsn() {
-  auto first = std::prev(entries_.end());
+void SegmentSet::update_start_lsn(EntryMap::const_iterator first) {
   while (first != entries_.begin() && get_end_lsn(std::prev(first)) == first->first) --first;
   start_lsn_ = first->first;
 }
@@ -161,8 +160,30 @@ bool SegmentSet::fill_gap(Lsn start_lsn, Lsn end_lsn) {
   if (next == entries_.end() || next == entries_.begin() || get_end_lsn(std::prev(next)) != start_lsn)
     return false;
   entries_.emplace(start_lsn, Entry{end_lsn});
-  update_start_lsn();
+  update_start_lsn(std::prev(entries_.end()));
   return true;
+}
+
+void SegmentSet::set_missing_ranges(const LsnRanges& ranges) {
+  LsnRanges segments;
+  const std::lock_guard lock(mutex_);
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry)
+    segments.push_back({entry->first, get_end_lsn(entry)});
+  missing_ranges_ = subtract_ranges(ranges, segments);
+}
+
+LsnRanges SegmentSet::get_missing_ranges() const {
+  const std::lock_guard lock(mutex_);
+  return missing_ranges_;
+}
+
+void SegmentSet::insert_missing_segment(LsnRange segment) {
+  const std::lock_guard lock(mutex_);
+  SITELOG_CHECK(contains_range(missing_ranges_, segment), "the log from lsn={} to lsn={} is not missing",
+                segment.begin, segment.end);
+  missing_ranges_ = subtract_ranges(missing_ranges_, {segment});
+  const auto entry = entries_.emplace(segment.begin, Entry{segment.end}).first;
+  if (segment.end == get_start_lsn()) update_start_lsn(entry);
 }
 
 // Removes the newest first, with a sync after each, so that a crash leaves a prefix of the log.
@@ -221,6 +242,8 @@ Lsn SegmentSet::get_end_lsn(EntryMap::const_iterator entry) const {
 Result<SegmentSet::EntryMap::iterator> SegmentSet::find_entry(Lsn lsn) {
   const auto next = entries_.upper_bound(lsn);
   if (next == entries_.begin() || lsn >= get_end_lsn(std::prev(next))) {
+    if (overlaps_range(missing_ranges_, {lsn, lsn + 1}))
+      return make_error("this node has not copied the old log at lsn={} yet", lsn);
     return make_error("the log at lsn={} was trimmed; start_lsn={}", lsn, get_start_lsn());
   }
   return std::prev(next);

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/lsn_ranges.h"
 #include "log/segment_file.h"
 #include "log/segments/log_directory.h"
 
@@ -54,6 +55,10 @@ class SegmentSet {
   Result<> insert_segment(const std::filesystem::path& path, Lsn start_lsn);
   // See Log::add_missing_segment.
   bool fill_gap(Lsn start_lsn, Lsn end_lsn);
+  // As in Log.
+  void set_missing_ranges(const LsnRanges& ranges);
+  LsnRanges get_missing_ranges() const;
+  void insert_missing_segment(LsnRange segment);
   // Durably removes the segments that start after `lsn`, and opens the last one for writing.
   Result<SegmentFile> make_last_segment(Lsn lsn);
   // Durably removes a segment that is not the last. Returns false, and does nothing, while pinned.
@@ -68,7 +73,7 @@ class SegmentSet {
   using EntryMap = std::map<Lsn, Entry>;  // By start LSN.
 
   // These require mutex_.
-  void update_start_lsn();
+  void update_start_lsn(EntryMap::const_iterator first);  // The log is contiguous from `first` on.
   Lsn get_end_lsn(EntryMap::const_iterator entry) const;
   static SegmentName get_name(EntryMap::const_iterator entry) {
     return {entry->first, entry->second.named_end_lsn};
@@ -86,11 +91,12 @@ class SegmentSet {
   // Locked in this order. Only mutex_ is taken by a flush, and it is never held during I/O.
   std::mutex removal_mutex_;  // Serializes renames, removals and pinning.
   std::mutex name_mutex_;     // Keeps a file's name stable while it is opened.
-  mutable std::mutex mutex_;  // Guards entries_, open_order_ and side_files_.
+  mutable std::mutex mutex_;  // Guards entries_, open_order_, side_files_ and missing_ranges_.
 
   EntryMap entries_;
   std::deque<Lsn> open_order_;
   std::vector<SideFile> side_files_;
+  LsnRanges missing_ranges_;
   std::weak_ptr<const void> pin_;
   std::atomic<Lsn> start_lsn_;
 };

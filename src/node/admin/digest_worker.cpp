@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/scheduling.h"
+#include "base/text.h"
 #include "ledger/ledger_check.h"
 #include "node/storage/segment_check.h"
 #include "store/payload_verifier.h"
@@ -123,6 +124,12 @@ Result<> DigestWorker::verify_segments(const std::stop_token& stop_token) const 
 
 Result<NodeResponse> DigestWorker::compute_digests(const store::Snapshot& snapshot,
                                                    const std::stop_token& stop_token) const {
+  const LsnRanges missing_payloads =
+      intersect_ranges(log_.get_missing_ranges(), database_.get_log_payload_ranges());
+  if (!missing_payloads.empty()) {
+    return make_error("it has not copied {} of old payloads yet; `sitelog status` shows the progress",
+                      format_rounded_byte_count(count_bytes(missing_payloads)));
+  }
   SITELOG_RETURN_IF_ERROR(verify_segments(stop_token));
   const Result<std::uint64_t> log_digest =
       compute_log_digest(log_, Lsn{request_.log_start_lsn()}, Lsn{request_.lsn()}, stop_token);

@@ -13,6 +13,7 @@
 #include "consensus/record/record.h"
 #include "consensus/replica/data_loss.h"
 #include "consensus/replica/log_fetcher.h"
+#include "copy/missing_log.h"
 #include "log/segment_file.h"
 #include "log/segments/log_directory.h"
 #include "node/storage/log_id.h"
@@ -75,6 +76,7 @@ Result<NodeStorage::OpenResult> NodeStorage::open(env::FileSystem& file_system, 
   }
 
   node->database_ = std::make_unique<store::Database>(options.database, *node->store_, *node->log_);
+  node->keeps_payloads_in_log_ = options.database.keep_payloads_in_log;
   node->commit_lsn_ = applied_position.lsn;
   SITELOG_RETURN_IF_ERROR(node->write_missing_owner_files(*owner));
   const consensus::DurableState& state = node->initial_state_;
@@ -249,6 +251,7 @@ Result<> NodeStorage::check_log_id(const Options& options) {
 }
 
 Result<> NodeStorage::check_payloads() {
+  SITELOG_RETURN_IF_ERROR(replication::open_missing_log(file_system_, directory_ / "log", *log_));
   Result<> scheduled = schedule_payload_repair(*store_, *log_);
   if (scheduled || scheduled.error().code != ErrorCode::kCorruption) return scheduled;
   store_error_ = scheduled.error();  // The replacement of a store brings the segments that it refers to.

@@ -61,6 +61,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   // What the open found wrong with the store. With ErrorCode::kCorruption, the store must be replaced.
   const std::optional<Error>& get_store_error() const { return store_error_; }
   store::Database& get_database() { return *database_; }
+  bool keeps_payloads_in_log() const { return keeps_payloads_in_log_; }  // As in DatabaseOptions.
 
   // Call it on the core thread after a flush, before Replica::handle_storage_progress.
   void update_flushed_lsn() { database_->set_flushed_lsn(log_->get_flushed_lsn()); }
@@ -126,6 +127,7 @@ class NodeStorage final : public consensus::ReplicaStorage {
   env::FileSystem& file_system_;
   std::filesystem::path directory_;
   bool has_owner_files_ = false;
+  bool keeps_payloads_in_log_ = false;
   std::string log_id_;
   bool is_log_id_saved_ = false;  // In the data directory.
   consensus::DurableState initial_state_;

@@ -8,16 +8,14 @@
 
 namespace sitelog::node {
 
-using replication::LsnRanges;
-using replication::subtract_ranges;
-
 Result<LsnRanges> find_missing_payloads(store::Storage& storage, const log::Log& log) {
   store::StorageState state = storage.get_applied_state();
   LsnRanges segments;
   for (const log::SegmentInfo& segment : log.list_segments()) {
     if (segment.start_lsn < segment.end_lsn) segments.push_back({segment.start_lsn, segment.end_lsn});
   }
-  const LsnRanges gaps = subtract_ranges(state.log_payload_ranges, segments);
+  const LsnRanges gaps =
+      subtract_ranges(state.log_payload_ranges, unite_ranges(segments, log.get_missing_ranges()));
   if (gaps.empty()) return gaps;
 
   spdlog::info("searching the transfers for payloads in {} gaps of the log", gaps.size());

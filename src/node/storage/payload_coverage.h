@@ -1,5 +1,5 @@
-// Invariant: the log has a segment for every byte of StorageState::log_payload_ranges. The names of the
-// segments cannot tell a deleted file from a trimmed one; these ranges can. See
+// Invariant: the log has a segment for every byte of StorageState::log_payload_ranges, or lists it as
+// missing. The names of the segments cannot tell a deleted file from a trimmed one; these ranges can. See
 // journal/decisions/complete-copies.md.
 #pragma once
 

@@ -12,7 +12,11 @@ from ..support.rebuild import (BLOB_PAYLOADS, LARGE_BLOB_FILES, LAYOUT, LOG_PAYL
                                RECEIVER, RESUME_STEP_BYTES, SOURCE, finish_rebuild, list_checkpoint_sources,
                                prepare_rebuild, wait_for_blob_progress, wait_for_copy, wait_for_trimmed_log,
                                write_beyond_retention)
-from ..support.storage import MIB, TRIM_TIMEOUT, assert_payloads, get_lsn, measure_files, write_transfers
+from ..support.storage import (MIB, TRIM_TIMEOUT, assert_payloads, get_lsn, list_segments, measure_files,
+                               write_transfers)
+
+# Up to this much old log is copied before the node starts on its copy.
+LOG_WITH_CHECKPOINT = {"replication.window_bytes": "64MiB"}
 
 
 def link_copied_files(cluster, pattern):
@@ -76,15 +80,14 @@ def test_store_files_are_copied_once(make_cluster, start_load, fault):
     assert all(path.samefile(cluster.directory / RECEIVER / "store" / path.name) for path in links)
 
 
-@pytest.mark.parametrize("mebibytes", [32, 112], ids=["with-checkpoint", "before-checkpoint"])
-def test_log_is_copied_once_if_the_source_is_lost(make_cluster, start_load, mebibytes):
-    cluster, positions = prepare_rebuild(make_cluster, LOG_PAYLOADS, mebibytes, f"{mebibytes // 8}MiB")
+def test_log_is_copied_once_if_the_source_is_lost(make_cluster, start_load):
+    cluster, positions = prepare_rebuild(make_cluster, LOG_PAYLOADS | LOG_WITH_CHECKPOINT, 32, "4MiB")
     load = start_load(cluster)
     cluster.start_processes(RECEIVER)
     wait_until(lambda: measure_files(cluster.directory / RECEIVER, "rebuild/log/*.log") > 6 * MIB,
                "some segments are copied")
     cluster.wipe_processes(SOURCE)
-    assert list_checkpoint_sources(cluster) == ([SOURCE] if mebibytes == 32 else [])
+    assert list_checkpoint_sources(cluster) == [SOURCE]
     links = [path for path in link_copied_files(cluster, "log/*.log")
              if int(path.name[:20]) < get_lsn(positions["old-900"])]
     wait_for_copy(cluster, RECEIVER)
@@ -92,6 +95,25 @@ def test_log_is_copied_once_if_the_source_is_lost(make_cluster, start_load, mebi
     finish_rebuild(cluster, load, RECEIVER, positions)
     assert list_checkpoint_sources(cluster)[-1] == "main1"
     assert links and all(path.samefile(cluster.directory / RECEIVER / "log" / path.name) for path in links)
+    cluster.verify_log_files(RECEIVER)
+
+
+def test_old_payloads_are_copied_once_if_the_source_is_lost(make_cluster, start_load):
+    cluster, positions = prepare_rebuild(make_cluster, LOG_PAYLOADS, 112, "14MiB")
+    load = start_load(cluster)
+    cluster.start_processes(RECEIVER)
+
+    def list_old_segments():
+        return [path for path in list_segments(cluster, RECEIVER)
+                if 0 < int(path.name[:20]) < get_lsn(positions["old-3500"])]
+
+    wait_until(lambda: len(list_old_segments()) > 6, "some segments are copied")
+    versions = {path: path.stat().st_mtime_ns for path in list_old_segments()}
+    cluster.wipe_processes(SOURCE)
+    cluster.start_processes(SOURCE)
+    finish_rebuild(cluster, load, RECEIVER, positions)
+    assert len(list_checkpoint_sources(cluster)) == 1
+    assert {path: path.stat().st_mtime_ns for path in versions} == versions
     cluster.verify_log_files(RECEIVER)
 
 
@@ -172,27 +194,25 @@ def test_log_that_is_retained_only_for_the_receiver_is_not_copied(make_cluster):
 
 
 def test_copy_does_not_follow_the_expiring_end_of_the_log(make_cluster, start_program):
-    """The rate limit is below the log's rate, so the oldest segments always expire before they arrive."""
-    settings = {"storage.payload_retention": "15s", "storage.memory_bytes": "64MiB",
-                "replication.catch_up_rate": "4MiB"}
+    """The oldest segments expire before they arrive."""
+    settings = {"storage.payload_retention": "30s", "storage.memory_bytes": "64MiB",
+                "replication.catch_up_rate": "6MiB"}
     cluster = make_cluster(*LAYOUT, settings=LOG_PAYLOADS | settings)
     cluster.wipe_processes(RECEIVER)
-    start_program(cluster, BINARY, "bench", "--config", cluster.config_path, "--quiet", "--rate", 6000,
+    start_program(cluster, BINARY, "bench", "--config", cluster.config_path, "--quiet", "--rate", 2000,
                   "--seconds", 4 * TRIM_TIMEOUT)
     wait_for_trimmed_log(cluster, RECEIVER, lsn=0)
     cluster.start_processes(RECEIVER)
 
-    def has_segment_of_newer_half():
-        source = cluster.get_node_status(SOURCE)
-        return any(2 * int(path.name[:20]) > source["log_start_lsn"] + source["commit_lsn"]
-                   for path in cluster.directory.glob(f"{RECEIVER}/rebuild/log/*.log"))
-
-    wait_until(has_segment_of_newer_half, "the receiver copies recent log", interval=0.1)
-    assert list_checkpoint_sources(cluster) == []
+    wait_until(lambda: cluster.get_node_status(RECEIVER)["backfill"], "the receiver has started on its copy")
+    wait_until(lambda: not cluster.get_node_status(RECEIVER)["backfill"],
+               "the missing payloads have arrived or expired", TRIM_TIMEOUT, interval=0.1)
+    assert len(list_checkpoint_sources(cluster)) == 1
+    assert "the log is damaged" not in cluster.read_log(RECEIVER)
 
 
 def test_forced_promotion_discards_the_copied_log(make_cluster):
-    settings = LOG_PAYLOADS | {"replication.catch_up_rate": "8MiB"}
+    settings = LOG_PAYLOADS | LOG_WITH_CHECKPOINT | {"replication.catch_up_rate": "8MiB"}
     cluster = make_cluster(*LAYOUT, settings=settings)
     positions = write_beyond_retention(cluster, absent_name=None, mebibytes=2)
     cluster.verify_replicas()

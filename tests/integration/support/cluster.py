@@ -190,6 +190,8 @@ class Cluster:
 
     def verify_replicas(self):
         self.wait_until_healthy()
+        self.wait_for_status(lambda status: not any(node.get("backfill") for node in status["nodes"]),
+                             "every member has the old payloads", timeout=2 * RECOVERY_TIMEOUT)
         self.run_admin_command("verify")
 
     def verify_log_files(self, name):

@@ -60,6 +60,8 @@ class SourceSelectorTest : public testing::Test {
 TEST_F(SourceSelectorTest, OthersStreamTheLogOfTheRelayWithTheSmallestGap) {
   snapshot_.members[kDr2].end_lsn = Lsn{kGiB};
   EXPECT_EQ(get_route(kDr2), Route{kMain1});
+  EXPECT_EQ(get_route(kDr1), (Route{.source = kDr2, .needs_checkpoint = true, .is_relayed = true}));
+  snapshot_.members[kDr1].end_lsn = Lsn{kKiB};  // Only an empty node prefers a checkpoint.
   EXPECT_EQ(get_route(kDr1), (Route{.source = kDr2, .is_relayed = true}));
   snapshot_.members[kDr2].start_lsn = Lsn{kMiB};
   EXPECT_TRUE(get_route(kDr1).is_deferred);

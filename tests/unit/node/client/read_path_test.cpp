@@ -278,6 +278,24 @@ TEST_F(ReadPathTest, LogReadBoundsItsReplyAndReportsTrimmedLog) {
   EXPECT_EQ(client_.call("LOG.READ " + position), "[]");
 }
 
+// Catches: report_missing_log_as_trimmed
+TEST_F(ReadPathTest, LogThatIsNotCopiedYetIsNotReportedAsTrimmed) {
+  for (int index = 0; index < 3; ++index) {
+    client_.send_command({"SET", "large", std::string(kMiB, 'v')});
+    ASSERT_EQ(client_.receive_reply(), "OK");
+    node_.apply_log();
+  }
+  const std::string position = write_key("recent");
+  wait_until(
+      [&] { return !node_.connect().call("LOG.READ " + position).ends_with("core thread is blocked"); });
+  get_or_throw(node_.get_log().trim(Lsn::max()));
+  node_.get_log().set_missing_ranges({{Lsn{}, Lsn::max()}});
+  for (const char* command : {"LOG.READ 0-0", "LOG.POSITION 1"}) {
+    EXPECT_THAT(node_.connect().call(command),
+                testing::AllOf(StartsWith("-TRYAGAIN"), testing::HasSubstr("has not copied the old log")));
+  }
+}
+
 TEST_F(ReadPathTest, LogReadServesKeptSegmentsAndNamesTheEndOfAGap) {
   const std::string kept_position = write_key("kept");
   for (int index = 0; index < 3; ++index) {

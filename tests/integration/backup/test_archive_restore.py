@@ -48,6 +48,10 @@ def list_objects(cluster, site, pattern):
     return sorted((cluster.directory / "archive" / site).glob(f"*/*/{pattern}"))
 
 
+def list_checkpoint_lsns(cluster, site):
+    return [0, *(int(path.name[:20]) for path in list_objects(cluster, site, "checkpoint/*/manifest/*"))]
+
+
 def remove_checkpoints(cluster):
     for site in SITES:
         for path in list_objects(cluster, site, "checkpoint/*/manifest/*"):
@@ -93,14 +97,20 @@ def list_backup_results(cluster):
             if finding["subject"] in ("backup", "archive")]
 
 
+def fetch_backup_time(cluster, name):
+    try:
+        return fetch_metrics(cluster, name).get("node_backup_timestamp_seconds")
+    except OSError:
+        return None
+
+
 def test_restore_to_a_time_keeps_old_payloads_in_the_archive(make_cluster):
     cluster = make_cluster("--archive", settings=SETTINGS | {"storage.archive_checkpoint_interval": "2s"})
     archives = make_archive_options(cluster)
     connection = cluster.open_connection("gateway")
     positions = write_transfers(connection, "old", mebibytes=40)
     wait_until_archived(cluster, positions["old-1279"])
-    wait_until(lambda: any(int(path.name[:20]) >= get_lsn(positions["old-1279"])
-                           for path in list_objects(cluster, "main", "checkpoint/*/manifest/*")),
+    wait_until(lambda: list_checkpoint_lsns(cluster, "main")[-1] >= get_lsn(positions["old-1279"]),
                "a scheduled checkpoint has those transfers", ARCHIVE_TIMEOUT)
     cluster.run_admin_command("switchover", "--to", "dr1")
     positions |= write_transfers(connection, "kept", mebibytes=1)
@@ -153,7 +163,8 @@ def test_restore_to_a_time_keeps_old_payloads_in_the_archive(make_cluster):
 def test_damage_is_repaired_bypassed_or_refused(make_cluster):
     cluster = make_cluster("--archive", settings=SETTINGS)
     archives = make_archive_options(cluster)
-    wait_for_checkpoints(cluster)
+    wait_until(lambda: list_backup_results(cluster) == [("archive", "ok")] * 2,
+               "doctor knows of both checkpoints", ARCHIVE_TIMEOUT)
     batches = []
     for prefix in "abc":
         batches.append(write_transfers(cluster.open_connection("gateway"), prefix, mebibytes=1))
@@ -189,36 +200,41 @@ def test_damage_is_repaired_bypassed_or_refused(make_cluster):
     assert result.returncode == 1 and "no location has a valid copy" in result.stdout
 
 
-def test_checkpoint_has_the_payloads_from_before_the_archive(make_cluster):
-    cluster = make_cluster(settings=SETTINGS)
-    assert list_backup_results(cluster) == [("backup", "warning")]
+def test_checkpoint_has_the_payloads_of_a_gap(make_cluster):
+    cluster = make_cluster("--archive", settings=SETTINGS)
     connection = cluster.open_connection("gateway")
-    positions = write_transfers(connection, "old", mebibytes=2)
+    positions = write_transfers(connection, "old", mebibytes=1)
+    wait_until_archived(cluster, positions["old-31"])
+    cluster.run_admin_command("archive", "stop")
+    positions |= write_transfers(connection, "gap", mebibytes=2)
     assert set(connection.run_pipeline([("SET", "filler", bytes(MIB // 2))] * 24)) == {b"OK"}
+    wait_until(lambda: ("backup", "warning") in list_backup_results(cluster), "doctor knows of the stop")
     create_backup(cluster)
-    wait_until(lambda: list_backup_results(cluster) == [("backup", "ok")], "doctor knows of the backup")
+    wait_until(lambda: ("backup", "ok") in list_backup_results(cluster), "doctor knows of the backup")
+    cluster.kill_processes("dr2")
+    cluster.start_processes("dr2")
     cluster.wait_for_status(
-        lambda status: all(node["log_start_lsn"] > get_lsn(positions["old-63"]) for node in status["nodes"]),
+        lambda status: all(node["log_start_lsn"] > get_lsn(positions["gap-63"]) for node in status["nodes"]),
         "every node has trimmed the filler", ARCHIVE_TIMEOUT)
+    wait_until(lambda: fetch_backup_time(cluster, "dr2"), "the restarted node knows of the backup")
 
-    cluster.stop_cluster()
-    cluster.start_cluster("--archive", settings=SETTINGS)
-    cluster.wait_until_healthy()
-    assert fetch_metrics(cluster, "dr1")["node_backup_timestamp_seconds"] > 0
-    positions |= write_transfers(cluster.open_connection("gateway"), "new", mebibytes=1)
+    cluster.run_admin_command("archive", "start")
+    positions |= write_transfers(connection, "new", mebibytes=1)
     wait_until_archived(cluster, positions["new-31"])
-    wait_for_checkpoints(cluster)
-    wait_until(lambda: list_backup_results(cluster) == [("archive", "ok")] * 2 + [("backup", "ok")],
-               "doctor knows of the checkpoints")
-    wait_until_archived(cluster, cluster.connect_primary().run_command("ACCOUNT.CREATE", "after-checkpoints"))
+    [gap] = cluster.run_json_command("archive", "status", check=False)["gaps"]
+    assert gap["begin_lsn"] < get_lsn(positions["gap-0"]) < get_lsn(positions["gap-63"]) <= gap["end_lsn"]
+    wait_until(lambda: list_checkpoint_lsns(cluster, "dr")[-1] > gap["end_lsn"],
+               "a checkpoint follows the gap", ARCHIVE_TIMEOUT)
+    wait_until_archived(cluster, *run_on_primary(connection, [("ACCOUNT.CREATE", "after-the-checkpoint")]))
+    assert cluster.run_json_command("archive", "verify")["problems"] == []
     destroy_cluster(cluster)
-    old_branch = restore_data(cluster, *make_archive_options(cluster, ["dr"]))["branch"]
+    archives = make_archive_options(cluster, ["dr"])
+    old_branch = restore_data(cluster, *archives)["branch"]
     start_restored_cluster(cluster)
     assert_payloads(cluster.open_connection("dr1"), positions)
     destroy_cluster(cluster)
     remove_checkpoints(cluster)
-    assert "no usable checkpoint" in get_refusal(
-        cluster, *make_archive_options(cluster), "--branch", old_branch)
+    assert "no location has the log after" in get_refusal(cluster, *archives, "--branch", old_branch)
 
 
 @pytest.fixture

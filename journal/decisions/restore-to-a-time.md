@@ -54,10 +54,20 @@ The transport is not shared: `Copier` negotiates with nodes that can fail and tr
 | Block checksums covered the uncompressed bytes. A test that flips every bit found one in the zstd frame header that changed nothing, so an altered object passed | They cover the stored bytes, which also keeps damage away from zstd |
 | `FileSystem::sync_directory` ends the process on failure, which is right for the log. A failing archive volume would have ended the node | The directory store has its own sync, which returns the error |
 | SeaweedFS gave 49 MB/s in three runs. It was a stall of 14 s while a new server assigned its first volumes | The store's test has a longer timeout |
+| A test assumed that payloads from before the archive's start travel with checkpoints. The uploader archives kept segments, so only `archive stop` or more than 64 gaps leave such payloads | The test uses a stop |
+| One failed request ended a restore of any length | Commands repeat a request for 30 s, if the location has worked before |
+
+## Trials
+
+These ran by hand at a load average near 200, so their times mean little. Every node was killed under 5,000 writes/s, once with each `payload_storage`.
+A restore from the newest checkpoint and a replay from LSN 0 gave the same state digest. With payloads in the log, replaying 302 MB left 57 MB in the data directory, and the archive ended about 2 s before the kill.
+With blobs, the restored cluster's `sitelog verify` exceeded 180 s on 280 MB, and passed on 31 MB. The likely cause is its low thread priority on that machine, but that is not proven.
+After a forced promotion that discarded 32 archived transfers, the parent branch restored them and the child did not.
 
 ## Limits
 
 - `archive verify` repairs from the other location, not from a node's log. It reads all of the history each time.
 - A checkpoint fails while a retained payload is in a gap and unreadable on its node.
-- Payloads from before the archive's start are read again for each checkpoint, and stored again each month.
-- Amazon S3 itself and HTTPS endpoints were not tested.
+- Payloads in a gap are read again for each checkpoint, and stored again each month.
+- Amazon S3 itself was not tested. Over HTTPS, only a listing and the refusal of an unknown certificate were, by hand.
+- The speed of a restore, of `archive verify` and of a checkpoint was not measured on an idle machine, nor a checkpoint's effect on p99. Checkpoints have no rate limit.

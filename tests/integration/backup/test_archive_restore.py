@@ -263,8 +263,8 @@ def test_s3_server_is_a_location(s3_server, make_cluster):
 
     branch = cluster.run_json_command("archive", "status", check=False)["branch"]
     assert s3_server.send_request("PUT", f"/main/{branch}/branch", b"altered")
-    problems = cluster.run_json_command("archive", "verify")["problems"]
-    assert [(problem["object"], problem["is_repaired"]) for problem in problems] == [(f"{branch}/branch", True)]
+    [problem] = cluster.run_json_command("archive", "verify")["problems"]
+    assert (problem["object"], problem["is_repaired"]) == (f"{branch}/branch", True)
 
     destroy_cluster(cluster)
     archive = f"--archive={s3_server.make_url('main')}"

@@ -326,10 +326,7 @@ Result<Report> run_bench(const config::Config& config, const Options& options, c
     monitor_addresses.push_back(monitor.client_address);
   Discovery discovery(monitor_addresses, options.gateway_addresses, *credentials);
   GapTracker gap_tracker;
-  std::atomic<std::uint64_t> next_write_number = 0;
-  return Run({*completed_options, run_id, *credentials, discovery, gap_tracker, next_write_number,
-              stop_token},
-             observer)
+  return Run({*completed_options, run_id, *credentials, discovery, gap_tracker, stop_token}, observer)
       .run_stages();
 }
 

@@ -7,7 +7,6 @@
 #include <ranges>
 #include <tuple>
 
-#include "base/system.h"
 #include "base/types.h"
 #include "config/address.h"
 #include "resp/text.h"
@@ -159,7 +158,6 @@ Result<Options> complete_options(Options options, std::uint64_t run_id, unsigned
         is_pipelined ? static_cast<std::uint32_t>(options.rate / kPipelinedSendsPerSecond) : 1;
   }
   if (options.workload == WorkloadKind::kIncrement) options.payload_bytes = 0;
-  options.start_unix_time_ms = get_unix_time_ms();
   if (!options.seed) options.seed = run_id >> 32;
   if (options.account_prefix.empty()) options.account_prefix = fmt::format("{:010x}", run_id >> 24);
   return options;

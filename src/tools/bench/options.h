@@ -60,8 +60,7 @@ struct Options {
   Skew skew = Skew::kZipf;
   double zipf_exponent = 0.99;
   IdKind id_kind = IdKind::kRandom;
-  std::int64_t start_unix_time_ms = 0;  // Of the first time-ordered id. complete_options sets it.
-  std::size_t payload_bytes = 1'850;    // Makes a transfer at least 2,000 bytes of log.
+  std::size_t payload_bytes = 1'850;  // Makes a transfer at least 2,000 bytes of log.
   PayloadKind payload_kind = PayloadKind::kRandom;
   bool installs_dictionary = false;
   double duplicate_percent = 0;

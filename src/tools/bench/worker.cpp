@@ -24,7 +24,6 @@ constexpr std::uint32_t kSetupConnectionCount = 64;
 constexpr unsigned kMaxRequestsPerStep = 512;
 constexpr unsigned kMaxHandlersPerStep = 32;
 constexpr std::uint64_t kWritesPerPositionSample = 64;
-constexpr std::uint64_t kWriteNumbersPerBlock = 16;
 
 }  // namespace
 
@@ -192,11 +191,14 @@ TimePoint Worker::send_due_writes(TimePoint now) {
   return TimePoint::max();
 }
 
-// The threads share one sequence, so that time-ordered ids stay in order although their rates differ.
-std::uint64_t Worker::take_write_number() {
-  const std::uint64_t offset = write_count_++ % kWriteNumbersPerBlock;
-  if (offset == 0) first_block_number_ = context_.next_write_number.fetch_add(kWriteNumbersPerBlock);
-  return first_block_number_ + offset;
+// A write is a function of its number alone, so the number of one with a time-ordered id carries its time.
+std::uint64_t Worker::take_write_number(TimePoint scheduled_time) {
+  ++write_count_;
+  if (options_.id_kind == IdKind::kTimeOrdered) {
+    next_write_ordinal_ =
+        std::max(next_write_ordinal_, static_cast<std::uint64_t>((scheduled_time - unix_epoch_time_) / 1us));
+  }
+  return get_own_number(next_write_ordinal_++);
 }
 
 void Worker::send_write(TimePoint scheduled_time, TimePoint now) {
@@ -207,8 +209,8 @@ void Worker::send_write(TimePoint scheduled_time, TimePoint now) {
         random_.draw_index(2) == 0 ? sample.draw_recent_write() : sample.draw_uniform_write();
     return write_pool_.send_request({RequestKind::kDuplicate, write.number, write.position, scheduled_time});
   }
-  write_pool_.send_request(
-      {RequestKind::kWrite, take_write_number(), checker_.get_highest_position(), scheduled_time});
+  write_pool_.send_request({RequestKind::kWrite, take_write_number(scheduled_time),
+                            checker_.get_highest_position(), scheduled_time});
   if (!options_.has_transfers() && write_count_ % kWritesPerPositionSample == 0 &&
       write_pool_.can_send_request()) {
     write_pool_.send_request({.kind = RequestKind::kReadPosition, .scheduled_time = scheduled_time});

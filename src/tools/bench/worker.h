@@ -9,6 +9,7 @@
 #include <mutex>
 #include <stop_token>
 
+#include "base/system.h"
 #include "tools/bench/checker.h"
 #include "tools/bench/connection_pool.h"
 #include "tools/bench/discovery.h"
@@ -24,7 +25,6 @@ struct RunContext {
   const Credentials& credentials;
   Discovery& discovery;
   GapTracker& gap_tracker;
-  std::atomic<std::uint64_t>& next_write_number;
   std::stop_token stop_token;
 };
 
@@ -69,7 +69,7 @@ class Worker final : private ConnectionPool::Handler {
   // These return when they can next send, or TimePoint::max() if that depends on a reply.
   TimePoint send_due_writes(TimePoint now);
   TimePoint send_due_reads(TimePoint now);
-  std::uint64_t take_write_number();
+  std::uint64_t take_write_number(TimePoint scheduled_time);
   void send_write(TimePoint scheduled_time, TimePoint now);
   void abandon_load(TimePoint now);
 
@@ -95,7 +95,8 @@ class Worker final : private ConnectionPool::Handler {
   Schedule read_schedule_;
   bool has_started_reads_ = false;
   std::uint64_t write_count_ = 0;
-  std::uint64_t first_block_number_ = 0;
+  std::uint64_t next_write_ordinal_ = 0;
+  const TimePoint unix_epoch_time_ = get_time() - std::chrono::milliseconds(get_unix_time_ms());
   std::deque<Request> due_settlements_;  // They precede new reservations.
   LoadStatistics statistics_;
   std::atomic<std::uint64_t> reply_count_ = 0;

@@ -12,8 +12,6 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr std::uint64_t kMaxAmount = 10'000;
-// A closed loop has no schedule. Its ids' timestamps assume this rate, so that they do not lead the clock.
-constexpr double kClosedLoopIdsPerSecond = 1'000'000;
 
 void write_number(resp::Writer& writer, std::int64_t number) {
   const fmt::format_int text(number);
@@ -63,9 +61,7 @@ std::string_view Workload::make_id(std::uint64_t number) {
     for (const std::uint64_t half : halves) end = write_hex_digits(end, half, 16);
     return {id_.data(), end};
   }
-  const double rate = options_.is_closed_loop() ? kClosedLoopIdsPerSecond : options_.rate;
-  const auto time_ms = static_cast<std::uint64_t>(options_.start_unix_time_ms) +
-                       static_cast<std::uint64_t>(static_cast<double>(number) * 1e3 / rate);
+  const std::uint64_t time_ms = number / options_.thread_count / 1000;
   // RFC 9562: the timestamp, the version 7, 12 random bits, the variant, and 62 random bits.
   const std::array<std::uint64_t, 4> groups{time_ms >> 16, time_ms, 0x7000 | (halves[1] & 0xfff),
                                             0x8000 | (halves[0] >> 50)};

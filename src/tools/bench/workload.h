@@ -33,7 +33,8 @@ class Workload {
 
   const Options& get_options() const { return options_; }
 
-  std::string_view make_id(std::uint64_t number);  // 32 random hexadecimal digits, or a UUIDv7.
+  // 32 random hexadecimal digits, or a UUIDv7 whose Unix time in microseconds is `number` / thread_count.
+  std::string_view make_id(std::uint64_t number);
   std::span<const Leg> make_legs(std::uint64_t number);
   std::string_view make_payload(std::uint64_t number);
   std::string_view make_account_name(std::uint64_t index);

@@ -107,14 +107,13 @@ TEST(WorkloadTest, SeedFixesEverythingExceptTheIds) {
   EXPECT_EQ(first_run.make_legs(5)[0].amount, second_run.make_legs(5)[0].amount);
 }
 
-TEST(WorkloadTest, TimeOrderedIdsAreVersion7UuidsThatFollowTheRate) {
-  Options options = complete_options({.rate = 2000, .id_kind = IdKind::kTimeOrdered}, 1, 1).value();
-  options.start_unix_time_ms = 0x0123'4567'89ab;
-  Workload workload(options, 1);
-  const std::string first_id(workload.make_id(0));
+TEST(WorkloadTest, TimeOrderedIdsAreVersion7UuidsWithTheTimeOfTheirNumber) {
+  Workload workload(complete_options({.id_kind = IdKind::kTimeOrdered, .thread_count = 2}, 1, 1).value(), 1);
+  constexpr std::uint64_t kNumber = 0x0123'4567'89ab * 2'000;
+  const std::string first_id(workload.make_id(kNumber));
   EXPECT_THAT(first_id, testing::MatchesRegex("01234567-89ab-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}"));
-  EXPECT_NE(workload.make_id(1), first_id);
-  EXPECT_TRUE(workload.make_id(2 * 0x10000).starts_with("01234568-89ab-7"));
+  EXPECT_NE(workload.make_id(kNumber + 1), first_id);
+  EXPECT_TRUE(workload.make_id(kNumber + 2'000).starts_with("01234567-89ac-7"));
 }
 
 TEST(WorkloadTest, XmlPayloadsHaveTheRequestedSizeAndASignature) {

@@ -100,3 +100,16 @@ Commit 6fd081f has two other ways to wait. Single runs of 1.3 s on one cluster:
 
 Polling changes the measurement and not the server, so both sides of a comparison must use the same setting.
 TLS handshakes now run [on their own threads](tls-handshakes.md).
+
+## The generator's own cost at 150,000/s
+
+It used 5 cores on 64 connections, and 7 of its 8 threads with TLS on 10,000. Established sockets now use level-triggered epoll, which saves a failed read and an `epoll_ctl` for each TLS reply.
+Above 50,000/s a thread also sleeps 100 µs between steps instead of waking for each event. That wait counts as latency. It also spares the node some wake-ups, so compare nodes only with one generator.
+
+The gain is small, and was measured only for both changes together, on a noisy host: 3.8, 4.6 and 4.5 cores against 4.2, 4.6 and 5.6 on 64 connections, and 5.7, 6.5 and 5.1 against 6.6, 7.1 and 6.7 with TLS,
+where both were overloaded. I had expected half. What remains is presumably the send, which on loopback includes the receiver's TCP work and wake-up.
+
+The closed loop's window is now 16,384 requests, which allows 1,000,000/s at 16 ms. It costs 4.1 to 4.7 µs for each transfer, so eight threads should suffice for that rate; no cluster was fast enough to try.
+The larger window raises the closed loop's latency, so pass `--max-in-flight 64` to compare with earlier releases. An XML payload takes about 2.8 µs more.
+
+A time-ordered id first took its timestamp from the write's number and `--rate`, which fell behind the clock in a closed loop. Now the number itself is the scheduled time in microseconds.

@@ -21,3 +21,21 @@ another machine, they gave 10.5 to 11.0 ms, so the doubling is not shown to help
 
 Replies that wait for a commit had a shared limit too: three transactions that read 50 MiB each made every transfer `BUSY`. That limit now
 refuses only writes that can have large replies.
+
+## Stalls
+
+At 150,000/s a stall of 10 ms made ordinary connections deep, and [admission prolonged it](../measurements/tail-latency-at-150000.md). The code shows three reasons.
+The window was computed for the few connections that were deep at first, and then divided among all. It stayed frozen for 500 ms once no shallow connection was left.
+Its floor gave a deep connection just the rate of a shallow one, at which no backlog drains.
+
+| Option | Finding |
+|---|---|
+| Open the window when shallow traffic disappears | Not built: a stall would then release real bulk loads too |
+| A window from the highest recent rate, as in BBR | Not built: a backlog would drain only as fast as that window grows |
+| **Burst credit** | Chosen. A backlog and a bulk load differ only in the connection's history |
+
+A write below the deep threshold earns half its size, up to 4 MiB, and a write above it spends its size. Only a connection without credit becomes deep, and a deep one earns none.
+The floor is now 1.5 times a shallow connection's bytes in flight, for each deep connection. The moving average of the shallow rate is deleted.
+
+Alone this changed the p99 at 150,000/s from 1,954, 30 and 65 ms to 33, 38 and 16 ms; [the moves of connections](io-thread-costs.md) were the rest. Beside forty pipelines at 40,000/s, the p99 was
+9.0, 8.5 and 8.4 ms with both changes, against 9.4, 8.2 and 8.7. The price is that a steady connection which starts a bulk load sends 4 MiB before it yields.

@@ -1,7 +1,7 @@
 # The slowest 1% at 150,000 transfers/s
 
 **Result:** the target of 10 ms is missed. The two causes that the node itself adds are write admission and the moves of connections between I/O threads.
-Neither is fixed yet. Waiting for a core, the earlier suspect, adds at most 4 ms.
+Both have [since been changed](../decisions/io-thread-costs.md). Waiting for a core, the earlier suspect, adds at most 4 ms.
 
 The setting is that of [the failover's backlog](../decisions/failover-backlog.md), with runs of 3 to 4 s. The variants were temporary switches, in alternating rounds.
 The two tables are from different machines, and the second had more CPU steal.

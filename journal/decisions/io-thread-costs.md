@@ -1,0 +1,49 @@
+# The I/O threads at 150,000 transfers/s
+
+**Decision.** An added thread takes only the other threads' excess sessions, and a session leaves a surplus thread only when it is idle. With [burst credit](write-admission.md#stalls),
+the p99 at 150,000/s on 64 connections fell to 9 to 10 ms. [TLS records](tls-records.md) have their own entry. No change to the pipelined cost was kept.
+
+All runs: six nodes on tmpfs on idle 32-core AMD EPYC machines, Poisson arrivals, 1,000 accounts, 2 to 5 s after 1 s of warm-up, alternately, no link-time optimization, no wrong answer.
+The first run on each machine suffers from the host's page faults.
+
+## Moves
+
+A session's thread was its number modulo the thread count, and a move waits for the session's writes in flight, [about one commit](../measurements/tail-latency-at-150000.md).
+
+Invariants: each session is counted for exactly one thread of its group. A decrease of the thread count delays no request. An increase moves about one thread's share.
+
+| Option | Outcome |
+|---|---|
+| A fixed thread count | Not chosen: two threads already cost a third more CPU than one at 40,000/s |
+| A consistent mapping from session numbers | Written, and dropped before any run: it left 4 connections on 3 of 12 threads, and 64 unevenly (3 to 7 each) |
+| Moving a session with its writes in flight | Not built: requests return to the thread that sent them, whose prefetcher also accounts for their memory |
+| **A count of sessions for each thread, and lazy decreases** | Chosen. A busy pipeline is never idle, so a wrong decrease and the increase after it move nothing |
+
+| Variant | p50, ms | p99, ms | Write threads, cores |
+|---|---|---|---|
+| Before | 1,510, 6.7, 6.6 | 1,954, 30, 65 | 0.8, 3.0, 2.9 |
+| Burst credit alone | 6.6, 5.8, 6.3 | 33, 38, 16 | 3.0, 3.3, 3.0 |
+| **Both** | 5.9, 5.7, 5.6 | **9.6, 9.8, 9.0** | 3.6, 3.7, 4.0 |
+
+The price is 0.7 cores, because busy connections stay on the most threads that the load has needed.
+
+**The result is not yet stable.** Later builds on other hosts gave 47, 17, 8.6, 8.3, 8.6 and 8.8 ms in the order of the runs; the first two had gaps of 35 and 20 ms. On a host with up to 8% steal,
+directly after a closed loop on the same cluster, they gave 340, 307, 422, 11, 9.3 and 24 ms. The 422 ms had only 0.7% steal and a gap of 53 ms, and is unexplained.
+
+## Does the larger thread limit cost peak throughput?
+
+No. With the limit of 86f15fb5 the closed loop confirmed 282,000, 300,000 and 304,000/s, and with `io_thread_count = 6` 266,000, 307,000 and 310,000/s.
+A new primary's gradual window was not switched off for a run. It is fully open after 23 intervals with writes, about a quarter of a second, and so before any measurement starts.
+
+## Trials that were not kept
+
+| Trial | Result |
+|---|---|
+| Multi-buffer SHA-256 of `libipsec-mb` 1.3, 1,850 bytes, Zen 4, busy machine | OpenSSL 1,190 to 1,250 ns. Two SHA-NI lanes 910 to 990, and 16 AVX-512 lanes 830; a lone payload 1,340 or 11,100. That saves under 1% of the cluster's CPU, for an x86-only dependency |
+| Cache hints for returned requests, which are a tenth of the pipelined profile | 9.0, 8.1 and 9.3 µs for each transfer, against 7.0, 7.7 and 8.7 without. The generators differed too |
+| Passes at least 150 µs apart, to save wake-ups | TLS on 10,000 connections: p99 54, 13 and 9.3 ms against 41, 24 and 11, with the same CPU. The peak, with those hints, was 279,000, 355,000 and 359,000/s against 142,000, 281,000 and 325,000. The host improved throughout and these runs came second, so this is undecided, and worth repeating |
+| The same with `MALLOC_CONF=thp:always` | 29, 11 and 11 ms, the same CPU, and 380 MiB more memory |
+
+The pipelined cost remains 6.7 to 7.6 µs on a warm host. SHA-256 is a fifth of it, the kernel a fifth, and the payload's copy a tenth.
+
+In the first second of a load on 10,000 new connections, the p99 is 45 to 100 ms. Each connection then moves from a read thread to a write thread; whether that is the cause was not traced.

@@ -1,6 +1,7 @@
 #include "execution/reservation_expirer.h"
 
 #include "base/mutation.h"
+#include "base/prefetch.h"
 #include "ledger/execute.h"
 #include "ledger/key_resolution.h"
 #include "ledger/reservation_rows.h"
@@ -8,7 +9,7 @@
 namespace sitelog::execution {
 namespace {
 
-// A transfer waits for at most one batch, which takes about 0.2 ms.
+// A transfer waits for at most one batch.
 constexpr std::size_t kMaxBatchReservationCount = 128;
 
 std::shared_ptr<ReservationExpirer::Batch> make_batch(std::string start_name, std::string end_name) {
@@ -16,6 +17,17 @@ std::shared_ptr<ReservationExpirer::Batch> make_batch(std::string start_name, st
   batch->start_name = std::move(start_name);
   batch->end_name = std::move(end_name);
   return batch;
+}
+
+// A worker wrote the batch, and no cache has the index buckets of its keys.
+void hint_batch(const ReservationExpirer::Batch& batch, const store::Transaction& transaction) {
+  store::Transaction::hint_slots(batch.keys, 0, batch.keys.get_key_count());
+  prefetch_for_writing(std::span(batch.commands));
+  transaction.hint_keys(batch.keys, 0, batch.keys.get_key_count());
+  transaction.hint_versions(batch.keys, 0, batch.keys.get_key_count());
+  for (const ledger::Command& command : batch.commands) {
+    for (const std::string_view name : command.keys) prefetch_line(name.data());
+  }
 }
 
 }  // namespace
@@ -63,6 +75,7 @@ std::shared_ptr<ReservationExpirer::Batch> ReservationExpirer::execute_batch(
   // Otherwise: a reservation is due before its row is applied, and later passes start beyond its deadline.
   if (batch.applied_lsn < pending_mark_->lsn && !is_mutated("skip_unapplied_deadline"))
     pass_->covers_mark = false;
+  hint_batch(batch, transaction);
   store::ReadSet::Index key_index = 0;
   for (ledger::Command& command : batch.commands) {
     const store::ReadSet::Index first_index = std::exchange(key_index, key_index + command.get_key_count());

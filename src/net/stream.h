@@ -11,7 +11,6 @@
 #include <string>
 #include <utility>
 
-#include "net/tls/record_layer.h"
 #include "net/tls/tls.h"
 
 namespace sitelog::net {
@@ -47,7 +46,7 @@ class Stream {
   // What a handshake or read that would block is waiting for. A write waits for Socket::wait_write.
   Socket::wait_type get_read_wait_type() const { return read_wait_type_; }
   // True if read_some can return data, an error or the end of the stream although the socket is not readable.
-  bool has_buffered_input() const { return records_ && records_->has_buffered_input(); }
+  bool has_buffered_input() const { return has_buffered_input_; }
 
   // `handler(asio::error_code)`. Succeeds at once without TLS.
   template <class Handler>
@@ -66,7 +65,7 @@ class Stream {
   // `handler(asio::error_code, std::size_t byte_count)`.
   template <class Buffers, class Handler>
   void async_read_some(const Buffers& buffers, Handler&& handler) {
-    if (!is_tls_) return socket_.async_read_some(buffers, std::forward<Handler>(handler));
+    if (!tls_session_) return socket_.async_read_some(buffers, std::forward<Handler>(handler));
     start_operation(
         Direction::kRead,
         [this, buffer = get_first_buffer<asio::mutable_buffer>(buffers)](asio::error_code& error) {
@@ -78,7 +77,7 @@ class Stream {
   // `handler(asio::error_code, std::size_t byte_count)`.
   template <class Buffers, class Handler>
   void async_write_some(const Buffers& buffers, Handler&& handler) {
-    if (!is_tls_) return socket_.async_write_some(buffers, std::forward<Handler>(handler));
+    if (!tls_session_) return socket_.async_write_some(buffers, std::forward<Handler>(handler));
     start_operation(
         Direction::kWrite,
         [this, buffer = get_first_buffer<asio::const_buffer>(buffers)](asio::error_code& error) {
@@ -87,15 +86,15 @@ class Stream {
         std::forward<Handler>(handler));
   }
 
-  // From now on, write_some and continue_handshake may run on another thread, concurrently with close(), and
-  // write_some also with reads.
+  // From now on, write_some and continue_handshake may run on another thread, concurrently with reads and
+  // with close().
   void enable_concurrent_writes() { mutex_ = std::make_unique<std::mutex>(); }
 
   // True once the costly part of the handshake is over on this side. Requires is_tls().
   bool has_sent_finished() const;
-  bool is_tls() const { return is_tls_; }
+  bool is_tls() const { return tls_session_ != nullptr; }
   // The other side's verified certificate; null if it presented none.
-  X509* get_certificate() const { return certificate_.get(); }
+  X509* get_certificate() const;
   // The common name in that certificate, or an empty string.
   std::string get_certificate_name() const;
   Socket& get_socket() { return socket_; }
@@ -116,11 +115,6 @@ class Stream {
  private:
   enum class Direction : std::uint8_t { kRead, kWrite };
 
-  struct Handshake {
-    TrafficSecrets secrets;
-    TlsSession session;
-    asio::error_code error;  // OpenSSL reports a fatal error once, and forbids further calls.
-  };
   struct DescriptorCloser {
     void operator()(const int* descriptor) const;
   };
@@ -154,24 +148,32 @@ class Stream {
     }
   }
 
+  std::size_t write_records(std::span<const asio::const_buffer> buffers, std::size_t max_bytes,
+                            asio::error_code& error);
+  std::size_t write_staged_records(std::span<const asio::const_buffer> buffers, asio::error_code& error);
   std::unique_lock<std::mutex> lock_if_concurrent() {
     return mutex_ ? std::unique_lock(*mutex_) : std::unique_lock<std::mutex>();
   }
-  // Returns false, and sets `error`, before the end of the handshake and after close().
-  bool check_records(asio::error_code& error);
-  asio::error_code translate_handshake_result(int result);
+  bool has_pending_tls_input() const;
+  bool begin_tls_call(asio::error_code& error);
+  asio::error_code translate_tls_result(int result, Direction direction);
 
-  // Null unless writes are concurrent. Guards the handshake and the writer's TLS state, and keeps the
-  // descriptor open meanwhile.
+  // Null unless writes are concurrent. Guards the TLS state, and keeps the descriptor open during a write.
   std::unique_ptr<std::mutex> mutex_;
   Socket socket_;
   std::unique_ptr<int, DescriptorCloser> detached_descriptor_;  // If this is set, socket_ is closed.
-  // With TLS, exactly one of these two is set.
-  std::unique_ptr<Handshake> handshake_;
-  std::unique_ptr<RecordLayer> records_;
-  std::shared_ptr<X509> certificate_;
+  TlsSession tls_session_;
+  // Between peers, a write collects its records in a buffer and sends them with one system call.
+  bool is_staging_ = false;
+  std::size_t staged_byte_count_ = 0;  // The plaintext of that buffer, which is not yet reported as written.
   Socket::wait_type read_wait_type_ = Socket::wait_read;
-  bool is_tls_ = false;
+  // OpenSSL reports a fatal error once, and forbids further calls. Every later operation returns this.
+  asio::error_code fatal_error_;
+  bool is_input_ended_ = false;
+  bool has_buffered_input_ = false;  // No write changes it, so reading it needs no lock.
 };
+
+// True for a TLS protocol or certificate error, as opposed to a socket error.
+bool is_tls_error(const asio::error_code& error);
 
 }  // namespace sitelog::net

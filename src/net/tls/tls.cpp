@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "net/tls/key_exchange.h"
-#include "net/tls/record_layer.h"
 
 namespace sitelog::net {
 namespace {
@@ -16,6 +15,7 @@ namespace {
 constexpr const char* kCipherSuites =
     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
 constexpr long kMaxCertificateChainBytes = 16 * kKiB;
+constexpr std::size_t kPeerReadBufferBytes = 256 * kKiB;
 
 Result<> load_identity(SSL_CTX* context, const config::TlsConfig& tls, std::string_view name) {
   const auto certificate_path = get_certificate_path(tls, name);
@@ -45,18 +45,18 @@ Result<std::shared_ptr<SSL_CTX>> load_context(const config::TlsConfig& tls, TlsM
   SITELOG_CHECK(context, "SSL_CTX_new: {}", take_tls_error());
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, kCipherSuites);
-  SSL_CTX_set_max_cert_list(context, kMaxCertificateChainBytes);
-  // RecordLayer takes over after the handshake, so OpenSSL must neither read ahead nor send tickets.
-  TrafficSecrets::collect_from(*context);
-  SSL_CTX_set_read_ahead(context, 0);
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_max_cert_list(context, kMaxCertificateChainBytes);
+  SSL_CTX_set_read_ahead(context, 1);
   // Both protocols delimit their messages, so a truncated stream is detected without close_notify.
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_CIPHER_SERVER_PREFERENCE);
+  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   if (mode == TlsMode::kMutual) {
+    SSL_CTX_set_default_read_buffer_len(context, kPeerReadBufferBytes);
     // A node dials with a certificate that lacks clientAuth; see CertificateSubject::may_use_etcd.
     SSL_CTX_set_purpose(context, X509_PURPOSE_ANY);
   } else {
-    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);  // Thousands of handshakes may be waiting.
+    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);  // Thousands of connections are mostly idle.
   }
 
   if (mode != TlsMode::kServer) {

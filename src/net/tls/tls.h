@@ -57,6 +57,7 @@ class TlsContext {
   TlsSession create_session();
   // Whether the loaded revocation list names `certificate`.
   bool is_revoked(X509& certificate);
+  TlsMode get_mode() const { return mode_; }
 
  private:
   TlsContext(config::TlsConfig tls, TlsMode mode, std::string_view name);

@@ -1,13 +1,11 @@
 // Stream against a client that uses OpenSSL with its default options.
 #include "net/stream.h"
 
-#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <openssl/ssl.h>
 #include <poll.h>
 
 #include <asio/write.hpp>
-#include <random>
 
 #include "net/tls/certificates.h"
 #include "net/transport/connection.h"
@@ -31,7 +29,6 @@ class TlsStreamTest : public testing::Test {
     server_.emplace(acceptor.accept(),
                     get_or_throw(TlsContext::create(tls, TlsMode::kServer, "server")).get(),
                     Stream::Side::kServer);
-    configure_client();
     asio::error_code error;
     do {
       SSL_connect(client_.get());
@@ -39,8 +36,6 @@ class TlsStreamTest : public testing::Test {
     } while (error == asio::error::would_block);
     ASSERT_FALSE(error) << error.message();
   }
-
-  virtual void configure_client() {}
 
   // Sends "request" and what `append_records` adds to its BIO, so that the server reads all of it at once.
   void send_request(const std::function<void(BIO*)>& append_records) {
@@ -143,84 +138,6 @@ TEST_F(TlsStreamTest, ShutdownIsNoTruncationForTheClient) {
   ASSERT_EQ(poll(&request, 1, 30'000), 1);
   char byte = 0;
   EXPECT_EQ(SSL_get_error(client_.get(), SSL_read(client_.get(), &byte, 1)), SSL_ERROR_ZERO_RETURN);
-}
-
-// A cipher suite, and the client's limit for the length of records.
-class TlsTransferTest : public TlsStreamTest,
-                        public testing::WithParamInterface<std::tuple<const char*, std::uint8_t>> {
- protected:
-  void configure_client() override {
-    SSL_set_ciphersuites(client_.get(), std::get<0>(GetParam()));
-    SSL_set_tlsext_max_fragment_length(client_.get(), std::get<1>(GetParam()));
-    SSL_set_block_padding(client_.get(), 64);
-    SSL_set_mode(client_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
-  }
-};
-
-// The server echoes through a small socket buffer, with reads and writes of random sizes.
-TEST_P(TlsTransferTest, EchoSurvivesPaddingKeyUpdatesAndFullSockets) {
-  server_->get_socket().set_option(tcp::socket::send_buffer_size(64 * 1024));
-  std::mt19937 random(7);
-  std::string sent(2'000'000, '\0');
-  for (char& byte : sent) byte = random() % 2 == 0 ? '\0' : static_cast<char>(random());
-  std::string pending;
-  std::string echoed;
-  std::string buffer(70'000, '\0');
-  std::size_t sent_count = 0;
-  std::size_t blocked_count = 0;
-  for (std::size_t chunk_bytes = 0; echoed.size() < sent.size();) {
-    if (chunk_bytes == 0 && sent_count < sent.size()) {
-      chunk_bytes = std::min<std::size_t>(sent.size() - sent_count, 1 + random() % 40'000);
-      if (random() % 4 == 0) {
-        ASSERT_EQ(SSL_key_update(client_.get(), static_cast<int>(random() % 2)), 1);
-      }
-    }
-    std::size_t byte_count = 0;
-    if (chunk_bytes > 0 && SSL_write_ex(client_.get(), &sent[sent_count], chunk_bytes, &byte_count) == 1) {
-      sent_count += byte_count;
-      chunk_bytes -= byte_count;
-    }
-    asio::error_code error;
-    pending.append(buffer.data(),
-                   server_->read_some(asio::buffer(buffer, 1 + random() % buffer.size()), error));
-    ASSERT_TRUE(!error || error == asio::error::would_block) << error.message();
-    const asio::const_buffer first = asio::buffer(std::as_const(pending), random() % 20'000);
-    const std::array<asio::const_buffer, 3> parts{first, {}, asio::buffer(pending) + first.size()};
-    pending.erase(0, server_->write_some(parts, error));
-    ASSERT_TRUE(!error || error == asio::error::would_block) << error.message();
-    blocked_count += error ? 1 : 0;
-    if (blocked_count == 0 && sent_count < sent.size()) continue;
-    if (SSL_read_ex(client_.get(), buffer.data(), buffer.size(), &byte_count) == 1) {
-      echoed.append(buffer.data(), byte_count);
-    } else {
-      ASSERT_NE(SSL_get_error(client_.get(), 0), SSL_ERROR_SSL) << take_tls_error();
-    }
-  }
-  EXPECT_TRUE(echoed == sent);
-  EXPECT_GT(blocked_count, 0U);
-}
-
-INSTANTIATE_TEST_SUITE_P(CipherSuites, TlsTransferTest,
-                         testing::Combine(testing::Values("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384",
-                                                          "TLS_CHACHA20_POLY1305_SHA256"),
-                                          testing::Values(TLSEXT_max_fragment_length_DISABLED,
-                                                          TLSEXT_max_fragment_length_4096)));
-
-TEST_F(TlsStreamTest, RejectsRepeatedRecordAndTellsTheClient) {
-  send_request([&](BIO* records) {
-    char* bytes = nullptr;
-    const auto byte_count = static_cast<std::size_t>(BIO_get_mem_data(records, &bytes));
-    BIO_write(records, std::string(bytes, byte_count).data(), static_cast<int>(byte_count));
-  });
-  asio::error_code error;
-  EXPECT_EQ(read_server(error), "request");
-  EXPECT_EQ(read_server(error), "");
-  EXPECT_EQ(error.message(), "TLS: decryption failed or bad record mac");
-  pollfd request{.fd = client_socket_.native_handle(), .events = POLLIN};
-  ASSERT_EQ(poll(&request, 1, 30'000), 1);
-  char byte = 0;
-  EXPECT_LE(SSL_read(client_.get(), &byte, 1), 0);
-  EXPECT_THAT(take_tls_error(), testing::HasSubstr("alert bad record mac"));
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 # The I/O threads at 150,000 transfers/s
 
 **Decision.** An added thread takes only the other threads' excess sessions, and a session leaves a surplus thread only when it is idle. With [burst credit](write-admission.md#stalls),
-the p99 at 150,000/s on 64 connections fell to 9 to 10 ms. [TLS records](tls-records.md) have their own entry. No change to the pipelined cost was kept.
+the p99 at 150,000/s on 64 connections fell to 9 to 10 ms. TLS on 10,000 connections [still misses the target](tls-records.md). No change to the pipelined cost was kept.
 
 All runs: six nodes on tmpfs on idle 32-core AMD EPYC machines, Poisson arrivals, 1,000 accounts, 2 to 5 s after 1 s of warm-up, alternately, no link-time optimization, no wrong answer.
 The first run on each machine suffers from the host's page faults.
@@ -41,7 +41,7 @@ A new primary's gradual window was not switched off for a run. It is fully open 
 |---|---|
 | Multi-buffer SHA-256 of `libipsec-mb` 1.3, 1,850 bytes, Zen 4, busy machine | OpenSSL 1,190 to 1,250 ns. Two SHA-NI lanes 910 to 990, and 16 AVX-512 lanes 830; a lone payload 1,340 or 11,100. That saves under 1% of the cluster's CPU, for an x86-only dependency |
 | Cache hints for returned requests, which are a tenth of the pipelined profile | 9.0, 8.1 and 9.3 µs for each transfer, against 7.0, 7.7 and 8.7 without. The generators differed too |
-| Passes at least 150 µs apart, to save wake-ups | TLS on 10,000 connections: p99 54, 13 and 9.3 ms against 41, 24 and 11, with the same CPU. The peak, with those hints, was 279,000, 355,000 and 359,000/s against 142,000, 281,000 and 325,000. The host improved throughout and these runs came second, so this is undecided, and worth repeating |
+| Passes at least 150 µs apart, to save wake-ups | TLS on 10,000 connections, with the removed record layer: p99 54, 13 and 9.3 ms against 41, 24 and 11, with the same CPU. The peak, with those hints, was 279,000, 355,000 and 359,000/s against 142,000, 281,000 and 325,000. The host improved throughout and these runs came second, so this is undecided, and worth repeating |
 | The same with `MALLOC_CONF=thp:always` | 29, 11 and 11 ms, the same CPU, and 380 MiB more memory |
 
 The pipelined cost remains 6.7 to 7.6 µs on a warm host. SHA-256 is a fifth of it, the kernel a fifth, and the payload's copy a tenth.

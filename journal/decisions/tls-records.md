@@ -1,6 +1,7 @@
 # TLS records without OpenSSL's connection object
 
-**Decision.** OpenSSL performs the handshake and all cryptography. `net/tls/record_layer` frames the records afterwards, as Linux's kernel TLS would, which the test machines lack.
+**Decision.** TLS stays wholly in OpenSSL. Commit bb620075 framed the records itself after the handshake, as Linux's kernel TLS would, and e9ea1dce removes it:
+it was faster, but it was a security protocol outside OpenSSL's updates. The rest of this entry describes that commit. The product's figures are those under "Before".
 
 ## Problem
 
@@ -24,7 +25,7 @@ Between peers, one `SSL` object serves both directions, so the core thread's rea
 | Kernel TLS | Not available in this kernel, and it needs a fallback in containers |
 | Cache hints for OpenSSL's objects | Not built: they are opaque |
 | Another TLS library | Not built. etcd's and the archive's HTTP clients need OpenSSL anyway |
-| **Keys in the connection, and one cipher context for each thread** | Chosen. Each record pays for a key schedule instead of the misses |
+| **Keys in the connection, and one cipher context for each thread** | Built. Each record pays for a key schedule instead of the misses |
 
 The price is protocol code of our own: record framing, padding, alerts, `KeyUpdate`, skipped tickets and the maximum fragment length. `stream_test` checks it against OpenSSL with all three cipher suites,
 and `record_layer_test` with invalid records. Like OpenSSL 3.0, it answers a `KeyUpdate` but starts none. It replaces the staging BIO of peer connections, and the `SSL` object is freed after the handshake.
@@ -42,6 +43,8 @@ The generator uses the same record layer. "Before" is 361de547, so the pair also
 | Generator, cores | 5.6, 6.6, 6.5 | 6.1, 6.0, 5.9 |
 | The largest node's memory, MiB | 774, 736, 724 | 623, 596, 600 |
 
-**The target of 10 ms is not met.** Six more runs with trial switches that were [not kept](io-thread-costs.md) gave 9.3 to 54 ms, and every variant improved as the host became quieter.
-The write threads still need 36 µs for each transfer, as many as plain connections did in an earlier session (33 to 37), so TLS is no longer their cost. At saturation, half of their time was
+**The target of 10 ms is not met, with or without it.** Six more runs with trial switches that were [not kept](io-thread-costs.md) gave 9.3 to 54 ms, and every variant improved as the host became quieter.
+The write threads still need 36 µs for each transfer, as many as plain connections did in an earlier session (33 to 37), so TLS was no longer their cost. At saturation, half of their time was
 the kernel's loopback TCP on sockets that had left the cache. The nodes and the generator keep 18 of the 32 virtual cores busy. The gateway's gain and 20 million accounts were not measured.
+
+The wait between peers remains in the product. Its own effect on the p99 was not measured.

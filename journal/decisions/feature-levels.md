@@ -49,8 +49,25 @@ A primary that gets SIGTERM sets `is_stopping` in its status, and the active mon
 A switchover that the node requests by RPC was rejected: nodes lack the administrator's certificate, and the request would be lost if the active monitor stops with the same host.
 The operation names no successor, because an automatic recovery has nobody to drop a request whose target has failed.
 
+## Measurements
+
+`benchmarks/upgrade.py`, with builds without link-time optimization and data in memory. Times are in ms. No run had a wrong answer or a transfer without a final answer, and no client of a gateway retried.
+
+| Procedure | Transfers/s | CPU steal | Gap | Longest wait | Remark |
+|---|---|---|---|---|---|
+| Rolling | 3,000 | 2% | 67 | 119 | On a shared machine. The handover took 53, and the finalization 103 |
+| Rolling | 40,000 | 29% | 109 | 700 | A miss. The load ended during the handover. The standbys' restarts cost 26 to 126 |
+| Rolling | 40,000 | 34% | 339 | 447 | A miss. The load ended before the handover |
+| Rolling | 40,000 and 150,000 | High | | | One and three runs were stopped after 70 s without output. The cause is unknown |
+| From 0.3.0 | 3,000 | 1% | 470 | 500 | The real 0.3.0 binary, and `verify` afterwards |
+| From 0.3.0 | 40,000 | 22%, 25% | 960, 703 | 1,293, 973 | The same |
+
+These runs do not separate the cost of an upgrade from that of the steal: with up to 32% of steal, an ordinary switchover has also cost a wait of 0.99 s. The target of 0.3 s at full load is not shown.
+
 ## Wrong guesses
 
+- The first benchmark reported a wait of 0 ms for each step that followed the end of its load. It now fails instead.
+- The archive's reader fell back to an older cluster record on any error, so an old binary would have skipped the record with the new level. It now stops at an unsupported version.
 - The first `sitelog_next` never wrote its new record type. It recognized its key by address, and a transaction copies keys. Every upgrade test passed. Only the assertion that the record's bytes are in a standby's log showed it.
 
 ## Not done

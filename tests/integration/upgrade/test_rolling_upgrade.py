@@ -3,6 +3,7 @@
 import contextlib
 import re
 
+from ..backup.test_archive_restore import make_archive_options, wait_until_archived
 from ..gateway.support import get_spare_address
 from ..support.cluster import NODES
 from ..support.polling import wait_until
@@ -171,7 +172,7 @@ def test_rolling_upgrade_and_rollback_show_clients_no_error(make_cluster, start_
 
 def test_old_release_refuses_a_finalized_cluster(make_cluster):
     cluster = make_cluster("--sites", "main=2,dr=1", "--spare", "main3=main", "--rule", "ANY 1 OF standbys",
-                           "--no-gateway")
+                           "--no-gateway", "--archive")
     old_position = create_backup(cluster, OLD_BINARY, source="main2")["position"]
     assert cluster.run_json_command("upgrade", "finalize")["feature_level"] == 1
     assert len(follow_next_steps(cluster)) == 6
@@ -184,7 +185,9 @@ def test_old_release_refuses_a_finalized_cluster(make_cluster):
         start_release(cluster, NEW_BINARY, name)
     finalize_upgrade(cluster)
     cluster.wait_until_writable()
-    set_memo(cluster.connect_primary(), "text")
+    connection = cluster.connect_primary()
+    set_memo(connection, "text")
+    wait_until_archived(cluster, connection.run_command("POSITION"))
     cluster.verify_replicas()
     create_backup(cluster, NEW_BINARY, source="main2")
 
@@ -203,15 +206,18 @@ def test_old_release_refuses_a_finalized_cluster(make_cluster):
     cluster.wipe_processes("dr1")  # An empty node learns the level from a monitor.
     assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, "node", "--name", "dr1")
 
-    # The backup from before the finalization gives a cluster that the old release can run.
     cluster.wipe_processes("all")
-    restore = ("restore", "--from", cluster.directory / "backups", "--node")
-    assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, *restore, "main1")
-    cluster.run_admin_command(*restore, "main2")
-    assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, "node", "--name", "main2")
+    backup_options = ["--from", cluster.directory / "backups"]
+    for options in (make_archive_options(cluster), backup_options):
+        assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, "restore", *options, "--node", "main2")
+        cluster.run_admin_command("restore", *options, "--node", "main2")
+        assert_refused(cluster, OLD_BINARY, LEVEL_REFUSAL, "node", "--name", "main2")
+        cluster.wipe_processes("main2")
+
+    # The backup from before the finalization gives a cluster that the old release can run.
     for path in sorted((cluster.directory / "backups").glob("backup-*"))[1:]:
         path.rename(cluster.directory / path.name)
-    assert cluster.run_json_command(*restore, "main1")["position"] == old_position
+    assert cluster.run_json_command("restore", *backup_options, "--node", "main1")["position"] == old_position
     with cluster.use_binary(OLD_BINARY):
         cluster.start_processes("main1")
 

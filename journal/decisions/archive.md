@@ -1,98 +1,34 @@
-# Site return, log archive and restore to a time
+# Archiving and trimming the log
 
-**Proposal; not built yet.** Figures are *measured elsewhere* or *calculated*. Nothing was run for this entry.
+**Problem.** At 150,000 transfers/s the recommended disk fills in 3.4 hours (calculated), and the law forbids deleting payloads. Losing both sites lost everything since the last backup.
 
-**Principle:** a recovery's proof concerns only log above a store's applied LSN. Background copies and trimming concern only log below it. Neither becomes a condition of a commit.
+This entry covers the node's side: uploading, trimming and reading. [The manual](../../docs/archive.md) describes the result.
 
-## A site returns
+**Principle:** a recovery's proof concerns only log above a store's applied LSN. Uploads and trimming concern only committed log. Neither is a condition of a commit, and an archive is never a reporter of a recovery.
 
-Old payloads are 94% of a rebuild. For 3.18 TB at 2 Gbit/s, copying only the store takes 12 minutes instead of 3.5 hours (calculated). Under `payload_storage = "blob"` they are in the store, and nothing is gained.
+## Invariants
 
-1. `Copier` skips its first step, and an empty node always takes a checkpoint. `CheckpointManifest` lists the payloads' ranges, at frame boundaries.
-2. Before `commit_rebuild`, it saves them in the checksummed file `missing-payloads`. `check_copy` and `schedule_payload_repair` accept exactly those gaps. The node keeps its old segments that are on the history, which may be the last copy.
-3. The node follows the log and becomes a voter.
-4. `PayloadBackfill` fetches the ranges through `FileFetcher`, newest first, at the lowest priority, and through the site's relay so that they cross the link once.
-   It checks frames against the history, syncs and inserts the segment, and only then shortens the list. Expired and archived ranges leave it unfetched.
-
-If that file is lost, the gaps count as damage and are repaired. Reads of a gap are redirected or get `TRYAGAIN`, never nil or `TRIMMED`.
-
-`NodeStatus` reports the missing ranges. `member remove`, `can-stop` and a rebuild that discards log require another current holder of every range. `survives_site_loss` is false while a range is in one site only.
-
-## Objects
-
-An object holds whole committed frames. It ends with the first frame that reaches a multiple of 16 MiB, or that writes the meta key `archive_cut`.
-The primary logs that key 2 s after the first write since the last boundary, other than of archive keys. Boundaries thus follow from the log, and an idle cluster writes nothing. While nothing can commit, the last 2 s stay unarchived.
-
-```
-<cluster id>/<branch>/branch                       parent, fork position, base LSN and chain hash
-<cluster id>/<branch>/log/<end LSN / 2^34>/<end LSN>
-<cluster id>/<branch>/record/<epoch>-<claim id>    the cluster record at activation
-<cluster id>/<branch>/checkpoint/<LSN>-<node>      a manifest, written last
-<cluster id>/<branch>/partition/<start time>       exported transfer rows
-<cluster id>/file/<SHA-256>                        checkpoint files
-
-object = header block_index zstd_block*            256 KiB of log in each block
-header = version cluster branch start_lsn end_lsn first_time last_time previous_chain content_hash checksum
-chain  = SHA-256(previous_chain, start_lsn, end_lsn, content_hash)
-```
-
-Numbers have a fixed width, so one listing with `start-after` finds the object for an LSN. Hashes cover uncompressed bytes, so zstd versions may differ. The index has each block's offset, checksum and first frame boundary.
-
-One node in each site uploads, preferably a standby, with up to 16 requests in flight. It sends `If-None-Match: *` and `Content-MD5`, retries status 409, and after 200 or 412 reads the object back and compares its content.
-A mismatch stops that archive and raises an alert. Safety does not rest on the condition, which SeaweedFS 4.16 reportedly ignored for concurrent writes.
-
-300,000 transfers/s are 650 MB/s or 40 objects/s (calculated). One SeaweedFS stream took 81 to 101 MB/s (measured elsewhere), so incompressible log needs eight. Hashing and compression need about five cores (calculated from assumed speeds).
-
-## The trim record
-
-Uploaders report their contiguous, verified end to the primary. It logs the meta key `archive_state`: the branch, the required site count, and each archive's id, site, start LSN, end LSN and chain hash.
-It refuses a report of another branch. A new uploader resumes from this record. The id is stored in the location, so an emptied bucket is a new archive, which counts once it is filled.
-
-`archived_lsn` is the highest LSN that the required sites all hold. `Applier::make_state` removes the archived range from `log_payload_ranges`.
-**`trim_log` reads only the durable `StorageState`.** Otherwise a crash would restore the old ranges, and the trimmed segments would count as damage.
-It also respects the durable position, `local_log_bytes` and today's pins. Low disk space overrides no archive condition, nor does payload expiry.
-
-Kept segments below the archive's start stay local, and accompany checkpoints. Expired payloads are reported as expired, but remain in the objects until the bucket's lifecycle rule deletes them.
-
-## Branches
-
-A branch is `<epoch>-<claim id>` of `find_last_branch_epoch`. `HistoryId` alone is insufficient, because epoch numbers can repeat after an etcd rollback. An ordinary failover keeps the branch.
-
-A new branch's primary first logs an `archive_state` whose base is the last kept record's `archived_lsn`. The branch uploads again from that base, so no reader cuts a parent's object.
-A deposed primary's uploader can only extend the parent. Client writes there beyond the fork are reported as discarded; an unreachable archive makes that report "unknown", and never delays a promotion.
-
-## Interaction with recovery and repair
-
-| Mechanism | Rule | Failure that it prevents |
+| | Invariant | Mutation points |
 |---|---|---|
-| Tokens | Backfill and trimming change no token, directory id or boot page. An empty node gets new ones as today | A voter loses its proof whenever it trims |
-| Tokens | An uploader needs none, but needs `is_on_history`, and reads only below `committed_lsn` | A rolled-back node archives void frames |
-| Views | They list neither archives nor completeness. An incomplete node is an ordinary voter, and ranks after complete candidates that can serve | Commits wait for old payloads |
-| Recovery quorum | An archive is never a reporter. Its end may serve only as a known commit LSN | A lagging archive "proves" a short log |
-| `verified_lsn` | Missing and trimmed ranges lie below the durable position, which is asserted. They never lower it | A returning site never saves a view |
-| `LogRepairer` | A listed gap is no damage: no marker, no unrepairable LSN | Backfill triggers further rebuilds |
-| `FrameFetcher` | The archive is its last source. Each frame passes `is_on_history`, claim id included | A parent branch's frame overwrites a valid one |
-| `FaultyRangeRepairer` | Archived frames may advance `verified_lsn`, but never lower `max_end_lsn` | Acknowledged, unarchived log is given up |
-| Uploads | A damaged or missing local frame is fetched, never skipped | Damage reaches the archive |
-| Store replacement | Trimming pauses. The new store's ranges, less the kept log, become missing ranges | An older checkpoint expects trimmed segments |
+| 1 | An object holds only committed frames of its branch's history | `archive_uncommitted_log`, `archive_without_branches` |
+| 2 | An entry's end covers only objects that were read back, without a hole, from the location with the entry's id | `count_object_without_read_back`, `fill_across_missing_object`, `extend_emptied_archive`, `trust_emptied_archive`, `accept_report_of_other_branch` |
+| 3 | A node trims only below what the required locations hold, by the durable state of its store | `trim_after_one_archive`, `trim_unarchived_log` |
+| 4 | Every payload is in `log_payload_ranges`, in the store, archived or expired | The simulator's final check of every node's payloads |
+| 5 | Object boundaries are a function of the log and the logged gaps | Two uploaders would report a mismatch |
 
-Model the first five rows before building them, with a mutation point for each row.
+## Design
 
-`ArchiveReader` serves payloads and `LOG.READ` on bounded workers. It verifies the block and then the payload's or frame's checksum, tries the other site, and otherwise gives `TRYAGAIN`.
-`archive verify` checks the chain up to the logged hash, and replaces a bad object from the other site, with separate credentials.
+- **The trim record is two meta keys in one transaction.** `archive_state` is a protobuf message with everything. `archive_coverage` repeats the ranges and the hold LSN for the applier, so that the store needs no protobuf and knows nothing of sites.
+- **One representation of the log that a node must hold.** The applier removes archived ranges from `log_payload_ranges`, and `list_required_ranges` adds the unarchived log. Trimming, checkpoints and the backfill all use it.
+- **Two LSNs.** `archived_lsn` only increases, because trimmed log does not return. The hold LSN decreases when a location is replaced, and stops trimming until that is filled.
+- **The uploader's name is in the record.** That needs no message from the primary and no lease. It cannot change while nothing commits, but then there is little to upload.
+- **An uploader stops at the LSN at which it read the record.** So it never passes a stop or a new gap that it has not seen.
+- **A branch starts at the head,** the highest end that any location has had. No entry moves backwards. A lagging location still gets the older objects under the parent's name, and the bytes are the same.
+- **Gaps are legal.** The chain hash covers each object's start LSN, so it distinguishes a deliberate gap from a lost object. One mechanism serves an old log with trimmed segments, `archive stop` and `start`, and a frame that is damaged on every node. A gap's payloads stay on the nodes.
+- **The one-archive rule names its site.** "Any one archive" would let the nodes trim up to the end of the destroyed location, which can be ahead of the survivor.
+- **Reads take the record from the store each time.** A cached copy could be older than the state by which the node has trimmed, and would answer `TRIMMED`.
 
-## Restore to a time
-
-1. Choose the branch; with several, the operator must. Follow its parents.
-2. Find the last frame at or before T by binary search, since version 2 log time never decreases. Version 1 times are untrusted, and need `--position`.
-3. Refuse T unless a later frame is archived, and name the last restorable time. Print the transactions on both sides.
-4. Fetch that history's newest checkpoint at or below the cut through `FileWriter` and `check_copy`, or start empty if the archive starts at LSN 0.
-5. Run `replay_backup_log` over a `FrameSource`, checking the chain and the epochs. A gap in both sites is an error.
-
-The result is a new cluster with new tokens, started by `store rebuild`. Its first branch names the old cluster as its parent, so old payloads stay readable without a copy; the parent's objects must be kept.
-Its base is the start of the object that holds the cut, whose kept frames stay local until uploaded. Ids after the cut are unused again.
-
-## Options that lose
+## Options that lost
 
 | Option | Reason |
 |---|---|
@@ -100,14 +36,27 @@ Its base is the start of the object that holds the cut, whose kept frames stay l
 | Only fixed LSN ranges | Unbounded lag at light load |
 | The uploader's timer cuts objects | Two uploaders disagree |
 | The trim record in etcd | It can roll back apart from the log |
-| Backfill as ordinary damage | Hours of false alerts, in which real damage is hidden |
+| Put the unarchived log into `log_payload_ranges` | Under `payload_storage = "blob"` the copier consumes those ranges |
+| A new branch for each gap | A restore would ask for a branch although there is one history |
+| Skip unreadable log automatically | A stopped peer or a backup may have it, and a gap is permanent |
+| End the one-archive rule automatically | On an idle cluster the lost location looks complete, so the rule would end at once |
+| Fill a replacement through one sequential reader | One S3 stream (81 to 101 MB/s, measured elsewhere) never catches up with 300 MB/s |
+| Archive reads on the ordinary read workers | A hung location would block every read that misses the cache |
+| Delete expired objects | A payload shares its object with the rows that a restore needs, and a replacement could no longer be verified from the start |
 
-## Work packages
+## Measurements
 
-| | Files in `src/` | Provides |
+MEASUREMENTS
+
+## Bugs found before the release
+
+| Bug | Found by | Fix |
 |---|---|---|
-| 1 | `copy/`, `node/copy_service`, `node/storage/payload_coverage` | `PayloadBackfill`, `list_missing_ranges`; repair from a `FrameSource` |
-| 2 | New `archive/{object_store,s3_store,directory_store}` | `ObjectStore::{put_if_absent,read_range,list_after,replace}`, and a faulty test double |
-| 3 | New `archive/{format,branch,uploader,reader}` | `ArchiveUploader` on `CopyHost`; `ArchiveReader`, a `FrameSource::read_frames(lsn, max_bytes)` |
-| 4 | `consensus/`, `admin/`, `node/storage/log_retention`, new `archive/state` | `ArchiveState`, `ArchiveProgress`, holder checks. The store's owner adds `archived_lsn`, and the executor's owner `log_meta_key` |
-| 5 | `tools/backup/`, new `tools/cli/archive_commands` | Checkpoint upload, restore, verification, listing of transfers |
+| A truncated write of a branch or record object blocked its location for ever. Only log objects were replaced | The simulator, in 18 of 200 seeds | Every object that fails its own checksum after an upload is replaced |
+
+## Not built
+
+- The repair of a node's damaged segment asks only its peers, not the archive. Reads of that range do use the archive.
+- After `archive stop`, trimmed payloads are not copied back to the nodes.
+- Payloads never leave the archive, whatever `payload_retention` says.
+- A request to a directory has no timeout. A hung network file system blocks its threads, and the node's shutdown.

@@ -16,6 +16,7 @@ constexpr Duration kReportTimeout = 1500ms;
 constexpr Duration kFirstReportTimeout = 500ms;  // A new primary replaces no uploader before it.
 constexpr Duration kSampleInterval = 4s;
 constexpr Duration kMaxHealthyLag = 10s;
+constexpr Duration kMisconfigurationTimeout = 15s;  // Every node has read a new location's id by then.
 
 // The last one never ends.
 LsnRanges list_segments(const log::Log& log) {
@@ -43,6 +44,7 @@ Coordinator::Coordinator(std::optional<ArchiveState> state, const consensus::Clu
     spdlog::info("the archive continues as branch {}", format_branch_id(get_last_branch_id(state_)));
   }
   if (!sites.empty()) set_sites(state_, sites);
+  for (const ArchiveEntry& entry : state_.archives()) supervisions_.try_emplace(entry.site());
   if (!state_.is_stopped() || !sites.empty()) log_state();
 }
 
@@ -100,6 +102,7 @@ void Coordinator::handle_tick(Lsn commit_lsn, std::int64_t log_time_us, TimePoin
       std::ranges::min_element(state_.archives(), {}, [](const ArchiveEntry& entry) { return entry.end().lsn(); });
   if (slowest != state_.archives().end()) timeline_.forget_writes(Lsn{slowest->end().lsn()});
   if (now - start_time_ >= kFirstReportTimeout) assign_uploaders();
+  for (const ArchiveEntry& entry : state_.archives()) check_node_access(entry);
   if (has_progress_ && now >= next_progress_time_) log_state();
 }
 
@@ -112,6 +115,18 @@ void Coordinator::assign_uploaders() {
     entry.set_uploader(uploader);
     log_state();
   }
+}
+
+// Such as a directory that each host has on its own disk. Otherwise only a failed read would reveal it.
+void Coordinator::check_node_access(const ArchiveEntry& entry) {
+  const auto node = std::ranges::find_if(reports_, [&](const NodeReports::value_type& candidate) {
+    const consensus::LocationReport* location = candidate.second.find_location(entry.site());
+    return candidate.second.site == entry.site() &&
+           (location == nullptr || !location->access_error().empty() || location->location_id() != entry.location_id());
+  });
+  Supervision& supervision = supervisions_[entry.site()];
+  supervision.misconfigured_node = node == reports_.end() ? "" : node->first;
+  supervision.misconfiguration_timer.update(node != reports_.end() && find_error(entry).empty(), now_);
 }
 
 Result<> Coordinator::apply_command(const consensus::ArchiveCommand& command) {
@@ -175,9 +190,7 @@ std::string Coordinator::find_error(const ArchiveEntry& entry) const {
   if (location == nullptr)
     return now_ - start_time_ < kReportTimeout ? "" : "no running node has an [[archive]] table for it";
   if (!location->access_error().empty()) return fmt::format("{}: {}", node->first, location->access_error());
-  const auto supervision = supervisions_.find(entry.site());
-  if (supervision == supervisions_.end() || compute_lag(entry.end()) == Duration{}) return "";
-  return supervision->second.error;
+  return compute_lag(entry.end()) == Duration{} ? "" : supervisions_.at(entry.site()).error;
 }
 
 consensus::ArchiveStatus Coordinator::make_status() const {
@@ -190,8 +203,7 @@ consensus::ArchiveStatus Coordinator::make_status() const {
     health.set_lag_ms(to_milliseconds(compute_lag(entry.end())));
     health.set_lag_bytes(commit_lsn_ - Lsn{entry.end().lsn()});
     health.set_error(find_error(entry));
-    if (const auto supervision = supervisions_.find(entry.site()); supervision != supervisions_.end())
-      health.set_checkpoint_time_ms(supervision->second.checkpoint_time_ms);
+    health.set_checkpoint_time_ms(supervisions_.at(entry.site()).checkpoint_time_ms);
   }
   const ArchivePoint hold_point = find_hold_point(state_);
   status.set_hold_lsn(hold_point.lsn());
@@ -222,10 +234,12 @@ void Coordinator::add_problems(consensus::ArchiveStatus& status) const {
     } else if (lag > kMaxHealthyLag) {
       add_problem(entry.site(), fmt::format("lags by {}", format_rounded_duration(lag)));
     }
-    if (const auto supervision = supervisions_.find(entry.site());
-        supervision != supervisions_.end() && supervision->second.unreadable_lsn) {
+    const Supervision& supervision = supervisions_.at(entry.site());
+    if (supervision.misconfiguration_timer.has_held_for(kMisconfigurationTimeout))
+      add_problem(entry.site(), fmt::format("is unreachable or another location for {}", supervision.misconfigured_node));
+    if (supervision.unreadable_lsn) {
       add_problem(entry.site(), fmt::format("waits for the log at LSN {}; if no node or backup has an intact copy, "
-                                            "run: sitelog archive skip", *supervision->second.unreadable_lsn));
+                                            "run: sitelog archive skip", *supervision.unreadable_lsn));
     }
     if (!entry.location_id().empty() &&
         std::ranges::count(state_.archives(), entry.location_id(), &ArchiveEntry::location_id) > 1)

@@ -40,11 +40,14 @@ class Coordinator {
     std::string error;  // Lasts until the archive advances, whoever uploads.
     std::optional<Lsn> unreadable_lsn;
     std::int64_t checkpoint_time_ms = 0;
+    std::string misconfigured_node;  // One in the archive's site that does not see this location.
+    ConditionTimer misconfiguration_timer;
   };
 
   void handle_location_report(const std::string& node, const consensus::LocationReport& report,
                               ArchiveEntry& entry);
   void assign_uploaders();
+  void check_node_access(const ArchiveEntry& entry);
   Result<> skip_unreadable_log();
   void resume_archiving();
   void log_state();

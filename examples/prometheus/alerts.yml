@@ -123,6 +123,25 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "This node's store is corrupt, and no member has supplied a replacement yet."}
 
+      - alert: SitelogArchiveProblem
+        expr: max by (job) (sitelog_archive_problems and sitelog:selected_monitor) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "An archive fails or lags. sitelog archive status names the cause."}
+
+      - alert: SitelogArchiveFillsDisks
+        expr: >
+          min by (job) (sitelog_archive_disk_full_seconds and sitelog_archive_problems > 0 and sitelog:selected_monitor)
+          < 2 * 3600
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "An archive has a problem, and untrimmed log will fill a disk within 2 hours."}
+
+      - alert: SitelogArchiveRuleWeakened
+        expr: max by (job) (sitelog_archive_rule_weakened and sitelog:selected_monitor) == 1
+        labels: {severity: warning}
+        annotations: {summary: "The nodes trim log that only one site's archive holds."}
+
       - alert: SitelogCommitLatencyHigh
         expr: histogram_quantile(0.99, sum by (job, le) (rate(sitelog_commit_latency_seconds_bucket[2m]))) > 0.03
         for: 3m

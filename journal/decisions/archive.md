@@ -2,7 +2,7 @@
 
 **Problem.** At 150,000 transfers/s the recommended disk fills in 3.4 hours (calculated), and the law forbids deleting payloads. Losing both sites lost everything since the last backup.
 
-This entry covers the node's side: uploading, trimming and reading. [The manual](../../docs/archive.md) describes the result.
+This entry covers the node's side: uploading, trimming and reading. [The manual](../../docs/archive.md) describes the result, and [another entry](restore-to-a-time.md) the objects and the restore.
 
 **Principle:** a recovery's proof concerns only log above a store's applied LSN. Uploads and trimming concern only committed log. Neither is a condition of a commit, and an archive is never a reporter of a recovery.
 

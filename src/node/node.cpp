@@ -59,7 +59,7 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
                make_random_id()),
       checkpoints_(archive_, directory_.get_copy_disk(), make_copy_origin(), storage_.get_database(),
                    config.storage.archive_checkpoint_interval),
-      admin_(storage_.get_database(), storage_.get_log(), make_admin_callbacks()),
+      admin_(storage_.get_database(), storage_.get_log(), archived_log_, make_admin_callbacks()),
       maintenance_(config.storage, directory_,
                    [this] { return std::min(copies_.get_pinned_lsn(), archive_.get_pinned_lsn()); }),
       log_scrubber_(config.storage, directory_.get_path(), storage_.get_log(), storage_.get_commit_lsn()),

@@ -26,13 +26,16 @@ consensus::ArchiveStatus get_archive_status(const World& world, const Cluster& c
 bool have_archives_caught_up(const World& world, const Cluster& cluster) {
   const consensus::ArchiveStatus status = get_archive_status(world, cluster);
   return status.archives_size() == 2 && status.problems().empty() &&
-         std::ranges::all_of(status.state().archives(), [&](const consensus::ArchiveEntry& entry) {
-           return entry.end().lsn() == status.state().archived_lsn() && entry.end().lsn() != 0;
-         }) &&
+         std::ranges::all_of(status.state().archives(),
+                             [&](const consensus::ArchiveEntry& entry) {
+                               return entry.end().lsn() == status.state().archived_lsn() &&
+                                      entry.end().lsn() != 0;
+                             }) &&
          status.lag_ms() == 0;
 }
 
-void submit_archive_command(const World& world, const Cluster& cluster, const consensus::ArchiveCommand& command) {
+void submit_archive_command(const World& world, const Cluster& cluster,
+                            const consensus::ArchiveCommand& command) {
   if (SimulatedNode* primary = find_primary(world, cluster)) primary->submit_archive_command(command);
 }
 
@@ -41,7 +44,8 @@ ArchiveScenario::ArchiveScenario(World& world, Cluster& cluster)
       cluster_(cluster),
       emptied_index_(world.random.draw_index(6)),
       has_stops_(world.random.draw_percent(20)) {
-  ArchiveSites& sites = world.archives.emplace(std::array<std::string, 2>{"site0", "site1"}, world.log_oracle);
+  ArchiveSites& sites =
+      world.archives.emplace(std::array<std::string, 2>{"site0", "site1"}, world.log_oracle);
   if (has_stops_) sites.allow_unarchived_trims();
   schedule_fault();
 }
@@ -71,11 +75,13 @@ void ArchiveScenario::check_archives() {
   const bool may_skip = world_.statistics.damage_count != 0 || has_stops_;
   for (Duration elapsed{}; !have_archives_caught_up(world_, cluster_); elapsed += 200ms) {
     const consensus::ArchiveStatus status = get_archive_status(world_, cluster_);
-    CHECK_INVARIANT(elapsed < kCatchUpTimeout, "the archives did not catch up: {}", status.ShortDebugString());
+    CHECK_INVARIANT(elapsed < kCatchUpTimeout, "the archives did not catch up: {}",
+                    status.ShortDebugString());
     consensus::ArchiveCommand command;
     if (status.state().is_stopped()) command.set_is_stopped(false);
     if (may_skip && (elapsed + 1s) % kOperatorInterval == 0s) command.set_skips_unreadable_log(true);
-    if (command.body_case() != consensus::ArchiveCommand::BODY_NOT_SET) submit_archive_command(world_, cluster_, command);
+    if (command.body_case() != consensus::ArchiveCommand::BODY_NOT_SET)
+      submit_archive_command(world_, cluster_, command);
     world_.scheduler.run_for(200ms);
   }
   world_.archives.value().check_locations(get_archive_status(world_, cluster_).state());

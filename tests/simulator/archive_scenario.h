@@ -9,9 +9,11 @@ consensus::ArchiveStatus get_archive_status(const World& world, const Cluster& c
 // Returns whether the primary has one, and both archives hold every write.
 bool have_archives_caught_up(const World& world, const Cluster& cluster);
 // Gives `command` to the primary, if it runs, without awaiting the result.
-void submit_archive_command(const World& world, const Cluster& cluster, const consensus::ArchiveCommand& command);
+void submit_archive_command(const World& world, const Cluster& cluster,
+                            const consensus::ArchiveCommand& command);
 
-// Adds the faults of the archive's locations, and an operator who stops and starts archiving, to a random run.
+// Adds the faults of the archive's locations, and an operator who stops and starts archiving, to a random
+// run.
 class ArchiveScenario {
  public:
   // The references must outlive the scenario. Create it before the nodes start.
@@ -25,7 +27,8 @@ class ArchiveScenario {
 
   World& world_;
   Cluster& cluster_;
-  const std::size_t emptied_index_;  // The only location that can be emptied, if there is one with this index.
+  const std::size_t
+      emptied_index_;  // The only location that can be emptied, if there is one with this index.
   const bool has_stops_;
 };
 

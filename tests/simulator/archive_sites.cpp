@@ -5,9 +5,11 @@
 
 namespace sitelog::simulator {
 
-ArchiveSites::ArchiveSites(const std::array<std::string, 2>& sites, const LogOracle& oracle) : oracle_(oracle) {
+ArchiveSites::ArchiveSites(const std::array<std::string, 2>& sites, const LogOracle& oracle)
+    : oracle_(oracle) {
   for (const std::string& site : sites)
-    sites_.push_back({site, std::make_shared<test_support::FaultyObjectStore>(fmt::format("memory://{}/", site))});
+    sites_.push_back(
+        {site, std::make_shared<test_support::FaultyObjectStore>(fmt::format("memory://{}/", site))});
 }
 
 std::vector<archive::SiteLocation> ArchiveSites::list_locations() const {
@@ -28,7 +30,8 @@ void ArchiveSites::empty_location(std::size_t index) {
 
 void ArchiveSites::check_trim(const store::Database& database, LsnRange segment) {
   if (!checks_trims_) return;
-  const std::optional<archive::ArchiveState> state = get_or_throw(archive::read_archive_state(database)).state;
+  const std::optional<archive::ArchiveState> state =
+      get_or_throw(archive::read_archive_state(database)).state;
   CHECK_INVARIANT(state.has_value(), "LSN {} was trimmed before the first trim record", segment.begin);
   for (const LsnRange range : intersect_ranges(archive::list_object_ranges(*state), {segment})) {
     for (std::size_t index = 0; index < sites_.size(); ++index) {
@@ -43,19 +46,21 @@ void ArchiveSites::check_locations(const archive::ArchiveState& state) {
     archive::Sha256 chain{};
     for (const LsnRange range : archive::list_object_ranges(state, Lsn{end.lsn()}))
       chain = check_range(index, state, range, chain);
-    CHECK_INVARIANT(chain == archive::decode_chain(end.chain()), "the chain of {} differs from the logged one",
-                    sites_[index].name);
+    CHECK_INVARIANT(chain == archive::decode_chain(end.chain()),
+                    "the chain of {} differs from the logged one", sites_[index].name);
   }
 }
 
-archive::Sha256 ArchiveSites::check_range(std::size_t index, const archive::ArchiveState& state, LsnRange range,
-                                          std::optional<archive::Sha256> previous_chain) {
+archive::Sha256 ArchiveSites::check_range(std::size_t index, const archive::ArchiveState& state,
+                                          LsnRange range, std::optional<archive::Sha256> previous_chain) {
   const Site& site = sites_.at(index);
   site.store->set_fault(Fault::kNone);
   for (Lsn lsn = range.begin; lsn < range.end;) {
-    archive::ArchiveReader reader({site.store}, archive::make_branch(state, archive::find_branch_index(state, lsn)).id);
+    archive::ArchiveReader reader({site.store},
+                                  archive::make_branch(state, archive::find_branch_index(state, lsn)).id);
     const Result<archive::LogObject> object = reader.read_object(lsn);
-    CHECK_INVARIANT(object.has_value(), "the archive of {} lacks LSN {}: {}", site.name, lsn, object.error().message);
+    CHECK_INVARIANT(object.has_value(), "the archive of {} lacks LSN {}: {}", site.name, lsn,
+                    object.error().message);
     CHECK_INVARIANT(previous_chain.value_or(object->header.previous_chain) == object->header.previous_chain,
                     "the chain of {} is broken at LSN {}", site.name, lsn);
     for (const log::Frame& frame : object->frames) {

@@ -145,7 +145,8 @@ TEST_P(ArchiveTest, ReplacementDoesNotCountWhileItsSourceLacksAnObject) {
   run_for(4s);
   for (const auto& node : get_cluster().get_nodes()) ASSERT_TRUE(wait_for_trim(node->get_name()));
   const archive::BranchId branch = archive::get_last_branch_id(get_status().state());
-  const std::vector<Lsn> end_lsns = get_or_throw(archive::list_log_objects(sites_.get_store(kMain), branch, {}, 2));
+  const std::vector<Lsn> end_lsns =
+      get_or_throw(archive::list_log_objects(sites_.get_store(kMain), branch, {}, 2));
   const std::map<std::string, std::string> objects = sites_.get_store(kMain).copy_objects();
   sites_.allow_unarchived_trims();
   sites_.get_store(kMain).remove_object(archive::format_log_object_name(branch, end_lsns.back()));
@@ -192,7 +193,8 @@ TEST_P(ArchiveTest, ForcedPromotionStartsABranchAndLeavesTheDiscardedLog) {
   ASSERT_TRUE(wait_for_confirmation(60s));
   run_for(5s);
   ASSERT_NO_FATAL_FAILURE(check_archives());
-  const archive::Branch branch = archive::make_branch(get_status().state(), get_status().state().branches_size() - 1);
+  const archive::Branch branch =
+      archive::make_branch(get_status().state(), get_status().state().branches_size() - 1);
   EXPECT_EQ(branch.parent, parent);
   EXPECT_EQ(branch.fork_lsn, fork_lsn);
   EXPECT_GT(get_or_throw(archive::find_last_log_object(sites_.get_store(kDr), parent)), fork_lsn);
@@ -203,8 +205,8 @@ TEST_P(ArchiveTest, PrimaryIgnoresAReportOfAnotherBranch) {
   ASSERT_NO_FATAL_FAILURE(start_archiving());
   const consensus::ArchiveState state = get_status().state();
   node::NodeStorage& storage = get_node("main1").get_storage();
-  archive::Coordinator coordinator(
-      state, get_record(), {}, storage.get_log(), storage.get_commit_lsn(), [](const auto&, const auto&) {}, {});
+  archive::Coordinator coordinator(state, get_record(), {}, storage.get_log(), storage.get_commit_lsn(),
+                                   [](const auto&, const auto&) {}, {});
   const consensus::ArchiveEntry& entry = state.archives(0);
   archive::NodeReport node;
   consensus::LocationReport& location = *node.report.add_locations();
@@ -226,7 +228,8 @@ TEST_P(ArchiveTest, OperatorSkipsAFrameThatIsDamagedOnEveryNode) {
   run_for(3s);
   const Lsn lsn = get_node("main1").get_storage().get_end_lsn();
   run_for(10s);
-  for (const auto& node : get_cluster().get_nodes()) node->get_disk().flip_log_bit(node->get_storage().get_log(), lsn);
+  for (const auto& node : get_cluster().get_nodes())
+    node->get_disk().flip_log_bit(node->get_storage().get_log(), lsn);
   for (const std::size_t index : {kMain, kDr}) sites_.set_fault(index, Fault::kNone);
   run_for(5s);
   EXPECT_THAT(get_status().problems(), Contains(HasSubstr("sitelog archive skip")));

@@ -24,8 +24,8 @@ struct DiscardedLog {
   std::vector<std::string> errors;
 };
 
-Result<> find_branch_end(const std::shared_ptr<archive::ObjectStore>& store, const consensus::ClusterRecord& record,
-                         DiscardedLog& discarded) {
+Result<> find_branch_end(const std::shared_ptr<archive::ObjectStore>& store,
+                         const consensus::ClusterRecord& record, DiscardedLog& discarded) {
   const Result<std::vector<archive::BranchId>> branches = archive::list_branches({store});
   SITELOG_RETURN_IF_ERROR(branches);
   for (const archive::BranchId& branch : *branches) {
@@ -61,7 +61,8 @@ Result<> count_transactions(Lsn start_lsn, DiscardedLog& discarded) {
   return {};
 }
 
-DiscardedLog find_discarded_log(const config::Config& config, const consensus::ClusterRecord& record, Lsn start_lsn) {
+DiscardedLog find_discarded_log(const config::Config& config, const consensus::ClusterRecord& record,
+                                Lsn start_lsn) {
   DiscardedLog discarded;
   const auto record_error = [&](const Error& error) { discarded.errors.push_back(error.message); };
   const auto locations = node::open_site_locations(config, /*own_site=*/"", kRequestTimeout);
@@ -90,20 +91,23 @@ void add_discarded_archive_commits(const config::Config& config, const consensus
   if (config.archives.empty()) return;
   const DiscardedLog discarded = find_discarded_log(config, record, start_lsn);
   const std::string branch = discarded.branch ? archive::format_branch_id(*discarded.branch) : "";
-  report.json["discarded_archive_commits"] = {{"transaction_count", discarded.transaction_count},
-                                              {"complete", discarded.errors.empty()},
-                                              {"branch", make_optional_string(branch)},
-                                              {"start_lsn", start_lsn.get_offset()},
-                                              {"end_lsn", std::max(start_lsn, discarded.end_lsn).get_offset()},
-                                              {"errors", discarded.errors}};
+  report.json["discarded_archive_commits"] = {
+      {"transaction_count", discarded.transaction_count},
+      {"complete", discarded.errors.empty()},
+      {"branch", make_optional_string(branch)},
+      {"start_lsn", start_lsn.get_offset()},
+      {"end_lsn", std::max(start_lsn, discarded.end_lsn).get_offset()},
+      {"errors", discarded.errors}};
   std::vector<std::string> parts;
   if (discarded.transaction_count != 0) {
-    parts.push_back(fmt::format("{}, from {} to {}; branch {} keeps them, from LSN {} to {}", discarded.transaction_count,
-                                format_unix_time(discarded.first_time_us / 1000),
-                                format_unix_time(discarded.last_time_us / 1000), branch, start_lsn, discarded.end_lsn));
+    parts.push_back(fmt::format("{}, from {} to {}; branch {} keeps them, from LSN {} to {}",
+                                discarded.transaction_count, format_unix_time(discarded.first_time_us / 1000),
+                                format_unix_time(discarded.last_time_us / 1000), branch, start_lsn,
+                                discarded.end_lsn));
   }
   if (!discarded.errors.empty())
-    parts.push_back(fmt::format("{}UNKNOWN: {}", parts.empty() ? "" : "whether there are more is ", fmt::join(discarded.errors, "; ")));
+    parts.push_back(fmt::format("{}UNKNOWN: {}", parts.empty() ? "" : "whether there are more is ",
+                                fmt::join(discarded.errors, "; ")));
   if (parts.empty()) parts.emplace_back("none");
   report.text += fmt::format("Archived transactions that are discarded: {}.\n", fmt::join(parts, "; "));
 }

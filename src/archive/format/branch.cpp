@@ -45,8 +45,13 @@ Result<Branch> parse_branch_object(const BranchId& id, const SharedBytes& bytes)
 Result<> upload_branch(ObjectStore& store, const Branch& branch) {
   const StoredBranch stored{branch.id, branch.parent.value_or(branch.id), branch.fork_lsn, branch.base_lsn,
                             branch.base_chain};
-  return upload_object(store, format_branch_object_name(branch.id),
-                       env::encode_checksummed_file(kBranchVersion, view_bytes(stored)));
+  const std::string name = format_branch_object_name(branch.id);
+  const std::string bytes = env::encode_checksummed_file(kBranchVersion, view_bytes(stored));
+  return upload_object(store, name, bytes).or_else([&](const Error& error) {
+    return replace_if_damaged(store, name, bytes, error, [&](const SharedBytes& stored_bytes) {
+      return parse_branch_object(branch.id, stored_bytes).map([](const Branch&) {});
+    });
+  });
 }
 
 Result<Branch> read_branch(const Locations& locations, const BranchId& id) {
@@ -116,10 +121,13 @@ Result<consensus::ClusterRecord> parse_record_object(const BranchId& branch, con
 
 Result<> upload_record(ObjectStore& store, const BranchId& branch, const consensus::ClusterRecord& record) {
   const std::string name = format_record_name(branch, record);
-  return upload_object(store, name, env::encode_checksummed_file(kRecordVersion, record.SerializeAsString()),
-                       [&](const SharedBytes& bytes) {
-                         return parse_record_object(branch, name, bytes).map([](const auto&) {});
-                       });
+  const std::string bytes = env::encode_checksummed_file(kRecordVersion, record.SerializeAsString());
+  const auto validate = [&](const SharedBytes& stored_bytes) {
+    return parse_record_object(branch, name, stored_bytes).map([](const auto&) {});
+  };
+  return upload_object(store, name, bytes, validate).or_else([&](const Error& error) {
+    return replace_if_damaged(store, name, bytes, error, validate);
+  });
 }
 
 Result<consensus::ClusterRecord> read_newest_record(const Locations& locations, const BranchId& branch) {

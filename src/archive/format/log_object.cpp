@@ -45,6 +45,14 @@ constexpr std::size_t get_index_bytes(std::size_t log_bytes) {
 }
 static_assert(get_index_bytes(kMaxObjectLogBytes) <= kMaxLogIndexBytes);
 
+// A fresh buffer for each object would cost more in page faults than its hash does.
+std::shared_ptr<char> allocate_object_buffer(std::size_t byte_count) {
+  static const auto pool = std::make_shared<env::BufferPool>(17 * kMiB);
+  const bool is_usual_size =
+      byte_count > pool->get_buffer_bytes() / 4 && byte_count <= pool->get_buffer_bytes();
+  return is_usual_size ? pool->acquire_buffer() : env::allocate_aligned(byte_count);
+}
+
 // Replaces each block by its compressed form, if that is worth the cost.
 class BlockCompressor {
  public:
@@ -101,7 +109,7 @@ EncodedLogObject::EncodedLogObject(const BranchId& branch, std::span<const log::
   header_.content_hash = compute_sha256(parts);
 
   byte_count_ = get_index_bytes(log_bytes);
-  buffer_ = env::allocate_aligned(byte_count_ + log_bytes);
+  buffer_ = allocate_object_buffer(byte_count_ + log_bytes);
   BlockCompressor compressor;
   std::size_t frame_index = 0;
   for (std::size_t offset = 0; offset < log_bytes; offset += kLogBlockBytes) {

@@ -1,12 +1,31 @@
 #include "archive/format/object_upload.h"
 
+#include <spdlog/spdlog.h>
+
 namespace sitelog::archive {
 
 namespace {
 
+// The allocator reuses buffers of this size. Those of a whole object cost a page fault for each page.
+constexpr std::size_t kReadBackBytes = 4 * kMiB;
+
+Result<bool> has_same_bytes(ObjectStore& store, const std::string& name, std::string_view bytes) {
+  for (std::size_t offset = 0;; offset += kReadBackBytes) {
+    const bool is_last = bytes.size() - offset <= kReadBackBytes;
+    // The extra byte reveals a longer object.
+    const Result<SharedBytes> stored_bytes =
+        store.read_range(name, offset, kReadBackBytes + (is_last ? 1 : 0));
+    SITELOG_RETURN_IF_ERROR(stored_bytes);
+    const bool is_same = stored_bytes->get_view() == bytes.substr(offset, kReadBackBytes);
+    if (is_last || !is_same) return is_same;
+  }
+}
+
 Result<> read_back(ObjectStore& store, const std::string& name, std::string_view bytes,
                    const EquivalenceCheck& check_equivalence) {
-  const Result<SharedBytes> stored_bytes = store.read_object(name);
+  const Result<bool> is_same = has_same_bytes(store, name, bytes);
+  if (is_same && *is_same) return {};
+  const Result<SharedBytes> stored_bytes = is_same.and_then([&](bool) { return store.read_object(name); });
   if (!stored_bytes) return wrap_error(stored_bytes.error(), "cannot read an uploaded object back");
   if (stored_bytes->get_view() == bytes) return {};
   const Result<> checked =
@@ -27,6 +46,15 @@ Result<> upload_object(ObjectStore& store, const std::string& name, std::string_
 Result<> replace_object(ObjectStore& store, const std::string& name, std::string_view bytes) {
   SITELOG_RETURN_IF_ERROR(store.replace(name, bytes));
   return read_back(store, name, bytes, {});
+}
+
+Result<> replace_if_damaged(ObjectStore& store, const std::string& name, std::string_view bytes,
+                            const Error& error, const EquivalenceCheck& validate) {
+  if (error.code != ErrorCode::kCorruption) return tl::unexpected(error);
+  const Result<> validated = store.read_object(name).and_then(validate);
+  if (validated || validated.error().code != ErrorCode::kCorruption) return tl::unexpected(error);
+  spdlog::warn("replacing a damaged object: {}", error.message);
+  return replace_object(store, name, bytes);
 }
 
 Result<> upload_log_object(ObjectStore& store, const EncodedLogObject& object) {

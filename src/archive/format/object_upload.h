@@ -22,4 +22,9 @@ Result<> upload_log_object(ObjectStore& store, const EncodedLogObject& object);
 // Overwrites a damaged object, and reads it back.
 Result<> replace_object(ObjectStore& store, const std::string& name, std::string_view bytes);
 
+// Continues an upload that has failed with `error`. Replaces the stored object if `validate` returns
+// ErrorCode::kCorruption for it. An intact one stays: it shows that two histories have used this name.
+Result<> replace_if_damaged(ObjectStore& store, const std::string& name, std::string_view bytes,
+                            const Error& error, const EquivalenceCheck& validate);
+
 }  // namespace sitelog::archive

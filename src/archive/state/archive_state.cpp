@@ -57,7 +57,8 @@ bool is_on_branch(const ArchiveState& state, const consensus::ClusterRecord& rec
   const BranchId branch = get_last_branch_id(state);
   // Otherwise: after a forced promotion, two histories compete for the names of one branch.
   return branch.cluster_id == record.cluster_id() &&
-         (branch.epoch == consensus::find_last_branch_epoch(record) || is_mutated("archive_without_branches"));
+         (branch.epoch == consensus::find_last_branch_epoch(record) ||
+          is_mutated("archive_without_branches"));
 }
 
 const ArchiveEntry* find_entry(const ArchiveState& state, std::string_view site) {
@@ -79,8 +80,9 @@ ArchivePoint find_hold_point(const ArchiveState& state) {
       return (other.location_id() != entry.location_id() && other.end().lsn() >= entry.end().lsn()) ||
              is_mutated("trim_after_one_archive");
     };
-    const bool is_sufficient = state.only_site().empty() ? std::ranges::any_of(state.archives(), is_second_copy)
-                                                         : entry.site() == state.only_site();
+    const bool is_sufficient = state.only_site().empty()
+                                   ? std::ranges::any_of(state.archives(), is_second_copy)
+                                   : entry.site() == state.only_site();
     if (is_sufficient && entry.end().lsn() > point.lsn()) point = entry.end();
   }
   return point;
@@ -105,9 +107,11 @@ Result<FrameContent> inspect_frame(const log::Frame& frame) {
   FrameContent content;
   for (const log::Record record : frame) {
     SITELOG_RETURN_IF_ERROR(store::decode_record(record.bytes, changes));
-    const bool is_client_write = std::ranges::any_of(changes, [](const store::Change& change) { return change.key.space != store::KeySpace::kMeta; });
+    const bool is_client_write = std::ranges::any_of(
+        changes, [](const store::Change& change) { return change.key.space != store::KeySpace::kMeta; });
     content.client_write_count += is_client_write ? 1 : 0;
-    content.has_cut |= !is_client_write && std::ranges::count(changes, kArchiveCutKey, &store::Change::key) != 0;
+    content.has_cut |=
+        !is_client_write && std::ranges::count(changes, kArchiveCutKey, &store::Change::key) != 0;
   }
   return content;
 }

@@ -66,7 +66,8 @@ void Coordinator::handle_location_report(const std::string& node, const consensu
   Supervision& supervision = supervisions_[entry.site()];
   if (report.location_id() != entry.location_id()) {
     if (!entry.location_id().empty())
-      spdlog::warn("the archive of site {} is another location now, and counts once it is filled", entry.site());
+      spdlog::warn("the archive of site {} is another location now, and counts once it is filled",
+                   entry.site());
     set_location_id(state_, entry, report.location_id());
     supervision = {};
     return log_state();
@@ -98,8 +99,8 @@ void Coordinator::handle_tick(Lsn commit_lsn, std::int64_t log_time_us, TimePoin
 
   timeline_.record_commits(log_, commit_lsn, now);
   if (timeline_.take_due_cut(now)) log_meta_key_(kArchiveCutKey, "");
-  const auto slowest =
-      std::ranges::min_element(state_.archives(), {}, [](const ArchiveEntry& entry) { return entry.end().lsn(); });
+  const auto slowest = std::ranges::min_element(state_.archives(), {},
+                                                [](const ArchiveEntry& entry) { return entry.end().lsn(); });
   if (slowest != state_.archives().end()) timeline_.forget_writes(Lsn{slowest->end().lsn()});
   if (now - start_time_ >= kFirstReportTimeout) assign_uploaders();
   for (const ArchiveEntry& entry : state_.archives()) check_node_access(entry);
@@ -122,7 +123,8 @@ void Coordinator::check_node_access(const ArchiveEntry& entry) {
   const auto node = std::ranges::find_if(reports_, [&](const NodeReports::value_type& candidate) {
     const consensus::LocationReport* location = candidate.second.find_location(entry.site());
     return candidate.second.site == entry.site() &&
-           (location == nullptr || !location->access_error().empty() || location->location_id() != entry.location_id());
+           (location == nullptr || !location->access_error().empty() ||
+            location->location_id() != entry.location_id());
   });
   Supervision& supervision = supervisions_[entry.site()];
   supervision.misconfigured_node = node == reports_.end() ? "" : node->first;
@@ -149,7 +151,8 @@ Result<> Coordinator::apply_command(const consensus::ArchiveCommand& command) {
 // Objects beyond the head may exist that no record mentions. A gap ends after them, so no later object can
 // need one of their names.
 void Coordinator::resume_archiving() {
-  if (!contains_range(list_segments(log_), {Lsn{state_.head().lsn()}, Lsn::max()})) skip_log(state_, commit_lsn_);
+  if (!contains_range(list_segments(log_), {Lsn{state_.head().lsn()}, Lsn::max()}))
+    skip_log(state_, commit_lsn_);
   timeline_ = WriteTimeline(commit_lsn_, now_);
 }
 
@@ -159,7 +162,9 @@ Result<> Coordinator::skip_unreadable_log() {
     if (!lsn || entry.end().lsn() != state_.head().lsn()) continue;
     // Only the start of a segment is known to be a frame boundary.
     const std::optional<log::SegmentInfo> segment = log_.find_segment_from(*lsn);
-    const Lsn end_lsn = !segment ? commit_lsn_ : segment->start_lsn > *lsn ? segment->start_lsn : segment->end_lsn;
+    const Lsn end_lsn = !segment                    ? commit_lsn_
+                        : segment->start_lsn > *lsn ? segment->start_lsn
+                                                    : segment->end_lsn;
     skip_log(state_, std::min(end_lsn, commit_lsn_));
     for (auto& [site, supervision] : supervisions_) supervision.unreadable_lsn.reset();
     timeline_ = WriteTimeline(commit_lsn_, now_);
@@ -210,8 +215,8 @@ consensus::ArchiveStatus Coordinator::make_status() const {
   status.set_lag_ms(to_milliseconds(compute_lag(hold_point)));
   status.set_lag_bytes(commit_lsn_ - Lsn{hold_point.lsn()});
   status.set_log_bytes_per_second(log_rate_.get_bytes_per_second());
-  const auto fullest =
-      std::ranges::min_element(reports_, {}, [](const auto& entry) { return entry.second.report.free_bytes(); });
+  const auto fullest = std::ranges::min_element(
+      reports_, {}, [](const auto& entry) { return entry.second.report.free_bytes(); });
   if (fullest != reports_.end() && status.log_bytes_per_second() != 0) {
     status.set_fullest_node(fullest->first);
     status.set_seconds_until_full(fullest->second.report.free_bytes() / status.log_bytes_per_second());
@@ -230,26 +235,32 @@ void Coordinator::add_problems(consensus::ArchiveStatus& status) const {
     if (!health.error().empty()) {
       add_problem(entry.site(), "fails: " + health.error());
     } else if (entry.end().lsn() < state_.archived_lsn() && state_.only_site().empty()) {
-      add_problem(entry.site(), fmt::format("is being filled, and lacks {}", format_rounded_byte_count(health.lag_bytes())));
+      add_problem(entry.site(), fmt::format("is being filled, and lacks {}",
+                                            format_rounded_byte_count(health.lag_bytes())));
     } else if (lag > kMaxHealthyLag) {
       add_problem(entry.site(), fmt::format("lags by {}", format_rounded_duration(lag)));
     }
     const Supervision& supervision = supervisions_.at(entry.site());
     if (supervision.misconfiguration_timer.has_held_for(kMisconfigurationTimeout))
-      add_problem(entry.site(), fmt::format("is unreachable or another location for {}", supervision.misconfigured_node));
+      add_problem(entry.site(),
+                  fmt::format("is unreachable or another location for {}", supervision.misconfigured_node));
     if (supervision.unreadable_lsn) {
-      add_problem(entry.site(), fmt::format("waits for the log at LSN {}; if no node or backup has an intact copy, "
-                                            "run: sitelog archive skip", *supervision.unreadable_lsn));
+      add_problem(entry.site(),
+                  fmt::format("waits for the log at LSN {}; if no node or backup has an intact copy, "
+                              "run: sitelog archive skip",
+                              *supervision.unreadable_lsn));
     }
     if (!entry.location_id().empty() &&
         std::ranges::count(state_.archives(), entry.location_id(), &ArchiveEntry::location_id) > 1)
       add_problem(entry.site(), "is the same location as another site's, so both count as one");
   }
   if (state_.only_site().empty() && state_.archives_size() < 2) {
-    status.add_problems("no log is trimmed, because only one site has an archive; add another, or run: "
-                        "sitelog archive set-rule --only-site SITE");
+    status.add_problems(
+        "no log is trimmed, because only one site has an archive; add another, or run: "
+        "sitelog archive set-rule --only-site SITE");
   } else if (!state_.only_site().empty() && find_entry(state_, state_.only_site()) == nullptr) {
-    add_problem(state_.only_site(), "is required, but not configured; run: sitelog archive set-rule --two-sites");
+    add_problem(state_.only_site(),
+                "is required, but not configured; run: sitelog archive set-rule --two-sites");
   }
 }
 

@@ -20,7 +20,8 @@ class Coordinator {
   using MetaKeyLogger = std::function<void(const store::Key& key, std::string value)>;
 
   // `state` is the newest record in `log`, which is committed up to `commit_lsn`. `sites` are those of this
-  // node's [[archive]] tables; if there are none, there must be a `state`. `log` must outlive the coordinator.
+  // node's [[archive]] tables; if there are none, there must be a `state`. `log` must outlive the
+  // coordinator.
   Coordinator(std::optional<ArchiveState> state, const consensus::ClusterRecord& record,
               const std::vector<std::string>& sites, const log::Log& log, Lsn commit_lsn,
               MetaKeyLogger log_meta_key, TimePoint now);

@@ -22,8 +22,8 @@ using NodeReports = std::map<std::string, NodeReport>;
 // Chooses the node that uploads to one archive. Two uploaders at once are harmless, so it needs no lease.
 class UploaderSelector {
  public:
-  // Returns the best of `reports`, or the entry's uploader if none can replace it. A node whose visible LSN is
-  // below `min_visible_lsn` lags. `is_behind` says that the archive lacks a write.
+  // Returns the best of `reports`, or the entry's uploader if none can replace it. A node whose visible LSN
+  // is below `min_visible_lsn` lags. `is_behind` says that the archive lacks a write.
   std::string choose_uploader(const consensus::ArchiveEntry& entry, const NodeReports& reports,
                               Lsn min_visible_lsn, bool is_behind, TimePoint now);
 

@@ -17,7 +17,8 @@ WriteTimeline::WriteTimeline(Lsn start_lsn, TimePoint now)
 void WriteTimeline::record_commits(const log::Log& log, Lsn commit_lsn, TimePoint now) {
   while (inspected_lsn_ < commit_lsn) {
     const std::vector<log::Frame> frames = log.read_cached_frames(inspected_lsn_, 1);
-    const Result<FrameContent> content = frames.empty() ? make_error("not cached") : inspect_frame(frames.front());
+    const Result<FrameContent> content =
+        frames.empty() ? make_error("not cached") : inspect_frame(frames.front());
     if (content && content->client_write_count == 0) {
       inspected_lsn_ = frames.front().get_end_lsn();
       continue;

@@ -25,7 +25,8 @@ void LocationDriver::update(const std::string& node_name, const Uploader::Source
   const Duration interval = has_error                         ? kErrorProbeInterval
                             : is_assigned_ && !is_id_current_ ? kTickInterval
                                                               : kProbeInterval;
-  if (!is_probing_ && (probe_time_ == TimePoint{} || host_.get_time() - probe_time_ >= interval)) start_probe();
+  if (!is_probing_ && (probe_time_ == TimePoint{} || host_.get_time() - probe_time_ >= interval))
+    start_probe();
 }
 
 // Only the uploader creates an id, because a location may ignore the condition of a write.

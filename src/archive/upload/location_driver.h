@@ -11,8 +11,8 @@ struct SiteLocation {
   std::shared_ptr<ObjectStore> store;
 };
 
-// One node's work for one [[archive]] table: it watches the location's id, and runs the Uploader while the trim
-// record names this node. It runs on the host's thread.
+// One node's work for one [[archive]] table: it watches the location's id, and runs the Uploader while the
+// trim record names this node. It runs on the host's thread.
 class LocationDriver {
  public:
   // The references must outlive the driver. `seed` is random.

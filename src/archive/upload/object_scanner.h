@@ -9,8 +9,8 @@
 
 namespace sitelog::archive {
 
-// An object ends with the first frame that reaches a multiple of this LSN, that writes kArchiveCutKey, or that
-// precedes a gap.
+// An object ends with the first frame that reaches a multiple of this LSN, that writes kArchiveCutKey, or
+// that precedes a gap.
 inline constexpr std::uint64_t kObjectBoundaryBytes = 16 * kMiB;
 
 // Collects the frames of one object. Not thread-safe.

@@ -1,7 +1,5 @@
 #include "archive/upload/upload_jobs.h"
 
-#include <spdlog/spdlog.h>
-
 #include "archive/format/archive_reader.h"
 #include "archive/format/object_upload.h"
 #include "base/mutation.h"
@@ -10,13 +8,6 @@ namespace sitelog::archive {
 namespace {
 
 constexpr std::size_t kLocationIdLength = 16;
-
-bool is_undecodable(ObjectStore& store, const std::string& name) {
-  const Result<SharedBytes> bytes = store.read_object(name);
-  if (!bytes) return false;
-  const Result<LogObject> object = decode_log_object(bytes->get_view());
-  return !object && object.error().code == ErrorCode::kCorruption;
-}
 
 }  // namespace
 
@@ -31,7 +22,8 @@ Result<std::string> load_location_id(ObjectStore& store, std::optional<std::uint
   return load_location_id(store);
 }
 
-Result<> upload_history(ObjectStore& store, const ArchiveState& state, const consensus::ClusterRecord& record) {
+Result<> upload_history(ObjectStore& store, const ArchiveState& state,
+                        const consensus::ClusterRecord& record) {
   for (int index = 0; index < state.branches_size(); ++index)
     SITELOG_RETURN_IF_ERROR(upload_branch(store, make_branch(state, index)));
   return upload_record(store, get_last_branch_id(state), record);
@@ -43,19 +35,19 @@ Result<> upload_counted_object(ObjectStore& store, const std::string& location_i
   Result<> result = is_mutated("count_object_without_read_back")
                         ? store.put_if_absent(object.get_name(), object.get_bytes()).map([](bool) {})
                         : upload_log_object(store, object);
-  // An intact object with other content stays: it shows that two histories have used this name.
-  if (!result && result.error().code == ErrorCode::kCorruption && is_undecodable(store, object.get_name())) {
-    spdlog::warn("replacing a damaged object: {}", result.error().message);
-    result = store.replace(object.get_name(), object.get_bytes()).and_then([&] {
-      return upload_log_object(store, object);
-    });
+  if (!result) {
+    result = replace_if_damaged(store, object.get_name(), object.get_bytes(), result.error(),
+                                [](const SharedBytes& bytes) {
+                                  return decode_log_object(bytes.get_view()).map([](const LogObject&) {});
+                                });
   }
   SITELOG_RETURN_IF_ERROR(result);
   const Result<std::string> current_id = load_location_id(store);
   SITELOG_RETURN_IF_ERROR(current_id);
   // Otherwise: the bucket is emptied, and the next object extends an end whose predecessors are gone.
   if (*current_id == location_id || is_mutated("extend_emptied_archive")) return {};
-  return make_error(ErrorCode::kIdentityMismatch, "{} is no longer the location {}", store.get_url(), location_id);
+  return make_error(ErrorCode::kIdentityMismatch, "{} is no longer the location {}", store.get_url(),
+                    location_id);
 }
 
 Result<std::vector<Lsn>> list_source_objects(const Locations& locations, const ArchiveState& state,
@@ -66,12 +58,15 @@ Result<std::vector<Lsn>> list_source_objects(const Locations& locations, const A
       list_object_ranges(state, Lsn{is_last ? state.head().lsn() : state.branches(index + 1).base_lsn()});
   std::string errors;
   for (const std::shared_ptr<ObjectStore>& store : locations) {
-    Result<std::vector<Lsn>> end_lsns = list_log_objects(*store, make_branch(state, index).id, start_lsn, max_count);
+    Result<std::vector<Lsn>> end_lsns =
+        list_log_objects(*store, make_branch(state, index).id, start_lsn, max_count);
     if (!end_lsns) {
       errors += "; " + end_lsns.error().message;
       continue;
     }
-    std::erase_if(*end_lsns, [&](Lsn end_lsn) { return !contains_range(ranges, {Lsn{end_lsn - Lsn{1}}, end_lsn}); });
+    std::erase_if(*end_lsns, [&](Lsn end_lsn) {
+      return !contains_range(ranges, {Lsn{end_lsn - Lsn{1}}, end_lsn});
+    });
     if (!end_lsns->empty()) return end_lsns;
   }
   return make_error("no archive supplies it{}", errors);

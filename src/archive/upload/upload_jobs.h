@@ -9,15 +9,17 @@
 
 namespace sitelog::archive {
 
-// Returns the id that is stored in the location, or an empty string if there is none. With `new_id`, it stores
-// that if there is none.
+// Returns the id that is stored in the location, or an empty string if there is none. With `new_id`, it
+// stores that if there is none.
 Result<std::string> load_location_id(ObjectStore& store, std::optional<std::uint64_t> new_id = {});
 
 // Uploads what a restore needs besides the log: every branch of `state`, and `record`.
-Result<> upload_history(ObjectStore& store, const ArchiveState& state, const consensus::ClusterRecord& record);
+Result<> upload_history(ObjectStore& store, const ArchiveState& state,
+                        const consensus::ClusterRecord& record);
 
 // Uploads `object` and reads it back. Fails unless the location then still has `location_id`.
-Result<> upload_counted_object(ObjectStore& store, const std::string& location_id, const EncodedLogObject& object);
+Result<> upload_counted_object(ObjectStore& store, const std::string& location_id,
+                               const EncodedLogObject& object);
 
 // Returns the end LSNs of up to `max_count` objects of one branch that follow `start_lsn`, from the first of
 // `locations` that has any.

@@ -76,17 +76,19 @@ void Uploader::continue_scan() {
   if (!scanner_ || is_scanning_ || objects_.size() >= kMaxObjectCount) return;
   if (const std::uint64_t epoch = source_.record->epoch(); uploaded_epoch_ != epoch) {
     is_scanning_ = true;
-    run_step([store = store_, source = source_] { return upload_history(*store, *source.state, *source.record); },
-             [this, epoch] {
-               uploaded_epoch_ = epoch;
-               is_scanning_ = false;
-               continue_scan();
-             });
+    run_step(
+        [store = store_, source = source_] { return upload_history(*store, *source.state, *source.record); },
+        [this, epoch] {
+          uploaded_epoch_ = epoch;
+          is_scanning_ = false;
+          continue_scan();
+        });
   } else if (scanner_->get_next_lsn() < source_.commit_lsn) {
     is_scanning_ = true;
     run_step(
         [&log = log_, scanner = scanner_, source = source_] {
-          return Result<Result<>>(tl::in_place, scanner->read_frames(log, *source.history, source.commit_lsn));
+          return Result<Result<>>(tl::in_place,
+                                  scanner->read_frames(log, *source.history, source.commit_lsn));
         },
         [this](const Result<>& result) { handle_scan(result); });
   }
@@ -99,9 +101,10 @@ void Uploader::handle_scan(const Result<>& result) {
   // An incomplete object waits for the next update, so that a job reads more than a few frames.
   if (!scanner_->is_complete()) return;
   const ArchiveState& state = *source_.state;
-  add_object([scanner = scanner_, branch = make_branch(state, find_branch_index(state, scanner_->get_start_lsn()))] {
-    return EncodingResult{std::make_shared<EncodedLogObject>(branch.id, scanner->get_frames())};
-  });
+  add_object(
+      [scanner = scanner_, branch = make_branch(state, find_branch_index(state, scanner_->get_start_lsn()))] {
+        return EncodingResult{std::make_shared<EncodedLogObject>(branch.id, scanner->get_frames())};
+      });
   scanner_ = std::make_shared<ObjectScanner>(find_range_from(scanner_->get_next_lsn()));
   continue_scan();
 }
@@ -110,7 +113,8 @@ void Uploader::handle_scan(const Result<>& result) {
 void Uploader::start_fill(const Error& local_error) {
   const Lsn start_lsn = scanner_->get_start_lsn();
   const Lsn failed_lsn = scanner_->get_next_lsn();
-  const std::string description = fmt::format("cannot read the log at LSN {}: {}", failed_lsn, local_error.message);
+  const std::string description =
+      fmt::format("cannot read the log at LSN {}: {}", failed_lsn, local_error.message);
   if (start_lsn >= Lsn{source_.state->head().lsn()}) {
     // The objects before it finish first.
     is_scanning_ = false;
@@ -122,9 +126,10 @@ void Uploader::start_fill(const Error& local_error) {
   run_step(
       [locations = fill_locations_, state = source_.state, start_lsn, description,
        max_count = kMaxObjectCount - objects_.size()] {
-        return list_source_objects(locations, *state, start_lsn, max_count).map_error([&](const Error& error) {
-          return Error{fmt::format("{}, and {}", description, error.message)};
-        });
+        return list_source_objects(locations, *state, start_lsn, max_count)
+            .map_error([&](const Error& error) {
+              return Error{fmt::format("{}, and {}", description, error.message)};
+            });
       },
       [this, branch](const std::vector<Lsn>& end_lsns) {
         const auto reader = std::make_shared<ArchiveReader>(fill_locations_, branch);
@@ -161,8 +166,9 @@ void Uploader::upload_encoded_objects() {
     if ((header.start_lsn != find_range_from(Lsn{chained_end_.lsn()}).begin ||
          pending->copied_chain.value_or(previous_chain) != previous_chain) &&
         !is_mutated("fill_across_missing_object")) {
-      return fail_attempt({fmt::format("the other archives lack the object after LSN {}; run: sitelog archive verify",
-                                       chained_end_.lsn())});
+      return fail_attempt(
+          {fmt::format("the other archives lack the object after LSN {}; run: sitelog archive verify",
+                       chained_end_.lsn())});
     }
     pending->object->set_previous_chain(previous_chain);
     chained_end_.set_lsn(header.end_lsn.get_offset());
@@ -170,12 +176,14 @@ void Uploader::upload_encoded_objects() {
     chained_end_.set_time_us(header.last_time_us);
     pending->end = chained_end_;
     pending->is_chained = true;
-    run_step([store = store_, location_id = location_id_,
-              object = std::move(pending->object)] { return upload_counted_object(*store, location_id, *object); },
-             [this, pending] {
-               pending->is_verified = true;
-               advance_end();
-             });
+    run_step(
+        [store = store_, location_id = location_id_, object = std::move(pending->object)] {
+          return upload_counted_object(*store, location_id, *object);
+        },
+        [this, pending] {
+          pending->is_verified = true;
+          advance_end();
+        });
   }
 }
 

@@ -18,7 +18,8 @@ namespace sitelog::archive {
 // location with the logged id.
 class Uploader {
  public:
-  static constexpr std::size_t kMaxObjectCount = 12;  // In progress at once. It bounds the memory and the jobs.
+  static constexpr std::size_t kMaxObjectCount =
+      12;  // In progress at once. It bounds the memory and the jobs.
 
   // The log below `commit_lsn` is committed on `history`, which is that of `record`. `state` is its newest
   // trim record, and is on the branch of `record`.

@@ -23,9 +23,11 @@ Responder make_responder(net::RpcResponder respond) {
 
 }  // namespace
 
-AdminService::AdminService(store::Database& database, log::Log& log, Callbacks callbacks)
+AdminService::AdminService(store::Database& database, log::Log& log,
+                           const execution::ArchivedLog& archived_log, Callbacks callbacks)
     : database_(database),
       log_(log),
+      archived_log_(archived_log),
       callbacks_(std::move(callbacks)),
       digest_worker_(database, log, env::get_posix_file_system(), callbacks_.verify_store) {}
 
@@ -110,11 +112,12 @@ void AdminService::start_audit(const std::string& transfer_id, Responder respond
     return respond(tl::unexpected(result.error()));
   start_read(
       [this, transfer_id] {
-        return audit_transfer(database_, log_, transfer_id).map([](const AuditResponse& audit) {
-          NodeResponse response;
-          *response.mutable_audit() = audit;
-          return response;
-        });
+        return audit_transfer(database_, log_, archived_log_, transfer_id)
+            .map([](const AuditResponse& audit) {
+              NodeResponse response;
+              *response.mutable_audit() = audit;
+              return response;
+            });
       },
       std::move(respond));
 }

@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 
+#include "execution/committed_log.h"
 #include "log/log.h"
 #include "net/transport/transport.h"
 #include "node/admin/digest_worker.h"
@@ -34,7 +35,8 @@ class AdminService {
   };
 
   // The references must outlive the service, whose destructor cancels and joins its threads.
-  AdminService(store::Database& database, log::Log& log, Callbacks callbacks);
+  AdminService(store::Database& database, log::Log& log, const execution::ArchivedLog& archived_log,
+               Callbacks callbacks);
 
   // Refuses every `caller` but net::kAdminName.
   void handle_rpc(const std::string& caller, std::string_view request_bytes, net::RpcResponder respond);
@@ -48,6 +50,7 @@ class AdminService {
 
   const store::Database& database_;
   const log::Log& log_;
+  const execution::ArchivedLog& archived_log_;
   Callbacks callbacks_;
   DigestWorker digest_worker_;
   std::multimap<std::uint64_t, Responder> barrier_responders_;  // By barrier sequence.

@@ -7,12 +7,13 @@ namespace sitelog::node {
 namespace {
 
 // The scan is short, because the primary bounds the log beyond its commit LSN.
-Result<> add_log_evidence(const log::Log& log, Position position, AuditResponse& audit) {
+Result<> add_log_evidence(const execution::CommittedLog& log, Lsn end_lsn, Position position,
+                          AuditResponse& audit) {
   const Result<log::Frame> own_frame = log.find_frame(Lsn{position.lsn.get_offset() - 1});
   SITELOG_RETURN_IF_ERROR(own_frame);
   audit.set_unix_time_us(own_frame->get_header().unix_time_us);
-  for (Lsn lsn = own_frame->get_end_lsn(); lsn < log.get_end_lsn();) {
-    const Result<std::vector<log::Frame>> frames = log.read_frames(lsn, kMiB);
+  for (Lsn lsn = own_frame->get_end_lsn(); lsn < end_lsn;) {
+    const Result<std::vector<log::Frame>> frames = log.read_frames_at_boundary(lsn, kMiB);
     SITELOG_RETURN_IF_ERROR(frames);
     for (const log::Frame& frame : *frames) {
       if (frame.get_epoch() != position.epoch) return {};
@@ -35,7 +36,8 @@ Result<> check_transfer_id(std::string_view transfer_id) {
   return make_error("the transfer id has {} bytes; the limit is {}", transfer_id.size(), ledger::kMaxIdBytes);
 }
 
-Result<AuditResponse> audit_transfer(const store::Database& database, const log::Log& log,
+Result<AuditResponse> audit_transfer(const store::Database& database, const log::Log& local_log,
+                                     const execution::ArchivedLog& archived_log,
                                      std::string_view transfer_id) {
   store::ReadSet keys;
   const store::ReadSet::Index index = keys.add_key({store::KeySpace::kTransfer, transfer_id});
@@ -58,8 +60,9 @@ Result<AuditResponse> audit_transfer(const store::Database& database, const log:
   }
   audit.set_epoch(get_number(version.position.epoch));
   audit.set_lsn(version.position.lsn.get_offset());
-  const Result<> evidence = add_log_evidence(log, version.position, audit);
-  audit.set_is_log_trimmed(!evidence && version.position.lsn <= log.get_start_lsn());
+  const execution::CommittedLog log(local_log, &archived_log);
+  const Result<> evidence = add_log_evidence(log, local_log.get_end_lsn(), version.position, audit);
+  audit.set_is_log_trimmed(!evidence && version.position.lsn <= local_log.get_start_lsn());
   if (!audit.is_log_trimmed()) SITELOG_RETURN_IF_ERROR(evidence);
   return audit;
 }

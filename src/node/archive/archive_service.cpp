@@ -51,8 +51,9 @@ void ArchiveService::handle_tick(bool is_primary, std::uint64_t free_bytes) {
 }
 
 bool ArchiveService::is_needed() const {
-  return storage_.has_store() && (!drivers_.empty() || source_.state ||
-                                  storage_.get_store().get_applied_state().archive != store::ArchiveCoverage{});
+  return storage_.has_store() &&
+         (!drivers_.empty() || source_.state ||
+          storage_.get_store().get_applied_state().archive != store::ArchiveCoverage{});
 }
 
 void ArchiveService::load_state() {
@@ -84,7 +85,8 @@ void ArchiveService::update_record() {
 
 void ArchiveService::update_uploaders() {
   // Otherwise: a frame that a failover voids stays in the archive, and takes the name of its successor.
-  source_.commit_lsn = is_mutated("archive_uncommitted_log") ? storage_.get_end_lsn() : state_lsn_.value_or(Lsn{});
+  source_.commit_lsn =
+      is_mutated("archive_uncommitted_log") ? storage_.get_end_lsn() : state_lsn_.value_or(Lsn{});
   const bool may_upload = is_on_branch_ && !source_.state->is_stopped() && replica_.is_registered();
   for (archive::LocationDriver& driver : drivers_) driver.update(node_name_, may_upload ? &source_ : nullptr);
 }
@@ -102,8 +104,8 @@ void ArchiveService::update_coordinator(bool is_primary) {
   if (!primacy_) primacy_ = {epoch, storage_.get_end_lsn()};
   const Lsn commit_lsn = storage_.get_database().get_visible_lsn();
   if (!coordinator_) {
-    // The last primary's final record is committed only with this epoch's start. An archive that starts during
-    // a backfill would never get the older log.
+    // The last primary's final record is committed only with this epoch's start. An archive that starts
+    // during a backfill would never get the older log.
     if (!state_lsn_ || *state_lsn_ < primacy_->lsn) return;
     if (!source_.state && (drivers_.empty())) return;
     std::vector<std::string> sites;
@@ -113,7 +115,8 @@ void ArchiveService::update_coordinator(bool is_primary) {
   }
   coordinator_->handle_tick(commit_lsn, storage_.get_log_time_us(), host_.get_time());
   replica_.set_archive_status(coordinator_->make_status());
-  while (!command_handlers_.empty() && source_.state && command_handlers_.begin()->first <= source_.state->sequence())
+  while (!command_handlers_.empty() && source_.state &&
+         command_handlers_.begin()->first <= source_.state->sequence())
     command_handlers_.extract(command_handlers_.begin()).mapped()({});
 }
 
@@ -124,7 +127,9 @@ void ArchiveService::update_pin() {
   if (state == nullptr) {
     pinned_lsn_ = drivers_.empty() ? Lsn::max() : Lsn{};
   } else {
-    pinned_lsn_ = state->is_stopped() || is_mutated("trim_unarchived_log") ? Lsn::max() : Lsn{archive::find_hold_point(*state).lsn()};
+    pinned_lsn_ = state->is_stopped() || is_mutated("trim_unarchived_log")
+                      ? Lsn::max()
+                      : Lsn{archive::find_hold_point(*state).lsn()};
   }
 }
 

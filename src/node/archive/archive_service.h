@@ -67,13 +67,14 @@ class ArchiveService {
   std::atomic<Lsn> pinned_lsn_;
   TimePoint next_update_time_;
   bool is_loading_ = false;
-  std::optional<Lsn> state_lsn_;     // `source_.state`, which may be null, is the newest record below it.
+  std::optional<Lsn> state_lsn_;  // `source_.state`, which may be null, is the newest record below it.
   archive::Uploader::Source source_;
   bool is_on_branch_ = false;        // Of the state and the record in `source_`.
   Epoch branch_epoch_{};             // Of that record.
   std::optional<Position> primacy_;  // This primary's epoch, and the end of the log when it was first seen.
   std::optional<archive::Coordinator> coordinator_;
-  std::map<std::uint64_t, CommandHandler> command_handlers_;  // By the sequence of the record that they await.
+  std::map<std::uint64_t, CommandHandler>
+      command_handlers_;  // By the sequence of the record that they await.
 };
 
 }  // namespace sitelog::node

@@ -8,9 +8,12 @@
 namespace sitelog::node {
 namespace {
 
-// After a read that took this long and failed, the others fail at once for as long. Otherwise each queued read
-// would wait for the timeouts of all those before it.
+// After a read that took this long and failed, the others fail at once for as long. Otherwise each queued
+// read would wait for the timeouts of all those before it.
 constexpr Duration kSlowFailureDuration = 1s;
+
+// A request costs a round trip, so a scan of the log takes at least this much at a time.
+constexpr std::size_t kMinScanBytes = kMiB;
 
 }  // namespace
 
@@ -37,7 +40,8 @@ Result<archive::ArchiveReader*> ArchivedLogReader::find_reader(Lsn lsn) const {
   const archive::BranchId branch =
       archive::make_branch(*loaded->state, archive::find_branch_index(*loaded->state, lsn)).id;
   const std::lock_guard lock(mutex_);
-  if (retry_time_ != TimePoint{} && get_time() < retry_time_) return tl::unexpected(timeout_error_);
+  if (retry_time_ != TimePoint{} && get_time() < retry_time_)
+    return wrap_error(timeout_error_, "another read has just failed");
   return &readers_.try_emplace(branch, locations_, branch).first->second;
 }
 
@@ -57,11 +61,15 @@ Result<Value> ArchivedLogReader::run_read(Lsn lsn, Read read) const {
 }
 
 Result<SharedBytes> ArchivedLogReader::read_bytes(Lsn lsn, std::size_t byte_count) const {
-  return run_read<SharedBytes>(lsn, [&](archive::ArchiveReader* reader) { return reader->read_bytes(lsn, byte_count); });
+  return run_read<SharedBytes>(
+      lsn, [&](archive::ArchiveReader* reader) { return reader->read_bytes(lsn, byte_count); });
 }
 
 Result<std::vector<log::Frame>> ArchivedLogReader::read_frames(Lsn lsn, std::size_t max_bytes) const {
-  return run_read<std::vector<log::Frame>>(lsn, [&](archive::ArchiveReader* reader) { return reader->read_frames(lsn, max_bytes); });
+  return run_read<std::vector<log::Frame>>(lsn, [&](archive::ArchiveReader* reader) {
+    return reader->read_frames(
+        lsn, max_bytes < archive::kLogBlockBytes ? max_bytes : std::max(max_bytes, kMinScanBytes));
+  });
 }
 
 void ArchivedLogReader::cancel_requests() const {

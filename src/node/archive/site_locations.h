@@ -7,8 +7,8 @@
 
 namespace sitelog::node {
 
-// Opens the [[archive]] tables of `config`, the one of `own_site` first. Accesses no location. `timeout` is as in
-// archive::LocationOptions.
+// Opens the [[archive]] tables of `config`, the one of `own_site` first. Accesses no location. `timeout` is
+// as in archive::LocationOptions.
 Result<std::vector<archive::SiteLocation>> open_site_locations(const config::Config& config,
                                                                std::string_view own_site, Duration timeout);
 

@@ -300,3 +300,22 @@ tests:
       - expr: count(count_over_time(ALERTS{alertname="SitelogWritesStopped", alertstate="firing"}[5m]))
         eval_time: 5m
         exp_samples: [{labels: '{}', value: 1}]
+
+  # An archive fails under the one-archive rule. A disk that would fill soon matters only from then on.
+  - interval: 1m
+    input_series:
+      - series: 'sitelog_monitor_active{job="sitelog", instance="m1"}'
+        values: 1x10
+      - series: 'sitelog_archive_problems{job="sitelog", instance="m1"}'
+        values: 0x4 1x5
+      - series: 'sitelog_archive_disk_full_seconds{job="sitelog", instance="m1"}'
+        values: 3600x10
+      - series: 'sitelog_archive_rule_weakened{job="sitelog", instance="m1"}'
+        values: 0x4 1x5
+    promql_expr_test:
+      - expr: ALERTS{alertname=~"SitelogArchive.*"}
+        eval_time: 4m
+        exp_samples: []
+      - expr: count(ALERTS{alertname=~"SitelogArchive.*", alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{}', value: 3}]

@@ -85,6 +85,7 @@ def test_trimmed_log_stays_readable_through_faults_of_the_archives(make_cluster)
         assert_payloads(cluster.open_connection(name), positions)
     assert read_log_payloads(cluster.open_connection("dr1"), list(positions.values())[-1]) == {
         transfer_id: make_payload(transfer_id) for transfer_id in positions}
+    assert cluster.run_json_command("audit", "old-1")["time"] is not None
     retry = ("TRANSFER", "old-1", "source", "target", 1, make_payload("old-1"))
     assert primary.run_command(*retry) == positions["old-1"]
 

@@ -46,13 +46,38 @@ This entry covers the node's side: uploading, trimming and reading. [The manual]
 
 ## Measurements
 
-MEASUREMENTS
+Six nodes, the generator and both archives (directories) shared one 32-core virtual machine, with all data in tmpfs, incompressible payloads of 1,850 bytes and no link-time optimization.
+Runs with and without `--archive` alternated. These figures **precede the reuse of buffers** below.
+
+| Offered | Archive | Confirmed/s | p99, ms | Highest lag, s | Cores of one uploader | CPU steal, % |
+|---|---|---|---|---|---|---|
+| 150,000 | Off | 103,776; 149,909; 149,722 | 3,604; 14.5; 10.4 | | | 0.5; 5.0; 0.2 |
+| 150,000 | On | 149,695; 149,900; 150,177 | 120; 51.8; 42.5 | 0.84; 0.79; 0.81 | 1.35; 1.22; 1.31 | 15.8; 1.0; 0.8 |
+| 300,000 | Off | 153,198; 298,049; 298,205 | 5,771; 326; 93 | | | 2.8; 4.8; 0.9 |
+| 300,000 | On | 170,479; 243,687; 276,636 | 5,116; 1,581; 595 | 0.79; 1.11; 0.92 | 2.79; 2.62; 3.09 | 9.5; 2.2; 0.4 |
+
+The first run of each row was the first on a fresh machine, and was disturbed with and without the archive.
+
+- **The lag met its target of 5 s.** At 100 transfers/s it was 2.1 s, which is the delay of the cut.
+- **The p99 missed its target of +0.5 ms by far:** it rose by over 30 ms. The uploaders kept up with whatever was committed, but the machine no longer committed 300,000/s.
+- A profile of an uploader showed mostly page faults and TLB shootdowns, and little hashing. Each object took two fresh buffers of 16 MiB, which jemalloc returns to the kernel at once.
+  Objects now come from a pool, and are read back in ranges of 4 MiB. That these faults caused the higher p99 is a guess, and the effect of the change is not measured yet.
+
+```sh
+load="--poisson --warmup-seconds 2 --drain-seconds 5 --sample-size 64"
+up="--shared-session --set storage.memory_bytes=2GiB --archive"
+benchmarks/measure-archive build/sitelog /dev/shm/archive "150k;$up;$load --rate 150000 --seconds 8" "300k;$up;$load --rate 300000 --seconds 7"
+```
+
+Against SeaweedFS on an overloaded machine, `TRANSFER.GET` of an archived payload took 10 to 12 ms (p99 47 ms). `LOG.READ` gave 16 MB/s with requests of 256 KiB, so a scan now fetches 1 MiB.
+With the server paused, 100 concurrent reads got `TRYAGAIN` within 4.5 s, and writes and local reads continued.
 
 ## Bugs found before the release
 
 | Bug | Found by | Fix |
 |---|---|---|
 | A truncated write of a branch or record object blocked its location for ever. Only log objects were replaced | The simulator, in 18 of 200 seeds | Every object that fails its own checksum after an upload is replaced |
+| A rebuild omitted unarchived log without payloads, which was lost once every node had been rebuilt | The simulator, seed 1000000000022 | A checkpoint lists the segments of `list_required_ranges` |
 
 ## Not built
 

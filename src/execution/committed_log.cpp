@@ -40,7 +40,8 @@ Result<log::Frame> CommittedLog::find_frame(Lsn lsn) const {
   return read_frames(lsn, 1).map([](const std::vector<log::Frame>& frames) { return frames.front(); });
 }
 
-Result<std::optional<std::string>> CommittedLog::read_payload(const store::Database& database, const store::PayloadReference& payload) const {
+Result<std::optional<std::string>> CommittedLog::read_payload(const store::Database& database,
+                                                              const store::PayloadReference& payload) const {
   Result<std::optional<std::string>> local_bytes = database.read_payload(payload);
   if (local_bytes || !can_read_archive(payload.address)) return local_bytes;
   const Result<SharedBytes> bytes = archived_log_->read_bytes(payload.address, payload.size);

@@ -42,7 +42,8 @@ class CommittedLog {
   Result<log::Frame> find_frame(Lsn lsn) const;
 
   // As Database::read_payload.
-  Result<std::optional<std::string>> read_payload(const store::Database& database, const store::PayloadReference& payload) const;
+  Result<std::optional<std::string>> read_payload(const store::Database& database,
+                                                  const store::PayloadReference& payload) const;
 
  private:
   bool can_read_archive(Lsn lsn) const;

@@ -32,7 +32,8 @@ SimulatedClients::SimulatedClients(World& world, Process& process, node::NodeSto
       database_(storage.get_database()),
       log_(storage.get_log()),
       replica_(replica),
-      archived_log_(database_, world.archives ? world.archives->list_locations() : std::vector<archive::SiteLocation>{}),
+      archived_log_(database_,
+                    world.archives ? world.archives->list_locations() : std::vector<archive::SiteLocation>{}),
       reader_(database_, log_, published_state_, scan_cursors_, &archived_log_),
       executor_({*this, database_, *this, published_state_, world.scenario.config},
                 /*frame_buffer_bytes=*/16 * kKiB) {}

@@ -34,7 +34,9 @@ class SimulatedClients final : private execution::ExecutorHost, private executio
   // Sends one of the kinds of request that log nothing.
   void submit_read();
   void handle_tick();
-  void log_meta_key(const store::Key& key, std::string value) { executor_.log_meta_key(key, std::move(value)); }
+  void log_meta_key(const store::Key& key, std::string value) {
+    executor_.log_meta_key(key, std::move(value));
+  }
   // Gives clients the answers that have become due.
   void release_replies();
 

@@ -14,6 +14,12 @@ constexpr Duration kUpdateInterval = 100ms;
 constexpr Duration kUnusedUpdateInterval = 1s;  // While neither the file nor the log has an archive.
 constexpr std::size_t kMaxPendingCommandCount = 16;
 
+bool lacks_old_payloads(NodeStorage& storage) {
+  return !intersect_ranges(storage.get_log().get_missing_ranges(),
+                           storage.get_store().get_applied_state().log_payload_ranges)
+              .empty();
+}
+
 }  // namespace
 
 ArchiveService::ArchiveService(std::string node_name, const std::vector<archive::SiteLocation>& locations,
@@ -107,7 +113,7 @@ void ArchiveService::update_coordinator(bool is_primary) {
     // The last primary's final record is committed only with this epoch's start. An archive that starts
     // during a backfill would never get the older log.
     if (!state_lsn_ || *state_lsn_ < primacy_->lsn) return;
-    if (!source_.state && (drivers_.empty())) return;
+    if (!source_.state && (drivers_.empty() || lacks_old_payloads(storage_))) return;
     std::vector<std::string> sites;
     for (const archive::LocationDriver& driver : drivers_) sites.push_back(driver.get_location().site);
     coordinator_.emplace(source_.state ? std::optional(*source_.state) : std::nullopt, *source_.record, sites,

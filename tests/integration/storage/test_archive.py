@@ -1,12 +1,12 @@
-"""The log is archived to a directory in each site, trimmed, and read back. The simulator covers more faults."""
+"""The log is archived to a directory in each site, trimmed, and read back. The simulator has more faults."""
 
 import shutil
 
 from ..support.cluster import MAIN_NODES, NODES
 from ..support.polling import wait_until
 from ..support.resp import get_error_code, parse_map
-from ..support.storage import (SMALL_SEGMENTS, TRIM_TIMEOUT, assert_payloads, flip_bit, get_lsn, list_segments,
-                               make_payload, read_transfer, write_transfers)
+from ..support.storage import (SMALL_SEGMENTS, TRIM_TIMEOUT, assert_payloads, flip_bit, get_lsn,
+                               list_segments, make_payload, read_transfer, write_transfers)
 
 NO_LOCAL_LOG = SMALL_SEGMENTS | {"storage.local_log_bytes": "0B"}
 
@@ -42,8 +42,9 @@ def read_log_payloads(connection, end_position):
         assert not get_error_code(page), page
         for transaction in map(parse_map, page):
             position = transaction["position"]
+            changes = map(parse_map, transaction["changes"])
             payloads |= {change["id"].decode(): change["payload"]
-                         for change in map(parse_map, transaction["changes"]) if change["type"] == b"transfer"}
+                         for change in changes if change["type"] == b"transfer"}
     return payloads
 
 
@@ -116,7 +117,7 @@ def test_operator_changes_the_rule_stops_and_starts(make_cluster):
     cluster.run_admin_command("archive", "set-rule", "--two-sites")
     cluster.run_admin_command("archive", "start")
     wait_until_archived(cluster, positions)
-    status = wait_until(lambda: (status := get_archive_status(cluster))["healthy"] and status, "it is healthy")
+    status = wait_until(lambda: (status := get_archive_status(cluster))["healthy"] and status, "health")
     assert (status["gaps"], status["only_site"]) == ([], None)
 
 

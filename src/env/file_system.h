@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,9 +27,13 @@ class File {
 
   // Accepts any alignment. Returns fewer than `byte_count` bytes only at the end of the file.
   virtual Result<SharedBytes> read(std::uint64_t offset, std::size_t byte_count) = 0;
-  // With Caching::kDirect, `offset` and the address and size of `bytes` are multiples of kBlockBytes.
-  // After an error, any part of `bytes` may have been written.
-  virtual Result<> write(std::uint64_t offset, std::string_view bytes) = 0;
+  // Writes the concatenation of `parts`. With Caching::kDirect, `offset` and each part's size are multiples
+  // of kBlockBytes, and its address is one of get_address_alignment(). After an error, any of the bytes may
+  // have been written.
+  virtual Result<> write_parts(std::uint64_t offset, std::span<const std::string_view> parts) = 0;
+  Result<> write(std::uint64_t offset, std::string_view bytes) { return write_parts(offset, {&bytes, 1}); }
+  // Returns kBlockBytes, or 1 if the operating system copies what is written.
+  virtual std::size_t get_address_alignment() const = 0;
   // Reserves disk space and extends the file with zeros to at least `byte_count`. Not during a write.
   virtual Result<> allocate(std::uint64_t byte_count) = 0;
   virtual Result<> truncate(std::uint64_t byte_count) = 0;

@@ -1,8 +1,12 @@
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <climits>
 #include <system_error>
 
 #include "base/check.h"
@@ -19,12 +23,26 @@ tl::unexpected<Error> make_errno_error(std::string_view action, const path& file
   return wrap_error(convert_errno(), "cannot {} {}", action, file_path.native());
 }
 
+bool is_on_tmpfs(int descriptor) {
+  struct statfs status {};
+  return ::fstatfs(descriptor, &status) == 0 && status.f_type == TMPFS_MAGIC;
+}
+
+std::span<iovec> remove_prefix(std::span<iovec> vectors, std::size_t byte_count) {
+  for (; !vectors.empty() && byte_count >= vectors[0].iov_len; vectors = vectors.subspan(1))
+    byte_count -= vectors[0].iov_len;
+  if (!vectors.empty())
+    vectors[0] = {static_cast<char*>(vectors[0].iov_base) + byte_count, vectors[0].iov_len - byte_count};
+  return vectors;
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, path file_path, Caching caching)
       : descriptor_(descriptor),
         path_(std::move(file_path)),
-        alignment_(caching == Caching::kDirect ? kBlockBytes : 1) {}
+        alignment_(caching == Caching::kDirect ? kBlockBytes : 1),
+        address_alignment_(alignment_ == 1 || is_on_tmpfs(descriptor) ? 1 : alignment_) {}
   PosixFile(const PosixFile&) = delete;
   PosixFile& operator=(const PosixFile&) = delete;
   ~PosixFile() override { ::close(descriptor_); }
@@ -46,16 +64,23 @@ class PosixFile final : public File {
         .make_slice(std::min(offset - aligned_offset, size), byte_count);
   }
 
-  Result<> write(std::uint64_t offset, std::string_view bytes) override {
-    while (!bytes.empty()) {
+  Result<> write_parts(std::uint64_t offset, std::span<const std::string_view> parts) override {
+    std::vector<iovec> vectors;
+    for (const std::string_view part : parts) {
+      if (!part.empty()) vectors.push_back({const_cast<char*>(part.data()), part.size()});
+    }
+    for (std::span<iovec> rest = vectors; !rest.empty();) {
+      const auto vector_count = static_cast<int>(std::min<std::size_t>(rest.size(), IOV_MAX));
       const ssize_t count =
-          TEMP_FAILURE_RETRY(::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+          TEMP_FAILURE_RETRY(::pwritev(descriptor_, rest.data(), vector_count, static_cast<off_t>(offset)));
       if (count < 0) return make_errno_error("write", path_);
-      bytes.remove_prefix(static_cast<std::size_t>(count));
       offset += static_cast<std::uint64_t>(count);
+      rest = remove_prefix(rest, static_cast<std::size_t>(count));
     }
     return {};
   }
+
+  std::size_t get_address_alignment() const override { return address_alignment_; }
 
   Result<> allocate(std::uint64_t byte_count) override {
     // On a file system without fallocate, glibc writes one byte into each block, which O_DIRECT refuses.
@@ -102,7 +127,8 @@ class PosixFile final : public File {
  private:
   const int descriptor_;
   const path path_;
-  const std::size_t alignment_;
+  const std::size_t alignment_;  // Of offsets and sizes.
+  const std::size_t address_alignment_;
 };
 
 class PosixFileSystem final : public FileSystem {

@@ -86,6 +86,9 @@ class Log {
   // Requires frame.get_lsn() == get_end_lsn(). Never waits for the disk. In the faulty range, the flush
   // preserves the bytes after the frame, even those of an unreadable block.
   void append(Frame frame);
+  // Returns the offset of `lsn` within its disk block, if no new segment starts before it. Frames that have
+  // the same offset within a memory page are written without a copy.
+  std::size_t predict_block_offset(Lsn lsn) const;
   // Durably discards the log from `lsn`, the faulty range included, after waiting for a write in flight. Does
   // nothing if `lsn` is at or beyond the maximum end LSN. Refuses an LSN that is below the start or inside an
   // intact frame. After a disk error, the truncation is not durable until a later truncate or flush succeeds.

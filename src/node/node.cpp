@@ -40,7 +40,7 @@ Node::Node(const config::Config& config, const config::NodeConfig& node_config)
       replica_(config, node_config.name, make_random_id(), storage_.get_initial_state(), *this, storage_,
                *boot_page_, get_time()),
       network_(io_context_, config, node_config, storage_.get_initial_state().owner().cluster_id(), *this,
-               replica_.get_engine()),
+               replica_.get_engine(), storage_.get_log()),
       archived_log_(storage_.get_database(),
                     get_or_throw(open_site_locations(config, node_config.site, kArchiveReadTimeout))),
       clients_(config, node_config, io_context_, storage_.get_database(), storage_.get_log(), *this,

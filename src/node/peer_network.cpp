@@ -22,11 +22,12 @@ std::vector<net::PeerConfig> list_peers(const config::Config& config, const conf
 
 PeerNetwork::PeerNetwork(asio::io_context& io_context, const config::Config& config,
                          const config::NodeConfig& node, std::uint64_t cluster_id, Handler& handler,
-                         replication::Engine& engine)
+                         replication::Engine& engine, const log::Log& log)
     : config_(config),
       node_(node),
       handler_(handler),
       engine_(engine),
+      log_(log),
       transport_(get_or_throw(net::Transport::create(io_context, config, node, *this))) {
   set_cluster_id(cluster_id);
   set_members({});
@@ -74,6 +75,13 @@ void PeerNetwork::on_message(const std::string& peer, std::string_view bytes) {
 void PeerNetwork::on_bulk(const std::string& peer, std::size_t flow_index, SharedBytes bytes) {
   if (!is_guest(peer) || bytes.size() == sizeof(replication::ChunkHeader))
     engine_.handle_chunk(peer, flow_index, bytes);
+}
+
+// Log that lies in its page as it will in its disk block is written without a copy.
+std::size_t PeerNetwork::get_bulk_page_offset(std::string_view first_bytes) {
+  if (first_bytes.size() < sizeof(replication::ChunkHeader)) return 0;
+  const auto header = load_value<replication::ChunkHeader>(first_bytes.data());
+  return log_.predict_block_offset(Lsn{header.offset - sizeof header});
 }
 
 void PeerNetwork::on_peer_state(const std::string& peer, PeerState state) {

@@ -10,7 +10,7 @@
 #include "config/config.h"
 #include "consensus/messages.pb.h"
 #include "copy/copy_client.h"
-#include "log/frame.h"
+#include "log/log.h"
 #include "net/transport/transport.h"
 #include "replication/engine.h"
 
@@ -33,7 +33,7 @@ class PeerNetwork final : private net::TransportHandler {
 
   // Listens, and connects to the monitors. Throws on failure. All arguments must outlive this object.
   PeerNetwork(asio::io_context& io_context, const config::Config& config, const config::NodeConfig& node,
-              std::uint64_t cluster_id, Handler& handler, replication::Engine& engine);
+              std::uint64_t cluster_id, Handler& handler, replication::Engine& engine, const log::Log& log);
 
   // A guest is a backup. It can only poll, and subscribe to bytes.
   static bool is_guest(std::string_view peer) { return peer.starts_with(kGuestPrefix); }
@@ -53,6 +53,7 @@ class PeerNetwork final : private net::TransportHandler {
 
   void on_message(const std::string& peer, std::string_view bytes) override;
   void on_bulk(const std::string& peer, std::size_t flow_index, SharedBytes bytes) override;
+  std::size_t get_bulk_page_offset(std::string_view first_bytes) override;
   void on_packet_loss(const std::string& peer) override { engine_.handle_packet_loss(peer); }
   void on_peer_state(const std::string& peer, PeerState state) override;
   void on_rpc(const std::string& caller, SharedBytes request, net::RpcResponder respond) override;
@@ -61,6 +62,7 @@ class PeerNetwork final : private net::TransportHandler {
   const config::NodeConfig& node_;
   Handler& handler_;
   replication::Engine& engine_;
+  const log::Log& log_;
   std::unique_ptr<net::Transport> transport_;
   // Reused, so that the commit path does not allocate.
   consensus::PeerMessage received_message_;

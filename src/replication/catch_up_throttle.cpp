@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "config/config.h"
+
 namespace sitelog::replication {
 namespace {
 
@@ -32,6 +34,13 @@ constexpr std::size_t kOverloadWindowIntervalCount = 40;
 constexpr Duration kOverloadDuration = 5s;
 
 }  // namespace
+
+// Otherwise: at 300,000 transfers/s the log outgrows the default rate, so a standby that once falls behind
+// the window never returns, and its lag ends in flow control.
+std::uint64_t compute_catch_up_limit(std::uint64_t configured_rate, std::uint64_t min_rate) {
+  return min_rate > config::ReplicationConfig{}.catch_up_rate ? std::max(configured_rate, min_rate)
+                                                              : configured_rate;
+}
 
 void CatchUpThrottle::record_append(Lsn end_lsn, TimePoint now) {
   if (now < next_sample_time_ || timed_frames_.size() == kMaxTimedFrameCount) return;
@@ -126,7 +135,9 @@ double CatchUpThrottle::get_min_rate() const {
 }
 
 std::uint64_t CatchUpThrottle::get_rate() const {
-  return static_cast<std::uint64_t>(std::min(max_rate_, std::max(rate_, get_min_rate())));
+  const auto min_rate = static_cast<std::uint64_t>(get_min_rate());
+  return std::min(compute_catch_up_limit(static_cast<std::uint64_t>(max_rate_), min_rate),
+                  std::max(static_cast<std::uint64_t>(rate_), min_rate));
 }
 
 }  // namespace sitelog::replication

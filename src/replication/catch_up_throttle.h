@@ -10,6 +10,9 @@
 
 namespace sitelog::replication {
 
+// Returns the most bytes per second that a catch-up may take. `min_rate` is that of the CatchUpThrottle.
+std::uint64_t compute_catch_up_limit(std::uint64_t configured_rate, std::uint64_t min_rate);
+
 // Makes catch-ups yield to commits. The primary measures the delay from an append to its commit, and lowers
 // the rate of every catch-up that commits do not wait for while that delay is above its usual value. So it
 // needs no knowledge of which disk, link or processor they share. See journal/decisions/catch-up-yielding.md.
@@ -23,7 +26,8 @@ class CatchUpThrottle {
     kAwaited,       // Commits wait for a catch-up, so all others get the minimum.
   };
 
-  // The rate stays at or below `max_rate`, and may raise the commit delay by `tolerated_delay`.
+  // The rate stays within compute_catch_up_limit of `max_rate`, and may raise the commit delay by
+  // `tolerated_delay`.
   CatchUpThrottle(std::uint64_t max_rate, Duration tolerated_delay)
       : max_rate_(static_cast<double>(max_rate)), tolerated_delay_(tolerated_delay) {}
 
@@ -32,7 +36,7 @@ class CatchUpThrottle {
   // Call it every tick. Returns whether the rate was lowered.
   bool update(Demand demand, Lsn end_lsn, TimePoint now);
 
-  // In bytes per second. Except for a backfill or a lower `max_rate`, it exceeds the log's own rate, so every
+  // In bytes per second. Except for a backfill or a lower limit, it exceeds the log's own rate, so every
   // catch-up ends.
   std::uint64_t get_rate() const;
   double get_min_rate() const;

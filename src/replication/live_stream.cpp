@@ -16,6 +16,10 @@ constexpr Duration kSaturatedFrameInterval = std::chrono::microseconds(700);
 constexpr Duration kBottleneckSendInterval = std::chrono::microseconds(400);
 // A chunk of this size is sent at once, because its bytes cost more than its system calls.
 constexpr std::uint64_t kFullBatchBytes = 128 * kKiB;
+// While the log is fast, every site's frames are collected for this long, or up to this size. Each chunk
+// wakes several threads on every standby. See journal/decisions/batched-replication.md.
+constexpr Duration kFastLogSendInterval = std::chrono::microseconds(500);
+constexpr std::uint64_t kFastLogFullBatchBytes = 700 * kKiB;
 // A standby becomes live with this fraction of a window to spare, and stays live until it lacks as much. So a
 // full window of uncommitted log does not make each remote standby request its own copy.
 constexpr std::uint64_t kCreditMarginsPerWindow = 4;
@@ -89,7 +93,8 @@ void LiveStream::update_topology(TimePoint now) {
       connected_nodes, [&](std::size_t index) { return scheduler.get_member_path(index).uses_all_flows(); });
   const bool is_saturated =
       std::ranges::all_of(sites_, [&](const Site& site) { return (site.nodes & queueing_nodes) != 0; });
-  frame_interval_ = is_saturated ? kSaturatedFrameInterval : Duration{};
+  // The frames of a fast log are collected here already.
+  frame_interval_ = is_saturated && !scheduler.is_log_fast(now) ? kSaturatedFrameInterval : Duration{};
   for (Site& site : sites_) {
     const NodeSet destinations = connected_nodes & site.nodes;
     TopologyInput input{member_paths_,
@@ -108,6 +113,7 @@ void LiveStream::update_topology(TimePoint now) {
     if (is_local_site_needed_ && &site == &sites_.back()) site.send_interval = {};
     if (site.topology.mode != SiteTopology::Mode::kTwoCopies && !is_mutated("send_each_frame_to_slow_site"))
       site.send_interval = std::max(site.send_interval, kBottleneckSendInterval);
+    if (scheduler.is_log_fast(now)) site.send_interval = std::max(site.send_interval, kFastLogSendInterval);
   }
 }
 
@@ -123,8 +129,10 @@ NodeSet LiveStream::send_frame(const log::Frame& frame, TimePoint now) {
 
 void LiveStream::handle_timer(TimePoint now) {
   TimePoint timer_time = TimePoint::max();
+  const bool is_log_fast = engine_.get_scheduler().is_log_fast(now);
+  const std::uint64_t full_batch_bytes = is_log_fast ? kFastLogFullBatchBytes : kFullBatchBytes;
   for (Site& site : sites_) {
-    if (now >= site.next_send_time || end_lsn_ - site.sent_lsn >= kFullBatchBytes)
+    if (now >= site.next_send_time || end_lsn_ - site.sent_lsn >= full_batch_bytes)
       send_pending_parts(site, now);
     if (!site.pending_parts.empty()) timer_time = std::min(timer_time, site.next_send_time);
   }

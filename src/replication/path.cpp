@@ -50,11 +50,13 @@ constexpr Duration kMaxRetirementInterval = 16s;
 
 // Several flows share the traffic in chunks of about this duration.
 constexpr Duration kChunkDuration = microseconds(400);
-// From this rate on, frames are not split, because each part costs a wake-up, and the standby a copy. That is
-// slower only if each flow is capped far below the path. See journal/decisions/scatter-gather-frames.md.
-constexpr std::uint64_t kMinWholeFrameBytesPerSecond = 128 * kMiB;
 constexpr std::uint64_t kMaxChunkBytes = 320 * kKiB;  // A full frame needs no reassembly.
-constexpr std::uint64_t kTestChunkBytes = 10 * kKiB;  // More than a jumbo frame.
+// A fast log's frames are not split, because each part costs a wake-up, and the standby a copy. Several share
+// a chunk of up to this duration at the path's rate. That is slower only if each flow is capped far below the
+// path.
+constexpr Duration kBatchDuration = 3ms;
+constexpr std::uint64_t kMaxBatchBytes = 1000 * kKiB;  // With its header, it is below net::kMaxBulkBytes.
+constexpr std::uint64_t kTestChunkBytes = 10 * kKiB;   // More than a jumbo frame.
 
 // The bytes are random, so that compression does not shrink them.
 SharedBytes make_padding(std::uint64_t byte_count) {
@@ -70,6 +72,7 @@ Path::Path(EngineHost& host, std::string peer, std::uint64_t window_bytes)
       peer_(std::move(peer)),
       min_queue_bytes_(std::min(kMinQueueBytes, window_bytes / 16)),
       max_chunk_bytes_(std::clamp(window_bytes / 64, min_queue_bytes_, kMaxChunkBytes)),
+      max_batch_bytes_(std::clamp(window_bytes / 32, max_chunk_bytes_, kMaxBatchBytes)),
       delivery_check_(std::min(kTestChunkBytes, min_queue_bytes_)) {}
 
 std::vector<Chunk> Path::take_resendable_chunks() {
@@ -116,11 +119,13 @@ bool Path::is_one_flow_sufficient(TimePoint now) const {
   return is_connected_ && active_indexes_.size() == 1 && get_silence(now) <= kAckInterval + get_tolerance();
 }
 
-std::uint64_t Path::get_max_chunk_bytes() const {
-  if (active_indexes_.size() == 1 || send_rate_.get_bytes_per_second() >= kMinWholeFrameBytesPerSecond)
-    return max_chunk_bytes_;
-  return std::clamp<std::uint64_t>(send_rate_.get_bytes_per_second() / (1s / kChunkDuration),
-                                   min_queue_bytes_ / 2, max_chunk_bytes_);
+std::uint64_t Path::get_max_chunk_bytes(bool is_log_fast) const {
+  const auto count_bytes_in = [&](Duration duration) {
+    return send_rate_.get_bytes_per_second() / (1s / duration);
+  };
+  if (is_log_fast) return std::clamp(count_bytes_in(kBatchDuration), max_chunk_bytes_, max_batch_bytes_);
+  if (active_indexes_.size() == 1) return max_chunk_bytes_;
+  return std::clamp(count_bytes_in(kChunkDuration), min_queue_bytes_ / 2, max_chunk_bytes_);
 }
 
 Duration Path::estimate_delay(const Flow& flow, TimePoint now) const {

@@ -58,7 +58,7 @@ class Path {
     return static_cast<std::uint64_t>(static_cast<double>(send_rate_.get_bytes_per_second()) *
                                       to_seconds(get_base_delay() + get_tolerance()));
   }
-  std::uint64_t get_max_chunk_bytes() const;
+  std::uint64_t get_max_chunk_bytes(bool is_log_fast) const;
 
   void send_control(const ChunkHeader& header, TimePoint now);
   void send_data(std::size_t flow_index, Chunk chunk, bool may_resend, TimePoint now);
@@ -119,6 +119,7 @@ class Path {
   const std::string peer_;
   const std::uint64_t min_queue_bytes_;
   const std::uint64_t max_chunk_bytes_;
+  const std::uint64_t max_batch_bytes_;  // The same while the log is fast.
   DeliveryCheck delivery_check_;
   bool is_connected_ = false;
   std::vector<Flow> flows_;

@@ -74,6 +74,7 @@ void Scheduler::set_members(std::span<const rule::Member> members) {
   std::erase_if(queues_, [](const Queue& queue) { return queue.items.front().path == nullptr; });
   for (auto& [peer, path] : paths_) path.take_resendable_chunks();
   members_.clear();
+  fast_log_detector_ = {};
   for (const rule::Member& member : members)
     members_.push_back({&get_path(member.name), rule::get_site_nodes(member.site, members)});
 }
@@ -124,7 +125,7 @@ bool Scheduler::send_item(Item& item, TimePoint now) {
     if (path == nullptr) return true;
     if (!can_send(*path, flow, header.priority, window_bytes_)) return false;
     const std::uint64_t max_bytes =
-        item.path != nullptr ? kSubscriptionChunkBytes : path->get_max_chunk_bytes();
+        item.path != nullptr ? kSubscriptionChunkBytes : path->get_max_chunk_bytes(is_log_fast(now));
     const std::uint64_t byte_count = choose_prefix_bytes(item.chunk.parts, max_bytes);
     SITELOG_CHECK(byte_count != 0, "a chunk lacks the bytes from offset={} to {}", header.offset,
                   header.end_offset);

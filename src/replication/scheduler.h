@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/fast_log_detector.h"
 #include "replication/path.h"
 
 namespace sitelog::replication {
@@ -34,8 +35,10 @@ class Scheduler {
   void record_packet_loss(const Path& path, TimePoint now);
 
   void send_live(Chunk chunk, TimePoint now) {
+    fast_log_detector_.record_range(chunk.header.offset, chunk.header.end_offset, now);
     submit_item({.chunk = std::move(chunk), .may_resend = true}, now);
   }
+  bool is_log_fast(TimePoint now) const { return fast_log_detector_.is_log_fast(now); }
   // Ignores the forwarders, and drops what cannot be sent at once. It tests whether they are still needed.
   void send_trial(Chunk chunk, TimePoint now);
   void send_data(Path& path, Chunk chunk, TimePoint now) { submit_item({std::move(chunk), &path}, now); }
@@ -90,6 +93,7 @@ class Scheduler {
   std::map<std::string, Path> paths_;
   std::vector<Member> members_;
   std::vector<Queue> queues_;  // None is empty.
+  FastLogDetector fast_log_detector_;
   std::uint64_t resend_debt_bytes_ = 0;
   std::uint64_t resent_bytes_ = 0;
   TimePoint next_resend_time_;

@@ -225,19 +225,25 @@ class SimulatedFileSystem::SimulatedFile final : public env::File {
     return SharedBytes(std::move(bytes));
   }
 
-  Result<> write(std::uint64_t offset, std::string_view bytes) override {
-    const std::uint64_t address = reinterpret_cast<std::uintptr_t>(bytes.data());
-    SITELOG_CHECK(
-        caching_ == env::Caching::kBuffered || (offset | bytes.size() | address) % env::kBlockBytes == 0,
-        "unaligned direct write: offset={} size={}", offset, bytes.size());
+  std::size_t get_address_alignment() const override {
+    return caching_ == env::Caching::kDirect ? env::kBlockBytes : 1;
+  }
+
+  Result<> write_parts(std::uint64_t offset, std::span<const std::string_view> parts) override {
+    std::string bytes;
+    for (const std::string_view part : parts) {
+      const std::uint64_t address = reinterpret_cast<std::uintptr_t>(part.data());
+      SITELOG_CHECK((offset | part.size() | address) % get_address_alignment() == 0,
+                    "unaligned direct write: offset={} size={}", offset, part.size());
+      bytes += part;
+    }
     if (disk_->write_callback) std::exchange(disk_->write_callback, nullptr)();
     const auto lock = begin_modification();
     const std::uint64_t size = inode_->visible.size;
     const bool is_cut = disk_->is_full && offset + bytes.size() > size;
-    if (is_cut)
-      bytes = bytes.substr(0, size > offset ? (size - offset) / env::kBlockBytes * env::kBlockBytes : 0);
-    if (!bytes.empty()) inode_->add_change({Change::Kind::kWrite, offset, std::string(bytes)});
+    if (is_cut) bytes.resize(size > offset ? (size - offset) / env::kBlockBytes * env::kBlockBytes : 0);
     disk_->written_byte_count += bytes.size();
+    if (!bytes.empty()) inode_->add_change({Change::Kind::kWrite, offset, std::move(bytes)});
     if (is_cut) return make_full_error();
     return {};
   }

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/mutation.h"
+#include "replication/catch_up_throttle.h"
 
 namespace sitelog::consensus {
 namespace {
@@ -64,7 +65,7 @@ bool Standby::handle_heartbeat(const std::string& peer, const Heartbeat& heartbe
     if (membership_.find_index(heartbeat.sources().source())) goal_.sources = heartbeat.sources();
     goal_.pull_lsn = std::max(goal_.pull_lsn, Lsn{heartbeat.pull_lsn()});
     goal_.min_rate = heartbeat.min_catch_up_rate();
-    goal_.rate_limit = config_.replication.catch_up_rate;
+    goal_.rate_limit = replication::compute_catch_up_limit(config_.replication.catch_up_rate, goal_.min_rate);
     if (heartbeat.catch_up_rate() != 0)
       goal_.rate_limit = std::min(goal_.rate_limit, heartbeat.catch_up_rate());
     if (heartbeat.is_awaited()) goal_.rate_limit = 0;

@@ -49,6 +49,10 @@ void Log::lower_max_end_lsn(Lsn lsn) { state_->bound.lower(std::max(lsn, get_end
 
 void Log::append(Frame frame) { state_->cache->append(std::move(frame)); }
 
+std::size_t Log::predict_block_offset(Lsn lsn) const {
+  return (lsn.get_offset() - state_->segments.get_last_start_lsn().get_offset()) % env::kBlockBytes;
+}
+
 Result<> Log::truncate(Lsn lsn) {
   if (lsn >= get_max_end_lsn() && !state_->is_truncation_pending) return {};
   const std::lock_guard write_lock(state_->write_mutex);

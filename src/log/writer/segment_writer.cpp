@@ -8,6 +8,7 @@
 #include "base/mutation.h"
 #include "env/buffer_pool.h"
 #include "log/segments/segment_repair.h"
+#include "log/writer/write_gatherer.h"
 
 namespace sitelog::log {
 namespace {
@@ -145,10 +146,12 @@ Result<> SegmentWriter::write_range(std::span<const Frame> frames, Lsn flushed_l
   const std::uint64_t file_offset = align_down(synced_lsn_ - segment_.start_lsn, env::kBlockBytes);
   const Lsn buffer_lsn = segment_.start_lsn + file_offset;
   char* const buffer = buffer_.get();
+  WriteGatherer gatherer(buffer, synced_lsn_ - buffer_lsn, segment_.file->get_address_alignment());
   for (const Frame& frame : frames) {
     const Lsn from_lsn = std::max(frame.get_lsn(), synced_lsn_);
-    std::copy_n(frame.get_bytes().data() + (from_lsn - frame.get_lsn()),
-                std::min(frame.get_end_lsn(), end_lsn) - from_lsn, buffer + (from_lsn - buffer_lsn));
+    const std::size_t byte_count = std::min(frame.get_end_lsn(), end_lsn) - from_lsn;
+    if (byte_count != 0)
+      gatherer.append_bytes({frame.get_bytes().data() + (from_lsn - frame.get_lsn()), byte_count});
   }
   const std::size_t data_bytes = end_lsn - buffer_lsn;
   const std::size_t write_bytes = align_up(data_bytes + WriteMarker::kBytes, env::kBlockBytes);
@@ -157,7 +160,7 @@ Result<> SegmentWriter::write_range(std::span<const Frame> frames, Lsn flushed_l
   const std::size_t marker_offset = write_bytes - WriteMarker::kBytes;
   WriteMarker{flushed_lsn, end_lsn}.store(buffer + marker_offset, buffer_lsn + marker_offset, salt_);
 
-  SITELOG_RETURN_IF_ERROR(segment_.file->write(file_offset, {buffer, total_bytes}));
+  SITELOG_RETURN_IF_ERROR(segment_.file->write_parts(file_offset, gatherer.finish(total_bytes)));
   segment_.file->sync();
   // Otherwise: a power loss undoes the rename, and damage makes the file look like an unused spare.
   if (!is_name_synced_ && !is_mutated("flush_into_spare")) SITELOG_RETURN_IF_ERROR(segments_.sync_names());

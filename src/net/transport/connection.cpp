@@ -9,8 +9,8 @@
 namespace sitelog::net {
 namespace {
 
-// The most that one handler reads or writes, so that a catch-up delays other handlers by about 0.1 ms.
-constexpr std::size_t kMaxBytesPerCall = 256 * kKiB;
+// The most that one handler reads or writes, so that a catch-up delays other handlers by about 0.3 ms.
+constexpr std::size_t kMaxBytesPerCall = 1 * kMiB;
 // Lets the other connections' jobs take their turn.
 constexpr int kMaxWritesPerJob = 8;
 // Leaves half of BBR's 10 s interval to find a tick without a backlog.
@@ -118,7 +118,9 @@ void Connection::read_frames() {
                                       ? std::span(incoming_frame_.memory.get(), incoming_frame_.byte_count)
                                       : arena->get_free_space();
     const std::size_t offset = is_inside_frame ? incoming_frame_.received_bytes : partial_header_.size();
-    const std::size_t max_bytes = std::min(space.size() - offset, budget);
+    std::size_t max_bytes = std::min(space.size() - offset, budget);
+    if (!is_inside_frame && has_large_frames_)
+      max_bytes = std::min(max_bytes, ReceiveArena::kMaxMovedBytes - offset);
     asio::error_code error;
     const std::size_t byte_count = stream_.read_some(asio::buffer(space.data() + offset, max_bytes), error);
     if (error == asio::error::would_block) break;
@@ -145,6 +147,8 @@ void Connection::split_frames(ReceiveArena& arena, std::span<char> bytes) {
     const std::size_t frame_bytes = sizeof(FrameHeader) + header.body_size;
     const std::span<char> received = bytes.first(std::min(bytes.size(), frame_bytes));
     bytes = bytes.subspan(received.size());
+    if (frame_bytes >= ReceiveArena::kMinSharedFrameBytes)
+      has_large_frames_ = frame_bytes >= ReceiveArena::kMinMovedFrameBytes;
     incoming_frame_ = {arena.allocate_frame(received, frame_bytes), frame_bytes, received.size()};
     dispatch_complete_frame();
     if (listener_ == nullptr) return;
@@ -250,18 +254,18 @@ bool Connection::write_queue_head(asio::error_code& error) {
 
 // The job also writes what is queued meanwhile, and wakes the event loop only if bytes remain.
 void Connection::write_queue_on_pool() {
-  asio::post(flow_resources_->write_pool,
-             [this, self = shared_from_this(), executor = stream_.get_executor()] {
-               asio::error_code error;
-               for (int count = 0; count < kMaxWritesPerJob && !error; ++count) {
-                 if (!write_queue_head(error)) return;
-               }
-               asio::post(executor, [this, self, error] {
-                 if (listener_ == nullptr) return;
-                 if (error && error != asio::error::would_block) return fail(error);
-                 error ? wait_until_writable() : write_queue();
-               });
-             });
+  flow_resources_->write_pool.submit_job(
+      [this, self = shared_from_this(), executor = stream_.get_executor()] {
+        asio::error_code error;
+        for (int count = 0; count < kMaxWritesPerJob && !error; ++count) {
+          if (!write_queue_head(error)) return;
+        }
+        asio::post(executor, [this, self, error] {
+          if (listener_ == nullptr) return;
+          if (error && error != asio::error::would_block) return fail(error);
+          error ? wait_until_writable() : write_queue();
+        });
+      });
 }
 
 void Connection::maintain_congestion_control() {

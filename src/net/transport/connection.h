@@ -104,6 +104,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // At most one of these two is not empty.
   std::string partial_header_;
   IncomingFrame incoming_frame_;
+  // The last frame with data was large, so the next one is read in two steps, between which the arena moves
+  // it.
+  bool has_large_frames_ = false;
 
   // Guards the two members below, which a job on the pool uses too. Never held during a write.
   std::mutex queue_mutex_;

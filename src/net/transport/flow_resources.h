@@ -1,9 +1,9 @@
 #pragma once
 
-#include <asio/thread_pool.hpp>
 #include <memory>
 
 #include "net/transport/receive_arena.h"
+#include "net/transport/write_pool.h"
 
 namespace sitelog::net {
 
@@ -19,12 +19,11 @@ class WriteOffloadPolicy {
 
 // What the connections that carry one transport's bulks share.
 struct FlowResources {
-  static constexpr std::size_t kWriteThreadCount = 3;
   static constexpr std::size_t kReceiveBufferBytes = 4 * kMiB;
 
   std::shared_ptr<ReceiveArena> receive_arena = std::make_shared<ReceiveArena>(kReceiveBufferBytes);
   WriteOffloadPolicy offload_policy;
-  asio::thread_pool write_pool{kWriteThreadCount};
+  WritePool write_pool;
 };
 
 }  // namespace sitelog::net

@@ -39,6 +39,9 @@ class TcpTransport final : public Transport, public ConnectionListener {
                     }),
         timer_(local_.io_context, kTickInterval, [this] { handle_tick(); }) {
     local_.on_probe_finished = std::bind_front(&TcpTransport::handle_probe_result, this);
+    local_.flow_resources->receive_arena->set_page_offset_function([this](std::string_view frame) {
+      return local_.handler.get_bulk_page_offset(frame.substr(sizeof(FrameHeader))) - sizeof(FrameHeader);
+    });
   }
 
   ~TcpTransport() override {

@@ -46,8 +46,11 @@ class TransportHandler {
   virtual ~TransportHandler() = default;
   // `bytes` is valid during the call only.
   virtual void on_message(const std::string& peer, std::string_view bytes) = 0;
-  // `bytes` keeps a receive buffer of about 1 MiB alive, which it shares with the neighbouring bulks.
+  // `bytes` keeps a receive buffer of 4 MiB alive, which it shares with the neighbouring bulks.
   virtual void on_bulk(const std::string& peer, std::size_t flow_index, SharedBytes bytes) = 0;
+  // Returns the offset within a memory page at which a large bulk that starts with `first_bytes` should lie.
+  // It is a hint, which most large bulks follow. Unlike the other callbacks, it must not call the Transport.
+  virtual std::size_t get_bulk_page_offset(std::string_view /*first_bytes*/) { return 0; }
   // TCP has retransmitted a lost packet of a bulk since the last tick.
   virtual void on_packet_loss(const std::string& /*peer*/) {}
   // Reports changes only. Messages and bulks arrive only while the state is kConnected.

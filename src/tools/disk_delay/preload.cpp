@@ -74,6 +74,8 @@ DEFINE_DELAYED(pwrite64, false, (int descriptor, const void* bytes, size_t size,
                (descriptor, bytes, size, offset))
 DEFINE_DELAYED(pwritev, false, (int descriptor, const iovec* vectors, int count, off_t offset),
                (descriptor, vectors, count, offset))
+DEFINE_DELAYED(pwritev64, false, (int descriptor, const iovec* vectors, int count, off64_t offset),
+               (descriptor, vectors, count, offset))
 DEFINE_DELAYED(pwritev2, false, (int descriptor, const iovec* vectors, int count, off_t offset, int flags),
                (descriptor, vectors, count, offset, flags))
 DEFINE_DELAYED(fdatasync, false, (int descriptor), (descriptor))

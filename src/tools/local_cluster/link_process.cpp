@@ -18,13 +18,14 @@ constexpr int kMinSpinCoreCount = 16;
 constexpr int kCoresPerThread = 4;
 constexpr int kLinkNiceValue = -10;
 
-// One thread carries two copies of the log at the highest rate. Each further emulated peer adds a thread.
+// Each emulated peer of the primary gets a thread, so that no copy of the log waits for another's system
+// calls.
 std::size_t choose_thread_count(const Layout& layout) {
   const std::vector<ProcessSpec> nodes = layout.select_kind(ProcessKind::kNode);
   const auto peer_count = std::count_if(nodes.begin() + 1, nodes.end(), [&](const ProcessSpec& node) {
     return layout.topology.has_intra_site_links || node.site != nodes.front().site;
   });
-  return std::max(1, std::min(static_cast<int>(peer_count) - 1, count_usable_cores() / kCoresPerThread));
+  return std::max(1, std::min(static_cast<int>(peer_count), count_usable_cores() / kCoresPerThread));
 }
 
 // Both routes between two processes get the same result, and consecutive peers of one process get different

@@ -160,8 +160,19 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t byte_count, off_t offse
   return error != 0 ? fail_with(error) : GET_REAL(pwrite)(descriptor, bytes, byte_count, offset);
 }
 
+ssize_t pwritev(int descriptor, const iovec* vectors, int vector_count, off_t offset) {
+  size_t byte_count = 0;
+  for (int index = 0; index < vector_count; ++index) byte_count += vectors[index].iov_len;
+  const int error = prepare_write(descriptor, offset, byte_count);
+  return error != 0 ? fail_with(error) : GET_REAL(pwritev)(descriptor, vectors, vector_count, offset);
+}
+
 ssize_t pwrite64(int descriptor, const void* bytes, size_t byte_count, off64_t offset) {
   return pwrite(descriptor, bytes, byte_count, offset);
+}
+
+ssize_t pwritev64(int descriptor, const iovec* vectors, int vector_count, off64_t offset) {
+  return pwritev(descriptor, vectors, vector_count, offset);
 }
 
 int fdatasync(int descriptor) {

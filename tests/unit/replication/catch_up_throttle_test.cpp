@@ -100,6 +100,18 @@ TEST_F(CatchUpThrottleTest, StillGainsOnTheLogWhileCommitsAreStalled) {
   EXPECT_GT(run_load(10s, Demand::kPacedRebuild).catch_up_rate, 2 * live_rate_);
 }
 
+TEST_F(CatchUpThrottleTest, GainsOnALogThatIsFasterThanTheConfiguredRate) {
+  capacity_ = 10'000e6;
+  for (const double live_rate : {660e6, 1300e6}) {
+    live_rate_ = live_rate;
+    run_load(3s, Demand::kNone);
+    const double rate = run_load(3s, Demand::kPaced).catch_up_rate;
+    EXPECT_GT(rate, 1.2 * live_rate);
+    EXPECT_LT(rate, 1.3 * live_rate);
+  }
+  EXPECT_EQ(compute_catch_up_limit(/*configured_rate=*/10 * kMiB, /*min_rate=*/100 * kMiB), 10 * kMiB);
+}
+
 TEST_F(CatchUpThrottleTest, StopsYieldingToADelayThatItDoesNotCause) {
   run_load(3s, Demand::kNone);
   base_delay_ = 10ms;

@@ -283,15 +283,49 @@ TEST_F(LiveStreamTest, OnlyAFastPathWithSeveralFlowsSendsWholeFrames) {
     const Path& second = nodes_[0].engine.get_scheduler().get_member_path(kDr1 + 1);
     return first.estimate_bytes_per_round_trip() > second.estimate_bytes_per_round_trip() ? first : second;
   };
+  const auto get_max_chunk_bytes = [&] {
+    return find_busiest_path().get_max_chunk_bytes(nodes_[0].engine.get_scheduler().is_log_fast(get_now()));
+  };
   scheduler_.run_for(1s);
   ASSERT_GT(find_busiest_path().make_status(get_now()).flow_count(), 1);
-  EXPECT_LT(find_busiest_path().get_max_chunk_bytes(), kFullFrameBytes);
+  EXPECT_LT(get_max_chunk_bytes(), kFullFrameBytes);
 
   repeat_action(1ms, [this] { append_frame(kFullFrameBytes); });
   scheduler_.run_for(1500ms);
   EXPECT_LT(measure_load(300ms).p99_ms, 15);  // A full frame occupies a flow for 4 ms.
   ASSERT_GT(find_busiest_path().make_status(get_now()).flow_count(), 1);
-  EXPECT_GT(find_busiest_path().get_max_chunk_bytes(), kFullFrameBytes);
+  EXPECT_GT(get_max_chunk_bytes(), kFullFrameBytes);
+}
+
+// 300,000 transfers/s in 20,000 frames/s, for 300 ms.
+class FastLogTest : public LiveStreamTest {
+ protected:
+  FastLogTest() {
+    start_cluster();
+    scheduler_.run_for(500ms);
+    for (int index = 0; index < 5250; ++index)
+      scheduler_.schedule(300ms * index / 5250, [this] { append_frame(); });
+    scheduler_.run_for(50ms);
+  }
+};
+
+TEST_F(FastLogTest, IsBatchedSoonAfterItsStartAndNotAfterItsEnd) {
+  const std::size_t old_ack_count = get_ack_count(kDr1);
+  EXPECT_LT(measure_load(200ms).p99_ms, 10);
+  EXPECT_LT(get_ack_count(kDr1) - old_ack_count, 1000);  // For 4,000 frames.
+  scheduler_.run_for(200ms);
+  EXPECT_FALSE(nodes_[0].engine.get_scheduler().is_log_fast(get_now()));
+  expect_current_standbys();
+}
+
+TEST_F(FastLogTest, BypassesAKilledStandby) {
+  kill_node(kDr1);
+  EXPECT_LT(measure_load(200ms).max_gap_ms, 30);
+}
+
+TEST_F(FastLogTest, BypassesAPausedStandby) {
+  nodes_[kDr1].is_stopped = true;
+  EXPECT_LT(measure_load(200ms).max_gap_ms, 20);
 }
 
 TEST_F(LiveStreamTest, ChunksLeaveAFlowThatBecomesSlow) {

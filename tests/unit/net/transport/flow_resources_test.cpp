@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <latch>
 #include <random>
 
 #include "base/shared_bytes.h"
@@ -53,6 +54,36 @@ TEST(ReceiveArenaTest, SparseFramesRetainBoundedMemory) {
   EXPECT_EQ(shared_frame_count, 16 * ReceiveArena::kMaxRetainedBufferCount);
   retained_frames.clear();
   EXPECT_TRUE(receive_frame(/*is_retained=*/false));
+}
+
+TEST(ReceiveArenaTest, LargeFramesMoveToTheirPageOffsetAndChangeNoEarlierFrame) {
+  ReceiveArena arena(1 * kMiB);
+  arena.set_page_offset_function(
+      [](std::string_view first_bytes) { return 40 * static_cast<std::size_t>(first_bytes[0]); });
+  std::mt19937_64 random(1);
+  std::vector<SharedBytes> frames;
+  for (char value = 0; value < 60; ++value) {
+    const std::size_t frame_bytes = ReceiveArena::kMinMovedFrameBytes + random() % (400 * kKiB);
+    // Small frames of the same read precede it.
+    const std::span<char> received = arena.get_free_space().subspan(random() % 512, 1 + random() % 512);
+    std::ranges::fill(received, value);
+    const std::shared_ptr<char> memory = arena.allocate_frame(received, frame_bytes);
+    ASSERT_EQ(reinterpret_cast<std::uintptr_t>(memory.get()) % 4096, 40 * value);
+    std::fill(memory.get() + received.size(), memory.get() + frame_bytes, value);
+    frames.emplace_back(memory, std::string_view(memory.get(), frame_bytes));
+  }
+  for (std::size_t index = 0; index < frames.size(); ++index)
+    ASSERT_EQ(frames[index].get_view().find_first_not_of(static_cast<char>(index)), std::string_view::npos);
+}
+
+TEST(WritePoolTest, JobsOfOneBurstRunConcurrently) {
+  WritePool pool;
+  for (int index = 0; index < 100; ++index) {
+    const auto started = std::make_shared<std::latch>(3);
+    for (int count = 0; count < 3; ++count) pool.submit_job([started] { started->arrive_and_wait(); });
+    started->wait();
+    ASSERT_TRUE(started->try_wait());
+  }
 }
 
 TEST(BufferPoolTest, PrefaultedBuffersAreDistinctAndOutliveThePool) {

@@ -1,5 +1,5 @@
 // sitelog upgrade status and upgrade finalize.
-#include "admin/upgrade/finalization.h"
+#include "admin/operations/finalization.h"
 #include "admin/upgrade/upgrade_status.h"
 #include "tools/cli/report_options.h"
 

@@ -1,4 +1,4 @@
-#include "admin/upgrade/finalization.h"
+#include "admin/operations/finalization.h"
 
 #include "admin/operations/operations.h"
 #include "admin/upgrade/upgrade_status.h"

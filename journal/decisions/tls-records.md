@@ -1,7 +1,9 @@
 # TLS records without OpenSSL's connection object
 
-**Decision.** TLS stays wholly in OpenSSL. Commit bb620075 framed the records itself after the handshake, as Linux's kernel TLS would, and e9ea1dce removes it:
-it was faster, but it was a security protocol outside OpenSSL's updates. The rest of this entry describes that commit. The product's figures are those under "Before".
+**Decision: built, measured and removed.** In bb620075, OpenSSL performed the handshake and all cryptography, and a layer of our own framed the records afterwards, as Linux's kernel TLS would.
+It saved 1.1 of 6.6 cores on the write threads and lowered the p99, but did not reach the target. In exchange, 500 lines of security protocol would have read every unauthenticated client's bytes, taken
+their keys from OpenSSL's debugging callback, and missed the distribution's security updates. A clearing house should not accept that, so sitelog keeps `SSL_read` and `SSL_write`.
+The rest of this entry describes that commit. Its finding about peers still applies: a read waits for a concurrent write's encryption.
 
 ## Problem
 

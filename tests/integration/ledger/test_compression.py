@@ -1,8 +1,10 @@
 """PAYLOAD.DICTIONARY: every reader gets the bytes that the client sent."""
 
+import base64
 import itertools
 import random
 
+from ..backup.test_archive_restore import list_transfers, make_archive_options, wait_until_archived
 from ..support.cluster import NODES
 from ..support.polling import wait_until
 from ..support.resp import get_error_code, is_position, parse_map, parse_position
@@ -74,3 +76,15 @@ def test_payloads_survive_a_change_of_the_dictionary_and_a_restart(make_cluster)
     password = (cluster.directory / "tls/writer.password").read_text().strip()
     assert connection.run_command("AUTH", "writer", password) == b"OK"
     assert get_error_code(connection.run_command("PAYLOAD.DICTIONARY", "x")) == "NOPERM"
+
+
+def test_archive_alone_expands_a_payload(make_cluster):
+    cluster = make_cluster("--archive", "--sites", "main=2,dr=1")
+    writer = PayloadWriter(cluster.open_connection("gateway"))
+    run_writes(writer.connection, "ACCOUNT.CREATE a BALANCE 1000000", "ACCOUNT.CREATE b")
+    assert writer.connection.run_command("PAYLOAD.DICTIONARY", DICTIONARIES[0]) == b"OK"
+    wait_until(lambda: writer.write_transfer(DICTIONARIES[0]), "a payload is compressed")
+    wait_until_archived(cluster, writer.connection.run_command("POSITION"))
+    cluster.stop_cluster()
+    transfers = list_transfers(*make_archive_options(cluster), "--payloads")
+    assert {entry["id"]: base64.b64decode(entry["payload_base64"]) for entry in transfers} == writer.payloads

@@ -35,7 +35,7 @@ Json list_nearest_transactions(ArchivedHistory& history, Lsn cut_lsn, bool is_af
     if (!is_after) std::ranges::reverse(records);
     for (const auto& [frame, record] : records) {
       if (transactions.size() == kShownTransactionCount) break;
-      Json transaction = decode_transaction(*frame, record, /*has_payloads=*/false);
+      Json transaction = decode_transaction(*frame, record);
       if (!transaction.at("changes").empty()) transactions.push_back(std::move(transaction));
     }
   }

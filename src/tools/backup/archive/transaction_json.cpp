@@ -38,11 +38,13 @@ Json convert_tokens(TokenIterator& next) {
 
 }  // namespace
 
-Json decode_transaction(const log::Frame& frame, const log::Record& record, bool has_payloads) {
+Json decode_transaction(const log::Frame& frame, const log::Record& record,
+                        const ledger::DictionaryFinder& find_dictionary) {
   std::string reply;
   resp::Writer writer(reply, resp::Version::kResp2);
   get_or_throw(ledger::write_log_transaction(writer, record.bytes, {frame.get_epoch(), record.end_lsn},
-                                             frame.get_header().unix_time_us, Lsn{}, !has_payloads));
+                                             frame.get_header().unix_time_us, Lsn{},
+                                             /*omits_payloads=*/!find_dictionary, find_dictionary));
   std::vector<resp::ReplyToken> tokens;
   get_or_throw(resp::parse_reply(reply, tokens));
   auto next = tokens.cbegin();

@@ -8,9 +8,40 @@
 namespace sitelog::admin {
 namespace {
 
+Result<ledger::PayloadDictionary> read_dictionary(archive::ArchiveReader& reader,
+                                                  const ledger::DictionaryReference& reference) {
+  const auto frames = reader.read_frames(Lsn{reference.lsn.get_offset() - 1}, 1);
+  if (!frames)
+    return make_error("cannot read the payloads' dictionary at LSN {}: {}", reference.lsn,
+                      frames.error().message);
+  std::vector<store::Change> changes;
+  for (const log::Record record : frames->front()) {
+    if (record.end_lsn == reference.lsn) SITELOG_RETURN_IF_ERROR(store::decode_record(record.bytes, changes));
+  }
+  const auto change =
+      std::ranges::find(changes, store::Key{store::KeySpace::kMeta, reference.name}, &store::Change::key);
+  if (change == changes.end())
+    return make_error("no record with {} ends at LSN {}", reference.name, reference.lsn);
+  return ledger::PayloadDictionary::create(change->value.value_or(""), reference.lsn);
+}
+
+ledger::DictionaryFinder make_dictionary_finder(archive::ArchiveReader& reader) {
+  return [&reader, dictionaries = std::map<Lsn, Result<ledger::PayloadDictionary>>()](
+             const ledger::DictionaryReference& reference) mutable {
+    if (!dictionaries.contains(reference.lsn))
+      dictionaries.emplace(reference.lsn, read_dictionary(reader, reference));
+    return dictionaries.at(reference.lsn).map([](const ledger::PayloadDictionary& dictionary) {
+      return &dictionary;
+    });
+  };
+}
+
 class TransferFilter {
  public:
-  TransferFilter(const TransferQuery& query, const TransferVisitor& visit) : query_(query), visit_(visit) {}
+  TransferFilter(archive::ArchiveReader& reader, const TransferQuery& query, const TransferVisitor& visit)
+      : query_(query),
+        visit_(visit),
+        find_dictionary_(query.has_payloads ? make_dictionary_finder(reader) : nullptr) {}
 
   // Whether the queried id can have no further change.
   bool is_finished() const { return is_finished_; }
@@ -25,7 +56,7 @@ class TransferFilter {
       // Decoding into JSON costs far more.
       if (std::ranges::none_of(changes_, [&](const store::Change& change) { return is_match(change.key); }))
         continue;
-      const Json transaction = decode_transaction(frame, record, query_.has_payloads);
+      const Json transaction = decode_transaction(frame, record, find_dictionary_);
       for (const Json& change : transaction.at("changes")) {
         if (change.at("type") != "transfer" && change.at("type") != "reservation") continue;
         if (query_.id && change.at("id") != *query_.id) continue;
@@ -43,6 +74,7 @@ class TransferFilter {
 
   const TransferQuery& query_;
   const TransferVisitor& visit_;
+  const ledger::DictionaryFinder find_dictionary_;
   std::vector<store::Change> changes_;
   bool is_finished_ = false;
 };
@@ -65,7 +97,7 @@ std::vector<std::string> list_transfers(ArchivedHistory& history, const Transfer
     if (lsn < next_lsn)
       omissions.push_back(fmt::format("the archive lacks the log from LSN {} to LSN {}", lsn, next_lsn));
   };
-  TransferFilter filter(query, visit);
+  TransferFilter filter(history.get_reader(), query, visit);
   ObjectStream stream(history, lsn, end_lsn);
   for (std::vector<log::Frame> frames; !(frames = stream.read_frames()).empty();) {
     skip_to(frames.front().get_lsn());

@@ -104,6 +104,18 @@ def fetch_backup_time(cluster, name):
         return None
 
 
+def test_listing_keeps_binary_ids_apart_and_reports_a_range_beyond_the_archive(make_cluster):
+    cluster = make_cluster("--archive", "--sites", "main=2,dr=1")
+    connection = cluster.open_connection("gateway")
+    transfer_ids = [b"\xff\xfe", b"\xff\xfd"]
+    connection.run_pipeline([("TRANSFER.RESOLVE", transfer_id) for transfer_id in transfer_ids])
+    wait_until_archived(cluster, connection.run_command("POSITION"))
+    archives = make_archive_options(cluster)
+    assert [base64.b64decode(entry["id_base64"]) for entry in list_transfers(*archives)] == transfer_ids
+    result = run_sitelog("archive", "transfers", *archives, "--until", "2999-01-01T00:00:00Z", check=False)
+    assert result.returncode == 1 and "later writes may be missing" in result.stderr
+
+
 def test_restore_to_a_time_keeps_old_payloads_in_the_archive(make_cluster):
     cluster = make_cluster("--archive", settings=SETTINGS | {"storage.archive_checkpoint_interval": "2s"})
     archives = make_archive_options(cluster)

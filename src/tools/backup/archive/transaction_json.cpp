@@ -11,6 +11,11 @@ namespace {
 
 using TokenIterator = std::vector<resp::ReplyToken>::const_iterator;
 
+bool is_binary_string(const Json& value) {
+  return value.is_string() && value.dump(-1, ' ', false, Json::error_handler_t::replace) !=
+                                  value.dump(-1, ' ', false, Json::error_handler_t::ignore);
+}
+
 // RESP2 writes a map as an array, and no list of a transaction starts with a string.
 Json convert_tokens(TokenIterator& next) {
   const resp::ReplyToken& token = *next++;
@@ -28,6 +33,9 @@ Json convert_tokens(TokenIterator& next) {
     Json value = convert_tokens(next);
     if (key == "time") value = format_log_time(value.get<std::int64_t>());
     if (key != "payload") {
+      // The output replaces bytes that are not UTF-8, so distinct ids would look equal.
+      if (is_binary_string(value))
+        map[key + "_base64"] = absl::Base64Escape(value.get_ref<const std::string&>());
       map[key] = std::move(value);
     } else if (value.is_string()) {
       map["payload_base64"] = absl::Base64Escape(value.get_ref<const std::string&>());

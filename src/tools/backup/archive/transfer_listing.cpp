@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/record.h"
+#include "tools/backup/archive/log_time.h"
 #include "tools/backup/archive/transaction_json.h"
 
 namespace sitelog::admin {
@@ -89,10 +90,17 @@ std::vector<std::string> list_transfers(ArchivedHistory& history, const Transfer
     if (const auto previous = history.find_neighbors(*query.start_time_us - 1).previous)
       lsn = previous->end_lsn;
   }
-  if (query.end_time_us) {
-    if (const auto next = history.find_neighbors(*query.end_time_us).next) end_lsn = next->end_lsn;
-  }
   std::vector<std::string> omissions;
+  if (query.end_time_us) {
+    const auto [previous, next] = history.find_neighbors(*query.end_time_us);
+    if (next) {
+      end_lsn = next->end_lsn;
+    } else {
+      omissions.push_back(
+          fmt::format("--until is not before the archive's end{}, and later writes may be missing from it",
+                      previous ? " at " + format_log_time(previous->last_time_us) : ""));
+    }
+  }
   const auto skip_to = [&](Lsn next_lsn) {
     if (lsn < next_lsn)
       omissions.push_back(fmt::format("the archive lacks the log from LSN {} to LSN {}", lsn, next_lsn));

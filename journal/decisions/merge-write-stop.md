@@ -1,6 +1,7 @@
 # Write stops during a full merge
 
 **Decision:** the inputs of running merges do not count towards the number of sorted runs at which RocksDB delays and stops writes.
+Since [store checkpoints](store-partitions.md#checkpoints), the store applies this limit itself instead of changing RocksDB's.
 
 ## Problem
 

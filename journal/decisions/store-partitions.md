@@ -1,121 +1,126 @@
-# Store checkpoints, transfer partitions, history and reservations
+# Store checkpoints and transfer partitions
 
-**Proposal; not built yet.** Figures are *measured elsewhere* or *calculated*. Nothing was run for this entry.
+**Decision:** keep RocksDB and the `Storage` interface. Merge applied batches in memory and write them once for each checkpoint, and put transfers whose ids arrive
+in time order into files that are never compacted. The manual calls a checkpoint a *flush*, because there a checkpoint is the copy for a rebuild or a backup.
 
 ## Problem
 
-With 100 million accounts, compaction rewrites 11 rows for each transfer, at 0.45 to 0.75 µs each ([measured elsewhere](account-table.md)).
-Each apply batch becomes a small sorted run. Transfer rows and their filter grow without bound. The ledger also needs history and deadlines.
-
-**Decision:** keep RocksDB and the `Storage` interface, write larger runs, and never compact ids that arrive in time order.
-
-## Checkpoints
-
-`RocksDbStorage::write` copies each sorted batch into an immutable, in-memory `PendingRun`, and updates `AccountTable` as today. A `StorageSnapshot` is a list of those runs over a RocksDB snapshot.
-A `KeyFilter` guards their binary searches; more than 32 runs are merged in memory.
-
-`CheckpointWriter` merges the runs on its own thread, keeps each key's last version, and calls `IngestExternalFiles` once, which is atomic across column families.
-It starts after `checkpoint_log_bytes` (4 GiB, about 2 million transfers), at an eighth of `memory_bytes`, or on `flush`. One generation is written while the next fills; then `write` blocks.
-
-Blob payloads still use the memtables, and are flushed before the state that lists them. A checkpoint that is small or has many large values ingests only its partition run, then writes the rest with one atomic flush.
-
-Uniformly chosen accounts rarely repeat within a checkpoint, so their gain comes from fewer merges: resident accounts merge fully once the new runs equal the base, with an intermediate merge only beyond 32 runs. `kColdAccountMerges` stays.
-
-## Transfers
-
-`parse_id_time` recognizes UUIDv7, ULID and the documented prefix. Its grammar is part of the format. The primary logs the meta key `partition_start` once; earlier rows never move.
-
-| Row | Column family and key | Compaction |
-|---|---|---|
-| No id time, or before `partition_start` | `transfer`: id | Universal, 16 runs at a time |
-| Id time within 30 s of log time | `transfer_run`: `run:u64 time:u48 id` | Disabled |
-| Another id time | `late_transfer`: `time:u48 id` | Leveled |
-
-Key integers are big-endian. A checkpoint writes one run, under a new number. Files therefore never overlap, and enter the last level (`fail_if_not_bottommost_level`).
-`RunCatalog`, in `default`, has one row for each run: number, time range and row count.
-
-A lookup probes the runs whose range covers the id's time: usually none for a new id, and at most seven at 150,000/s (calculated). `TransferFilter` covers only the other two families, and is always asked too.
-So the choice between `transfer_run` and `late_transfer` may differ between replicas.
-
-Random ids cannot be both written once and found in a few reads. They are written twice up to 512 million ids, and three times up to 8 billion (calculated).
-
-A **partition** is one interval of id time, an hour by default. A run can span two, and is deleted with the later one. With `id_retention`:
-
-1. The primary logs a monotonic `id_horizon`, advancing at most twice as fast as its steady clock. The executor compares with it at execution, never at prefetch, and answers `TOOOLD`.
-2. A partition below the horizon without an open reservation is sealed: returns are refused too. `export_partition` streams its transfer rows since `partition_start` and all its state rows, ordered by time and id.
-3. Once both [archives](archive.md) hold it with equal digests, the primary logs `archived_id_time`. Reads below that try `transfer`, then the archive.
-4. `DeleteFilesInRange` removes the files. A compaction filter removes the remainder of the compacted families, and the next filter scan forgets their ids.
-
-## Ledger rows
-
-The primary logs all of these as after-images, so standbys run no ledger logic.
-
-| `KeySpace` | Key | Value |
-|---|---|---|
-| 4 `kHistory` | `account:bytes kind:u8 sequence:u64` | Time, id, leg, counterparty, amount, balance; for the second kind, the account after an update or reservation |
-| 5 `kTransferState` | `time:u48 id tag:u8`; time 0 if the id has none | Tag 0: reservation state, deadline, the ending's payload. Tag 1: returned total |
-| 6 `kDeadline` | `deadline:u64 id` | Empty; deleted at the ending |
-| 7 `kTimeIndex` | `log_time:u64` | Empty; one for each 16 MiB of log. `LOG.POSITION` scans frames from there |
-
-Transfer value version 2 adds the booking time. Account version 2 adds currency, blocks, `reserved` and both history counts, and is used only if one is set.
-
-**History** is written blindly, and compacted like `transfer`. Sequences are dense, so `Database::read_sequence` uses one iterator and point lookups in the tail, without copying a snapshot. A position is found by binary search.
-
-**Reservations** leave the transfer row immutable. A deadline that is inserted and deleted within one checkpoint leaves only a tombstone. `ExpiryScanner` reads applied `kDeadline` rows on a worker, from a cursor that never passes the last applied frame's time.
-It submits 256 at a time; the executor checks state and log time again. A new primary loads nothing first.
+Each apply batch became a small sorted run. With 100 million accounts, compaction rewrote 11 rows for each transfer, at 0.45 to 0.75 µs each
+([measured earlier](account-table.md)), on all six nodes. Transfer rows and their filter grew without bound.
 
 ## Invariants
 
-1. Durable ≤ applied ≤ committed and flushed. Rows, catalog and `state` describe one frame end.
-2. The log is retained from the durable position.
-3. A run is visible only through the catalog. Its files are deleted only after its removal is durable and no snapshot lists it, because `DeleteFilesInRange` ignores snapshots.
-4. An id is new only if it is not below the horizon and every candidate location lacks it. An error never proves absence.
-5. A reservation is open exactly while its deadline row exists.
+1. Durable ≤ applied ≤ committed and flushed. Rows, partitions and `state` describe one frame end, and the log is retained from the durable position.
+2. One thread writes to RocksDB, and its memtables are empty between checkpoints.
+3. A snapshot takes the pending runs first, and then the stored rows. A checkpoint that ends in between only repeats rows that those runs hold.
+4. An id is new only if the pending runs, every partition whose range encloses it, and `transfer` lack it. An error never proves absence.
+5. A transfer row is immutable, so it has one location. Replicas may choose different ones.
+
+## Checkpoints
+
+`Storage::write` copies each key space of a sorted batch into an immutable `PendingRun` with a one-word Bloom filter, and updates `AccountTable` as before. Above 32 runs, the newest are merged in memory.
+A `Generation` of runs is sealed at a random 40 to 50% of `max_replay_bytes` or of its memory, or by `flush`. `CheckpointWriter` merges it and ingests one file for each column family, atomically.
+It spreads that over a third of the time in which the generation filled, unless a flush waits or the next generation is half full. When that one is full too, `write` blocks.
+
+A generation that is small, has payloads or is mostly large values is one `WriteBatch` and one atomic flush instead, because ingestion writes no blob files.
+
+| Deleted | Replaced by |
+|---|---|
+| The listener that tracked the flushed state, the flush triggers, and the wait that kept RocksDB from queueing two flushes | One writer, whose call returns when its state is durable |
+| `RunLimit`, which [changed RocksDB's write-stop triggers](merge-write-stop.md) during merges | `write` waits while 48 unmerged runs exceed a family's merge trigger. RocksDB's triggers are off |
+| Unpartitioned filters for ingested files | The family's own options |
+
+The merge policies of accounts and random ids stay as they were. They now see about seven times fewer runs, and were not tuned again.
+
+## Partitions
+
+A checkpoint writes one file for each id format that has at least 20,000 ids between 60 s before its first batch and 2 s after its last, in log time.
+The key is `number:u64 id`, so files never overlap, and their column family has no compaction. Every other id goes to `transfer` and its filter, as before.
+
+Ids of one format sort by their time. So a partition is described by its first and last id, which RocksDB's `MANIFEST` already records. That removed most of the proposal:
+
+| Proposed | Why it was not needed |
+|---|---|
+| A catalog of runs, and the deletion of unlisted runs | The live files are the catalog |
+| The time in the key, the grammar of ids as part of the format, and a logged `partition_start` | Lookups compare ids only. `parse_id_time` just chooses a location, and may change |
+| A family for late ids | They stay in `transfer` |
+| A new digest and an unordered `scan_transfers` | `PartitionCursor` merges the few partitions that enclose the current id, so scans keep their order |
+| A migration | The first open creates an empty column family. No row moves |
+
+**For `id_retention`** (not built): a partition holds only ids with a time, and `parse_id_time` of its last id is its newest time. An interval of time is one id range for each format,
+so `scan_range` exports it in the same order on every replica. A file can be dropped by `DeleteFilesInRange` on its number, once no snapshot's `PartitionIndex` lists it.
+Ids with a time in `transfer` need a compaction filter. The grammar then becomes part of the format. The primary must log a monotonic horizon, which the executor checks at execution,
+and a partition with an open reservation must stay. The digest must omit ids below that horizon.
 
 ## Crashes and damage
 
 | Event | Result |
 |---|---|
-| Crash before or during a checkpoint | Replay from the previous one. The open deletes unlisted runs, subject to `check_store_deletion` |
-| Failed ingestion, full disk | The pending runs stay; retry. A full tail then stops execution |
-| Damaged table or catalog; a listed run without its file | `kCorruption`: [replace the store, keep the log](repair-in-place.md). The open compares the catalog with the live files |
-| Damaged filter | Rebuilt by a scan |
-| Log damage between the durable and applied positions | Checkpoint at once. After a crash that damage would lower `verified_lsn` |
+| Crash before or during a checkpoint | Replay from the previous one. The open deletes staged files |
+| Failed ingestion, full disk | The generation stays in memory, and is retried every second. `write` fails once the next one is full |
+| Damaged or missing partition | `kCorruption`: [replace the store, keep the log](repair-in-place.md) |
+| Log damage between the durable and applied positions | Repaired from a peer as before, but that range is now up to 4 GiB instead of 512 MiB. The proposed immediate checkpoint was not built |
 
-**Cost:** a crash replays up to 8 GiB instead of about 512 MiB: 16 s at an assumed 500 MB/s. A clean stop checkpoints first. Account files and their load time can double.
+## Measurements
 
-## Migration
+An otherwise idle 32-core AMD machine, tmpfs, no link-time optimization, three alternating runs. Old is d86af6ac and new is 68404b24. The model and the cluster ran at the same time.
 
-The first open writes `state` version 3, then creates the empty families; both steps are repeatable. No row is rewritten, and the filter stays valid. Read-only inspection opens the families that exist, so old backups work.
-Transfers lose their global order, so digest version 2 sums 128-bit row hashes, and omits archived rows. `PayloadCopier` and `find_missing_payloads` use the new `scan_transfers(cursor)`, which includes state rows.
+**The model** has a tenth of 100 million uniform accounts, of the batch and of `max_replay_bytes`. CPU time in ns for each transfer on one replica:
 
-## Prediction
+| | `Storage::write` | Background | Both, median | Lookups (primary only) |
+|---|---|---|---|---|
+| Old, random ids | 1,661, 1,577, 1,710 | 8,165, 8,360, 8,738 | 9,940 | 540, 522, 561 |
+| Checkpoints, random ids | 856, 778, 792 | 5,461, 5,461, 5,520 | 6,310 | 637, 673, 686 |
+| Checkpoints and partitions, UUIDv7 | 845, 756, 776 | 3,961, 3,604, 4,228 | 4,810 | 551, 569, 595 |
 
-| 100 million uniform accounts, each transfer on each node | Today, measured elsewhere at a tenth of the size | Random ids, calculated | Time ids, calculated |
-|---|---|---|---|
-| Rows rewritten | 11 | 3 to 4 | 2 |
-| Background CPU, µs | 7.2 | 2.0 to 2.6 | 1.3 |
+The proposal predicted 2.0 to 2.6 and 1.3 µs of background time for checkpoints twice as large, and **that is missed**. Six replicas would spend 29 µs on the store alone, more than the whole target of 22.
+By subtraction, most of the rest is the merges of accounts; it was not profiled. With 1,000 accounts, single runs on a busy machine gave 449 + 1,290 ns before and 124 + 734 with checkpoints.
+In a later and busier pair, partitions lowered the background time from 1,164 to 567 ns.
 
-That is under half a core at 150,000/s. History on both accounts adds about four rewrites, which endangers its 30% budget.
-Run `storage_benchmark` first: above 3 µs, prototype a separate id index before building more.
+**Six nodes** at 100,000 transfers/s for 24 s, with 2 million accounts, UUIDv7 ids and `payload_retention=1s`, which forces a checkpoint about every 10 s.
+The new build also has other changes of the commit path, so only the store's threads are comparable.
+
+| | Cores of a standby: apply + checkpoint | p99, ms | Steal, % | Largest resident memory, MiB |
+|---|---|---|---|---|
+| Old | 0.13, 0.11, 0.11 | 218, 10.4, 10.6 | 1.3, 0.3, 1.4 | 836, 770, 764 |
+| New | 0.18, 0.15, 0.15 | 33.2, 11.5, 33.6 | 0.5, 1.8, 9.7 | 988, 966, 972 |
+
+So these two threads cost more than the old apply thread, and any gain must come from compaction, which 24 s barely start. **It is not shown that p99 is unharmed:** second 16 had a p99 of 64, 25 and 28 ms
+in the new runs, and 15, 9 and 14 in the old ones. Its cause was not found. The full size, a real disk, `payload_storage = "blob"` and the restart time were not measured.
+
+```sh
+storage_benchmark --dir /dev/shm/model --accounts 10000000 --memory-bytes 4GiB --batch-transfers 12000 --batches 600 \
+  --batch-interval-ms 55 --max-replay-bytes 410MiB --time-ids
+benchmarks/measure.py --dir /dev/shm/c --threads --timeline \
+  'new; --shared-session --set storage.payload_retention=1s; --rate 100000 --accounts 2000000 --ids uuid7 --seconds 24'
+```
+
+## Fault tests
+
+They ran while the development machine had a load average of 50 to 290 on 32 cores, and lost up to 40% of its CPU time to its host.
+
+| Test | Result |
+|---|---|
+| `FullDiskDeathTest` | Found a bug before the merge: after space returned, `write` reported the previous attempt's error. It now waits for a new attempt |
+| Storage cluster tests | 14 failed in a run that was stopped after 86% at a load of 270, without their output. 13 of them passed at a lower load. A run of the 50 repair, replacement and volume tests had three failures: two closed connections and a connection timeout. The clusters of the first two had replaced primaries that were slow or stalled. They need a run on an idle machine |
+| Black box, seed 3301, 150 s, UUIDv7 ids, `max_replay_bytes=24MiB` | No lost, repeated or wrong result in 520,000 transfers, with a power loss of every node. **It failed** two timing promises: `slow_primary` and `needless_switchover`. Not compared with the old build |
 
 ## Options that lose
 
+None of these was built.
+
 | Option | Reason |
 |---|---|
+| Blob payloads through the memtables, ahead of the state (proposed) | After a crash and a forced promotion, voided payloads would stay in the store |
 | A column family for each hour | Every creation rewrites the options file, and late ids still need merges |
 | Rows in log order, with an id index in RocksDB | Merge cost is mostly for each row, not each byte; reads double |
 | A larger tail | Scans copy its unapplied versions, and the executor's index leaves the CPU cache |
 | An image of `AccountTable` | No ordered scan; fails when accounts exceed memory |
-| Our own engine | Merges at 22 ns (measured elsewhere), but needs new crash, scrub and copy code, and RocksDB is not shown to miss |
+| Our own engine | Needs new crash, scrub and copy code |
 
-## Work packages
+## What remains
 
-Package 1 first publishes the headers, key spaces and `StorageState` fields.
-
-| | Files in `src/` | Provides |
-|---|---|---|
-| 1 | `store/model/`, `store/rocksdb/rocksdb_*`, merge policies, `store/{database,applier,snapshot,payload_*}` | Wiring, migration, digest, `read_sequence`, `scan_transfers` |
-| 2 | New `store/checkpoint/` | `PendingRuns::{add_batch,create_snapshot}`; `CheckpointWriter`, which feeds sorted rows to a `RowSink` |
-| 3 | New `store/partitions/`, `store/id_filter/`, `transfer_filter` | The transfers' `RowSink`, `RunCatalog::find_runs(time)`, `parse_id_time`, `export_partition` |
-| 4 | `ledger/`, `execution/reader`, new `execution/expiry_scanner` | Values and commands, using only `Transaction`, `ReadSet` and `Database` |
+- Merge resident accounts only when the new runs equal the base, with a trigger near 40 runs. That is one constant, `kResidentAccountMerges`, and costs disk space and load time.
+- RocksDB's table builder is about 40% of a partition's checkpoint. Many rows in one value would avoid it.
+- Partitions are never merged. A short `payload_retention` or little memory makes them as small as 20,000 rows, and RocksDB's cost for each change of its files grows with their number.
+- An open snapshot keeps its pending runs. `ScanCursors` counts them, but `memory_bytes` does not.

@@ -127,6 +127,8 @@ int main(int argc, char** argv) {
   app.add_option("--dir", settings.storage.directory, "A new store gets the accounts first")->required();
   app.add_option("--memory-bytes", settings.storage.memory_bytes)
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+  app.add_option("--max-replay-bytes", settings.storage.max_replay_bytes)
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
   app.add_option("--accounts", settings.account_count)->check(CLI::PositiveNumber);
   app.add_option("--batches", settings.batch_count)->check(CLI::PositiveNumber);
   app.add_option("--batch-transfers", settings.batch_transfer_count)->check(CLI::PositiveNumber);

@@ -56,7 +56,9 @@ def run_local(arguments: argparse.Namespace) -> bool:
         layout = choose_layout(random.Random(seed))
         layout.settings += arguments.set
         layout.has_tls, layout.restores_round_trip = arguments.tls, arguments.restore_round_trip
-        groups = arguments.group or list(SCENARIO_GROUPS)
+        groups = arguments.group or [name for name in SCENARIO_GROUPS
+                                     if name != "archive" or arguments.archive]
+        layout.has_archive = arguments.archive or "archive" in groups
         layout.has_slow_disks = bool({"degradation", "partial-faults", "silent-faults"} & set(groups))
         layout.has_intra_site_links &= "degradation" in groups
         layout.has_intra_site_links |= bool({"partial-faults", "reboots", "silent-faults"} & set(groups))
@@ -142,6 +144,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--scenario", action="append", choices=SCENARIOS, help="repeatable; replaces the groups")
     run.add_argument("--set", action="append", default=[], help="passed to `sitelog cluster up`")
     run.add_argument("--tls", action="store_true")
+    run.add_argument("--archive", action="store_true", help="archive the log; the group `archive` implies it")
     run.add_argument("--restore-round-trip", action="store_true",
                      help="return to 4 ms after each scenario; by default a raised round trip stays")
     run.add_argument("--volume-directory", action="append", default=[], type=Path,

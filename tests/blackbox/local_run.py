@@ -4,12 +4,16 @@ import random
 import subprocess
 import time
 from collections.abc import Iterable, Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
+from .faults.archive_scenarios import expect_intact_archive, get_status
 from .faults.injector import Injector, UnhealthyCluster
 from .faults.local_cluster import BLOB_PAYLOAD_SETTING, SHORT_RETENTION_SETTINGS, Layout, LocalCluster
+from .faults.object_server import ObjectServer
 from .faults.scenarios import SCENARIOS
 from .faults.volume import Volume
+from .history import Backup
 from .recorder.background_load import Load
 from .recorder.recorder import Recorder
 from .restored_cluster import record_restore
@@ -45,6 +49,28 @@ def record_local_run(binary: Path, directory: Path, seed: int, layout: Layout, l
     """Returns the history directory. The cluster's data and logs stay in `directory`/cluster."""
     cluster = LocalCluster(binary, directory / "cluster", layout, volumes)
     history_directory = directory / "history"
+    with ExitStack() as stack:
+        for site in ("main", "dr") if layout.has_archive else ():
+            cluster.object_servers[site] = ObjectServer(directory / "archive" / site)
+            stack.callback(cluster.object_servers[site].stop_server)
+        record_cluster(cluster, history_directory, seed, load, scenario_names)
+    return history_directory
+
+
+def choose_archive_restore(injector: Injector) -> list[str]:
+    """Returns the options that restore the writes that are confirmed by now from one location."""
+    position = injector.get_confirmed_position()
+    expect_intact_archive(injector)
+    injector.writer.append_record(Backup(position, position))
+    server = injector.cluster.object_servers[injector.generator.choice(["main", "dr"])]
+    branch = get_status(injector)["archive"]["branch"]
+    return ["--archive", server.url, "--branch", branch, "--position", position]
+
+
+def record_cluster(cluster: LocalCluster, history_directory: Path, seed: int, load: Load,
+                   scenario_names: Iterable[str]) -> None:
+    layout = cluster.layout
+    restore_options = []
     try:
         cluster.start_all()
         if {*SHORT_RETENTION_SETTINGS, BLOB_PAYLOAD_SETTING} <= set(layout.settings):
@@ -55,6 +81,8 @@ def record_local_run(binary: Path, directory: Path, seed: int, layout: Layout, l
         injector = Injector(cluster, random.Random(seed), recorder)
         try:
             inject_faults(injector, scenario_names, seed)
+            if layout.has_archive:
+                restore_options = choose_archive_restore(injector)
         except UnhealthyCluster:
             pass  # The injector recorded a failed probe. The history so far is still checked.
         except (RuntimeError, subprocess.TimeoutExpired) as error:
@@ -63,6 +91,7 @@ def record_local_run(binary: Path, directory: Path, seed: int, layout: Layout, l
         recorder.stop_recording(minimum_fault_count=2, minimum_epoch_count=2)
     finally:
         cluster.stop_all()
-    if any(cluster.backup_directory.glob("backup-*")):
-        record_restore(cluster, recorder.entries_file, recorder.writer)
-    return history_directory
+    if not restore_options and any(cluster.backup_directory.glob("backup-*")):
+        restore_options = ["--from", str(cluster.backup_directory)]
+    if restore_options:
+        record_restore(cluster, restore_options, recorder.entries_file, recorder.writer)

@@ -1,4 +1,4 @@
-"""Restores a run's newest backup as a new cluster, and records what that cluster serves."""
+"""Restores a run's newest backup, or its archive, as a new cluster, and records what that cluster serves."""
 
 import asyncio
 import json
@@ -67,17 +67,19 @@ async def record_reads(address: str, position: str, commands: list[Command], wri
                        f"for {READ_TIMEOUT_SECONDS} s: {replies[:1]}")
 
 
-def record_restore(source: LocalCluster, entries_file: Path, writer: HistoryWriter) -> None:
+def record_restore(source: LocalCluster, restore_options: list[str], entries_file: Path,
+                   writer: HistoryWriter) -> None:
     """Follows docs/backup.md on a cluster of two nodes."""
     directory = source.directory.with_name("restored")
     layout = Layout(REMOTE_RULE, settings=source.layout.settings)
     cluster = LocalCluster(source.command_line.binary, directory, layout)
+    cluster.object_servers = source.object_servers
     try:
         cluster.start_all("--sites", "main=1,dr=1")
         address = discover_endpoints(cluster.command_line, Security()).node_addresses["main1"]
         cluster.run_command("wipe", "all")
         restore = cluster.command_line.run_with_config(
-            "restore", "--from", str(source.backup_directory), "--node", "main1", "--json")
+            "restore", *restore_options, "--node", "main1", "--json")
         if restore.returncode != 0:
             raise RuntimeError(f"restore exited with {restore.returncode}: {restore.stderr}")
         position = json.loads(restore.stdout)["position"]

@@ -96,6 +96,7 @@ def count_events(history: History, log: ReferenceLog, replay: Replay) -> Counter
     counts["backups"], counts["restored reads"] = len(history.backups), len(history.restored_reads)
     counts["reads of expired payloads"] = sum(map(bool, map(get_expired_transfers, history.operations)))
     counts["log passes"] = sum(probe.name == "readable_log" for probe in history.probes)
+    counts["reads of old payloads"] = sum(probe.name == "archived_payload" for probe in history.probes)
     counts["weakened epochs"] = sum(epoch.is_weakened for epoch in history.epochs)
     counts["silences"] = len(history.silences)
     counts["faults"] = len(history.faults)

@@ -35,9 +35,10 @@ class UnhealthyCluster(Exception):
 
 
 def is_fully_redundant(status: Status) -> bool:
-    """Promise 5 covers only the successors."""
-    return is_healthy(status) and all(node["successor"] or node["name"] == status["primary"]
-                                      for node in status["nodes"])
+    """Promise 5 covers only the successors, and promise 1 only the payloads that a site has copied."""
+    return is_healthy(status) and all(
+        (node["successor"] or node["name"] == status["primary"]) and not node.get("backfill")
+        for node in status["nodes"])
 
 
 class Injector:
@@ -165,6 +166,8 @@ class Injector:
             self.revert_fault(*self.generator.choice(self._revert_commands))
 
     def revert_faults(self) -> None:
+        for server in self.cluster.object_servers.values():
+            server.heal_faults()
         # A node cannot start on a hung disk.
         for command in [command for command in self._revert_commands if command[0] == "disk"]:
             self.revert_fault(*command)

@@ -13,6 +13,8 @@ from pathlib import Path
 from ..command_line import CommandLine
 from ..history import GATEWAY
 from ..recorder.connection import Security
+from .object_server import ObjectServer
+from .old_transfers import OldTransfer
 from .rules import NODES, RULES, SITE_LOSS_RULE, Rule
 from .volume import Volume
 
@@ -26,6 +28,8 @@ LOG_PAYLOAD_SETTING = 'storage.payload_storage="log"'
 BLOB_PAYLOAD_SETTING = 'storage.payload_storage="blob"'
 SHORT_RETENTION_SETTINGS = ['storage.segment_bytes="4MiB"', 'storage.min_log_bytes="32MiB"',
                             'storage.max_log_bytes="48MiB"', 'storage.memory_bytes="128MiB"']
+ARCHIVE_SETTINGS = ['storage.segment_bytes="1MiB"', 'storage.local_log_bytes="2MiB"',
+                    'storage.archive_checkpoint_interval="60s"']
 # Groups of settings. A random layout uses each group with probability SETTING_PROBABILITY. An empty group
 # keeps the draws of recorded seeds unchanged.
 SETTING_GROUPS = [
@@ -45,6 +49,7 @@ class Layout:
     has_site_loss_rule: bool = False
     has_witness: bool = True
     has_tls: bool = False
+    has_archive: bool = False  # On an ObjectServer in each data site.
     has_slow_disks: bool = False
     has_intra_site_links: bool = False
     # `link --heal` keeps the round trip. Without this, the 100 or 200 ms of a scenario outlast it.
@@ -76,7 +81,7 @@ class Layout:
             arguments.append("--no-witness")
         for node, level in self.ack_levels.items():
             arguments += ["--ack", f"{node}={level}"]
-        for setting in self.settings:
+        for setting in self.settings + ARCHIVE_SETTINGS * self.has_archive:
             arguments += ["--set", setting]
         return arguments
 
@@ -125,6 +130,8 @@ class LocalCluster:
         self.directory = directory
         self.layout = layout
         self.command_line = CommandLine(binary, directory / "cluster.toml")
+        self.object_servers: dict[str, ObjectServer] = {}  # By site.
+        self.old_transfers: list[OldTransfer] = []
         self._base_port, self._port_reservation = reserve_ports()
 
     def try_command(self, verb: str, *arguments: str) -> subprocess.CompletedProcess[str]:
@@ -145,6 +152,10 @@ class LocalCluster:
         self._link_empty_volumes()
         self.run_command("up", "--base-port", str(self._base_port), *self.layout.format_arguments(),
                          *arguments)
+        if self.object_servers:
+            self.run_command("down")
+            self._add_archive_tables()
+            self.run_command("up")
 
     def get_gateway_address(self) -> str:
         processes = json.loads(self.try_command("ps", "--json").stdout)["processes"]
@@ -185,6 +196,14 @@ class LocalCluster:
         if self.command_line.config_file.exists():
             self.run_command("down")
         self._port_reservation.close()
+
+    def _add_archive_tables(self) -> None:
+        credentials_file = self.directory / "archive.credentials"
+        credentials_file.write_text("aws_access_key_id = test\naws_secret_access_key = test\n")
+        with self.command_line.config_file.open("a") as config_file:
+            for site, server in self.object_servers.items():
+                config_file.write(f'\n[[archive]]\nsite = "{site}"\nurl = "{server.url}"\n'
+                                  f'credentials_file = "{credentials_file}"\n')
 
     def _link_empty_volumes(self) -> None:
         """`cluster wipe` deletes only the link."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from . import archive_scenarios as archives
 from . import catch_up_scenarios as catch_ups
 from . import combined_scenarios as combinations
 from . import control_plane_scenarios as control_plane
@@ -73,5 +74,9 @@ SCENARIO_GROUPS["silent-faults"] = [
     silent_faults.fail_over_with_impaired_process, silent_faults.return_site_near_site_loss_timeout,
     silent_faults.cut_power_of_primary_and_received_standbys, silent_faults.crash_during_saves_and_truncation,
     silent_faults.cut_segment_and_damage_salt, silent_faults.crash_after_rejoin]
+SCENARIO_GROUPS["archive"] = [
+    archives.interrupt_one_archive, archives.interrupt_both_archives, archives.slow_archives,
+    archives.damage_archived_object, archives.crash_between_upload_and_trim,
+    archives.force_promotion_with_archive, archives.return_empty_site_with_archive]
 SCENARIOS = {scenario.__name__: scenario for group in SCENARIO_GROUPS.values() for scenario in group}
 VOLUME_SCENARIO_NAMES = {storage.fill_disks.__name__}

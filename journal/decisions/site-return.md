@@ -37,6 +37,24 @@ Once this store has applied everything that the holder had, expiry cannot be the
 | Directed simulation | With holders at 10 KiB/s, the log was read 1.0 to 1.9 times. Four parallel downloads waited behind each other for over 2 s, counted as stalled, and were requested again elsewhere | One download below 1 MiB/s |
 | Directed simulation | A relay that was cut off from the other site copied from its follower, which took that for progress and waited another 10 s for each segment | A relay that has stalled once is not waited for again |
 
+## Results
+
+Both nodes of `dr` return empty to an idle cluster with two nodes in `main`, 1.07 GB of log and a store of 55 to 69 MB. The link has 100 Mbit/s, and the segments have the default size of 64 MiB.
+The runs alternated, on a machine with a load average of 140 to 210 and 24 to 40% CPU steal.
+
+```sh
+python3 -m benchmarks.catch_up site-return --gap-gb 1 --fill-rate 30000 --rate 0 --limit-gb 0 --link-mbit 100 \
+  --up "--sites main=2,dr=2 --set storage.memory_bytes=256MiB"
+```
+
+| Build | The rule is met, s | Both nodes are complete, s | MB on the link |
+|---|---|---|---|
+| Release 0.3.0 | 127.3, 127.9, 110.8 | 128, 129, 114 | 1,306, 1,309, 1,245 |
+| This design | 12.3, 11.3, 9.3 | 134, 131, 143 | 1,147 in each run |
+
+The rule is met 10.3, 11.3 and 11.9 times sooner; the fastest old run against the slowest new one gives 9.0. The link carries the log and the store once. Completion takes 2 to 26% longer.
+The store alone needs 5 to 6 s on this link, so the ratio cannot much exceed 20 with these payloads. Smaller segments, and the effect of the backfill on commit latency, were not measured.
+
 ## Limits
 
 - The primary's own backfill has no rate limit, because its engine's pacer is off.

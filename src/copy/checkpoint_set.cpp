@@ -28,6 +28,7 @@ std::filesystem::path get_file_name(const CheckpointFile& file) {
 LsnRanges list_segments(const log::Log& log, Lsn end_lsn, const store::StorageState* state,
                         std::uint64_t min_bytes) {
   const LsnRanges required_log = state != nullptr ? store::list_required_ranges(*state) : LsnRanges{};
+  if (state != nullptr && state->archive.hold_lsn) min_bytes = 0;  // The archive serves LOG.READ.
   LsnRanges segments;
   for (const auto& [start_lsn, segment_end_lsn] : log.list_segment_ranges()) {
     const store::LsnRange segment{start_lsn, std::min(segment_end_lsn, end_lsn)};

@@ -71,7 +71,7 @@ void PayloadBackfill::update_missing_log() {
   missing_log_ = origin_.log.get_missing_ranges();
   const store::StorageState state = origin_.get_applied_state();
   applied_lsn_ = state.position.lsn;
-  needed_log_ = list_needed_log(state, origin_.min_log_bytes);
+  needed_log_ = list_needed_log(state, state.archive.hold_lsn ? 0 : origin_.min_log_bytes);
   missing_payloads_ = list_needed_log(state, /*recent_bytes=*/0);
 }
 

@@ -47,6 +47,7 @@ std::vector<consensus::Member> rank_sources(const ClusterState& state,
     const bool is_current = status.has_primary() || (!status.has_catch_up() && !status.is_replay_paused() &&
                                                      !status.is_replay_stalled());
     return std::tuple(has_primary ? 0 : std::min(status.commit_lsn(), status.replayed_lsn()), is_current,
+                      status.log_health().backfill().missing_payload_bytes() == 0,
                       status.log_health().damaged_segment_count() == 0, !status.has_primary(),
                       node.name == previous_name);
   });

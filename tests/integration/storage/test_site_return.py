@@ -1,4 +1,4 @@
-"""A site that returns empty meets the rule on a copy of the store, and fetches the old payloads afterwards."""
+"""A site that returns empty meets the rule on a copy of the store, and then fetches the old payloads."""
 
 import json
 
@@ -72,5 +72,6 @@ def test_incomplete_primary_answers_through_the_gateway_and_keeps_the_last_copy(
     assert get_error_code(cluster.open_connection("dr1").run_command("TRANSFER.GET", "old-0")) == "TRYAGAIN"
     reply = cluster.open_connection("gateway").run_command("TRANSFER.GET", "old-0")
     assert parse_map(reply)["payload"] == make_payload("old-0")
-    assert "last reachable copy" in cluster.run_admin_command("member", "can-stop", "main1", check=False).stdout
+    answer = cluster.run_admin_command("member", "can-stop", "main1", check=False).stdout
+    assert "last reachable copy" in answer
     assert "last copy" in cluster.run_admin_command("member", "remove", "main1", check=False).stderr

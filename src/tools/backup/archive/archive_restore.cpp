@@ -75,6 +75,15 @@ Lsn download_log(ArchivedHistory& history, LsnRange range, std::uint64_t segment
   return lsn;
 }
 
+// While a location is being filled, `hold_lsn` is below log that the nodes had already trimmed. Otherwise:
+// the restore writes the whole archive to the node's disk.
+LsnRanges list_downloaded_ranges(store::StorageState state) {
+  store::ArchiveCoverage& coverage = state.archive;
+  if (coverage.hold_lsn && !coverage.ranges.empty())
+    coverage.hold_lsn = std::max(*coverage.hold_lsn, coverage.ranges.back().end);
+  return store::list_required_ranges(state);
+}
+
 class CheckpointLoader {
  public:
   // Lists the checkpoints at or below `cut_lsn`, of which some can be of another history.
@@ -130,9 +139,9 @@ class CheckpointLoader {
     SITELOG_RETURN_IF_ERROR(state);
 
     // The log must reach the store's position, even if nothing in it is required.
-    const LsnRanges ranges = subtract_ranges(
-        unite_ranges(store::list_required_ranges(*state), {{Lsn{name.lsn - Lsn{1}}, name.lsn}}),
-        get_or_throw(replication::parse_ranges(manifest->unarchived_ranges())));
+    const LsnRanges ranges =
+        subtract_ranges(unite_ranges(list_downloaded_ranges(*state), {{Lsn{name.lsn - Lsn{1}}, name.lsn}}),
+                        get_or_throw(replication::parse_ranges(manifest->unarchived_ranges())));
     Lsn written_lsn;
     for (const LsnRange range : ranges)
       written_lsn = download_log(history_, {std::max(range.begin, written_lsn), range.end}, segment_bytes_,

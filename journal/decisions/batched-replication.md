@@ -25,11 +25,44 @@ and confirmed 72,000 to 86,000/s with congestion detection switched off. That ma
 ## Measurements
 
 One 32-core AMD EPYC machine (family 25, model 1) for each table, six nodes on tmpfs, 4 ms between the sites, 2 KB transfers, no link-time optimization, and every answer checked.
-Runs last 3 s after 2 s of warm-up; the closed loop has 8,192 requests in flight. Costs are CPU time for each transfer.
+Runs last 3 s after 2 s of warm-up. Costs are CPU time for each transfer.
+
+### The committed code
+
+One build had a switch for each change, and the runs alternated. "Off" disables batching, unstaged writes, the move, chained wake-ups and the emulator's second thread. It keeps the new detector, the larger reads
+and the catch-up limit, so it is not an earlier commit. The closed loop has 16,384 requests in flight. Steal was at most 1.2 cores, and no answer was wrong.
+
+| | Off | On | Target |
+|---|---|---|---|
+| Peak, thousands/s (one result without the changes was lost) | 351, 402 | 441, 447, 459 | 600 |
+| Six nodes at the peak, µs | 54.9, 50.9 | 41.4, 42.4, 41.5 | 22 |
+| A standby at the peak, µs | 7.3, 6.8 | 5.1, 5.3, 5.0 | |
+| A remote standby's core thread at the peak, µs | 1.71, 1.69, 1.63 | 1.32, 1.26, 1.30 | |
+| The primary's core thread at the peak, µs | 2.05, 1.97, 1.91 | 1.87, 1.87, 1.79 | |
+| p99 at 300,000/s, ms | 13.3, 12.2, 17.0 | 10.9, 9.3, 9.8 | 10 |
+| p99 at 40,000/s, ms | | 5.2, 5.5 | 5.0 |
+
+Each change alone, in one run against the three above:
+
+| Without | Peak, thousands/s | Six nodes, µs | Own gain |
+|---|---|---|---|
+| Unstaged writes | 432 | 48.7 | 1.2 µs on each standby, and 1.0 on the primary |
+| The same on one disk at 100,000/s | | 69.4 against 64.6 | 1.2 µs on each standby, none on the primary; p99 8.9 ms against 10.5 |
+| The emulator's second thread | 384 | 41.9 | 16% of the peak: **one thread was the limit**. In `link_benchmark` one carries 2,000 MB/s in large messages |
+| Batching | 462 | 41.9 | None in the peak, whose frames are full anyway; 0.1 to 0.2 µs each on a standby's core and sending threads. Not isolated in the open loop |
+| Chained wake-ups | 445 | 41.1 | None that one run shows |
+
+Staging cost four times the 0.3 µs of [the earlier entry](standby-data-path.md), and I do not know why. If that is peculiar to this build or processor, the gain elsewhere is smaller.
+
+A standby now spends, in µs: core thread 1.3, segment preparation 0.85, replay 0.65, forwarding 0.6, log writer 0.6, and store 0.9 to 1.3. With tmpfs mounted `huge=within_size`, preparation vanishes: 479,000/s and 35.5 µs, in one run.
+A remote standby that was paused for 0.2 s at 300,000/s had no lag 2.5 s later, and the run's p99 was 17 ms. Emulator buffers of 2 MiB gave 450,000/s, and a p99 of 9.2 ms at 300,000/s.
+
+**Open: at the closed-loop peak a standby can still fall behind.** It happened in the warm-up run, where the lag was 667 MiB at the end, and in none of the three measured ones. With full frames of 512 or 900 KiB it happened in all three runs
+(926 to 1,167 MiB, at 432,000 to 510,000/s), so frames keep their 256 KiB. I did not find out whether the granted rate, which follows the log's with a delay, or the reads from the disk limit that catch-up.
 
 ### Prototype
 
-Each variant was a switch, and each figure is one run. Steal was at most 0.5 cores. The first six runs on the fresh machine were dominated by the host's page faults, and are left out.
+The closed loop had 8,192 requests in flight. Each variant was a switch, and each figure is one run. Steal was at most 0.5 cores. The first six runs on the fresh machine were dominated by the host's page faults, and are left out.
 
 | Variant | Peak, thousands/s | Six nodes, µs | A standby, µs | At 300,000/s: p50; p99, ms |
 |---|---|---|---|---|
@@ -50,7 +83,7 @@ Each variant was a switch, and each figure is one run. Steal was at most 0.5 cor
 In both runs with 4.03 µs, and in several open-loop runs, a standby had fallen behind and was requesting its log, which moves cost from the standbys to the primary. That exposed the limit on catch-ups.
 
 At 40,000/s the p50 and p99 were 4.81 and 6.0 ms before, 4.70 and 6.0 with a second emulator thread, 4.71 and 5.8 with its larger buffers too, and 4.63 and 5.5 without congestion detection.
-**The target of 5.0 ms is missed.** Mistaking a busy process for a queue in the network may cost 0.3 ms there; that remains open.
+Mistaking a busy process for a queue in the network may cost 0.3 ms there; that remains open.
 
 ## Not built
 

@@ -1,0 +1,36 @@
+# Audit of store checkpoints, the site return, prepared writes and compression
+
+A model-labelled review of the unreleased 0.4.0, by a reviewer who wrote none of the code. It read the code first, and then tried its suspicions on clusters of two to four
+real nodes on one overloaded machine. Each scenario ran once. The reviewer compiled nothing, so the proposed fixes were untested when this was written.
+
+## Findings
+
+| | Finding | Evidence | Proposed fix |
+|---|---|---|---|
+| 1 | With blob payloads and `payload_retention`, `backup` can succeed and write a copy that `restore` refuses. The store deleted payload files below the *applied* expiry. Unlike in 0.3.0, a checkpoint does not block writes, so its copy can lack payloads that have not expired at its position. An archive's checkpoint uses the same call | With a retention of 3 s and the filter's journal stalled for 6 s during the backup, 1 of 3 backups could not be restored. Without the stall, 0 of 40 | Delete below the *durable* expiry, in `write` and after each checkpoint |
+| 2 | `log/missing-payloads` stays on a node that already has all the deferred log, because no backfill starts to remove it. By reading, a segment that is lost later then counts as not yet copied instead of as damage | The file remained after a rebuild that kept the old segments, and after a replacement of that node's store | Remove it in `open_missing_log` |
+| 3 | If the primary lacks an old payload, the gateway holds `TRANSFER.RESOLVE`, `RESERVATION.GET` and a read-only `EXEC`, although a standby has it. The manual listed only the commands that other nodes answer | No reply within 25 s | [Documented](../../docs/rebuild.md#old-payloads) |
+| 4 | If the only holder has lost a segment, the others retry it without end. Their status can show a rate and a remaining time for it, and `can-stop` still says that the holder has it | `copying at 148 B/s, 59 min 17 s left`. The holder showed `LOG DAMAGED`, and no node replaced its store | None; nothing is lost by it |
+| 5 | A record of the filter's journal no longer follows from its two positions, because the ids that go to partitions can differ between two attempts. A record from before a crash would hide ids if the next checkpoint ended at the same position, failed to create its journal file, still succeeded, and the node crashed before it had saved the filter again | By reading only | None yet. A checkpoint could fail while an older record at its start cannot be superseded |
+
+## Tried without a finding
+
+| Subject | Scenario | Check |
+|---|---|---|
+| Ids | 251,640 transfers in all five formats, with mixed case and id times from 2.8 hours early to 2.8 hours late. The cluster started on 0.3.0, and went through an upgrade, a rebuild, a switchover to the rebuilt node, three kills of every node during a backup, and a restore. Each node ended with five partitions | Retries return the first position: 15,000 after each step, and all after the restore. The balance equals the count. `verify` passes |
+| Checkpoints | 480,000 transfers and eight power losses of both nodes, which dropped the tracked unsynced writes. Seven followed a stall or a write error in the filter's files, the manifest, a partition or a table file | The same, with 40,000 retries each time |
+| Last copy | A node with an old disk, and `log/` on another file system, held the last copy of 48 MiB, and was rebuilt from an incomplete member | `member remove` refused it. Afterwards all four nodes returned every payload |
+| Incomplete nodes | Ten kinds of requests to an incomplete primary and its gateway; six restarts of an incomplete standby | No nil and no `TRIMMED`. No status showed that node as complete |
+| Compression | Under both values of `payload_storage`: every command with a payload, declines, changes of the dictionary, invalid and oversized dictionaries, a failover, a rebuild, and a restore | Every node returns the client's bytes, and retries get their first replies, also after compression ends |
+| Prepared writes | `TRANSFER.SETTLE` of a payment, a batch, a return, a decline, a declined reservation and an unknown id | Each is refused |
+
+## Read without a finding
+
+- The order of pending runs, partition index, filter and RocksDB snapshot in `create_snapshot`. A lookup compares only ids, so no clock takes part in it. No command rewrites a transfer's row.
+- Log trimming and the backfill's forgetting of ranges, which both use the durable state.
+- `execute_prepared_booking` against `execute_transfer` and `end_reservation`.
+- The hard links of `keep_old_segments` against the space reclaimer, which truncates only unlinked files. Kept segments are not verified again; only the scrubber finds their damage.
+
+## Not tried
+
+Steps of a node's clock, compression together with expiry, any cluster with an archive, clusters that mix the values of `payload_storage`, and high load.

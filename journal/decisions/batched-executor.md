@@ -70,4 +70,14 @@ One run each, on the second machine.
 | Reserve and settle cost at most 2.5 plain transfers | 219,000 payments/s, against 376,000 to 402,000 transfers/s: 1.7 to 1.8. The earlier 2.6 to 3.0 had a quarter of the window, which probably limited two round trips | Met by the peak. The executor alone needs 1.8 to 2.4 |
 | History costs at most 30% | 260,000/s, 31 to 35% less, with 5% steal. The apply threads were 90% busy | Missed |
 | A page of 1,000 entries takes under 10 ms | A median of 2.5 ms and a maximum of 8.2. With the read barrier and recent entries, 7.1 and 22.9 | Missed by the slowest recent page |
-| A million expiries delay no transfer by more than 1 ms | The worst second's p99 rose from 6.9 to 10.5 ms, and its median from 4.8 to 5.9. The benchmark compares the worst of 4 seconds with the worst of 26 | Missed. The executor now hints a batch of expiries, which this run lacked |
+| A million expiries delay no transfer by more than 1 ms | The worst second's p99 rose from 6.9 to 10.5 ms, and its median from 4.8 to 5.9. The benchmark compares the worst of 4 seconds with the worst of 26 | Missed. |
+
+## With the work on replication and the store
+
+A later build added those changes, and cache hints for each batch of expiries. Its machine lost 15 to 28% to steal at this build's peak and 5 to 6% at that of 0.3.0, so the rates understate it.
+
+| Case | Result |
+|---|---|
+| Peak with 2 KB, in thousands/s | 322, 279 and 377, against 219, 194 and 212 for 0.3.0. The core thread was 59 to 69% busy, or 1.8 to 2.1 µs for a transfer, and no longer the limit. The I/O threads used 2.7 to 3.3 cores |
+| Reserve and settle; history | 224,000 and 253,000/s, one run each. The plain peak varied too much for a ratio |
+| A million expiries, one run | They took 8.1 s instead of 24.9. The worst second's p99 rose from 6.0 to 7.6 ms, and its median from 4.6 to 4.85: still a miss. The hints' share of the gain is not separated from the store's |

@@ -36,6 +36,8 @@ Once this store has applied everything that the holder had, expiry cannot be the
 |---|---|---|
 | Directed simulation | With holders at 10 KiB/s, the log was read 1.0 to 1.9 times. Four parallel downloads waited behind each other for over 2 s, counted as stalled, and were requested again elsewhere | One download below 1 MiB/s |
 | Directed simulation | A relay that was cut off from the other site copied from its follower, which took that for progress and waited another 10 s for each segment | A relay that has stalled once is not waited for again |
+| `StandbyLagTest` | A new cluster's voter whose first acknowledgement was late counted as empty | Only a node that no view lists takes a checkpoint in place of retained log |
+| `StoreReplacementTest` | A store's copy wrote for up to two ticks before it was compared with the free space | Its size is known before the first download |
 
 ## Results
 

@@ -130,6 +130,7 @@ void Copier::run_directory_job() {
     // disk.
     std::ranges::stable_sort(file_order_, {},
                              [&](int index) { return manifest.files(index).modification_time_ns(); });
+    update_remaining_bytes();  // The owner can then pause the copy before its first download.
   });
 }
 

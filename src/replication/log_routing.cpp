@@ -2,8 +2,9 @@
 
 namespace sitelog::replication {
 
-NodeSet LogRouting::update(const ProgressTable& standbys, Lsn start_lsn, Lsn end_lsn, TimePoint now) {
-  const ProgressSnapshot& snapshot = snapshot_ = make_snapshot(standbys, start_lsn, end_lsn);
+NodeSet LogRouting::update(const ProgressTable& standbys, NodeSet voters, Lsn start_lsn, Lsn end_lsn,
+                           TimePoint now) {
+  const ProgressSnapshot& snapshot = snapshot_ = make_snapshot(standbys, voters, start_lsn, end_lsn);
   selector_.update(rule_.get_members(), snapshot, now);
   NodeSet changed = 0;
   for (std::size_t index = 0; index < routes_.size(); ++index) {
@@ -30,7 +31,8 @@ NodeSet LogRouting::update(const ProgressTable& standbys, Lsn start_lsn, Lsn end
   return changed;
 }
 
-ProgressSnapshot LogRouting::make_snapshot(const ProgressTable& standbys, Lsn start_lsn, Lsn end_lsn) const {
+ProgressSnapshot LogRouting::make_snapshot(const ProgressTable& standbys, NodeSet voters, Lsn start_lsn,
+                                           Lsn end_lsn) const {
   ProgressSnapshot snapshot{.members = std::vector<ProgressSnapshot::Member>(routes_.size()),
                             .target_lsn = end_lsn,
                             .primary_index = primary_index_,
@@ -47,8 +49,10 @@ ProgressSnapshot LogRouting::make_snapshot(const ProgressTable& standbys, Lsn st
     const bool has_peer_source = routes_[index].source != primary_index_;
     const bool is_lagging =
         has_peer_source ? !standbys.has_caught_up(received_lsn) : standbys.is_lagging(received_lsn);
-    if (is_lagging || received_lsn < start_lsn ||
-        should_start_from_checkpoint(received_lsn, end_lsn, config_)) {
+    // A voter of a new cluster has no log either, until its first acknowledgement of a frame arrives.
+    const bool is_empty =
+        !contains(voters, index) && should_start_from_checkpoint(received_lsn, end_lsn, config_);
+    if (is_lagging || received_lsn < start_lsn || is_empty) {
       snapshot.receivers |= make_node_set(index);
     } else if (!has_peer_source && contains(standbys.get_healthy(), index)) {
       // Only a standby that follows the primary directly is a holder, so sources never form a cycle.

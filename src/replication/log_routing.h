@@ -21,8 +21,9 @@ class LogRouting {
         routes_(rule.get_members().size(), Route{primary_index}),
         snapshot_{.members = std::vector<ProgressSnapshot::Member>(routes_.size())} {}
 
-  // The primary's log spans `start_lsn` to `end_lsn`. Returns the standbys whose orders changed.
-  NodeSet update(const ProgressTable& standbys, Lsn start_lsn, Lsn end_lsn, TimePoint now);
+  // The primary's log spans `start_lsn` to `end_lsn`. A view lists the tokens of `voters`. Returns the
+  // standbys whose orders changed.
+  NodeSet update(const ProgressTable& standbys, NodeSet voters, Lsn start_lsn, Lsn end_lsn, TimePoint now);
 
   const Route& get_route(std::size_t index) const { return routes_[index]; }
   SourceOrder make_order(std::size_t index) const {
@@ -34,7 +35,8 @@ class LogRouting {
   NodeSet get_progressing() const { return progressing_; }
 
  private:
-  ProgressSnapshot make_snapshot(const ProgressTable& standbys, Lsn start_lsn, Lsn end_lsn) const;
+  ProgressSnapshot make_snapshot(const ProgressTable& standbys, NodeSet voters, Lsn start_lsn,
+                                 Lsn end_lsn) const;
   NodeSet find_useful_standbys(const ProgressTable& standbys) const;
 
   const config::ReplicationConfig& config_;

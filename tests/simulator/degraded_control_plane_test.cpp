@@ -407,6 +407,7 @@ TEST_P(DegradedControlPlaneTest, SuspectThatIsCatchingUpWithoutMonitorsDoesNotBl
   get_node("dr2").replace_disk(std::make_unique<SimulatedDisk>(world_.random));
   get_node("dr2").add_flush_delay(300ms);
   start_processes("dr2");
+  get_node("dr2").allow_log_from_start();
   run_for(2s);
   kill_processes("monitors");
   run_for(2s);

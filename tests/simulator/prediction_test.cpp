@@ -159,6 +159,7 @@ TEST_P(DirectedPredictionTest, IdlePrimaryRefusesWritesThatItsRemoteVotersCouldN
   get_cluster().stop_load();
   run_for(1s);
   for (const char* name : {"dr1", "dr2"}) inject_fault(name, Fault::kEmptyNode);
+  for (const char* name : {"dr1", "dr2"}) get_node(name).allow_log_from_start();
   run_for(4s);
   EXPECT_EQ(get_status().at("writable"), false);
   EXPECT_THAT(get_status().at("next_command").get<std::string>(), HasSubstr("wait for the standbys"));

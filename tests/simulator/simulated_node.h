@@ -79,6 +79,8 @@ class SimulatedNode final : public Process, private consensus::ReplicaHost {
   // These require is_open().
   bool is_open() const { return replica_.has_value(); }
   const consensus::Replica& get_replica() const { return replica_.value(); }
+  // An empty node then fetches the whole log, as it does if no member supplies a checkpoint.
+  void allow_log_from_start() { replica_.value().allow_log_from_start(); }
   bool is_rolled_back() const {
     return world_.log_oracle.is_rolled_back(get_replica().get_local_state().get_fields().directory_id());
   }

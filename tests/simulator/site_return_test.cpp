@@ -57,6 +57,10 @@ class SiteReturnTest : public testing::TestWithParam<std::uint64_t> {
   void start_main() {
     for (const std::string& name : kMainNames) get_node(name).start();
   }
+  void start_main_without_checkpoint() {
+    start_main();
+    for (const std::string& name : kMainNames) get_node(name).allow_log_from_start();
+  }
   SimulatedNode& get_node(const std::string& name) { return cluster_.value().get_node(name); }
   consensus::ClusterView get_view() { return cluster_.value().get_monitors().front()->get_view(); }
 
@@ -94,7 +98,7 @@ TEST_P(SiteReturnTest, LogCrossesTheLinkOnce) {
   ASSERT_NO_FATAL_FAILURE(lose_main(/*has_short_log=*/false));
   cluster_.value().stop_load();
   const std::uint64_t log_bytes = get_node("dr1").get_storage().get_end_lsn().get_offset();
-  start_main();
+  start_main_without_checkpoint();
   ASSERT_TRUE(wait_for_all_nodes());
   EXPECT_GE(world_.statistics.cross_site_frame_bytes, log_bytes);
   EXPECT_LT(world_.statistics.cross_site_frame_bytes, log_bytes * 5 / 4);
@@ -106,7 +110,7 @@ TEST_P(SiteReturnTest, HoldersTrimOnlyAfterTheCatchUp) {
   cluster_.value().stop_load();
   const auto get_retain_offset = [&] { return get_node("dr2").get_replica().get_retain_lsn().get_offset(); };
   const std::uint64_t log_bytes = get_node("dr1").get_storage().get_commit_lsn().get_offset();
-  start_main();
+  start_main_without_checkpoint();
   ASSERT_TRUE(wait_until(30s, [&] {
     return std::ranges::all_of(kMainNames, [&](const std::string& name) {
       return get_node(name).is_open() && get_node(name).get_storage().get_flushed_lsn() > Lsn{log_bytes / 2};

@@ -131,8 +131,8 @@ void Primary::supervise_epoch(const Conditions& conditions, TimePoint now) {
   ack_delays_.update(standbys_, now);
   barrier_stall_detector_.update(Lsn{confirmed_barrier_}, Lsn{sent_barrier_}, now);
   flow_control_.update(standbys_, progress_.commit_lsn, now);
-  rule::NodeSet recipients =
-      routing_.update(standbys_, storage_.get_start_lsn(), storage_.get_end_lsn(), now);
+  rule::NodeSet recipients = routing_.update(standbys_, views_.get_listed_voters(), storage_.get_start_lsn(),
+                                             storage_.get_end_lsn(), now);
   recipients |= update_throttle(now) | live_stream_.update_live_nodes(now);
   if (const auto proposal = view_policy_.propose_view(
           progress_.commit_lsn, {conditions.has_active_monitor, conditions.etcd_answer_time}, now)) {

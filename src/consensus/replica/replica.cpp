@@ -493,7 +493,7 @@ void Replica::update_fetch_goal() {
     goal = {
         .sources = fetch_order_->sources(), .target_lsn = end_lsn, .pull_lsn = end_lsn, .max_lsn = end_lsn};
   }
-  const bool skips_old_log = goal && !may_fetch_log_from_start_ &&
+  const bool skips_old_log = goal && !may_fetch_log_from_start_ && local_state_.get_fields().has_loss() &&
                              replication::should_start_from_checkpoint(storage_.get_end_lsn(),
                                                                        goal->target_lsn, config_.replication);
   if (skips_old_log) goal->sources.set_is_deferred(true);

@@ -1,9 +1,11 @@
 #include "admin/installation/host_files.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 
 #include <map>
 
+#include "admin/doctor/doctor.h"
 #include "admin/installation/etcd_settings.h"
 #include "admin/installation/host_package.h"
 #include "base/system.h"
@@ -29,6 +31,15 @@ void create_missing_credentials(const config::Config& config) {
   });
   get_or_throw(net::issue_certificates(*config.tls, subjects));
   for (const config::UserConfig& user : config.users) net::create_missing_password(user);
+}
+
+// An existing certificate can have expired, or name the host that its process had earlier.
+void check_existing_certificates(const config::Config& config) {
+  for (const Finding& finding : check_certificates(config)) {
+    if (finding.severity != Severity::kFailure) continue;
+    throw std::runtime_error(fmt::format("certificate {}: {}; `sitelog certificates` issues a new one",
+                                         finding.subject, finding.message));
+  }
 }
 
 class HostFileWriter {
@@ -99,6 +110,13 @@ class HostFileWriter {
                                    node.data_directory.string()));
     }
     for (std::size_t index = 0; index < config_.archives.size(); ++index) {
+      if (std::string_view directory = config_.archives[index].url;
+          absl::ConsumePrefix(&directory, "file://")) {
+        // "-" lets the node start while the directory is missing.
+        package.add_text(fmt::format("/etc/systemd/system/sitelog-node@.service.d/archive-{}.conf",
+                                     config_.archives[index].site),
+                         fmt::format("[Service]\nReadWritePaths={:?}\n", fmt::format("-{}", directory)));
+      }
       for (const auto member : {&config::ArchiveConfig::credentials_file, &config::ArchiveConfig::ca_file}) {
         if (const fs::path& path = config_.archives[index].*member; !path.empty())
           package.add_file(host_config_.archives[index].*member, path, kServiceUser);
@@ -139,9 +157,15 @@ std::vector<std::string> write_host_files(const fs::path& config_path, const fs:
   if (fs::exists(output_directory) && !fs::is_empty(output_directory))
     throw std::runtime_error(fmt::format("--output: {} is not empty", output_directory.string()));
   create_missing_credentials(config);
+  check_existing_certificates(config);
   fs::create_directories(output_directory);
   fs::permissions(output_directory, fs::perms::owner_all);
-  return HostFileWriter(config_path, std::move(config), output_directory).write_packages();
+  try {
+    return HostFileWriter(config_path, std::move(config), output_directory).write_packages();
+  } catch (const std::exception&) {
+    fs::remove_all(output_directory);  // It was empty, and now holds private keys but no script.
+    throw;
+  }
 }
 
 }  // namespace sitelog::admin

@@ -16,9 +16,18 @@ std::string quote_path(const fs::path& path) {
   return "'" + absl::StrReplaceAll(path.lexically_normal().string(), {{"'", R"('\'')"}}) + "'";
 }
 
+// The units set ProtectHome=yes. They also run with another HOME, so "~/" would name another directory.
+void check_outside_home(const fs::path& path) {
+  const std::string text = (path.lexically_normal() / "").string();
+  if (!text.starts_with("/root/") && !text.starts_with("/home/")) return;
+  throw std::runtime_error(
+      fmt::format("the services cannot use {}, because it is in a home directory", path.string()));
+}
+
 }  // namespace
 
 fs::path HostPackage::stage_file(const fs::path& path, const std::string& owner) {
+  check_outside_home(path);
   fs::path staged_path = directory_ / "root" / path.lexically_normal().relative_path();
   if (fs::exists(staged_path)) return {};
   fs::create_directories(staged_path.parent_path());
@@ -38,6 +47,7 @@ void HostPackage::add_file(const fs::path& path, const fs::path& source_path, co
 }
 
 void HostPackage::add_directory(const fs::path& path, const std::string& owner) {
+  check_outside_home(path);
   installations_.push_back(
       fmt::format(R"(install -d -o {} -m 0700 "${{DESTDIR:-}}"{})", owner, quote_path(path)));
 }

@@ -88,3 +88,19 @@ def test_second_run_keeps_the_credentials_and_gives_a_gateway_only_its_own(tmp_p
     root, commands = run_install_script(tmp_path, "_gateway", "--no-start")
     assert list_secrets(root) == ["gateway.key", "gateway.password"]
     assert "systemctl" not in commands
+
+
+def test_unusable_files_are_refused(tmp_path):
+    config_path = write_example_config(tmp_path, 7400)
+    text = config_path.read_text()
+    config_path.write_text(text + '[[archive]]\nsite = "main"\nurl = "file:///mnt/archive"\n')
+    run_sitelog("host-files", "--config", config_path, "--output", tmp_path / "first")
+    [unit_path] = (tmp_path / "first" / HOSTS["dr2"]).rglob("archive-main.conf")
+    assert 'ReadWritePaths="-/mnt/archive"' in unit_path.read_text()
+    for old_text, new_text, message in ((HOSTS["main3"], "127.0.0.99", "does not name the host 127.0.0.99"),
+                                        (f"{tmp_path}/data/", "~/", "is in a home directory")):
+        config_path.write_text(text.replace(old_text, new_text))
+        result = run_sitelog("host-files", "--config", config_path, "--output", tmp_path / "output",
+                             check=False, environment={"HOME": "/home/operator"})
+        assert result.returncode == 1 and message in result.stderr
+        assert not (tmp_path / "output").exists()

@@ -60,7 +60,8 @@ def test_verify_waits_for_a_standby_that_lags_by_one_write(cluster, start_progra
 
 
 def test_verify_compares_the_other_nodes_while_one_disk_hangs(make_cluster):
-    cluster = make_cluster(has_disk_faults=True, settings={"storage.payload_storage": "blob"})
+    cluster = make_cluster(has_disk_faults=True,
+                           settings={"storage.payload_storage": "blob", "storage.max_replay_bytes": "1MiB"})
     cluster.disks.set_fault("stall", "main4", path_prefix="store")
     write_transfers(cluster.connect_primary(), "transfer", mebibytes=24)  # The applier blocks in the store.
 

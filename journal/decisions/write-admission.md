@@ -39,3 +39,19 @@ The floor is now 1.5 times a shallow connection's bytes in flight, for each deep
 
 Alone this changed the p99 at 150,000/s from 1,954, 30 and 65 ms to 33, 38 and 16 ms; [the moves of connections](io-thread-costs.md) were the rest. Beside forty pipelines at 40,000/s, the p99 was
 9.0, 8.5 and 8.4 ms with both changes, against 9.4, 8.2 and 8.7. The price is that a steady connection which starts a bulk load sends 4 MiB before it yields.
+
+### Overload with burst credit
+
+10,000 connections offered twice the preceding closed loop's rate for 7 s, with a timeout of 1 s. Six nodes on tmpfs, with link-time optimization, alternately; no answer was wrong.
+The host withheld 3 to 7 cores, and the closed loop itself varied from 73,000 to 267,000/s. Rates are in thousands/s.
+
+| In flight on each | Closed loop before | Overload | Closed loop after |
+|---|---|---|---|
+| 1 | 73, 215, 219 | 123, 198, 224 | 267, 200, 92 |
+| 32 | 210, 170, 102 | 154, 137, 64 | 193, 221, 95 |
+
+**With 32 in flight the target of 90% is missed, at 73, 81 and 63%.** An [earlier run](../measurements/tail-latency-at-150000.md#overload) on a quieter host had 99%.
+The previous admission was not run on this host, so a regression is not excluded. Repeat both on a quiet one.
+
+Another 64 connections sent 5,000/s throughout. Beside 1 in flight, their p99 was 50 to 170 ms. Beside 32 they got at most about 1,000/s, and waited up to 6.3 s.
+Their p99 was at most 10 ms from the ninth or tenth second of their run on, and in one run from the eleventh. The overload ended in about the eighth, so that run may have exceeded 2 s.

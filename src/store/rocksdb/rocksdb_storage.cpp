@@ -141,8 +141,7 @@ class RocksDbStorage final : public Storage {
     update_pacer(batch);
     SITELOG_RETURN_IF_ERROR(buffer_->add_batch(batch));
     accounts_.update_rows(get_space_rows(batch, KeySpace::kAccount));
-    // Last, so that a reader that misses a payload then finds it expired in the applied state.
-    if (batch.state.payload_expiry_lsn > Lsn{}) delete_payloads_below(batch.state.payload_expiry_lsn);
+    delete_expired_payloads(get_durable_state());
     return {};
   }
 
@@ -235,7 +234,10 @@ class RocksDbStorage final : public Storage {
     CheckpointBuffer::Callbacks callbacks{
         .write_checkpoint =
             [this](const Generation& generation, const CheckpointBuffer::PacingFunction& pace) {
-              return writer_->write_checkpoint(generation, pace).map([&] { update_excess_run_count(); });
+              return writer_->write_checkpoint(generation, pace).map([&] {
+                update_excess_run_count();
+                delete_expired_payloads(generation.get_end_state());
+              });
             },
         .on_memory_change = [this](std::uint64_t byte_count) { charge_pending_bytes(byte_count); }};
     buffer_.emplace(
@@ -284,8 +286,14 @@ class RocksDbStorage final : public Storage {
     }
   }
 
-  // Drops whole files, and with them their blob files, without rewriting anything. A later call retries.
-  void delete_payloads_below(Lsn lsn) {
+  // Drops whole files, and with them their blob files, without rewriting anything. A later call retries, and
+  // also gets the files that were still in level 0.
+  //
+  // The applied expiry is too high: a copy or a crash image has the durable state, and would lack payloads
+  // that have not expired in it.
+  void delete_expired_payloads(const StorageState& durable_state) {
+    const Lsn lsn = durable_state.payload_expiry_lsn;
+    if (lsn == Lsn{}) return;
     const std::string end_key = encode_payload_key(lsn);
     const rocksdb::Slice end(end_key);
     const rocksdb::Status status = rocksdb::DeleteFilesInRange(

@@ -102,6 +102,23 @@ TEST_F(LiveFilesTest, StoreWhosePayloadsHaveAllExpiredIsIntactAndSoAreItsCopies)
   }
 }
 
+TEST_F(LiveFilesTest, PayloadsAreDeletedOnlyOnceTheirExpiryIsDurable) {
+  // Only files that have left level 0 can be deleted, which the later flushes cause for the first one.
+  const Lsn first_address{1};
+  for (int index = 0; index < 20; ++index) {
+    const StoredPayload payload{state_.position.lsn + 1, "payload"};
+    write_and_flush({}, {&payload, 1});
+  }
+  state_.payload_expiry_lsn = state_.position.lsn;
+  state_.position.lsn = state_.position.lsn + 10;
+  get_or_throw(storage_->write({{}, {}, state_}));
+  ASSERT_EQ(storage_->get_durable_state().payload_expiry_lsn, Lsn{});
+  EXPECT_EQ(get_or_throw(storage_->read_payload(first_address)), "payload");
+
+  get_or_throw(storage_->flush());
+  while (get_or_throw(storage_->read_payload(first_address))) get_or_throw(storage_->write({{}, {}, state_}));
+}
+
 TEST_F(LiveFilesTest, TableFileThatShrinksDuringItsVerificationFailsIt) {
   const path table_path = write_large_table();
   const path copy_path = directory_.get_path() / "copy.sst";

@@ -22,6 +22,8 @@ real nodes on one overloaded machine. Each scenario ran once. The reviewer compi
 | Last copy | A node with an old disk, and `log/` on another file system, held the last copy of 48 MiB, and was rebuilt from an incomplete member | `member remove` refused it. Afterwards all four nodes returned every payload |
 | Incomplete nodes | Ten kinds of requests to an incomplete primary and its gateway; six restarts of an incomplete standby | No nil and no `TRIMMED`. No status showed that node as complete |
 | Compression | Under both values of `payload_storage`: every command with a payload, declines, changes of the dictionary, invalid and oversized dictionaries, a failover, a rebuild, and a restore | Every node returns the client's bytes, and retries get their first replies, also after compression ends |
+| Compression with trimming | 2,500 compressed payloads, trimmed from every log by an archive, or by expiry under both values of `payload_storage`; then a rebuild and a restart | Every tenth payload is read on each node: the archive returns the client's bytes, and expired ones say so. All retries get their first replies |
+| A change to blob files | The only holder, and in a second run every node, switched to blob files during the backfill | The incomplete nodes replaced their stores, one of them twice, and returned every payload |
 | Prepared writes | `TRANSFER.SETTLE` of a payment, a batch, a return, a decline, a declined reservation and an unknown id | Each is refused |
 
 ## Read without a finding
@@ -33,4 +35,4 @@ real nodes on one overloaded machine. Each scenario ran once. The reviewer compi
 
 ## Not tried
 
-Steps of a node's clock, compression together with expiry, any cluster with an archive, clusters that mix the values of `payload_storage`, and high load.
+Steps of a node's clock, a backfill while the log is being archived, a restore of compressed payloads from an archive, and high load.

@@ -53,7 +53,9 @@ Result<> open_missing_log(env::FileSystem& file_system, const path& log_director
   }
   // A crash of the process can have come between the rename of a segment and its sync. Otherwise the next
   // save omits that segment, and a power loss then removes it.
-  return file_system.sync_directory(log_directory);
+  SITELOG_RETURN_IF_ERROR(file_system.sync_directory(log_directory));
+  // No backfill starts, so nothing else removes the file, and it would hide the later loss of a segment.
+  return log.get_missing_ranges().empty() ? save_missing_log(file_system, log_directory, {}) : Result<>{};
 }
 
 // Otherwise: the complete site is lost during a backfill, one of its nodes returns with an old disk, and its

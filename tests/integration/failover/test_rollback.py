@@ -137,14 +137,16 @@ def test_attestation_does_not_outweigh_a_rollback_that_the_boot_page_reveals(clu
     cluster.kill_processes(*MAIN_NODES)
     roll_back(cluster, False, "dr1")
     cluster.start_processes("dr1")
-    wait_until(lambda: b"its log ends at LSN" in (cluster.directory / "dr1/state").read_bytes(),
+    # If the snapshot's pause caused a new view, dr1 names that as its first evidence.
+    loss_pattern = "its log ends at LSN|its disk has view"
+    wait_until(lambda: re.search(loss_pattern.encode(), (cluster.directory / "dr1/state").read_bytes()),
                "dr1 has saved its loss")
     cluster.cut_power("dr1")
     cluster.start_processes("dr1", "monitors")
     wait_until(lambda: cluster.run_admin_command("attest", check=False).returncode == 0, "dr1 is attested")
     status = assert_recovery_waits(cluster, epoch, "dr1")
     assert "attest" not in status["next_command"]
-    assert "its log ends at LSN" in cluster.get_node_status("dr1")["suspect_reason"]
+    assert re.search(loss_pattern, cluster.get_node_status("dr1")["suspect_reason"])
 
 
 def test_writes_resume_after_every_process_crashes_and_one_of_three_nodes_stays_down(make_cluster):

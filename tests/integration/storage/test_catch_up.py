@@ -46,6 +46,8 @@ def make_lagging_cluster(make_cluster):
     """Returns make(*options of `cluster up`) -> (cluster, key, value). dr2 is fetching from dr1, slowly."""
     def make(*options):
         cluster = make_cluster(*options, settings=SLOW_CATCH_UP)
+        write_values(cluster, VALUE_BYTES * PIPELINE_DEPTH)
+        cluster.verify_replicas()  # A node without any log would copy a checkpoint instead.
         cluster.kill_processes("dr2")
         key, value = write_values(cluster, GAP_BYTES)
         cluster.wait_for_voter_removal("dr2")

@@ -110,10 +110,14 @@ def test_old_payloads_are_copied_once_if_the_source_is_lost(make_cluster, start_
     wait_until(lambda: len(list_old_segments()) > 6, "some segments are copied")
     versions = {path: path.stat().st_mtime_ns for path in list_old_segments()}
     cluster.wipe_processes(SOURCE)
+    assert cluster.get_node_status(RECEIVER)["backfill"], "the copy ended before the fault"
     cluster.start_processes(SOURCE)
     finish_rebuild(cluster, load, RECEIVER, positions)
     assert len(list_checkpoint_sources(cluster)) == 1
     assert {path: path.stat().st_mtime_ns for path in versions} == versions
+    # The newest segments come first, so that the copy does not follow the expiring end of the log.
+    oldest_path, *_, newest_path = list_old_segments()
+    assert newest_path.stat().st_mtime_ns < oldest_path.stat().st_mtime_ns
     cluster.verify_log_files(RECEIVER)
 
 

@@ -110,12 +110,12 @@ class HostFileWriter {
                                    node.data_directory.string()));
     }
     for (std::size_t index = 0; index < config_.archives.size(); ++index) {
-      if (std::string_view directory = config_.archives[index].url;
+      if (absl::string_view directory = config_.archives[index].url;
           absl::ConsumePrefix(&directory, "file://")) {
         // "-" lets the node start while the directory is missing.
         package.add_text(fmt::format("/etc/systemd/system/sitelog-node@.service.d/archive-{}.conf",
                                      config_.archives[index].site),
-                         fmt::format("[Service]\nReadWritePaths={:?}\n", fmt::format("-{}", directory)));
+                         fmt::format("[Service]\nReadWritePaths={:?}\n", "-" + std::string(directory)));
       }
       for (const auto member : {&config::ArchiveConfig::credentials_file, &config::ArchiveConfig::ca_file}) {
         if (const fs::path& path = config_.archives[index].*member; !path.empty())

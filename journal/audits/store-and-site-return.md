@@ -11,7 +11,7 @@ real nodes on one overloaded machine. Each scenario ran once. The reviewer compi
 | 2 | `log/missing-payloads` stays on a node that already has all the deferred log, because no backfill starts to remove it. By reading, a segment that is lost later then counts as not yet copied instead of as damage | The file remained after a rebuild that kept the old segments, and after a replacement of that node's store | Remove it in `open_missing_log` |
 | 3 | If the primary lacks an old payload, the gateway holds `TRANSFER.RESOLVE`, `RESERVATION.GET` and a read-only `EXEC`, although a standby has it. The manual listed only the commands that other nodes answer | No reply within 25 s | [Documented](../../docs/rebuild.md#old-payloads) |
 | 4 | If the only holder has lost a segment, the others retry it without end. Their status can show a rate and a remaining time for it, and `can-stop` still says that the holder has it | `copying at 148 B/s, 59 min 17 s left`. The holder showed `LOG DAMAGED`, and no node replaced its store | None; nothing is lost by it |
-| 5 | A record of the filter's journal no longer follows from its two positions, because the ids that go to partitions can differ between two attempts. A record from before a crash would hide ids if the next checkpoint ended at the same position, failed to create its journal file, still succeeded, and the node crashed before it had saved the filter again | By reading only | None yet. A checkpoint could fail while an older record at its start cannot be superseded |
+| 5 | A record of the filter's journal no longer follows from its two positions, because the ids that go to partitions can differ between two attempts. A record from before a crash would hide ids if the next checkpoint ended at the same position, failed to create its journal file, still succeeded, and the node crashed before it had saved the filter again | By reading only | Fixed: [the checkpoint first removes the old journal](../decisions/store-partitions.md#fault-tests), or fails |
 
 ## Tried without a finding
 

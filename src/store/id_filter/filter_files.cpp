@@ -55,6 +55,11 @@ Result<> FilterFiles::append_batch(Position begin, Position end, std::span<const
   return result;
 }
 
+Result<> FilterFiles::remove_stale_records() {
+  const std::lock_guard file_lock(file_mutex_);
+  return journal_.remove_stale_records();
+}
+
 Result<> FilterFiles::link_files(const std::filesystem::path& target_directory) {
   const std::lock_guard file_lock(file_mutex_);
   journal_.close_file();

@@ -17,7 +17,7 @@ namespace sitelog::store {
 // store's seed and intact checksums, and the journal leads through each part's position to the store's. So a
 // missing, old, foreign or damaged file causes an error, never a false negative.
 //
-// One thread may call append_batch and link_files while another calls the other functions.
+// One thread may call append_batch, remove_stale_records and link_files while another calls the others.
 class FilterFiles {
  public:
   static constexpr std::uint64_t kDefaultPartBytes = 1 * kMiB;
@@ -30,6 +30,11 @@ class FilterFiles {
 
   // Call it before the store writes a batch. After an error, the copy is unusable until every part is saved.
   Result<> append_batch(Position begin, Position end, std::span<const std::uint64_t> hashes);
+
+  // After an error of append_batch, the store may write that batch only once this has succeeded. Two
+  // positions do not determine the ids between them, because each attempt can put others in partitions. So a
+  // record from before a crash would hide ids if the store reached its end again without replacing it.
+  Result<> remove_stale_records();
 
   // Adds hard links to the current copy, which later calls do not modify, to `target_directory`.
   Result<> link_files(const std::filesystem::path& target_directory);

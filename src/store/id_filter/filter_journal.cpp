@@ -89,6 +89,22 @@ Result<> FilterJournal::create_file(Lsn begin_lsn) {
   SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   file_ = *file;
   file_bytes_ = 0;
+  may_have_stale_records_ = false;
+  return {};
+}
+
+Result<> FilterJournal::remove_stale_records() {
+  if (!may_have_stale_records_) return {};
+  const Result<FilePaths> paths = list_files();
+  SITELOG_RETURN_IF_ERROR(paths);
+  // The first sync covers the removals of a failed create_file. Each file must outlast the previous one,
+  // whose last record it may replace.
+  SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  for (const auto& [begin_lsn, path] : *paths) {
+    SITELOG_RETURN_IF_ERROR(file_system_.remove_file(path));
+    SITELOG_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  }
+  may_have_stale_records_ = false;
   return {};
 }
 

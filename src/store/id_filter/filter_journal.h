@@ -10,7 +10,8 @@
 namespace sitelog::store {
 
 // The hashes of the transfer ids of each batch, in append-only files. docs/store-format.md gives the layout.
-// Not thread-safe, except that read_hashes may run during any call other than remove_before.
+// Not thread-safe, except that read_hashes may run during any call other than remove_before. It can fail
+// during remove_stale_records.
 class FilterJournal {
  public:
   using HashVisitor = std::function<void(std::span<const std::uint64_t>)>;
@@ -23,6 +24,9 @@ class FilterJournal {
   // Durably records the batch that takes the store from `begin` to `end`, in place of all records above
   // `begin`.
   Result<> append_batch(Position begin, Position end, std::span<const std::uint64_t> hashes);
+
+  // Durably removes the files from before this object, unless append_batch has replaced their last records.
+  Result<> remove_stale_records();
 
   // No existing file is modified after this call.
   void close_file() { file_.reset(); }
@@ -45,6 +49,7 @@ class FilterJournal {
   std::shared_ptr<env::File> file_;
   std::uint64_t file_bytes_ = 0;
   Position end_position_;  // Of the last record in file_.
+  bool may_have_stale_records_ = true;
 };
 
 }  // namespace sitelog::store

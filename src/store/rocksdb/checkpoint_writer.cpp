@@ -164,7 +164,8 @@ Result<> CheckpointWriter::flush_batch(rocksdb::WriteBatch& batch, const Storage
 
 Result<> CheckpointWriter::commit_checkpoint(const StorageState& state, const CommitFunction& commit) {
   const std::lock_guard lock(commit_mutex_);
-  if (state.position != get_stored_state().position) transfer_filter_.add_ids(id_hashes_, state.position);
+  if (state.position != get_stored_state().position)
+    SITELOG_RETURN_IF_ERROR(transfer_filter_.add_ids(id_hashes_, state.position));
   SITELOG_RETURN_IF_ERROR(commit());
   const std::lock_guard state_lock(state_mutex_);
   stored_state_ = state;

@@ -70,11 +70,13 @@ TransferFilter::TransferFilter(Dependencies dependencies, std::uint64_t max_byte
       is_loading_(id_count_ >= kMinLoggedIdCount),
       thread_([this](const std::stop_token& stop_token) { run_maintenance(stop_token); }) {}
 
-void TransferFilter::add_ids(std::span<const std::uint64_t> hashes, Position end_position) {
+Result<> TransferFilter::add_ids(std::span<const std::uint64_t> hashes, Position end_position) {
   const Result<> appended =
       dependencies_.files.append_batch(dependencies_.get_stored_position(), end_position, hashes);
   if (!std::exchange(is_journal_failing_, !appended) && !appended)
     spdlog::warn("cannot store the transfer id filter: {}", appended.error().message);
+  if (const Result<> removed = appended ? Result<>{} : dependencies_.files.remove_stale_records(); !removed)
+    return wrap_error(removed.error(), "cannot remove the old journal of the transfer id filter");
 
   std::array<std::shared_ptr<KeyFilter>, 2> filters;
   {
@@ -86,6 +88,7 @@ void TransferFilter::add_ids(std::span<const std::uint64_t> hashes, Position end
   for (const std::shared_ptr<KeyFilter>& filter : filters) {
     if (filter) filter->insert_hashes(hashes);
   }
+  return {};
 }
 
 std::uint64_t TransferFilter::hash_id(std::string_view id) const {

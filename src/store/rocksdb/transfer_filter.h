@@ -45,7 +45,8 @@ class TransferFilter {
   TransferFilter(Dependencies dependencies, std::uint64_t max_byte_count);
 
   // Call it with the hash_id of each id of a write that leads to `end_position`, before that write.
-  void add_ids(std::span<const std::uint64_t> hashes, Position end_position);
+  // After an error, that write must not happen.
+  Result<> add_ids(std::span<const std::uint64_t> hashes, Position end_position);
 
   std::uint64_t hash_id(std::string_view id) const;
 

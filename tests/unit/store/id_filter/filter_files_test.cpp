@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 #include "base/encoding.h"
@@ -186,6 +187,34 @@ TEST(FilterFilesTest, FullDiskMakesTheCopyUnusableOnlyUntilItIsSavedAgain) {
 }
 
 // As a release without a stored filter does.
+TEST(FilterFilesTest, RecordFromBeforeACrashIsNotLoadedAfterItsBatchIsRepeatedWithoutTheJournal) {
+  const std::array<Position, 3> positions{{{}, {Epoch{1}, Lsn{100}}, {Epoch{1}, Lsn{200}}}};
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SimulatedFileSystem file_system(seed);
+    get_or_throw(file_system.create_directory(kDirectory));
+    std::optional<FilterFiles> files;
+    KeyFilter filter(kPartBytes);
+    const auto load_after_crash = [&](Position store_position) {
+      files.reset();
+      file_system.lose_power();
+      files.emplace(file_system, kDirectory, /*seed=*/7, kPartBytes);
+      return files->read_parts(filter, {}) && files->replay_journal(filter, store_position);
+    };
+    ASSERT_FALSE(load_after_crash(positions[0]));
+    files->reset_parts(filter);
+    get_or_throw(files->save_part(filter, positions[0]));
+    get_or_throw(files->append_batch(positions[0], positions[1], {}));
+    get_or_throw(files->append_batch(positions[1], positions[2], {}));  // All its ids are in a partition.
+    ASSERT_TRUE(load_after_crash(positions[1]));
+
+    const std::uint64_t hash = 42;
+    file_system.set_disk_full(true);
+    ASSERT_FALSE(files->append_batch(positions[1], positions[2], {&hash, 1}));
+    get_or_throw(files->remove_stale_records());
+    EXPECT_FALSE(load_after_crash(positions[2])) << "seed " << seed;
+  }
+}
+
 TEST(FilterFilesTest, RefusesTheCopyAfterAWriteThatSkippedTheJournal) {
   for (const int later_batch_count : {0, 1}) {
     ModelStore store(1);

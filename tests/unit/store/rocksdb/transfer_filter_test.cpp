@@ -65,7 +65,7 @@ class TransferFilterTest : public testing::Test {
     if (filter_) {
       std::vector<std::uint64_t> hashes;
       for (const std::string& id : ids) hashes.push_back(filter_->hash_id(id));
-      filter_->add_ids(hashes, state.position);
+      get_or_throw(filter_->add_ids(hashes, state.position));
     }
     rocksdb::WriteBatch batch;
     for (const std::string& id : ids) batch.Put(id, "");
@@ -253,6 +253,30 @@ TEST_F(StoredFilterTest, FindsEveryIdWithTheFilesOfAnOlderCopyOrOfAnotherStoreAt
     copy_filter_files(source_name, "store");
     check_lookups("store");
   }
+}
+
+// The ids of "attempt" stand for those that a checkpoint left outside its partitions before a crash.
+TEST_F(StoredFilterTest, RecordOfAnEarlierAttemptHidesNoIdIfTheJournalCannotReplaceIt) {
+  {
+    const auto storage = open_store("attempt");
+    wait_until_stored("attempt", *storage);
+    write_ids(*storage, 2000);
+    get_or_throw(storage->create_checkpoint(get_path("store")));
+  }
+  write_ids(*open_store("attempt"), 2000, /*first_number=*/1000000);
+  copy_filter_files("attempt", "store");
+  const std::filesystem::path blocked_path = get_path("store") / "filter-00000000000000009000.journal";
+  std::filesystem::create_directories(blocked_path / "entry");  // No journal file can be created before it.
+  {
+    const auto storage = open_store("store");
+    const std::vector<std::string> ids = make_sorted_ids(2000, 4000);
+    ASSERT_TRUE(storage->write({.rows = make_rows(ids), .state = {{Epoch{1}, Lsn{4000}}}}));
+    EXPECT_FALSE(storage->flush());
+    EXPECT_EQ(storage->get_durable_state().position.lsn, Lsn{2000});
+    std::filesystem::remove_all(blocked_path);
+    ASSERT_TRUE(storage->flush());
+  }
+  check_lookups("store");
 }
 
 TEST(TransferLookupTest, SnapshotsFindExactlyTheirIdsAcrossGrowthAndReopening) {

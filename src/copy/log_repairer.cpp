@@ -90,7 +90,12 @@ std::optional<Lsn> LogRepairer::find_last_unrepairable_lsn(Lsn end_lsn) const {
 
 std::optional<Lsn> LogRepairer::find_damaged_lsn(Lsn min_lsn) const {
   for (const auto& [start_lsn, damage] : damages_) {
-    if (damage.lsn >= min_lsn && damage.truncation_count == log_.get_truncation_count()) return damage.lsn;
+    if (damage.truncation_count != log_.get_truncation_count()) continue;
+    if (damage.lsn >= min_lsn) return damage.lsn;
+    // Otherwise: an unreadable block holds a committed frame and the primary's only copy of the next one. The
+    // block is only replaced whole, so `damage.lsn` stays below the commit LSN, and no standby advances.
+    if (const std::optional<Lsn> lsn = damage.find_lsn_from(min_lsn); lsn && !is_mutated("hide_later_damage"))
+      return lsn;
   }
   return std::nullopt;
 }

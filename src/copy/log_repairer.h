@@ -50,7 +50,7 @@ class LogRepairer {
   // Returns the last byte below `end_lsn` that this node cannot supply because of such damage.
   std::optional<Lsn> find_last_unrepairable_lsn(Lsn end_lsn) const;
   // Both return the first confirmed damage at or above `min_lsn`; the second only if no member supplies it.
-  // It also returns later damage in a segment whose repair is blocked below `min_lsn`.
+  // Both also return later damage in a segment whose repair is blocked below `min_lsn`.
   std::optional<Lsn> find_damaged_lsn(Lsn min_lsn) const;
   std::optional<Lsn> find_missing_lsn(Lsn min_lsn) const;
   std::uint64_t get_repaired_segment_count() const { return repaired_segment_count_; }

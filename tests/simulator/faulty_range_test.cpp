@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulator/standard_cluster.h"
+#include "simulator/violation.h"
 
 namespace sitelog::simulator {
 namespace {
@@ -213,6 +214,33 @@ TEST_P(FaultyRangeTest, UnappliedFrameIsRepairedAfterAnAppliedOneThatHasNoCopy) 
   EXPECT_TRUE(wait_until(20s, [&] { return storage.get_verified_lsn() > applied_lsn; }));
   EXPECT_TRUE(log.verify_frames(applied_lsn, 1).has_value());
   EXPECT_FALSE(log.verify_frames(lost_lsn, 1).has_value());
+}
+
+// The standbys have the committed frames of the block, but its repair also needs the uncommitted ones.
+// Catches: hide_later_damage
+TEST_P(FaultyRangeTest, PrimaryRestartsForAnUnreadableBlockAroundItsCommitLsn) {
+  world_.scenario.storage.log.segment_bytes = kUnappliedBytes;
+  world_.scenario.storage.log.cache_bytes = 1;
+  start_cluster();
+  SimulatedNode& primary = get_node("main1");
+  const std::uint64_t generation = primary.get_generation();
+  add_cuts_to_nodes("main1");
+  run_for(200ms);
+  log::Log& log = primary.get_storage().get_log();
+  const Lsn commit_lsn = primary.get_storage().get_commit_lsn();
+  ASSERT_NE((commit_lsn - log.find_segment(commit_lsn).value().start_lsn) % env::kBlockBytes, 0);
+  ASSERT_TRUE(wait_until(500ms, [&] { return log.get_flushed_lsn() > commit_lsn + env::kBlockBytes; }));
+  primary.get_disk().damage_log(log, commit_lsn, LogDamage::kUnreadableBlock);
+  // The primary drops its queued frames while the standbys are down, so it must then read its disk.
+  for (SimulatedNode* node : find_nodes("all")) {
+    if (node != &primary) node->kill();
+  }
+  add_cuts_to_nodes("main1", -1);
+  run_for(3s);
+  start_processes("all");
+
+  CHECK_INVARIANT(wait_for_confirmation(30s), "no commit beyond commit_lsn={}", commit_lsn);
+  EXPECT_NE(primary.get_generation(), generation);
 }
 
 // Catches: keep_damaged_primary

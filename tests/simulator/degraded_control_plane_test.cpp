@@ -418,6 +418,27 @@ TEST_P(DegradedControlPlaneTest, SuspectThatIsCatchingUpWithoutMonitorsDoesNotBl
   EXPECT_TRUE(wait_for_new_epoch(5s)) << get_view("monitor3").reason();
 }
 
+TEST_P(DegradedControlPlaneTest, SuspectThatIsCopyingACheckpointWithoutMonitorsDoesNotBlockAFailover) {
+  config_.replication.window_bytes = 2 * kKiB;
+  config_.replication.max_voter_lag_bytes = 8 * kKiB;
+  world_.scenario.checkpoint_bytes = 64 * kKiB;
+  world_.scenario.chunk_interval = 1s;
+  start_cluster();
+  remove_voter("dr2");
+  run_for(5s);
+  get_node("dr2").replace_disk(std::make_unique<SimulatedDisk>(world_.random));
+  start_processes("dr2");
+  run_for(2s);
+  kill_processes("monitors");
+  run_for(2s);
+  ASSERT_TRUE(get_node("dr2").get_replica().make_status().has_loss());
+  ASSERT_TRUE(get_node("dr2").get_replica().make_status().catch_up().is_rebuilding());
+
+  kill_processes("main");
+  start_processes("monitor3");
+  EXPECT_TRUE(wait_for_new_epoch(5s)) << get_view("monitor3").reason();
+}
+
 TEST_P(DegradedControlPlaneTest, RemovalThatEtcdNeverAnswersDoesNotKeepAStandbyUncounted) {
   start_cluster();
   world_.etcd.call_timeout = 10s;

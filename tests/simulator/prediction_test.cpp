@@ -180,6 +180,25 @@ TEST_P(DirectedPredictionTest, IdlePrimaryRefusesWritesThatItsRemoteVotersCouldN
   EXPECT_TRUE(wait_for_new_write(kMaxPause));
 }
 
+TEST_P(DirectedPredictionTest, IdlePrimaryRefusesWritesWhileItsRemoteVotersCopyACheckpoint) {
+  config_.rule = kRules.at(1);
+  world_.scenario.checkpoint_bytes = 64 * kKiB;
+  world_.scenario.chunk_interval = 500ms;
+  start_cluster();
+  get_cluster().stop_load();
+  run_for(1s);
+  for (const char* name : {"dr1", "dr2"}) inject_fault(name, Fault::kEmptyNode);
+  run_for(4s);
+  ASSERT_TRUE(get_node("dr1").get_replica().make_status().catch_up().is_rebuilding());
+  EXPECT_EQ(get_status().at("writable"), false);
+  EXPECT_THAT(get_status().at("next_command").get<std::string>(), HasSubstr("wait for the standbys"));
+  EXPECT_EQ(get_status().at("survives_site_loss"), false);
+  EXPECT_THAT(get_node("main1").get_clients().get_serving_state().write_refusal, HasSubstr("dr1"));
+
+  ASSERT_TRUE(wait_until(300s, [&] { return get_status().at("writable") == true; }));
+  EXPECT_TRUE(wait_for_new_write(kMaxPause));
+}
+
 TEST_P(DirectedPredictionTest, WritesOfTheSiteLossRuleAreAtRiskUntilAnotherSiteHoldsThem) {
   config_.site_loss_rule = "ANY 1 OF standbys";
   start_cluster();

@@ -35,7 +35,7 @@ def run_scenario(scenario, rule=RULES[0], received_nodes=(), causes=(), get_over
                 "nodes": nodes} | get_overrides()
 
     ack_levels = dict.fromkeys(received_nodes, "received") if initial_levels is None else initial_levels
-    cluster = Mock(layout=Layout(ack_levels=ack_levels), volumes={})
+    cluster = Mock(layout=Layout(ack_levels=ack_levels), volumes={}, object_servers={})
     cluster.command_line.get_status = get_status
     cluster.command_line.get_epochs.return_value = [
         {"epoch": 2, "time": "1970-01-01T00:00:00Z", "cause": cause} for cause in causes]

@@ -86,7 +86,9 @@ The new build also has other changes of the commit path, so only the store's thr
 | New | 0.18, 0.15, 0.15 | 33.2, 11.5, 33.6 | 0.5, 1.8, 9.7 | 988, 966, 972 |
 
 So these two threads cost more than the old apply thread, and any gain must come from compaction, which 24 s barely start. **It is not shown that p99 is unharmed:** second 16 had a p99 of 64, 25 and 28 ms
-in the new runs, and 15, 9 and 14 in the old ones. Its cause was not found. The full size, a real disk, `payload_storage = "blob"` and the restart time were not measured.
+in the new runs, and 15, 9 and 14 in the old ones. Its cause was not found. By reading, there are two candidates. The flush for `payload_retention` is not paced, and all nodes start it 10 s after
+their previous one, so together. And whichever thread drops the last snapshot of a generation unmaps its runs, which took a median of 0.12 ms of CPU time for each MiB on an overloaded machine.
+The full size, a real disk, `payload_storage = "blob"` and the restart time were not measured.
 
 ```sh
 storage_benchmark --dir /dev/shm/model --accounts 10000000 --memory-bytes 4GiB --batch-transfers 12000 --batches 600 \

@@ -1,13 +1,28 @@
 """A node stays within storage.memory_bytes plus the 0.5 GiB of docs/capacity.md."""
 
+import ctypes
 import pathlib
 import re
 import time
+
+import pytest
 
 from ..support.polling import wait_until
 from ..failover.test_identity import TWO_NODES
 
 MIB = 2**20
+PR_SET_THP_DISABLE = 41
+
+
+@pytest.fixture
+def disable_huge_pages():
+    """For the processes that the test starts. Otherwise their memory can grow by 2 MiB at any time."""
+    def set_disabled(is_disabled):
+        assert ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (is_disabled, 0, 0, 0))) == 0
+
+    set_disabled(True)
+    yield
+    set_disabled(False)
 
 
 def read_memory_bytes(cluster, name, field):
@@ -27,6 +42,7 @@ def test_long_keys_with_a_common_prefix_do_not_stay_in_memory(make_cluster):
     assert connection.run_command("MGET", *keys[::100]) == [b"1"] * 30
 
 
+@pytest.mark.usefixtures("disable_huge_pages")
 def test_frames_of_a_light_load_take_little_memory_on_the_primary(make_cluster):
     cluster = make_cluster(*TWO_NODES)
     connection = cluster.connect_primary()

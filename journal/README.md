@@ -20,5 +20,5 @@ Each file in [`bugs/`](bugs/) describes one bug: who found it, how it showed, it
 | Operation | [Backup](decisions/backup-and-restore.md), [verification](decisions/online-verification.md), [metrics and status](decisions/visibility.md), [settings](decisions/cluster-settings.md), [reports](decisions/operator-reports.md), [operator statements](decisions/operator-statements.md), [feature levels](decisions/feature-levels.md), [host maintenance and installation](decisions/host-maintenance.md) |
 | Archive | [Upload, trimming and reads](decisions/archive.md), [restore to a time](decisions/restore-to-a-time.md), [a site's return](decisions/site-return.md) |
 | Test tools | [Build speed](decisions/build-speed.md), [simulator](decisions/simulator.md), [its oracles and mutations](decisions/simulator-oracles.md), [black-box check](decisions/black-box-check.md), [local cluster](decisions/local-cluster.md), [link emulator](decisions/link-emulator.md), [load generator](decisions/load-generator.md), [simulated executor](decisions/simulated-executor.md) |
-| Audits | [The state of 0.4.0](audits/state-of-0.4.0.md), [its earlier state](audits/state-after-new-recovery.md), [silent failures](audits/silent-failures.md), [their review](audits/silent-failures-review.md), [their changed tests](audits/changed-tests-silent-failures.md), [ledger](audits/ledger.md), [its changed tests](audits/changed-tests-ledger.md), [promises](audits/promise-audit.md), [assumptions](audits/assumption-audit.md), [design](audits/design-review.md), [separate machines](audits/faults-on-separate-machines.md), [failed fault runs](audits/failed-fault-runs.md), [changed tests](audits/changed-tests.md), [tests changed for 0.4.0](audits/changed-tests-0.4.0.md), [recovery review](audits/recovery-review.md), [gateway](audits/gateway.md), [damaged disks](audits/damaged-disks.md), [black-box check of the recovery](audits/recovery-black-box.md), [failed storage runs](audits/failed-storage-runs-0.4.0.md) |
-| Measurements | [Where the time goes](measurements/time-breakdown.md), [the tail at 150,000/s](measurements/tail-latency-at-150000.md), [results of 0.4.0](measurements/results-0.4.0.md), [failure gaps, first pass](measurements/failure-gaps-first-pass.md), [separate machines](measurements/separate-machines-0.4.0.md), [baseline](measurements/baseline.md), [PostgreSQL and Valkey](measurements/comparisons.md), [a shared disk](measurements/shared-disk-measurements.md), [the request path](measurements/request-measurements.md) |
+| Audits | [The state of 0.4.0](audits/state-of-0.4.0.md), its earlier states after [the new recovery](audits/state-after-new-recovery.md) and [silent failures](audits/state-after-silent-failures.md), [the archive](audits/archive.md), [the store and a site's return](audits/store-and-site-return.md), [operations](audits/operations.md), [their changed tests](audits/changed-tests-archive.md), [silent failures](audits/silent-failures.md), [their review](audits/silent-failures-review.md), [their changed tests](audits/changed-tests-silent-failures.md), [ledger](audits/ledger.md), [its changed tests](audits/changed-tests-ledger.md), [promises](audits/promise-audit.md), [assumptions](audits/assumption-audit.md), [design](audits/design-review.md), [separate machines](audits/faults-on-separate-machines.md), [failed fault runs](audits/failed-fault-runs.md), [changed tests](audits/changed-tests.md), [tests changed for 0.4.0](audits/changed-tests-0.4.0.md), [recovery review](audits/recovery-review.md), [gateway](audits/gateway.md), [damaged disks](audits/damaged-disks.md), [black-box check of the recovery](audits/recovery-black-box.md), [failed storage runs](audits/failed-storage-runs-0.4.0.md) |
+| Measurements | [Results after the work on throughput](measurements/results-throughput.md), [where the time goes](measurements/time-breakdown.md), [the tail at 150,000/s](measurements/tail-latency-at-150000.md), [results of 0.4.0](measurements/results-0.4.0.md), [failure gaps, first pass](measurements/failure-gaps-first-pass.md), [separate machines](measurements/separate-machines-0.4.0.md), [baseline](measurements/baseline.md), [PostgreSQL and Valkey](measurements/comparisons.md), [a shared disk](measurements/shared-disk-measurements.md), [the request path](measurements/request-measurements.md) |

@@ -1,45 +1,49 @@
-# The state of 0.4.0 after the work on silent failures
+# The state of 0.4.0 after the work on throughput and the archive
 
-[The previous state](state-after-new-recovery.md) followed the new recovery. [The results](../measurements/results-0.4.0.md) have the measured figures beside their targets.
+[The previous state](state-after-silent-failures.md) followed the work on silent failures. [The results](../measurements/results-throughput.md) have the measured figures beside their targets.
+The three branches that it lists were lost before they were merged, so the store, the site's return and the archive were built again from their designs.
 
 ## What is built
 
-| Subject | State |
-|---|---|
-| Losses and wrong answers | The four open seeds and the suspected losses on damaged disks are fixed. Each later failing seed has a fix and a directed test. Seeds 6200000 to 6219999 pass on bf29ea59 |
-| Silent and partial failures | Failover after 300 ms, saves off the core thread, record updates, judging by progress, shared lookups, and the backlog's drain. Two hangs remain [known issues](../../README.md#known-issues) |
-| Gateway | It shares the node's event loop, and runs in the simulator and among the black box's fault targets |
-| Throughput | Payloads are copied off the core thread, and fast paths send whole frames, but **the peak equals that of 0.3.0**. The batched executor, the store and compression are not done |
-| Ledger | Reservations, controls, history, returns and bounds, with a model test and fault tests |
+| Subject | State | Independent test |
+|---|---|---|
+| Throughput | [Prepared transfers](../decisions/batched-executor.md), [batched replication and unstaged writes](../decisions/batched-replication.md), [burst credit and stable I/O threads](../decisions/io-thread-costs.md), [compression](../decisions/payload-compression.md) | The executor and compression: [yes](store-and-site-return.md). Replication and admission: only by the existing suites |
+| Store | [Checkpoints merged in memory, and partitions that are written once](../decisions/store-partitions.md) | [Yes](store-and-site-return.md) |
+| Archive | [A site's return](../decisions/site-return.md), [upload, trimming and reads](../decisions/archive.md), [restore to a time](../decisions/restore-to-a-time.md), and archive faults in the black box | [Yes](archive.md), at up to 90 MB and 2,000 transfers/s |
+| Operations | [Feature levels and the handover on SIGTERM](../decisions/feature-levels.md); [host checks, spellings and `host-files`](../decisions/host-maintenance.md); runbooks for a drill and a bad batch | [Yes](operations.md) |
+
+## Not built
+
+- `id_retention`, with its run of 1.5 billion ids. The partition format allows it.
+- The run of 3 TB. It needs a payload kind in `bench` that compresses a hundredfold, and a script.
+- Golden-byte tests of the formats, which should follow the last change of a format. Before them, delete the payload table's `encoding` byte: compression ended up in the ledger's rows, so it is always 0.
+- The manual's rewrite for incidents, `docs/known-issues.md`, and the trial by a new reader.
+- Any run of this code on separate machines, on Intel, or with 100 and 500 million accounts.
 
 ## What is open, in order
 
-1. **Other changes have used up the throughput gain.** With its speed changes switched off, this tree confirmed 258,000 to 278,000/s, and 0.3.0 about 300,000 on another host. One cause is the ledger:
-   `measure_execution` in `ledger_benchmark` rose from 288 to 331 ns before it to 365 to 475 ns after it (three alternating runs on a busy machine, without link-time optimization). That is about 5% of the core thread, against a limit of 2%.
-   Profile `Booking` and the larger `Account` and `Transfer`. Then compare the peaks of e2097e19 and fae97514, and of 86f15fb5 and its parent.
-   One attempt at the first comparison decided nothing: with 18 to 34% steal, the two confirmed 54,000 to 122,000/s and 44,000 to 131,000/s.
-2. **The tail at 150,000/s.** Write admission prolongs stalls, and a change of the thread count moves most connections; [both are traced](../measurements/tail-latency-at-150000.md). TLS with 10,000 connections is far from its target.
-3. **The core thread** needs 2.3 µs for a transfer, and 600,000/s allows 1.67. [The next step](../decisions/scatter-gather-frames.md#what-remains) is a compact batch of prepared transfers. A standby's core thread binds from about 500,000/s.
-4. **A remote standby that pauses during a backlog** costs 44 to 83 ms, against 50.
-5. **The gateway's cost** is 51,000 to 57,000 requests/s for each core. A server that only echoes reaches 80,000 to 86,000 on the same machine, so the target of 100,000 is above the measured floor.
-6. **Lines.** `consensus/`, `log/` and `node/` were meant to fall below 23,538. They have about 25,100, and `frontend/`, which came out of `node/`, has 2,700. A [repair with one owner](../decisions/repair-in-place.md) is designed and not built, and `config.h` is not split.
-7. **CI exceeds its limit of 30 minutes:** over 31 with warm builds, beside other work. The directed simulator tests take 6 to 11 minutes a shard under AddressSanitizer, a third of it in `SiteReturnTest`; running two seeds of each still took over 4.
-   The black-box runs leave a tail of 4 minutes after the other cluster tests. clang-tidy takes about 200 CPU-minutes, and runs beside the tests.
-8. The [leads](leads.md).
+1. **No restore after `archive skip`** of a damaged payload; see [the bug](../bugs/skipped-frame-blocks-checkpoints.md). A manifest must be able to list lost payloads. The same command would serve a backfill whose last copy is gone.
+2. **Two regressions.** The silent primary's gap is now just above its target of 400 ms, and a light load costs about 1.5 more cores than in 0.3.0, nearly all on the primary.
+3. **The peak.** The core thread is no longer the limit: without payloads, six nodes confirm over a million transfers/s. With 2 KB, the I/O threads need 7 to 9 µs a transfer, and each standby 5 µs, of which tmpfs is a quarter.
+   With frames of 1 MiB a standby fell 1 GiB behind at the peak, and once by 667 MiB with the default. The cause is unknown.
+4. **TLS on 10,000 connections.** Half of the write threads' time is the kernel's TCP, and a quarter OpenSSL. [A record layer of our own](../decisions/tls-records.md) helped and was removed. Between peers, a read on the core thread still waits for a concurrent write's encryption.
+5. **Many accounts.** Merges still cost each replica 4 to 5.5 µs a transfer. `kResidentAccountMerges` is untuned. At 100,000/s, the p99 spiked to 33 ms in second 16, probably at the first checkpoint.
+6. **Overload** with 32 requests in flight on each connection confirmed 63 to 81% of the peak, against 90%, on a noisy host and without a control run.
+7. **The ledger's figures,** from one run each: history costs 31 to 35% of the higher peak (30%); a million expiries add 1.7 ms to p99 (1 ms); the slowest page of recent history took 23 ms (10).
+8. **The archive's limits:** a stale copy of a location keeps its id and counts as complete until `archive verify` runs; a damaged local segment is not repaired from the archive; checkpoints upload without a rate limit; a hung directory blocks a node's shutdown; Amazon's S3 is untested.
+9. **While the primary lacks an old payload,** a gateway holds `TRANSFER.RESOLVE`, `RESERVATION.GET` and a read-only `EXEC` of it.
+10. **Lines.** `consensus/`, `log/` and `node/` have about 26,700, against the 23,538 that they were meant to fall below.
+11. The two [known hangs](../../README.md#known-issues), the gateway's cost, and the [leads](leads.md).
 
-## Built on branches, and not merged
+## Seen once
 
-None has had an independent test or a full CI. Each has its own journal entry, manual pages and list of changed tests.
+- Two processes of different new clusters, a node and a gateway, ended without a log line within the same 2 s of a test run. Others were cleaning up their processes on that machine, whose process ids wrap at 32,768, so a stray signal is likely. That is not proved.
+- Black-box seed 3301 failed `slow_primary` and `needless_switchover`, without a violation of data, at a load of up to 290. Its record was not kept.
+- `verify` of a restored cluster with blob files took over 180 s for 280 MB on the same overloaded machine.
 
-| Branch | Content | Its author's result |
-|---|---|---|
-| `store` | Batches merged in memory, and partitions for time-ordered ids | About half the background CPU time; 2.6 to 3.8 µs a transfer with 100 million accounts |
-| `site` | An empty site votes first, and fetches old payloads afterwards | The rule is met after 7 to 8 s instead of 104 s, with 8 MiB segments |
-| `archive` | Upload, trimming, reads and `archive verify`. `archive-with-site` resolves its conflicts with `site` | Its speed is not measured. Restore to a time is not built |
+## What the work taught
 
-## Not checked
-
-- Nothing was measured on Intel, so the gain of `vzeroupper` and the cause of the old `path-20` miss are inferred.
-- The fault tests ran at up to 15,000 transfers/s. At 150,000/s only the failure benchmark ran, which checks every answer and the balances, but records no history.
-- No real etcd 3.6 read the new revocation list. No unit ran under systemd.
-- The hour without a needless failover ran at 200 transfers/s, on an early commit of the detector.
+- **Merge as you go.** Every step went to one integration branch within minutes, and nothing was lost this time.
+- **Builds at the lowest priority starve** behind test clusters when the host takes half the CPU time: one took 15 minutes, and 1 at normal priority. Testers now use one shared binary.
+- **Run the directed simulations before pushing a change of routing.** Thousands of random seeds passed while 17 directed cases and two unit tests failed, and two of those were real bugs.
+- **Reading found more than faults did.** Independent readers found a backup that could not be restored, a filter that could hide an id, and a restore that would have downloaded the whole archive.

@@ -44,6 +44,6 @@ The three branches that it lists were lost before they were merged, so the store
 ## What the work taught
 
 - **Merge as you go.** Every step went to one integration branch within minutes, and nothing was lost this time.
-- **Builds at the lowest priority starve** behind test clusters when the host takes half the CPU time: one took 15 minutes, and 1 at normal priority. Testers now use one shared binary.
+- **Builds at the lowest priority starve** behind test clusters when the host takes half the CPU time: one took 15 minutes, against 3 to 4 at normal priority. Testers now use one shared binary.
 - **Run the directed simulations before pushing a change of routing.** Thousands of random seeds passed while 17 directed cases and two unit tests failed, and two of those were real bugs.
 - **Reading found more than faults did.** Independent readers found a backup that could not be restored, a filter that could hide an id, and a restore that would have downloaded the whole archive.

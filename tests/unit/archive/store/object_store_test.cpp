@@ -4,6 +4,7 @@
 
 #include <fstream>
 #include <future>
+#include <random>
 
 #include "archive/store/retrying_store.h"
 #include "base/system.h"

@@ -308,7 +308,8 @@ TEST_F(LogRepairTest, TakesOnlyFramesOfTheHistory) {
   EXPECT_EQ(continue_repair().begin()->second.lsn, Lsn{40'000});
   EXPECT_EQ(file_system_.get_written_byte_count(), written_bytes);
   EXPECT_EQ(repairer_->find_missing_lsn(Lsn{40'000}), Lsn{40'000});
-  EXPECT_EQ(repairer_->find_damaged_lsn(Lsn{40'001}), std::nullopt);
+  EXPECT_EQ(repairer_->find_damaged_lsn(Lsn{40'000}), Lsn{40'000});
+  EXPECT_EQ(repairer_->find_damaged_lsn(Lsn{41'000}), std::nullopt) << "the start of the next frame";
 
   context_.sources.holders.emplace_back("intact");
   EXPECT_THAT(continue_repair(), IsEmpty());

@@ -21,6 +21,7 @@ One replacement was weaker than its original, and is repaired. Three others cove
 | `StorageModelTest.IngestionMakesEarlierBatchesDurableToo` | Yes: issue 33 item 3 makes a batch durable at a checkpoint | Yes; the crash image is still checked |
 | `OldSnapshotsAndReopenedStoresAgreeWithTheModel` | No | Stricter: three checkpoint sizes, and point lookups |
 | `'1.5s'` as an error, and the text "whole number" | Yes: issue 36 item 2 | Yes |
+| `LogRepairTest.TakesOnlyFramesOfTheHistory` (99dd468b; a later model-labelled review, by reading) | Yes: since 7e77bdc5, LSN 40001 counts as damaged, because it is inside the damaged frame. The only caller passes the commit LSN, which is a minimum or maximum of frame ends | Yes: it checks both ends of the frame. A primary does not restart for committed frames, because damaged ranges are half-open. It cannot restart in a loop: the commit LSN is at least the applied LSN, and the scan at startup ends the log before later damage. A new primary's commit LSN starts at its epoch's start LSN, so inherited damage causes no restart |
 
 ## Changed set-up, with the same assertions
 

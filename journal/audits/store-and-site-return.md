@@ -36,3 +36,23 @@ real nodes on one overloaded machine. Each scenario ran once. The reviewer compi
 ## Not tried
 
 Steps of a node's clock, a backfill while the log is being archived, a restore of compressed payloads from an archive, and high load.
+
+## Log writes without a staging copy
+
+A model-labelled review of commit 9bd977ec, by another reviewer who wrote none of it. It only read the code, and built and ran nothing. It found no defect.
+
+| Question | Read | Result |
+|---|---|---|
+| Wrong bytes | `write_gatherer.cpp`, `segment_writer.cpp` | The parts are consecutive whole blocks. The last partial block, the fill pattern and the marker are always staged. A failed write leaves the repeated first block intact for the retry. Frames outside the range add nothing, because `Lsn` subtraction saturates |
+| A wrong page offset | `receive_arena.cpp`, `get_bulk_page_offset` | The gatherer checks the real address, so a wrong prediction costs only a copy |
+| A short `pwritev` | `posix_file_system.cpp` | It resumes at the right vector, byte and file offset, retries `EINTR`, and splits at `IOV_MAX`. After an error, `synced_lsn_` is unchanged |
+| Reuse of a buffer | `receive_arena.cpp`, `connection.cpp`, `buffer_pool.cpp`, `Log::flush` | The flush owns its frames until the sync returns. The arena reserves a whole frame before the next read, and moves only incomplete frames, while it holds their source buffer. `data()` completes deferred copies before the write |
+| An early acknowledgement | `segment_writer.cpp`, `Log::flush` | The flushed LSN still advances only after the write, `fdatasync` and the sync of the segment's name |
+| Lost or reordered sends | `write_pool.cpp`, `connection.cpp` | One `run_next_job` is pending exactly while jobs are queued, and a connection has at most one writer |
+
+Two gaps in the tests:
+
+- A search found no test that forces `pwritev` to return a short count, or passes more than `IOV_MAX` parts. The simulated file system replaces that loop, and `disk_faults.cpp` fails only whole calls.
+- On tmpfs the address alignment is 1, so tests and benchmarks there skip the staging copy for every large range. On a disk, only aligned ranges skip it.
+
+Not reviewed: the commit's batching intervals and its catch-up limit.

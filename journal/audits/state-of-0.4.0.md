@@ -7,7 +7,7 @@ The three branches that it lists were lost before they were merged, so the store
 
 | Subject | State | Independent test |
 |---|---|---|
-| Throughput | [Prepared transfers](../decisions/batched-executor.md), [batched replication and unstaged writes](../decisions/batched-replication.md), [burst credit and stable I/O threads](../decisions/io-thread-costs.md), [compression](../decisions/payload-compression.md) | The executor and compression: [yes](store-and-site-return.md). Replication and admission: only by the existing suites |
+| Throughput | [Prepared transfers](../decisions/batched-executor.md), [batched replication and unstaged writes](../decisions/batched-replication.md), [burst credit and stable I/O threads](../decisions/io-thread-costs.md), [compression](../decisions/payload-compression.md) | The executor and compression: [yes](store-and-site-return.md). Unstaged writes were read, not tried. Batched sends and admission: only the existing suites |
 | Store | [Checkpoints merged in memory, and partitions that are written once](../decisions/store-partitions.md) | [Yes](store-and-site-return.md) |
 | Archive | [A site's return](../decisions/site-return.md), [upload, trimming and reads](../decisions/archive.md), [restore to a time](../decisions/restore-to-a-time.md), and archive faults in the black box | [Yes](archive.md), at up to 90 MB and 2,000 transfers/s |
 | Operations | [Feature levels and the handover on SIGTERM](../decisions/feature-levels.md); [host checks, spellings and `host-files`](../decisions/host-maintenance.md); runbooks for a drill and a bad batch | [Yes](operations.md) |
@@ -24,6 +24,7 @@ The three branches that it lists were lost before they were merged, so the store
 
 1. **No restore after `archive skip`** of a damaged payload; see [the bug](../bugs/skipped-frame-blocks-checkpoints.md). A manifest must be able to list lost payloads. The same command would serve a backfill whose last copy is gone.
 2. **Two regressions.** The silent primary's gap is now just above its target of 400 ms, and a light load costs about 1.5 more cores than in 0.3.0, nearly all on the primary.
+   The new primary serves as early as before; the extra 40 ms lie between that and its first confirmation. The suspects are burst credit and batched sends, and for the cores, I/O threads that now stay in use for longer.
 3. **The peak.** The core thread is no longer the limit: without payloads, six nodes confirm over a million transfers/s. With 2 KB, the I/O threads need 7 to 9 µs a transfer, and each standby 5 µs, of which tmpfs is a quarter.
    With frames of 1 MiB a standby fell 1 GiB behind at the peak, and once by 667 MiB with the default. The cause is unknown.
 4. **TLS on 10,000 connections.** Half of the write threads' time is the kernel's TCP, and a quarter OpenSSL. [A record layer of our own](../decisions/tls-records.md) helped and was removed. Between peers, a read on the core thread still waits for a concurrent write's encryption.
@@ -33,7 +34,8 @@ The three branches that it lists were lost before they were merged, so the store
 8. **The archive's limits:** a stale copy of a location keeps its id and counts as complete until `archive verify` runs; a damaged local segment is not repaired from the archive; checkpoints upload without a rate limit; a hung directory blocks a node's shutdown; Amazon's S3 is untested.
 9. **While the primary lacks an old payload,** a gateway holds `TRANSFER.RESOLVE`, `RESERVATION.GET` and a read-only `EXEC` of it.
 10. **Lines.** `consensus/`, `log/` and `node/` have about 26,700, against the 23,538 that they were meant to fall below.
-11. The two [known hangs](../../README.md#known-issues), the gateway's cost, and the [leads](leads.md).
+11. **A lead that could book twice:** filter parts that outlive a truncated `MANIFEST`; see [the leads](leads.md#lost-data-or-a-wrong-answer). Close it before the formats are frozen.
+12. The two [known hangs](../../README.md#known-issues), the gateway's cost, and the [leads](leads.md).
 
 ## Seen once
 

@@ -61,7 +61,7 @@ The first run of each row was the first on a fresh machine, and was disturbed wi
 - **The lag met its target of 5 s.** At 100 transfers/s it was 2.1 s, which is the delay of the cut.
 - **The p99 missed its target of +0.5 ms by far:** it rose by over 30 ms. The uploaders kept up with whatever was committed, but the machine no longer committed 300,000/s.
 - A profile of an uploader showed mostly page faults and TLB shootdowns, and little hashing. Each object took two fresh buffers of 16 MiB, which jemalloc returns to the kernel at once.
-  Objects now come from a pool, and are read back in ranges of 4 MiB. That these faults caused the higher p99 is a guess, and the effect of the change is not measured yet.
+  Objects now come from a pool, and are read back in ranges of 4 MiB. That these faults caused the higher p99 is a guess; [the next runs](#after-the-reuse-of-buffers) have the change.
 
 ```sh
 load="--poisson --warmup-seconds 2 --drain-seconds 5 --sample-size 64"
@@ -71,6 +71,19 @@ benchmarks/measure-archive build/sitelog /dev/shm/archive "150k;$up;$load --rate
 
 Against SeaweedFS on an overloaded machine, `TRANSFER.GET` of an archived payload took 10 to 12 ms (p99 47 ms). `LOG.READ` gave 16 MB/s with requests of 256 KiB, so a scan now fetches 1 MiB.
 With the server paused, 100 concurrent reads got `TRYAGAIN` within 4.5 s, and writes and local reads continued.
+
+### After the reuse of buffers
+
+The same commands on commit c262e154, with link-time optimization and for 4 s. **This host lost up to 40% of its CPU time**, so the p99 cannot be compared.
+
+| Offered | Archive | Confirmed/s | p99, ms | Highest lag, s | Cores of one uploader | CPU steal, % |
+|---|---|---|---|---|---|---|
+| 150,000 | Off | 149,273; 148,171; 149,194 | 139; 86; 49 | | | 40; 36; 32 |
+| 150,000 | On | 149,675; 149,898; 149,802 | 18.5; 361; 13.2 | 0.98; 0.83; 0.54 | 0.90; 0.74; 0.73 | 13; 23; 15 |
+| 300,000 | Off | 299,533; 299,393; 289,938 | 12.9; 12.8; 161 | | | 0.9; 0.3; 14 |
+| 300,000 | On | 221,737; 215,489; 263,940 | 1,400; 1,556; 773 | 1.4; 2.8; 0.89 | 1.61; 1.71; 1.94 | 27; 27; 21 |
+
+The lag met its target again, and an uploader needs about 40% less CPU than before. **300,000/s with both archives on this one machine was not sustained in any run.**
 
 ## Bugs found before the release
 

@@ -37,3 +37,22 @@ An attempt on a random payload costs 4.8 µs, so each failure in a row doubles t
 | The payload is overwritten in the request's buffer | The frame can still take that buffer, so the core thread copies nothing. A retry of a transfer from release 0.2.0 needs the XXH3 of the plain bytes, so that is computed first |
 | Nothing inside `MULTI` is compressed | A later step can read a pending payload on the core thread, and the limit of a transaction's size would depend on the dictionary |
 | Each node polls its own committed state for the current dictionary | Committed state never goes back while a node's store is open, so no request can name a dictionary that its history lacks. No message or epoch is involved |
+
+## In a cluster
+
+The closed-loop peak of six nodes in [this setting](../measurements/results-throughput.md#setting), for 3 s, in thousands of transfers/s. CPU steal follows in parentheses if it exceeded 1%. No run had a wrong answer.
+The link is `cluster link main dr --bandwidth-mbit 2000`. Its cases, except LZ4, followed each other on one cluster.
+
+| Payload and method | tmpfs | Cores of all nodes | tmpfs and 2 Gbit/s | One ext4 disk for all nodes |
+|---|---|---|---|---|
+| XML | 484; 376 (12%); 409 (5%) | 17.9; 13.1; 14.8 | 105; 106 (8%); 109 (7%) | 144; 144 (18%); 100 |
+| XML, `replication.compression` | 199; 152 (12%); 145 (4%) | 6.9; 8.1; 6.6 | 190; 195; 189 | 148 (7%); 101; 150 (4%) |
+| XML, `--dictionary` | 583; 335 (22%); 399 (19%) | 19.2; 13.5; 14.1 | 226 (2%); 227 (8%); 212 (32%) | See below |
+| Random | 493; 298 (27%); 459 (2%) | 18.6; 11.8; 15.8 | 108; 108 (21%); 108 (4%) | 133; 139; 65 (2%) |
+| Random, `--dictionary` | 496; 364 (10%); 454 | 18.6; 14.6; 16.6 | 107; 107 (4%); 107 (4%) | See below |
+
+- **The dictionary doubles what a slow link carries,** and LZ4 gives 1.8 times.
+- On tmpfs the dictionary gained a fifth in the only pair without steal. It moves CPU to the primary: 12.1 cores instead of 6.8, and 1.5 instead of 2.3 on the busiest standby.
+- **LZ4 caps the cluster at 200,000/s** with most cores idle, so it more than halves the peak on a fast link. The threads were not sampled.
+- Random payloads lose at most 1% to the dictionary on the link, and nothing measurable on tmpfs.
+- A first attempt on the disk ran each dictionary case directly after its control, on the same cluster. It gave 68, 27 and 44 for XML, and 32, 41 and 99 for random payloads, which the dictionary does not change. So it measured the order of the runs.

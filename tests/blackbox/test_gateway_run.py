@@ -33,7 +33,8 @@ def test_gateway_faults_keep_every_promise(tmp_path):
 
     confirmed = [operation for operation in history.operations
                  if operation.node == GATEWAY and get_error_code(operation.reply) is None]
-    transfer = next(operation for operation in confirmed if operation.commands[0][0] == "TRANSFER")
+    transfer = next(operation for operation in confirmed  # A transaction may rightly get UNKNOWN.
+                    if operation.commands[0][0] == "TRANSFER" and not operation.is_transaction)
     unknown_transfer = replace(transfer, reply={"error": "UNKNOWN the write was not confirmed"})
     assert "gateway_errors" in list_failed_checks(history, [*history.operations, unknown_transfer])
 

@@ -54,6 +54,6 @@ def test_frames_of_a_light_load_take_little_memory_on_the_primary(make_cluster):
             time.sleep(0.025)
         return read_memory_bytes(cluster, "main1", "RssAnon")
 
-    first_bytes = write_with_pauses(100)
+    first_bytes = write_with_pauses(400)  # A new node grows by 5 MB during about the first 200 writes.
     write_count = 800
     assert (write_with_pauses(write_count) - first_bytes) / write_count < 3000

@@ -15,13 +15,15 @@ One replacement was weaker than its original, and is repaired. Three others cove
 | The simulator's `check_replicas` | Yes: issue 34 item 1 lets the loss of the complete site lose old payloads | Yes. A payload is excused only if the node lists it as missing, and a disk's replacement or reset destroyed its last copy. Convergence also requires every possible backfill |
 | `test_failover_after_primary_and_received_standbys_crash_together` | Yes: promise 2 refuses a write before a remote standby has joined | Yes; the same timeout and assertions |
 | `test_attestation_does_not_outweigh_a_rollback_that_the_boot_page_reveals` | Yes: `find_mismatch` reports a lost view before a lost log, and both are the boot page's evidence | Yes for the refusal to recover, which is unchanged |
-| `test_frames_of_a_light_load_take_little_memory_on_the_primary` | Probably: the limit's margin is below one huge page. One trace showed 22 MiB of huge pages, but no further one during the test, so the cause remains an inference | Yes: the defect retained 4 KiB of heap for each frame, which does not depend on huge pages |
+| `test_frames_of_a_light_load_take_little_memory_on_the_primary` (huge pages disabled) | Yes, but huge pages were not the cause, as this review first inferred: see the row for 98235513 | Yes: the defect retained 4 KiB of heap for each frame, which does not depend on huge pages |
 | `WriteAdmissionTest.ConnectionsThatAStallMadeDeepKeepMoreThanTheirUsualRate` | It tested a mechanism that burst credit replaced. No issue decided that; issue 33 only sets the overload target | Stricter for short stalls; see below |
 | `RunLimitTest` | It tested a deleted class (issue 33 item 3) | Yes, through `Storage::write`. The limit is still 72 runs |
 | `StorageModelTest.IngestionMakesEarlierBatchesDurableToo` | Yes: issue 33 item 3 makes a batch durable at a checkpoint | Yes; the crash image is still checked |
 | `OldSnapshotsAndReopenedStoresAgreeWithTheModel` | No | Stricter: three checkpoint sizes, and point lookups |
 | `'1.5s'` as an error, and the text "whole number" | Yes: issue 36 item 2 | Yes |
 | `LogRepairTest.TakesOnlyFramesOfTheHistory` (99dd468b; a later model-labelled review, by reading) | Yes: since 7e77bdc5, LSN 40001 counts as damaged, because it is inside the damaged frame. The only caller passes the commit LSN, which is a minimum or maximum of frame ends | Yes: it checks both ends of the frame. A primary does not restart for committed frames, because damaged ranges are half-open. It cannot restart in a loop: the commit LSN is at least the applied LSN, and the scan at startup ends the log before later damage. A new primary's commit LSN starts at its epoch's start LSN, so inherited damage causes no restart |
+| `test_frames_of_a_light_load_take_little_memory_on_the_primary` (98235513: baseline after 400 writes, not 100; a later model-labelled review, by reading) | Yes: in the author's six traces a new node grows by 5 MB in 200 writes, and then by about 500 bytes for each write. The old baseline counted part of the 5 MB, which gave 1,900 to 2,400 bytes against the limit of 3,000; none of these traces failed. **The early growth ends in every trace, but its source was not found, so no bound by design is shown.** It is not `src/store/checkpoint`: this load adds about one run of one page each second, and runs are merged above 32 | Yes for its defect: 4 KiB for each of 800 pauses still exceeds the unchanged limit, and 1,200 writes stay far below the frame cache's 131,072 frames. It was not run with the defect restored. Growth that ends within 400 writes is no longer checked |
+| `test_gateway_faults_keep_every_promise` (98235513; the same review) | Yes: it gave `UNKNOWN` to the first confirmed `TRANSFER`, which in the failed run was in a transaction. `docs/gateway.md` allows that reply there, so the checker rightly accepted it | Yes: the checker must still reject `UNKNOWN` for a `TRANSFER` outside `MULTI`, and the test fails if there is none. The seed, the load and the check of the real history are unchanged |
 
 ## Changed set-up, with the same assertions
 

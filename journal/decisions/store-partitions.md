@@ -127,6 +127,10 @@ None of these was built.
 
 ## What remains
 
+- **Closed-loop `SET` of 1,850 bytes stalls for 1.7 s, and confirms 65,000/s against 180,000/s in 0.3.0.** Likely cause, found by reading (model-labelled, not profiled): such a generation
+  `needs_blob_files`, so `flush_rows` copies up to 512 MiB into one `WriteBatch`, then into the memtable, and then waits for the flush with LZ4, all in sequence. Once the next generation
+  is full, `add_batch` blocks until all that ends, and the 256 MiB tail fills. 0.3.0 filled one memtable of at most 128 MiB while it flushed another. Likely fix: seal such generations
+  near 64 MiB in `get_fill_fraction`, which shortens the stalls. The rate probably also needs the next memtable to fill during the flush, which changes invariant 2; each flush must still end at a `state`.
 - Merge resident accounts only when the new runs equal the base, with a trigger near 40 runs. That is one constant, `kResidentAccountMerges`, and costs disk space and load time.
 - RocksDB's table builder is about 40% of a partition's checkpoint. Many rows in one value would avoid it.
 - Partitions are never merged. A short `payload_retention` or little memory makes them as small as 20,000 rows, and RocksDB's cost for each change of its files grows with their number.

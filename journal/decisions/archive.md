@@ -83,6 +83,14 @@ The same commands on commit c262e154, with link-time optimization and for 4 s. *
 | 300,000 | Off | 299,533; 299,393; 289,938 | 12.9; 12.8; 161 | | | 0.9; 0.3; 14 |
 | 300,000 | On | 221,737; 215,489; 263,940 | 1,400; 1,556; 773 | 1.4; 2.8; 0.89 | 1.61; 1.71; 1.94 | 27; 27; 21 |
 
+A quiet host (steal under 1%) then repeated 150,000/s:
+
+| Archive | p50, ms | p99, ms | Highest lag, s | Cores of one uploader | Cores of all nodes |
+|---|---|---|---|---|---|
+| Off | 5.45; 5.41; 5.37 | 6.65; 7.00; 7.40 | | | 8.76; 8.31; 8.07 |
+| On | 5.61; 5.37; 5.42 | 9.56; 8.28; 9.32 | 0.81; 0.60; 0.81 | 0.83; 0.66; 0.70 | 10.56; 9.60; 9.81 |
+
+**The p99 still misses its target of +0.5 ms:** it rises by 1.3 to 2.9 ms, instead of over 30.
 The lag met its target again, and an uploader needs about 40% less CPU than before. **300,000/s with both archives on this one machine was not sustained in any run.**
 
 ## Bugs found before the release

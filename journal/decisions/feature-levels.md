@@ -62,7 +62,7 @@ The operation names no successor, because an automatic recovery has nobody to dr
 | From 0.3.0 | 3,000 | 1% | 470 | 500 | The real 0.3.0 binary, and `verify` afterwards |
 | From 0.3.0 | 40,000 | 22%, 25% | 960, 703 | 1,293, 973 | The same |
 
-These runs do not separate the cost of an upgrade from that of the steal: with up to 32% of steal, an ordinary switchover has also cost a wait of 0.99 s. The target of 0.3 s at full load is not shown.
+These runs do not separate the cost of an upgrade from that of the steal: with up to 32% of steal, an ordinary switchover has also cost a wait of 0.99 s. [Later runs on a quiet host](../measurements/results-throughput.md#a-rolling-upgrade) met the target of 0.3 s at 40,000/s; 150,000/s is not shown.
 
 ## Wrong guesses
 

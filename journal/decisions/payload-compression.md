@@ -45,14 +45,15 @@ The link is `cluster link main dr --bandwidth-mbit 2000`. Its cases, except LZ4,
 
 | Payload and method | tmpfs | Cores of all nodes | tmpfs and 2 Gbit/s | One ext4 disk for all nodes |
 |---|---|---|---|---|
-| XML | 484; 376 (12%); 409 (5%) | 17.9; 13.1; 14.8 | 105; 106 (8%); 109 (7%) | 144; 144 (18%); 100 |
+| XML | 484; 376 (12%); 409 (5%) | 17.9; 13.1; 14.8 | 105; 106 (8%); 109 (7%) | 133; 135; 141 |
 | XML, `replication.compression` | 199; 152 (12%); 145 (4%) | 6.9; 8.1; 6.6 | 190; 195; 189 | 148 (7%); 101; 150 (4%) |
-| XML, `--dictionary` | 583; 335 (22%); 399 (19%) | 19.2; 13.5; 14.1 | 226 (2%); 227 (8%); 212 (32%) | See below |
-| Random | 493; 298 (27%); 459 (2%) | 18.6; 11.8; 15.8 | 108; 108 (21%); 108 (4%) | 133; 139; 65 (2%) |
-| Random, `--dictionary` | 496; 364 (10%); 454 | 18.6; 14.6; 16.6 | 107; 107 (4%); 107 (4%) | See below |
+| XML, `--dictionary` | 583; 335 (22%); 399 (19%) | 19.2; 13.5; 14.1 | 226 (2%); 227 (8%); 212 (32%) | 358; 343; 340 |
+| Random | 493; 298 (27%); 459 (2%) | 18.6; 11.8; 15.8 | 108; 108 (21%); 108 (4%) | 136; 145; 154 |
+| Random, `--dictionary` | 496; 364 (10%); 454 | 18.6; 14.6; 16.6 | 107; 107 (4%); 107 (4%) | 137; 146; 143 |
 
 - **The dictionary doubles what a slow link carries,** and LZ4 gives 1.8 times.
+- **On the disk it gives 2.4 to 2.7 times.** The disk's figures are from a second machine, with a new cluster for each case; only LZ4's are from the first.
 - On tmpfs the dictionary gained a fifth in the only pair without steal. It moves CPU to the primary: 12.1 cores instead of 6.8, and 1.5 instead of 2.3 on the busiest standby.
 - **LZ4 caps the cluster at 200,000/s** with most cores idle, so it more than halves the peak on a fast link. The threads were not sampled.
-- Random payloads lose at most 1% to the dictionary on the link, and nothing measurable on tmpfs.
-- A first attempt on the disk ran each dictionary case directly after its control, on the same cluster. It gave 68, 27 and 44 for XML, and 32, 41 and 99 for random payloads, which the dictionary does not change. So it measured the order of the runs.
+- Random payloads lose at most 1% to the dictionary on the link, and nothing measurable on tmpfs. On the disk the pairs differ by +1%, +1% and -7%.
+- A first attempt on the disk ran each dictionary case directly after its control, on the same cluster. It gave 68, 27 and 44 for XML, and 32, 41 and 99 for random payloads, which the dictionary does not change. Their controls had 144, 144 and 100, and 133, 139 and 65. So it measured the order of the runs, which also suggests that this disk does not sustain the rates above for longer.

@@ -90,9 +90,14 @@ The last five tools and reads used a cluster with 200,000 accounts and 450,000 t
 | Catch-up of 3 GB under 40,000/s (`benchmarks.catch_up peer`), s | 1.4; 1.4; 1.2 | 5.9; 5.9; 6.0 |
 | The transfers' p99 in its worst interval, ms | 6; 11; 6 | 8; 8; 8 |
 
-The catch-up's 2,200 MB/s exceed `catch_up_rate`, so the node probably took a checkpoint and left [the old payloads](../decisions/site-return.md) for later. That row then compares the time until the node is current, not a copy's speed.
+The catch-up's 2,200 MB/s exceed `catch_up_rate`, so the node may have taken a checkpoint and left [the old payloads](../decisions/site-return.md) for later. That was not checked. If so, the row compares the time until the node is current, not a copy's speed.
 
 [Payload compression](../decisions/payload-compression.md#in-a-cluster) and [the archive's cost](../decisions/archive.md#after-the-reuse-of-buffers) have their runs in their own entries.
+
+## A rolling upgrade
+
+`benchmarks/upgrade.py rolling --seconds 35` at 40,000/s, from c262e154 to `sitelog_next` of 7e60ebbf, **met its target of 300 ms**. The longest waits were 40, 45 and 44 ms, and the gaps 27, 31 and 32 ms.
+They came from the primary's handover and the finalization; no other step exceeded 16 ms. No client got an error or retried, and steal was at most 1%.
 
 ## Regressions
 
@@ -100,14 +105,14 @@ None is fixed. Each cause is a guess that was not tested.
 
 | Regression | What is known | Guess |
 |---|---|---|
-| A closed loop of large `SET`s stalls for 1.7 to 1.8 s, and confirms a third as much | Clients got 17,000 to 29,000 `BUSY` replies, and the nodes were mostly idle | Values fill the memory for unwritten rows, and writes wait for a whole [checkpoint](../decisions/store-partitions.md) |
+| A closed loop of large `SET`s stalls for 1.7 to 1.8 s, and confirms a third as much | Clients got 17,000 to 29,000 `BUSY` replies, and the nodes were mostly idle. A new cluster confirmed 113,924, 136,041 and 112,434/s with gaps of 0.6 to 0.7 s and as many `BUSY` replies. Its checkpoint and flush threads together used one core | Values fill the memory for unwritten rows, and writes wait for a whole [checkpoint](../decisions/store-partitions.md) |
 | The gap after a silent primary is 40 to 50 ms longer, and misses its target on one of two machines | The new primary serves 31 to 34 ms after the claim, which follows 300 ms of silence. So about 60 ms pass between that and the first confirmation | The first resends form larger frames and batches |
 | 40,000/s takes 1.5 more cores | The primary uses 2.9 cores instead of 1.65: 1.85 in its I/O threads, and 0.93 in its core thread | Busy connections [stay on more I/O threads](../decisions/io-thread-costs.md#moves) than the load needs, and each wakes the core thread |
-| `AFTER` reads on a new cluster were retried after a disconnect 58, 170 and 133 times; never on 0.3.0 | Every read was answered | A standby of the new cluster took a checkpoint, which 709a5deb prevents |
+| `AFTER` reads on a new cluster were retried after a disconnect 58, 170 and 133 times; never on 0.3.0 | Every read was answered. `sitelog_next` of 7e60ebbf, which has 709a5deb, had 153, 154 and 43 | None. The first guess, the checkpoint of a late voter that 709a5deb prevents, was wrong |
 | A backup takes a sixth longer | That is 0.1 to 0.2 s here, so it may be a fixed cost | It first writes the store's checkpoint |
 
 ## Not run
 
-- Any Intel machine, separate machines, the first version (47fb1e6), and any run longer than 6 s.
+- Any Intel machine, separate machines, the first version (47fb1e6), and any steady load for longer than 6 s.
 - Twice the peak offered; TLS together with 20 million accounts; 100 million accounts for 10 minutes; 500 million accounts.
-- 0.3.0 on a real disk, and the other rows of `failure_gaps.py`.
+- A rolling upgrade at 150,000/s, 0.3.0 on a real disk, and the other rows of `failure_gaps.py`.

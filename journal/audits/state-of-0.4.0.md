@@ -23,7 +23,8 @@ The three branches that it lists were lost before they were merged, so the store
 ## What is open, in order
 
 1. **No restore after `archive skip`** of a damaged payload; see [the bug](../bugs/skipped-frame-blocks-checkpoints.md). A manifest must be able to list lost payloads. The same command would serve a backfill whose last copy is gone.
-2. **Two regressions.** The silent primary's gap is now just above its target of 400 ms, and a light load costs about 1.5 more cores than in 0.3.0, nearly all on the primary.
+2. **[Five regressions](../measurements/results-throughput.md#regressions).** The worst: a closed loop of large `SET`s stalls for up to 1.8 s at each store checkpoint, and confirms a third of 0.3.0's rate. [Its likely cause](../decisions/store-partitions.md#what-remains) is known.
+   `AFTER` reads on a new cluster see disconnects, without a known cause, and a backup takes a sixth longer. The silent primary's gap is now just above its target of 400 ms, and a light load costs about 1.5 more cores than in 0.3.0, nearly all on the primary.
    The new primary serves as early as before; the extra 40 ms lie between that and its first confirmation. The suspects are burst credit and batched sends, and for the cores, I/O threads that now stay in use for longer.
 3. **The peak.** The core thread is no longer the limit: without payloads, six nodes confirm over a million transfers/s. With 2 KB, the I/O threads need 7 to 9 µs a transfer, and each standby 5 µs, of which tmpfs is a quarter.
    With frames of 1 MiB a standby fell 1 GiB behind at the peak, and once by 667 MiB with the default. The cause is unknown.
@@ -36,6 +37,8 @@ The three branches that it lists were lost before they were merged, so the store
 10. **Lines.** `consensus/`, `log/` and `node/` have about 26,700, against the 23,538 that they were meant to fall below.
 11. **A lead that could book twice:** filter parts that outlive a truncated `MANIFEST`; see [the leads](leads.md#lost-data-or-a-wrong-answer). Close it before the formats are frozen.
 12. The two [known hangs](../../README.md#known-issues), the gateway's cost, and the [leads](leads.md).
+13. **CI** takes about 35 minutes, against 30. Under heavy CPU contention the monitors rightly replace a slow primary, which fails tests that assume `main1`; the test clusters cannot turn that off.
+    A new node grows by 5 MB during its first 200 writes, for a reason that was not found.
 
 ## Seen once
 

@@ -163,9 +163,9 @@ def test_documented_restore_works_on_a_new_data_disk(make_cluster):
     position = create_backup(cluster)["position"]
     (cluster.directory / "host.toml").write_text(
         cluster.config_path.read_text().replace(str(cluster.directory), "/var/lib/sitelog"))
-    section = (REPOSITORY_ROOT / "docs/backup.md").read_text().split("## Restoring")[1]
-    commands, source_count = re.subn(r"--archive \S+ --time \S+", "--from /backups/sitelog",
-                                     section.split("```sh")[1].split("```")[0])
+    blocks = re.findall(r"```sh(.*?)```", (REPOSITORY_ROOT / "docs/backup.md").read_text(), re.DOTALL)
+    [block] = [block for block in blocks if "runuser" in block]
+    commands, source_count = re.subn(r"(--archive \S+ )+--time \S+", "--from /backups/sitelog", block)
     assert source_count == 1
     for old, new in {"-o sitelog": "-o nobody", "-g sitelog": "-g nogroup", "-u sitelog": "-u nobody",
                      "-- sitelog": "-- ./sitelog", "/etc/sitelog/cluster.toml": "host.toml",

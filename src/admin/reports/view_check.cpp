@@ -204,13 +204,13 @@ void check_unheard_nodes(const ClusterClient& client, ClusterState& state) {
     return node.is_reachable() || node.is_refusing() ||
            (node.has_status() && node.silence_ms() < kDisconnectionDelayMs);
   });
-  const auto connections = map_in_parallel(members, [&](const consensus::Member& member) {
-    return client.connect(member.name(), member.peer_address());
+  const auto handshakes = map_in_parallel(members, [&](const consensus::Member& member) {
+    return client.connect(member.name(), member.peer_address()).map([](const auto&) {});
   });
-  for (const Connection& connection : connections) {
-    if (connection || connection.error().code != ErrorCode::kUnsupportedVersion) continue;
+  for (const Result<>& handshake : handshakes) {
+    if (handshake || handshake.error().code != ErrorCode::kUnsupportedVersion) continue;
     state.unknown_reason = fmt::format("this command is of release {}, and a node runs another: {}",
-                                       get_release().name, connection.error().message);
+                                       get_release().name, handshake.error().message);
     state.view.set_next_command("run status with the release that the nodes run");
     return;
   }

@@ -44,6 +44,10 @@ set(replication_test_shard_count 4)
 set(node_test_shard_count 2)
 set(store_test_shard_count 4)
 
+# unit/golden/ covers the formats of all modules.
+add_library(sitelog_golden INTERFACE)
+target_link_libraries(sitelog_golden INTERFACE sitelog_backup)
+
 # The files under unit/<module>/ become the executable <module>_test.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
 foreach(directory ${unit_directories})

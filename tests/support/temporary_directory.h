@@ -8,11 +8,12 @@
 
 namespace sitelog::test_support {
 
-// A private directory under TMPDIR that the destructor removes with its contents.
+// A private directory under TMPDIR or `parent` that the destructor removes with its contents.
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() {
-    std::string path = std::filesystem::temp_directory_path() / "sitelog-test-XXXXXX";
+  TemporaryDirectory() : TemporaryDirectory(std::filesystem::temp_directory_path()) {}
+  explicit TemporaryDirectory(const std::filesystem::path& parent) {
+    std::string path = parent / "sitelog-test-XXXXXX";
     SITELOG_CHECK(mkdtemp(path.data()) != nullptr, "cannot create {}", path);
     path_ = path;
   }

@@ -1,4 +1,4 @@
-"""Marks the final assertion of a test of an open bug, which the README's "Known issues" lists."""
+"""Marks the final assertion of a test of an open bug, which docs/known-issues.md lists."""
 
 import contextlib
 
@@ -16,4 +16,4 @@ def expect_known_bug(name, is_strict=True):
     except AssertionError as error:
         pytest.xfail(f"{name}: {error}")
     if is_strict:
-        pytest.fail(f"{name} no longer shows: remove expect_known_bug and the README's line")
+        pytest.fail(f"{name} no longer shows: remove expect_known_bug and its entry in docs/known-issues.md")

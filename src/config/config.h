@@ -91,6 +91,8 @@ struct ReplicationConfig {
   // adds about 0.2 cores to the thread that commits, and under TLS reveals how well payloads compress. Turn
   // it on if payloads are text and the link is the limit. See journal/decisions/link-bandwidth.md.
   bool compression = false;
+  // If false, the monitors only report a primary that is alive but delays commits.
+  bool replace_slow_primary = true;
 };
 
 enum class PayloadStorage : std::uint8_t { kBlob, kLog };

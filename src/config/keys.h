@@ -66,6 +66,7 @@ void visit_keys(Visitor& visitor, ReplicationConfig& replication) {
   visitor.visit_key("max_flush_interval", replication.max_flush_interval, DurationCodec{0ms, 10ms});
   visitor.visit_key("congestion_control", replication.congestion_control, kNameCodec);
   visitor.visit_key("compression", replication.compression, BooleanCodec{});
+  visitor.visit_key("replace_slow_primary", replication.replace_slow_primary, BooleanCodec{});
 }
 
 template <class Visitor>

@@ -120,6 +120,8 @@ Duration get_remaining_backoff(const RecoveryContext& context) {
 }
 
 Result<Operation> plan_replacement(const RecoveryContext& context, const Finding& finding) {
+  if (!context.config.replication.replace_slow_primary)
+    return make_error("it stays because replication.replace_slow_primary is false");
   if (const Duration backoff = get_remaining_backoff(context); backoff > Duration{})
     return make_error("its predecessor was slow too, so it stays for {:.0f} s more", to_seconds(backoff));
   Operation operation;

@@ -24,7 +24,7 @@ DEFAULT_RULE = "ANY 2 OF standbys AND ANY 1 OF remote"
 # Several clusters fit on a small machine, and short tests cross segment boundaries.
 DEFAULT_SETTINGS = {"storage.memory_bytes": "256MiB", "storage.segment_bytes": "8MiB"}
 # For the tests of fast failovers. The others get `failure_timeout`, so that a busy machine causes none.
-FAST_FAILOVER_SETTINGS = {"timeouts.silence_timeout": "300ms"}
+FAST_FAILOVER_SETTINGS = {"timeouts.silence_timeout": "300ms", "replication.replace_slow_primary": "true"}
 COMMAND_TIMEOUT = 180
 
 
@@ -77,6 +77,8 @@ class Cluster:
         settings = DEFAULT_SETTINGS | (settings or {})
         if not self.config_path.exists():
             settings.setdefault("timeouts.silence_timeout", settings.get("timeouts.failure_timeout", "5s"))
+            # Other tests' load can make the primary slow, and most tests need to know which node it is.
+            settings.setdefault("replication.replace_slow_primary", "false")
         overrides = [f"--set={key}={value}" for key, value in settings.items()]
         self.run_cluster_command("up", "--base-port", self.base_port, *options, *overrides)
 

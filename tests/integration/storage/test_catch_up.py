@@ -16,6 +16,7 @@ WRITER_COUNT = 16  # Their pipelines hold 4 MiB.
 SMALL_WINDOWS = {"replication.window_bytes": "4MiB", "replication.max_uncommitted_bytes": "4MiB"}
 # A paced catch-up of GAP_BYTES takes over 90 s, far longer than any wait in these tests.
 GAP_BYTES = 96 * MIB
+GAP_STEP_BYTES = 4 * MIB
 SLOW_CATCH_UP = SMALL_WINDOWS | {"replication.max_voter_lag": "8MiB", "replication.catch_up_rate": "1MiB",
                                  "replication.flow_control": "false"}
 
@@ -30,6 +31,17 @@ def write_values(cluster, byte_count):
             replies = connection.run_pipeline(commands)
             assert all(reply == b"OK" or get_error_code(reply) == "BUSY" for reply in replies), replies
             commands = [command for command, reply in zip(commands, replies) if reply != b"OK"]
+    return last_key_and_value
+
+
+def write_gap(cluster, byte_count, stopped_node):
+    """Like write_values, but no running standby exceeds `max_voter_lag` and gets a paced catch-up too."""
+    def is_current(status):
+        return all(node["lag_bytes"] < MIB for node in status["nodes"] if node["name"] != stopped_node)
+
+    for _ in range(byte_count // GAP_STEP_BYTES):
+        last_key_and_value = write_values(cluster, GAP_STEP_BYTES)
+        cluster.wait_for_status(is_current, "the running standbys are current")
     return last_key_and_value
 
 
@@ -49,7 +61,7 @@ def make_lagging_cluster(make_cluster):
         write_values(cluster, VALUE_BYTES * PIPELINE_DEPTH)
         cluster.verify_replicas()  # A node without any log would copy a checkpoint instead.
         cluster.kill_processes("dr2")
-        key, value = write_values(cluster, GAP_BYTES)
+        key, value = write_gap(cluster, GAP_BYTES, "dr2")
         cluster.wait_for_voter_removal("dr2")
         cluster.start_processes("dr2")
         wait_for_source(cluster, "dr2", "dr1")
@@ -184,7 +196,7 @@ def test_sixteen_nodes_in_four_sites(make_cluster, start_load):
                                                      "storage.memory_bytes": "128MiB"})
     load = start_load(cluster)
     cluster.kill_processes("d4")
-    write_values(cluster, 32 * MIB)
+    write_gap(cluster, 32 * MIB, "d4")
     cluster.start_processes("d4")
     wait_for_source(cluster, "d4", "d1")
     cluster.destroy_site("a")

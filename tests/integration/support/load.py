@@ -8,7 +8,7 @@ import threading
 import time
 
 from .polling import RECOVERY_TIMEOUT, wait_until
-from .resp import Connection, encode_command, get_error_code, is_position, parse_map
+from .resp import Connection, encode_command, get_error_code, is_position, parse_map, parse_position
 
 ACCOUNTS = [f"load{index}" for index in range(20)]
 OPENING_BALANCE = 10**12
@@ -89,7 +89,13 @@ class Load:
         """Reads every transfer that is confirmed so far from the node `name`."""
         transfers = list(self.confirmed_transfers)
         assert transfers
-        replies = self._cluster.open_connection(name).run_pipeline(
+        connection = self._cluster.open_connection(name)
+        # A standby redirects a read whose position it has not replayed within `read_timeout`.
+        last_transfer = max(transfers, key=lambda transfer: parse_position(transfer.position))
+        wait_until(lambda: get_error_code(connection.run_command(
+            "AFTER", last_transfer.position, "ACCOUNT.GET", last_transfer.debit)) != "REDIRECT",
+            f"{name} has replayed {last_transfer.position}")
+        replies = connection.run_pipeline(
             [("AFTER", transfer.position, "TRANSFER.GET", transfer.id) for transfer in transfers])
         for transfer, reply in zip(transfers, replies):
             assert isinstance(reply, list), f"{name} answered {reply!r} for the confirmed {transfer.id}"

@@ -23,6 +23,7 @@ from pathlib import Path
 from typing import Any
 
 from cpu_times import compute_thread_cores, format_thread_cores, read_steal_seconds, read_thread_nanoseconds
+from host_load import HostSample, format_host_load, take_host_sample
 
 HEADER = "case writes/s p50 p99 p99.9 gap errors/wrong cores:primary/standby/all MiB flushes/s steal%"
 FAULT_AFTER_SECONDS = 2
@@ -144,6 +145,7 @@ class Runner:
         self.config = self.directory / "cluster.toml"
         self.fault_executor = ThreadPoolExecutor(max_workers=1)
         self.progress_lines: list[str] = []  # Of the current load, one for each interval of its timeline.
+        self.host_samples: list[HostSample] | None = None  # If not None, one for each Sample of the load.
 
     def run_sitelog(self, *words: str | Path) -> str:
         return subprocess.run([self.arguments.binary, *words], check=True, stdout=subprocess.PIPE,
@@ -167,6 +169,8 @@ class Runner:
     def run_load(self, case: Case) -> tuple[dict[str, Any], list[Sample]]:
         """Returns the report, and the samples from the first to the last progress line of the bench."""
         node_pids = {name: entry["pid"] for name, entry in self.list_processes("node").items()}
+        other_pids = {name: entry["pid"] for kind in ("link", "gateway")
+                      for name, entry in self.list_processes(kind).items()}
         self.progress_lines = []
         last_message = ""
         samples: list[Sample] = []
@@ -177,6 +181,7 @@ class Runner:
                  "--json", *case.bench_options],
                 stdout=report_file, stderr=subprocess.PIPE, text=True) as bench:
             assert bench.stderr is not None
+            pids = node_pids | {GENERATOR: bench.pid}
             for line in bench.stderr:
                 if " confirmed  p50 " not in line:
                     last_message = line.strip()
@@ -184,7 +189,9 @@ class Runner:
                 self.progress_lines.append(line)
                 if len(self.progress_lines) % case.lines_per_sample != 0:
                     continue
-                samples.append(take_sample(node_pids | {GENERATOR: bench.pid}, self.directory))
+                samples.append(take_sample(pids, self.directory))
+                if self.host_samples is not None:
+                    self.host_samples.append(take_host_sample(pids | other_pids))
                 if case.fault and len(samples) == FAULT_AFTER_SECONDS:
                     fault = self.fault_executor.submit(self.inject_fault, case.fault)
         if fault:
@@ -211,9 +218,13 @@ class Runner:
         is_kept = False
         try:
             self.prepare_cluster(case)
+            self.host_samples = [] if self.arguments.host else None
             report, samples = self.run_load(case)
             row = f"{case.name} {format_report(report)} {format_resources(samples, self.arguments.threads)}"
             row += format_details(report, bool(case.fault), self.arguments.timeline)
+            if self.host_samples:
+                row += "\n  " + format_host_load(self.host_samples[:len(samples)],
+                                                 samples[-1].seconds - samples[0].seconds)
             if self.arguments.verify:
                 self.run_sitelog("verify", "--config", self.config)
                 row += " replicas-equal"
@@ -239,6 +250,8 @@ def main() -> int:
     add_runner_options(parser, "/var/tmp/sitelog-benchmark")
     parser.add_argument("--verify", action="store_true", help="Compare the replicas after each case")
     parser.add_argument("--threads", action="store_true", help="Print the cores that each thread used")
+    parser.add_argument("--host", action="store_true",
+                        help="Print the host's cores, memory and disk, and its busiest single threads")
     parser.add_argument("--timeline", action="store_true", help="Print the p99 of each second")
     parser.add_argument("--no-header", action="store_true")
     arguments = parser.parse_args()

@@ -96,7 +96,9 @@ std::map<std::string, IdKind> get_id_names() {
 }
 
 std::map<std::string, PayloadKind> get_payload_names() {
-  return {{"random", PayloadKind::kRandom}, {"xml", PayloadKind::kXml}};
+  return {{"random", PayloadKind::kRandom},
+          {"xml", PayloadKind::kXml},
+          {"repeated-id", PayloadKind::kRepeatedId}};
 }
 
 std::map<std::string, ReadKind> get_read_kind_names() {

@@ -14,7 +14,7 @@ namespace sitelog::bench {
 enum class WorkloadKind : std::uint8_t { kTransfer, kBatch, kMulti, kSet, kIncrement, kReserve, kHistory };
 enum class Skew : std::uint8_t { kZipf, kUniform, kHotAccount };
 enum class IdKind : std::uint8_t { kRandom, kTimeOrdered };
-enum class PayloadKind : std::uint8_t { kRandom, kXml };
+enum class PayloadKind : std::uint8_t { kRandom, kXml, kRepeatedId };
 enum class ReadKind : std::uint8_t { kAfter, kTransferGet, kLinearizable };
 enum class DisturbanceKind : std::uint8_t {
   kUnreadGet,

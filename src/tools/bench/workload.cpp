@@ -27,6 +27,11 @@ void generate_random_bytes(Random& random, std::size_t byte_count, std::string& 
   }
 }
 
+void repeat_pattern(std::string_view pattern, std::size_t byte_count, std::string& output) {
+  output.assign(pattern);
+  while (output.size() < byte_count) output.append(output, 0, byte_count - output.size());
+}
+
 // Writes the low `digit_count` hexadecimal digits of `bits`, and returns their end.
 char* write_hex_digits(char* output, std::uint64_t bits, int digit_count) {
   for (int shift = 4 * (digit_count - 1); shift >= 0; shift -= 4)
@@ -93,9 +98,17 @@ std::span<const Leg> Workload::make_legs(std::uint64_t number) {
 std::string_view Workload::make_payload(std::uint64_t number) {
   if (options_.payload_bytes == 0) return {};
   Random random(seed_, 2 * number + 1);
-  const auto generate =
-      options_.payload_kind == PayloadKind::kXml ? generate_payment_message : generate_random_bytes;
-  generate(random, options_.payload_bytes, payload_);
+  switch (options_.payload_kind) {
+    case PayloadKind::kRandom:
+      generate_random_bytes(random, options_.payload_bytes, payload_);
+      break;
+    case PayloadKind::kXml:
+      generate_payment_message(random, options_.payload_bytes, payload_);
+      break;
+    case PayloadKind::kRepeatedId:
+      repeat_pattern(make_id(number), options_.payload_bytes, payload_);
+      break;
+  }
   return {payload_.data(), options_.payload_bytes};
 }
 

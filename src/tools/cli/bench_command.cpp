@@ -94,7 +94,7 @@ void add_workload_options(CLI::App& command, bench::Options& options) {
   command.add_option("--payload-bytes", options.payload_bytes,
                      "The default makes 2,000 bytes of log per transfer");
   add_choice(command, "--payload", options.payload_kind, bench::get_payload_names(),
-             "Incompressible, or signed ISO 20022 XML");
+             "Incompressible, signed ISO 20022 XML, or the repeated transfer id");
   command.add_flag("--dictionary", options.installs_dictionary,
                    "First make the cluster compress payloads like those of --payload xml");
   command.add_option("--duplicate-percent", options.duplicate_percent, "Writes that repeat a confirmed one");

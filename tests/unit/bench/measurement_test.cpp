@@ -129,6 +129,18 @@ TEST(WorkloadTest, XmlPayloadsHaveTheRequestedSizeAndASignature) {
   }
 }
 
+TEST(WorkloadTest, RepeatedIdPayloadsHaveTheRequestedSize) {
+  for (const std::size_t byte_count : {1U, 32U, 33U, 64'000U}) {
+    Workload workload(
+        complete_options({.payload_bytes = byte_count, .payload_kind = PayloadKind::kRepeatedId}, 1, 1)
+            .value(),
+        1);
+    std::string expected;
+    while (expected.size() < byte_count) expected += workload.make_id(5);
+    EXPECT_EQ(workload.make_payload(5), expected.substr(0, byte_count));
+  }
+}
+
 TEST(OptionsTest, ErrorNamesTheOption) {
   EXPECT_EQ(complete_options({.account_count = 1}, 0, 1).error().message,
             "--accounts must be from 2 to 1000000000000, got 1");

@@ -82,7 +82,7 @@ outbound, in one run each. The other two changes brought the simulated claim fro
 ## Independent measurements
 
 An auditor who had not written the code ran each case three times, with `python3 -m benchmarks.slow_primary CASE OPTIONS`. No run had a wrong answer. The
-[manual](../../docs/slow-primary.md#what-to-expect) has the medians. `T` is `--up-option=--set=timeouts.failure_timeout`.
+[manual](../../docs/slow-primary.md#what-to-expect) and the last section have the medians. `T` is `--up-option=--set=timeouts.failure_timeout`.
 
 | Series | Commit | Options | Load average |
 |---|---|---|---|
@@ -150,3 +150,22 @@ default rule, 15 of the 32 sets of silent standbys block its recovery, instead o
 
 With that stricter quorum, and the oracle's check of the primary's flush removed, seeds 0 to 499 lost no write. But in 5 of them writes did not
 resume, and all 500 pass without the change. It breaks promise 5 and the wording of promise 1, so it was not adopted.
+
+### Other faults in release 0.2.0
+
+These medians and ranges of three runs, with six nodes on one disk, were in the manual. Fast failovers have since shortened most of them.
+
+| Fault | Result | At 40,000/s | At 10/s |
+|---|---|---|---|
+| The disk stalls for 2 s in every 10 | Replaced in the second stall, after | 11.1 s (11.1 to 11.1) | 11.1 s (11.1 to 11.2) |
+| It stalls for 6 s in every 6.5 | Replaced in the first, after | 5.1 s (5.1 to 5.1) | 5.1 s (5.0 to 5.1) |
+| The primary is stopped for 4 s of each 5 | Replaced in the second, after | 6.0 s (6.0 to 6.1) | 6.1 s (6.1 to 6.1) |
+| A switchover while the old primary's disk hangs | A gap of | 111 ms (106 to 112) | 111 ms (110 to 122) |
+| The primary's disk hangs | A gap of | 5.07 s (5.06 to 5.08) | 5.07 s (5.06 to 5.09) |
+| It receives nothing | A gap of | 5.06 s (5.05 to 5.06) | 5.22 s (5.19 to 5.40) |
+| It cannot send to the other site | A gap of | 5.09 s (5.08 to 5.09) | 5.17 s (5.17 to 5.22) |
+| Its site is lost, with `site_loss_rule` | A gap of | 10.06 s (10.04 to 10.06) | 10.08 s (10.07 to 10.10) |
+| The other site is lost, with `site_loss_rule` | A gap of | 10.08 s (10.07 to 10.10) | 10.07 s (10.07 to 10.08) |
+
+At 10/s, a gap includes up to 100 ms without a request. After a crash, a standby with a slow disk was never promoted. One pause of 3 s, overload, a slow
+link, slow remote disks and slow disks everywhere caused no new epoch. Nor did an hour at 40,000/s on a machine that other tests saturated.

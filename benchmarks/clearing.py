@@ -140,7 +140,7 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=20_000)
     parser.add_argument("--seconds", type=int, default=5)
     parser.add_argument("--reservations", type=int, default=1_000_000)
-    parser.set_defaults(threads=False, timeline=False, verify=False)
+    parser.set_defaults(threads=False, host=False, timeline=False, verify=False)
     arguments = parser.parse_args()
     if arguments.dir.exists():
         parser.error(f"--dir {arguments.dir} already exists")

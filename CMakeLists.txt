@@ -42,8 +42,8 @@ add_module(net DEPENDS sitelog_config OpenSSL::SSL PkgConfig::liblz4 protobuf::l
 add_module(replication DEPENDS sitelog_config sitelog_log absl::inlined_vector protobuf::libprotobuf)
 add_module(copy DEPENDS sitelog_replication sitelog_store)
 add_module(consensus DEPENDS sitelog_replication absl::strings)
-add_module(archive DEPENDS sitelog_consensus sitelog_copy OpenSSL::Crypto PkgConfig::libcurl PkgConfig::libzstd
-                           PkgConfig::pugixml)
+add_module(archive DEPENDS sitelog_consensus sitelog_copy sitelog_net OpenSSL::Crypto PkgConfig::libcurl
+                           PkgConfig::libzstd PkgConfig::pugixml)
 add_module(resp DEPENDS sitelog_base absl::inlined_vector absl::strings)
 add_module(ledger DEPENDS sitelog_resp sitelog_store OpenSSL::Crypto PkgConfig::libzstd)
 add_module(execution DEPENDS sitelog_consensus sitelog_ledger)

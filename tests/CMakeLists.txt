@@ -59,6 +59,8 @@ foreach(directory ${unit_directories})
   add_sharded_test(${module}_test ${module}_test RC_PARAMS=seed=1)
 endforeach()
 
+target_link_libraries(archive_test PRIVATE PkgConfig::httplib)
+
 file(GLOB subdirectory_lists CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(list_file ${subdirectory_lists})
   get_filename_component(directory ${list_file} DIRECTORY)

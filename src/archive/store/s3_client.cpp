@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "env/file_system.h"
+#include "net/address.h"
 
 namespace sitelog::archive {
 namespace {
@@ -15,6 +16,9 @@ namespace {
 constexpr int kMaxAttemptCount = 4;
 constexpr auto kFirstRetryDelay = std::chrono::milliseconds(50);
 constexpr long kSocketBufferBytes = 512 * kKiB;
+constexpr auto kLookupInterval = std::chrono::seconds(5);
+
+using CurlList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 
 bool is_retryable(long status) { return status == 409 || status == 429 || status == 500 || status == 503; }
 
@@ -85,6 +89,22 @@ Result<S3Credentials> S3Client::read_credentials() const {
                     credentials.error().message);
 }
 
+// libcurl's own resolver forgets the addresses after a minute, and an aborted request waits for its lookup.
+Result<std::string> S3Client::resolve_endpoint() {
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (const std::lock_guard lock(mutex_); now < next_lookup_time_) return resolve_entry_;
+  std::string host_and_port = address_.endpoint.substr(address_.endpoint.find("//") + 2);
+  if (host_and_port.ends_with(']') || host_and_port.find(':') == std::string::npos)
+    host_and_port += address_.endpoint.starts_with("https:") ? ":443" : ":80";
+  const Result<net::Endpoints> endpoints = net::resolve_address(host_and_port);
+  if (!endpoints) return make_error(ErrorCode::kIo, "{}", endpoints.error().message);
+  std::vector<std::string> addresses;
+  for (const auto& endpoint : *endpoints) addresses.push_back(endpoint.address().to_string());
+  const std::lock_guard lock(mutex_);
+  next_lookup_time_ = now + kLookupInterval;
+  return resolve_entry_ = fmt::format("*:{}:{}", endpoints->front().port(), fmt::join(addresses, ","));
+}
+
 S3Client::Handle S3Client::take_handle() {
   const std::lock_guard lock(mutex_);
   if (idle_handles_.empty()) return {curl_easy_init(), curl_easy_cleanup};
@@ -110,7 +130,10 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, void* han
   if (is_cancelled_) return make_error(ErrorCode::kIo, "the request was cancelled");
   const Result<S3Credentials> credentials = read_credentials();
   SITELOG_RETURN_IF_ERROR(credentials);
-  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
+  const Result<std::string> resolve_entry = resolve_endpoint();
+  SITELOG_RETURN_IF_ERROR(resolve_entry);
+  const CurlList resolve_entries(curl_slist_append(nullptr, resolve_entry->c_str()), curl_slist_free_all);
+  CurlList headers(nullptr, curl_slist_free_all);
   const auto add_header = [&](const std::string& header) {
     headers.reset(curl_slist_append(headers.release(), header.c_str()));
   };
@@ -132,11 +155,15 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, void* han
   ProgressCheck progress{is_cancelled_, options_.timeout};
   std::array<char, CURL_ERROR_SIZE> message{};
   curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
+  curl_easy_setopt(handle, CURLOPT_RESOLVE, resolve_entries.get());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", address_.region).c_str());
   curl_easy_setopt(handle, CURLOPT_USERNAME, credentials->access_key_id.c_str());
   curl_easy_setopt(handle, CURLOPT_PASSWORD, credentials->secret_access_key.c_str());
-  if (!options_.ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
+  if (!options_.ca_file.empty()) {
+    curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
+    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // Debian's default adds the system's authorities.
+  }
   curl_easy_setopt(handle, CURLOPT_PROXY, "");
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));

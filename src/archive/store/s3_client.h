@@ -36,14 +36,18 @@ class S3Client {
  private:
   using Handle = std::unique_ptr<void, void (*)(void*)>;
 
+  // Returns an entry for CURLOPT_RESOLVE. Only the first lookup in the process waits for a slow name server.
+  Result<std::string> resolve_endpoint();
   Handle take_handle();
   Result<Response> send_once(const Request& request, void* handle);
 
   const S3Address address_;
   const LocationOptions options_;
   std::atomic<bool> is_cancelled_ = false;
-  std::mutex mutex_;
+  std::mutex mutex_;  // Guards the members below.
   std::vector<Handle> idle_handles_;
+  std::string resolve_entry_;
+  TimePoint next_lookup_time_;
 };
 
 }  // namespace sitelog::archive

@@ -1,6 +1,7 @@
 // Every ObjectStore passes these tests. Those of S3 run if SITELOG_TEST_S3_ENDPOINT and
 // SITELOG_TEST_S3_CREDENTIALS_FILE name a server with the bucket "sitelog".
 #include <gmock/gmock.h>
+#include <httplib.h>
 
 #include <fstream>
 #include <future>
@@ -9,6 +10,7 @@
 #include "archive/store/retrying_store.h"
 #include "base/system.h"
 #include "env/buffer_pool.h"
+#include "support/fake_name_server.h"
 #include "support/faulty_object_store.h"
 #include "support/temporary_directory.h"
 
@@ -149,6 +151,30 @@ TEST(LocationTest, InvalidCredentialsAreRefusedAndNotQuoted) {
   std::ofstream(options.credentials_file) << "aws_access_key_id = id\naws_secret_access_key = top secret\n";
   EXPECT_THAT(open_location(options).error().message,
               AllOf(testing::HasSubstr("aws_secret_access_key"), Not(testing::HasSubstr("top"))));
+}
+
+TEST(LocationTest, S3KeepsItsAddressesWhileTheNameServerIsSilent) {
+  httplib::Server server;
+  server.Get("/b/object", [](const httplib::Request& request, httplib::Response& response) {
+    response.set_content(request.get_header_value("Host"), "text/plain");
+  });
+  const std::string host = fmt::format("s3.localhost:{}", server.bind_to_any_port("127.0.0.2"));
+  const std::jthread server_thread([&] { server.listen_after_bind(); });
+  while (!server.is_running()) std::this_thread::yield();
+  const test_support::TemporaryDirectory directory;
+  const LocationOptions options{"s3://b?endpoint=http://" + host, directory.get_path() / "credentials"};
+  std::ofstream(options.credentials_file) << "aws_access_key_id = id\naws_secret_access_key = secret\n";
+  const auto read_host_header = [&] {
+    const Result<SharedBytes> bytes = get_or_throw(open_location(options))->read_object("object");
+    return bytes ? std::string(bytes->get_view()) : bytes.error().message;
+  };
+
+  test_support::FakeNameServer name_server;
+  name_server.set_addresses("s3.localhost", {"127.0.0.2", "::1"});
+  EXPECT_EQ(read_host_header(), host);
+  name_server.block_lookups("s3.localhost");
+  EXPECT_EQ(read_host_header(), host);
+  server.stop();
 }
 
 }  // namespace

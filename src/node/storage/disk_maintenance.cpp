@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
 
+#include "base/rate_meter.h"
 #include "base/system.h"
 #include "config/free_space.h"
 #include "copy/rebuild_directory.h"
@@ -13,7 +14,7 @@ namespace sitelog::node {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(100);
-// Frees about 900 MB/s, which is more than a paced catch-up releases.
+// Frees at least 750 MB/s, which is more than a paced catch-up releases.
 constexpr Duration kReclaimStepInterval = std::chrono::milliseconds(2);
 // Below this multiple of `min_free_bytes`, no log is kept for absent members or for LOG.READ.
 constexpr std::uint64_t kLowSpaceFactor = 4;
@@ -56,6 +57,7 @@ std::optional<Lsn> DiskMaintenance::take_payload_expiry(std::optional<Duration> 
 
 void DiskMaintenance::run(const std::stop_token& stop_token) {
   const store::Database& database = directory_.get_storage().get_database();
+  RateMeter log_rate;
   for (std::uint64_t pass_count = 0; !stop_token.stop_requested(); ++pass_count) {
     const bool is_new_second = pass_count % kPassesPerSecond == 0;
     if (is_new_second) {
@@ -77,6 +79,8 @@ void DiskMaintenance::run(const std::stop_token& stop_token) {
     // full.
     const log::Log& log = directory_.get_storage().get_log();
     if (log.get_flushed_lsn() == log.get_end_lsn()) is_flush_failing_ = false;
+    log_rate.update(static_cast<double>(log.get_flushed_lsn().get_offset()), get_time());
+    reclaimer_.set_log_rate(log_rate.get_bytes_per_second());
     directory_.get_storage().set_disk_full(free_bytes < config_.min_free_bytes || is_state_full ||
                                            is_flush_failing_);
     is_space_low_for_copies_ = measured_bytes && free_bytes < 2 * config_.min_free_bytes;

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/types.h"
 
 namespace sitelog::node {
@@ -13,8 +15,15 @@ constexpr std::uint64_t kStepBytes = 2 * kMiB;
 // The end of the process frees what is held, so this also bounds the delay of a restart.
 constexpr std::uint64_t kMaxHeldBytes = 1 * kGiB;
 constexpr std::size_t kMaxHeldFileCount = 256;
+// Both sizes are added again for each multiple of this rate, which is about half of what they free.
+constexpr std::uint64_t kLogBytesPerSecondPerScale = 384 * kMiB;
+constexpr std::uint64_t kMaxScale = 8;
 
 }  // namespace
+
+void SpaceReclaimer::set_log_rate(std::uint64_t bytes_per_second) {
+  scale_ = std::min(1 + bytes_per_second / kLogBytesPerSecondPerScale, kMaxScale);
+}
 
 void SpaceReclaimer::hold_file(const std::filesystem::path& path) {
   std::error_code error;
@@ -27,7 +36,7 @@ void SpaceReclaimer::hold_file(const std::filesystem::path& path) {
 }
 
 bool SpaceReclaimer::is_full() const {
-  return held_bytes_ >= kMaxHeldBytes || files_.size() >= kMaxHeldFileCount;
+  return held_bytes_ >= scale_ * kMaxHeldBytes || files_.size() >= kMaxHeldFileCount;
 }
 
 bool SpaceReclaimer::reclaim_step() {
@@ -36,10 +45,11 @@ bool SpaceReclaimer::reclaim_step() {
   // The removal may have been refused, or an operator may have made a hard link.
   struct stat status {};
   const bool is_removed = ::fstat(file.descriptor, &status) == 0 && status.st_nlink == 0;
-  if (is_removed && file.byte_count > kStepBytes &&
-      ::ftruncate(file.descriptor, static_cast<off_t>(file.byte_count - kStepBytes)) == 0) {
-    file.byte_count -= kStepBytes;
-    held_bytes_ -= kStepBytes;
+  const std::uint64_t step_bytes = scale_ * kStepBytes;
+  if (is_removed && file.byte_count > step_bytes &&
+      ::ftruncate(file.descriptor, static_cast<off_t>(file.byte_count - step_bytes)) == 0) {
+    file.byte_count -= step_bytes;
+    held_bytes_ -= step_bytes;
   } else {
     release_oldest_file();
   }

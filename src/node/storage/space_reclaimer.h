@@ -15,6 +15,8 @@ class SpaceReclaimer {
   SpaceReclaimer& operator=(const SpaceReclaimer&) = delete;
   ~SpaceReclaimer() { release_files(); }
 
+  // A fast log needs larger steps, or its segments would accumulate until the disk space is low.
+  void set_log_rate(std::uint64_t bytes_per_second);
   // Call it just before `path` is removed. A file that cannot be opened is freed by its removal.
   void hold_file(const std::filesystem::path& path);
   // Whether further removals should wait for reclaim_step.
@@ -35,6 +37,7 @@ class SpaceReclaimer {
 
   std::deque<HeldFile> files_;
   std::uint64_t held_bytes_ = 0;
+  std::uint64_t scale_ = 1;  // Multiplies the size of a step and the limit of held_bytes_.
 };
 
 }  // namespace sitelog::node

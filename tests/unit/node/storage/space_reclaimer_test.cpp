@@ -37,6 +37,21 @@ TEST_F(SpaceReclaimerTest, ShortensRemovedFileInSteps) {
   EXPECT_FALSE(reclaimer_.reclaim_step());
 }
 
+TEST_F(SpaceReclaimerTest, FastLogGetsLargerStepsAndMoreHeldBytes) {
+  const std::filesystem::path path = hold_new_file("segment", 2 * kGiB);
+  std::ifstream reader(path);
+  std::filesystem::remove(path);
+  reclaimer_.set_log_rate(kGiB);
+  EXPECT_FALSE(reclaimer_.is_full());
+  EXPECT_TRUE(reclaimer_.reclaim_step());
+  EXPECT_EQ(reader.seekg(0, std::ios::end).tellg(), 2 * kGiB - 6 * kMiB);
+
+  reclaimer_.set_log_rate(300 * kMiB);
+  EXPECT_TRUE(reclaimer_.is_full());
+  EXPECT_TRUE(reclaimer_.reclaim_step());
+  EXPECT_EQ(reader.seekg(0, std::ios::end).tellg(), 2 * kGiB - 8 * kMiB);
+}
+
 TEST_F(SpaceReclaimerTest, NeverShortensFileThatHasAName) {
   const std::filesystem::path kept_path = hold_new_file("kept", 6 * kMiB);
   const std::filesystem::path removed_path = hold_new_file("removed", 6 * kMiB);

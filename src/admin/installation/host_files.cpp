@@ -139,6 +139,11 @@ class HostFileWriter {
           net::get_certificate_path(tls, net::kEtcdName), net::get_key_path(tls, net::kEtcdName)})
       package.add_file("/etc/etcd" / path.filename(), path, "etcd");
     package.add_text("/etc/default/etcd", format_etcd_settings(config_, index, cluster_token));
+    // Debian's unit can start before the host has its address, and stays down after the failed bind.
+    package.add_text("/etc/systemd/system/etcd.service.d/sitelog.conf",
+                     "[Unit]\nAfter=network-online.target\nStartLimitIntervalSec=0\n"
+                     "[Service]\nRestart=on-failure\nRestartSec=1\n");
+    package.add_start_command("systemctl daemon-reload");
     package.add_start_command("systemctl start --no-block etcd");
   }
 

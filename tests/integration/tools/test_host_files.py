@@ -64,6 +64,8 @@ def test_installed_files_start_a_cluster(tmp_path):
         for host in HOSTS.values():
             root, commands = run_install_script(tmp_path, host)
             if "start --no-block etcd" in commands:
+                unit_text = (root / "etc/systemd/system/etcd.service.d/sitelog.conf").read_text()
+                assert "Restart=on-failure" in unit_text
                 lines = (root / "etc/default/etcd").read_text().replace("=/", f"={root}/").splitlines()
                 start_process("etcd", environment=os.environ | dict(line.split("=", 1) for line in lines))
             for kind, name in re.findall(r"enable --now sitelog-(\w+)@(\w+)", commands):

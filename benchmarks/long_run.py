@@ -402,7 +402,8 @@ class LongRun:
             ("sample", self.check_sample),
             ("failover", lambda: self.measure_under_load(10, self.kill_primary)),
             ("archive outage", lambda: self.measure_under_load(15, self.interrupt_archive)),
-            ("rebuild", lambda: self.measure_under_load(20, self.rebuild_standby)))}
+            ("rebuild", lambda: self.measure_under_load(20 + int(share * self.arguments.gigabytes / 100),
+                                                        self.rebuild_standby)))}
 
     def run_phases(self) -> None:
         phases: dict[str, Callable[[], Json]] = {
